@@ -26,7 +26,7 @@ pub struct Stay {
     /// By this host's clock. The guest's arrival and a loss of the table each count as a new beginning.
     #[schema(5)]
     pub began: Time,
-    /// `None` for an emulated VM, and until the agent has attached to one.
+    /// `None` until the agent has attached to one, and for an emulated VM that does not number its runs.
     #[schema(6)]
     pub device: Option<NonZeroU32>,
     #[schema(7)]
@@ -98,6 +98,11 @@ impl Stay {
         self.is_unplaced && self.is_blank()
     }
 
+    /// Whether a restore has erased its binding. No walk meets it, but it goes on if its guest stays.
+    pub fn is_orphan(&self) -> bool {
+        self.generation == Generation::NONE && !self.is_unplaced
+    }
+
     /// Whether it may belong to a binding that this host has yet to hear of.
     pub fn awaits_config(&self) -> bool {
         self.is_unplaced && self.latest_binding.is_none()
@@ -105,9 +110,9 @@ impl Stay {
 
     /// Whether the gateways' reports can make its table whole. The guest of an unplaced stay may have come
     /// under a binding that they have missed too. Its old host is then not frozen, and would never learn of
-    /// the flows that open here. An emulated VM has no device, and only the gateways protect it in any case.
+    /// the flows that open here.
     pub fn believes_gateways(&self) -> bool {
-        !self.is_unplaced || self.has_kept_device || self.device.is_none()
+        !self.is_unplaced || self.has_kept_device
     }
 
     /// The table has every translation that has been used since this time, so the others are timing out.

@@ -1,6 +1,6 @@
 //! The host's own time, which does not count a restart or a pause.
 //!
-//! A datagram flow that expired while its VM was still sending would come back with another
+//! A flow that expired while its VM was still sending would be lost, or come back with another
 //! translation. So while there are any, the host wakes now and then, and a wake-up that is far
 //! too late shows that it was paused.
 
@@ -67,7 +67,7 @@ impl Clock {
     }
 
     fn pulse(&self, flows: &FlowTable) -> Time {
-        if self.last_pulse < flows.datagrams_until { self.last_pulse + PULSE } else { Time::NEVER }
+        if self.last_pulse < flows.flows_until { self.last_pulse + PULSE } else { Time::NEVER }
     }
 
     fn unpaused(&self, now: Duration) -> Time {

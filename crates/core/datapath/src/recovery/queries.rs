@@ -68,6 +68,7 @@ struct Gateway {
     after: Option<TranslationKey>,
     is_done: bool,
     unused_spare: Option<Id>,
+    used_up_to: Option<Generation>,
     query_at: Time,
     retry: Millis,
 }
@@ -136,6 +137,7 @@ impl Queries {
             after: report.translations.last().map(|last| last.key).or(gateway.after),
             is_done: report.is_last,
             unused_spare: report.unused_spare,
+            used_up_to: report.used_up_to,
             query_at: if report.pause { now } else { now + FIRST_RETRY },
             retry: Millis::ZERO,
         };
@@ -193,6 +195,12 @@ impl Queries {
     /// Whether every gateway is sure that this spare range has carried nothing.
     pub fn shows_unused(&self, spare: Id) -> bool {
         self.is_answered() && self.gateways.values().all(|it| it.unused_spare == Some(spare))
+    }
+
+    /// Whether every gateway is sure that it has carried nothing under this binding or a later one.
+    pub fn shows_nothing_under(&self, generation: Generation) -> bool {
+        let is_sure = |it: &Gateway| it.used_up_to.is_some_and(|last| last < generation);
+        self.is_answered() && self.gateways.values().all(is_sure)
     }
 
     pub fn is_answered(&self) -> bool {

@@ -1,5 +1,5 @@
-//! What the real code does where one of the rules' assumptions does not hold. Each test passes with its
-//! trigger left out, and then fails with it. Run them with `--ignored`.
+//! Guests and hypervisors that do not behave as they usually do. Each test first passes with its trigger
+//! left out.
 
 use meshgate_model::ObjectRef;
 
@@ -15,7 +15,6 @@ fn discover(world: &mut World, vm: ObjectRef) {
 
 /// It leaves a host that is cut off together with one gateway, and comes back.
 #[test]
-#[ignore = "emulated VMs have no device"]
 fn an_emulated_vm_that_comes_back_keeps_its_translation() {
     for has_device in [true, false] {
         let mut world = World::new();
@@ -27,7 +26,7 @@ fn an_emulated_vm_that_comes_back_keeps_its_translation() {
         maroon(&mut world);
         world.edit(|cloud| cloud.bind(vm, 1));
         plug(&mut world, 1);
-        discover(&mut world, vm);
+        world.discover(vm);
         let request = world.packet(vm, SERVER, Kind::Udp);
         let live = seen_as(&mut world, vm, &request).unwrap();
 
@@ -41,7 +40,6 @@ fn an_emulated_vm_that_comes_back_keeps_its_translation() {
 
 /// Simulator seed 83001370. Host 0 has missed the port altogether, and then reads its whole history.
 #[test]
-#[ignore = "emulated VMs have no device"]
 fn an_emulated_vms_frame_that_was_held_opens_nothing_under_a_binding_from_before_it_came() {
     for comes_in_steps in [false, true] {
         let mut world = World::new();
@@ -69,7 +67,6 @@ fn an_emulated_vms_frame_that_was_held_opens_nothing_under_a_binding_from_before
 
 /// Its agent starts without its table, and the first frame that it reads is from a restarted DHCP client.
 #[test]
-#[ignore = "true-boot"]
 fn an_emulated_vms_dhcp_client_does_not_pass_for_a_boot() {
     for restarts_client in [false, true] {
         let mut world = World::new();
@@ -91,9 +88,8 @@ fn an_emulated_vms_dhcp_client_does_not_pass_for_a_boot() {
 
 /// It is saved and resumed on the same host, while the store is down and after the gateways have rebooted.
 #[test]
-#[ignore = "true-boot"]
 fn a_resumed_guest_keeps_its_translation_without_a_timely_rarp() {
-    for (rarp_after, discovers) in [(400, false), (500, false), (1, true)] {
+    for (rarp_after, discovers) in [(400, false), (500, false), (1, true), (5_000, true)] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
         world.boot(vm, 1);
@@ -105,16 +101,58 @@ fn a_resumed_guest_keeps_its_translation_without_a_timely_rarp() {
         world.plug(vm, 2, true);
         if discovers {
             discover(&mut world, vm);
-            world.send_rarp(vm);
         }
         world.arrived.clear();
         world.inject(vm, &request.bytes());
         world.settle();
         world.wait(rarp_after);
         world.send_rarp(vm);
-        let seen = last_source(&mut world);
+        let seen = last_source(&mut world).or_else(|| seen_as(&mut world, vm, &request));
         assert!(seen.is_none_or(|it| it == live), "{seen:?} was {live}, {rarp_after} {discovers}");
     }
+}
+
+/// It is saved over a reboot of its host, while the store is down and the gateways reboot too. Returns
+/// whether its socket has no second translation.
+fn keeps_translation_with_no_witness(rarp_after: u64, discovers: bool) -> bool {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.boot(vm, 1);
+    world.wait(2_000);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let live = seen_as(&mut world, vm, &request).unwrap();
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+    world.store_down = true;
+    world.restart(0, Disk::Blank);
+    world.plug(vm, 2, true);
+    if discovers {
+        discover(&mut world, vm);
+    }
+    world.arrived.clear();
+    world.inject(vm, &request.bytes());
+    world.settle();
+    world.wait(rarp_after);
+    world.send_rarp(vm);
+    let seen = last_source(&mut world).or_else(|| seen_as(&mut world, vm, &request));
+    seen.is_none_or(|it| it == live)
+}
+
+#[test]
+fn the_last_of_qemus_announcements_is_enough() {
+    for (rarp_after, discovers) in [(1, false), (800, false), (1, true), (800, true)] {
+        assert!(
+            keeps_translation_with_no_witness(rarp_after, discovers),
+            "{rarp_after} {discovers}"
+        );
+    }
+}
+
+/// No node can tell this from a guest that has booted after a power failure, which must get NAT.
+#[test]
+fn a_resumed_guest_that_nobody_announces_or_remembers_keeps_its_translation() {
+    meshgate_testkit::expect_failure("C9", || {
+        assert!(keeps_translation_with_no_witness(5_000, false));
+    });
 }
 
 /// The guest is announced on host 1, and falls back. Host 1 then reaches nobody until the rollback.
@@ -152,7 +190,6 @@ fn a_guest_that_fell_back_keeps_its_translation_if_its_host_loses_its_run_folder
 
 /// The VM is rebuilt on host 1, while its first copy runs on. The gateways have current config.
 #[test]
-#[ignore = "one copy runs at a time"]
 fn an_evacuation_from_a_host_that_is_only_cut_off_shares_no_public_port() {
     for is_fenced in [true, false] {
         let mut world = World::new();
@@ -171,12 +208,59 @@ fn an_evacuation_from_a_host_that_is_only_cut_off_shares_no_public_port() {
         let new = Vec::from_iter((0..60).filter_map(|_| world.connect(vm, SERVER, TCP)));
 
         world.cloud.runs_on.insert(vm, 0);
-        for seen in old.iter().filter_map(|it| world.send(vm, &it.request)) {
-            assert!(
-                new.iter().all(|it| it.response.to != seen.1.from),
-                "{} is shared",
-                seen.1.from
-            );
+        assert!(!new.is_empty());
+        for connection in &old {
+            assert_eq!(world.send(vm, &connection.request), None, "{is_fenced}");
         }
+    }
+}
+
+/// The same as the first test, but no RARP comes.
+fn emulated_vm_keeps_translation_unannounced(numbers_runs: bool) -> bool {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let begin =
+        |world: &mut World, run, boots| numbers_runs.then(|| world.begin_run(vm, run, boots));
+    begin(&mut world, 1, true);
+    world.discover(vm);
+    maroon(&mut world);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    begin(&mut world, 2, true);
+    world.discover(vm);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let live = seen_as(&mut world, vm, &request).unwrap();
+
+    world.edit(|cloud| cloud.bind(vm, 0));
+    begin(&mut world, 3, false);
+    seen_as(&mut world, vm, &request).is_none_or(|it| it == live)
+}
+
+#[test]
+fn an_emulated_vm_that_numbers_its_runs_needs_no_rarp() {
+    assert!(emulated_vm_keeps_translation_unannounced(true));
+}
+
+/// Its host sees exactly what it would if the VM had stayed.
+#[test]
+fn an_emulated_vm_that_neither_numbers_its_runs_nor_is_announced_keeps_its_translation() {
+    meshgate_testkit::expect_failure("C6", || {
+        assert!(emulated_vm_keeps_translation_unannounced(false));
+    });
+}
+
+#[test]
+fn an_emulated_vm_gets_its_flows_back_without_the_store_only_in_a_run_that_was_marked() {
+    for run in [1, 2] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.begin_run(vm, 1, true);
+        world.discover(vm);
+        world.wait(1_000);
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        world.store_down = true;
+        world.restart(0, Disk::Blank);
+        world.begin_run(vm, run, false);
+        let seen = seen_as(&mut world, vm, &stream.request);
+        assert_eq!(seen, (run == 1).then_some(stream.response.to));
     }
 }

@@ -28,10 +28,7 @@ fn tenants_with_the_same_addresses_stay_apart() {
         assert_eq!(world.connect(client, "10.0.0.6:80", TCP).unwrap().server, server.into());
     }
     assert_eq!(world.count("state_messages_sent"), 0);
-    // Each batch from a relay sets a timer for the next request for a confirmation.
-    world.store_down = true;
-    world.wait(1_000);
-    assert!(world.hosts.iter().all(|node| node.deadline().is_none()), "a quiet host has a timer");
+    world.assert_quiet();
 }
 
 #[test]

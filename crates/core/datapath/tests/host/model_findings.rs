@@ -45,6 +45,7 @@ fn a_stay_does_not_outwait_flows_before_its_guest_has_come() {
     world.connect(vm, SERVER, UDP);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     world.network = Box::new(|it| (usize::from(it.from != 1), false));
     world.edit(|cloud| cloud.bind(vm, 1));
     world.cloud.runs_on.insert(vm, 0);
@@ -295,6 +296,6 @@ fn a_guests_first_datagram_in_an_outage_is_held_until_its_boot_is_proved() {
     world.wait(2_000);
     let request = world.packet(vm, SERVER, Kind::Udp);
     assert!(world.send(vm, &request).is_none());
-    world.wait(500);
+    world.wait(1_050);
     assert!(world.arrival().is_some());
 }

@@ -13,6 +13,7 @@ fn reboot_and_reuse_a_socket(world: &mut World, vm: ObjectRef) -> [Connection; 2
     let old = world.connect(vm, SERVER, UDP).unwrap();
     world.ignore_queries();
     world.restart(0, Disk::Blank);
+    world.plug(vm, 1, true);
     send_discover(world, vm);
     let (_, seen) = world.send(vm, &old.request).unwrap();
     assert_ne!(seen.from, old.response.to, "the socket needs another translation for this test");

@@ -56,7 +56,8 @@ fn of_two_boots_that_disagree_about_a_socket_the_later_one_counts() {
 #[test]
 fn a_move_to_a_wiped_host_keeps_tcp_if_it_was_made_after_that_host_started() {
     for is_made_after in [true, false] {
-        let mut world = World::new();
+        // The gateways could say whether it did.
+        let mut world = World::without_recovery();
         let vm = world.vm(0, "10.0.0.5");
         let connection = world.connect(vm, SERVER, TCP).unwrap();
         let reboot = |world: &mut World| {

@@ -13,7 +13,7 @@ use meshgate_model::{
 use super::lifetime;
 use crate::{
     conntrack::{DATAGRAM_IDLE, ESTABLISHED_IDLE},
-    time::{Millis, Time},
+    time::Time,
 };
 
 /// The ids that date a port.
@@ -21,7 +21,8 @@ use crate::{
 pub struct PortIds {
     first_generation: Option<Generation>,
     oldest_range: Option<Id>,
-    pub newest_range: Id,
+    /// Of its ranges and its bindings.
+    pub newest: Id,
     /// The newest spare, which stands for those of all its routers.
     pub spare: Option<Id>,
     oldest_spare: Id,
@@ -33,11 +34,15 @@ impl PortIds {
         let ranges = || detail.ranges.iter().map(|range| range.id);
         let spares = detail.ranges.iter().filter(|range| range.state == RangeState::Spare);
         let first = detail.previous.last().or(port.binding.as_ref());
+        let bindings = port.binding.iter().chain(&port.prepared).chain(detail.previous.first());
         let is_remembered = detail.previous.len() < MAX_PREVIOUS_BINDINGS;
         Self {
             first_generation: first.filter(|_| is_remembered).map(|binding| binding.generation),
             oldest_range: ranges().min(),
-            newest_range: ranges().max().unwrap_or_default(),
+            newest: ranges()
+                .chain(bindings.map(|it| Id(it.generation.0)))
+                .max()
+                .unwrap_or_default(),
             spare: spares.clone().map(|range| range.id).max(),
             oldest_spare: spares.map(|range| range.id).min().unwrap_or_default(),
         }
@@ -52,32 +57,30 @@ pub struct Covered {
     /// Its newest spare range, if the record has seen every connection that could still be using a spare.
     pub spare: Option<Id>,
     pub oldest_spare: Id,
+    /// It has seen every packet that a later binding than this has sent.
+    pub bindings_after: Option<Generation>,
 }
 
 /// Where the record began. A later process can go on from this, if it has the record too.
 pub struct Origin {
     pub began: Time,
-    pub downtime: Millis,
     pub restored_at: Time,
-    /// Of each tenant that existed then.
-    pub newest_ranges: Vec<(TenantId, Id)>,
+    /// Of each tenant that existed then, the newest id of a range or of a public port's binding.
+    pub newest_ids: Vec<(TenantId, Id)>,
+    /// The release that began it noted which bindings had sent packets.
+    pub has_bindings: bool,
 }
 
 impl Origin {
-    pub fn new(
-        newest: impl Iterator<Item = (TenantId, Id)>,
-        began: Time,
-        downtime: Millis,
-    ) -> Self {
-        Self { began, downtime, restored_at: Time::ZERO, newest_ranges: newest.collect() }
+    pub fn new(newest: impl Iterator<Item = (TenantId, Id)>, began: Time) -> Self {
+        Self { began, restored_at: Time::ZERO, newest_ids: newest.collect(), has_bindings: true }
     }
 }
 
 pub struct Coverage {
     /// Flows may have passed unrecorded until then.
     began: Time,
-    /// How much longer than that this gateway is known to have carried nothing.
-    downtime: Millis,
+    has_bindings: bool,
     /// When a restore was last seen. It can turn a range that has been used into a spare again.
     restored_at: Time,
     /// The tenants that existed at the beginning.
@@ -90,10 +93,10 @@ struct Ranges {
 }
 
 impl Coverage {
-    pub fn new(Origin { began, downtime, restored_at, newest_ranges }: Origin) -> Self {
+    pub fn new(Origin { began, restored_at, newest_ids, has_bindings }: Origin) -> Self {
         let ranges = |(id, newest_before)| (id, Ranges { newest_before, oldest_after: None });
-        let tenants = newest_ranges.into_iter().map(ranges).collect();
-        Self { began, downtime, restored_at, tenants }
+        let tenants = newest_ids.into_iter().map(ranges).collect();
+        Self { began, has_bindings, restored_at, tenants }
     }
 
     pub fn note_restore(&mut self, now: Time) {
@@ -117,11 +120,15 @@ impl Coverage {
             })
         });
         let has_watched = now > self.began.max(self.restored_at) + lifetime(ESTABLISHED_IDLE);
+        let newest_before = self.tenants.get(&tenant).map_or(Id(0), |it| it.newest_before);
+        // The bindings of a port that was not public then are not among those ids.
+        let is_dated = came_later || ids.oldest_range.is_some_and(|it| it <= newest_before);
         Covered {
+            bindings_after: (self.has_bindings && is_dated).then_some(Generation(newest_before.0)),
             unrecorded_until: if came_later {
                 Time::ZERO
             } else {
-                self.began + lifetime(DATAGRAM_IDLE).saturating_sub(self.downtime)
+                self.began + lifetime(DATAGRAM_IDLE)
             },
             spare: ids
                 .spare
@@ -157,8 +164,7 @@ mod tests {
 
     #[test]
     fn only_a_vm_that_was_first_bound_after_the_beginning_is_wholly_covered() {
-        let mut coverage =
-            Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), Time::ZERO, Millis::ZERO));
+        let mut coverage = Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), Time::ZERO));
         // The second had no ranges at the beginning, but may have had some before.
         let ports = [bound_at(10, 11), bound_at(25, 40), bound_at(30, 31), bound_at(50, 60)];
         ports.iter().for_each(|&ids| coverage.note_port(TENANT, ids, Epoch(0)));
@@ -168,13 +174,5 @@ mod tests {
         assert_eq!(of(1).map(|it| it.unrecorded_until == Time::ZERO), [false, false, true, true]);
         assert_eq!(of(0).map(|it| it.spare.is_some()), [false, true, true, true]);
         assert_eq!(of(1).map(|it| it.spare.is_some()), [false; 4]);
-    }
-
-    #[test]
-    fn the_time_that_a_gateway_was_down_shortens_the_wait() {
-        let coverage =
-            Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), Time(5_000), Millis(60_000)));
-        let covered = coverage.of(TENANT, bound_at(10, 11), Epoch(0), Time(5_000));
-        assert_eq!(covered.unrecorded_until, Time::ZERO + lifetime(DATAGRAM_IDLE) - Millis(55_000));
     }
 }

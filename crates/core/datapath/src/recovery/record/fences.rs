@@ -3,15 +3,23 @@
 //! A gateway without a relay may know of a move only from the new host's query. If it forgot that
 //! in a restart, it would let the old host open connections again.
 
-use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::{
+    AtomicU64,
+    Ordering::{Relaxed, Release},
+};
 
 use meshgate_model::{Epoch, Generation, HostId, Id, ObjectRef, TenantId};
 use meshgate_wire::tunnel::{Header, sequence_lead};
 
 use crate::PersistentMemory;
 
-/// The usual size: 16,384 slots. A port overwrites any other that has its slot.
-pub const FENCE_BYTES: usize = 16_384 * SLOT_WORDS * 8;
+/// The usual size, which has a slot for each of 131,072 ports. Beyond that a fence lasts only as long as
+/// the process.
+pub const FENCE_BYTES: usize = 131_072 * SLOT_WORDS * 8;
+
+/// A packet that seems this far behind a query was not overtaken by it, or no replay window would have
+/// let it in. Its sender's sequence has wrapped. A sequence rises by 2^36 in 18 minutes without packets.
+const MAX_OVERTAKING: i64 = 1 << 36;
 
 /// A slot has the tenant, the port, the asker, the sequence number, the epoch and the generation,
 /// which is zero while it is empty.
@@ -31,38 +39,56 @@ impl Fence {
     /// Whether the asker sent this packet before its query. Sequence numbers wrap, and they go on rising
     /// across a host's reboot.
     pub fn has_overtaken(self, header: &Header) -> bool {
-        sequence_lead(self.sequence, header.sequence) > 0
+        let lead = sequence_lead(self.sequence, header.sequence);
+        lead > 0 && (lead < MAX_OVERTAKING || header.sender != self.asker)
     }
 }
 
 #[derive(Default)]
-pub struct SavedFences(pub Option<PersistentMemory>);
+pub struct SavedFences {
+    words: Option<PersistentMemory>,
+    /// The empty slots, with the lowest last.
+    free: Vec<u32>,
+}
 
 impl SavedFences {
-    pub fn save(
-        &self,
-        port: ObjectRef,
-        Fence { binding: (epoch, generation), asker, sequence }: Fence,
-    ) {
-        let slots = self.0.as_deref().unwrap_or_default().as_chunks::<SLOT_WORDS>().0;
-        let at = port.tenant.0.wrapping_add(port.id.0).checked_rem(slots.len() as u64);
-        let Some(slot) = at.map(|at| &slots[at as usize]) else { return };
-        let words = [port.tenant.0, port.id.0, asker.0, sequence, epoch.0.into(), generation.0];
-        // The generation goes last, so that a kill leaves no mixture of two ports.
-        if [0, 1].iter().any(|&at| slot[at].load(Relaxed) != words[at]) {
-            slot[SLOT_WORDS - 1].store(0, Release);
-        }
-        slot.iter().zip(words).for_each(|(word, value)| word.store(value, Release));
+    pub fn open(words: PersistentMemory) -> Self {
+        let mut saved = Self { words: Some(words), free: Vec::new() };
+        let slots = (0..saved.slots().len()).rev();
+        let free = slots.filter(|&at| saved.slots()[at][SLOT_WORDS - 1].load(Relaxed) == 0);
+        saved.free = free.map(|at| at as u32).collect();
+        saved
     }
 
-    pub fn load(&self) -> Vec<(ObjectRef, Fence)> {
-        let slots = self.0.as_deref().unwrap_or_default().as_chunks::<SLOT_WORDS>().0;
-        let slots = slots.iter().map(|slot| slot.each_ref().map(|word| word.load(Relaxed)));
-        let fence = |[tenant, id, asker, sequence, epoch, generation]: [u64; SLOT_WORDS]| {
+    /// Writes a fence over the port's earlier one in `slot`, or else in a free slot. Returns where it is.
+    pub fn save(&mut self, slot: Option<usize>, port: ObjectRef, fence: Fence) -> Option<usize> {
+        let Fence { binding: (epoch, generation), asker, sequence } = fence;
+        let at = slot.or_else(|| Some(self.free.pop()? as usize))?;
+        // The generation goes last, so that a kill leaves no mixture of two ports.
+        let words = [port.tenant.0, port.id.0, asker.0, sequence, epoch.0.into(), generation.0];
+        self.slots()[at].iter().zip(words).for_each(|(word, value)| word.store(value, Release));
+        Some(at)
+    }
+
+    pub fn remove(&mut self, slot: Option<usize>) {
+        if let Some(at) = slot {
+            self.slots()[at][SLOT_WORDS - 1].store(0, Release);
+            self.free.push(at as u32);
+        }
+    }
+
+    /// Each with its slot.
+    pub fn load(&self) -> Vec<(usize, ObjectRef, Fence)> {
+        let slots = self.slots().iter().map(|slot| slot.each_ref().map(|word| word.load(Relaxed)));
+        let fence = |(at, [tenant, id, asker, sequence, epoch, generation]): (_, [u64; _])| {
             let port = ObjectRef { tenant: TenantId(tenant), id: Id(id) };
-            let binding = (Epoch(epoch as u32), Generation(generation));
-            (generation != 0).then_some((port, Fence { binding, asker: HostId(asker), sequence }))
+            let (binding, asker) = ((Epoch(epoch as u32), Generation(generation)), HostId(asker));
+            (generation != 0).then_some((at, port, Fence { binding, asker, sequence }))
         };
-        slots.filter_map(fence).collect()
+        slots.enumerate().filter_map(fence).collect()
+    }
+
+    fn slots(&self) -> &[[AtomicU64; SLOT_WORDS]] {
+        self.words.as_deref().unwrap_or_default().as_chunks().0
     }
 }

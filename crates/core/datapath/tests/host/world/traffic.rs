@@ -84,8 +84,23 @@ impl World {
     /// The guest starts afresh, on the device with that number.
     pub fn boot(&mut self, vm: ObjectRef, device: u32) {
         self.plug(vm, device, true);
+        self.discover(vm);
+    }
+
+    /// Its DHCP client starts, and the time passes in which a RARP could follow. No relay speaks.
+    pub fn discover(&mut self, vm: ObjectRef) {
         self.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
         self.settle();
+        self.run_until(self.now + std::time::Duration::from_secs(1));
+    }
+
+    /// From now on it is an emulated VM that has this run on its host.
+    pub fn begin_run(&mut self, vm: ObjectRef, id: u32, is_unused: bool) {
+        let host = self.cloud.runs_on[&vm];
+        let is_marked = self.marks.contains(&(host, vm, id));
+        let run = meshgate_datapath::Device { id: id.try_into().unwrap(), is_unused, is_marked };
+        self.hosts[host].runs.insert(vm, run);
+        self.has_new_device = true;
     }
 
     /// As QEMU does for a guest that it has resumed.

@@ -1,0 +1,158 @@
+//! A connection that some healthy host still has must not be thrown away.
+
+use meshgate_model::{Epoch, ObjectRef, Version};
+
+use crate::{late_config::seen_as, world::*};
+
+/// A guest on device 1 of host 0, with a connection of each kind.
+fn talking() -> (World, ObjectRef, Vec<Connection>) {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.boot(vm, 1);
+    world.wait(2_000);
+    let all = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
+    (world, vm, all.into())
+}
+
+/// The running guest comes to that host, on that device.
+fn resume(world: &mut World, vm: ObjectRef, host: usize, device: u32) {
+    world.cloud.runs_on.insert(vm, host);
+    world.plug(vm, device, true);
+    world.send_rarp(vm);
+    world.wait(2_000);
+}
+
+/// The store goes back to the backup, and no guest moves.
+fn restore(world: &mut World, backup: &Cloud) {
+    world.edit(|cloud| {
+        cloud.tenants.clone_from(&backup.tenants);
+        for (version, _) in cloud.tenants.values_mut() {
+            *version = Version::new(Epoch(1 << 12), 1);
+        }
+    });
+}
+
+#[test]
+fn an_old_host_that_is_silent_for_an_hour_still_hands_over() {
+    for is_paused in [true, false] {
+        let (mut world, vm, all) = talking();
+        if is_paused {
+            world.hosts[0].pause();
+        }
+        world.network = Box::new(|it| (usize::from(it.from != 0 && it.to != 0), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        resume(&mut world, vm, 1, 1);
+        world.wait(3_600_000);
+        world.network = Box::new(|_| (1, false));
+        world.hosts[0].resume(world.now);
+        world.publish();
+        world.wait(3_000);
+        assert!(world.works(&all[0]), "{is_paused}");
+    }
+}
+
+#[test]
+fn a_guest_that_stays_on_its_device_outlasts_a_restore_that_erases_its_move() {
+    for (misses_restore, restarts) in [(false, false), (true, false), (false, true)] {
+        let (mut world, vm, mut all) = talking();
+        let backup = world.cloud.clone();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        resume(&mut world, vm, 1, 1);
+        all.push(world.connect(vm, SERVER, TCP).unwrap());
+        world.cut(1, misses_restore);
+        restore(&mut world, &backup);
+        world.wait(20_000);
+        if restarts {
+            world.restart(1, Disk::Kept);
+        }
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.cut(1, false);
+        world.plug(vm, 1, false);
+        world.wait(2_000);
+        assert!(all.iter().all(|it| world.works(it)), "{misses_restore} {restarts}");
+        assert!(world.connect(vm, SERVER, UDP).is_some());
+    }
+}
+
+/// The same, but it does go where the backup has it, boots there, and uses its socket again.
+#[test]
+fn a_table_from_before_a_restore_is_not_kept_for_another_device() {
+    let (mut world, vm, all) = talking();
+    let backup = world.cloud.clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+    restore(&mut world, &backup);
+    world.cloud.runs_on.insert(vm, 0);
+    world.boot(vm, 2);
+    world.wait(2_000);
+    let live = seen_as(&mut world, vm, &all[1].request).unwrap();
+    assert_ne!(live, all[1].response.to);
+
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 2);
+    assert_eq!(seen_as(&mut world, vm, &all[1].request), Some(live));
+}
+
+#[test]
+fn a_host_that_misses_a_restore_opens_flows_unless_that_has_erased_a_move() {
+    for has_moved in [false, true] {
+        let (mut world, vm, _) = talking();
+        let backup = world.cloud.clone();
+        world.cut(0, true);
+        if has_moved {
+            world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+            world.ignore_queries();
+            world.edit(|cloud| cloud.bind(vm, 1));
+            world.cloud.runs_on.insert(vm, 0);
+        }
+        restore(&mut world, &backup);
+        world.edit(|cloud| cloud.port(vm).groups.push(GROUP));
+        world.wait(2_000);
+        assert_eq!(world.connect(vm, SERVER, UDP).is_none(), has_moved);
+    }
+}
+
+#[test]
+fn a_guest_keeps_its_connections_if_it_is_bound_to_a_host_that_is_rebooting() {
+    for restarts_gateway in [false, true] {
+        let (mut world, vm, all) = talking();
+        world.hosts[1].kill();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(1_000);
+        if restarts_gateway {
+            world.gateways[0].restart_with_record(world.now);
+        }
+        world.restart(1, Disk::Blank);
+        resume(&mut world, vm, 1, 1);
+        assert!(all.iter().all(|it| world.works(it)), "{restarts_gateway}");
+    }
+}
+
+/// Both hosts are left with what they would have in the test above. Only a gateway knows better.
+#[test]
+fn a_host_that_has_served_the_guest_before_its_reboot_takes_no_older_table() {
+    for gateways_lose in ["nothing", "their processes", "their records"] {
+        let (mut world, vm, all) = talking();
+        world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.boot(vm, 1);
+        world.wait(2_000);
+        let syn = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..all[0].request.clone() };
+        let live = seen_as(&mut world, vm, &syn).unwrap();
+        assert_ne!(live, all[0].response.to);
+
+        world.hosts[1].kill();
+        for gateway in &mut world.gateways {
+            match gateways_lose {
+                "their processes" => gateway.restart_with_record(world.now),
+                "their records" => gateway.restart(world.now),
+                _ => {}
+            }
+        }
+        world.network = Box::new(|_| (1, false));
+        world.restart(1, Disk::Blank);
+        resume(&mut world, vm, 1, 2);
+        assert_eq!(seen_as(&mut world, vm, &all[0].request), None, "{gateways_lose}");
+    }
+}
