@@ -30,9 +30,9 @@ impl Alarm {
     }
 
     /// Takes over a far timeout, and returns what is left for epoll.
-    pub fn take_over(&mut self, timeout: Option<Duration>, now: Duration) -> Option<Duration> {
+    pub fn take_over(&mut self, timeout: Option<Duration>) -> Option<Duration> {
         let timeout = timeout?;
-        let due = now + timeout;
+        let due = crate::clock::slewed() + timeout;
         let is_taken =
             timeout >= FAR && (due.abs_diff(self.rings_at) <= SLACK || self.set(due).is_some());
         (!is_taken).then_some(timeout)
@@ -51,7 +51,7 @@ mod tests {
     use mio::{Events, Poll};
 
     use super::*;
-    use crate::clock::now;
+    use crate::clock::slewed as now;
 
     #[test]
     fn it_rings_for_each_far_deadline_and_leaves_near_ones_to_epoll() {
@@ -59,13 +59,11 @@ mod tests {
         let mut alarm = Alarm::new(poll.registry()).unwrap();
         for _ in 0..2 {
             let start = now();
-            assert_eq!(alarm.take_over(Some(1_000 * FAR), start), None);
-            assert_eq!(alarm.take_over(Some(FAR), start), None);
+            assert_eq!(alarm.take_over(Some(1_000 * FAR)), None);
+            assert_eq!(alarm.take_over(Some(FAR)), None);
             for near in [Duration::ZERO, FAR / 2] {
-                assert_eq!(alarm.take_over(Some(near), start), Some(near));
+                assert_eq!(alarm.take_over(Some(near)), Some(near));
             }
-            let just_before = start + FAR - SLACK / 2;
-            assert_eq!(alarm.take_over(Some(Duration::ZERO), just_before), Some(Duration::ZERO));
             poll.poll(&mut events, Some(100 * FAR)).unwrap();
             assert!(!events.is_empty() && now() >= start + FAR);
         }

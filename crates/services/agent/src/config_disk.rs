@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 /// How long a start waits for the disk to read, and to write. Together they fit in promise 1.
@@ -31,9 +31,8 @@ pub struct ConfigDisk {
 /// What an earlier agent left on the disk. A part that cannot be read is empty.
 #[derive(Default)]
 pub struct Saved {
-    /// The boot that it ran in, and when it said so.
+    /// The boot that it ran in.
     pub boot: Vec<u8>,
-    pub noted_at: Option<SystemTime>,
     pub log: Vec<u8>,
 }
 
@@ -49,7 +48,6 @@ impl ConfigDisk {
     pub fn read_in_time(&self) -> Saved {
         let read = |disk: Self| Saved {
             boot: fs::read(disk.note_path()).unwrap_or_default(),
-            noted_at: fs::metadata(disk.note_path()).and_then(|note| note.modified()).ok(),
             log: fs::read(disk.log_path()).unwrap_or_default(),
         };
         self.within(READ_WAIT, read).unwrap_or_else(|| {

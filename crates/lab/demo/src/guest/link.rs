@@ -2,8 +2,10 @@
 
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::time::UNIX_EPOCH;
 
-use meshgate_wire::vm::Announcement;
+use meshgate_wire::vm::{Announcement, Run, VmDatagram};
 use smoltcp::phy::{Device, DeviceCapabilities, Medium, RxToken, TxToken};
 use smoltcp::time::Instant;
 use smoltcp::wire::{EthernetFrame, EthernetProtocol};
@@ -16,8 +18,10 @@ const MTU: usize = 1300;
 pub(super) struct Link {
     /// Where frames go. Frames are taken from any agent.
     pub agent: SocketAddr,
-    /// The datagram that makes an agent send this guest's frames here, and that it echoes.
-    pub attach: Vec<u8>,
+    /// What an agent echoes once it sends this guest's frames here.
+    attach: Vec<u8>,
+    /// `None` outside the cloud.
+    run: Option<Run>,
     /// The last agent to echo it.
     pub attached_to: Option<SocketAddr>,
     /// How many ARP frames have come in.
@@ -32,7 +36,34 @@ pub(super) struct Link {
 impl Link {
     pub fn of_vm(port: Uuid, host: SocketAddr) -> Self {
         let tag = port.as_bytes().to_vec();
-        Self::new(host, tag.clone(), tag, Medium::Ethernet)
+        // An earlier process may have had the same port.
+        let number = NonZeroU32::MIN | UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u32;
+        let run = Some(Run { number, is_booting: true, is_marked: false });
+        Self { run, ..Self::new(host, tag.clone(), tag, Medium::Ethernet) }
+    }
+
+    /// The datagram that makes that agent send this guest's frames here.
+    pub fn attach_to(&self, agent: SocketAddr) -> Vec<u8> {
+        let run = self.run_on(agent).into_iter().flat_map(Run::to_bytes);
+        self.attach.iter().copied().chain(run).collect()
+    }
+
+    pub fn move_to(&mut self, agent: SocketAddr) {
+        (self.run, self.agent) = (self.run_on(agent), agent);
+    }
+
+    pub fn end_boot(&mut self) {
+        self.run.iter_mut().for_each(|run| run.is_booting = false);
+    }
+
+    fn run_on(&self, agent: SocketAddr) -> Option<Run> {
+        let run = self.run?;
+        let number = run.number.checked_add(1).unwrap_or(NonZeroU32::MIN);
+        Some(if agent == self.agent {
+            run
+        } else {
+            Run { number, is_booting: false, is_marked: false }
+        })
     }
 
     pub fn of_outside(address: Ipv4Addr, gateway: SocketAddr) -> Self {
@@ -43,6 +74,7 @@ impl Link {
         Self {
             agent,
             attach,
+            run: None,
             attached_to: None,
             arp_frames: 0,
             outgoing: Vec::new(),
@@ -55,6 +87,10 @@ impl Link {
     pub fn accept(&mut self, datagram: &[u8], from: SocketAddr) {
         if datagram == self.attach {
             self.attached_to = Some(from);
+        } else if let Some(run) = &mut self.run
+            && let Some(mark) = VmDatagram::parse(datagram).and_then(|it| it.run)
+        {
+            run.is_marked |= mark.number == run.number;
         } else if let Some(frame) = datagram.strip_prefix(self.tag.as_slice()) {
             self.incoming.push_back(frame.to_vec());
             if self.medium == Medium::Ip {
@@ -102,8 +138,10 @@ impl TxToken for Sender<'_> {
     fn consume<R, F: FnOnce(&mut [u8]) -> R>(self, length: usize, fill: F) -> R {
         let Self(link) = self;
         let mut datagram = link.tag.clone();
-        datagram.resize(link.tag.len() + length, 0);
-        let result = fill(&mut datagram[link.tag.len()..]);
+        datagram.extend(link.run.into_iter().flat_map(Run::to_bytes));
+        let start = datagram.len();
+        datagram.resize(start + length, 0);
+        let result = fill(&mut datagram[start..]);
         link.outgoing.push(datagram);
         result
     }

@@ -85,7 +85,7 @@ impl Guest {
 
     /// Makes an agent send this guest's frames here: a moving VM plugs into its new host.
     pub async fn attach(&self, agent: SocketAddr) -> Result<()> {
-        let request = self.shared.stack.lock().link.attach.clone();
+        let request = self.shared.stack.lock().link.attach_to(agent);
         for _ in 0..TIMEOUT.div_duration_f32(RETRY) as u32 {
             self.shared.socket.send_to(&request, agent).await?;
             let echo =
@@ -99,7 +99,7 @@ impl Guest {
 
     /// Sends its frames to this host from now on: a moving VM resumes there.
     pub fn resume_on(&self, host: SocketAddr) {
-        self.shared.change(|stack| stack.link.agent = host);
+        self.shared.change(|stack| stack.link.move_to(host));
     }
 
     /// Its IP address.

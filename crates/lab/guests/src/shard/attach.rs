@@ -36,7 +36,7 @@ impl Shard {
         }
         self.attachments.unconfirmed.insert((vm, host));
         if self.attachments.unconfirmed.len() <= MAX_ATTACHES_PER_ROUND {
-            self.out.push(host, |out| out.extend_from_slice(&guest.tag));
+            self.out.push(host, |out| guest.write_attach(host, out));
         }
     }
 
@@ -44,7 +44,7 @@ impl Shard {
         let Attachments { unconfirmed, cursor } = &mut self.attachments;
         let round = unconfirmed.range(*cursor..).chain(unconfirmed.range(..*cursor));
         for &(vm, host) in round.take(MAX_ATTACHES_PER_ROUND) {
-            self.out.push(host, |out| out.extend_from_slice(&self.guests[vm].tag));
+            self.out.push(host, |out| self.guests[vm].write_attach(host, out));
             *cursor = (vm, host);
         }
     }

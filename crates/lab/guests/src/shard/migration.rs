@@ -89,6 +89,7 @@ impl Shard {
         move_state.recent.get_or_insert_default();
         if self.world.shard_map.shard_of_host(to) == self.index {
             move_state.destination = Some(to);
+            self.guests[vm].next_placement = self.world.placement(vm, change);
             self.attach(vm, to);
         }
     }
@@ -261,7 +262,7 @@ impl Shard {
         }
         self.oracle.stats.work.frames_sent += 1;
         self.out.push(guest.host, |out| {
-            out.extend_from_slice(&guest.tag);
+            guest.write_prefix(out);
             ethernet::write_announcement(out, guest.mac);
         });
         if let Some(gap) = ANNOUNCE_GAPS.get(usize::from(nth)) {

@@ -70,7 +70,7 @@ impl Shard {
         if guest.state == State::Running {
             self.oracle.stats.work.frames_sent += 1;
             self.out.push(guest.host, |out| {
-                out.extend_from_slice(&guest.tag);
+                guest.write_prefix(out);
                 ethernet::write_header(out, [0xff; 6], guest.mac);
                 dhcp::write_renewal(out, transaction, guest.mac, guest.address);
             });

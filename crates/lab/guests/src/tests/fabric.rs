@@ -197,6 +197,10 @@ impl<'a> Fabric<'a> {
     fn take(&mut self, shard: u32, agent: HostIx, mut bytes: Vec<u8>, now: Time) {
         let is_host = agent < self.world.plan.spec.fleet.hosts;
         assert!(!is_host || shard == self.world.shard_map.shard_of_host(agent), "played from afar");
+        if is_host {
+            // Its run.
+            bytes.drain(16..28);
+        }
         if is_host && bytes.get(28..30) == Some(&[0x80, 0x35]) {
             return (self.on_announcement)(now, agent, &bytes[16..]);
         } else if is_host && bytes.get(28..30) == Some(&[8, 6]) {

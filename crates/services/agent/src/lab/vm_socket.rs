@@ -50,18 +50,17 @@ impl VmSocket {
         self.socket.rings.as_mut()
     }
 
-    /// Notes where a VM is, and gives its port if the datagram has a frame after the tag.
-    pub fn accept(&mut self, from: SocketAddr, datagram: &[u8]) -> Option<ObjectRef> {
-        let Some(VmDatagram { port, frame }) = VmDatagram::parse(datagram) else {
+    /// Notes where a VM is, and answers if it attaches.
+    pub fn accept<'a>(&mut self, from: SocketAddr, bytes: &'a [u8]) -> Option<VmDatagram<'a>> {
+        let Some(datagram) = VmDatagram::parse(bytes) else {
             self.socket.losses_mut().malformed += 1;
             return None;
         };
-        self.changed |= self.attached.set(port.uuid(), from);
-        if frame.is_empty() {
-            self.socket.send(from, &[datagram]);
-            return None;
+        self.changed |= self.attached.set(datagram.port.uuid(), from);
+        if datagram.frame.is_empty() {
+            self.socket.send(from, &[datagram.port.uuid().as_bytes()]);
         }
-        Some(port)
+        Some(datagram)
     }
 
     /// Notes that a port has come to this host or left it, and forgets those that left long ago.
