@@ -3,7 +3,7 @@
 use std::{process::ExitCode, thread, time::Instant};
 
 use clap::{Parser, ValueEnum};
-use meshgate_sim::{Complication, Coverage, FIRST_FOCUSED_SEED, Harm};
+use meshgate_sim::{Complication, Coverage, Harm, Kind};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -12,15 +12,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// Meshgate's deterministic simulator.
 #[derive(Parser)]
 struct Args {
-    /// The first seed. Focused seeds begin at 1000000000000, which is added to a smaller number for them
+    /// The first seed of each kind, counted from where that kind begins. A whole seed runs only its own kind
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// How many seeds of each kind to run
-    #[arg(long, default_value_t = 10_000)]
+    #[arg(long, default_value_t = 2_500)]
     seeds: u64,
-    /// Run only seeds of this kind [default: both, or only focused ones if the first seed is focused]
-    #[arg(long)]
-    kind: Option<Kind>,
+    /// Run only seeds of these kinds [default: all]
+    #[arg(long, value_delimiter = ',')]
+    kind: Vec<Kind>,
     /// Run only this seed, and print what happens
     #[arg(long, conflicts_with_all = ["first", "seeds", "kind"])]
     trace: Option<u64>,
@@ -30,7 +30,7 @@ struct Args {
     /// Leave all complications out
     #[arg(long, conflicts_with = "without")]
     plain: bool,
-    /// Stop after this many failures
+    /// Stop after this many wrong answers or late changes
     #[arg(long, default_value_t = 100)]
     failures: usize,
     /// How many seeds run at a time [default: one for each core]
@@ -38,29 +38,19 @@ struct Args {
     threads: Option<usize>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
-enum Kind {
-    /// Several tenants, and every kind of change and fault
-    Ordinary,
-    /// One or two VMs that move often, while faults strike their hosts
-    Focused,
-}
-
-impl Kind {
-    fn of(seed: u64) -> Self {
-        if seed < FIRST_FOCUSED_SEED { Self::Ordinary } else { Self::Focused }
-    }
-}
-
 impl Args {
-    /// The two kinds take turns, so that a sweep that stops early has tried both.
+    /// The kinds take turns, so that a sweep that stops early has tried them all.
     fn seeds(&self) -> impl Iterator<Item = u64> + Send {
         let (first, count) = self.trace.map_or((self.first, self.seeds), |seed| (seed, 1));
-        let kind = self.trace.map(Kind::of).or(self.kind);
-        let twin = |seed| (seed < FIRST_FOCUSED_SEED).then(|| seed + FIRST_FOCUSED_SEED);
-        let both =
-            (first..first.saturating_add(count)).flat_map(move |seed| [Some(seed), twin(seed)]);
-        both.flatten().filter(move |&seed| kind.is_none_or(|kind| kind == Kind::of(seed)))
+        let own = Kind::of(first);
+        let kinds = match &self.kind[..] {
+            [] if self.trace.is_some() || own != Kind::Ordinary => vec![own],
+            [] => Kind::value_variants().into(),
+            kinds => kinds.into(),
+        };
+        let first = first - own.first_seed();
+        let of_each = move |at| Vec::from_iter(kinds.iter().map(|kind| kind.first_seed() + at));
+        (first..first.saturating_add(count)).flat_map(of_each)
     }
 }
 
@@ -73,29 +63,43 @@ struct Sweep {
 }
 
 impl Sweep {
-    fn print_summary(&self) {
-        println!("kind        seeds  wrong answers  late changes  lost connections");
-        for (kind, name) in [(Kind::Ordinary, "ordinary"), (Kind::Focused, "focused")] {
+    /// The failures of which not one is allowed.
+    fn errors(&self) -> usize {
+        self.failed.iter().filter(|(_, harm)| *harm != Harm::LostConnection).count()
+    }
+
+    /// Returns whether every kind is within its ceiling of lost connections.
+    fn print_summary(&self) -> bool {
+        println!(
+            "kind                 seeds  wrong answers  late changes  lost connections  at most"
+        );
+        let mut is_within = true;
+        for &kind in Kind::value_variants() {
             let failed = || self.failed.iter().filter(|(seed, _)| Kind::of(*seed) == kind);
             let [wrong, late, lost] = [Harm::WrongAnswer, Harm::LateChange, Harm::LostConnection]
-                .map(|harm| failed().filter(|(_, it)| *it == harm).count());
+                .map(|harm| failed().filter(|(_, it)| *it == harm).count() as u64);
             let clean = self.clean.iter().filter(|&&seed| Kind::of(seed) == kind).count();
-            let seeds = clean + failed().count();
-            println!("{name:8} {seeds:8} {wrong:14} {late:13} {lost:17}");
+            let seeds = (clean + failed().count()) as u64;
+            let (name, most) =
+                (kind.to_possible_value().unwrap_or_default(), kind.most_lost(seeds));
+            if seeds > 0 {
+                println!(
+                    "{:17} {seeds:8} {wrong:14} {late:13} {lost:17} {most:8}",
+                    name.get_name()
+                );
+            }
+            is_within &= lost <= most;
         }
+        is_within
     }
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    if args.kind == Some(Kind::Ordinary) && Kind::of(args.first) == Kind::Focused {
-        eprintln!("Ordinary seeds end at {FIRST_FOCUSED_SEED}. Give a smaller --first.");
-        return ExitCode::FAILURE;
-    }
     let (seeds, sweep, began) =
         (Mutex::new(args.seeds()), Mutex::new(Sweep::default()), Instant::now());
     let without = if args.plain { Complication::value_variants() } else { &args.without };
-    let next = || seeds.lock().next().filter(|_| sweep.lock().failed.len() < args.failures);
+    let next = || seeds.lock().next().filter(|_| sweep.lock().errors() < args.failures);
     let explore = || {
         while let Some(seed) = next() {
             let outcome = meshgate_sim::run_without(without, seed, args.trace.is_some());
@@ -120,14 +124,15 @@ fn main() -> ExitCode {
     let sweep = sweep.into_inner();
     let (clean, failed) = (sweep.clean.len(), sweep.failed.len());
     println!("{}", sweep.coverage);
-    sweep.print_summary();
+    let is_within = sweep.print_summary();
     let first = args.trace.unwrap_or(args.first);
     println!("{clean} seeds clean and {failed} failed, from {first}, in {:.0?}", began.elapsed());
-    if failed >= args.failures {
+    if sweep.errors() >= args.failures {
         println!("The sweep stopped there. To go further, raise --failures.");
     }
     if failed > 0 && args.trace.is_none() {
         println!("To see one happen: make explore ARGS='--trace SEED'");
     }
-    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let has_passed = failed == 0 || args.trace.is_none() && sweep.errors() == 0 && is_within;
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,10 +1,11 @@
 //! The seeds that every commit must pass. `make explore` runs many more.
 #![allow(clippy::panic, reason = "tests")]
 
-use meshgate_sim::{Coverage, FIRST_FOCUSED_SEED, FIRST_TWO_ROUTER_SEED, Harm, Summary};
+use meshgate_sim::{Coverage, Harm, Kind, Summary};
 
 const SEEDS: u64 = 300;
-const FOCUSED_SEEDS: usize = 1_500;
+const FOCUSED_SEEDS: u64 = 1_500;
+const SEEDS_OF_OTHER_KINDS: u64 = 100;
 
 fn run(seed: u64) -> Summary {
     meshgate_sim::run(seed, false).unwrap_or_else(|violation| {
@@ -46,14 +47,36 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
     }
 }
 
-/// These aim all moves and faults at one or two VMs. They may lose a connection, since a flow is dropped
-/// when two faults hide its translation, but none may give a wrong answer.
+/// These may lose a connection now and then, since a flow is dropped when two faults hide its translation,
+/// but none may give a wrong answer.
+fn sweep(kind: Kind, seeds: u64) -> Coverage {
+    let (mut lost, mut coverage) = (Vec::new(), Coverage::default());
+    for seed in kind.first_seed()..kind.first_seed() + seeds {
+        match meshgate_sim::run(seed, false) {
+            Ok(summary) => coverage.merge(&summary.coverage),
+            Err(violation) if violation.harm() == Harm::LostConnection => lost.push(seed),
+            Err(violation) => panic!("{violation}: see `make explore ARGS='--trace {seed}'`"),
+        }
+    }
+    assert!(lost.len() as u64 <= kind.most_lost(seeds), "too many lose a connection: {lost:?}");
+    coverage
+}
+
 #[test]
 fn focused_seeds_give_no_wrong_answer() {
-    for seed in (FIRST_FOCUSED_SEED..).take(FOCUSED_SEEDS) {
-        let violation = meshgate_sim::run(seed, false).err();
-        let violation = violation.filter(|it| it.harm() != Harm::LostConnection);
-        assert!(violation.is_none(), "{violation:?}: see `make explore ARGS='--trace {seed}'`");
+    sweep(Kind::Focused, FOCUSED_SEEDS);
+}
+
+#[test]
+fn seeds_of_the_other_kinds_give_no_wrong_answer() {
+    let mut coverage = Coverage::default();
+    for &kind in
+        <Kind as clap::ValueEnum>::value_variants().iter().filter(|&&it| it > Kind::Focused)
+    {
+        coverage.merge(&sweep(kind, SEEDS_OF_OTHER_KINDS));
+    }
+    for case in ["fault: lagging streams", "guest: runs on without its binding"] {
+        assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
 }
 

@@ -178,3 +178,23 @@ pub fn add_lagging_island(
         }
     }
 }
+
+/// In half the runs an agent is killed a few hundred times, each time just after it has started.
+pub fn add_crash_loop(
+    fleet: Fleet,
+    faults: &mut Vec<Episode>,
+    storm_ends: Now,
+    random: &mut SmallRng,
+) {
+    let fault = Fault::Kill(Node::Agent(random.random_range(fleet.agents())), Damage::None);
+    let mut start = random.random_range(STORM_BEGINS..storm_ends);
+    let (others, longest_life) = (faults.len(), random.among([2, 2, 20]));
+    for _ in 0..random.among([0, 250]) {
+        let during = start..start + random.millis(1..3);
+        start = during.end + random.millis(1..longest_life);
+        let episode = Episode { fault: fault.clone(), during };
+        if start < storm_ends && !faults[..others].iter().any(|it| episode.clashes_with(it)) {
+            faults.push(episode);
+        }
+    }
+}

@@ -56,10 +56,8 @@ impl State {
 #[derive(Debug, Default)]
 pub struct History {
     states: BTreeMap<TenantId, Vec<State>>,
-    /// Ports with a binding that a client has asked to delete. No other port may become unbound.
-    pub binding_deletions: BTreeSet<ObjectRef>,
-    /// Tenants that have asked to remove their router's gateway. No other may lose its NAT ranges.
-    pub gateway_removals: BTreeSet<TenantId>,
+    /// Tenants that have asked to remove their router's gateway, or a binding. No other may lose its NAT ranges.
+    pub range_removals: BTreeSet<TenantId>,
 }
 
 impl History {

@@ -11,8 +11,8 @@ use crate::{
 };
 
 /// The most by which a guest's first frame is ahead of its RARP. QEMU announces a guest as it
-/// resumes it, then 50 ms and 200 ms later. So this allows for two lost RARPs and a late third.
-const LONGEST_OVERTAKING_MS: u64 = 250;
+/// resumes it, and four more times within 800 ms. So this allows for the loss of all but the last.
+const LONGEST_OVERTAKING_MS: u64 = 800;
 /// A guest that has said nothing for this long after its device was made is announced all the same.
 const LONGEST_SILENCE_MS: u64 = 1_000;
 /// How many of the latest closed connections' sockets a guest takes at once, at most.
@@ -93,10 +93,7 @@ impl Guests {
     pub(super) fn resume(&mut self, id: ObjectRef, history: &History, io: &mut Io) {
         let (Some(vm), Some(port)) = (self.vms.get_mut(&id), history.port(id)) else { return };
         let rarp = Rarp { port: id, mac: port.mac, host: vm.host };
-        // A DHCP client that restarts in those very milliseconds is not modelled.
-        let is_late = self.fleet.has(Complication::LateRarps)
-            && !vm.needs_lease
-            && !io.random.random::<bool>();
+        let is_late = self.fleet.has(Complication::LateRarps) && !io.random.random::<bool>();
         if self.fleet.has(Complication::EarlyDevices) {
             self.follow_ups.push((io.random.millis(0..100), id, GuestAction::ShowDevice));
         }

@@ -42,6 +42,8 @@ pub struct Guests {
     pub sent: Vec<Sent>,
     /// What guests will do later, each after its delay.
     pub follow_ups: Vec<(Duration, ObjectRef, GuestAction)>,
+    /// Guests that have just lost their bindings, each with the host on which it runs on.
+    pub strays: Vec<(ObjectRef, usize)>,
 }
 
 impl Guests {
@@ -53,6 +55,7 @@ impl Guests {
             connections: Vec::new(),
             sent: Vec::new(),
             follow_ups: Vec::new(),
+            strays: Vec::new(),
         }
     }
 
@@ -65,8 +68,7 @@ impl Guests {
             (vm.is_running, vm.stopped_at) = (false, io.now);
         }
         for (id, port) in state.ports() {
-            self.destroy_if_unbound(ObjectRef { tenant, id }, port, history);
-            if self.vms.get(&ObjectRef { tenant, id }).is_some_and(|vm| vm.is_destroyed) {
+            if self.is_adrift(ObjectRef { tenant, id }, port, history, io) {
                 continue;
             }
             let Some(recorded) = port.binding else { continue };
@@ -112,22 +114,23 @@ impl Guests {
         }
     }
 
-    /// A rollback that loses a race with an activation deletes the active binding. Another request
-    /// in the same change may bind the port again, and then only its history shows the gap.
-    /// That history is written by the code under test, so a gap alone must not end the checks.
-    fn destroy_if_unbound(&mut self, id: ObjectRef, port: &Port, history: &History) {
-        if !history.binding_deletions.contains(&id) {
-            return;
+    /// Whether the guest runs on where it is, although the store has it nowhere, or a restore has it elsewhere.
+    fn is_adrift(&mut self, id: ObjectRef, port: &Port, history: &History, io: &mut Io) -> bool {
+        let Some(vm) = self.vms.get_mut(&id).filter(|vm| vm.is_running) else { return false };
+        let is_restore = matches!(history.since(id.tenant, Version::ZERO), [.., before, now]
+            if before.version.epoch() != now.version.epoch());
+        let is_elsewhere = |it: &Binding| Fleet::agent_at(it.host.tunnel) != vm.host;
+        let may_stay = self.fleet.kind.is_adrift() && vm.migrated_to.is_none();
+        if is_restore && may_stay && io.random.random() {
+            vm.ignores = port.binding.filter(is_elsewhere);
         }
-        let [.., before, now] = history.since(id.tenant, Version::ZERO) else { return };
-        let was = before.port(id.id).and_then(|port| port.binding);
-        let earlier = port.detail.iter().flat_map(|detail| &detail.previous);
-        let is_kept = was.is_none_or(|was| port.binding.iter().chain(earlier).any(|b| *b == was));
-        let is_restore = before.version.epoch() != now.version.epoch();
-        let is_gone = port.binding.is_none() || !is_kept && !is_restore;
-        let Some(vm) = self.vms.get_mut(&id).filter(|_| is_gone) else { return };
-        (vm.is_running, vm.is_destroyed) = (false, true);
-        self.close_all(id);
+        let is_adrift = port.binding.is_none() || port.binding == vm.ignores;
+        if is_adrift && !vm.is_adrift {
+            self.strays.push((id, vm.host));
+        }
+        vm.is_adrift = is_adrift;
+        vm.ignores.take_if(|_| !is_adrift);
+        is_adrift
     }
 
     fn close_all(&mut self, id: ObjectRef) {
@@ -146,7 +149,8 @@ impl Guests {
         io: &mut Io,
     ) -> Option<()> {
         let (port, version) = (history.port(id)?, history.latest(id.tenant)?.version);
-        let (vm, to) = (self.vms.get_mut(&id).filter(|vm| vm.is_running)?, pending(port, version)?);
+        let vm = self.vms.get_mut(&id).filter(|vm| vm.is_running && !vm.is_adrift)?;
+        let to = pending(port, version)?;
         let host = Fleet::agent_at(to.host.tunnel);
         match (step, vm.migrated_to) {
             // A guest that has booted here has not just migrated.
@@ -239,6 +243,11 @@ impl Guests {
         self.vms.iter().filter(|(_, vm)| vm.is_running).map(|(&port, _)| port).collect()
     }
 
+    /// Whether it runs on a host that the store has bound or prepared.
+    pub fn is_bound(&self, party: Party) -> bool {
+        party.and_then(|vm| self.vms.get(&vm)).is_none_or(|vm| !vm.is_adrift)
+    }
+
     pub fn host_of(&self, vm: ObjectRef, now: Now) -> Option<usize> {
         self.vms.get(&vm).filter(|vm| vm.is_running).map(|vm| vm.place(now))
     }
@@ -305,12 +314,16 @@ impl Guests {
         vm.booted.filter(|&(_, generation)| generation == vm.generation).map(|(at, _)| at)
     }
 
-    pub fn seek_leases(&self, history: &History, io: &mut Io) {
-        for (&id, vm) in self.vms.iter().filter(|(_, vm)| vm.is_running && vm.needs_lease) {
-            let Some(port) = history.port(id) else { continue };
+    pub fn seek_leases(&mut self, history: &History, io: &mut Io) {
+        for id in self.vms() {
+            let vm = self.vms.get(&id).filter(|vm| vm.needs_lease);
+            let Some((vm, port)) = vm.zip(history.port(id)) else { continue };
             let host = vm.place(io.now);
             let device = vm.taps.find(host, false);
             io.send(Node::Agent(host), Message::FromVm(id, discover(port.mac), device));
+            if vm.taps.state(host) == Some(Use::Unannounced) {
+                self.overtake_rarp(id, io);
+            }
         }
     }
 

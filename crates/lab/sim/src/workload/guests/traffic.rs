@@ -182,7 +182,12 @@ impl Guests {
         let Some((state, port)) = history.latest(vm.tenant).zip(history.port(vm)) else {
             return Vec::new();
         };
-        let runs = |id| self.vms.get(&ObjectRef { id, ..vm }).is_some_and(|vm| vm.is_running);
+        let runs = |id| {
+            self.vms.get(&ObjectRef { id, ..vm }).is_some_and(|vm| vm.is_running && !vm.is_adrift)
+        };
+        if !runs(vm.id) {
+            return Vec::new();
+        }
         let others = state.ports().filter(|(id, _)| *id != vm.id && runs(*id));
         let private = others.take(2).filter_map(|(_, port)| address_of(port));
         let outward = private.chain(state.is_external().then_some(OUTSIDE_SERVER));

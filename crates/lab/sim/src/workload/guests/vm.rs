@@ -33,8 +33,10 @@ pub struct Vm {
     /// When it last stopped. A restore may bring its port back, but not its connections.
     pub stopped_at: Now,
     pub is_running: bool,
-    /// Its port was unbound, which says that the VM is gone. It never runs again.
-    pub is_destroyed: bool,
+    /// It runs on without a binding on its host.
+    pub is_adrift: bool,
+    /// The binding that a restore has brought back, and that it has not followed.
+    pub ignores: Option<Binding>,
     /// The version that last moved it.
     pub moved_at: Version,
     /// Its tenant's version when one of its hosts last lost a disk.

@@ -1,0 +1,88 @@
+//! The kinds of seed. Each has a range of its own, so a seed's number says what it does.
+
+use clap::ValueEnum;
+
+/// Seeds from here on hunt for wrong translations. Those need several faults to meet on one VM, so
+/// these runs have one tenant with one or two VMs, which move often and talk mostly to the outside.
+pub const FIRST_FOCUSED_SEED: u64 = 1_000_000_000_000;
+
+/// What a range of seeds aims at.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum Kind {
+    /// Several tenants, and every kind of change and fault
+    Ordinary,
+    /// One or two VMs that move often, while faults strike their hosts
+    Focused,
+    /// Focused, with a second router that has a gateway on the subnets
+    TwoRouters,
+    /// Focused, and an island's config comes late but steadily, or in a backlog with nothing behind it
+    Lagging,
+    /// Lagging, with more moves, and guests that always reboot and reuse their sockets
+    Restless,
+    /// Focused, with emulated VMs
+    Emulated,
+    /// Restless, with emulated VMs
+    RestlessEmulated,
+    /// Focused, with crash loops, and guests that run on while they are unbound or a restore has them elsewhere
+    Adrift,
+    /// Ordinary, with emulated VMs, lagging streams, crash loops and such guests
+    Mixed,
+}
+
+impl Kind {
+    /// That of the range which has this seed.
+    pub fn of(seed: u64) -> Self {
+        let kinds = Self::value_variants().iter();
+        kinds.copied().rfind(|kind| kind.first_seed() <= seed).unwrap_or(Self::Ordinary)
+    }
+
+    /// Where its range begins.
+    pub fn first_seed(self) -> u64 {
+        let halves = match self {
+            Self::Ordinary => 0,
+            Self::Focused => 2,
+            Self::TwoRouters => 3,
+            Self::Lagging => 4,
+            Self::Restless => 5,
+            Self::Emulated => 6,
+            Self::RestlessEmulated => 7,
+            Self::Adrift => 8,
+            Self::Mixed => 10,
+        };
+        halves * FIRST_FOCUSED_SEED / 2
+    }
+
+    /// The most of `seeds` runs that may lose a connection. Several faults on one VM can hide a translation,
+    /// and its flow is then dropped. Each rate is about one and a half times what was measured, and the
+    /// rest allows for chance in a small sweep.
+    pub fn most_lost(self, seeds: u64) -> u64 {
+        let per_100_000 = match self {
+            Self::Ordinary => 30,
+            Self::Mixed => 150,
+            Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated => 450,
+            Self::Restless | Self::RestlessEmulated | Self::Adrift => 900,
+        };
+        let expected = seeds * per_100_000 / 100_000;
+        expected + 2 * expected.isqrt() + 2
+    }
+
+    pub(crate) fn is_focused(self) -> bool {
+        !matches!(self, Self::Ordinary | Self::Mixed)
+    }
+
+    pub(crate) fn is_lagging(self) -> bool {
+        self.is_restless() || matches!(self, Self::Lagging | Self::Mixed)
+    }
+
+    pub(crate) fn is_restless(self) -> bool {
+        matches!(self, Self::Restless | Self::RestlessEmulated)
+    }
+
+    pub(crate) fn is_emulated(self) -> bool {
+        matches!(self, Self::Emulated | Self::RestlessEmulated | Self::Mixed)
+    }
+
+    pub(crate) fn is_adrift(self) -> bool {
+        matches!(self, Self::Adrift | Self::Mixed)
+    }
+}
