@@ -63,7 +63,7 @@ explore: ## Run the simulator on 2,500 seeds of each of its nine kinds; ARGS='--
 	$(CARGO) run --profile explore -p meshgate-sim -- $(ARGS)
 
 model: ## Search a model of the rules for connection state, with all rules and without each
-	$(CARGO) run --release -p meshgate-modelcheck -- safety
+	$(CARGO) run --release -p meshgate-modelcheck -- safety $(ARGS)
 	$(CARGO) run --release -p meshgate-modelcheck -- rules
 
 mutants: bin/etcd $(if $(ARGS),,planted) ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some

@@ -5,7 +5,7 @@
 
 use crate::{
     flows::{Flow, Flows, Port},
-    store::Rank,
+    store::{Generation, Rank},
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -18,6 +18,8 @@ pub struct Gateways {
     pub fence: Rank,
     /// No later range has carried a connection.
     pub used: Port,
+    /// No later binding has sent a packet.
+    pub used_up_to: Generation,
 }
 
 impl Gateways {
@@ -33,8 +35,8 @@ impl Gateways {
         self.used = self.used.max(flow.port);
     }
 
-    /// They can no longer vouch for any range up to the `newest`.
-    pub fn rebooted(newest: Port) -> Self {
-        Self { has_gap: true, used: newest, ..Self::default() }
+    /// They can no longer vouch for any range or binding up to these.
+    pub fn rebooted(used: Port, used_up_to: Generation) -> Self {
+        Self { has_gap: true, used, used_up_to, ..Self::default() }
     }
 }

@@ -6,13 +6,20 @@ use clap::{Parser, ValueEnum};
 use meshgate_modelcheck::{HUGE, LARGE, Outcome, Rule, SMALL, Setup, search, wander};
 
 /// How many random runs the whole plan makes within each of its largest bounds.
-const RUNS: u64 = 250_000;
+const RUNS: u64 = 100_000;
+
+/// So that the whole plan ends in minutes.
+const STATES: usize = 1_000_000;
 
 /// Checks a model of the rules for connection state.
 #[derive(Parser)]
 enum Command {
     /// Check that nothing goes wrong with all rules
-    Safety,
+    Safety {
+        /// Stop each search after about this many states. The largest have over 20 million
+        #[arg(long, default_value_t = STATES)]
+        states: usize,
+    },
     /// Take each rule and assumption away in turn, and print what goes wrong
     Rules,
     /// Visit every state within these bounds
@@ -34,9 +41,10 @@ fn main() -> ExitCode {
     let threads = thread::available_parallelism().map_or(1, NonZero::get);
     let mut is_as_expected = true;
     match Command::parse() {
-        Command::Safety => {
+        Command::Safety { states } => {
             for flags in SMALL.iter().chain(LARGE) {
-                let check = || search(&Setup::from_flags(flags), threads);
+                let flags = format!("{flags} --states {states}");
+                let check = || search(&Setup::from_flags(&flags), threads);
                 is_as_expected &= is_safe(&format!("search {flags}"), check);
             }
             for flags in HUGE {

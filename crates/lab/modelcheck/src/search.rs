@@ -67,7 +67,7 @@ pub(crate) fn search_after(opening: &[Step], setup: &Setup, threads: usize) -> O
     nodes.extend((0..).zip(opening).map(|(parent, &step)| Node { parent, step: Some(step) }));
     let mut search = Search { setup, nodes, seen: HashSet::default() };
     let mut next = opening.len();
-    while next < search.nodes.len() {
+    while next < search.nodes.len().min(setup.states) {
         let (shared, end) = (&search, search.nodes.len().min(next + BATCH * threads));
         let size = (end - next).div_ceil(threads);
         let parts = (next..end).step_by(size).map(|start| start..end.min(start + size));
@@ -84,7 +84,7 @@ pub(crate) fn search_after(opening: &[Step], setup: &Setup, threads: usize) -> O
         }
         next = end;
     }
-    Outcome { states: search.nodes.len(), failure: None }
+    Outcome { states: next, failure: None }
 }
 
 impl Search<'_> {

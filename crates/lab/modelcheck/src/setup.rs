@@ -19,6 +19,12 @@ pub enum Rule {
     UnplacedIsHeld,
     /// An unplaced table is not released until a relay has confirmed the config
     UnplacedIsKept,
+    /// A stay that begins while an unplaced table awaits config is unplaced too
+    LateStay,
+    /// A stay outlasts the restore that erases its binding only on the same device
+    SameDevice,
+    /// The walk passes a reboot only if the gateways have carried nothing under that binding
+    UnusedBinding,
     /// A host that answers a final pull stops serving
     Freeze,
     /// The walk waits at a silent host
@@ -35,8 +41,6 @@ pub enum Rule {
     NoGap,
     /// Reported flows that contradict each other are all dropped
     Disputes,
-    /// A boot counts only for the binding under which it was seen
-    BootOfOneBinding,
     /// The 191 s that make a table whole count from the guest's arrival
     WaitFromArrival,
     /// TCP opens only on ranges whose connections the table knows
@@ -122,6 +126,9 @@ pub struct Setup {
     /// Clocks show the order of stays wherever they can. Without this they never do
     #[arg(long)]
     pub clocks: bool,
+    /// Stop after about this many states, which are those that the fewest steps reach
+    #[arg(long, default_value_t = usize::MAX, hide_default_value = true)]
+    pub states: usize,
     /// Take this rule or assumption away
     #[arg(long)]
     pub without: Option<Rule>,

@@ -25,6 +25,11 @@ impl Generation {
     pub const FIRST: Self = Self(1);
     pub const MAX: Self = Self(u8::MAX);
 
+    /// Of a prepared binding: what its old host gets after a rollback.
+    pub fn rolled_back(self) -> Self {
+        Self(self.0 + 1)
+    }
+
     pub fn epoch(self) -> Epoch {
         self.0 >> 4
     }
@@ -87,6 +92,11 @@ impl Config {
         self.bindings.iter().chain(&self.prepared).any(|it| it.host == host)
     }
 
+    /// Whether the active binding is that host's first, and not the port's.
+    pub fn is_first_visit(&self, host: HostId) -> bool {
+        self.bindings.len() > 1 && self.bindings[1..].iter().all(|it| it.host != host)
+    }
+
     fn succeed(&mut self, host: HostId, generation: Generation) {
         self.bindings.insert(0, Binding { host, generation, is_abandoned: false });
     }
@@ -125,6 +135,12 @@ impl Store {
 
     pub fn has_named(&self, host: HostId) -> bool {
         host == 0 || self.0.contains(&Write::Prepare(host)) || self.0.contains(&Write::Bind(host))
+    }
+
+    /// No binding so far is later than this.
+    pub fn newest_generation(&self) -> Generation {
+        let config = self.latest();
+        config.prepared.unwrap_or(config.binding()).generation
     }
 
     /// The newest range that has ever been granted. None is granted twice.

@@ -48,16 +48,20 @@ impl Rule {
     /// The search that shows why it is there.
     pub fn witness(self) -> Witness {
         let flags = match self {
-            Self::NewDevice | Self::UnplacedWaits | Self::BootOfOneBinding | Self::Consent => {
+            Self::NewDevice | Self::UnplacedWaits | Self::Consent => {
                 "--writes 2 --moves 2 --connections 1"
             }
             Self::UnplacedIsHeld => "--writes 2 --moves 3 --connections 1",
+            Self::LateStay => "--writes 4 --moves 2",
+            Self::SameDevice => "--writes 3 --moves 3 --faults 1 --only restore",
+            Self::UnusedBinding => "--writes 1 --moves 1 --faults 1 --only reboot",
             Self::Freeze | Self::SilentHost | Self::Fence => "--writes 1 --moves 1",
             Self::ForgottenStays | Self::LostTable => "--faults 1",
             Self::Restore => "--writes 2 --moves 1 --faults 1 --only restore --connections 1",
-            Self::WholeTable | Self::TrueBoot => "--moves 1",
+            Self::WholeTable => "--moves 1",
+            Self::TrueBoot => "--moves 1 --faults 1",
             Self::NoGap => "--faults 2",
-            Self::Disputes => "--moves 1 --faults 1",
+            Self::Disputes => "--moves 1 --faults 2",
             Self::WaitFromArrival => "--writes 1 --moves 1 --faults 1 --only wait",
             Self::KnownRanges | Self::UnusedSpare => "--protocol tcp --moves 2",
             Self::DistrustSpare => {
@@ -90,6 +94,24 @@ impl Rule {
         let boot_away = [write(Bind(1), 1, 1), boot_on(1)].concat();
         match self {
             Self::UnplacedIsHeld => vec![boot_on(0), boot_away],
+            Self::LateStay => vec![
+                vec![Store(Bind(1)), Store(Bind(0))],
+                write(Bind(1), 1, 3),
+                boot_on(1),
+                on(1, &[send(0)]),
+                vec![Store(Bind(0))],
+                boot_on(0),
+                on(0, &[send(1)]),
+            ],
+            Self::SameDevice => {
+                vec![
+                    boot_away,
+                    on(1, &[send(0)]),
+                    write(Restore(0), 0, 2),
+                    boot_on(0),
+                    on(0, &[send(1)]),
+                ]
+            }
             Self::DistrustSpare => vec![
                 on(0, &[send(0), LoseTables, Attach]),
                 write(Prepare(1), 1, 1),

@@ -25,8 +25,8 @@ impl Attachment {
     }
 
     /// A boot counts only for the binding under which the guest sent its first frame.
-    pub fn check_boot(&mut self, stay: Stay, cx: &Context) {
-        let is_due = stay.guest == Guest::Seen && cx.setup.has(Rule::BootOfOneBinding);
+    pub fn check_boot(&mut self, stay: Stay) {
+        let is_due = stay.guest == Guest::Seen;
         self.boot_under.take_if(|&mut under| is_due && under != stay.generation);
     }
 
@@ -80,8 +80,10 @@ impl Host {
 
     /// Whether a frame from the device that it has would change anything.
     pub fn awaits_frame(&self, cx: &Context) -> bool {
-        let may_meet = self.own.stay.is_some() && self.own.frozen_for().is_none();
+        let may_meet =
+            self.own.stay.is_some() && self.own.frozen_for().is_none() && !self.own.has_orphan();
         self.attachment.may_show_boot
+            || self.is_orphan_bound(cx)
             || self.incoming(cx).is_some_and(|to| self.own.fence() < to.generation)
             || may_meet && self.attachment.device.is_some_and(|device| !self.has_met(device, cx))
     }
@@ -99,20 +101,23 @@ impl Host {
 
     pub fn may_prove_boot(&self, cx: &Context) -> bool {
         self.attachment.boot_under.is_some()
-            && self.bound(cx).is_some_and(|it| it.guest == Guest::Seen)
+            && self.active(cx).is_some_and(|it| it.guest == Guest::Seen)
     }
 
     /// No RARP has followed the first frame.
     pub fn prove_boot(&mut self) {
         self.attachment.cancel_boot();
         if let Some(stay) = &mut self.own.stay {
+            self.own.aside.iter().rev().for_each(|earlier| stay.import(earlier.table));
             stay.knowledge = stay.knowledge.with(Knowledge::BOOTED);
         }
     }
 
     /// Returns the stay that the guest is now in.
     fn meet_guest(&mut self, guest: Guest, cx: &Context) -> Option<&mut Stay> {
-        let stay = self.own.stay.filter(|_| self.own.frozen_for().is_none())?;
+        self.adopt_orphan(cx);
+        let stay =
+            self.own.stay.filter(|_| self.own.frozen_for().is_none() && !self.own.has_orphan())?;
         let device = self.attachment.device;
         let is_other = device != stay.device && cx.setup.has(Rule::NewDevice);
         let is_new = match stay.guest {

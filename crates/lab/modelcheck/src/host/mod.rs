@@ -53,7 +53,7 @@ pub enum Silence {
     Short,
     /// For 500 ms. The port becomes active without what is missing.
     Overdue,
-    /// For five minutes. What is missing is given up.
+    /// For two hours. What is missing is given up.
     Final,
 }
 
@@ -65,7 +65,8 @@ impl Host {
     /// The stay, if the port is bound here.
     pub fn bound(&self, cx: &Context) -> Option<Stay> {
         let binding = self.unrecorded(cx).unwrap_or(cx.config.binding());
-        self.own.stay.filter(|_| binding.host == cx.me && binding.generation >= self.own.fence())
+        let stay = self.own.stay.filter(|_| !self.own.has_orphan());
+        stay.filter(|_| binding.host == cx.me && binding.generation >= self.own.fence())
     }
 
     /// The stay, if its packets are forwarded.
@@ -79,7 +80,9 @@ impl Host {
         if self.is_unconfirmed && cx.config.names(cx.me) {
             let up_to = self.own.forgotten.up_to.max(cx.config.binding().generation);
             let prepared = cx.config.pending().map_or(Generation::NONE, |to| to.generation);
-            self.own.forgotten = Forgotten { up_to, prepared };
+            let Forgotten { up_to: before, was_last_unused, .. } = self.own.forgotten;
+            let was_last_unused = was_last_unused && up_to == before;
+            self.own.forgotten = Forgotten { up_to, prepared, was_last_unused };
         }
     }
 
@@ -179,6 +182,7 @@ impl Host {
             let forgotten = &mut self.own.forgotten;
             forgotten.prepared = Generation::NONE;
             if may_have_run {
+                forgotten.was_last_unused &= prepared <= forgotten.up_to;
                 forgotten.up_to = forgotten.up_to.max(prepared);
             }
         } else if old.frozen_for == Some(prepared) && self.own.fence() < prepared {
@@ -186,7 +190,44 @@ impl Host {
         }
     }
 
+    /// Whether it is bound here, and only its device can show whether its stay's guest has remained.
+    pub fn is_orphan_bound(&self, cx: &Context) -> bool {
+        let binding = cx.config.binding();
+        self.own.has_orphan() && binding.host == cx.me && binding.generation >= self.own.fence()
+    }
+
+    /// The agent has just shown the device.
+    fn adopt_orphan(&mut self, cx: &Context) {
+        let Some(stay) = self.own.stay.filter(|_| self.is_orphan_bound(cx)) else { return };
+        let generation = cx.config.binding().generation;
+        if !cx.setup.has(Rule::SameDevice) {
+            self.own.stay = Some(Stay { generation, device: self.attachment.device, ..stay });
+        } else if stay.device == self.attachment.device && stay.handed_to.is_none() {
+            self.own.stay = Some(Stay { generation, ..stay });
+        } else {
+            self.begin_stay(generation, cx);
+        }
+    }
+
+    /// Whether the gateways may yet show that nothing was lost in its reboot.
+    pub fn is_in_doubt(&self, cx: &Context) -> bool {
+        self.active(cx).is_some_and(|stay| !stay.is_complete)
+            && self.walk.is_in_doubt(&self.own, cx)
+    }
+
+    /// The gateways have carried nothing under a later binding than that.
+    pub fn clear_doubt(&mut self, used_up_to: Generation, cx: &Context) {
+        if self.is_in_doubt(cx) {
+            self.own.forgotten.was_last_unused =
+                used_up_to < self.own.holds() || !cx.setup.has(Rule::UnusedBinding);
+            self.walk.has_asked_gateways = true;
+        }
+    }
+
     fn activate(&mut self, generation: Generation, silence: Silence, cx: &Context) {
+        if self.own.has_orphan() {
+            return;
+        }
         if self.own.holds() != generation {
             match self.own.stay.filter(|_| self.has_never_left(cx)) {
                 Some(stay) => {
@@ -197,7 +238,7 @@ impl Host {
         }
         self.meet_attached(cx);
         self.distrust_spare(cx);
-        self.attachment.check_boot(self.own.stay.unwrap_or_default(), cx);
+        self.attachment.check_boot(self.own.stay.unwrap_or_default());
         self.poll_import(silence, cx);
     }
 

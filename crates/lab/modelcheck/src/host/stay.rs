@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 
 use super::Context;
 use crate::{
+    Rule,
     flows::{Flows, Port},
     store::{Epoch, Generation},
 };
@@ -84,6 +85,7 @@ pub struct Ranges {
 pub struct Forgotten {
     pub up_to: Generation,
     pub prepared: Generation,
+    pub was_last_unused: bool,
 }
 
 /// The answer to a pull.
@@ -97,6 +99,11 @@ pub struct Holding {
 impl Ownership {
     pub fn holds(&self) -> Generation {
         self.stay.map_or(Generation::NONE, |stay| stay.generation)
+    }
+
+    /// Whether a restore has erased its stay's binding.
+    pub fn has_orphan(&self) -> bool {
+        self.stay.is_some_and(|stay| stay.generation == Generation::NONE && !stay.is_unplaced)
     }
 
     pub fn frozen_for(&self) -> Option<Generation> {
@@ -129,7 +136,11 @@ impl Ownership {
     pub fn begin(&mut self, generation: Generation, cx: &Context) {
         let is_new = generation > self.forgotten.up_to && generation.epoch() >= cx.config.epoch;
         let guest = if is_new { Guest::Awaited } else { Guest::Unseen };
-        self.replace(Stay { generation, guest, ..Stay::default() }, cx);
+        let is_incoming = cx.config.pending().is_some_and(|to| to.generation == generation);
+        let is_unplaced = !is_incoming
+            && self.stays().any(|stay| stay.awaits_config() && !stay.is_blank())
+            && cx.setup.has(Rule::LateStay);
+        self.replace(Stay { generation, guest, is_unplaced, ..Stay::default() }, cx);
     }
 
     /// Makes `new` the port's stay, with an empty table.
@@ -161,12 +172,17 @@ impl Ownership {
         let goes_on =
             binding.host == cx.me && self.frozen_for().is_none() && is_erased(binding.generation);
         self.forgotten.up_to = self.forgotten.up_to.max(self.holds());
-        self.stay = self.stay.filter(|stay| goes_on || stay.is_unplaced).map(|mut stay| {
+        self.forgotten.was_last_unused = false;
+        let may_run_on = |stay: &Stay| stay.guest == Guest::Seen && self.frozen_for().is_none();
+        let stay = self.stay.filter(|stay| goes_on || stay.is_unplaced || may_run_on(stay));
+        self.stay = stay.map(|mut stay| {
+            if goes_on || !stay.is_unplaced {
+                stay.knowledge.ranges.are_known &=
+                    cx.config.ranges >> stay.knowledge.ranges.spare & 1 == 1;
+            }
             if !goes_on {
                 return Stay { generation: Generation::NONE, ..stay };
             }
-            stay.knowledge.ranges.are_known &=
-                cx.config.ranges >> stay.knowledge.ranges.spare & 1 == 1;
             let guest = if stay.guest == Guest::Seen { Guest::Seen } else { Guest::Unseen };
             Stay { generation: binding.generation, guest, ..stay }
         });
@@ -182,7 +198,12 @@ impl Ownership {
         let own =
             cx.config.bindings.iter().chain(&cx.config.prepared).filter(|it| it.host == cx.me);
         let latest = own.map(|binding| binding.generation).max().unwrap_or_default();
+        // A host that has lost its records may have handed the guest over, and had it fall back since.
+        let in_doubt = cx.config.prepared.filter(|to| to.generation == self.forgotten.prepared);
+        let fallen_back =
+            in_doubt.filter(|to| to.host != cx.me).map(|to| to.generation.rolled_back());
         for stay in self.stays_mut().filter(|stay| stay.awaits_config()) {
+            let latest = latest.max(fallen_back.filter(|_| stay.has_kept_device).unwrap_or(latest));
             stay.is_unplaced = latest > stay.generation;
             stay.latest_binding = stay.is_unplaced.then_some(latest);
         }
@@ -202,7 +223,7 @@ impl Ownership {
         };
         let served = self.stays().filter(|stay| stay.has_served);
         self.forgotten.up_to = served.map(reach).fold(self.forgotten.up_to, Ord::max);
-        self.stay = None;
+        (self.stay, self.forgotten.was_last_unused) = (None, false);
         self.aside.clear();
     }
 }

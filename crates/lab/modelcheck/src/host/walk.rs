@@ -18,7 +18,10 @@ pub struct Walk {
     reached: Option<Generation>,
     held: Option<Held>,
     disputed: Flows,
+    /// Those that found one of their tuples taken. Any older flow with the other is over too.
+    displaced: Flows,
     is_past_gap: bool,
+    pub has_asked_gateways: bool,
 }
 
 /// One host, as the walk sees it.
@@ -154,7 +157,24 @@ impl Walk {
         let is_forgotten = cx.setup.has(Rule::ForgottenStays)
             && generation <= forgotten.newest()
             && (was_activated || may_have_run(self, own).ok_or(Stop::NoAnswer)?);
-        if is_forgotten || is_restored { Err(Stop::End) } else { Ok(()) }
+        let forgotten = if host == cx.me { own.forgotten } else { forgotten };
+        if is_restored {
+            Err(Stop::End)
+        } else if !is_forgotten || forgotten.was_last_unused && generation == forgotten.up_to {
+            Ok(())
+        } else if generation == own.holds() && self.is_in_doubt(own, cx) {
+            Err(Stop::NoAnswer)
+        } else {
+            Err(Stop::End)
+        }
+    }
+
+    /// Whether its host may have served the guest under this binding before a reboot, and under no other.
+    pub fn is_in_doubt(&self, own: &Ownership, cx: &Context) -> bool {
+        own.holds() == own.forgotten.up_to
+            && own.holds() == cx.config.binding().generation
+            && cx.config.is_first_visit(cx.me)
+            && !(own.forgotten.was_last_unused || self.has_asked_gateways)
     }
 
     /// Takes a table that the walk has come to at this generation.
@@ -226,9 +246,11 @@ impl Walk {
     }
 
     /// The stay knows what an earlier one knew, once it has taken every table since.
-    fn accept(&self, flows: Flows, knowledge: Knowledge, own: &mut Ownership) {
+    fn accept(&mut self, flows: Flows, knowledge: Knowledge, own: &mut Ownership) {
         let Some(stay) = own.stay.as_mut().filter(|_| !self.is_past_gap) else { return };
-        stay.import(flows.filter(|flow| !self.disputed.involves(flow)));
+        let flows = flows.filter(|flow| !(self.disputed | self.displaced).involves(flow));
+        self.displaced = self.displaced | flows.filter(|flow| stay.table.rival_of(flow).is_some());
+        stay.import(flows);
         if self.disputed.is_empty() {
             stay.knowledge = stay.knowledge.with(knowledge);
         }

@@ -106,7 +106,8 @@ impl World {
             }
             Step::Wait(kept) => self.wait(self.live.filter(|flow| kept >> flow.socket & 1 == 1)),
             Step::RebootGateway => {
-                self.gateways = Gateways::rebooted(self.store.newest_port());
+                self.gateways =
+                    Gateways::rebooted(self.store.newest_port(), self.store.newest_generation());
                 (self.left, self.straggler) = (None, None);
             }
             Step::Host(me, event) => self.handle(me, event, setup)?,

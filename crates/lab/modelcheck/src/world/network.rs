@@ -54,6 +54,10 @@ impl World {
         if let Some(packet) = &mut self.straggler {
             packet.is_overtaken |= packet.rank == rank && cx.setup.has(Rule::Overtaken);
         }
+        self.hosts[usize::from(cx.me)].clear_doubt(self.gateways.used_up_to, cx);
+        if !self.host(cx.me).needs_reports(cx) {
+            return;
+        }
         let ended = self.hosts[usize::from(cx.me)].on_reports(&self.gateways, cx);
         self.gateways.forget(ended);
     }
@@ -67,6 +71,10 @@ impl World {
         self.check_packet(flow)?;
         self.spent.connections += u8::from(!self.live.contains(flow));
         self.live = self.live | flow.into();
+        // Only a reboot makes a host ask for this, so without a fault it would only add states.
+        if setup.faults > 0 {
+            self.gateways.used_up_to = self.gateways.used_up_to.max(packet.rank.1);
+        }
         if setup.is_tcp() {
             self.gateways.carry_syn(flow);
         } else {

@@ -48,7 +48,7 @@ pub enum Event {
     PullInVain(HostId),
     /// Its walk has had no answer for 500 ms.
     TimeOut,
-    /// Its walk has had no answer for five minutes.
+    /// Its walk has had no answer for two hours.
     GiveUp,
     AskGateways,
     TurnToSpare,
@@ -185,7 +185,8 @@ impl World {
             || active.is_some_and(|stay| !stay.later.is_empty());
         offer(needs_relay && host.version == latest, Event::Confirm);
 
-        let is_new = self.device_on(me).is_some_and(|it| host.attachment.device != Some(it.id));
+        let is_new = self.device_on(me).is_some_and(|it| host.attachment.device != Some(it.id))
+            || self.device_on(me).is_some() && host.is_orphan_bound(cx);
         offer(is_new && cx.config.binding_on(me).is_some(), Event::Attach);
         offer(me == self.guest.host && self.is_attached() && host.awaits_frame(cx), Event::Frame);
         offer(host.may_prove_boot(cx), Event::ProveBoot);
@@ -197,7 +198,7 @@ impl World {
         }
         offer(bound.is_some() && active.is_none(), Event::TimeOut);
         offer(active.is_some() && host.is_asking(cx), Event::GiveUp);
-        offer(host.needs_reports(cx), Event::AskGateways);
+        offer(host.needs_reports(cx) || host.is_in_doubt(cx), Event::AskGateways);
         offer(cx.setup.is_tcp() && host.has_new_spare(cx), Event::TurnToSpare);
         offer(active.is_some_and(|stay| stay.has_outwaited(cx)), Event::Outwait);
 
