@@ -71,7 +71,7 @@ fn focused_seeds_give_no_wrong_answer() {
 fn seeds_of_the_other_kinds_give_no_wrong_answer() {
     let mut coverage = Coverage::default();
     for &kind in
-        <Kind as clap::ValueEnum>::value_variants().iter().filter(|&&it| it > Kind::Focused)
+        <Kind as clap::ValueEnum>::value_variants().iter().filter(|&&it| it > Kind::TwoRouters)
     {
         coverage.merge(&sweep(kind, SEEDS_OF_OTHER_KINDS));
     }
@@ -82,11 +82,7 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
 
 #[test]
 fn nor_do_those_with_two_routers_on_a_subnet() {
-    for seed in (FIRST_TWO_ROUTER_SEED..).take(200) {
-        let violation = meshgate_sim::run(seed, false).err();
-        let violation = violation.filter(|it| it.harm() != Harm::LostConnection);
-        assert!(violation.is_none(), "{violation:?}: see `make explore ARGS='--trace {seed}'`");
-    }
+    sweep(Kind::TwoRouters, 200);
 }
 
 #[test]

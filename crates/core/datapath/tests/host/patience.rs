@@ -94,6 +94,24 @@ fn a_table_from_before_a_restore_is_not_kept_for_another_device() {
     assert_eq!(seen_as(&mut world, vm, &all[1].request), Some(live));
 }
 
+/// Its last frame on host 1 is still held there when it is bound there again.
+#[test]
+fn a_held_frame_does_not_show_that_a_guest_has_stayed() {
+    let (mut world, vm, all) = talking();
+    let backup = world.cloud.clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    restore(&mut world, &backup);
+    world.inject(vm, &all[1].request.bytes());
+    world.cloud.runs_on.insert(vm, 0);
+    world.plug(vm, 2, false);
+    world.wait(100);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 2);
+    assert!(world.client_speaks(&stream));
+}
+
 #[test]
 fn a_host_that_misses_a_restore_opens_flows_unless_that_has_erased_a_move() {
     for has_moved in [false, true] {
