@@ -5,7 +5,7 @@ faults a minute and cannot repeat a run. The promises break where three or four 
 `crates/lab/sim` runs the real cores together in one thread, on one clock and one seed.
 
 ```
-make explore                          # 10,000 ordinary and 10,000 focused seeds, on every core
+make explore                          # 2,500 seeds of each kind, on every core; see F4-simulator-bounds.md
 make explore ARGS='--kind focused --first 5000000 --seeds 100000 --threads 4'
 make explore ARGS='--trace 672'       # every change, fault, packet and drop of one seed
 make explore ARGS='--without reuse --trace 672'   # the same, less one complication; --plain has none
@@ -58,7 +58,7 @@ scenario. We first meant to give them a range of seeds of their own, but then th
 | `reuse` | A guest opens a new connection with the tuple of an old one, on any host. | TCP after a close; UDP only after a boot or its idle time, since sooner it is the same flow. |
 | `reboots` | A guest reboots on its device or on a new one, or is evacuated. | Before, a guest booted only when its host did. |
 | `uploads` | A TCP client sends 128 KiB to 4 MiB, which ends the check for an earlier connection's segments. | One segment stands for them all. |
-| `late-rarps` | A resumed guest's frames come before its RARP, on a device that looks unused. | 250 ms. QEMU announces at 0, 50 and 200 ms, so that is two lost RARPs and a late third. The first frame is never a DHCP DISCOVER. |
+| `late-rarps` | A resumed guest's frames come before its RARP, on a device that looks unused. | 800 ms, when QEMU sends the last of its five. The first frame may be a DHCP DISCOVER. |
 | `self-announcements` | A running guest sends a RARP without moving, also in the outage. | |
 | `stragglers` | A fifth of the datagrams are late around a host's fault, while a gateway pauses or restarts. | 1 s. |
 | `early-devices` | The agent attaches to a device before the guest speaks, or before a migration brings it. | |
@@ -75,8 +75,7 @@ The bound on a late RARP comes from QEMU's schedule; we have not measured it. Th
 Only the two about RARPs stand out in so few seeds. But `reuse` gave wrong answers in both candidates for the new rules. With all
 complications the one that lost gave 10 wrong answers in 8,000 focused seeds, and without them none in 6,000.
 
-**Still not modelled:** VMs without a device, a guest that is resumed and never announced on a device that looks unused, a
-DISCOVER that overtakes a RARP, downloads, and silences of more than 90 s.
+**Still not modelled:** a guest that is resumed and never announced on a device that looks unused, downloads, and silences of more than 90 s.
 
 ## False accusations
 
@@ -249,7 +248,7 @@ A review rejected these, and ea61921 undid them. That brought out bug 22, in one
 
 ## Known gaps
 
-- Every simulated guest has a device, so what [emulated VMs lack](../docs/promises.md#known-gaps) is not explored.
+- Every emulated guest numbers its runs, so [those that do not](C6-emulated-vms.md) are not explored.
 - The fix for 7 first trusted any relay, and the scenario left out a lost witness while a relay was
   behind. Since 0084a02 such a host waits for the leader's word, and nothing is left out.
 - A reply can reach a gateway a millisecond before the grant of its NAT port does, and is dropped.

@@ -107,9 +107,10 @@ class Machine(Namespace):
         shutil.rmtree(self.run, ignore_errors=True)
         self.run.mkdir()
 
-    def lose_memory(self):
+    def lose_memory(self, keeps_uptime=False):
         """What a reboot does to a machine's files and clocks."""
-        self._booted = max(0, int(time.monotonic()) - BOOT_TAKES)
+        if not keeps_uptime:  # A container has its machine's.
+            self._booted = max(0, int(time.monotonic()) - BOOT_TAKES)
         self.empty_run()
         (self.folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
 

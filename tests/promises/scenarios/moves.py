@@ -1,5 +1,6 @@
 """Live migrations of Linux guests, with the store or one of the hosts away."""
 
+import os
 import time
 
 from .lab import scenario
@@ -106,6 +107,20 @@ def all_forget(lab):
         guests[1].activate(host)
         time.sleep(1)
     lab.expect("their new TCP works", [lab.call_out(guest, "tcp") for guest in guests], 1)
+
+
+@scenario(25)
+def all_forget_after_a_clock_jump(lab):
+    """No test may set the clock, so this dates the gateways' notes of their last boot back instead."""
+    host = lab.hosts[0]
+    guest = lab.tenant("a").boot(host)
+    lab.established(*(lab.call_out(guest) for _ in range(5)))
+    with lab.state_lost(host), lab.killed(*lab.gateways):
+        for gateway in lab.gateways:
+            gateway.lose_memory(keeps_uptime=True)
+            os.utime(gateway.disk / "last.boot", (0, 0))
+    time.sleep(5)
+    lab.expect("its new TCP works", [lab.call_out(guest, "tcp")], 1)
 
 
 @scenario(35)

@@ -49,6 +49,7 @@ pub struct Isolation {
     /// Addresses that a restore handed back to an earlier owner. Stale gateways cannot know.
     revived: BTreeSet<IpAddr>,
     epoch: meshgate_model::Epoch,
+    restored_at: Option<Now>,
     /// Until when each gateway forwards.
     serving: BTreeMap<usize, Now>,
 }
@@ -70,12 +71,17 @@ impl Isolation {
         for tenant in commit.changes.iter().map(|change| change.tenant) {
             for claim in self.take_in(tenant, history, now, coverage) {
                 let is_rival = |other, old: &Claim| self.are_rivals((tenant, &claim), (other, old));
-                let mut recent = self.released.iter().filter(|(.., at)| now < *at + HOLD_DOWN);
+                // A range that is born resting is no grant: it keeps what a host had before a restore.
+                // The store cannot know who else had it then, so gateways must keep the two apart.
+                let erased_at = self.restored_at.filter(|_| claim.is_resting);
+                let recent = self.released.iter().filter(|(.., at)| now < *at + HOLD_DOWN);
+                let mut recent = recent.filter(|(.., at)| Some(*at) > erased_at);
                 let rival = recent.find(|(other, old, _)| is_rival(*other, old));
                 require!(rival.is_none(), "no-rest", "{tenant} got {claim:?} just after {rival:?}");
                 let serving = fleet.gateway_agents().filter(|it| self.serving.get(it) > Some(&now));
                 let beliefs = serving.flat_map(|gateway| order.versions(gateway));
-                for (other, version) in beliefs {
+                let is_erased = |it: Version| erased_at.is_some() && it.epoch() < self.epoch;
+                for (other, version) in beliefs.filter(|&(_, version)| !is_erased(version)) {
                     let believed = history.at(other, version).map(claims_of).unwrap_or_default();
                     let rival = believed.iter().find(|old| is_rival(other, old));
                     require!(
@@ -132,7 +138,7 @@ impl Isolation {
     }
 
     pub fn restored(&mut self, snapshot: &Snapshot, history: &History, now: Now) {
-        self.epoch = snapshot.revision.epoch();
+        (self.epoch, self.restored_at) = (snapshot.revision.epoch(), Some(now));
         self.revived = snapshot.globals.iter().filter_map(|(key, _)| address_in(key)).collect();
         for change in &snapshot.tenants {
             self.take_in(change.tenant, history, now, &mut Coverage::default());

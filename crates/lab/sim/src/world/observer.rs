@@ -169,7 +169,7 @@ impl World {
             let epoch = self.history.latest(vm.tenant).map(|state| state.version.epoch());
             let held = held.filter(|held| Some(held.epoch()) == epoch);
             let port = held.and_then(|held| self.history.at(vm.tenant, held)?.port(vm.id));
-            self.guests.take_lease(vm, port.and_then(|port| port.binding));
+            self.guests.take_lease(vm, port.and_then(|port| port.binding), self.io.now);
             return Ok(());
         }
         let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;

@@ -6,7 +6,7 @@ use rand::Rng;
 use super::{Connection, Guests, Side, taps::Use, vm::Rarp};
 use crate::{
     nodes::{Io, Message},
-    scenario::{Complication, Node, RandomExt, ms},
+    scenario::{BOOT_TIME, Complication, Node, RandomExt, ms},
     workload::{History, Protocol, Step},
 };
 
@@ -68,6 +68,8 @@ impl Guests {
             GuestAction::LateRarp => self.vms.get_mut(&id)?.send_owed_rarp(io)?,
             GuestAction::AnnounceSelf => {
                 let vm = vm.filter(|vm| !vm.needs_lease && vm.owed_rarp.is_none())?;
+                // Any sooner, it would send just what a resumed guest does whose DISCOVER overtakes its RARP.
+                let vm = Some(vm).filter(|vm| io.now >= vm.leased_at + BOOT_TIME)?;
                 let rarp = Rarp { port: id, mac: history.port(id)?.mac, host: vm.place(io.now) };
                 vm.announce(rarp, io);
             }

@@ -354,12 +354,12 @@ impl Guests {
 
     /// `known` is the binding in the answering host's config. If that is from before the VM's last
     /// move or a restore, the host cannot tell later whether the VM booted before that move or after it.
-    pub fn take_lease(&mut self, vm: ObjectRef, known: Option<Binding>) {
+    pub fn take_lease(&mut self, vm: ObjectRef, known: Option<Binding>, now: Now) {
         self.vms.entry(vm).and_modify(|vm| {
             let is_behind =
                 vm.migrated_to.is_none() && known.map(|it| it.generation) < Some(vm.generation);
             vm.booted.take_if(|_| vm.needs_lease && is_behind);
-            vm.needs_lease = false;
+            (vm.needs_lease, vm.leased_at) = (false, now);
             vm.taps.send(vm.host, false);
         });
     }

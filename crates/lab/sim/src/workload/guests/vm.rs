@@ -53,6 +53,7 @@ pub struct Vm {
     /// It has booted or restarted its DHCP client, and sends nothing but DHCP until it has an
     /// answer.
     pub needs_lease: bool,
+    pub leased_at: Now,
     pub taps: Taps,
     /// The prepared binding whose host has made a device for it already.
     pub awaited_under: Option<Generation>,

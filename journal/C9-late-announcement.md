@@ -1,0 +1,21 @@
+# C9: a late RARP, an early DISCOVER or an old copy gave a wrong translation (partly open)
+
+**How it showed.** A resumed guest whose RARP came after 450 ms, or after its DISCOVER, passed for newly booted. And an evacuated
+VM's old copy shared public TCP ports with the new one.
+
+**Cause.** A boot was believed first, and wiped out what the host knew. Gateways refused only the datagrams and SYNs of a replaced
+binding.
+
+**Fix.** A boot is the last resort. It counts a second after the first frame, which outlasts QEMU's five announcements, and only
+once the walk waits for no host that answers. The host keeps its own earlier tables even then. Gateways carry nothing of a binding
+that one on another host has replaced.
+
+Still open: with no RARP at all, no table and no gateway's record, a resumed guest looks like one that has booted after a power
+cut, which must get NAT without the store.
+
+**Test.** `a_resumed_guest_keeps_its_translation_without_a_timely_rarp`, `the_last_of_qemus_announcements_is_enough` and
+`an_evacuation_from_*` failed before. `a_resumed_guest_that_nobody_announces_or_remembers_keeps_its_translation` is expected to
+fail.
+
+**Cost.** Where only a boot can vouch for a guest, its first packets through NAT are held until a second after its first frame.
+That was 450 ms, or nothing after a DISCOVER.

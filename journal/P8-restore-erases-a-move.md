@@ -1,0 +1,15 @@
+# P8: a restore cost a guest that had not left its device its connections
+
+**How it showed.** A guest had moved after the backup. It ran on, and was bound to its host again 3 s after the restore. Its
+connections were lost.
+
+**Cause.** Its stay ended with the erased binding, and no table from before a restore is trusted.
+
+**Fix.** The stay is kept as an orphan. It goes on under a later binding if the guest is still on the same device, since no other
+stay can have had it. The first attempt took a held frame as proof of that, and the simulator found wrong answers.
+
+**Test.** `a_guest_that_stays_on_its_device_outlasts_a_restore_that_erases_its_move` failed before. Also
+`a_table_from_before_a_restore_is_not_kept_for_another_device`, `a_held_frame_does_not_show_that_a_guest_has_stayed`, the `adrift`
+seeds, and the model's `same-device`.
+
+**Cost.** An orphan's table is kept for 10 minutes. The port must be bound directly: a prepared move does not adopt it.
