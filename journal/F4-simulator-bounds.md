@@ -1,0 +1,17 @@
+# F4: the simulator's bounds and excuses hid wrong answers
+
+**How it showed.** With a RARP later than 250 ms, a DISCOVER ahead of it, or an unbound guest that runs on, seeds gave wrong translations.
+And `make explore` failed on every lost connection, so its exit code said nothing.
+
+**Cause.** The scenarios stayed within what the rules assumed, and a restore excused every connection that it met.
+
+**Fix.** [C3](C3-bound-again.md), [C6](C6-emulated-vms.md) and [C9](C9-late-announcement.md) mend the rules. RARPs now come up to 800 ms late,
+also behind a DISCOVER, and unbound guests run on. A restore excuses lost connections, but no wrong answer. `make explore ARGS='--kind KIND --first N --seeds M'`
+fails on a wrong answer, a late change, or more lost connections than the kind's ceiling (`scenario/kind.rs`). `--help` describes the nine kinds.
+
+Two things are newly left out. A guest does not send a RARP within a second of its boot, since it would then look like one that was resumed.
+And a range that is kept after a restore does not count as a grant, although its packets are checked like any others.
+
+**Test.** `tests/seeds.rs` runs every kind, with the same ceilings.
+
+**Cost.** The drops that [the known gaps](../docs/promises.md#known-gaps) list are still excused.
