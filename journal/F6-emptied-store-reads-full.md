@@ -2,10 +2,11 @@
 
 **How it showed.** `a_store_full_of_records_lets_them_be_deleted` failed 2 times of 57. After everything was deleted the idle store read 77% full, so members' writes would have been refused for good.
 
-**Cause.** etcd counts the pages that a compaction frees as used until later writes, and refused writes are none.
+**Cause.** etcd counts the pages that a compaction frees as used until a later write, and refused writes are none. Usually the compaction is followed by
+one of etcd's own, but not always. That is from reading etcd: we could not make the stale figure appear at will.
 
 **Fix.** While the store reads as over half full and is idle, the leader's supervisor writes a key of its own every 2 s.
 
-**Test.** `an_emptied_store_that_is_idle_does_not_go_on_reading_as_full`.
+**Test.** `an_emptied_store_that_is_idle_does_not_go_on_reading_as_full`, which fails without those writes.
 
 **Cost.** That write, and the compactions that follow it.

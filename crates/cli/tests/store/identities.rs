@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use meshgate_store::{Store, StoreArgs};
+use rustix::process::Signal;
 
 use crate::members::{Members, copy, eventually};
 use crate::writer::Writer;
@@ -67,26 +69,30 @@ async fn a_member_with_a_copy_of_anothers_disk_does_not_start_on_it() {
     writer.check().await;
 }
 
-/// A store with one large record, which B has written to its database.
+/// A store with one large record, which each member has written to its database.
 async fn with_a_record() -> (Members, Writer) {
     let members = Members::started(3).await;
     let mut writer = Writer::new(&members).await;
     writer.record_bytes = 500;
     writer.save(1).await;
-    eventually("B has the record", async || !places_of_the_record(&members).is_empty()).await;
+    let has_it = |member| !places_of_the_record(&database(&members, member)).is_empty();
+    eventually("each has the record", async || (0..3).all(has_it)).await;
     (members, writer)
 }
 
-const DATABASE: &str = "data-1/etcd/member/snap/db";
+fn database(members: &Members, member: usize) -> PathBuf {
+    members.path(&format!("data-{member}/etcd/member/snap/db"))
+}
 
-fn places_of_the_record(members: &Members) -> Vec<usize> {
-    let bytes = fs::read(members.path(DATABASE)).unwrap();
+fn places_of_the_record(database: &Path) -> Vec<usize> {
+    let bytes = fs::read(database).unwrap();
     bytes.windows(500).enumerate().filter(|(_, it)| *it == [1; 500]).map(|(at, _)| at).collect()
 }
 
-fn flip_a_byte(members: &Members) {
-    let file = fs::File::options().write(true).open(members.path(DATABASE)).unwrap();
-    for at in places_of_the_record(members) {
+fn flip_a_byte(members: &Members, member: usize) {
+    let path = database(members, member);
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    for at in places_of_the_record(&path) {
         file.write_all_at(&[2], at as u64 + 250).unwrap();
     }
 }
@@ -104,7 +110,7 @@ async fn record_from_b(members: &Members) -> Vec<u8> {
 async fn a_database_that_is_damaged_at_a_restart_is_never_read() {
     let (mut members, _) = with_a_record().await;
     members.kill(B);
-    flip_a_byte(&members);
+    flip_a_byte(&members, B);
     members.start(B);
     assert_eq!(record_from_b(&members).await, [1; 500]);
     assert!(members.log(B).contains(REJOINED));
@@ -118,7 +124,7 @@ async fn a_database_that_is_damaged_in_a_power_failure_is_never_read() {
     writer.record_bytes = 8;
     writer.save(1).await;
     [A, B].into_iter().for_each(|member| members.power_off(member));
-    flip_a_byte(&members);
+    flip_a_byte(&members, B);
     (0..3).for_each(|member| members.start(member));
     assert_eq!(record_from_b(&members).await, [1; 500]);
     members.serving(&[A, B, C]).await;
@@ -128,9 +134,26 @@ async fn a_database_that_is_damaged_in_a_power_failure_is_never_read() {
 #[tokio::test]
 async fn a_database_that_is_damaged_while_it_serves_is_replaced() {
     let (members, _) = with_a_record().await;
-    flip_a_byte(&members);
+    flip_a_byte(&members, B);
     members.says(B, REJOINED).await;
     assert_eq!(record_from_b(&members).await, [1; 500]);
+}
+
+#[tokio::test]
+async fn a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found() {
+    let (members, mut writer) = with_a_record().await;
+    // etcd answers for its latest write from memory.
+    writer.record_bytes = 8;
+    writer.save(1).await;
+    let leader = members.leader().await;
+    members.signal_supervisor(leader, Signal::STOP);
+    // A new client asks whoever answers first, and the leader from then on.
+    let store = members.client().await;
+    for _ in 0..20 {
+        flip_a_byte(&members, leader);
+        let snapshot = store.snapshot().await.unwrap();
+        assert_eq!(snapshot.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]);
+    }
 }
 
 /// Leaves `member` with a new identity, and its etcd about to start.

@@ -170,6 +170,10 @@ async fn an_emptied_store_that_is_idle_does_not_go_on_reading_as_full() {
     writer.save(10).await;
     let is_half_full = |store: &Store| store.size().map(|it| it.used_bytes > it.quota_bytes / 2);
     eventually("it is half full", async || is_half_full(&writer.store) == Some(true)).await;
+    // etcd's figure may be stale until its next write, which no tenant can make in a full store.
+    let idle_at = writer.store.revision().await.unwrap().0;
+    let is_written = async || writer.store.size().is_some_and(|it| it.revision_number > idle_at);
+    eventually("the idle store is written", is_written).await;
     let mut deletion = writer.next();
     deletion.changes[0].records = (1..=writer.saved).map(|id| (Id(id), None)).collect();
     assert!(matches!(writer.store.commit(&deletion).await, Outcome::Saved(_)));

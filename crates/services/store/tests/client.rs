@@ -162,6 +162,7 @@ async fn a_write_whose_answer_is_lost_is_found_to_be_saved_once() {
 }
 
 /// Passes everything on, but holds up the first long answer until `release` is notified.
+/// It breaks off any later one, so that a reader cannot simply begin again.
 async fn stalling_proxy(
     listener: TcpListener,
     target: String,
@@ -178,7 +179,10 @@ async fn stalling_proxy(
         tokio::spawn(async move {
             let passed =
                 tokio::io::copy(&mut (&mut from_server).take(50_000), &mut to_client).await?;
-            if passed == 50_000 && !is_spent.swap(true, Ordering::SeqCst) {
+            if passed == 50_000 {
+                if is_spent.swap(true, Ordering::SeqCst) {
+                    return Ok(0);
+                }
                 stalled.notify_one();
                 release.notified().await;
             }

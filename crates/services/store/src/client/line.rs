@@ -11,6 +11,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
@@ -21,6 +22,7 @@ use super::{TIMEOUT, Unavailable};
 use crate::etcd::kv::{Range, Ranged};
 use crate::etcd::{CallError, Connection};
 
+const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(500);
 /// After so many ticks without a byte, a member is left if the router prefers another.
 const SUSPECT_AFTER_TICKS: u32 = 4;
@@ -37,20 +39,12 @@ pub(super) struct Line<'a> {
 
 impl<'a> Line<'a> {
     pub async fn open(router: &'a Router) -> Result<Self, Unavailable> {
-        let dial = async |route: &Route| {
-            let (address, tls) = router.address_of(route);
-            let stream = TcpStream::connect(address).await.ok()?;
-            stream.set_nodelay(true).ok()?;
-            let ((reader, writer), has_heard) = (stream.into_split(), Arc::<AtomicBool>::default());
-            let stream = tokio::io::join(Heard { reader, has_heard: has_heard.clone() }, writer);
-            Some((Connection::open_over(stream, address, tls).await.ok()?, has_heard))
-        };
         let tries = async {
             loop {
                 let route = router.route().await;
                 let opened = tokio::select! {
                     biased;
-                    opened = dial(&route) => opened,
+                    opened = dial(router, &route) => opened,
                     () = router.superseded(&route) => None,
                 };
                 if let Some((connection, has_heard)) = opened {
@@ -60,6 +54,21 @@ impl<'a> Line<'a> {
             }
         };
         timeout(TIMEOUT, tries).await.map_err(|_| router.unavailable())
+    }
+
+    /// Lines to those other members that answer at once.
+    pub async fn others(&self) -> Vec<Self> {
+        let router = self.router;
+        let open = async |route| {
+            let (connection, has_heard) =
+                timeout(DIAL_TIMEOUT, dial(router, &route)).await.ok()??;
+            Some(Self { connection, router, route, has_heard })
+        };
+        join_all(router.others(&self.route).await.into_iter().map(open))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     pub async fn read(&self, range: Range) -> Result<Ranged, CallError> {
@@ -89,7 +98,7 @@ impl<'a> Line<'a> {
         }
     }
 
-    async fn falls_silent(&self) -> Unavailable {
+    pub async fn falls_silent(&self) -> Unavailable {
         let mut ticks = 0;
         loop {
             sleep(TICK).await;
@@ -100,6 +109,15 @@ impl<'a> Line<'a> {
             }
         }
     }
+}
+
+async fn dial(router: &Router, route: &Route) -> Option<(Connection, Arc<AtomicBool>)> {
+    let (address, tls) = router.address_of(route);
+    let stream = TcpStream::connect(address).await.ok()?;
+    stream.set_nodelay(true).ok()?;
+    let ((reader, writer), has_heard) = (stream.into_split(), Arc::<AtomicBool>::default());
+    let stream = tokio::io::join(Heard { reader, has_heard: has_heard.clone() }, writer);
+    Some((Connection::open_over(stream, address, tls).await.ok()?, has_heard))
 }
 
 struct Heard {

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head};
 use super::line::Line;
+use super::second_opinion::SecondOpinion;
 use super::{Client, TIMEOUT, Unavailable};
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
 
@@ -61,7 +62,8 @@ impl Client {
     /// An epoch that nobody else writes.
     pub async fn read_epoch(&self, epoch: Epoch) -> anyhow::Result<Snapshot> {
         let line = Line::open(&self.router).await?;
-        line.unless_silent(read_pages(&line, &self.keys.epoch(epoch))).await
+        line.unless_silent(read_pages(&line, &SecondOpinion::new(None), &self.keys.epoch(epoch)))
+            .await
     }
 
     /// The whole fleet, and the keyrings of these tenants, each as it is now.
@@ -87,17 +89,25 @@ impl Client {
 }
 
 /// Every key of an epoch, each as it was at some moment.
-pub(super) async fn read_pages(line: &Line<'_>, keys: &EpochKeys) -> anyhow::Result<Snapshot> {
+pub(super) async fn read_pages(
+    line: &Line<'_>,
+    second: &SecondOpinion<'_>,
+    keys: &EpochKeys,
+) -> anyhow::Result<Snapshot> {
     let mut snapshot = Snapshot::default();
     let mut slices =
-        stream::iter(keys.slices()).map(|slice| read_span(line, slice, 0)).buffered(PARALLEL_PAGES);
+        stream::iter(keys.slices()).map(|slice| second.read(line, slice)).buffered(PARALLEL_PAGES);
     while let Some(entries) = slices.try_next().await? {
         entries.iter().try_for_each(|entry| add(&mut snapshot, keys, entry))?;
     }
     Ok(snapshot)
 }
 
-async fn read_span(line: &Line<'_>, span: Span, revision: u64) -> anyhow::Result<Vec<KeyValue>> {
+pub(super) async fn read_span(
+    line: &Line<'_>,
+    span: Span,
+    revision: u64,
+) -> anyhow::Result<Vec<KeyValue>> {
     let mut page = Range { key: span.0, end: span.1, limit: PAGE_KEYS, revision };
     let mut entries = Vec::new();
     loop {

@@ -117,6 +117,27 @@ impl Router {
         Some(Route { connection: connection.clone(), choice })
     }
 
+    /// Every other member that has a leader. Waits for the first probes if there is none yet.
+    pub async fn others(&self, route: &Route) -> Vec<Route> {
+        let others = |probes: &[Probe]| -> Vec<_> {
+            let serving = probes.iter().enumerate().filter_map(|(index, probe)| match probe {
+                Probe::Up(connection, status)
+                    if status.is_serving() && index != route.choice.index =>
+                {
+                    let choice = Choice { term: status.term, is_leader: status.is_leader(), index };
+                    Some(Route { connection: connection.clone(), choice })
+                }
+                _ => None,
+            });
+            serving.collect()
+        };
+        let looked = |probes: &Vec<Probe>| {
+            !others(probes).is_empty()
+                || !probes.iter().any(|probe| matches!(probe, Probe::Pending))
+        };
+        self.probes.clone().wait_for(looked).await.map(|probes| others(&probes)).unwrap_or_default()
+    }
+
     pub fn address_of(&self, route: &Route) -> (&str, &Tls) {
         (&self.addresses[route.choice.index], &self.tls)
     }

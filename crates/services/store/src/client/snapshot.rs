@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use meshgate_model::{Change, DecodeError, Snapshot};
 
@@ -16,25 +16,50 @@ use super::history::Break;
 use super::keys::{EpochKey, EpochKeys, Key};
 use super::line::Line;
 use super::read::{TipRead, add, read_pages};
+use super::second_opinion::SecondOpinion;
 use crate::etcd::kv::{Event, KeyValue, Range, Watch};
 
 impl Client {
     /// The store at some moment after `from` was read, and the epoch key of that moment.
     pub async fn snapshot(&self, from: TipRead) -> anyhow::Result<(Snapshot, TipRead)> {
-        let line = Line::open(&self.router).await?;
-        line.unless_silent(self.read_and_watch(&line, from)).await
+        let first = Line::open(&self.router).await?;
+        let others = first.others().await;
+        let lines: Vec<_> = [&first].into_iter().chain(&others).collect();
+        // The first two members that agree are believed.
+        let mut pairs = Vec::from_iter(others.is_empty().then_some((&first, None)));
+        for (at, &second) in lines.iter().enumerate() {
+            pairs.extend(lines[..at].iter().map(|&line| (line, Some(second))));
+        }
+        let mut is_disputed = false;
+        for (line, second) in pairs {
+            let second = SecondOpinion::new(second);
+            let mut changes = Changes { tip: from, latest: BTreeMap::new() };
+            let read = tokio::select! {
+                read = line.unless_silent(self.read_and_watch(line, &second, &mut changes)) => read,
+                never = second.mind() => match never {},
+            };
+            let is_cut_short = read.as_ref().is_err_and(|error| !error.is::<DecodeError>());
+            let disagrees = second.disagrees(|key| changes.latest.contains_key(key));
+            if is_cut_short || !disagrees && (second.is_complete() || !is_disputed) {
+                return read;
+            }
+            tracing::warn!("two of the store's members hold different records; asking another");
+            is_disputed = true;
+        }
+        bail!("the store's members hold different records, so one is damaged; see their logs")
     }
 
     async fn read_and_watch(
         &self,
         line: &Line<'_>,
-        from: TipRead,
+        second: &SecondOpinion<'_>,
+        changes: &mut Changes,
     ) -> anyhow::Result<(Snapshot, TipRead)> {
+        let from = changes.tip;
         let keys = self.keys.epoch(from.epoch_key.revision.epoch());
         let (key, end) = self.keys.everything();
         let watch = Watch { key, end, start_revision: from.etcd_revision + 1 };
         let mut answers = line.connection.watch(watch).await?;
-        let mut changes = Changes { tip: from, latest: BTreeMap::new() };
         let mut next_events = async || {
             let answer = answers.message().await?.context("the watch ended")?;
             ensure!(answer.compact_revision == 0 && !answer.canceled, Break::Compacted);
@@ -42,7 +67,7 @@ impl Client {
         };
         let tip_key = self.keys.epoch_key();
         let mut pages = pin!(async {
-            let snapshot = read_pages(line, &keys).await?;
+            let snapshot = read_pages(line, second, &keys).await?;
             // No page is newer than this.
             let read = line.read(Range::key(tip_key.clone())).await?;
             let epoch_key = EpochKey::decode(read.found.first().context(Break::WentBack)?)?;
