@@ -114,7 +114,8 @@ class Cloud:
         if machine.role == "store":
             members = ",".join(f"{m.name}={m.address}:2379" for m in self.of("store"))
             return f"""{command} --name {machine.name} --members {members} --dir {machine.disk}
-                --witness-dir {machine.run} --etcd {self._programs}/etcd"""
+                --witness-dir {machine.run} --etcd {self._programs}/etcd
+                --metrics-listen {machine.address}:{METRICS_PORT}"""
         command += f""" --store {self._list("store", 2379)}
             --store-credentials {machine.folder}/store-credentials"""
         if machine.role == "relay":
