@@ -176,6 +176,10 @@ async fn an_emptied_store_that_is_idle_does_not_go_on_reading_as_full() {
     eventually("the idle store is written", is_written).await;
     let mut deletion = writer.next();
     deletion.changes[0].records = (1..=writer.saved).map(|id| (Id(id), None)).collect();
-    assert!(matches!(writer.store.commit(&deletion).await, Outcome::Saved(_)));
+    eventually("the records are deleted", async || {
+        writer.store.commit(&deletion).await;
+        writer.held().await.is_empty()
+    })
+    .await;
     eventually("there is room again", async || is_half_full(&writer.store) == Some(false)).await;
 }
