@@ -55,7 +55,9 @@ impl Object {
             Self::Port(port) => port.is_public(),
             Self::Subnet(subnet) => subnet.public_pools.is_some(),
             Self::Keyring(_) => true,
-            Self::Network(_) | Self::Router(_) | Self::Rule(_) | Self::Host(_) => false,
+            // A gateway applies them for a host that lacks a deletion.
+            Self::Rule(_) => true,
+            Self::Network(_) | Self::Router(_) | Self::Host(_) => false,
             // A newer agent of either role may have a use for it.
             Self::Unknown(_) => true,
         };

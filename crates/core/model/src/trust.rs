@@ -1,5 +1,7 @@
 //! How far an agent can rely on its config after a reboot.
 
+use std::collections::BTreeSet;
+
 use meshgate_schema::Schema;
 
 use crate::{Revision, TenantId, Version};
@@ -39,6 +41,8 @@ pub struct Revocations {
     pub released: Revision,
     /// For each of these tenants, the last version that may have taken a permission away.
     pub revoked: Vec<(TenantId, Version)>,
+    /// Those of them that came in part from a relay of the first format, which sends gateways no rules.
+    pub without_rules: BTreeSet<TenantId>,
 }
 
 /// The least time that a public address or NAT range rests before it gets a new owner.

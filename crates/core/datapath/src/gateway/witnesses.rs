@@ -33,7 +33,9 @@ impl Gateway {
     pub fn learn_revocations(&mut self, news: &Revocations) {
         self.witnesses.revision = Some(news.revision);
         self.witnesses.released = self.witnesses.released.max(news.released);
-        news.revoked.iter().for_each(|&(tenant, at)| self.config.set_revoked(tenant, at));
+        for &(tenant, at) in &news.revoked {
+            self.config.set_revoked(tenant, at, !news.without_rules.contains(&tenant));
+        }
     }
 
     /// Whether somebody knows of a release, or a restore, that its config lacks.

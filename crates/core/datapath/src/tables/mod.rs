@@ -25,7 +25,7 @@ pub use interfaces::Interface;
 
 pub use ports::PortEntry;
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
-pub use rules::{RemoteEndpoint, Service};
+pub use rules::{RemoteEndpoint, Rules, Service};
 pub use tenant::{Tenant, Touched};
 pub use unreadable::Unreadable;
 

@@ -145,6 +145,37 @@ fn nor_the_answers_that_only_a_deleted_ingress_rule_of_the_stale_host_allowed() 
     assert_eq!(open.map(|it| world.server_speaks(&it)), [false, true]);
 }
 
+#[test]
+fn a_gateway_that_has_a_deletion_sends_nothing_out_by_that_rule_from_a_stale_host() {
+    for (is_floating, protocol) in [(false, UDP), (false, TCP), (true, UDP), (true, TCP)] {
+        let mut world = World::new();
+        let stale = world.vm(0, "10.0.0.5");
+        if is_floating {
+            world.edit(|cloud| cloud.float(stale, ADDRESS));
+        }
+        let number = if protocol == TCP { 6 } else { 17 };
+        for (id, direction, port) in [
+            (GATE, Direction::Egress, 7),
+            (Cloud::EGRESS, Direction::Egress, 8),
+            (Cloud::INGRESS, Direction::Ingress, 9),
+        ] {
+            let (protocol, port_min, port_max) = (Some(number), Some(port), Some(port));
+            let rule =
+                Rule { group: GROUP, direction, protocol, port_min, port_max, ..Rule::default() };
+            world.edit(|cloud| cloud.put(0, id, Object::Rule(rule)));
+        }
+        let [closed, open] = ["203.0.113.9:7", "203.0.113.9:8"];
+        let [cut, kept] = [closed, open].map(|to| world.connect(stale, to, protocol).unwrap());
+        let called = world.connect(Party::Outside, &format!("{ADDRESS}:9"), protocol);
+        world.cut(0, true);
+        let revoked = delete_gate(&mut world);
+        tell(&mut world, HOSTS..HOSTS + 2, &revoked_at(revoked));
+        assert!(!world.client_speaks(&cut) && world.connect(stale, closed, protocol).is_none());
+        assert!(world.works(&kept) && world.connect(stale, open, protocol).is_some());
+        assert_eq!(called.is_some_and(|it| world.works(&it)), is_floating);
+    }
+}
+
 /// Runs the gateways as their agents would. Gives all that the outside could send to `ADDRESS` meanwhile.
 fn serve(world: &mut World, millis: u64) -> Vec<Party> {
     world.arrived.clear();
@@ -174,7 +205,7 @@ fn gateways_rebooted(has_changed_hands: bool, island: &'static [usize]) -> (Worl
     let news = |revision, released| Revocations {
         revision: Revision(revision),
         released: Revision(released),
-        revoked: Vec::new(),
+        ..Revocations::default()
     };
     tell(&mut world, 0..HOSTS, &news(12, 5));
     if has_changed_hands {
@@ -272,4 +303,42 @@ fn an_agent_that_a_restore_has_erased_carries_no_public_address() {
         tell(&mut world, agents, &erased);
         assert!(world.is_dead(&open) && passes(&mut world, vm, "10.0.0.6:7"));
     }
+}
+
+/// A host and a gateway that hear nobody else see the same whether or not the store is restored meanwhile. If it
+/// is not, promise 5 demands the very packets that are wrong if it is.
+#[test]
+fn a_gateway_that_is_cut_off_with_a_host_cannot_know_of_a_restore() {
+    let [without, with] = [false, true].map(|is_restored| {
+        let mut world = World::new();
+        let later = world.vm(0, "10.0.0.5");
+        world.edit(|cloud| cloud.float(later, ADDRESS));
+        isolate(&mut world, &[0, HOSTS]);
+        if is_restored {
+            let revision = Revision::new(Epoch(1), 0);
+            let news = Revocations { revision, released: revision, ..Revocations::default() };
+            tell(&mut world, (1..HOSTS).chain([HOSTS + 1]), &news);
+        }
+        serve(&mut world, 2_000)
+    });
+    assert!(!without.is_empty() && with == without);
+    meshgate_testkit::expect_failure("R1", || assert_eq!(with, []));
+}
+
+#[test]
+fn an_erased_gateway_that_hears_no_relay_is_told_by_the_other_gateways() {
+    let mut world = World::new();
+    let later = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(later, ADDRESS));
+    tell(&mut world, [HOSTS], &Revocations::default());
+    world.gateways[0].is_cut = true;
+    world.edit(|cloud| cloud.objects(TenantId::FLEET).remove(&Id(host_ref(HOSTS).id.0)));
+    let revision = Revision::new(Epoch(1), 0);
+    tell(
+        &mut world,
+        [HOSTS + 1],
+        &Revocations { revision, released: revision, ..Revocations::default() },
+    );
+    serve(&mut world, 200);
+    assert_eq!([0, 1].map(|n| world.gateways[n].gateway.in_service()), [false, true]);
 }

@@ -1,6 +1,9 @@
 //! Keeps a host's versions in order, whatever a relay sends.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meshgate_model::{
     Formats, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations, TenantId, Trust,
@@ -38,6 +41,7 @@ pub struct Follower {
     /// See [`Revocations`].
     released: Revision,
     revoked: BTreeMap<TenantId, Version>,
+    without_rules: BTreeSet<TenantId>,
     /// How far it had got before it lost its log.
     lost_at: Revision,
     /// It is known never to have held more than its floor. A reboot loses that knowledge.
@@ -95,17 +99,26 @@ impl Follower {
     /// All that it knows to have been taken away.
     pub fn revocations(&self) -> Revocations {
         let revoked = self.revoked.iter().map(|(tenant, version)| (*tenant, *version)).collect();
-        Revocations { revision: self.revision, released: self.released, revoked }
+        Revocations {
+            revision: self.revision,
+            released: self.released,
+            revoked,
+            without_rules: self.without_rules.clone(),
+        }
     }
 
     /// What the datapath must be told of that after `batch`, if anything. Ask before [`advance`](Self::advance).
     pub fn new_revocations(&self, batch: &Batch) -> Option<Revocations> {
         let is_news = |(update, revoked): &(&Update, Version)| match update.kind {
-            UpdateKind::Delta(_) => self.revoked.get(&update.tenant) != Some(revoked),
+            UpdateKind::Delta(_) => {
+                batch.revoked.is_empty() || self.revoked.get(&update.tenant) != Some(revoked)
+            }
             kind => kind == UpdateKind::Snapshot,
         };
         let revoked: Vec<_> =
             revoked_in(batch).filter(is_news).map(|(update, at)| (update.tenant, at)).collect();
+        let without_rules = batch.updates.iter().filter(|it| self.lacks_rules_after(it, batch));
+        let without_rules = without_rules.map(|update| update.tenant).collect();
         let (revision, released) =
             (self.revision.max(batch.revision), self.released.max(batch.released));
         let may_be_behind = self.trust() != Trust::Confirmed || self.revision < self.released;
@@ -113,7 +126,13 @@ impl Follower {
             revision,
             released,
             revoked,
+            without_rules,
         })
+    }
+
+    fn lacks_rules_after(&self, update: &Update, batch: &Batch) -> bool {
+        let is_delta = matches!(update.kind, UpdateKind::Delta(_));
+        batch.revoked.is_empty() || is_delta && self.without_rules.contains(&update.tenant)
     }
 
     /// A relay that is behind this could take a version back, so it is of no use.
@@ -160,7 +179,9 @@ impl Follower {
         });
         let receipts = receipts.map(|(tenant, receipt)| (*tenant, receipt.clone())).collect();
         let (revision, mark) = (self.floor(), self.mark);
-        let resume = Resume { revision, held, objects, unconfirmed_ms, mark, receipts };
+        let without_rules = self.without_rules.iter().copied().collect();
+        let resume =
+            Resume { revision, held, objects, unconfirmed_ms, mark, receipts, without_rules };
         FromAgent::Hello { formats: Formats::SUPPORTED, resume }
     }
 
@@ -191,6 +212,10 @@ impl Follower {
         self.was_current |= batch.current;
         self.released = self.released.max(batch.released);
         for (update, revoked) in revoked_in(batch) {
+            match update.kind != UpdateKind::Leave && self.lacks_rules_after(update, batch) {
+                true => self.without_rules.insert(update.tenant),
+                false => self.without_rules.remove(&update.tenant),
+            };
             if !matches!(update.kind, UpdateKind::Delta(_)) {
                 self.revoked.remove(&update.tenant);
                 self.held.remove(&update.tenant);
@@ -211,6 +236,7 @@ impl Follower {
                 }
             }
         }
+        self.without_rules.extend(&batch.without_rules);
     }
 
     fn note_keyring(&mut self, tenant: TenantId, keyring: Keyring) {

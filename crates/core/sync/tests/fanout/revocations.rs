@@ -2,6 +2,7 @@
 
 use meshgate_model::*;
 use meshgate_sync::fanout::Presence;
+use meshgate_wire::stream::{Batch, Update, UpdateKind};
 
 use crate::{
     TENANT,
@@ -53,4 +54,25 @@ fn an_agent_that_a_restore_has_erased_is_told_and_named_unless_the_store_is_just
         let named = rig.fanout.progress(&mut Presence::default(), rig.now).erased;
         assert_eq!(named, Vec::from_iter((!is_wiped).then(|| GATEWAY.to_string())));
     }
+}
+
+#[test]
+fn a_gateway_whose_log_is_from_an_older_relay_is_sent_the_rules_once() {
+    let mut rig = Rig::new(2);
+    rig.write(TENANT, 2, Some(Object::Rule(Rule::default())));
+    rig.pass(400);
+    let (version, gateway) = (rig.versions[&TENANT], rig.agents.get_mut(&GATEWAY).unwrap());
+    let update = Update { tenant: TENANT, kind: UpdateKind::Snapshot, version, entries: &[] };
+    gateway.follower.advance(&Batch {
+        revision: rig.revision,
+        updates: vec![update],
+        ..Batch::default()
+    });
+    assert_eq!(gateway.follower.revocations().without_rules, [TENANT].into());
+    gateway.objects.remove(&TENANT);
+    let before = gateway.snapshots;
+    (0..2).for_each(|_| rig.connect(GATEWAY));
+    let gateway = &rig.agents[&GATEWAY];
+    assert_eq!((gateway.snapshots, gateway.objects[&TENANT].len()), (before + 1, 1));
+    assert!(gateway.follower.revocations().without_rules.is_empty());
 }

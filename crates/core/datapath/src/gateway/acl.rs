@@ -1,0 +1,61 @@
+//! A port's rules, applied for a host that lacks a change which took a permission away.
+//!
+//! A gateway keeps no flows. Where it cannot tell who opened a connection, either will do.
+
+use meshgate_model::{Direction, ObjectRef};
+use meshgate_wire::{
+    packet::{Ipv4, TcpFlags, Transport, icmp},
+    tunnel::Header,
+};
+
+use super::{
+    claims::{Claim, ClaimKind},
+    config::Config,
+};
+use crate::{
+    DropReason,
+    tables::{RemoteEndpoint, Service},
+};
+
+/// For a packet that `claim` entitles its VM to send.
+#[inline]
+pub(super) fn check(
+    config: &Config,
+    header: &Header,
+    claim: Claim,
+    packet: Ipv4<&[u8]>,
+) -> Result<(), DropReason> {
+    let port = ObjectRef { tenant: header.tenant, id: header.source.port };
+    let Some((rules, groups)) = config.rules_for_stale(port, header.version) else { return Ok(()) };
+    let tuple = packet.tuple();
+    let noted = header.private_source.map(|source| source.is_inbound);
+    let (is_inbound, called, answering) = match packet.transport() {
+        // The rules have judged the first fragment, or the packet that is quoted.
+        Transport::LaterFragment | Transport::IcmpError { .. } => return Ok(()),
+        Transport::Icmp { kind, code } => {
+            let request =
+                if kind == icmp::ECHO_REPLY { icmp::ECHO_REQUEST } else { kind.wrapping_sub(1) };
+            (noted, u16::from_be_bytes([kind, code]), u16::from_be_bytes([request, 0]))
+        }
+        Transport::Tcp(tcp) => {
+            let is_inbound = tcp.flags.has(TcpFlags::SYN).then(|| !tcp.flags.is_opening());
+            (is_inbound, tuple.destination_port, tuple.source_port)
+        }
+        Transport::Udp | Transport::Other => (noted, tuple.destination_port, tuple.source_port),
+    };
+    let is_inbound = match claim.kind {
+        ClaimKind::Range => Some(false),
+        ClaimKind::Floating => is_inbound,
+        // These only answer, and the receiver's own host has admitted the call.
+        ClaimKind::Forward(_) => return Ok(()),
+    };
+    let other = RemoteEndpoint { address: tuple.destination.into(), groups: &[] };
+    let allows = |way, port| rules.allow(groups, way, other, Service::new(tuple.protocol, port));
+    match is_inbound {
+        Some(true) if !allows(Direction::Ingress, answering) => Err(DropReason::IngressDenied),
+        Some(true) => Ok(()),
+        None if allows(Direction::Ingress, answering) => Ok(()),
+        _ if allows(Direction::Egress, called) => Ok(()),
+        _ => Err(DropReason::EgressDenied),
+    }
+}
