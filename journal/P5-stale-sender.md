@@ -1,0 +1,16 @@
+# P5: a stale sender's packets passed a deleted egress rule
+
+**How it showed.** A host that heard no relay went on sending by a deleted rule. Hosts and gateways that had the deletion delivered its packets.
+
+**Cause.** Only the sender's host applied the sender's rules.
+
+**Fix.** If a packet's version is below its tenant's last revocation, the receiving host applies the sender's rules too, to calls and to answers. So does a gateway, which is now sent
+the rules. A tenant that came from a 0.1.0 relay is sent again first. Dropping all that a stale host sends would have been simpler, and would break promise 5.
+
+**What is left.** A gateway keeps no flows. On a floating IP it passes a TCP segment after the handshake if a rule would allow either direction, and it does not judge a forwarded port's answers.
+Routes and source addresses are still the sender's own business.
+
+**Test.** `witnesses::a_host_that_has_a_deletion_*`, `nor_the_answers_*`, `a_gateway_that_has_a_deletion_*`, `revocations::a_gateway_whose_log_is_from_an_older_relay_*`.
+
+**Cost.** Gateways hold and log every tenant's rules. A current sender's packet costs one comparison on a host, and one look-up on a gateway.
+A port without port security keeps no flows, so a stale sender's answers to it are judged as calls, unless they are a SYN-ACK or an echo reply.
