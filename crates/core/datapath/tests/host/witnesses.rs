@@ -305,10 +305,28 @@ fn an_agent_that_a_restore_has_erased_carries_no_public_address() {
     }
 }
 
-/// A host and a gateway that hear nobody else see the same whether or not the store is restored meanwhile. If it
-/// is not, promise 5 demands the very packets that are wrong if it is.
 #[test]
-fn a_gateway_that_is_cut_off_with_a_host_cannot_know_of_a_restore() {
+fn a_gateway_that_is_cut_off_with_a_minority_stops_after_a_hold_down_and_one_with_most_goes_on() {
+    let islands: [(&[_], _); 3] =
+        [(&[0, HOSTS], false), (&[0, 1, HOSTS], true), (&[0, HOSTS, HOSTS + 1], true)];
+    for (island, goes_on) in islands {
+        let mut world = World::new();
+        let (later, ..) =
+            (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"), world.vm(2, "10.0.0.7"));
+        world.edit(|cloud| cloud.float(later, ADDRESS));
+        isolate(&mut world, island);
+        assert!(!serve(&mut world, 4_000).is_empty() && world.gateways[0].gateway.in_service());
+        serve(&mut world, 2_000);
+        assert_eq!(!serve(&mut world, 1_000).is_empty(), goes_on, "{island:?}");
+        isolate(&mut world, &[0, 1, 2, HOSTS, HOSTS + 1]);
+        assert!(!serve(&mut world, 500).is_empty());
+    }
+}
+
+/// A gateway that hears most hosts and nobody else sees the same whether or not the store is restored meanwhile.
+/// If it is not, promise 5 demands the very packets that are wrong if it is.
+#[test]
+fn a_gateway_that_is_cut_off_with_most_hosts_cannot_know_of_a_restore() {
     let [without, with] = [false, true].map(|is_restored| {
         let mut world = World::new();
         let later = world.vm(0, "10.0.0.5");
