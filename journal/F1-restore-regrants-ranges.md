@@ -12,16 +12,23 @@ back ranges and floating IPs that another VM has had since the backup.
   they carry no range or floating IP that another VM had (`gateway/port_rest.rs`). This is what makes it safe.
 - A host asks for the ports that its flow table shows in use and the config lacks (`ports/erased_ranges.rs`). The store gives
   back what is free, or was resting at the backup, as a resting range.
-- For those 4 minutes the store grants from the top of an address, so a new VM seldom gets ports that must rest.
+- For those 4 minutes an API server grants no port that it knew as taken just before the restore. It also grants from the top of
+  an address, so that one which has just started seldom picks ports that must rest.
+
+At first it only granted from the top, and a gateway that had lately fallen behind rested every range that was new to it.
+`storm_of_restores` failed: each restore gave out the ports that the last had, and 13 of 140 new connections never opened.
+Such a gateway now doubts only the backup's ranges. It can then miss a VM that came and went unseen, if the API servers have
+restarted too and that VM's ports were the highest free ones.
 
 Granting nothing for 4 minutes would be simpler. But no VM that boots would have NAT, and it does nothing for a range that the
 backup itself gives to the wrong VM.
 
 **Test.** `ports_that_another_vm_had_just_before_a_restore_rest_also_over_a_reboot`,
+`a_server_that_lives_through_restores_grants_no_port_that_they_erased`,
 `connections_on_a_range_that_a_restore_erased_go_on`, `after_a_restore_a_vm_gets_back_the_ports_that_it_uses_and_no_other_vms`,
 and with Linux guests `late_replies_to_a_range_that_a_restore_erased_do_not_reach_another_vm`.
 
-**Cost.** A range or floating IP that changed VMs since the backup is dead for 4 minutes. So is any range that is new to a gateway
+**Cost.** A range or floating IP that changed VMs since the backup is dead for 4 minutes. So is one of the backup that is new to a gateway
 which restarted or fell behind in the 4 minutes before. Connections still end if the backup gives their ports to another VM,
 or lacks their address. `restore.note` holds every range for those minutes, about 35 bytes each, in a field that 0.1.0 refuses.
 Requests for ranges have a new optional field. Each new NAT flow updates one more small map.

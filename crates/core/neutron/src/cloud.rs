@@ -120,9 +120,9 @@ pub trait Claims {
         true
     }
 
-    /// Whether a restore is so recent that free NAT ports may have been in use.
-    fn may_have_forgotten_ranges(&self) -> bool {
-        false
+    /// While a restore is so recent that free NAT ports may have been in use: those that are known to have been.
+    fn forgotten_ports(&self) -> Option<crate::state::TakenPorts> {
+        None
     }
 
     /// Whether the ranges that this tenant gave up in version `released` may have a new owner: every

@@ -87,6 +87,20 @@ impl SnatUsage {
         }
     }
 
+    /// The same for the blocks from before `epoch` that lie outside that epoch's `ranges`.
+    pub fn disown_unless_held(&mut self, port_index: PortIndex, epoch: Epoch, ranges: &[NatRange]) {
+        let all = Vec::from_iter(self.blocks_from_before(port_index, epoch));
+        for PortRun { address, first, .. } in all {
+            let holds =
+                |it: &NatRange| it.address == address && (it.first..=it.last).contains(&first);
+            if let IpAddr::V4(address) = address
+                && !ranges.iter().any(holds)
+            {
+                self.by_block.entry((port_index, address, first)).and_modify(|it| it.epoch = None);
+            }
+        }
+    }
+
     /// In order, the blocks that have flows, none of which has been allowed in this epoch.
     pub fn blocks_from_before(
         &self,

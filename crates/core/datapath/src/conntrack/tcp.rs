@@ -22,8 +22,11 @@ const MAX_EARLY_DATA: u32 = 1 << 20;
 /// The window of a SYN-ACK is never scaled.
 const MAX_FIRST_WINDOW: u32 = u16::MAX as u32;
 
-/// How far a young connection's segment may be from the next one that is due.
-const MAX_YOUNG_DISTANCE: u32 = 1 << 20;
+/// A segment this near the next one that is due belongs to the connection.
+const MAX_DISTANCE: u32 = 1 << 20;
+
+/// So does one that lags this little behind what the VM has sent, once that is over 128 KiB.
+const MAX_LAG: u32 = 1 << 24;
 
 const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
 
@@ -171,10 +174,11 @@ impl ProtoState {
         tcp.flags.has(TcpFlags::ACK) && self.awaited.wrapping_sub(tcp.acknowledgement) <= slack
     }
 
-    /// Whether the peer's segment acknowledges all that the VM has sent, or is near the next that is due.
+    /// Whether the peer's segment acknowledges what the VM has last sent, or is near the next that is due.
     pub(super) fn fits(self, tcp: Tcp) -> bool {
         let distance = tcp.sequence.wrapping_sub(self.expected).cast_signed().unsigned_abs();
-        tcp.acknowledgement == self.awaited || distance <= MAX_YOUNG_DISTANCE
+        let lag = if self.has(MATURE) { MAX_LAG } else { 0 };
+        self.awaited.wrapping_sub(tcp.acknowledgement) <= lag || distance <= MAX_DISTANCE
     }
 
     /// Whether the VM has sent its FIN.

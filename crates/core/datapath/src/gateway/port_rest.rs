@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, net::IpAddr};
 
-use meshgate_model::{ObjectRef, RANGE_REST, TenantId};
+use meshgate_model::{Epoch, ObjectRef, RANGE_REST, TenantId};
 use meshgate_schema::Schema;
 
 use super::claims::{Claim, ClaimKind};
@@ -37,6 +37,9 @@ pub(super) struct PortsNote {
     /// In order: the tenants that may have used more than that, unseen by this gateway.
     #[schema(2)]
     doubted: Vec<TenantId>,
+    /// The restore's. The API servers keep later grants off such ports themselves.
+    #[schema(3)]
+    epoch: Epoch,
 }
 
 impl PortsNote {
@@ -58,7 +61,9 @@ impl PortsNote {
                 earlier.last.min(claim.last).saturating_sub(earlier.first.max(claim.first));
             unknown = unknown.saturating_sub(u32::from(shared) + 1);
         }
-        unknown == 0 || self.doubted.binary_search(&owner.tenant).is_err()
+        unknown == 0
+            || claim.epoch >= self.epoch
+            || self.doubted.binary_search(&owner.tenant).is_err()
     }
 
     pub fn stop_doubting(&mut self) {
@@ -117,12 +122,12 @@ impl PortRest {
         }
     }
 
-    /// What to remember of the config that a restore is about to replace. `earlier` is from the restore
+    /// What to remember of the config that the restore of `epoch` is about to replace. `earlier` is from the restore
     /// before. At `caught_up_at` the gateway may have missed a short use of some ports.
     pub fn note(
         &mut self,
         claims: impl Iterator<Item = (Claim, ObjectRef)>,
-        (earlier, caught_up_at): (&PortsNote, Option<Time>),
+        (epoch, earlier, caught_up_at): (Epoch, &PortsNote, Option<Time>),
         now: Time,
     ) -> PortsNote {
         self.releases.0.retain(|_, (_, at)| now < *at + self.time);
@@ -138,7 +143,7 @@ impl PortRest {
         let mut doubted = Vec::from_iter(unseen.map(|(&id, _)| id).chain(earlier.doubted.clone()));
         doubted.sort_unstable();
         doubted.dedup();
-        PortsNote { uses: all.0.into_values().map(|(it, _)| it).collect(), doubted }
+        PortsNote { uses: all.0.into_values().map(|(it, _)| it).collect(), doubted, epoch }
     }
 
     pub fn begin(&mut self, now: Time) {

@@ -59,6 +59,10 @@ impl ErasedRanges {
                 cx.host.flows.snat.disown(cx.index, old);
             }
         }
+        // What it did not get back after one restore may have been another VM's before the next.
+        if *epoch < cx.epoch() {
+            cx.host.flows.snat.disown_unless_held(cx.index, *epoch, held);
+        }
         self.held = (cx.ranges().copied().collect(), cx.epoch());
     }
 }

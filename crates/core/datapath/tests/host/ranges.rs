@@ -125,3 +125,19 @@ fn a_range_that_was_lost_before_a_restore_is_not_asked_for() {
     world.wait(1_000);
     assert!(world.is_dead(&connection));
 }
+
+#[test]
+fn nor_is_one_that_an_earlier_restore_took_for_good() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    for (epoch, store_down) in [(8, true), (9, false)] {
+        world.store_down = store_down;
+        world.edit(|cloud| {
+            cloud.detail(vm).ranges[0] = cloud.grant(64, RangeState::Active);
+            cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(epoch), 0);
+        });
+    }
+    world.wait(1_000);
+    assert!(world.is_dead(&connection));
+}

@@ -270,7 +270,12 @@ fn a_late_segment_does_not_pass_for_acknowledging_about_the_right_number() {
     assert_eq!(world.send(Party::Outside, &segment(1 << 30, 70_000)), None);
     assert!(world.send(Party::Outside, &segment(90_000, 100)).is_some());
     assert!(world.send(Party::Outside, &segment(1 << 30, 110)).is_some());
+    // However much the new connection has sent.
+    let upload = Packet { kind: Kind::tcp("A", 300_000, 500), ..connection.request.clone() };
+    world.send(vm, &upload).unwrap();
+    assert_eq!(world.send(Party::Outside, &segment(1 << 30, 1 << 29)), None);
+    assert!(world.send(Party::Outside, &segment(1 << 30, 200_000)).is_some());
     // The numbers that come with a move may be old.
     world.edit(|cloud| cloud.bind(vm, 1));
-    assert!(world.send(Party::Outside, &segment(1 << 30, 70_000)).is_some());
+    assert!(world.send(Party::Outside, &segment(1 << 30, 1 << 29)).is_some());
 }

@@ -1,6 +1,6 @@
 //! Which NAT ports of each public address are taken.
 
-use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
+use std::{borrow::Cow, net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use imbl::OrdMap;
 use meshgate_model::Id;
@@ -34,6 +34,28 @@ pub(crate) struct Blocks {
     pub longest: u32,
 }
 
+/// The NAT ports that a tenant had taken at any of several moments.
+#[derive(Clone, Debug, Default)]
+pub struct TakenPorts(OrdMap<IpAddr, Arc<Blocks>>);
+
+impl TakenPorts {
+    /// Adds those that it has now, in use or resting.
+    pub fn add(&mut self, tenant: &super::Tenant) {
+        for (&address, blocks) in &tenant.nat_space.used {
+            self.0.insert(address, Arc::new(self.with(address, blocks).into_owned()));
+        }
+    }
+
+    /// An address's `blocks`, with these taken too.
+    pub(crate) fn with<'a>(&self, address: IpAddr, blocks: &'a Blocks) -> Cow<'a, Blocks> {
+        let Some(own) = self.0.get(&address) else { return Cow::Borrowed(blocks) };
+        let mut both = blocks.clone();
+        both.owners.iter_mut().zip(own.owners).for_each(|(count, own)| *count |= own);
+        both.add_up();
+        Cow::Owned(both)
+    }
+}
+
 static UNUSED: Blocks = Blocks { owners: [0; BLOCKS], free: Blocks::ALL, longest: Blocks::ALL };
 
 impl NatSpace {
@@ -48,8 +70,7 @@ impl NatSpace {
             Arc::make_mut(self.used.entry(address).or_insert_with(|| UNUSED.clone().into()));
         let counts = blocks.owners.get_mut(block(*ports.start())..=block(*ports.end()));
         counts.into_iter().flatten().for_each(|count| *count = count.saturating_add_signed(owners));
-        (blocks.free, blocks.longest) =
-            blocks.gaps().fold((0, 0), |(sum, most), (_, size)| (sum + size, size.max(most)));
+        blocks.add_up();
         if blocks.free == Blocks::ALL {
             self.used.remove(&address);
         }
@@ -121,6 +142,11 @@ impl Blocks {
             next += run.len() as u32 * BLOCK_PORTS;
             (run[0] > 0).then_some((first as u16, (next - 1) as u16))
         })
+    }
+
+    fn add_up(&mut self) {
+        (self.free, self.longest) =
+            self.gaps().fold((0, 0), |(sum, most), (_, size)| (sum + size, size.max(most)));
     }
 
     /// Where each run of free blocks starts, and its size.

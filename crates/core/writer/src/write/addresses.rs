@@ -8,7 +8,9 @@ use std::{cell::Cell, net::Ipv4Addr, time::Duration};
 use imbl::OrdMap;
 use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
-    ClaimError, ClaimLimits, Claims, PublicSubnet, ranges::RangeSizes, state::Pool,
+    ClaimError, ClaimLimits, Claims, PublicSubnet,
+    ranges::RangeSizes,
+    state::{Pool, TakenPorts},
 };
 
 use crate::{
@@ -203,8 +205,10 @@ impl Claims for Addresses<'_> {
         self.context.view.may_grant()
     }
 
-    fn may_have_forgotten_ranges(&self) -> bool {
-        self.context.view.ranges_rest_after_restore()
+    fn forgotten_ports(&self) -> Option<TakenPorts> {
+        let view = self.context.view;
+        let known = || view.forgotten_ports.get(&self.tenant).cloned().unwrap_or_default();
+        view.ranges_rest_after_restore().then(known)
     }
 
     fn is_cleared(&self, released: Version) -> bool {

@@ -170,6 +170,34 @@ impl Isolation {
         Ok(())
     }
 
+    /// A reply reaches another VM by the same public port only once its caller has lost that port, and it has rested.
+    pub fn answered(&self, arrival: &Arrival, now: Now) -> Verdict {
+        let Arrival { party, packet, sent, connection, .. } = *arrival;
+        let Some((caller, callee)) = connection.client.zip(connection.callee) else {
+            return Ok(());
+        };
+        if sent.side == Side::Client || party == Some(caller) || connection.is_private() {
+            return Ok(());
+        }
+        let is_its_range = |tenant: TenantId, claim: &Claim| {
+            (tenant, claim.holder) == (caller.tenant, caller.id)
+                && claim.range.is_some()
+                && claim.address == *callee.from.ip()
+                && claim.ports.contains(&callee.from.port())
+        };
+        let mut released = self.released.iter().filter(|(tenant, it, _)| is_its_range(*tenant, it));
+        let is_rested =
+            |(.., at): &(_, _, Now)| connection.opened_at > *at || now >= *at + HOLD_DOWN;
+        let has_lost_it = released.clone().next().is_some() && released.all(is_rested);
+        let is_floating = callee.from.port() == connection.from.port();
+        require!(
+            is_floating || has_lost_it,
+            "early-reply",
+            "{party:?} got {packet:?} of {connection:?}"
+        );
+        Ok(())
+    }
+
     fn has_had(&self, address: Ipv4Addr, tenant: TenantId, since: Now) -> bool {
         let mut ownerships = self.ownerships.get(&address.into()).into_iter().flatten();
         ownerships.any(|ownership| {

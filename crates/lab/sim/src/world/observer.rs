@@ -188,6 +188,7 @@ impl World {
         let connection = &all[sent.connection];
         let arrival = Arrival { party, packet, version, sent, connection, is_unread };
         checks.isolation.arrived(&arrival)?;
+        checks.isolation.answered(&arrival, now)?;
         let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
         self.coverage.count("packet delivered");
         let is_there = party.is_none_or(|vm| self.guests.host_of(vm, now) == Some(agent));
