@@ -11,7 +11,8 @@ back ranges and floating IPs that another VM has had since the backup.
 - Gateways remember which VM had which ports just before the restore, as they do for tenants and addresses. For 4 minutes
   they carry no range or floating IP that another VM had (`gateway/port_rest.rs`). This is what makes it safe.
 - A host asks for the ports that its flow table shows in use and the config lacks (`ports/erased_ranges.rs`). The store gives
-  back what is free, or was resting at the backup, as a resting range.
+  back what is free, or was resting at the backup, as a resting range. A host that was cut off can be wrong about that,
+  and the gateways then rest those ports too.
 - For those 4 minutes an API server grants no port that it knew as taken just before the restore. It also grants from the top of
   an address, so that one which has just started seldom picks ports that must rest.
 

@@ -30,7 +30,7 @@ pub struct SnatUsage {
 #[derive(Default)]
 struct Block {
     flows: u32,
-    /// The latest epoch whose config has allowed one of them. `None` once the VM has lost the block.
+    /// The latest epoch in which the VM is known to have had the block. `None` once it has lost it.
     epoch: Option<Epoch>,
 }
 
@@ -80,35 +80,35 @@ impl SnatUsage {
         blocks.map(|(_, block)| block.flows as usize).sum()
     }
 
-    /// The store has taken the range away, so its flows are no claim to its ports after a restore.
-    pub fn disown(&mut self, port_index: PortIndex, range: &NatRange) {
-        if let Some(all) = blocks_of(port_index, range) {
-            self.by_block.range_mut(all).for_each(|(_, block)| block.epoch = None);
+    /// Takes in the port's `ranges` in this `epoch`. Flows outlive their range, but are a claim to its
+    /// ports only if the VM had it when the latest restore came. `earlier` is the epoch at the last call.
+    pub fn follow_ranges(
+        &mut self,
+        port_index: PortIndex,
+        ranges: &[NatRange],
+        (earlier, epoch): (Epoch, Epoch),
+    ) {
+        for (&(_, address, first), block) in self.by_block.range_mut(all_blocks(port_index)) {
+            let holds = |it: &NatRange| {
+                it.address == address
+                    && it.first <= first + (NAT_BLOCK_PORTS - 1)
+                    && first <= it.last
+            };
+            block.epoch = match ranges.iter().any(holds) {
+                true => Some(epoch),
+                false => {
+                    block.epoch.filter(|&it| it < epoch && (earlier == epoch || it >= earlier))
+                }
+            };
         }
     }
 
-    /// The same for the blocks from before `epoch` that lie outside that epoch's `ranges`.
-    pub fn disown_unless_held(&mut self, port_index: PortIndex, epoch: Epoch, ranges: &[NatRange]) {
-        let all = Vec::from_iter(self.blocks_from_before(port_index, epoch));
-        for PortRun { address, first, .. } in all {
-            let holds =
-                |it: &NatRange| it.address == address && (it.first..=it.last).contains(&first);
-            if let IpAddr::V4(address) = address
-                && !ranges.iter().any(holds)
-            {
-                self.by_block.entry((port_index, address, first)).and_modify(|it| it.epoch = None);
-            }
-        }
-    }
-
-    /// In order, the blocks that have flows, none of which has been allowed in this epoch.
+    /// In order, the blocks that have flows, and that a restore has taken.
     pub fn blocks_from_before(
         &self,
         port_index: PortIndex,
         epoch: Epoch,
     ) -> impl Iterator<Item = PortRun> {
-        let all =
-            (port_index, Ipv4Addr::UNSPECIFIED, 0)..=(port_index, Ipv4Addr::BROADCAST, u16::MAX);
         let old = self
             .by_block
             .range(all)
@@ -118,14 +118,6 @@ impl SnatUsage {
             first,
             last: first + (NAT_BLOCK_PORTS - 1),
         })
-    }
-
-    /// Config of a later epoch has allowed the flow.
-    pub(super) fn revalidate(&mut self, flow: &Flow) {
-        let Some((_, public)) = source_nat(flow) else { return };
-        if let Some(block) = self.by_block.get_mut(&block(flow.port_index, public)) {
-            block.epoch = block.epoch.max(Some(flow.validated.epoch()));
-        }
     }
 
     pub(super) fn add(&mut self, flow: &Flow) {
@@ -178,6 +170,10 @@ fn source_nat(flow: &Flow) -> Option<(Tuple, SocketAddrV4)> {
 
 fn block(port_index: PortIndex, public: SocketAddrV4) -> BlockKey {
     (port_index, *public.ip(), public.port() - public.port() % NAT_BLOCK_PORTS)
+}
+
+fn all_blocks(port_index: PortIndex) -> RangeInclusive<BlockKey> {
+    (port_index, Ipv4Addr::UNSPECIFIED, 0)..=(port_index, Ipv4Addr::BROADCAST, u16::MAX)
 }
 
 fn blocks_of(port_index: PortIndex, range: &NatRange) -> Option<RangeInclusive<BlockKey>> {

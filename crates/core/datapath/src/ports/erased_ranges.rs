@@ -21,8 +21,8 @@ const MAX_RUNS: usize = 64;
 pub struct ErasedRanges {
     /// The epoch of the last request, when to repeat it, and the time between the two.
     asked: Option<(Epoch, Time, Millis)>,
-    /// The port's ranges at the last look, and their epoch.
-    held: (Vec<NatRange>, Epoch),
+    /// The port's ranges at the last look, their epoch, and when the table had last taken in flows.
+    seen: (Vec<NatRange>, Epoch, Time),
 }
 
 impl ErasedRanges {
@@ -48,22 +48,15 @@ impl ErasedRanges {
         self::runs(cx)
     }
 
-    /// Flows outlive a range that goes in the ordinary way, and its ports may have another user by now.
+    /// Looks at the flows again whenever the ranges have changed, or flows have come from elsewhere.
     fn follow_config(&mut self, cx: &mut Context) {
-        let (held, epoch) = &self.held;
-        if *epoch == cx.epoch() && held.iter().eq(cx.ranges()) {
-            return;
+        let (held, earlier, imported_at) = &self.seen;
+        let (epoch, latest_import) = (cx.epoch(), cx.host.flows.exact_since);
+        if (*earlier, *imported_at) != (epoch, latest_import) || !held.iter().eq(cx.ranges()) {
+            let ranges = Vec::from_iter(cx.ranges().copied());
+            cx.host.flows.snat.follow_ranges(cx.index, &ranges, (*earlier, epoch));
+            self.seen = (ranges, epoch, latest_import);
         }
-        for old in held.iter().filter(|_| *epoch == cx.epoch()).collect::<Vec<_>>() {
-            if cx.ranges().all(|range| range.id != old.id) {
-                cx.host.flows.snat.disown(cx.index, old);
-            }
-        }
-        // What it did not get back after one restore may have been another VM's before the next.
-        if *epoch < cx.epoch() {
-            cx.host.flows.snat.disown_unless_held(cx.index, *epoch, held);
-        }
-        self.held = (cx.ranges().copied().collect(), cx.epoch());
     }
 }
 

@@ -121,6 +121,7 @@ fn a_range_that_was_lost_before_a_restore_is_not_asked_for() {
     let vm = world.vm(0, "10.0.0.5");
     let connection = world.connect(vm, SERVER, TCP).unwrap();
     world.edit(|cloud| cloud.detail(vm).ranges[0] = cloud.grant(64, RangeState::Active));
+    world.edit(|cloud| cloud.bind(vm, 1));
     world.edit(|cloud| cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0));
     world.wait(1_000);
     assert!(world.is_dead(&connection));

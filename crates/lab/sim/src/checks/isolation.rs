@@ -255,10 +255,11 @@ impl Claim {
         self.range.zip(other.range).is_some_and(|(own, other)| own != other)
     }
 
-    /// Whether it only lets a VM's connections go on, on ports that a restore has taken from that VM.
+    /// Whether it only lets a VM's connections go on, on ports that a restore has taken. The store
+    /// cannot know whose they were: if the host is wrong, the gateways rest them, as `early-reply` checks.
     fn keeps(&self, old: &Self) -> bool {
         let epoch = |claim: &Self| claim.range.map(|id| Version(id.0).epoch());
-        self.is_resting && self.holder == old.holder && epoch(old) < epoch(self)
+        self.is_resting && epoch(old) < epoch(self)
     }
 
     fn overlaps(&self, other: &Self) -> bool {
