@@ -111,7 +111,7 @@ impl SnatUsage {
     ) -> impl Iterator<Item = PortRun> {
         let old = self
             .by_block
-            .range(all)
+            .range(all_blocks(port_index))
             .filter(move |(_, block)| block.epoch.is_some_and(|it| it < epoch));
         old.map(|(&(_, address, first), _)| PortRun {
             address: address.into(),

@@ -279,3 +279,41 @@ fn a_late_segment_does_not_pass_for_acknowledging_about_the_right_number() {
     world.edit(|cloud| cloud.bind(vm, 1));
     assert!(world.send(Party::Outside, &segment(1 << 30, 1 << 29)).is_some());
 }
+
+/// A server with `tcp_rfc1337` ignores resets in TIME_WAIT, and here has all but eight of the VM's ports in it.
+#[test]
+fn a_connection_opens_although_the_server_ignores_resets_on_most_ports() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    for _ in 0..56 {
+        let connection = world.connect(vm, SERVER, TCP).unwrap();
+        world.close(&connection);
+    }
+    let busy = Vec::from_iter(
+        world
+            .capture
+            .iter()
+            .filter(|it| it.is_data() && it.from == 0)
+            .map(|it| Packet::parse([&it.open().1[14..]]).from),
+    );
+    for _ in 0..8 {
+        let connection = world.connect(vm, SERVER, TCP).unwrap();
+        let reset = bare(&connection.request, "RA", 110, 500);
+        world.send(vm, &reset).unwrap();
+    }
+    world.wait(2_000);
+    // Linux sends its SYN six times in 20 s.
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let opens = [0, 10, 1_000, 2_000, 4_000, 8_000].into_iter().any(|wait| {
+        world.wait(wait);
+        let (server, seen) = world.send(vm, &syn).unwrap();
+        let is_busy = busy.contains(&seen.from);
+        if is_busy {
+            world.send(server, &seen.reply(Kind::tcp("A", 7, 1 << 30))).unwrap();
+            world.send(vm, &bare(&syn, "R", 1 << 30, 0)).unwrap();
+        }
+        !is_busy
+    });
+    meshgate_testkit::expect_failure("register-14", || assert!(opens));
+}
