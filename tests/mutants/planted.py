@@ -34,19 +34,29 @@ LIMITS = {
 }
 
 
-def plant(hook):
-    """Searches the whole crate, so that moving code breaks no hook. Returns why it does not fit."""
+def fit(hook, tree):
+    """Searches the whole crate, so that moving code breaks no hook. Returns each file as it would be."""
     put = hook.get("put") or f"{hook['find']}\n{hook['after']}"
     put = put.replace("planted::", "meshgate_model::planted::")
     planted = {}
-    for path in (TREE / "crates" / hook["crate"] / "src").rglob("*.rs"):
+    for path in (tree / "crates" / hook["crate"] / "src").rglob("*.rs"):
         try:
             planted[path] = mutate(path.read_text(), {**hook, "file": path, "put": put})
         except Unusable:
             pass
-    if len(planted) != 1:
+    return planted
+
+
+def misfit(hook, tree):
+    if len(fit(hook, tree)) != 1:
         return f"`{hook['find']}` must be in crates/{hook['crate']} exactly once"
-    for path, source in planted.items():
+
+
+def plant(hook):
+    """Returns why it does not fit."""
+    if why := misfit(hook, TREE):
+        return why
+    for path, source in fit(hook, TREE).items():
         path.write_text(source)
 
 
@@ -118,8 +128,13 @@ def main():
     parser.add_argument("names", nargs="*", help="bugs to try (default: all)")
     jobs = max(1, min(8, len(os.sched_getaffinity(0)) // CORES_PER_RUN))
     parser.add_argument("--jobs", type=int, default=jobs, help="runs at a time (default: by cores)")
+    parser.add_argument("--fit", action="store_true", help="only check that each hook still applies")
     args = parser.parse_args()
     listed = tomllib.loads((HERE / "bugs.toml").read_text())
+    if args.fit:
+        if misfits := [why for hook in listed["hook"] if (why := misfit(hook, ROOT))]:
+            raise Unusable(".\n".join(misfits))
+        return print(f"All {len(listed['hook'])} hooks apply.")
     if unknown := set(args.names) - listed["bug"].keys():
         parser.error(f"no such bug: {', '.join(unknown)}; see tests/mutants/planted/bugs.toml")
     bugs = {name: listed["bug"][name] for name in args.names or listed["bug"]}

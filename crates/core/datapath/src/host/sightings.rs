@@ -8,17 +8,23 @@ use meshgate_wire::packet::{EtherType, Ethernet};
 use super::view::HostView;
 use crate::{
     ports::{LocalPort, Phase},
+    tables::v4,
     time::{Millis, Time},
 };
 
 /// A frame that comes sooner after a freeze may have been sent before the guest left.
 const BACK_TIME: Millis = Millis(2_000);
 
+const PROBE_GAP: Millis = Millis(1_000);
+const PROBE_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0xfe];
+
 /// Each port whose guest is known to run here, with the generation of the move that is prepared.
 #[derive(Default)]
 pub struct Sightings {
     ports: BTreeMap<ObjectRef, Generation>,
     has_changed: bool,
+    /// When each frozen port's device is next probed.
+    probes: BTreeMap<ObjectRef, Time>,
 }
 
 impl Sightings {
@@ -32,6 +38,20 @@ impl Sightings {
             None => self.ports.remove(&port),
         };
         self.has_changed |= before != during;
+    }
+
+    /// Whether to probe a port's device now, and when to ask again. `from` is `None` unless it is frozen.
+    pub fn poll_probe(&mut self, port: ObjectRef, from: Option<Time>, now: Time) -> (bool, Time) {
+        let Some(from) = from.filter(|_| self.get(port).is_none()) else {
+            self.probes.remove(&port);
+            return (false, Time::NEVER);
+        };
+        let next = self.probes.entry(port).or_insert(from);
+        let is_due = now >= *next;
+        if is_due {
+            *next = now + PROBE_GAP;
+        }
+        (is_due, *next)
     }
 
     pub fn take_changed(&mut self) -> Option<BTreeMap<ObjectRef, Generation>> {
@@ -59,11 +79,28 @@ pub fn shown_by(
     link: Ethernet,
     came: Time,
 ) -> Option<Generation> {
+    let (pending, from) = frozen_for(host, local)?;
+    let is_guests = link.source == local.config.as_ref()?.mac
+        && matches!(link.ether_type, EtherType::RARP | EtherType::ARP | EtherType::IPV4);
+    (is_guests && came >= from).then_some(pending)
+}
+
+/// The prepared move for which this host is frozen, and from when a frame shows that it has failed.
+#[inline]
+pub fn frozen_for(host: &HostView, local: &LocalPort) -> Option<(Generation, Time)> {
     let Phase::Away(since) = local.phase() else { return None };
     let switchover = host.switchover(local)?;
     let pending = switchover.pending().filter(|_| switchover.incoming().is_none())?.generation;
-    let is_guests = link.source == switchover.port.mac
-        && matches!(link.ether_type, EtherType::RARP | EtherType::ARP | EtherType::IPV4);
     let is_frozen = local.ownership().frozen_for().is_some_and(|to| to.generation == pending);
-    (is_guests && is_frozen && came >= since.max(host.awake_since) + BACK_TIME).then_some(pending)
+    is_frozen.then_some((pending, since.max(host.awake_since) + BACK_TIME))
+}
+
+/// An ARP probe for the guest's address (RFC 5227), which it answers and learns nothing from.
+/// A guest that is resumed where it was has no reason of its own to speak.
+pub fn probe(local: &LocalPort) -> Option<Vec<u8>> {
+    let port = local.config.as_ref()?;
+    let address = port.fixed_ips.iter().find_map(|ip| v4(ip.address))?;
+    let request = [8, 6, 0, 1, 8, 0, 6, 4, 0, 1];
+    let addresses = [&PROBE_MAC[..], &[0; 4], &[0; 6], &address.octets()].concat();
+    Some([&port.mac.0[..], &PROBE_MAC, &request, &addresses].concat())
 }
