@@ -33,7 +33,8 @@ impl Request {
         let before = edit.totals();
         let response = self.dispatch(edit)?;
         // A deletion can add a little, such as the record of NAT ranges that must rest.
-        if !self.is_delete() {
+        // No limit refuses a move, or a full project could keep its hosts from being emptied.
+        if !self.is_delete() && !self.is_move() {
             quotas::enforce(&self.caller, before, edit)?;
         }
         Ok(response)

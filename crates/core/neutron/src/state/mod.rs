@@ -7,7 +7,7 @@ mod quotas;
 mod resource;
 mod runs;
 mod tenant;
-mod topology;
+pub(crate) mod topology;
 mod types;
 
 pub use bootstrap::LAST_ID as LAST_BOOTSTRAP_ID;

@@ -1,6 +1,9 @@
 //! Questions about how a tenant's ports, subnets and routers are joined.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr},
+};
 
 use ipnet::IpNet;
 use meshgate_model::Id;
@@ -11,15 +14,27 @@ use super::{Key, Port, Router, Subnet, Tenant};
 const LOWEST: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 const HIGHEST: IpAddr = IpAddr::V4(Ipv4Addr::BROADCAST);
 
+/// Some subnets, each with the routers on it that do source NAT.
+pub(crate) type SnatRouters = BTreeMap<Id, SmallVec<[Id; 1]>>;
+
 impl Tenant {
     /// The routers on which this port needs NAT ranges: none unless it has a binding.
     pub fn snat_routers(&self, port: &Port) -> SmallVec<[Id; 1]> {
-        let ips = port.object.fixed_ips.iter().filter(|_| port.has_any_binding());
-        let mut routers: SmallVec<[Id; 1]> = ips
-            .flat_map(|ip| self.routers_on(ip.subnet))
-            .filter(|(_, router)| router.object.external && router.object.snat)
-            .map(|(id, _)| id)
-            .collect();
+        self.snat_routers_with(port, &mut SnatRouters::new())
+    }
+
+    /// The same, looking only at the subnets that are not `known` yet.
+    pub(crate) fn snat_routers_with(
+        &self,
+        port: &Port,
+        known: &mut SnatRouters,
+    ) -> SmallVec<[Id; 1]> {
+        let translates = |(_, router): &(Id, &Router)| router.object.external && router.object.snat;
+        let mut routers = SmallVec::<[Id; 1]>::new();
+        for ip in port.object.fixed_ips.iter().filter(|_| port.has_any_binding()) {
+            let find = || self.routers_on(ip.subnet).filter(translates).map(|(id, _)| id).collect();
+            routers.extend_from_slice(known.entry(ip.subnet).or_insert_with(find));
+        }
         routers.sort_unstable();
         routers.dedup();
         routers

@@ -62,7 +62,7 @@ impl Plugs {
 
     pub fn review(&mut self, before: &View, view: &View) -> Vec<PlugChange> {
         let (mut ports, mut new_hosts) = (edited(before, view), BTreeSet::new());
-        let mut restarted = BTreeSet::new();
+        let mut restarted = BTreeMap::new();
         for difference in before.devices.diff(&view.devices) {
             let (DiffItem::Add(&host, list) | DiffItem::Update { new: (&host, list), .. }) =
                 difference
@@ -72,10 +72,8 @@ impl Plugs {
             let old = self.devices.insert(host, list.clone());
             new_hosts.extend(old.is_none().then_some(host));
             if let Some(old) = &old {
-                let state = |device: &Device| (device.ifindex, device.carrier);
-                let changed =
-                    list.iter().filter(|it| old.get(it.port).map(state) != Some(state(it)));
-                restarted.extend(changed.map(|device| (host, device.port)));
+                let changed = list.iter().filter(|it| has_started_anew(before, host, old, it));
+                restarted.extend(changed.map(|device| ((host, device.port), device.placement)));
             }
             let old = old.unwrap_or_default();
             let came = list.iter().filter(|device| old.get(device.port) != Some(device));
@@ -95,7 +93,7 @@ impl Plugs {
         id: ObjectRef,
         slot: Slot,
         new_hosts: &BTreeSet<HostId>,
-        restarted: &BTreeSet<(HostId, ObjectRef)>,
+        restarted: &BTreeMap<(HostId, ObjectRef), Version>,
     ) -> Option<PlugChange> {
         let port = view.tenant(id.tenant).and_then(|tenant| tenant.get::<Port>(id.id));
         let found = port.and_then(|port| self.find(id, port, slot));
@@ -119,7 +117,8 @@ impl Plugs {
             (_, Some((plug, _)))
                 if slot == Slot::Bound
                     && prepared.is_some()
-                    && !restarted.contains(&(plug.host, id)) =>
+                    && restarted.get(&(plug.host, id)).copied()
+                        < port.map(|port| port.object.placement()) =>
             {
                 None
             }
@@ -153,6 +152,21 @@ impl Plugs {
         };
         let is_plugged = !is_bound || (device.carrier && port.object.up);
         is_plugged.then_some((plug, device.since.max(port.common.updated_at)))
+    }
+}
+
+/// Whether a device is known to have been made, or to have got carrier, since the port was last placed.
+/// A server that has been behind sees earlier changes late, so the `old` list must be from after that too.
+fn has_started_anew(before: &View, host: HostId, old: &Devices, device: &Device) -> bool {
+    match old.get(device.port) {
+        Some(was) => {
+            was.placement == device.placement
+                && (was.ifindex, was.carrier) != (device.ifindex, device.carrier)
+        }
+        None => {
+            before.devices(host).is_some()
+                && before.is_ready(host, device.port.tenant, device.placement)
+        }
     }
 }
 

@@ -61,7 +61,9 @@ impl Pending {
             let record = view.tenant(port.tenant).and_then(|tenant| tenant.get::<Port>(port.id));
             let prepared_now = record.and_then(|it| it.object.prepared).map(|it| it.generation);
             let device = view.devices(host).and_then(|devices| devices.get(port));
-            device.is_some_and(|device| device.placement >= placement)
+            // A host that is ahead of this server may know of a move.
+            let known = placement..=view.version(port.tenant);
+            device.is_some_and(|device| known.contains(&device.placement))
                 && (prepared_now.is_none() || prepared_now == prepared)
                 && view.is_ready(host, port.tenant, version)
         };

@@ -46,11 +46,27 @@ fn tags_count_against_a_quota_of_bytes() {
 #[test]
 fn not_even_an_admin_makes_a_project_too_large_for_the_relays() {
     let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    let bindings = format!("ports/{}/bindings", rig.vm(&network));
     let networks = json!({"networks": vec![json!({"project_id": "a", "tags": tags()}); 50]});
     let create = |_| rig.run(0, write("admin", "POST", "networks", networks.clone(), None));
     let refusal = (0..300).map(create).find(|it| it.position.is_none());
     assert!(message(&refusal.unwrap()).contains("160 MiB"));
     assert!((159 * MIB..=160 * MIB).contains(&stored_bytes(&rig, "a")));
+
+    // Its VMs can still be moved, however little room is left.
+    for filler in [json!(tags()), json!(tags()[..2]), json!([])] {
+        let network = json!({"network": {"project_id": "a", "tags": filler}});
+        let create = |_| rig.run(0, write("admin", "POST", "networks", network.clone(), None));
+        (0..300).map(create).find(|it| it.position.is_none()).unwrap();
+    }
+    let profile = json!({"notes": "x".repeat(1000)});
+    rig.call(
+        "admin",
+        "POST",
+        &bindings,
+        json!({"binding": {"host": "host-1", "profile": profile}}),
+    );
 }
 
 #[test]

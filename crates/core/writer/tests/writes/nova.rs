@@ -420,3 +420,70 @@ fn a_move_to_a_host_that_is_gone_is_named_and_ends_when_the_port_is_bound_where_
     vm.edit(json!({"binding:host_id": "host-0"}));
     assert_eq!(vm.after(0), ("host-0".into(), false));
 }
+
+/// Each server sends each plug, so one that has fallen behind must not send it late.
+#[test]
+fn a_server_that_was_behind_sends_no_plug_from_before_the_move() {
+    // Its link to the relays was down while the VM booted, or was rebooted.
+    for mut vm in [Vm::bound(), Vm::running()] {
+        vm.told();
+        let presence = vec![(vm.rig.agent("host-0"), false)];
+        vm.progress(Progress { presence, ..Progress::default() });
+        vm.prepare("host-1");
+        vm.told();
+        vm.report("host-0", Some((2, true)));
+        assert_eq!(vm.told(), NOTHING);
+    }
+
+    // It was frozen, and takes in the reboot and the move at one go.
+    let mut vm = Vm::running();
+    vm.report("host-0", Some((2, true)));
+    vm.prepare("host-1");
+    vm.report("host-0", Some((2, true)));
+    assert_eq!(vm.told(), NOTHING);
+
+    // It has a plug to repeat, and only the host has told it of the move.
+    let mut vm = Vm::bound();
+    vm.report("host-0", Some((1, true)));
+    assert_eq!(vm.answer(None), [(Plugged, Delivery::Failed)]);
+    let (host, now) = (vm.rig.agent("host-0"), vm.rig.now + Duration::from_secs(1));
+    let cache = &mut vm.rig.servers[0].cache;
+    let device = *cache.view().devices(host).unwrap().get(vm.port).unwrap();
+    let placement = device.placement.next(device.placement.epoch());
+    let devices = vec![(host, vec![Device { placement, ..device }].into())];
+    cache.on_progress(0, &Progress { devices, ..Progress::default() }, now);
+    vm.notifier.observe(cache.view(), now);
+    assert_eq!(vm.notifier.due(9, now), []);
+}
+
+#[test]
+fn a_vm_that_is_started_beside_a_leftover_binding_gets_its_plug() {
+    let mut vm = Vm::bound();
+    vm.prepare("host-1");
+    vm.report("host-0", None);
+    vm.told();
+    vm.report("host-0", Some((1, true)));
+    assert_eq!(vm.told(), [Plugged]);
+}
+
+#[test]
+fn deleting_the_old_binding_of_a_move_that_has_happened_records_it() {
+    let mut vm = Vm::moved();
+    let prepared = vm.record().object.prepared;
+    assert_eq!(vm.on_binding("DELETE", "host-0"), 204);
+    assert_eq!(vm.record().object.binding, prepared);
+    assert_eq!(vm.on_binding("PUT", "host-1/activate"), 200);
+}
+
+#[test]
+fn deleting_an_unclaimed_binding_never_leads_to_the_host_of_another_move() {
+    let mut vm = Vm::moved();
+    let like = vm.rig.servers[0].cache.view().host("host-0").unwrap().1.clone();
+    let third = Host { name: "third".into(), tunnel: "10.9.9.9:6081".parse().unwrap(), ..like };
+    vm.rig.run(0, plain(Work::Enrol(vec![third])));
+    let during = vm.prepare("third");
+    vm.report_sighting("host-1", Some((1, true)), during);
+    assert_eq!(vm.after(1), ("host-1".into(), false));
+    assert_eq!(vm.on_binding("DELETE", "host-1"), 204);
+    assert_eq!(vm.record().active.host, "");
+}

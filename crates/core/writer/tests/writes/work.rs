@@ -118,3 +118,25 @@ fn deleting_a_group_edits_each_group_that_names_it_once() {
     let (steps, _) = steps_of(|| rig.call("a", "DELETE", &path, Value::Null));
     assert!(steps < 50_000, "{steps} steps");
 }
+
+#[test]
+fn joining_a_router_to_a_subnet_costs_no_more_for_the_other_routers_there() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let network = rig.create("a", "network", json!({}));
+    let subnet = json!({"network_id": network, "ip_version": 4, "cidr": "10.0.0.0/16"});
+    let subnet = rig.create("a", "subnet", subnet);
+    for _ in 0..99 {
+        let router = rig.create("a", "router", json!({}));
+        let port = json!({"port_id": rig.create("a", "port", json!({"network_id": network}))});
+        rig.call("a", "PUT", &format!("routers/{router}/add_router_interface"), port);
+    }
+    // A member may give a VM's port 32 addresses.
+    let ips = vec![json!({"subnet_id": subnet}); 32];
+    let vm = json!({"network_id": network, "fixed_ips": ips, "binding:host_id": "host-0"});
+    rig.call("admin", "POST", "ports", json!({"ports": vec![vm; 20]}));
+    let outside = json!({"external_gateway_info": {"network_id": rig.public}});
+    let path = format!("routers/{}/add_router_interface", rig.create("a", "router", outside));
+    rig.feed(0);
+    let (steps, _) = steps_of(|| rig.call("a", "PUT", &path, json!({"subnet_id": subnet})));
+    assert!(steps < 20 * 2_000, "{steps} steps for 20 VMs");
+}

@@ -74,7 +74,7 @@ pub fn end_move(edit: &mut Edit<'_>, id: Id, generation: Generation) -> Result<(
     Ok(())
 }
 
-/// Records a move that the guest has made, so that preparing the `next` does not call it off.
+/// Records a move that the guest has made, so that a write about the host `next` does not call it off.
 fn record_if_moved(edit: &mut Edit<'_>, id: Id, port: &mut Port, next: &str) {
     let has_moved = edit.cloud.whereabouts(edit.object_ref(id), port) == Whereabouts::Moved;
     if let Some(prepared) = port.object.prepared.filter(|_| has_moved)
@@ -133,12 +133,15 @@ pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
 
 pub fn delete(edit: &mut Edit<'_>, id: Id, host: &str) -> Result<()> {
     let mut port: Port = edit.copy(id)?;
+    if port.active.host == host {
+        record_if_moved(edit, id, &mut port, host);
+    }
     // To Nova, a binding that only the hosts have activated is still the prepared one.
     let is_rollback =
         port.active.host == host && port.active.is_unclaimed && port.object.prepared.is_none();
     let old_host =
         port.inactive.last().filter(|_| is_rollback).and_then(|it| edit.cloud.host(&it.host));
-    if let Some(old_host) = old_host
+    if let Some(old_host) = old_host.filter(|&host| has_just_left(&port, host))
         && let Some(old) = port.inactive.pop()
     {
         make_active(edit, &mut port, old, old_host);
@@ -154,6 +157,13 @@ pub fn delete(edit: &mut Edit<'_>, id: Id, host: &str) -> Result<()> {
     }
     settle(edit, id, port);
     Ok(())
+}
+
+/// Whether the port's last move was from `host`.
+fn has_just_left(port: &Port, host: meshgate_model::HostRef) -> bool {
+    let Some(detail) = &port.object.detail else { return false };
+    let last = detail.previous.first();
+    last.is_some_and(|last| last.host == host && !detail.abandoned.contains(&last.generation))
 }
 
 fn push_inactive(port: &mut Port, binding: HostBinding) {

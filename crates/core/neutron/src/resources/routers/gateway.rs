@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use meshgate_model::Id;
 use serde_json::{Value, json};
 
-use super::{settle_distant_ports, settle_subnet};
+use super::{settle_distant_ports, settle_subnets};
 use crate::{
     Caller, Edit, Error, Tenant,
     http::{Field, Result},
@@ -83,10 +83,9 @@ fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) 
     edit.put(id, router);
     if snat_changed {
         let ips = edit.interfaces(id).flat_map(|(_, port)| &port.object.fixed_ips);
-        for subnet in ips.map(|ip| ip.subnet).collect::<Vec<_>>() {
-            settle_subnet(edit, subnet)?;
-        }
-        settle_distant_ports(edit, id)?;
+        let subnets: Vec<_> = ips.map(|ip| ip.subnet).collect();
+        settle_subnets(edit, &subnets);
+        settle_distant_ports(edit, id);
     }
     Ok(())
 }

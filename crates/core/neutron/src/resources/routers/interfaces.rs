@@ -3,7 +3,7 @@
 use meshgate_model::{FixedIp, Id};
 use serde_json::{Value, json};
 
-use super::settle_subnet;
+use super::settle_subnets;
 use crate::{
     Edit, Error, Tenant,
     http::{Fields, Result},
@@ -37,7 +37,7 @@ pub fn add(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value>
     port.pair_addresses.clear();
     let reply = describe(edit, router, id, &port, ip);
     edit.put(id, port);
-    settle_if_snat(edit, router, ip.subnet)?;
+    settle_if_snat(edit, router, ip.subnet);
     Ok(reply)
 }
 
@@ -47,7 +47,7 @@ pub fn remove(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Val
     require_unneeded(edit, router, ip.subnet)?;
     let reply = describe(edit, router, id, &edit.copy(id)?, ip);
     edit.remove(id);
-    settle_if_snat(edit, router, ip.subnet)?;
+    settle_if_snat(edit, router, ip.subnet);
     Ok(reply)
 }
 
@@ -161,9 +161,10 @@ fn require_unneeded(edit: &Edit<'_>, router: Id, subnet: Id) -> Result<()> {
     Err(Error::conflict(kind, message))
 }
 
-fn settle_if_snat(edit: &mut Edit<'_>, router: Id, subnet: Id) -> Result<()> {
-    let snat = edit.get::<Router>(router).is_some_and(|router| router.object.snat);
-    if snat { settle_subnet(edit, subnet) } else { Ok(()) }
+fn settle_if_snat(edit: &mut Edit<'_>, router: Id, subnet: Id) {
+    if edit.get::<Router>(router).is_some_and(|router| router.object.snat) {
+        settle_subnets(edit, &[subnet]);
+    }
 }
 
 fn describe(tenant: &Tenant, router: Id, id: Id, port: &Port, ip: FixedIp) -> Value {

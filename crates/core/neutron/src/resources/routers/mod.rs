@@ -4,13 +4,16 @@ mod gateway;
 pub mod interfaces;
 pub mod routes;
 
+use std::collections::BTreeSet;
+
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, ports};
+use super::{Call, Collection, View};
 use crate::{
     Caller, Edit, Error,
     http::{Field, Result},
+    ranges,
     state::{Common, Key, Kind, Port, Router},
 };
 
@@ -59,24 +62,19 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     Ok(())
 }
 
-/// Grants or takes back NAT ranges on a subnet whose way to the outside has changed.
-fn settle_subnet(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
-    let is_bound = |&id: &Id| edit.get::<Port>(id).is_some_and(Port::has_any_binding);
-    for id in edit.ports_on(subnet).filter(is_bound).collect::<Vec<_>>() {
-        ports::settle(edit, id, edit.copy(id)?);
-    }
-    Ok(())
+/// Grants or takes back NAT ranges on subnets whose way to the outside has changed.
+fn settle_subnets(edit: &mut Edit<'_>, subnets: &[Id]) {
+    let mut ports: BTreeSet<_> = subnets.iter().flat_map(|&it| edit.ports_on(it)).collect();
+    ports.retain(|&id| edit.get::<Port>(id).is_some_and(Port::has_any_binding));
+    ranges::settle_all(edit, ports);
 }
 
 /// Takes back what a router that has stopped its source NAT still has granted to ports beyond its subnets.
-fn settle_distant_ports(edit: &mut Edit<'_>, router: Id) -> Result<()> {
-    if edit.get::<Router>(router).is_some_and(|router| router.object.snat) {
-        return Ok(());
+fn settle_distant_ports(edit: &mut Edit<'_>, router: Id) {
+    if !edit.get::<Router>(router).is_some_and(|router| router.object.snat) {
+        let ports = edit.ids(Key::RangeOn(router)).collect();
+        ranges::settle_all(edit, ports);
     }
-    for id in Vec::from_iter(edit.ids(Key::RangeOn(router))) {
-        ports::settle(edit, id, edit.copy(id)?);
-    }
-    Ok(())
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
