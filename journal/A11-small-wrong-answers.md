@@ -14,3 +14,6 @@ The last two were found by reading.
 
 **Cost.** After a retirement, later racks must be given by their hosts' names. During the upgrade, a forced retirement that is
 retried at a server of the other release gets 422.
+
+**Broken again.** An id in capitals or without hyphens still escaped a search of the audit log, and a stranger's login name could put terminal commands there.
+Ids are now logged in their usual form, and each line is ASCII. Tests: the first above, and `a_flood_of_made_up_names_hides_no_guess_at_a_real_one`.

@@ -14,3 +14,7 @@ and deleting a group edits each other group once.
 
 **Cost.** A few more look-ups for each port. A project that is over its work gets 429 for deletions too, for a second or
 so. One single write is bounded only by its project's quotas.
+
+**Broken again.** With 100 routers on a subnet and 32 addresses on each VM, one `add_router_interface` took 310,000 steps for each VM, which comes to about 20 s for
+300 VMs. A port was settled once for each of its addresses, and each time walked every router for each address. Now each port and each subnet is looked at once.
+Test: `joining_a_router_to_a_subnet_costs_no_more_for_the_other_routers_there`.

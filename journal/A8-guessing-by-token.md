@@ -15,3 +15,6 @@ since a flood of other refusals used to hide them.
 
 **Cost.** Some users files are refused. With a weak secret, the upgrade and any change of an operator's token revoke the
 tokens of users with plain passwords.
+
+**Broken again.** Wrong passwords for made-up names used up that share, and so hid the guesses at a real one. Only real users' names count towards it now.
+Test: `a_flood_of_made_up_names_hides_no_guess_at_a_real_one`.

@@ -10,3 +10,6 @@ That binding is *unclaimed*: Nova may still activate it, or delete it, which goe
 **Test.** `a_move_that_nova_never_activates_is_recorded_and_nova_may_still_end_it_either_way`, the three tests after it, and `test_unfinished_migrations.py` with real Nova.
 
 **Cost.** One optional field in a stored binding. A migration that waits over three minutes in Nova's queue is named as stuck too.
+
+**Broken again.** Deleting the old binding before the move was recorded unbound the port, and cut off the running guest. It now records the move.
+Test: `deleting_the_old_binding_of_a_move_that_has_happened_records_it`. See also [A20](A20-unclaimed-binding.md).

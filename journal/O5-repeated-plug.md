@@ -9,3 +9,7 @@
 **Test.** `no_plug_of_the_old_host_is_sent_while_a_move_waits_for_its_new_one`, and `test_nova_moves_no_guest_to_a_host_without_an_agent` with real Nova.
 
 **Cost.** If every API server dies just as a VM is started beside a leftover prepared binding, its event is not repeated, and Nova times out.
+
+**Broken again.** Every server sends every plug. One that had been frozen, or cut off from the relays, took a boot from before the move for a new one, and sent
+its plug. So did one that had a plug to repeat and was behind the store. Now the host's list from before the change must itself be from after the move was
+prepared, and no plug is sent while the host knows a placement that the server does not. Test: `a_server_that_was_behind_sends_no_plug_from_before_the_move`.

@@ -4,9 +4,11 @@
 
 **Cause.** Relays withhold a tenant that might not fit in one message, and the API knew no such limit.
 
-**Fix.** The API refuses any request that takes a project beyond 160 MiB, with 409, also an admin's. Deleting still
-works. A project that was over 192 MiB before the upgrade stays withheld until it is smaller.
+**Fix.** The API refuses any request that takes a project beyond 160 MiB, with 409, also an admin's. Deleting and
+moving ports still work. A project that was over 192 MiB before the upgrade stays withheld until it is smaller.
 
 **Test.** `not_even_an_admin_makes_a_project_too_large_for_the_relays`.
 
-**Cost.** A `store_mib` above 160 has no effect, and a project at that size cannot add bindings either.
+**Cost.** A `store_mib` above 160 has no effect.
+
+**Broken again.** The first try refused moves too, so a full project could keep its hosts from being emptied. The test now moves a VM.

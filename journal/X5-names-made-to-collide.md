@@ -15,3 +15,11 @@ release 0.1.0 made keep their ids, and a stale host can still mistake those, so 
 
 **Cost.** Ids take two or three more bytes in records. After 16 million ports in one epoch, a tenant's further ports are
 listed in no order, and a deleted one's id comes back with a chance of 2^-38 for each new port.
+
+Scattered ids also undo the bitmap in which agents and relays keep them: each port takes a word of its own, some 14 bytes of a hello where it took about one
+(reckoned, not measured). A hello lists at most 87,000 ports, and the other tenants may come as snapshots.
+
+**Pairs from 0.1.0.** A port whose name has been shared is now placed only on a connected host, even after the other was deleted.
+Test: `a_port_whose_name_was_shared_is_not_placed_on_a_host_that_is_out_of_touch`.
+**Still open:** a server that loads the store after that deletion knows nothing of it. That needs a stored mark, and so a new format.
+Test: `a_server_that_starts_knows_of_a_shared_name_whose_other_port_was_deleted`.

@@ -2,7 +2,7 @@
 
 use std::{net::Ipv4Addr, time::Duration};
 
-use meshgate_model::{Format, Formats, HostRef, ObjectRef, TenantId, Version};
+use meshgate_model::{Format, Formats, HostId, HostRef, ObjectRef, TenantId, Version};
 
 use crate::{
     ranges::RangeSizes,
@@ -32,6 +32,11 @@ pub trait Cloud {
             tenant.ids(Key::Tap(number)).map(|id| tenant.object_ref(id)).collect()
         };
         self.tenants().iter().flat_map(of).collect()
+    }
+
+    /// Whether several ports have had this number, and `host` may not know where they are now.
+    fn may_mistake(&self, _host: HostId, _number: u64) -> bool {
+        false
     }
 
     /// The enrolled host of this name. A gateway is not one: it runs no VMs.

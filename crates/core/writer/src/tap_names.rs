@@ -9,6 +9,8 @@ pub(crate) struct TapNames {
     ports: OrdSet<(u64, ObjectRef)>,
     /// The numbers that several ports have.
     shared: OrdSet<u64>,
+    /// Those too that several have had since this server loaded the store.
+    once_shared: OrdSet<u64>,
 }
 
 impl TapNames {
@@ -24,6 +26,7 @@ impl TapNames {
             }
             if self.ports_with(number).nth(1).is_some() {
                 self.shared.insert(number);
+                self.once_shared.insert(number);
             } else {
                 self.shared.remove(&number);
             }
@@ -33,6 +36,10 @@ impl TapNames {
     pub fn ports_with(&self, number: u64) -> impl Iterator<Item = ObjectRef> {
         let from = |number| (number, ObjectRef::default());
         self.ports.range(from(number)..from(number + 1)).map(|&(_, port)| port)
+    }
+
+    pub fn has_been_shared(&self, number: u64) -> bool {
+        self.once_shared.contains(&number)
     }
 
     /// Each set of ports that have one name.

@@ -15,7 +15,7 @@ use std::{
 use anyhow::Context;
 use axum::http::request::Parts;
 use jiff::Timestamp;
-use meshgate_model::TokenBucket;
+use meshgate_model::{ObjectRef, TokenBucket};
 use meshgate_writer::Answer;
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
@@ -71,6 +71,9 @@ pub struct Entry {
     created: Option<Uuid>,
     #[serde(skip_serializing_if = "Option::is_none")]
     query: Option<Value>,
+    /// It is a wrong password for a user who exists.
+    #[serde(skip)]
+    is_guess: bool,
 }
 
 impl Entry {
@@ -87,6 +90,7 @@ impl Entry {
             revision: None,
             created: None,
             query: None,
+            is_guess: false,
         }
     }
 
@@ -96,6 +100,10 @@ impl Entry {
 
     pub fn by_name(self, user: &str) -> Self {
         Self { user: Some(excerpt(user)), ..self }
+    }
+
+    pub fn guessing(self, user_exists: bool) -> Self {
+        Self { is_guess: user_exists, ..self }
     }
 
     pub fn asking(self, query: Value) -> Self {
@@ -125,12 +133,17 @@ impl Entry {
     }
 }
 
-/// Routes ignore empty segments and needless escapes, which could hide an id from a search of the log.
+/// Routes ignore empty segments, needless escapes and how an id is spelled, which could hide an id from a search of the log.
 fn plainly_spelled(path: &str) -> String {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
     let plain = |segment| {
         let bytes: Vec<_> = percent_decode_str(segment).collect();
-        format!("/{}", percent_encode(&bytes, ESCAPED))
+        let (name, suffix) =
+            bytes.strip_suffix(b".json").map_or((&bytes[..], ""), |it| (it, ".json"));
+        match Uuid::try_parse_ascii(name).ok().filter(|&id| ObjectRef::from_uuid(id).is_some()) {
+            Some(id) => format!("/{id}{suffix}"),
+            None => format!("/{}", percent_encode(&bytes, ESCAPED)),
+        }
     };
     path.split('/').filter(|segment| !segment.is_empty()).map(plain).collect()
 }
@@ -146,7 +159,7 @@ enum Message {
 
 pub struct Audit {
     messages: SyncSender<Message>,
-    /// Wrong passwords have their own, so that a flood of other refusals cannot hide them.
+    /// Wrong passwords for real users have their own, so that a flood of other refusals cannot hide them.
     refusals: Mutex<[TokenBucket; 2]>,
     started: Instant,
     skipped: Counter,
@@ -175,7 +188,7 @@ impl Audit {
 
     pub fn log(&self, mut entry: Entry) {
         let now = self.started.elapsed();
-        let kind = usize::from(entry.event == Event::LoginFailed && entry.user.is_some());
+        let kind = usize::from(entry.is_guess);
         entry.path.truncate(if entry.is_refusal() { MAX_TEXT_CHARS } else { MAX_PATH_CHARS });
         if entry.is_refusal()
             && !self.refusals.lock()[kind].take(1, REFUSALS_PER_SECOND, REFUSALS_BURST, now)
@@ -222,6 +235,18 @@ impl Write for Rotated {
     }
 }
 
+/// All in printable ASCII, so that no caller's text commands the terminal of whoever reads it.
+fn line_of(entry: &Entry) -> String {
+    let mut line = String::new();
+    for unit in serde_json::to_string(entry).unwrap_or_default().encode_utf16() {
+        match u8::try_from(unit) {
+            Ok(byte @ ..0x7f) => line.push(byte.into()),
+            _ => line += &format!("\\u{unit:04x}"),
+        }
+    }
+    line + "\n"
+}
+
 fn write_all(inbox: &Receiver<Message>, mut output: impl Write, lost: &Counter) {
     while let Ok(first) = inbox.recv() {
         let mut waiters = Vec::new();
@@ -229,9 +254,8 @@ fn write_all(inbox: &Receiver<Message>, mut output: impl Write, lost: &Counter) 
             match message {
                 Message::Entry(entry) => {
                     // In one piece, so that no other line on standard error lands inside it.
-                    let mut line = serde_json::to_vec(&entry).unwrap_or_default();
-                    line.push(b'\n');
-                    lost.inc_by(output.write_all(&line).is_err().into());
+                    let line = line_of(&entry);
+                    lost.inc_by(output.write_all(line.as_bytes()).is_err().into());
                 }
                 Message::Flush(waiter) => waiters.push(waiter),
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use meshgate_model::Id;
 use meshgate_schema::Schema;
 
-/// A sparse bitmap. A tenant hands out ids in sequence, so an object takes about a byte.
+/// A sparse bitmap. Most ids come in sequence, and take about a byte. A port's takes a word of its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct IdSet {

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use meshgate_model::*;
+use meshgate_wire::stream::Progress;
+use meshgate_writer::Write;
 use serde_json::json;
 
 use crate::rig::*;
@@ -37,7 +39,18 @@ fn namesakes(rig: &mut Rig) -> [String; 2] {
         rig.store.commit(&Transaction { basis, changes, ..Transaction::default() });
     }
     rig.pass(50);
+    let presence = ["host-0", "host-1"].map(|name| (rig.agent(name), true)).to_vec();
+    let progress = Progress { applied: rig.store.revision, presence, ..Progress::default() };
+    for server in 0..2 {
+        rig.feed(server);
+        rig.servers[server].cache.on_progress(0, &progress, rig.now);
+    }
     [first, second].map(|ports| ports.into_iter().find(|it| name_of(it) == "1cad57f2-7d").unwrap())
+}
+
+fn bind(port: &str, host: &str) -> Write {
+    let body = json!({"port": {"binding:host_id": host}});
+    write("admin", "PUT", &format!("ports/{port}"), body, None)
 }
 
 #[test]
@@ -63,10 +76,6 @@ fn two_ports_with_one_device_name_are_never_placed_on_one_host() {
     let mut rig = Rig::new("198.18.0.0/24");
     let [first, second] = namesakes(&mut rig);
     assert_eq!(rig.servers[0].cache.view().namesakes().count(), 1);
-    let bind = |port: &str, host| {
-        let body = json!({"port": {"binding:host_id": host}});
-        write("admin", "PUT", &format!("ports/{port}"), body, None)
-    };
     // The second server has not seen the first one's write.
     assert_eq!(rig.run(0, bind(&first, "host-0")).response.status, 200);
     assert_eq!(rig.run(1, bind(&second, "host-0")).response.status, 409);
@@ -77,4 +86,32 @@ fn two_ports_with_one_device_name_are_never_placed_on_one_host() {
     rig.call("admin", "DELETE", &format!("ports/{first}"), json!(null));
     rig.feed(0);
     assert_eq!(rig.servers[0].cache.view().namesakes().count(), 0);
+}
+
+/// Such a host may still have the other port, and would join the new VM to that.
+#[test]
+fn a_port_whose_name_was_shared_is_not_placed_on_a_host_that_is_out_of_touch() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let [first, second] = namesakes(&mut rig);
+    assert_eq!(rig.run(0, bind(&first, "host-0")).response.status, 200);
+    let presence = vec![(rig.agent("host-0"), false)];
+    rig.servers[0].cache.on_progress(0, &Progress { presence, ..Progress::default() }, rig.now);
+    assert_eq!(rig.run(0, bind(&first, "host-1")).response.status, 200);
+    assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 409);
+    rig.call("admin", "DELETE", &format!("ports/{first}"), json!(null));
+    rig.feed(0);
+    assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 409);
+    assert_eq!(rig.run(0, bind(&second, "host-1")).response.status, 200);
+}
+
+#[test]
+fn a_server_that_starts_knows_of_a_shared_name_whose_other_port_was_deleted() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let [first, second] = namesakes(&mut rig);
+    assert_eq!(rig.run(0, bind(&first, "host-0")).response.status, 200);
+    rig.call("admin", "DELETE", &format!("ports/{first}"), json!(null));
+    rig.servers[0] = rig.boot(0);
+    assert!(!rig.servers[0].cache.view().is_present(rig.agent("host-0")));
+    let status = rig.run(0, bind(&second, "host-0")).response.status;
+    meshgate_testkit::expect_failure("X5", || assert_eq!(status, 409));
 }

@@ -98,6 +98,7 @@ impl Server {
             Attempt { source: self.source(parts), password, users: users.cloned().collect() };
         let (audit, failures) = (self.audit.clone(), self.engine.metrics.logins_failed.clone());
         let entry = self.entry(Event::LoginFailed, parts).by_name(name);
+        let entry = entry.guessing(!self.identity.users.named(name).is_empty());
         let on_failure = move || {
             failures.inc();
             audit.log(entry);

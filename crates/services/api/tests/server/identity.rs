@@ -184,6 +184,32 @@ async fn a_flood_of_wrong_tokens_hides_no_wrong_password() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_made_up_names_hides_no_guess_at_a_real_one() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let guess = async |api: &Api, name: String| {
+        send(api.request("", Method::GET, "/v2.0/networks").basic_auth(name, Some("no"))).await;
+    };
+    let mut flood: JoinSet<()> = (0..100)
+        .map(|number| (api.clone(), number))
+        .map(|(api, number)| async move {
+            for _ in 0..1000 {
+                guess(&api, format!("\u{9b}31m\u{202e}{number}")).await;
+            }
+        })
+        .collect();
+    until(async || site.audit().len() >= 1200).await;
+    for _ in 0..10 {
+        guess(&api, "ann".into()).await;
+    }
+    flood.shutdown().await;
+    until(async || site.audit().iter().filter(|entry| entry["user"] == "ann").count() == 10).await;
+    // Nor does a name command the terminal of whoever reads the log.
+    let log = std::fs::read_to_string(site.dir.path().join("audit")).unwrap();
+    assert!(log.is_ascii() && site.audit()[0]["user"].as_str().unwrap().starts_with('\u{9b}'));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_audit_log_is_rotated_by_renaming_it() {
     let site = Site::new().await;
     let api = site.server(&[]).await;
@@ -212,5 +238,11 @@ async fn the_audit_log_names_what_was_deleted_however_the_path_is_spelled() {
     let spelled = format!("/v2.0/{}", path.map(escaped).join("/"));
     send(api.request("a", Method::DELETE, &spelled)).await;
     let plain = format!("/v2.0/{}", path.join("/"));
+    until(async || site.audit().iter().any(|entry| entry["path"] == plain)).await;
+    // Routes take an id in capitals, and without its hyphens.
+    let network = api.create("a", "network", json!({})).await;
+    let spelled = format!("/v2.0/networks/{}.json", network.replace('-', "").to_uppercase());
+    assert_eq!(send(api.request("a", Method::DELETE, &spelled)).await.status, 204);
+    let plain = format!("/v2.0/networks/{network}.json");
     until(async || site.audit().iter().any(|entry| entry["path"] == plain)).await;
 }

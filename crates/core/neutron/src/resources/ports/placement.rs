@@ -75,12 +75,20 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
     let hosts_of = |tenant: &Tenant, id| -> Vec<_> {
         tenant.get::<Port>(id).iter().flat_map(|port| port.object.placed_on()).collect()
     };
+    let (own, before) = (edit.object_ref(id), hosts_of(edit, id));
+    let mut new_hosts = port.object.placed_on().filter(|host| !before.contains(host));
+    if new_hosts.any(|host| edit.cloud.may_mistake(host, own.tap_number())) {
+        let message = format!(
+            "That host is not connected, and may still have another port with the device name {}.",
+            own.tap_name()
+        );
+        return Err(Error::conflict("PortBindingError", message));
+    }
     for other in edit.namesakes(id) {
         let theirs = match other.tenant == edit.id() {
             true => hosts_of(edit, other.id),
             false => edit.cloud.tenant(other.tenant).map_or(vec![], |it| hosts_of(&it, other.id)),
         };
-        let before = hosts_of(edit, id);
         if port.object.placed_on().any(|host| theirs.contains(&host) && !before.contains(&host)) {
             let message = format!(
                 "Another port on that host has the device name {}. `meshgate status` names both: \
