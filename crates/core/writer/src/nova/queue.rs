@@ -61,9 +61,10 @@ impl Pending {
             let record = view.tenant(port.tenant).and_then(|tenant| tenant.get::<Port>(port.id));
             let prepared_now = record.and_then(|it| it.object.prepared).map(|it| it.generation);
             let device = view.devices(host).and_then(|devices| devices.get(port));
-            // A host that is ahead of this server may know of a move.
-            let known = placement..=view.version(port.tenant);
-            device.is_some_and(|device| known.contains(&device.placement))
+            // A host that is further on in this history than the server may know of a move.
+            let known = view.version(port.tenant);
+            let is_ahead = |at: Version| at > known && at.epoch() == known.epoch();
+            device.is_some_and(|it| it.placement >= placement && !is_ahead(it.placement))
                 && (prepared_now.is_none() || prepared_now == prepared)
                 && view.is_ready(host, port.tenant, version)
         };
