@@ -124,13 +124,13 @@ def restore_over_another_fleet(run, wiped):
     run.expect([17, 59], "every agent can follow the restore, which gave the address back", calls, within=30)
 
 
-@episode(240, hosts=8, gateways=4, later=("h6", "h7", "g3"), key_lifetime=4)
+@episode(100, hosts=8, gateways=4, later=("h6", "h7", "g3"), key_lifetime=4)
 def restore_over_new_fleet(run):
     """Since the backup, hosts were stolen and retired, and an address went to another tenant on a new host and gateway. Those are cut off."""
     restore_over_another_fleet(run, wiped=False)
 
 
-@episode(240, hosts=8, gateways=4, later=("h6", "h7", "g3"), key_lifetime=4)
+@episode(100, hosts=8, gateways=4, later=("h6", "h7", "g3"), key_lifetime=4)
 def restore_into_wiped_store(run):
     """The same, but every store disk is lost. The new host and gateway are not cut off: the store does not know them."""
     restore_over_another_fleet(run, wiped=True)
