@@ -6,7 +6,7 @@
 //!
 //! Ports are named by their position among the VM's ranges. None of this outlives the process.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, net::SocketAddrV4};
 
 use foldhash::quality::FixedState;
 use meshgate_wire::packet::{FlowKey, protocol};
@@ -32,12 +32,20 @@ const CURSORS: usize = 16;
 /// taken in this time as in use gives each a whole TIME_WAIT of rest.
 const RATE_WINDOW: Millis = Millis(30_000);
 
+/// How many connections' first sequence numbers a VM remembers, once it has opened that many to
+/// one server in 30 s.
+const OPENINGS: usize = 4_096;
+const BUSY: u32 = 16;
+
 #[derive(Debug)]
 pub struct PortOrder {
     hasher: FixedState,
     /// How many random choices have been made.
     draws: u64,
     cursors: [Cursor; CURSORS],
+    /// Empty until the VM has been [`BUSY`]. By a hash of the server and the public port: more of that
+    /// hash, and the [opening](crate::conntrack::Flow::opening) of the last connection between them.
+    openings: Vec<(u16, u16)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,7 +73,7 @@ impl PortOrder {
     pub fn new(seed: u64) -> Self {
         let hasher = FixedState::with_seed(seed);
         let cursor = |index| Cursor { next: hasher.hash_one(index) as u32, ..Cursor::default() };
-        Self { cursors: std::array::from_fn(cursor), hasher, draws: 0 }
+        Self { cursors: std::array::from_fn(cursor), hasher, draws: 0, openings: Vec::new() }
     }
 
     /// The positions to try for a new connection, out of `total`.
@@ -86,6 +94,37 @@ impl PortOrder {
         cursor.next = position().map_or(cursor.next, |position| position + 1);
         cursor.taken[0] = cursor.taken[0].saturating_add(1);
         self.cursors[index] = cursor;
+    }
+
+    /// Remembers where a TCP connection's sequence numbers begin, once the VM has been busy.
+    pub fn note_opening(
+        &mut self,
+        (tuple, public): (FlowKey, SocketAddrV4),
+        opening: u16,
+        now: Time,
+    ) {
+        if self.recently_taken(tuple, now) >= BUSY
+            || !self.openings.is_empty() && tuple.protocol == protocol::TCP
+        {
+            let (index, tag) = self.place_of(tuple, public);
+            self.openings.resize(OPENINGS, (0, 0));
+            self.openings[index] = (tag, opening);
+        }
+    }
+
+    /// Whether a server may refuse this SYN on that port, for having its last connection in TIME_WAIT. It
+    /// takes one whose sequence number is higher (RFC 1122, 4.2.2.13).
+    pub fn is_behind(&self, (tuple, public): (FlowKey, SocketAddrV4), opening: u16) -> bool {
+        !self.openings.is_empty() && tuple.protocol == protocol::TCP && {
+            let (index, tag) = self.place_of(tuple, public);
+            let (own_tag, last) = self.openings[index];
+            own_tag == tag && opening.wrapping_sub(last).cast_signed() < 0
+        }
+    }
+
+    fn place_of(&self, tuple: FlowKey, public: SocketAddrV4) -> (usize, u16) {
+        let hash = self.hasher.hash_one((tuple.destination, tuple.destination_port, public));
+        (hash as usize % OPENINGS, (hash >> 48) as u16)
     }
 
     /// About how many TCP ports were taken towards this destination in the last 30 s.

@@ -317,3 +317,21 @@ fn a_connection_opens_although_the_server_ignores_resets_on_most_ports() {
     });
     meshgate_testkit::expect_failure("register-14", || assert!(opens));
 }
+
+#[test]
+fn without_the_store_a_syn_takes_a_port_whose_last_connection_had_lower_numbers() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    let (mut last, mut behind) = (std::collections::BTreeMap::new(), 0);
+    for number in 0..400_u32 {
+        let first = number.wrapping_mul(number).wrapping_mul(0x9e37_79b9) & !0xffff;
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", first, 0));
+        let (_, seen) = world.send(vm, &syn).unwrap();
+        world.send(vm, &bare(&syn, "RA", first + 1, 0)).unwrap();
+        world.wait(100);
+        let is_behind = |earlier: u32| first.wrapping_sub(earlier).cast_signed() < 0;
+        behind += u32::from(last.insert(seen.from, first).is_some_and(is_behind) && number > 200);
+    }
+    assert!(behind < 10, "{behind} of 200");
+}
