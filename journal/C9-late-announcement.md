@@ -10,6 +10,9 @@ binding.
 once the walk waits for no host that answers. The host keeps its own earlier tables even then. Gateways carry nothing of a binding
 that one on another host has replaced.
 
+That second first broke the scenario `reboot_in_outage`: without a relay, NAT came after 2.4 s and not 2. The agent now notes when
+each guest first speaks while it waits for a relay, and counts from then.
+
 Still open: with no RARP at all, no table and no gateway's record, a resumed guest looks like one that has booted after a power
 cut, which must get NAT without the store.
 

@@ -105,13 +105,13 @@ impl World {
             (Node::Agent(agent), Observation::Applied(frame)) => {
                 checks.order.applied(agent, frame, &self.history)?;
                 if checks.amnesiacs.contains(&agent) {
-                    self.guests.suspect_prepared_moves(agent, &self.history);
+                    self.guests.end_paused_copies(agent);
                     self.guests.forget(agent, &self.history);
                 }
             }
             (Node::Agent(agent), Observation::Service { trust, until }) => {
                 if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
-                    self.guests.suspect_prepared_moves(agent, &self.history);
+                    self.guests.end_paused_copies(agent);
                     self.guests.forget(agent, &self.history);
                 }
                 if until.is_some() && trust != Trust::Confirmed {

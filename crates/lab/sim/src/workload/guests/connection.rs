@@ -153,8 +153,6 @@ impl Guests {
         let (index, connection) = (sent.connection, &mut self.connections[sent.connection]);
         connection.passed_at = connection.passed_at.max(sent.at);
         connection.uploaded[1] = connection.uploaded[1].max(sent.uploaded);
-        let vm = party.and_then(|vm| self.vms.get(&vm));
-        connection.is_forgotten |= vm.is_some_and(|vm| vm.is_between(&self.rebooted_hosts, io.now));
         let (side, step) = match (sent.side, sent.step) {
             (Side::Client, _) if connection.callee.is_none() => {
                 connection.callee = Some(Callee { party, from: packet.from, to: packet.to });

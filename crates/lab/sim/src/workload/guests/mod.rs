@@ -100,11 +100,10 @@ impl Guests {
             let earlier = port.detail.iter().flat_map(|detail| &detail.previous);
             for binding in earlier.chain([&binding]) {
                 let mut abandoned = port.detail.iter().flat_map(|detail| &detail.abandoned);
-                let is_abandoned = abandoned.any(|&it| it == binding.generation);
-                let hosts = if is_abandoned { &mut vm.hosts_prepared } else { &mut vm.hosts_ever };
-                hosts.insert(Fleet::agent_at(binding.host.tunnel));
+                if !abandoned.any(|&it| it == binding.generation) {
+                    vm.hosts_ever.insert(Fleet::agent_at(binding.host.tunnel));
+                }
             }
-            vm.hosts_prepared.extend(port.prepared.map(|to| Fleet::agent_at(to.host.tunnel)));
             if has_arrived && self.fleet.has(Complication::Reboots) && io.random.random_ratio(1, 5)
             {
                 self.evacuate(ObjectRef { tenant, id }, io);
@@ -201,24 +200,10 @@ impl Guests {
         self.vms.values().any(|vm| vm.is_running && vm.migrated_to.is_some() && is_alone(vm))
     }
 
-    /// A host without its rollback guard cannot know whether a move that was prepared to it took
-    /// place. And as it has rebooted, no guest that migrated away can fall back to it.
-    pub fn suspect_prepared_moves(&mut self, host: usize, history: &History) {
+    /// This host has rebooted, so no guest that migrated away can fall back to it.
+    pub fn end_paused_copies(&mut self, host: usize) {
         self.rebooted_hosts.insert(host);
-        for (id, vm) in &mut self.vms {
-            let port = history.port(*id);
-            let to = port.and_then(|port| port.prepared).map(|to| Fleet::agent_at(to.host.tunnel));
-            // Its host cannot confirm that if it has rebooted too, or may still wait for flows from
-            // there.
-            vm.is_move_in_doubt |= to.is_some_and(|to| self.rebooted_hosts.contains(&to))
-                && (to == Some(host) || vm.host == host)
-                && self.rebooted_hosts.contains(&vm.host);
-            if to == Some(host) || vm.host == host {
-                vm.rebooted_during = port.and_then(|port| port.prepared);
-            }
-            if vm.hosts_prepared.contains(&host) {
-                vm.hosts_ever.insert(host);
-            }
+        for vm in self.vms.values_mut() {
             if vm.paused_on.take_if(|old| *old == host).is_some() {
                 vm.lingers.take_if(|(old, _)| *old == host);
             }

@@ -28,8 +28,6 @@ pub struct Vm {
     /// packets.
     pub lingers: Option<(usize, Now)>,
     pub hosts_ever: BTreeSet<usize>,
-    /// The hosts that a move was ever prepared to, whether or not it went there.
-    pub hosts_prepared: BTreeSet<usize>,
     /// When it last stopped. A restore may bring its port back, but not its connections.
     pub stopped_at: Now,
     pub is_running: bool,
@@ -41,11 +39,6 @@ pub struct Vm {
     pub moved_at: Version,
     /// Its tenant's version when one of its hosts last lost a disk.
     pub harmed_at: Version,
-    /// A host lost its rollback guard while a move to it was prepared, and the VM's own host may be
-    /// unable to show that the VM never left. Its flows are then dropped at the next move.
-    pub is_move_in_doubt: bool,
-    /// The prepared binding during which one of the move's two hosts last rebooted.
-    pub rebooted_during: Option<Binding>,
     /// When it last booted afresh with its host, and under which generation.
     pub booted: Option<(Now, Generation)>,
     /// When it was last saved over a reboot of its host, unless it has booted since.
@@ -74,22 +67,7 @@ impl Vm {
         self.send_owed_rarp(io);
         let longest = io.random.among([1, 30]);
         self.moved_at = version;
-        if std::mem::take(&mut self.is_move_in_doubt) {
-            self.moved_at = Version(version.0 + 1);
-            self.harmed_at = self.moved_at;
-        }
         self.lingers = Some((self.place(io.now), io.now + io.random.millis(0..longest)));
-    }
-
-    /// Whether it has fallen back in a migration between two of these hosts. If both have rebooted,
-    /// neither can know whether the new one had taken over, so the old one's flows cannot be
-    /// trusted. Reboots that both came before the move was prepared excuse nothing.
-    pub fn is_between(&self, hosts: &BTreeSet<usize>, now: Now) -> bool {
-        let old = self.place(now);
-        self.migrated_to.is_some_and(|to| self.rebooted_during == Some(to))
-            && old != self.host
-            && hosts.contains(&old)
-            && hosts.contains(&self.host)
     }
 
     /// A guest that has only just come may still have frames on their way from its old host.

@@ -79,7 +79,8 @@ pub struct Taps {
     /// The ports whose device has its carrier from another process.
     behind_hypervisors: BTreeSet<ObjectRef>,
     /// The devices that have just been attached, or closed by their hypervisors. The owner takes them before it reads any.
-    pub plugged: Vec<(ObjectRef, meshgate_datapath::Device)>,
+    /// Each comes with how long its guest is known to have run.
+    pub plugged: Vec<(ObjectRef, (meshgate_datapath::Device, Option<Duration>))>,
     searching_since: Duration,
     next_search: Duration,
     writer: Writer,
@@ -232,7 +233,7 @@ impl Taps {
             Answer::Identified(number, device) => {
                 self.unidentified.extract_if(.., |it| *it == number).next();
                 if let Some((port, file)) = self.devices.get(&number) {
-                    self.plugged.push((*port, device));
+                    self.plugged.push((*port, (device, None)));
                     let _ = Source::Device(number).watch_again(&*file.file, &self.registry);
                 }
             }
@@ -294,7 +295,8 @@ impl Taps {
         (self.searching_since, self.next_search) = (at, at);
     }
 
-    fn attach(&mut self, Found { port, file, side, device, handle }: Found, link: Option<Link>) {
+    fn attach(&mut self, found: Found, link: Option<Link>) {
+        let Found { port, file, side, device, has_run_for, handle } = found;
         let number = self.next_number;
         self.next_number += 1;
         if let Err(error) = Source::Device(number).watch(&*file.file, &self.registry) {
@@ -303,7 +305,7 @@ impl Taps {
         }
         tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
         self.behind_hypervisors.extend((side == TapSide::Link).then_some(port));
-        self.plugged.push((port, device));
+        self.plugged.push((port, (device, has_run_for)));
         handle.into_iter().for_each(|handle| self.marks.attach(port, handle));
         self.missing.remove(&port);
         self.numbers.insert(port, number);

@@ -9,6 +9,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
     thread,
+    time::Duration,
 };
 
 use meshgate_datapath::Device;
@@ -51,6 +52,7 @@ pub(super) struct Found {
     pub file: net::Device,
     pub side: TapSide,
     pub device: Device,
+    pub has_run_for: Option<Duration>,
     pub handle: Option<Handle>,
 }
 
@@ -129,7 +131,9 @@ impl Search {
             }
             let (file, device) =
                 (net::Device::new(file, Framing::Ethernet), Device { id, is_unused, is_marked });
-            found.push(Found { port, file, side, device, handle });
+            let is_watched = side == TapSide::Link && is_own_namespace;
+            let has_run_for = self.history.has_run_for(ifindex).filter(|_| is_watched);
+            found.push(Found { port, file, side, device, has_run_for, handle });
         }
     }
 
