@@ -14,4 +14,10 @@ And a range that is kept after a restore does not count as a grant, although its
 
 **Test.** `tests/seeds.rs` runs every kind, with the same ceilings.
 
-**Cost.** The drops that [the known gaps](../docs/promises.md#known-gaps) list are still excused.
+**Cost.** The drops that [the known gaps](../docs/promises.md#known-gaps) list are still excused. Of 8,000 new seeds of each kind, these lost a connection:
+
+| ordinary | focused | two-routers | lagging | restless | emulated | restless-emulated | adrift | mixed |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 8 | 54 | 5 | 12 | 13 | 15 | 4 | 4 |
+
+Two gave a wrong answer, which [P8](P8-restore-erases-a-move.md) has. Three excuses for prepared moves were removed afterwards. Why two routers lose more is not traced.

@@ -8,6 +8,10 @@ connections were lost.
 **Fix.** The stay is kept as an orphan. It goes on under a later binding if the guest is still on the same device, since no other
 stay can have had it. The first attempt took a held frame as proof of that, and the simulator found wrong answers.
 
+A sweep of 72,000 seeds found two more. An orphan's frames were passed on to the backup's host, which translated them, so the orphan's
+table lacked those flows; they are now dropped. And a frame that had waited in a paused agent's socket passed for proof; frames now
+count only 150 ms after the binding. Seeds 5000000402779 and 3000000400918 showed these.
+
 **Test.** `a_guest_that_stays_on_its_device_outlasts_a_restore_that_erases_its_move` failed before. Also
 `a_table_from_before_a_restore_is_not_kept_for_another_device`, `a_held_frame_does_not_show_that_a_guest_has_stayed`, the `adrift`
 seeds, and the model's `same-device`.

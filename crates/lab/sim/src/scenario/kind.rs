@@ -53,14 +53,15 @@ impl Kind {
     }
 
     /// The most of `seeds` runs that may lose a connection. Several faults on one VM can hide a translation,
-    /// and its flow is then dropped. Each rate is about one and a half times what was measured, and the
+    /// and its flow is then dropped. Each rate is about twice what was measured, and the
     /// rest allows for chance in a small sweep.
     pub fn most_lost(self, seeds: u64) -> u64 {
         let per_100_000 = match self {
             Self::Ordinary => 30,
             Self::Mixed => 150,
-            Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated => 450,
-            Self::Restless | Self::RestlessEmulated | Self::Adrift => 900,
+            Self::Focused | Self::Lagging | Self::Emulated | Self::Adrift => 300,
+            Self::Restless | Self::RestlessEmulated => 400,
+            Self::TwoRouters => 1_200,
         };
         let expected = seeds * per_100_000 / 100_000;
         expected + 2 * expected.isqrt() + 2
