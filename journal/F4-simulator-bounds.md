@@ -20,4 +20,4 @@ And a range that is kept after a restore does not count as a grant, although its
 |---|---|---|---|---|---|---|---|---|
 | 0 | 8 | 54 | 5 | 12 | 13 | 15 | 4 | 4 |
 
-Two gave a wrong answer, which [P8](P8-restore-erases-a-move.md) has. Three excuses for prepared moves were removed afterwards. Why two routers lose more is not traced.
+Two gave a wrong answer, which [P8](P8-restore-erases-a-move.md) has. Three excuses for prepared moves were removed afterwards. In the one traced seed with two routers, a VM asked in vain for more ports.
