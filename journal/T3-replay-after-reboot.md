@@ -12,6 +12,7 @@ taken its packets. Binding the salt also refuses packets from the sender's earli
 
 - The review proposed a floor of "what was sent in the last second". That would lose nothing, but a sender whose clock stood still would vouch for old packets.
 - Sessions that ended after 60 s of silence failed the simulator's audit: a first packet was lost 7 s after a restart. They now end after 2 s.
+- It was later broken by [a copy of the runtime folder](T20-runtime-folder-from-a-copy.md), and its [held packets](T21-held-packets-take-all-room.md) could crowd out others.
 - Release 0.1.0 cannot answer, but it obeys a resync. A leap to a random sequence is its challenge.
 
 **Test.** `hostile::a_host_that_has_rebooted_*` (two failed before), `a_gateway_that_has_rebooted_*`, `first_packets_wait_*`, `tunnel::session_tests`,

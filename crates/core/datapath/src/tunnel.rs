@@ -13,6 +13,10 @@ use crate::{DropReason, overload::Admission, time::Millis};
 /// For how long a packet waits for its sender to answer a challenge.
 pub const MAX_HANDSHAKE: Millis = Millis(900);
 
+/// Beyond so many held packets, a sender gets only a small part of its tenant's room. It may hear no
+/// challenge, and must not then keep out the first packets of all others.
+pub const FIRST_PACKETS: usize = 16;
+
 /// An authentic datagram, whose payload is now in the clear.
 #[derive(Clone, Copy, Debug)]
 pub struct Opened {

@@ -11,7 +11,7 @@ use crate::{
     fragments::Datagram,
     pending::{Limits, Pending, Waiting},
     time::Millis,
-    tunnel::{MAX_HANDSHAKE, Opened},
+    tunnel::{FIRST_PACKETS, MAX_HANDSHAKE, Opened},
 };
 
 /// Under TCP's shortest retransmission timeout, after which a packet is of no more use.
@@ -59,7 +59,8 @@ impl Queues {
     ) -> Result<(), DropReason> {
         let Header { sender: key, tenant, .. } = *context.sealed.claimed();
         let (reason, deadline) = (DropReason::Unproved, millis(now) + MAX_HANDSHAKE);
-        if !self.unproved.has_room(key, tenant, UNPROVED_LIMITS) {
+        let weight = if self.unproved.count(key) < FIRST_PACKETS { 1 } else { 3 };
+        if !self.unproved.has_room(key, tenant, Limits { weight, ..UNPROVED_LIMITS }) {
             return Err(reason);
         }
         self.unproved.push(Waiting {

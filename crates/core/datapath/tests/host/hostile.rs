@@ -1,6 +1,7 @@
 //! Forgery, replay, floods and junk.
 
 use meshgate_datapath::DropReason;
+use meshgate_model::ObjectRef;
 use proptest::{collection::vec, prelude::*, sample::Index};
 
 use crate::world::*;
@@ -241,4 +242,42 @@ fn first_packets_wait_for_one_handshake_and_keep_their_order() {
     world.inject(client, &packet.with_data([200]).bytes());
     world.settle();
     assert!(world.arrived.iter().map(|it| *it.2.last().unwrap()).eq(0..=200));
+}
+
+/// Three VMs, the second with a floating IP, and the large datagrams that the first has sent to `target`.
+fn recorded_stream(world: &mut World, target: &str) -> ([ObjectRef; 3], Vec<Datagram>) {
+    let vms = [world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"), world.vm(2, "10.0.0.7")];
+    let packet = world.packet(vms[0], target, Kind::Udp).with_data([0; 1_300]);
+    world.capture.clear();
+    (0..1_000).for_each(|_| assert!(world.send(vms[0], &packet).is_some()));
+    world.wait(3_000);
+    (vms, std::mem::take(&mut world.capture).into_iter().filter(Datagram::is_data).collect())
+}
+
+#[test]
+fn replays_of_an_earlier_session_take_no_room_from_the_next() {
+    for target in ["10.0.0.6:80", SERVER] {
+        let mut world = World::new();
+        let ([client, ..], recorded) = recorded_stream(&mut world, target);
+        let packet = world.packet(client, target, Kind::Udp);
+        assert!(world.send(client, &packet).is_some());
+        world.wait(3_000);
+        // The challenges go to the replays' source, which does not answer.
+        world.loses_handshakes = true;
+        recorded.iter().cycle().take(2_000).for_each(|it| world.receive(it.clone()));
+        world.settle();
+        world.loses_handshakes = false;
+        assert!(world.send(client, &packet).is_some(), "{target}");
+    }
+}
+
+#[test]
+fn a_peer_that_hears_no_challenge_leaves_room_for_other_peers_first_packets() {
+    let mut world = World::new();
+    let ([deaf, _, other], _) = recorded_stream(&mut world, "10.0.0.6:80");
+    let packet = world.packet(deaf, "10.0.0.6:80", Kind::Udp).with_data([0; 1_300]);
+    world.loses_handshakes = true;
+    (0..1_000).for_each(|_| assert!(world.send(deaf, &packet).is_none()));
+    world.loses_handshakes = false;
+    assert!(world.connect(other, "10.0.0.6:80", TCP).is_some());
 }
