@@ -16,5 +16,4 @@ real processes and 1.5 s of delay, changes take 1.55 s.
 In one run of `benchmarks/full-link --load 3`, with the dev profile, no packet was wrongly allowed. The slowest change
 took 8.8 s, and the slowest bare round trip 9.8 s. 552 connections broke, as before.
 
-**Cost.** If a partition heals for TCP while UDP, which used to work, stays cut, the agent notices only by TCP's own
-retries or its next blind stream, up to 32 s later.
+**Cost.** At first, a partition that healed for TCP alone was noticed up to 32 s later: see [R20](R20-healed-for-streams-alone.md).

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use meshgate_model::Revision;
+use meshgate_model::{Revision, SplitMix};
 use meshgate_sync::follow::{Action, Offer, Reason, RelaySelector, Rivals};
 use meshgate_sync::timing::{HEARTBEAT, PROMISE};
 use meshgate_wire::stream::RelayProbe;
@@ -102,6 +102,12 @@ fn run(
                 }
                 Action::Connect(relay, reason) => {
                     (home, opened) = (home.or(Some(relay)), opened + 1);
+                    let is_slow = state(relay).delay > WELL.delay;
+                    selector.set_dialling(
+                        relay,
+                        is_slow || state(relay).serves == Serves::Nothing,
+                        now,
+                    );
                     let next_batch = ms + 2 * state(relay).delay;
                     let new = Stream { relay, next_batch, is_served: false, batches: [].into() };
                     if reason == Reason::Scouting {
@@ -190,5 +196,68 @@ fn an_outage_of_the_store_with_udp_filtered_opens_one_stream_to_each_relay() {
         });
         assert_eq!(opened, 4, "seed {seed}");
         assert!(slowest(&taken, 80_000) < PROMISE, "seed {seed}");
+    }
+}
+
+/// Any state of a relay, of which a third work.
+fn any_relay(random: &mut SplitMix) -> Relay {
+    use Serves::*;
+    let serves = [Well, Well, Stale, Nothing, Refusals, Resets][random.next_u64() as usize % 6];
+    Relay { serves, answers: !random.next_u64().is_multiple_of(3), ..WELL }
+}
+
+/// The slowest change of so many runs. Every few seconds all relays change. One works throughout each spell, and
+/// it is seldom the same.
+fn slowest_under_mixed_faults(relays: usize, seeds: u64) -> Duration {
+    let slowest_of = |seed: u64| {
+        let spell = 5_000 + seed % 7 * 3_000;
+        let (taken, _) = run(relays, seed, |relay, _, ms| {
+            let mut random = SplitMix::new(seed << 16 | (ms / spell));
+            let working = random.next_u64() as usize % relays;
+            let state = (0..=relay).map(|_| any_relay(&mut random)).last().unwrap_or(WELL);
+            match (ms < spell, relay == working) {
+                (true, _) => WELL,
+                (false, true) => Relay { serves: Serves::Well, ..state },
+                (false, false) => state,
+            }
+        });
+        slowest(&taken, 0)
+    };
+    (0..seeds).map(slowest_of).max().unwrap_or_default()
+}
+
+#[test]
+fn a_relay_that_has_refused_is_found_in_time_once_it_alone_works() {
+    for (seed, mended) in (0..400).map(|seed| (seed, FAULT_AT + 200 + seed * 50)) {
+        let (taken, _) = run(2, seed, |relay, home, ms| match (relay == home, ms) {
+            (true, _) if (FAULT_AT..mended).contains(&ms) => {
+                Relay { serves: Serves::Refusals, ..WELL }
+            }
+            (false, _) if ms >= FAULT_AT => Relay { serves: Serves::Stale, ..WELL },
+            _ => WELL,
+        });
+        let took = slowest(&taken, mended);
+        assert!(took < PROMISE, "{took:?}: seed {seed}");
+    }
+}
+
+#[test]
+fn one_working_relay_is_found_in_time_when_the_others_fail_in_different_ways() {
+    let took = slowest_under_mixed_faults(8, 1_000);
+    assert!(took < PROMISE * 3 / 2, "{took:?}");
+    meshgate_testkit::expect_failure("R21", || assert!(took < PROMISE, "{took:?}"));
+}
+
+#[test]
+fn a_partition_that_heals_for_streams_alone_is_over_in_time() {
+    for (seed, healed) in (0..120).map(|seed| (seed, FAULT_AT + 1000 + seed * 500)) {
+        let answers = seed % 2 == 0;
+        let world = |_, _, ms| match ms {
+            ..FAULT_AT => WELL,
+            _ if ms < healed => Relay { serves: Serves::Nothing, answers, ..WELL },
+            _ => Relay { answers, ..WELL },
+        };
+        let took = slowest(&run(2, seed, world).0, healed);
+        assert!(took < PROMISE, "{took:?}: seed {seed}");
     }
 }

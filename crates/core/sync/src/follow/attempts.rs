@@ -11,9 +11,9 @@ const DISGRACE: Duration = Duration::from_secs(30);
 /// before, this many times.
 const MAX_DOUBLINGS: u32 = 3;
 
-/// Where probes have never been answered, only a new stream can show that a partition has healed,
-/// since TCP backs off for much longer.
-const RETRY_WITHOUT_PROBES: Duration = Duration::from_millis(1500);
+/// Only a new stream can show that a partition has healed, since TCP backs off for much longer. This
+/// is for one that has not connected, and so costs its relay nothing, or where no probe was ever answered.
+const QUICK_RETRY: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Record {
@@ -22,6 +22,8 @@ struct Record {
     /// The same if it does not.
     blind_retry_at: Now,
     blind_tries: u32,
+    /// Goes before both, while its newest stream has no TCP connection.
+    redial_at: Option<Now>,
     /// Until when it is in [`DISGRACE`].
     disgraced: Now,
 }
@@ -42,6 +44,11 @@ impl Attempts {
     pub fn may_try(&self, relay: usize, answers: bool, now: Now) -> bool {
         let record = self.relays[relay];
         now >= if answers { record.retry_at } else { record.blind_retry_at }
+            || record.redial_at.is_some_and(|at| now >= at)
+    }
+
+    pub fn set_dialling(&mut self, relay: usize, is_dialling: bool, now: Now) {
+        self.relays[relay].redial_at = is_dialling.then_some(now + QUICK_RETRY);
     }
 
     pub fn opened(&mut self, relay: usize, answers: bool, now: Now) {
@@ -49,8 +56,8 @@ impl Attempts {
         // A stream that was opened into a partition is waiting out TCP's backoff when that heals.
         record.retry_at = now + if answers { JOIN_TIMEOUT } else { SILENCE };
         let life = JOIN_TIMEOUT * (1 << record.blind_tries.min(MAX_DOUBLINGS));
-        record.blind_retry_at =
-            now + if self.probes_have_worked { life } else { RETRY_WITHOUT_PROBES };
+        record.blind_retry_at = now + if self.probes_have_worked { life } else { QUICK_RETRY };
+        record.redial_at = None;
         record.blind_tries += u32::from(!answers);
         self.count += 1;
     }
@@ -59,6 +66,7 @@ impl Attempts {
     pub fn keep(&mut self, relay: usize, even_if_it_answers: bool, now: Now) {
         let record = &mut self.relays[relay];
         record.blind_retry_at = record.blind_retry_at.max(now + JOIN_TIMEOUT);
+        record.redial_at = None;
         if even_if_it_answers {
             record.retry_at = now + JOIN_TIMEOUT;
         }
@@ -67,7 +75,7 @@ impl Attempts {
     pub fn ended(&mut self, relay: usize, retry_at: Now) {
         let record = &mut self.relays[relay];
         (record.retry_at, record.blind_retry_at) = (retry_at, retry_at + HEARTBEAT);
-        record.blind_tries = 0;
+        (record.blind_tries, record.redial_at) = (0, None);
     }
 
     /// This relay has sent a fresh batch, and the other streams are closed.

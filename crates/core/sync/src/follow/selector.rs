@@ -44,6 +44,9 @@ const SETTLE_PAUSE: (Duration, Duration) = (Duration::from_millis(400), Duration
 /// The same between attempts to open the missing standby streams, and to go back to the first choice.
 const REPAIR_PAUSE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(8));
 
+/// The same until a relay that has refused is tried again. It may be the only one that works by then.
+const REFUSAL_PAUSE: (Duration, Duration) = (SILENCE, Duration::from_millis(1700));
+
 /// An agent follows a call twice in this time at most, in case it is the agents themselves that slow
 /// whichever relay they go to. Its own timers still apply.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
@@ -181,6 +184,11 @@ impl RelaySelector {
         }
     }
 
+    /// A stream that it asked for has begun to wait for its TCP connection, or has got that.
+    pub fn set_dialling(&mut self, relay: usize, is_dialling: bool, now: Now) {
+        self.attempts.set_dialling(relay, is_dialling, now);
+    }
+
     /// The stream ended.
     pub fn lost(&mut self, now: Now) {
         self.drop_link(false, now);
@@ -205,7 +213,7 @@ impl RelaySelector {
 
     /// A stream that is not in use ended.
     pub fn lost_rival(&mut self, relay: usize, is_refusal: bool, now: Now) {
-        let pause = if is_refusal { self.jitter((SILENCE, 2 * SILENCE)) } else { Duration::ZERO };
+        let pause = if is_refusal { self.jitter(REFUSAL_PAUSE) } else { Duration::ZERO };
         self.attempts.ended(relay, now + pause);
     }
 
