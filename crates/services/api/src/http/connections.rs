@@ -27,11 +27,13 @@ const IDLE_TIME: Duration = Duration::from_secs(600);
 const MIN_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// A connection goes back to the main lane once it has carried nothing of a busy caller for this long.
 const BUSY_TIME: Duration = Duration::from_secs(1);
+/// An ordinary request holds less than this, and counts once.
+const BYTES_PER_WEIGHT: usize = 8 << 10;
 const SWEEP_TIME: Duration = Duration::from_secs(1);
 
 pub struct Connections {
     open: Mutex<HashMap<u64, Arc<Connection>>>,
-    /// Each connection counts once, or once for each request if it has several under way.
+    /// Each connection counts once, or by the weights of its requests if those come to more.
     load: AtomicUsize,
     max_load: usize,
     reply_time: Duration,
@@ -53,6 +55,8 @@ struct State {
     owner: Option<Arc<str>>,
     /// Its requests, each with the time by which the reply must have been read, once there is one.
     requests: BTreeMap<u64, Option<Instant>>,
+    /// The sum of their weights.
+    weight: usize,
     idle_until: Instant,
     busy_until: Option<Instant>,
     is_closed: bool,
@@ -60,7 +64,7 @@ struct State {
 
 impl State {
     fn load(&self) -> usize {
-        if self.is_closed { 0 } else { self.requests.len().max(1) }
+        if self.is_closed { 0 } else { self.weight.max(1) }
     }
 
     fn is_overdue(&self, now: Instant) -> bool {
@@ -78,6 +82,7 @@ pub enum Fate {
 pub struct Exchange {
     connection: Arc<Connection>,
     id: u64,
+    weight: usize,
 }
 
 impl Connections {
@@ -101,6 +106,7 @@ impl Connections {
         let state = State {
             owner: None,
             requests: BTreeMap::new(),
+            weight: 0,
             idle_until,
             busy_until: None,
             is_closed: false,
@@ -156,11 +162,15 @@ impl Connections {
 }
 
 impl Connection {
-    pub fn begin(self: &Arc<Self>) -> Exchange {
-        let id = self.all.last_id.fetch_add(1, Relaxed);
-        self.edit(|state| state.requests.insert(id, None));
+    /// For a request that can hold so many `bytes` that nothing else counts.
+    pub fn begin(self: &Arc<Self>, bytes: usize) -> Exchange {
+        let (id, weight) = (self.all.last_id.fetch_add(1, Relaxed), 1 + bytes / BYTES_PER_WEIGHT);
+        self.edit(|state| {
+            state.requests.insert(id, None);
+            state.weight += weight;
+        });
         self.all.make_room();
-        Exchange { connection: self.clone(), id }
+        Exchange { connection: self.clone(), id, weight }
     }
 
     pub fn belongs_to(&self, project: &str) {
@@ -223,6 +233,7 @@ impl Drop for Exchange {
     fn drop(&mut self) {
         self.connection.edit(|state| {
             state.requests.remove(&self.id);
+            state.weight -= self.weight;
             state.idle_until = Instant::now() + IDLE_TIME;
         });
     }

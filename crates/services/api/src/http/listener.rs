@@ -4,8 +4,8 @@ use std::{convert::Infallible, io, net::SocketAddr, pin::Pin, sync::Arc, time::D
 
 use axum::{
     Router,
-    body::{Body, Bytes},
-    http::{Request, Response},
+    body::{Body, Bytes, HttpBody},
+    http::{HeaderValue, Request, Response},
 };
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, service::service_fn};
@@ -25,12 +25,14 @@ use tower::ServiceExt;
 use super::{
     connections::{Connection, Connections, Fate},
     lanes::Lanes,
-    memory::guarded,
+    memory::{SMALL_BYTES, guarded},
 };
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// Room for a query with 256 ids.
 const MAX_HEAD_BYTES: usize = 32 << 10;
+/// What a header field takes besides its text. On HTTP/2 it may be sent as one byte.
+const FIELD_BYTES: usize = 192;
 const MAX_STREAMS: u32 = 256;
 /// How much of its request bodies an HTTP/2 client may send before they are read.
 const WINDOW_BYTES: u32 = 256 << 10;
@@ -132,12 +134,30 @@ async fn converse(
     }
 }
 
+/// Copies a request's head out of the read buffer, all of which it would keep. Returns what the
+/// request can hold before its caller is known: that head, and a small body.
+fn detach_head(request: &mut Request<Incoming>) -> usize {
+    let uri = request.uri().to_string();
+    let body = request.body().size_hint().upper().unwrap_or(u64::MAX).min(SMALL_BYTES as u64);
+    let mut bytes = uri.len() + body as usize;
+    if let Ok(copy) = uri.parse() {
+        *request.uri_mut() = copy;
+    }
+    for (name, value) in request.headers_mut() {
+        bytes += FIELD_BYTES + name.as_str().len() + value.len();
+        if let Ok(copy) = HeaderValue::from_bytes(value.as_bytes()) {
+            *value = copy;
+        }
+    }
+    bytes
+}
+
 async fn exchange(
     mut request: Request<Incoming>,
     connection: Arc<Connection>,
     routes: Router,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
-    let exchange = connection.begin();
+    let exchange = connection.begin(detach_head(&mut request));
     request.extensions_mut().insert(connection);
     let (head, mut body) = routes.oneshot(request.map(Body::new)).await?.into_parts();
     // Every handler makes its body in one piece.
@@ -154,6 +174,28 @@ mod tests {
 
     use super::*;
     use crate::metrics::Metrics;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_request_with_a_large_head_counts_as_many() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let routes = Router::new().route("/", get(std::future::pending::<()>));
+        let listener = bind(([127, 0, 0, 1], 0).into()).and_then(listen).unwrap();
+        let address = listener.local_addr().unwrap();
+        let connections =
+            Connections::new(64, HANDSHAKE_TIME, &Metrics::new(&mut Registry::default()));
+        tokio::spawn(serve(listener, None, connections, Lanes::start().unwrap().into(), routes));
+
+        // Eight requests on HTTP/2, each with 600 fields of one byte, take over 1 MiB.
+        let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+        for number in 0..8 {
+            bytes.extend([0, 2, 91, 1, 5, 0, 0, 0, 2 * number + 1, 0x82, 0x86, 0x84]);
+            bytes.extend([0x95; 600]);
+        }
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(&bytes).await.unwrap();
+        let _closed =
+            timeout(Duration::from_secs(60), stream.read_to_end(&mut bytes)).await.unwrap();
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn a_busy_connection_moves_to_its_own_threads_and_comes_back() {

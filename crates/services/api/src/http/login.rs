@@ -4,8 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
     Json, Router,
-    body::Body,
-    extract::{Path, RawQuery, State},
+    extract::{Path, RawQuery, Request, State},
     http::{StatusCode, request::Parts},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -67,9 +66,9 @@ fn version_document(Root(root): &Root) -> Value {
 async fn log_in(
     State(server): State<Arc<Server>>,
     root: Root,
-    parts: Parts,
-    body: Body,
+    request: Request,
 ) -> Result<Response, Denial> {
+    let (parts, body) = request.into_parts();
     const MALFORMED: Denial = Denial(StatusCode::BAD_REQUEST, "Expecting to find auth.identity.");
     let body = read_body(body, MAX_LOGIN_BYTES).await.map_err(|_| MALFORMED)?;
     let body = (parsed_bytes(&body) <= 2 * MAX_LOGIN_BYTES).then(|| serde_json::from_slice(&body));
