@@ -16,6 +16,6 @@ not wait. At most 512 logins wait for long.
 still bounded only by `--max-connections`.
 
 **Broken again.** On HTTP/2 a header field can be sent as one byte, and takes a hundred times that. 78 connections whose logins never sent their bodies took
-1.4 GiB for 18 MiB sent, or 2.4 GiB with distinct names. A head also kept its whole read buffer. Now a head is copied out, and a request counts towards
+1.3 GiB for 18 MiB sent, or 2.4 GiB with distinct names. A head also kept its whole read buffer. Now a head is copied out, and a request counts towards
 `--max-connections` by what it holds. The same floods peak at 164 and 622 MiB. The second is still high, probably because a connection's waiting frames are all
 decoded before any is counted. Test: `a_request_with_a_large_head_counts_as_many`. A request with a large or chunked body counts three times.
