@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,11 +28,17 @@ const LISTEN_BACKLOG: i32 = 4096;
 /// Far more than a client says at once in a handshake. What follows one is left for the fan-out to read, if it will.
 const MAX_FLIGHT_BYTES: usize = 32 << 10;
 
+/// With this many under way, or with no descriptor left, each address keeps only its newest few. So a
+/// stranger's idle connections keep no agent out.
+const CROWD: usize = 8_192;
+const KEPT_PER_ADDRESS: usize = 16;
+
 const EVENTS_PER_TURN: usize = 16;
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 
 struct Handshake {
     channel: Channel,
+    from: IpAddr,
     began: Instant,
     has_spoken: bool,
 }
@@ -42,6 +48,8 @@ pub(crate) struct Handshakes {
     listener: TcpListener,
     tls: Arc<ServerConfig>,
     open: HashMap<Token, Handshake>,
+    /// How many of them make it look for some to close.
+    crowd: usize,
     last_token: usize,
     scratch: Vec<u8>,
 }
@@ -56,7 +64,7 @@ impl Handshakes {
         let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(socket.into()));
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let (open, scratch) = (HashMap::new(), vec![0; SCRATCH_BYTES]);
-        Ok(Self { poll, listener, tls, open, last_token: LISTENER.0, scratch })
+        Ok(Self { poll, listener, tls, open, crowd: CROWD, last_token: LISTENER.0, scratch })
     }
 
     /// Gives `ended` each stream whose client has proved who it is, or the reason why it has not.
@@ -89,9 +97,13 @@ impl Handshakes {
     /// Takes every connection that waits. After an error the rest wait for the next call.
     fn accept(&mut self) -> io::Result<()> {
         loop {
-            let socket = match self.listener.accept() {
-                Ok((socket, _)) => socket,
+            if self.open.len() >= self.crowd {
+                self.thin_out();
+            }
+            let (socket, from) = match self.listener.accept() {
+                Ok((socket, from)) => (socket, from.ip()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(_) if self.thin_out() => continue,
                 Err(error) => return Err(error),
             };
             // Without this, a host that lost power would count as present for a quarter of an hour.
@@ -100,9 +112,24 @@ impl Handshakes {
             self.last_token += 1;
             let token = Token(self.last_token);
             let channel = Channel::open(socket, tls.into(), self.poll.registry(), token)?;
-            self.open
-                .insert(token, Handshake { channel, began: Instant::now(), has_spoken: false });
+            let began = Instant::now();
+            self.open.insert(token, Handshake { channel, from, began, has_spoken: false });
         }
+    }
+
+    /// Closes all but the newest few of each address. Returns whether that was any.
+    fn thin_out(&mut self) -> bool {
+        let (mut tokens, mut counts) = (Vec::from_iter(self.open.keys().copied()), HashMap::new());
+        tokens.sort_unstable();
+        for token in tokens.iter().rev() {
+            let count = counts.entry(self.open[token].from).or_insert(0);
+            *count += 1;
+            if *count > KEPT_PER_ADDRESS {
+                self.open.remove(token);
+            }
+        }
+        self.crowd = CROWD.max(2 * self.open.len());
+        self.open.len() < tokens.len()
     }
 
     /// Takes a handshake one step further, and returns its outcome if that was the last.
@@ -123,5 +150,35 @@ impl Handshakes {
             Ok(_) => Some(channel.deregister(self.poll.registry()).map(|()| handshake.channel)),
             Err(error) => Some(Err(error)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_pki::{Authority, Credentials, Secret};
+
+    use super::*;
+
+    #[test]
+    fn a_strangers_idle_connections_are_closed_and_nobody_elses() {
+        let (dir, authority) = (tempfile::tempdir().unwrap(), Authority::fleet(&Secret::new("s")));
+        authority.unwrap().issue_control("r", &[]).unwrap().save(dir.path()).unwrap();
+        let tls = Credentials::load(dir.path()).unwrap().server_config();
+        let mut relay = Handshakes::listen(([127, 0, 0, 1], 0).into(), tls).unwrap();
+        relay.crowd = 50;
+        let (address, mut held) = (relay.listener.local_addr().unwrap(), Vec::new());
+        for last in [2].into_iter().chain([3; 60]) {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.bind(&SocketAddr::from(([127, 0, 0, last], 0)).into()).unwrap();
+            socket.connect(&address.into()).unwrap();
+            held.push(socket);
+            while relay.last_token < held.len() {
+                relay.accept().unwrap();
+            }
+        }
+        let from = |last| {
+            relay.open.values().filter(|it| it.from == IpAddr::from([127, 0, 0, last])).count()
+        };
+        assert_eq!((from(2), from(3)), (1, KEPT_PER_ADDRESS + 11));
     }
 }
