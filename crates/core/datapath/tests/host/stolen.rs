@@ -230,9 +230,8 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_or_its_host() {
     assert!(world.arrival().is_some(), "a host of the tenant can");
 }
 
-#[test]
-fn a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic() {
-    let (mut world, [_, server]) = cloud();
+/// The first gateway sends the second a packet in the VM's name. Returns whether that leaves.
+fn speaks_for(world: &mut World, server: ObjectRef) -> bool {
     let [thief, honest] = GATEWAYS;
     let (from, far) = ("198.19.0.1:5".parse().unwrap(), SERVER.parse().unwrap());
     let packet = Packet::new(from, far, Kind::tcp("A", 1, 1)).bytes();
@@ -243,8 +242,23 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic
         version: Version(u64::MAX),
         ..Header::default()
     };
-    send(&mut world, (thief, honest), header, &frame);
-    let has_spoken = world.arrival().is_some();
+    send(world, (thief, honest), header, &frame);
+    world.arrival().is_some()
+}
+
+#[test]
+fn a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it() {
+    let (mut world, [_, server]) = cloud();
+    let thief = Id(host_ref(GATEWAYS[0]).id.0);
+    world.edit(|cloud| cloud.objects(TenantId::FLEET).remove(&thief));
+    let has_spoken = speaks_for(&mut world, server);
+    meshgate_testkit::expect_failure("T23", || assert!(!has_spoken));
+}
+
+#[test]
+fn a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic() {
+    let ((mut world, [_, server]), thief) = (cloud(), GATEWAYS[0]);
+    let has_spoken = speaks_for(&mut world, server);
     world.capture.clear();
     let is_reachable = world.connect(Party::Outside, "198.19.0.1:80", TCP).is_some();
     let is_drawn = world.capture.iter().any(|it| it.to == thief && it.is_data());
