@@ -89,10 +89,12 @@ impl Site {
         let interfere = async {
             switch.subscribe().wait_for(|it| *it == Switch::Held).await.unwrap();
             let sent = sent.lock().clone();
-            meanwhile(sent).await;
+            Box::pin(meanwhile(sent)).await;
             switch.send_replace(Switch::Released);
         };
-        let both = async { tokio::join!(restore(RestoreArgs { store, ..args }), interfere).0 };
+        // Unoptimised, two restores within each other do not fit a test's stack.
+        let restoring = Box::pin(restore(RestoreArgs { store, ..args }));
+        let both = async { tokio::join!(restoring, interfere).0 };
         timeout(Duration::from_secs(90), both).await.unwrap()
     }
 }
