@@ -5,7 +5,10 @@
 **Cause.** Nothing told a new cloud from a wiped one.
 
 **Fix.** While nothing has ever been written, `/v2.0` answers 503. The first `enrol` of an agent, or an operator's first POST, says that the cloud is new, so installing takes no new step. Once an agent of an earlier store has called, those are refused too, until `restore` or `new-epoch`. A server without `--relays` has no VMs, and is open.
+At first an `enrol` before that call opened a wiped store for good, because agents that it did not know were not counted. They now close it, once they are as many as those that it knows, or five.
 
-**Test.** `an_empty_store_answers_nobody_until_an_operator_has_enrolled_a_host`, `agents_show_that_an_empty_store_was_wiped`, `an_old_backup_in_a_wiped_store_lets_no_thief_back_and_cuts_no_host_off`.
+**Still open.** Between such an `enrol` and those calls the API says that there are no ports. A new cloud has the same store and hears the same. Demanding `new-epoch` of every new cloud would close that, and break every existing way to install one.
 
-**Cost.** Tenants cannot use a cloud that has no agent and no public network yet. An operator who enrols or creates something before any agent has called still opens a wiped store.
+**Test.** `an_empty_store_answers_nobody_until_an_operator_has_enrolled_a_host`, `agents_show_that_an_empty_store_was_wiped`, `an_old_backup_in_a_wiped_store_lets_no_thief_back_and_cuts_no_host_off`, `agents_whose_enrolment_is_lost_too_show_that_the_store_has_gone_back`. Expected to fail: `a_wiped_store_stays_shut_after_an_enrolment_although_no_earlier_agent_can_be_heard`.
+
+**Cost.** Tenants cannot use a cloud that has no agent and no public network yet.

@@ -5,8 +5,11 @@
 **Cause.** A read accepted any view that was not behind the store. That the store had gone back was known only in memory.
 
 **Fix.** A read fails if the store is behind what the feed has seen. A server that notices *closes* the store, in the epoch key, so that all others stop too, also after a restart. If all servers have restarted, the agents show it: most of them, or five, are believed, so that a stolen one cannot stop the API. An operator then restores, or runs `meshgate new-epoch`.
-A store that goes back while all servers restart still answers until the agents reconnect. Nobody who could tell has been heard by then; see S5.
+At first a restarted server answered, and took writes, until the agents had reconnected: 27 wrong reads and 3 writes in one run. Such writes can also hide the loss.
+So it now hears most agents, or five, and its relays ([O20](O20-relays-outlive-a-rollback.md)) before it does either, for 4 s at most. Agents whose enrolment was lost too now count; one of them could fill a relay's list of five, so that the store was never closed.
 
-**Test.** `no_server_answers_from_a_store_that_went_back_until_a_new_epoch`, `agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch`, `only_most_agents_are_believed_that_the_store_has_gone_back`.
+**Still open.** If no relay or agent that knows better is heard in those 4 s, the server opens. It then has the same store, and hears the same, as after a power cut that left the fleet dark. The store is closed when they come, unless its revision has passed theirs by then; an agent can then keep a lost change.
 
-**Cost.** The API is down until an operator acts. Five stolen agents that are not retired could cause that. 0.1.0 cannot read a closed store.
+**Test.** `no_server_answers_from_a_store_that_went_back_until_a_new_epoch`, `agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch`, `only_most_agents_are_believed_that_the_store_has_gone_back`, `a_server_that_starts_gives_agents_time_to_show_that_the_store_has_gone_back`, and `writes/witnesses.rs`. Expected to fail: `a_store_that_went_back_stays_shut_although_no_relay_or_agent_can_be_heard`.
+
+**Cost.** An API server starts up to 4 s later while most agents are away. The API is down until an operator acts. Five stolen agents that are not retired could cause that. 0.1.0 cannot read a closed store.

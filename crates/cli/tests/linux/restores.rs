@@ -46,10 +46,14 @@ fn await_rotation(cloud: &Cloud) {
 
 /// The control machines lose power, and the store's disk is given to `damage`.
 fn restart_the_control_plane(cloud: &mut Cloud, damage: impl FnOnce(&str)) {
+    restart_all(cloud, &["store", "relay", "api"], damage);
+}
+
+fn restart_all(cloud: &mut Cloud, roles: &[&str], damage: impl FnOnce(&str)) {
     let processes = cloud.manifest["processes"].as_array().unwrap().iter();
     let names = processes.map(|it| it["name"].as_str().unwrap().to_owned());
     let control: Vec<_> =
-        names.filter(|it| !it.starts_with("host") && !it.starts_with("gateway")).collect();
+        names.filter(|it| roles.iter().any(|role| it.starts_with(role))).collect();
     control.iter().for_each(|name| cloud.kill(name));
     let data = flag(cloud, "store-0", "--dir");
     fs::File::open(format!("{data}/lock")).unwrap().lock().unwrap();
@@ -128,9 +132,19 @@ fn an_old_backup_in_a_wiped_store_lets_no_thief_back_and_cuts_no_host_off() {
     restore_an_old_backup(true);
 }
 
-/// No server remembers what was lost, and the only member has no other to compare its disk with.
 #[test]
 fn agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch() {
+    roll_the_store_back(&["store", "relay", "api"]);
+}
+
+/// Their agents stay connected, and so say no hello.
+#[test]
+fn relays_that_live_on_close_a_store_that_came_back_old() {
+    roll_the_store_back(&["store", "api"]);
+}
+
+/// No API server remembers what was lost, and the only member has no other to compare its disk with.
+fn roll_the_store_back(restarted: &[&str]) {
     let Some(mut cloud) = Cloud::start() else { return };
     let tenant = Tenant::new(&cloud, "a");
     let old = cloud.dir.path().join("old").display().to_string();
@@ -149,7 +163,7 @@ fn agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch() {
         meshgate(&cloud, "wait").1.trim_end().ends_with("on every connected host and gateway.")
     });
 
-    restart_the_control_plane(&mut cloud, |data| {
+    restart_all(&mut cloud, restarted, |data| {
         fs::remove_dir_all(data).unwrap();
         copy(&old, data);
     });

@@ -43,6 +43,10 @@ pub struct Keyring {
     /// Whether a thief may know its keys.
     #[schema(8)]
     pub exposure: Exposure,
+    /// The first and last of each run of ids that nobody speaks with, because a restore may have forgotten
+    /// a thief among them. Set from a retirement until the keys from before the restore are gone.
+    #[schema(9)]
+    pub forgotten: Vec<(HostId, HostId)>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

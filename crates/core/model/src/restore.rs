@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Change, Epoch, HostId, Id, Keyring, Object, Record, RetiredName, TenantId};
+use crate::{Change, Epoch, HostId, Id, Keyring, Object, Record, RetiredName, TenantId, Version};
 
 /// The part of these tenants that a restore keeps: the whole fleet, and the others' keyrings.
 pub fn kept_part(tenants: &[Change]) -> Vec<Change> {
@@ -30,10 +30,13 @@ pub fn merge(mut backup: Vec<Change>, live: &[Change], epoch: Epoch, mark: u64) 
         let in_use = live.get(&tenant.tenant).filter(|_| is_same_cloud);
         let in_use = in_use.and_then(|it| objects(it).find(|(id, _)| *id == Id::SECRET));
         if let Some(keyring) = keyring_mut(tenant) {
-            if let Some((_, Object::Keyring(in_use))) = in_use {
+            // A store that has gone back may be older than the backup.
+            if let Some((_, Object::Keyring(in_use))) = in_use
+                && written(in_use) >= written(keyring)
+            {
                 keyring.clone_from(in_use);
             }
-            keyring.set_restored(keyring.receipt.as_ref().map(|it| it.written).unwrap_or_default());
+            keyring.set_restored(written(keyring));
         }
     }
     if let Some(fleet) = backup.first_mut().filter(|it| it.tenant == TenantId::FLEET) {
@@ -41,6 +44,10 @@ pub fn merge(mut backup: Vec<Change>, live: &[Change], epoch: Epoch, mark: u64) 
         live_fleet.into_iter().for_each(|live| merge_fleets(fleet, live, is_same_cloud, epoch));
     }
     backup
+}
+
+fn written(keyring: &Keyring) -> Version {
+    keyring.receipt.as_ref().map(|it| it.written).unwrap_or_default()
 }
 
 /// Either may know of retirements that the other does not, as when an older backup was restored first.

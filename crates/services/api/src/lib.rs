@@ -85,6 +85,7 @@ pub async fn serve(
     let engine = Engine::start(
         store,
         args.limits.settings(credentials.authority()),
+        !args.relays.is_empty(),
         metrics,
         health,
         &mut tasks,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshgate_model::{Epoch, Receipt, TenantId};
-use meshgate_wire::stream::MAX_AGENTS_AHEAD;
+use meshgate_wire::{stream::MAX_AGENTS_AHEAD, tunnel::Escrow};
 
 use super::{Fanout, StreamId, catalog::Catalog, subscriber::Subscriber};
 use crate::timing::Now;
@@ -15,20 +15,16 @@ use crate::timing::Now;
 /// For how long an agent that is ahead is named, after it was last seen.
 const AHEAD_LIFE: Duration = Duration::from_secs(30);
 
-/// How often an agent's receipts are sent to an API server, and how long apart.
-const MAX_TRIES: u32 = 20;
+/// Receipts are sent to an API server again and again, until the store has them. Nothing else does.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// For how many of an epoch's first tries agents wait. Receipts that are not taken by then may never be.
-const HOLDING_TRIES: u32 = 10;
 /// The rest wait for the next try.
 const MAX_RETURNED_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct LostHistory {
     ahead: BTreeMap<String, (Epoch, Now)>,
-    /// The streams with receipts that the store lacks, and how often those have been sent.
-    returning: BTreeMap<StreamId, u32>,
-    tries: u32,
+    /// The streams with receipts that the store lacks, and the key that those were found genuine under.
+    returning: BTreeMap<StreamId, Option<Escrow>>,
     next_try: Now,
 }
 
@@ -85,9 +81,13 @@ impl Fanout {
             return;
         };
         self.lost.ahead.remove(&subscriber.name);
-        let may_retry = *self.lost.returning.entry(stream).or_default() < MAX_TRIES;
-        subscriber.receipts.retain(|(id, receipt)| may_retry && self.catalog.lacks(*id, receipt));
-        subscriber.is_held = !subscriber.receipts.is_empty() && self.lost.tries < HOLDING_TRIES;
+        let escrow = self.catalog.escrow;
+        let is_checked = self.lost.returning.insert(stream, escrow) == Some(escrow);
+        let opens = |id, receipt: &_| escrow.is_some_and(|it| it.open(id, receipt).is_some());
+        subscriber.receipts.retain(|(id, receipt)| {
+            self.catalog.lacks(*id, receipt) && (is_checked || opens(*id, receipt))
+        });
+        subscriber.is_held = !subscriber.receipts.is_empty();
         if subscriber.receipts.is_empty() {
             subscriber.receipts = Vec::new();
             self.lost.returning.remove(&stream);
@@ -106,13 +106,11 @@ impl Fanout {
             return Vec::new();
         }
         self.lost.next_try = now + RETRY_PAUSE;
-        self.lost.tries = self.lost.tries.saturating_add(1);
         let (mut all, mut bytes) = (BTreeSet::new(), 0);
-        for (stream, tries) in &mut self.lost.returning {
+        for stream in self.lost.returning.keys() {
             if let Some(subscriber) = self.subscribers.get(stream)
                 && bytes < MAX_RETURNED_BYTES
             {
-                *tries += 1;
                 let new = subscriber.receipts.iter().filter(|&it| all.insert(it));
                 bytes += new.map(|(_, it)| size_of::<Receipt>() + it.sealed.len()).sum::<usize>();
             }

@@ -2,6 +2,7 @@
 
 use meshgate_model::*;
 use meshgate_sync::fanout::{Fanout, Presence};
+use meshgate_wire::tunnel::Escrow;
 
 use crate::rig::Rig;
 
@@ -42,9 +43,10 @@ fn agents_show_that_an_empty_store_was_wiped() {
 
 #[test]
 fn an_agent_keeps_its_keys_until_a_restored_store_has_taken_them_back() {
-    for (relay_restarts, is_taken) in [(false, true), (true, true), (true, false)] {
+    for (relay_restarts, is_genuine) in [(false, true), (true, true), (true, false)] {
         let rig = &mut Rig::new(2);
-        let receipt = Receipt { written: Version(9), sealed: vec![1] };
+        rig.escrow = Some(Secret([1; 16]));
+        let receipt = Escrow(Secret([is_genuine.into(); 16])).seal(FLEET, Version(9), vec![1]);
         put_keyring(rig, Keyring { receipt: Some(receipt.clone()), ..Keyring::default() });
         let mut restored = Keyring::default();
         restored.set_restored(Version::ZERO);
@@ -57,18 +59,18 @@ fn an_agent_keeps_its_keys_until_a_restored_store_has_taken_them_back() {
         }
         rig.reload();
         rig.pass(10_000);
-        assert_eq!(rig.current(FLEET), [0; 0]);
-        assert_eq!(rig.fanout.take_receipts(rig.now), [(FLEET, receipt.clone())]);
-        if is_taken {
+        if is_genuine {
+            // The API servers may be unable to write for any length of time.
+            for _ in 0..100 {
+                assert_eq!(rig.current(FLEET), [0; 0]);
+                assert_eq!(rig.fanout.take_receipts(rig.now), [(FLEET, receipt.clone())]);
+                rig.pass(600);
+            }
             restored.set_restored(receipt.written);
             put_keyring(rig, restored);
             rig.pass(600);
-            assert_eq!(rig.fanout.take_receipts(rig.now), []);
         }
-        for _ in (0..10).filter(|_| !is_taken) {
-            rig.fanout.take_receipts(rig.now);
-            rig.pass(600);
-        }
+        assert_eq!(rig.fanout.take_receipts(rig.now), []);
         assert_eq!(rig.current(FLEET), [1, 2]);
     }
 }

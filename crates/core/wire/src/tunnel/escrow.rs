@@ -1,17 +1,28 @@
 //! Receipts: what agents keep for a store that may lose its keys, without being able to read or change it.
 
-use meshgate_model::{Receipt, Secret, TenantId, Version};
+use meshgate_model::{Head, KeyMaterial, Keyring, Receipt, Secret, TenantId, Version};
 
 use super::{cipher::Cipher, dealer::derive};
 
 /// The key that seals a cloud's receipts.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Escrow(pub Secret);
 
 impl Escrow {
     /// For a fleet that has this key, and no escrow yet.
     pub fn new(fleets_key: Secret) -> Self {
         Self(derive(&[&fleets_key.0, b"meshgate escrow"]))
+    }
+
+    /// The one that the fleet's head names.
+    pub fn in_use(fleet: &Head) -> Option<Self> {
+        fleet.renewed_escrow.or(fleet.escrow).map(Self)
+    }
+
+    /// The one that a fleet from before receipts gets when it is next written.
+    pub fn first(fleets: &Keyring) -> Option<Self> {
+        let KeyMaterial::Whole(key) = fleets.keys.last()?.material else { return None };
+        Some(Self::new(key))
     }
 
     /// A number that tells this cloud from another, and says nothing of its keys.

@@ -25,6 +25,10 @@ fn low_bits(number: u32) -> u8 {
     (number & 0b11) as u8
 }
 
+fn is_among(runs: &[(HostId, HostId)], agent: HostId) -> bool {
+    runs.iter().any(|&(first, last)| first <= agent && agent <= last)
+}
+
 /// What an agent holds of one tenant's keyring.
 #[derive(Clone, Copy, Debug)]
 pub struct TenantKeys {
@@ -70,6 +74,7 @@ pub struct PairKeys {
     /// The whole number of that key.
     pub number: u32,
     retired: BTreeSet<HostId>,
+    forgotten: Vec<(HostId, HostId)>,
     /// Each key has one place, and takes it from any other. A miss costs about as much as a packet.
     cache: Box<[Option<Cached>]>,
 }
@@ -85,7 +90,8 @@ impl PairKeys {
     /// With no share yet, and room for about `cached` packet keys.
     pub fn new(cached: usize) -> Self {
         let cache = (0..cached.next_power_of_two()).map(|_| None).collect();
-        Self { shares: Vec::new(), sending: 0, number: 0, retired: BTreeSet::new(), cache }
+        let (shares, retired, forgotten) = Default::default();
+        Self { shares, sending: 0, number: 0, retired, forgotten, cache }
     }
 
     /// Takes the fleet's keyring, as a relay has dealt it to this agent.
@@ -99,12 +105,13 @@ impl PairKeys {
         self.shares = keyring.keys.iter().filter_map(share).collect();
         (self.sending, self.number) = (low_bits(keyring.sending), keyring.sending);
         self.retired = keyring.keys.iter().flat_map(|key| &key.retired).copied().collect();
+        self.forgotten.clone_from(&keyring.forgotten);
         self.cache.fill_with(|| None);
     }
 
     /// Whether nobody speaks with this agent any more.
     pub fn is_retired(&self, agent: HostId) -> bool {
-        self.retired.contains(&agent)
+        self.retired.contains(&agent) || is_among(&self.forgotten, agent)
     }
 
     /// The key for a packet that `me` sends now. An outside key is for a `peer` that is a gateway.
@@ -142,7 +149,7 @@ impl PairKeys {
         let spread = peer.0 ^ u128::from_le_bytes(tenant.0) as u64 ^ u64::from(id.fleet) << 5;
         let place = &mut self.cache[spread as usize & (self.cache.len() - 1)];
         if !place.as_ref().is_some_and(|it| (it.peer, it.key.id, it.tenant) == (peer, id, tenant)) {
-            if self.retired.contains(&peer) {
+            if self.retired.contains(&peer) || is_among(&self.forgotten, peer) {
                 return Err(BadTunnel::Retired);
             }
             let share = self.shares.iter().find(|(number, _)| *number == id.fleet);

@@ -84,7 +84,12 @@ pub(super) fn remove(
     name: &str,
     force: bool,
 ) -> Result<Response, Error> {
-    let unknown = || Error::new(404, "HostNotFound", format!("Host {name} is not enrolled."));
+    let unknown = || {
+        let may_be_forgotten = edit.version().epoch().0 > 0 && retired(edit, name).is_none();
+        let advice = " If a restore has forgotten it, enrol it again and then retire it.";
+        let advice = if may_be_forgotten { advice } else { "" };
+        Error::new(404, "HostNotFound", format!("Host {name} is not enrolled.{advice}"))
+    };
     let (id, _) = host_named(edit, name).ok_or_else(unknown)?;
     let ports: usize = view.tenants().map(|tenant| tenant.ids(Key::Host(id)).count()).sum();
     if ports > 0 && !force {

@@ -3,11 +3,14 @@
 //! Each step waits until agents have confirmed the one before (`follow/rotations.rs`). So no agent is
 //! sent a packet under a key that it does not have yet, or no longer has.
 
-use meshgate_model::{Id, Key, KeyMaterial, Keyring, Object, Secret, TenantId};
+use meshgate_model::{HostId, Id, Key, KeyMaterial, Keyring, Object, Secret, TenantId, Version};
 use meshgate_neutron::{Edit, Tenant};
 
 use super::receipts::{self, Retirement};
 use crate::View;
+
+/// Lower runs are left out. They are the gaps of earlier retirements, as ids only rise.
+const MAX_FORGOTTEN_RUNS: usize = 256;
 
 /// How far a keyring has got. It is never at the same stage twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -51,6 +54,9 @@ pub(super) fn rotate(edit: &mut Edit<'_>, view: &View, from: KeyStage) {
     } else {
         keyring.keys.retain(|key| key.number == from.newest);
         keyring.exposure.oldest = keyring.exposure.newest;
+        if keyring.restored.is_none() {
+            keyring.forgotten.clear();
+        }
     }
     receipts::save(edit, view, keyring, Vec::new());
 }
@@ -75,5 +81,21 @@ pub(super) fn shut_out(fleet: &mut Edit<'_>, view: &View, retirement: Retirement
     let Some(mut keyring) = keyring_of(fleet).cloned() else { return };
     keyring.keys.iter_mut().for_each(|key| key.retired.push(retirement.agent));
     keyring.retirements = keyring.retirements.wrapping_add(1);
+    // If the restore forgot this agent, it has been enrolled again, and also speaks under its old id.
+    if keyring.restored.is_some() {
+        keyring.forgotten = unknown_ids(fleet);
+    }
     receipts::save(fleet, view, keyring, vec![retirement]);
+}
+
+/// The runs of ids from earlier epochs that no enrolled agent has.
+pub(super) fn unknown_ids(fleet: &Edit<'_>) -> Vec<(HostId, HostId)> {
+    let end = Version::new(fleet.version().epoch(), 0).0;
+    let hosts = fleet.all::<Object>().filter(|(_, it)| matches!(it, Object::Host(_)));
+    let (mut runs, mut first) = (Vec::new(), 0);
+    for id in hosts.map(|(id, _)| id.0).filter(|&id| id < end).chain([end]) {
+        runs.extend((first < id).then(|| (HostId(first), HostId(id - 1))));
+        first = id + 1;
+    }
+    runs.split_off(runs.len().saturating_sub(MAX_FORGOTTEN_RUNS))
 }

@@ -2,14 +2,16 @@
 //! an older backup, they hand those back. So keys stay in use, and stolen hosts stay out.
 
 use meshgate_model::{
-    Head, Host, HostId, Id, KeyMaterial, Keyring, Object, Receipt, Secret, TenantId, decode_stored,
-    encode_stored,
+    Host, HostId, Id, Keyring, Object, Receipt, Secret, TenantId, decode_stored, encode_stored,
 };
 use meshgate_neutron::Edit;
 use meshgate_schema::Schema;
 use meshgate_wire::tunnel::Escrow;
 
-use super::{hosts, keys::keyring_of};
+use super::{
+    hosts,
+    keys::{keyring_of, unknown_ids},
+};
 use crate::View;
 
 /// How many retirements the fleet's receipt holds. Earlier ones are dropped, being in the backups by then.
@@ -50,12 +52,8 @@ impl View {
     }
 
     fn escrow(&self) -> Option<Escrow> {
-        in_use(self.tenant(TenantId::FLEET)?.head())
+        Escrow::in_use(self.tenant(TenantId::FLEET)?.head())
     }
-}
-
-fn in_use(fleet: &Head) -> Option<Escrow> {
-    fleet.renewed_escrow.or(fleet.escrow).map(Escrow)
 }
 
 fn open(escrow: Option<Escrow>, tenant: TenantId, receipt: &Receipt) -> Option<ReceiptContents> {
@@ -67,12 +65,10 @@ pub(super) fn escrow(edit: &mut Edit<'_>, view: &View) -> Option<Escrow> {
     if edit.id() != TenantId::FLEET {
         return view.escrow();
     }
-    if edit.head().escrow.is_none()
-        && let KeyMaterial::Whole(key) = keyring_of(edit)?.keys.last()?.material
-    {
-        edit.set_escrow(Escrow::new(key).0);
+    if edit.head().escrow.is_none() {
+        edit.set_escrow(Escrow::first(keyring_of(edit)?)?.0);
     }
-    in_use(edit.head())
+    Escrow::in_use(edit.head())
 }
 
 /// Writes a keyring with a new receipt, which has the retirements of its last and the `news`.
@@ -117,6 +113,14 @@ pub(super) fn take_back(edit: &mut Edit<'_>, view: &View, receipt: &Receipt) {
             shut_out.extend(agents);
             news.push(retirement);
         }
+    }
+    // Some of those ids may have just come back.
+    if !own.forgotten.is_empty() || !keyring.forgotten.is_empty() {
+        keyring.forgotten = unknown_ids(edit);
+    }
+    // Until now these were served. So even keys that were made since another retirement are exposed.
+    if !news.is_empty() {
+        keyring.retirements = keyring.retirements.max(own.retirements.wrapping_add(1));
     }
     for key in &mut keyring.keys {
         key.retired.extend(&shut_out);

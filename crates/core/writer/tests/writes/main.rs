@@ -16,4 +16,5 @@ mod rotations;
 mod scheduler;
 mod store;
 mod stranded;
+mod witnesses;
 mod work;

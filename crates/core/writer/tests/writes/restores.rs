@@ -1,7 +1,7 @@
 //! A restore winds back no retirement and no key in use, whether the store is live or was wiped.
 
-use meshgate_model::{Epoch, Host, HostRole, Keyring, Receipt, TenantId};
-use meshgate_wire::stream::Progress;
+use meshgate_model::{Epoch, Host, HostId, HostRole, Keyring, Receipt, TenantId};
+use meshgate_wire::{stream::Progress, tunnel::PairKeys};
 use meshgate_writer::Work;
 
 use crate::rig::{Rig, member, plain};
@@ -116,6 +116,52 @@ fn only_most_agents_are_believed_that_the_store_has_gone_back() {
     };
     assert_eq!(lost_epoch(&["host-0", "host-1", "stranger"]), None);
     assert_eq!(lost_epoch(&["host-0", "host-1", "gateway-0"]), Some(Epoch(3)));
+}
+
+fn is_shut_out(rig: &Rig, agent: HostId) -> bool {
+    let mut keys = PairKeys::new(1);
+    keys.set(&fleet_keys(rig));
+    keys.is_retired(agent)
+}
+
+#[test]
+fn a_stolen_host_that_a_restore_forgot_is_shut_out_once_it_is_enrolled_again_and_retired() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let backup = rig.store.clone();
+    enrol(rig, "stolen");
+    retire(rig, "host-1");
+    enrol(rig, "host-1");
+    let (thief, receipt) = (rig.agent("stolen"), fleet_keys(rig).receipt.unwrap());
+    rig.store = backup.restored_over(None);
+    rig.feed(0);
+    let refusal = rig.run(0, plain(Work::Remove { name: "stolen".into(), force: true })).response;
+    assert!(String::from_utf8_lossy(&refusal.body).contains("enrol it again"));
+    enrol(rig, "stolen");
+    retire(rig, "stolen");
+    enrol(rig, "new");
+    let only_the_thief = |rig: &Rig| {
+        is_shut_out(rig, thief) && names(rig).iter().all(|it| !is_shut_out(rig, rig.agent(it)))
+    };
+    assert!(only_the_thief(rig));
+
+    let thefts = fleet_keys(rig).thefts();
+    hand_back(rig, TenantId::FLEET, &receipt);
+    assert!(only_the_thief(rig));
+    assert_ne!(fleet_keys(rig).thefts(), thefts, "the first host-1 knows the keys made so far");
+    (0..3).for_each(|_| _ = watch(rig, 100, 0, Agents::Confirm));
+    assert_eq!(fleet_keys(rig).forgotten, []);
+}
+
+#[test]
+fn a_backup_that_is_newer_than_a_store_which_went_back_brings_its_own_keys() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let old = rig.store.clone();
+    enrol(rig, "stolen");
+    let thief = rig.agent("stolen");
+    retire(rig, "stolen");
+    rig.store = rig.store.clone().restored_over(Some(&old));
+    rig.feed(0);
+    assert!(is_shut_out(rig, thief));
 }
 
 /// The store is the same as if nothing had been retired, so only an agent can tell.

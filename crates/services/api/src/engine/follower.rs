@@ -48,6 +48,8 @@ struct Follower {
     engine: Arc<Engine>,
     cache: StoreCache,
     loaded: bool,
+    /// Whether its view may be used.
+    is_open: bool,
     next_move_count: Duration,
     fresh_at: Option<Instant>,
     health: Health,
@@ -56,6 +58,7 @@ struct Follower {
 
 pub async fn run(
     engine: Arc<Engine>,
+    has_relays: bool,
     mut events: mpsc::Receiver<Event>,
     publisher: watch::Sender<Published>,
     health: Health,
@@ -66,6 +69,7 @@ pub async fn run(
         cache: StoreCache::new(&engine.settings),
         engine,
         loaded: false,
+        is_open: false,
         next_move_count: Duration::ZERO,
         fresh_at: None,
         health,
@@ -78,7 +82,9 @@ pub async fn run(
             _ = ticks.tick() => follower.tick(),
             _ = rounds.tick() => follower.keep_up(),
         }
-        if follower.loaded {
+        let is_heard = || !has_relays || follower.cache.has_heard_witnesses(follower.engine.now());
+        follower.is_open = follower.is_open || follower.loaded && is_heard();
+        if follower.is_open {
             publisher.send_replace(Some(Arc::new(follower.cache.view().clone())));
         }
     }
@@ -107,6 +113,7 @@ impl Follower {
             }
             Feed::Fresh { asked_at, .. } => {
                 self.cache.on_fresh(now);
+                self.cache.on_confirmed(asked_at.saturating_duration_since(self.engine.started));
                 self.fresh_at = Some(asked_at);
             }
         }
@@ -137,6 +144,7 @@ impl Follower {
             return self.health.set_waiting(&why);
         }
         match self.fresh_at.map(|at| at.elapsed()) {
+            Some(_) if !self.is_open => self.health.set_waiting("waiting to hear from agents"),
             Some(stale) if stale < MAX_STALE => self.health.set_ready(),
             Some(_) => self.health.set_waiting("the store has no majority or cannot be reached"),
             None => self.health.set_waiting("waiting to read the store"),
@@ -145,7 +153,7 @@ impl Follower {
 
     fn keep_up(&mut self) {
         while self.upkeep.try_join_next().is_some() {}
-        if self.loaded && self.upkeep.is_empty() {
+        if self.is_open && self.upkeep.is_empty() {
             for transaction in self.cache.upkeep() {
                 let engine = self.engine.clone();
                 self.upkeep.spawn(async move { drop(engine.send(&transaction).await) });

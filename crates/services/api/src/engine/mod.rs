@@ -36,7 +36,7 @@ const LOAD_TIME: Duration = Duration::from_secs(2);
 const LOAD_CHECK_PAUSE: Duration = Duration::from_millis(200);
 const MAX_QUEUED_EVENTS: usize = 1024;
 
-/// The latest view, once the store has been read.
+/// The latest view, once the store has been read, and relays and agents have been heard.
 type Published = Option<Arc<View>>;
 
 pub struct Engine {
@@ -82,6 +82,7 @@ impl Engine {
     pub fn start(
         store: Store,
         settings: Settings,
+        has_relays: bool,
         metrics: Metrics,
         health: Health,
         tasks: &mut JoinSet<anyhow::Result<()>>,
@@ -92,7 +93,7 @@ impl Engine {
             (WriteQueues::new(&settings), Outbox::default(), Instant::now());
         let engine =
             Arc::new(Self { store, metrics, events, settings, views, queues, outbox, started });
-        tasks.spawn(follower::run(engine.clone(), inbox, publisher, health));
+        tasks.spawn(follower::run(engine.clone(), has_relays, inbox, publisher, health));
         engine
     }
 

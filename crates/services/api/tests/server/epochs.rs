@@ -51,3 +51,14 @@ async fn an_empty_store_answers_nobody_until_an_operator_has_enrolled_a_host() {
     assert_eq!(api.post("admin", "/meshgate/v1/hosts", hosts).await.status, 200);
     assert_eq!(api.get("nova", "/v2.0/ports").await.status, 200);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_starts_gives_agents_time_to_show_that_the_store_has_gone_back() {
+    let site = Site::new().await;
+    let hosts = json!({"hosts": [{"name": "h", "tunnel": "10.0.0.1:6081", "role": "host"}]});
+    let first = site.server(&[]).await;
+    assert_eq!(first.post("admin", "/meshgate/v1/hosts", hosts).await.status, 200);
+    let started = std::time::Instant::now();
+    site.server(&["--relays", "127.0.0.1:1"]).await;
+    assert!(started.elapsed().as_secs() >= 3);
+}

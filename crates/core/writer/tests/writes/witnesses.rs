@@ -1,0 +1,106 @@
+//! What a server that has just started learns from relays and agents about a store that has gone back.
+
+use std::time::Duration;
+
+use meshgate_model::{Epoch, Host, HostRole, Revision};
+use meshgate_testkit::expect_failure;
+use meshgate_wire::stream::Progress;
+use meshgate_writer::{StoreCache, Work};
+
+use crate::rig::{Rig, plain};
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A relay at `revision` that serves so many agents.
+fn report(cache: &mut StoreCache, revision: Revision, agents: usize, now: Duration) {
+    let presence = cache.view().hosts().take(agents).map(|(id, _)| (id, true)).collect();
+    cache.on_progress(0, &Progress { revision, presence, ..Progress::default() }, now);
+}
+
+fn name_as_ahead(cache: &mut StoreCache, names: &[&str]) {
+    let ahead = names.iter().map(|name| (name.to_string(), Epoch(0))).collect();
+    cache.on_progress(0, &Progress { ahead, ..Progress::default() }, ms(0));
+}
+
+fn enrol(rig: &mut Rig, names: impl Iterator<Item = String>) {
+    let tunnel = ([127, 0, 0, 9], 9).into();
+    let host = |name| Host { name, tunnel, role: HostRole::Host, unknown: Default::default() };
+    rig.run(0, plain(Work::Enrol(names.map(host).collect())));
+}
+
+/// A store that has lost everything, and in which an operator has enrolled one host.
+fn founded_again() -> StoreCache {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    rig.store = Default::default();
+    rig.servers[0] = rig.boot(0);
+    enrol(rig, ["new".into()].into_iter());
+    rig.boot(0).cache
+}
+
+#[test]
+fn a_server_that_starts_waits_for_most_agents_but_not_for_ever() {
+    let rig = Rig::new("198.18.0.0/24");
+    let cache = &mut rig.boot(0).cache;
+    report(cache, rig.store.revision, 2, ms(10));
+    assert!(!cache.has_heard_witnesses(ms(3500)) && cache.has_heard_witnesses(ms(4000)));
+    report(cache, rig.store.revision, 3, ms(20));
+    assert!(cache.has_heard_witnesses(ms(20)));
+}
+
+#[test]
+fn a_relay_that_holds_more_than_the_store_shows_that_it_has_gone_back() {
+    for is_lost in [false, true] {
+        let rig = &mut Rig::new("198.18.0.0/24");
+        rig.servers[1] = rig.boot(1);
+        rig.create("admin", "network", serde_json::json!({}));
+        let cache = &mut rig.servers[1].cache;
+        report(cache, rig.store.revision, 4, ms(10));
+        cache.on_confirmed(ms(5));
+        assert!(cache.view().lost_epoch().is_none() && !cache.has_heard_witnesses(ms(15)));
+        if !is_lost {
+            rig.feed(1);
+        }
+        let cache = &mut rig.servers[1].cache;
+        cache.on_confirmed(ms(20));
+        assert!(cache.has_heard_witnesses(ms(30)));
+        assert_eq!(cache.view().lost_epoch(), is_lost.then_some(Epoch(0)));
+    }
+}
+
+#[test]
+fn agents_whose_enrolment_is_lost_too_show_that_the_store_has_gone_back() {
+    let wiped = &mut founded_again();
+    name_as_ahead(wiped, &["host-0"]);
+    assert_eq!(wiped.view().lost_epoch(), Some(Epoch(0)));
+
+    // A relay names only five, so one of those must not keep the count from being reached.
+    let rig = &mut Rig::new("198.18.0.0/24");
+    enrol(rig, (2..20).map(|n| format!("host-{n}")));
+    let old = &mut rig.boot(0).cache;
+    name_as_ahead(old, &["host-0", "host-1", "host-2", "host-20"]);
+    assert_eq!(old.view().lost_epoch(), None);
+    name_as_ahead(old, &["host-0", "host-1", "host-2", "host-3", "host-20"]);
+    assert_eq!(old.view().lost_epoch(), Some(Epoch(0)));
+}
+
+/// A new cloud has the same store and hears the same, and must open.
+#[test]
+fn a_wiped_store_stays_shut_after_an_enrolment_although_no_earlier_agent_can_be_heard() {
+    let cache = founded_again();
+    let is_open = cache.has_heard_witnesses(ms(60_000)) && cache.view().lost_epoch().is_none();
+    expect_failure("O2", || assert!(!is_open));
+}
+
+/// After a power cut it has the same store and hears the same, and must serve.
+#[test]
+fn a_store_that_went_back_stays_shut_although_no_relay_or_agent_can_be_heard() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let old = rig.store.clone();
+    rig.create("admin", "network", serde_json::json!({}));
+    rig.store = old;
+    let cache = rig.boot(0).cache;
+    let is_open = cache.has_heard_witnesses(ms(60_000)) && cache.view().lost_epoch().is_none();
+    expect_failure("S16", || assert!(!is_open));
+}
