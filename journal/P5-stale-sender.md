@@ -7,10 +7,13 @@
 **Fix.** If a packet's version is below its tenant's last revocation, the receiving host applies the sender's rules too, to calls and to answers. So does a gateway, which is now sent
 the rules. A tenant that came from a 0.1.0 relay is sent again first. Dropping all that a stale host sends would have been simpler, and would break promise 5.
 
-**What is left.** A gateway keeps no flows. On a floating IP it passes a TCP segment after the handshake if a rule would allow either direction, and it does not judge a forwarded port's answers.
+At first a gateway, which keeps no flows, passed an open TCP connection on a floating IP if a rule allowed either direction, and everything on a forwarded port. With the default egress rule, deleting an
+ingress rule thus ended nothing. Now the host marks who opened the flow, and a forward is judged by its private port.
+
+**What is left.** A host of release 0.1.0 sets no mark.
 Routes and source addresses are still the sender's own business.
 
-**Test.** `witnesses::a_host_that_has_a_deletion_*`, `nor_the_answers_*`, `a_gateway_that_has_a_deletion_*`, `revocations::a_gateway_whose_log_is_from_an_older_relay_*`.
+**Test.** `witnesses::a_host_that_has_a_deletion_*`, `nor_the_answers_*`, `a_gateway_that_has_a_deletion_*`, `a_gateway_ends_a_stale_hosts_answers_*`, `and_its_calls_by_*`, `revocations::a_gateway_whose_log_is_from_an_older_relay_*`.
 
 **Cost.** Gateways hold and log every tenant's rules. A current sender's packet costs one comparison on a host, and one look-up on a gateway.
 A port without port security keeps no flows, so a stale sender's answers to it are judged as calls, unless they are a SYN-ACK or an echo reply.

@@ -7,7 +7,7 @@
 **Fix.** A relay in a later epoch tells an agent that it does not know (`Erased`), unless its store has nobody and so has merely been wiped. The other gateways say the same.
 The agent carries no public address and fails `/healthz`, and logs a relay's word. `status` names it. An address that was another tenant's rests until a
 hold-down after every enrolled gateway has the epoch, and floating IPs read `DOWN` until they all have. That alone left the cut-off gateway delivering to the later tenant.
-So a gateway also stops once it has had no current config for a hold-down, and reaches only a minority of the fleet.
+So a gateway also stops once it has heard no relay for a hold-down, and reaches only a minority of the fleet; [W1](W1-dead-hosts-stop-gateways.md) narrowed that.
 
 **What is left.** A gateway and most of the hosts, if they reach only each other and the outside, hear the same whether or not the store is restored. Without a restore promise 5 demands that they
 go on. So they do, as does the only gateway that its config lists, and the later tenant gets what the border sends that way. `a_gateway_that_is_cut_off_with_most_hosts_cannot_know_of_a_restore` shows it.

@@ -107,7 +107,7 @@ impl WitnessMessage {
 
 /// A witness's reply to a question that it cannot open. It is in the clear, and shorter than the question.
 ///
-/// Only someone who has seen the question can make one, and can do no more with it than keep the asker dark.
+/// Anyone who has seen the question can make one. So it counts only until that witness answers under a key.
 #[derive(Clone, Copy, Debug)]
 pub struct Objection {
     /// The end of the question's tag.
@@ -128,7 +128,7 @@ impl Objection {
         Some([&Self::MAGIC[..], &tag, &key.to_be_bytes(), &released].concat())
     }
 
-    pub fn parse(datagram: &[u8]) -> Option<Self> {
+    fn parse(datagram: &[u8]) -> Option<Self> {
         let (tag, rest) = datagram.strip_prefix(&Self::MAGIC)?.split_first_chunk()?;
         let (key, rest) = rest.split_first_chunk()?;
         let released = Revision(u64::from_be_bytes(*rest.first_chunk()?));
@@ -148,21 +148,24 @@ pub struct Inquiry {
     next_round: Time,
     /// The last witness that was asked.
     cursor: HostId,
-    /// Those of the last questions.
-    tags: BTreeSet<u64>,
+    /// Those of the last questions, and whom each was for.
+    tags: BTreeMap<u64, HostId>,
 }
 
 impl Inquiry {
     /// Notes a question as it was sealed.
-    pub fn note_sent(&mut self, datagram: &[u8]) {
+    pub fn note_sent(&mut self, witness: HostId, datagram: &[u8]) {
         if self.tags.len() >= MAX_TAGS {
             self.tags.clear();
         }
-        self.tags.extend(tag_of(datagram));
+        self.tags.extend(tag_of(datagram).zip(Some(witness)));
     }
 
-    pub fn has_drawn(&self, objection: &Objection) -> bool {
-        self.tags.contains(&objection.tag)
+    /// The objection in a datagram and whose it is, if that witness has been asked and has yet to answer.
+    pub fn objection_in(&self, datagram: &[u8]) -> Option<(HostId, Objection)> {
+        let objection = Objection::parse(datagram)?;
+        let witness = self.tags.get(&objection.tag).filter(|it| self.open.contains_key(it))?;
+        Some((*witness, objection))
     }
 
     pub fn add(&mut self, witness: HostRef, tenant: TenantId) {

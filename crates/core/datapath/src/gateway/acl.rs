@@ -1,6 +1,6 @@
 //! A port's rules, applied for a host that lacks a change which took a permission away.
 //!
-//! A gateway keeps no flows. Where it cannot tell who opened a connection, either will do.
+//! A gateway keeps no flows, so the host says who opened one. If a host of release 0.1.0 does not, either will do.
 
 use meshgate_model::{Direction, ObjectRef};
 use meshgate_wire::{
@@ -28,7 +28,11 @@ pub(super) fn check(
     let port = ObjectRef { tenant: header.tenant, id: header.source.port };
     let Some((rules, groups)) = config.rules_for_stale(port, header.version) else { return Ok(()) };
     let tuple = packet.tuple();
-    let noted = header.private_source.map(|source| source.is_inbound);
+    let noted = match header.marks {
+        Header::OPENED_BY_VM => Some(false),
+        Header::OPENED_BY_OUTSIDE => Some(true),
+        _ => header.private_source.map(|source| source.is_inbound),
+    };
     let (is_inbound, called, answering) = match packet.transport() {
         // The rules have judged the first fragment, or the packet that is quoted.
         Transport::LaterFragment | Transport::IcmpError { .. } => return Ok(()),
@@ -39,15 +43,16 @@ pub(super) fn check(
         }
         Transport::Tcp(tcp) => {
             let is_inbound = tcp.flags.has(TcpFlags::SYN).then(|| !tcp.flags.is_opening());
-            (is_inbound, tuple.destination_port, tuple.source_port)
+            (is_inbound.or(noted), tuple.destination_port, tuple.source_port)
         }
         Transport::Udp | Transport::Other => (noted, tuple.destination_port, tuple.source_port),
     };
-    let is_inbound = match claim.kind {
-        ClaimKind::Range => Some(false),
-        ClaimKind::Floating => is_inbound,
-        // These only answer, and the receiver's own host has admitted the call.
-        ClaimKind::Forward(_) => return Ok(()),
+    let (is_inbound, answering) = match claim.kind {
+        ClaimKind::Range => (Some(false), answering),
+        ClaimKind::Floating => (is_inbound, answering),
+        ClaimKind::Forward(_) => {
+            (is_inbound, config.forwarded_port(port, claim, answering).unwrap_or(answering))
+        }
     };
     let other = RemoteEndpoint { address: tuple.destination.into(), groups: &[] };
     let allows = |way, port| rules.allow(groups, way, other, Service::new(tuple.protocol, port));

@@ -1,9 +1,12 @@
 //! A gateway that is cut off with a minority of the fleet stops after one hold-down.
 //!
 //! The rest may have restored the store meanwhile, which can give its addresses to other tenants, and
-//! nobody can tell it. Until then they only rest. A mere outage of the control plane stops nobody.
+//! nobody can tell it. Until then they only rest.
+//!
+//! That breaks promise 5 if the rest are merely dead, so it takes every sign of a cut at once: no relay
+//! speaks, another gateway is missing, and so are most of the hosts that have VMs.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use meshgate_model::HostId;
 
@@ -17,37 +20,48 @@ pub(super) struct Fencing {
     patience: Duration,
     cut_off_since: Option<Duration>,
     is_fenced: bool,
+    /// [`Config::hosts_in_use`](super::config::Config::hosts_in_use), kept while no relay can change that.
+    hosts_in_use: Option<BTreeSet<HostId>>,
 }
 
 impl Fencing {
     pub fn new(hold_down: Duration) -> Self {
-        Self { patience: hold_down.max(LEAST_PATIENCE), cut_off_since: None, is_fenced: false }
+        let patience = hold_down.max(LEAST_PATIENCE);
+        Self { patience, cut_off_since: None, is_fenced: false, hosts_in_use: None }
     }
 }
 
 impl Gateway {
-    /// Whether it is out of service because it has long reached neither the store nor most of the fleet.
+    /// Whether it is out of service because it has long reached neither a relay nor most of the fleet.
     pub fn is_fenced(&self) -> bool {
         self.fencing.is_fenced
     }
 
     pub(super) fn review_fencing(&mut self, now: Duration) {
-        let is_cut_off = self.health.is_stale(now) && self.is_in_minority(now);
-        let Fencing { patience, cut_off_since, is_fenced } = &mut self.fencing;
+        let has_relay = self.health.has_relay(now);
+        self.fencing.hosts_in_use.take_if(|_| has_relay);
+        let is_cut_off = !has_relay && self.is_in_minority(now);
+        let Fencing { patience, cut_off_since, is_fenced, .. } = &mut self.fencing;
         *cut_off_since = is_cut_off.then(|| cut_off_since.unwrap_or(now));
         *is_fenced = cut_off_since.is_some_and(|since| since + *patience <= now);
     }
 
-    /// Whether it has lost at least half of the hosts, and over half of all agents.
-    fn is_in_minority(&self, now: Duration) -> bool {
-        let counts = |id: &HostId| !self.endpoint.keys.is_retired(*id);
-        let lost_hosts = self.detours.lost(now).filter(counts).count();
-        if lost_hosts == 0 {
-            return false;
-        }
-        let hosts = self.config.hosts.keys().filter(|id| counts(id)).count();
+    /// Whether it has lost a gateway, at least half of the hosts, and over half of all agents. A silent host
+    /// that has no VM may well be switched off, and counts on neither side.
+    fn is_in_minority(&mut self, now: Duration) -> bool {
         let gateways = self.config.gateways.len();
         let lost_gateways = gateways.saturating_sub(1 + self.peering.reports(now).count());
-        2 * lost_hosts >= hosts && 2 * (lost_hosts + lost_gateways) > hosts + gateways
+        if lost_gateways == 0 || self.detours.lost(now).next().is_none() {
+            return false;
+        }
+        let in_use = self.fencing.hosts_in_use.get_or_insert_with(|| self.config.hosts_in_use());
+        let counts = |id: &HostId| !self.endpoint.keys.is_retired(*id);
+        let (lost, idle): (Vec<_>, Vec<_>) =
+            self.detours.lost(now).filter(counts).partition(|id| in_use.contains(id));
+        let hosts = self.config.hosts.keys().filter(|id| counts(id)).count();
+        let hosts = hosts.saturating_sub(idle.len());
+        !lost.is_empty()
+            && 2 * lost.len() >= hosts
+            && 2 * (lost.len() + lost_gateways) > hosts + gateways
     }
 }

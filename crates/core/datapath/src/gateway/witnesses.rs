@@ -1,6 +1,10 @@
 //! What a gateway has heard from [witnesses](crate::witness), and what it says as one.
 
-use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    time::Duration,
+};
 
 use meshgate_model::{HostId, HostRef, Revision, Revocations, TenantId, Trust};
 use meshgate_schema::Message;
@@ -20,6 +24,9 @@ pub(super) struct Witnesses {
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
     heard: Revision,
+    /// The same from each [`Objection`] that stands, and the most of those.
+    objections: BTreeMap<HostId, Revision>,
+    objected: Revision,
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     answered: BTreeSet<HostId>,
@@ -40,8 +47,8 @@ impl Gateway {
 
     /// Whether somebody knows of a release, or a restore, that its config lacks.
     pub fn is_vetoed(&self) -> bool {
-        let Witnesses { revision, released, heard, .. } = self.witnesses;
-        revision.is_some_and(|revision| revision.max(self.on_disk) < released.max(heard))
+        let Witnesses { revision, released, heard, objected, .. } = self.witnesses;
+        revision.is_some_and(|it| it.max(self.on_disk) < released.max(heard).max(objected))
     }
 
     fn consults_witnesses(&self) -> bool {
@@ -91,7 +98,10 @@ impl Gateway {
             };
             let datagram = sealed.datagram.to_vec();
             sink.tunnel(to.tunnel, sealed);
-            self.witnesses.inquiry.iter_mut().for_each(|inquiry| inquiry.note_sent(&datagram));
+            self.witnesses
+                .inquiry
+                .iter_mut()
+                .for_each(|inquiry| inquiry.note_sent(to.id, &datagram));
         }
     }
 
@@ -103,16 +113,16 @@ impl Gateway {
         reason: DropReason,
         sink: &mut impl GatewaySink,
     ) -> bool {
-        let Witnesses { released, heard, inquiry, .. } = &mut self.witnesses;
+        let Witnesses { released, objections, objected, inquiry, .. } = &mut self.witnesses;
         if matches!(reason, DropReason::NoKey | DropReason::Forged)
             && let Some(datagram) = &Objection::to(datagram, self.endpoint.keys.number, *released)
         {
             sink.tunnel(from, Outgoing { datagram, clear: &[] });
         }
-        let is_drawn =
-            |it: &Objection| inquiry.as_ref().is_some_and(|inquiry| inquiry.has_drawn(it));
-        let Some(objection) = Objection::parse(datagram).filter(is_drawn) else { return false };
-        *heard = objection.released.max(*heard);
+        let found = inquiry.as_ref().and_then(|inquiry| inquiry.objection_in(datagram));
+        let Some((witness, objection)) = found else { return false };
+        let own = objections.entry(witness).or_default();
+        (*own, *objected) = (objection.released.max(*own), objection.released.max(*objected));
         true
     }
 
@@ -140,6 +150,10 @@ impl Gateway {
                 let is_gateway = self.config.gateways.contains_key(&sender.id);
                 if self.trust < Trust::Confirmed || is_gateway && self.health.is_stale(now) {
                     self.witnesses.heard = self.witnesses.heard.max(testimony.released);
+                }
+                let Witnesses { objections, objected, .. } = &mut self.witnesses;
+                if objections.remove(&sender.id).is_some() {
+                    *objected = objections.values().copied().max().unwrap_or_default();
                 }
                 if let Some(inquiry) = &mut self.witnesses.inquiry {
                     inquiry.close(sender.id, TenantId::FLEET);

@@ -1,6 +1,6 @@
 //! What a host has heard from [witnesses](crate::witness), and what it says as one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Epoch, HostId, HostRef, ObjectRef, Revision, Revocations, TenantId, Version};
 use meshgate_wire::tunnel::Header;
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     DropReason,
     time::{Millis, Time},
-    witness::{Inquiry, Objection, Testimony, WitnessMessage},
+    witness::{Inquiry, Testimony, WitnessMessage},
 };
 
 /// A host whose config has not been current for this long tells the gateways what it knows of released
@@ -34,8 +34,8 @@ pub struct Witnesses {
     tell_at: Time,
     /// The epoch of its config.
     epoch: Epoch,
-    /// A witness has left this host's keys behind, so nobody can say what else it has missed.
-    is_out_of_keys: bool,
+    /// These have left this host's keys behind, so nobody can say what else it has missed.
+    objectors: BTreeSet<HostId>,
 }
 
 impl Witnesses {
@@ -46,23 +46,25 @@ impl Witnesses {
 
     /// The store has confirmed the config.
     pub fn dismiss(&mut self) {
-        (self.inquiry, self.heard, self.is_out_of_keys) = (None, BTreeMap::new(), false);
+        (self.inquiry, self.heard, self.objectors) = Default::default();
     }
 
     /// The fleet's keys may have changed. Whoever still objects will say so again.
     pub fn forget_objections(&mut self) {
-        self.is_out_of_keys = false;
+        self.objectors.clear();
     }
 
-    pub fn note_sent(&mut self, datagram: &[u8]) {
-        self.inquiry.iter_mut().for_each(|inquiry| inquiry.note_sent(datagram));
+    pub fn note_sent(&mut self, witness: HostId, datagram: &[u8]) {
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.note_sent(witness, datagram));
     }
 
     /// Returns whether the datagram is a witness's objection. `key` is this host's.
     pub fn take_objection(&mut self, datagram: &[u8], key: u32) -> bool {
-        let is_drawn = |it: &Objection| self.inquiry.as_ref().is_some_and(|own| own.has_drawn(it));
-        let Some(objection) = Objection::parse(datagram).filter(is_drawn) else { return false };
-        self.is_out_of_keys |= (objection.released.epoch(), objection.key) > (self.epoch, key);
+        let found = self.inquiry.as_ref().and_then(|inquiry| inquiry.objection_in(datagram));
+        let Some((witness, objection)) = found else { return false };
+        if (objection.released.epoch(), objection.key) > (self.epoch, key) {
+            self.objectors.insert(witness);
+        }
         true
     }
 
@@ -99,7 +101,7 @@ impl Config {
     pub fn is_vetoed(&self, id: TenantId) -> bool {
         let heard = self.witnesses.heard.get(&id).zip(self.tenant(id));
         heard.is_some_and(|((_, revoked), tenant)| tenant.version < *revoked)
-            || self.witnesses.is_out_of_keys
+            || !self.witnesses.objectors.is_empty()
     }
 
     /// The verdict on a port's packet, if the config may be too old to give one. `sender` is the agent that
@@ -145,6 +147,7 @@ impl Config {
 
     /// Takes what a witness says of the tenants that it was asked about. Returns whether packets may now pass.
     pub fn hear_witness(&mut self, witness: HostId, testimony: &Testimony) -> bool {
+        self.witnesses.objectors.remove(&witness);
         let Witnesses { inquiry: Some(inquiry), heard, has_heard_all, .. } = &mut self.witnesses
         else {
             return false;

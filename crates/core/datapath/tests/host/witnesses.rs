@@ -2,7 +2,7 @@
 
 use meshgate_datapath::DropReason;
 use meshgate_model::{
-    Direction, Epoch, Id, Keyring, Object, ObjectRef, Revision, Revocations, Rule, Secret,
+    Direction, Epoch, Forward, Id, Keyring, Object, ObjectRef, Revision, Revocations, Rule, Secret,
     TenantId, Trust, Version,
 };
 
@@ -359,4 +359,160 @@ fn an_erased_gateway_that_hears_no_relay_is_told_by_the_other_gateways() {
     );
     serve(&mut world, 200);
     assert_eq!([0, 1].map(|n| world.gateways[n].gateway.in_service()), [false, true]);
+}
+
+/// `ADDRESS` leads to a VM on host 0. The others have a VM each, or else have lost their last. With the store down,
+/// only `island` is switched on. Returns whether the address still works after a hold-down.
+fn outlasts_outage(island: &'static [usize], have_vms: bool, hears_relay: bool) -> bool {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, ADDRESS));
+    for host in 1..HOSTS {
+        let other = world.vm(host, &format!("10.0.0.{}", 10 + host));
+        if !have_vms {
+            world.edit(|cloud| cloud.delete(other.id));
+        }
+    }
+    world.store_down = true;
+    isolate(&mut world, island);
+    for _ in 0..40 {
+        if hears_relay {
+            world.gateways[0].gateway.heard_relay(world.now, world.now);
+        }
+        serve(&mut world, 200);
+    }
+    !serve(&mut world, 200).is_empty()
+}
+
+#[test]
+fn hosts_that_are_switched_off_stop_no_gateway_that_hears_a_relay() {
+    assert!(outlasts_outage(&[0, HOSTS], true, true));
+}
+
+#[test]
+fn hosts_that_are_switched_off_stop_no_gateway_if_they_have_no_vms() {
+    assert!(outlasts_outage(&[0, HOSTS], false, false));
+}
+
+#[test]
+fn hosts_that_are_switched_off_stop_no_gateway_that_hears_all_the_others() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, ADDRESS));
+    for host in 1..HOSTS {
+        world.vm(host, &format!("10.0.0.{}", 10 + host));
+    }
+    isolate(&mut world, &[HOSTS, HOSTS + 1]);
+    serve(&mut world, 8_000);
+    assert!(world.gateways.iter().all(|node| node.gateway.in_service()));
+}
+
+/// It hears the same as one that is cut off while the rest restore the store.
+#[test]
+fn the_last_gateway_goes_on_when_every_relay_and_most_hosts_are_dead() {
+    let goes_on = outlasts_outage(&[0, HOSTS], true, false);
+    meshgate_testkit::expect_failure("W1", || assert!(goes_on));
+}
+
+#[test]
+fn a_host_that_missed_one_deletion_carries_what_other_rules_allow_after_a_reboot() {
+    let (mut world, [_, remote]) = host_on_old_disk(&[0, 1], delete_gate);
+    let is_carried = passes(&mut world, remote, "10.0.0.5:8");
+    meshgate_testkit::expect_failure("W3", || assert!(is_carried));
+}
+
+/// Someone without a key reads agent `asker`'s questions to `witness`, and objects ahead of any answer.
+fn forge_objections(world: &mut World, asker: usize, witness: usize) {
+    let is_question = |it: &&Datagram| {
+        (it.from, it.to) == (asker, witness) && it.kind() == meshgate_wire::tunnel::Kind::Probe
+    };
+    for question in Vec::from_iter(world.capture.iter().filter(is_question).cloned()) {
+        let bytes = [b"M\xc7W1", &question.bytes[80..88], &[0xff; 12][..]].concat();
+        world.receive(Datagram { from: witness, to: asker, bytes });
+    }
+}
+
+/// Host 0 and both gateways reboot on intact disks, and are sent forged objections in the name of host 1,
+/// which is then reached if it is in `island`. Returns whether the host and the first gateway forward.
+fn outlasts_forgery(island: &'static [usize]) -> [bool; 2] {
+    let (mut world, [local, _]) = host_on_old_disk(&[0, HOSTS, HOSTS + 1], |world| version(world));
+    world.wait(100);
+    forge_objections(&mut world, 0, 1);
+    isolate(&mut world, island);
+    world.wait(1_000);
+    let host_forwards = passes(&mut world, local, "10.0.0.5:7");
+
+    let (mut world, _) = gateways_rebooted(false, &[0, HOSTS, HOSTS + 1]);
+    serve(&mut world, 100);
+    forge_objections(&mut world, HOSTS, 1);
+    isolate(&mut world, island);
+    serve(&mut world, 2_000);
+    [host_forwards, world.gateways[0].gateway.in_service()]
+}
+
+#[test]
+fn a_forged_objection_ends_with_the_witnesss_own_answer() {
+    assert_eq!(outlasts_forgery(&[0, 1, HOSTS, HOSTS + 1]), [true; 2]);
+}
+
+#[test]
+fn nobody_without_a_key_can_object_in_the_name_of_a_dead_host() {
+    let forwards = outlasts_forgery(&[0, HOSTS, HOSTS + 1]);
+    meshgate_testkit::expect_failure("W2", || assert!(forwards.contains(&true)));
+}
+
+/// Rules that allow this protocol in by these ports and out by those. The first is `GATE`.
+fn allow_only(world: &mut World, protocol: u8, rules: [(Direction, Option<u16>); 3]) {
+    for (id, (direction, port)) in [GATE, Cloud::EGRESS, Cloud::INGRESS].into_iter().zip(rules) {
+        let (protocol, port_min, port_max) = (Some(protocol), port, port);
+        let rule =
+            Rule { group: GROUP, direction, protocol, port_min, port_max, ..Rule::default() };
+        world.edit(|cloud| cloud.put(0, id, Object::Rule(rule)));
+    }
+}
+
+/// Leads public ports 107 and 108 of `ADDRESS` to the VM's 7 and 8.
+fn forward(world: &mut World, vm: ObjectRef, protocol: u8) {
+    world.edit(|cloud| {
+        cloud.float(vm, ADDRESS);
+        let via = cloud.detail(vm).floating.pop().unwrap();
+        let forward = Forward { via, protocol, public_ports: (107, 108), private_ports: (7, 8) };
+        cloud.detail(vm).forwards.push(forward);
+    });
+}
+
+#[test]
+fn a_gateway_ends_a_stale_hosts_answers_by_a_deleted_ingress_rule_although_egress_is_open() {
+    use Direction::{Egress, Ingress};
+    for (is_floating, protocol) in [(true, UDP), (true, TCP), (false, UDP), (false, TCP)] {
+        let (mut world, number) = (World::new(), if protocol == TCP { 6 } else { 17 });
+        let stale = world.vm(0, "10.0.0.5");
+        match is_floating {
+            true => world.edit(|cloud| cloud.float(stale, ADDRESS)),
+            false => forward(&mut world, stale, number),
+        }
+        allow_only(&mut world, number, [(Ingress, Some(7)), (Egress, None), (Ingress, Some(8))]);
+        let open = if is_floating { [7, 8] } else { [107, 108] }.map(|port| {
+            world.connect(Party::Outside, &format!("{ADDRESS}:{port}"), protocol).unwrap()
+        });
+        world.cut(0, true);
+        let revoked = delete_gate(&mut world);
+        tell(&mut world, HOSTS..HOSTS + 2, &revoked_at(revoked));
+        let answers = open.map(|it| world.server_speaks(&it));
+        assert_eq!(answers, [false, true], "floating: {is_floating}, protocol {number}");
+    }
+}
+
+#[test]
+fn and_its_calls_by_a_deleted_egress_rule_although_ingress_is_open() {
+    use Direction::{Egress, Ingress};
+    let mut world = World::new();
+    let stale = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(stale, ADDRESS));
+    allow_only(&mut world, 6, [(Egress, Some(7)), (Egress, Some(8)), (Ingress, None)]);
+    let open = ["203.0.113.9:7", "203.0.113.9:8"].map(|to| world.connect(stale, to, TCP).unwrap());
+    world.cut(0, true);
+    let revoked = delete_gate(&mut world);
+    tell(&mut world, HOSTS..HOSTS + 2, &revoked_at(revoked));
+    assert_eq!(open.map(|it| world.client_speaks(&it)), [false, true]);
 }

@@ -219,6 +219,11 @@ impl Header {
     /// A mark on a gateway's data, or on a reply that nobody asked for: it is withdrawn, so use another.
     pub const WITHDRAWN: u8 = 2;
 
+    /// Marks on a host's data for a gateway, which say who opened the packet's flow. Release 0.1.0 sets neither.
+    pub const OPENED_BY_VM: u8 = 2;
+    /// See [`OPENED_BY_VM`](Self::OPENED_BY_VM).
+    pub const OPENED_BY_OUTSIDE: u8 = 4;
+
     /// A mark on a reply that nobody asked for: the gateway is starved of CPU, so send it fewer new
     /// connections. The payload says how long its packets wait.
     pub const STARVED: u8 = 4;
