@@ -9,6 +9,6 @@ as only those of an open TCP connection should be.
 **Fix.** Hosts index the MACs of all ports and pairs, and correct only one that none has. From the outside, only an open TCP connection is pinned.
 Anything else that a route sends elsewhere is dropped, because the VM's host cannot hand a translated packet to another port.
 
-**Test.** `a_frame_for_one_ports_mac_never_goes_to_another_port`, `a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm`, and the two after them.
+**Test.** `a_frame_for_one_ports_mac_never_goes_to_another_port`, `a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm`, and the two after them. `a_floating_ips_packets_follow_a_route_to_another_vm` is expected to fail.
 
 **Cost.** A third index of ports on each host, about 6 bytes a port. A floating IP carries nothing new while a route for its VM leads to another port.

@@ -11,7 +11,7 @@ So a gateway also stops once it has heard no relay for a hold-down, and reaches 
 
 **What is left.** A gateway and most of the hosts, if they reach only each other and the outside, hear the same whether or not the store is restored. Without a restore promise 5 demands that they
 go on. So they do, as does the only gateway that its config lists, and the later tenant gets what the border sends that way. `a_gateway_that_is_cut_off_with_most_hosts_cannot_know_of_a_restore` shows it.
-Sending them word by way of the border router was not tried: nothing makes it route a packet to that gateway.
+A restart also begins a stopped gateway's hold-down again. Sending them word by way of the border router was not tried: nothing makes it route a packet to that gateway.
 
 **Test.** `revocations::an_agent_that_a_restore_has_erased_*`, `witnesses::an_agent_that_a_restore_has_erased_*`, `an_erased_gateway_*`, `a_gateway_that_is_cut_off_with_a_minority_*`, `restores::an_address_of_another_tenant_rests_*`.
 

@@ -219,3 +219,19 @@ fn a_remote_group_matches_its_members_addresses_and_not_a_member_that_is_the_nex
     world.edit(|cloud| cloud.port(hop).address_pairs.clear());
     assert_eq!(world.send(client, &open), None);
 }
+
+#[test]
+fn a_member_of_a_remote_group_is_admitted_by_way_of_a_router_vm() {
+    let (mut world, client, server) = guarded();
+    let hop = world.vm(2, "10.0.2.9");
+    world.edit(|cloud| cloud.port(hop).port_security = false);
+    allow(&mut world, 17, 53, Remote::Group(GROUP));
+    world.edit(|cloud| cloud.port(hop).groups.clear());
+    let packet = world.packet(client, "10.0.1.5:53", Kind::Udp);
+    assert_eq!(world.send(client, &packet).map(|it| it.0), Some(server.into()));
+    let packet = world.packet(client, "10.0.1.5:53", Kind::Udp);
+    let passed_on = world.send(hop, &packet).map(|it| it.0);
+    meshgate_testkit::expect_failure("A10", || assert_eq!(passed_on, Some(server.into())));
+    allow(&mut world, 17, 53, Remote::Cidr(net("10.0.0.5/32")));
+    assert_eq!(world.send(hop, &packet).map(|it| it.0), Some(server.into()));
+}

@@ -258,3 +258,17 @@ fn only_an_open_tcp_connection_from_the_outside_keeps_its_way_past_a_new_route()
     assert!(world.works(&tcp));
     assert_eq!(world.send(Party::Outside, &udp.request), None);
 }
+
+#[test]
+fn a_floating_ips_packets_follow_a_route_to_another_vm() {
+    let mut world = World::new();
+    let (server, filter) = (world.vm(1, "10.0.1.5"), world.vm(2, "10.0.2.9"));
+    world.edit(|cloud| {
+        cloud.float(server, "198.19.0.1");
+        cloud.port(filter).port_security = false;
+        cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9");
+    });
+    let syn = world.packet(Party::Outside, "198.19.0.1:80", Kind::tcp("S", 0, 0));
+    let receiver = world.send(Party::Outside, &syn).map(|it| it.0);
+    meshgate_testkit::expect_failure("D7", || assert_eq!(receiver, Some(filter.into())));
+}
