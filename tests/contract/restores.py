@@ -6,6 +6,7 @@ import time
 from cloud import WORK, Fault
 from linux import Incomplete, now, wait_for
 from run import RECOVERY_WITH_GAP, episode
+from storms import Storm
 
 ADDRESS = "198.18.3.100"
 START_OF_2026 = 1767225600
@@ -195,3 +196,31 @@ def forced_start_on_lagging_disk(run):
     time.sleep(3.5)
     traffic.start(former, run.load.teams[0][0], port=gate.port, short=True, never=[12, 16, 24])
     run.expect([17], "a forced start gave the address back", call_owner(run, former), within=15, hold=5)
+
+
+@episode(90, hosts=4, key_lifetime=4, hold_down=15)
+def restore_after_many_moves(run):
+    """Since the backup all guests have moved about, and some were unbound and booted anew. Nodes fail during the restore. No file is lost."""
+    cloud, guests = run.cloud, run.guests
+    run.recovery = RECOVERY_WITH_GAP
+    cloud.backup()
+    for team in run.load.teams:
+        run.api.must("PUT", f"/ports/{team[1].port}", {"port": {"binding:host_id": ""}})
+        guests.bind(team[1], host := run.random.choice(cloud.hosts))
+        guests.boot(team[1], host)
+    run.load.begin_moves()
+    time.sleep(15)
+    run.load.end("move_guests")
+    run.require(run.traffic.select())
+    storm = Storm(run, cloud.hosts + cloud.relays, disks=False)
+    faults = [storm.strike(name) for name in run.random.sample(storm.nodes, 2)]
+    cloud.restore(1000)
+    time.sleep(2)
+    for fault in faults:
+        fault.end()
+    for guest in guests.all:
+        guests.bind(guest, guest.host)
+    run.expect([17, 59], "after a restore every guest was bound where it runs", run.traffic.select(lambda one: one.short and one.protocol == "tcp"),
+               within=10 + cloud.hold_down)
+    run.load.begin_moves()
+    time.sleep(10)
