@@ -3,6 +3,26 @@
 The checker in `tests/promises` was written from the documents alone. [Its README](../tests/promises/README.md) says what
 it checks now. This entry keeps what its earlier runs found, and the reviews of fault tests that were changed.
 
+## The saved list of 101 promises
+
+[`tests/contract`](../tests/contract/README.md) was run by someone who wrote none of the fixes. At `a608fe2` it had 77 kept, 11 broken and 13 not checked.
+Every run on the fixes is listed, apart from one that never started a node. All had four cores of a busy machine.
+
+| commit | seed | episodes | result |
+|---|---|---|---|
+| `366ff53`, dev profile | 11 | the 28 old ones, unchanged | 17 and 21 broken (P6, P8). Ten were starved, so only wrong answers counted there; P7 shows in one of them. |
+| the same | 11 | 20 new ones | 7, 16, 17 and 21 broken (C3), and 56. Seven were starved. |
+| `229062c` | 12 | all 48, in 12 minutes with 5 jobs | **98 kept, 56 broken,** 14 and 97 not checked. None was starved. |
+| the same | 12 to 15 | `restore_after_many_moves`, added then | nothing broken |
+| `47e9f10` | 13 | 24 of the 49 | nothing broken; they do not check 56 |
+
+**Row 56 is the price of the fix for S4 and S5.** Two members that reboot beside a dead one no longer start without it. They say so on `/healthz`,
+hosts go on forwarding, and nothing is lost. The row stays, so `reboot_beside_dead_member` fails, and with it `make contract`.
+
+Eleven of the 21 new episodes find a known bug at `a608fe2`. `old_disk_after_changed_majority` was meant to find S4 there, and does not.
+No episode plays the README's known issues, which break rows too: "kept" speaks only for what was played.
+A running guest whose port is unbound and bound again loses its TCP through NAT, and its open UDP for about 3 minutes. That is counted as a change of config.
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
