@@ -132,7 +132,7 @@ impl Isolation {
         (other, old): (TenantId, &Claim),
     ) -> bool {
         match other == tenant {
-            true => claim.overlaps(old) && claim.is_another_range_than(old) && !claim.keeps(old),
+            true => claim.overlaps(old) && claim.is_another_range_than(old),
             false => claim.address == old.address && !self.revived.contains(&old.address),
         }
     }
@@ -253,13 +253,6 @@ impl PartialEq for Claim {
 impl Claim {
     fn is_another_range_than(&self, other: &Self) -> bool {
         self.range.zip(other.range).is_some_and(|(own, other)| own != other)
-    }
-
-    /// Whether it only lets a VM's connections go on, on ports that a restore has taken. The store
-    /// cannot know whose they were: if the host is wrong, the gateways rest them, as `early-reply` checks.
-    fn keeps(&self, old: &Self) -> bool {
-        let epoch = |claim: &Self| claim.range.map(|id| Version(id.0).epoch());
-        self.is_resting && epoch(old) < epoch(self)
     }
 
     fn overlaps(&self, other: &Self) -> bool {
