@@ -4,11 +4,13 @@
 //! VM of the same tenant. A restored store gives a NAT range or a floating IP to the VM that had it at the
 //! backup, or takes it for free, while servers still answer the VM that had it since. So for one range's
 //! rest a gateway carries neither unless its config from just before shows that no other VM was using it.
+//! That rest is counted from when every gateway has had the restore: one that lacks it still serves the later VM.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
 use meshgate_model::{Epoch, ObjectRef, RANGE_REST, TenantId};
 use meshgate_schema::Schema;
+use meshgate_wire::packet::protocol;
 
 use super::claims::{Claim, ClaimKind};
 use crate::time::{Millis, Time};
@@ -44,8 +46,7 @@ pub(super) struct PortsNote {
 
 impl PortsNote {
     pub fn permits(&self, claim: Claim, owner: ObjectRef) -> bool {
-        // The tenant chooses a forward's ports, and the gateway does not know who answers on them.
-        if matches!(claim.kind, ClaimKind::Forward(_)) {
+        if !takes_replies(claim) {
             return true;
         }
         let start =
@@ -101,15 +102,23 @@ pub(super) struct PortRest {
     releases: LastUses,
     /// When this process first heard of each tenant.
     first_seen: BTreeMap<TenantId, Time>,
-    /// While a rest lasts, its end.
+    /// While a rest lasts, its earliest end.
     ends: Option<Time>,
+    /// When the ports have rested at every gateway.
+    pub rested_at: Time,
 }
 
 impl PortRest {
     /// `hold_down` is that of whole addresses.
     pub fn new(hold_down: Millis) -> Self {
         let time = hold_down.min(RANGE_REST.into());
-        Self { time, releases: LastUses::default(), first_seen: BTreeMap::new(), ends: None }
+        Self {
+            time,
+            releases: LastUses::default(),
+            first_seen: BTreeMap::new(),
+            ends: None,
+            rested_at: Time::NEVER,
+        }
     }
 
     pub fn see_tenant(&mut self, tenant: TenantId, now: Time) {
@@ -147,18 +156,32 @@ impl PortRest {
     }
 
     pub fn begin(&mut self, now: Time) {
-        self.ends = Some(now + self.time);
+        (self.ends, self.rested_at) = (Some(now + self.time), Time::NEVER);
+    }
+
+    pub fn all_have_restored(&mut self, now: Time) {
+        self.rested_at = self.rested_at.min(now + self.time);
     }
 
     /// Empties the note once the rest is over. Returns whether that has changed it.
     pub fn expire(&mut self, note: &mut PortsNote, now: Time) -> bool {
-        self.ends.take_if(|ends| *ends <= now).is_some()
-            && std::mem::take(note) != PortsNote::default()
+        if self.ends.is_none_or(|ends| now < ends) {
+            return false;
+        }
+        if now < self.rested_at {
+            return !std::mem::take(&mut note.doubted).is_empty();
+        }
+        self.ends = None;
+        std::mem::take(note) != PortsNote::default()
     }
 }
 
 fn use_of((claim, user): (Claim, ObjectRef)) -> Option<PortUse> {
-    let Claim { address, first, last, kind, .. } = claim;
-    let is_rested = !matches!(kind, ClaimKind::Forward(_)) && first <= last;
-    is_rested.then_some(PortUse { address, first, last, user })
+    let Claim { address, first, last, .. } = claim;
+    (takes_replies(claim) && first <= last).then_some(PortUse { address, first, last, user })
+}
+
+/// A forwarded TCP port takes only a SYN, which answers nobody. It may have the number of another VM's UDP port.
+fn takes_replies(claim: Claim) -> bool {
+    !matches!(claim.kind, ClaimKind::Forward(it) if it != protocol::UDP)
 }

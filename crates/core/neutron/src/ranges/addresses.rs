@@ -29,6 +29,13 @@ pub(super) fn belongs(tenant: &Tenant, range: &NatRange) -> bool {
     })
 }
 
+/// The router whose ranges may lie on this address.
+pub(super) fn router_with(tenant: &Tenant, address: IpAddr) -> Option<Id> {
+    let has_it = |router: &Router| router.gateway.is_some_and(|own| own.address == address);
+    let own = || tenant.all::<Router>().find(|(_, router)| has_it(router)).map(|(id, _)| id);
+    tenant.nat_space.router_of(address).or_else(own)
+}
+
 /// Frees these ports where a backup has them as retired. A VM has had them since, so their rest is over.
 pub(super) fn end_erased_rest(edit: &mut Edit<'_>, ports: PortRun) {
     let overlaps = |it: &NatRange| {
