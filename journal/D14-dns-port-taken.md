@@ -16,6 +16,7 @@ after 250 ms.
 `a_dns_socket_keeps_its_port_for_its_idle_time_although_the_vm_is_short_of_ports`,
 `queries_on_the_spare_outlast_lost_state_and_leave_it_to_tcp`. The benchmark's oracle no longer excuses a DNS reply after 5 s.
 
-**Cost.** In an outage, a VM with the small spare can send one resolver about 20 queries a second, not 70, unless it had grown
-before. That includes all that 0.1.0 bound. A router's own address holds 50 VMs in full, not 88, and a router that can get no
+**Cost.** In an outage, a VM with the small spare can send one resolver 17 queries a second, not 70, unless it had grown
+before, and 7 after a loss of state. The large spare allows about 68 once an outage has lasted three minutes.
+These count the sockets that come again, which hold a port for longer. That includes all that 0.1.0 bound. A router's own address holds 50 VMs in full, not 88, and a router that can get no
 other serves 114, not 152. So the first address beyond the quota comes at 48 VMs.

@@ -9,8 +9,12 @@ VM could open nothing.
 that no firewall sees, so at the VM's quota a new flow also replaces an inbound one in which the VM has sent nothing since its
 SYN-ACK.
 
-**Test.** `handshakes_that_the_vm_never_finished_do_not_shut_it_out_for_hours`, `a_fragment_does_not_end_a_handshake`,
+That was broken once more. Linux answers an ACK that it refuses for its timestamp or its window with an ACK of its own, which counted
+as speaking. Now the VM must send data or a FIN, or acknowledge some.
+
+**Test.** `a_vm_that_answers_a_refused_ack_with_its_own_has_not_finished_the_handshake`,
+`handshakes_that_the_vm_never_finished_do_not_shut_it_out_for_hours`, `a_fragment_does_not_end_a_handshake`,
 `at_its_quota_a_vm_loses_only_connections_that_it_has_never_spoken_in`.
 
 **Cost.** At the quota, a real connection in which neither end has sent data can be replaced. So can an inbound one from before
-the upgrade, until the VM next speaks in it. Each inbound connection changes state once more.
+the upgrade, until data next passes in it. Each inbound connection changes state twice more.

@@ -181,6 +181,19 @@ impl ProtoState {
         self.awaited.wrapping_sub(tcp.acknowledgement) <= lag || distance <= MAX_DISTANCE
     }
 
+    /// Looks for a sign that the VM has ended the handshake, in a segment that has led here from `before`. A bare
+    /// ACK of the SYN is none, since that is how the VM answers what it refuses.
+    pub(super) fn seek_proof(&mut self, before: Self, side: Side, tcp: Tcp) {
+        if side == Side::Peer {
+            self.bits |= if self.expected == before.expected { 0 } else { EARLY_DATA };
+        } else if !tcp.flags.has(TcpFlags::SYN | TcpFlags::RST) {
+            let has_taken_data = is_just_before(before.expected, tcp.acknowledgement)
+                || before.expected == tcp.acknowledgement && before.has(EARLY_DATA);
+            self.bits &= !EARLY_DATA;
+            self.bits |= if has_taken_data || end_of(tcp) != tcp.sequence { MATURE } else { 0 };
+        }
+    }
+
     /// Whether the VM has sent its FIN.
     pub fn vm_has_finished(self) -> bool {
         self.has(VM_FIN)

@@ -51,7 +51,7 @@ impl ErasedRanges {
     /// Looks at the flows again whenever the ranges have changed, or flows have come from elsewhere.
     fn follow_config(&mut self, cx: &mut Context) {
         let (held, earlier, imported_at) = &self.seen;
-        let (epoch, latest_import) = (cx.epoch(), cx.host.flows.exact_since);
+        let (epoch, latest_import) = (cx.epoch(), cx.host.flows.exact_since(cx.index));
         if (*earlier, *imported_at) != (epoch, latest_import) || !held.iter().eq(cx.ranges()) {
             let ranges = Vec::from_iter(cx.ranges().copied());
             cx.host.flows.snat.follow_ranges(cx.index, &ranges, (*earlier, epoch));

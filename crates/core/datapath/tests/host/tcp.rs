@@ -257,6 +257,27 @@ fn at_its_quota_a_vm_loses_only_connections_that_it_has_never_spoken_in() {
     assert!(world.works(&real));
 }
 
+/// Linux does that to an ACK with an old timestamp, or to any segment outside the window.
+#[test]
+fn a_vm_that_answers_a_refused_ack_with_its_own_has_not_finished_the_handshake() {
+    let mut world = World::with_table(64 << 10);
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    // The VM only takes data in these, at once or bit by bit.
+    let sinks = [&[110][..], &[104, 108]].map(|acks| {
+        let sink = world.connect(Party::Outside, FLOATING, TCP).unwrap();
+        acks.iter().for_each(|&it| _ = world.send(vm, &bare(&sink.response, "A", 500, it)));
+        sink
+    });
+    for _ in 0..2_000 {
+        if let Some(ghost) = world.connect(Party::Outside, FLOATING, TCP) {
+            world.send(vm, &bare(&ghost.response, "A", 500, 100));
+        }
+    }
+    assert!((0..100).all(|_| world.connect(vm, SERVER, TCP).is_some()));
+    assert!(sinks.iter().all(|sink| world.works(sink)));
+}
+
 #[test]
 fn a_late_segment_does_not_pass_for_acknowledging_about_the_right_number() {
     let mut world = World::new();
