@@ -8,5 +8,6 @@ one of etcd's own, but not always. That is from reading etcd: we could not make 
 **Fix.** While the store reads as over half full and is idle, the leader's supervisor writes a key of its own every 2 s.
 
 **Test.** `an_emptied_store_that_is_idle_does_not_go_on_reading_as_full`, which fails without those writes.
+Its deletion may be refused as `Full` at first: 10 MB of large records take 18 MB of a 16 MiB quota until the supervisor has defragmented.
 
 **Cost.** That write, and the compactions that follow it.

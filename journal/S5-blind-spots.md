@@ -8,6 +8,10 @@ A machine that is rolled back with its memory loses them too.
 **Fix.** The guard is written once, after etcd has ended, by a small process that outlives etcd and the supervisor and holds the folder's lock until then.
 If that process dies too there is no guard, and the disk is unverified.
 
+That process could be frozen in its turn, and then vouched for files that `cp -r` had put back. It now also checks that a file among etcd's, which etcd never
+writes, is untouched. A tool that rewrites the log alone, in place and with a new time, while that process is frozen, would still pass.
+It died of the SIGTERM that systemd sends to a whole unit, unless the unit said `KillMode=process`, which in turn left a frozen one holding the lock for good. It now ignores that signal.
+
 **The third stays open, and cannot be fixed from inside.** In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
 
 1. B is paused at time t, and later goes on.
@@ -20,6 +24,7 @@ In the first B and C hold every write, and must serve, since only a minority has
 - Waiting for every member before each election and each write. That survives no crash at all.
 - A witness outside the store. An API server that saw the lost writes does refuse the store, but may be down or restarted, and cannot bring them back.
 
-**Test.** `a_rollback_to_when_the_supervisor_froze_does_not_start`. `a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
+**Test.** `a_rollback_to_when_the_supervisor_froze_does_not_start`, `a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start`,
+`a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one`. `a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
 
-**Cost.** One more process for each member, and `KillMode=process` in the unit. The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.
+**Cost.** One more process for each member. The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.

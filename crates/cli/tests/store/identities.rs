@@ -1,16 +1,10 @@
-//! Disks of another store or another member, damaged databases, and replacements that go wrong.
+//! Disks of another store or another member, and replacements that go wrong.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-
-use meshgate_store::{Store, StoreArgs};
-use rustix::process::Signal;
 
 use crate::members::{Members, copy, eventually};
 use crate::writer::Writer;
 
-const REJOINED: &str = "comes back as a learner";
 const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
@@ -69,93 +63,6 @@ async fn a_member_with_a_copy_of_anothers_disk_does_not_start_on_it() {
     writer.check().await;
 }
 
-/// A store with one large record, which each member has written to its database.
-async fn with_a_record() -> (Members, Writer) {
-    let members = Members::started(3).await;
-    let mut writer = Writer::new(&members).await;
-    writer.record_bytes = 500;
-    writer.save(1).await;
-    let has_it = |member| !places_of_the_record(&database(&members, member)).is_empty();
-    eventually("each has the record", async || (0..3).all(has_it)).await;
-    (members, writer)
-}
-
-fn database(members: &Members, member: usize) -> PathBuf {
-    members.path(&format!("data-{member}/etcd/member/snap/db"))
-}
-
-fn places_of_the_record(database: &Path) -> Vec<usize> {
-    let bytes = fs::read(database).unwrap();
-    bytes.windows(500).enumerate().filter(|(_, it)| *it == [1; 500]).map(|(at, _)| at).collect()
-}
-
-fn flip_a_byte(members: &Members, member: usize) {
-    let path = database(members, member);
-    let file = fs::File::options().write(true).open(&path).unwrap();
-    for at in places_of_the_record(&path) {
-        file.write_all_at(&[2], at as u64 + 250).unwrap();
-    }
-}
-
-/// The record, as the first answer of B itself has it.
-async fn record_from_b(members: &Members) -> Vec<u8> {
-    let only_b = StoreArgs { store: vec![members.address(B).to_string()], ..members.args() };
-    let (store, mut tenants) = (Store::connect(&only_b).await.unwrap(), Vec::new());
-    eventually("B answers", async || store.snapshot().await.map(|it| tenants = it.tenants).is_ok())
-        .await;
-    tenants[0].records[0].1.clone().unwrap().meta
-}
-
-#[tokio::test]
-async fn a_database_that_is_damaged_at_a_restart_is_never_read() {
-    let (mut members, _) = with_a_record().await;
-    members.kill(B);
-    flip_a_byte(&members, B);
-    members.start(B);
-    assert_eq!(record_from_b(&members).await, [1; 500]);
-    assert!(members.log(B).contains(REJOINED));
-}
-
-#[tokio::test]
-async fn a_database_that_is_damaged_in_a_power_failure_is_never_read() {
-    let (mut members, mut writer) = with_a_record().await;
-    // C lags, so A and B start first, and disagree until it has come.
-    members.power_off(C);
-    writer.record_bytes = 8;
-    writer.save(1).await;
-    [A, B].into_iter().for_each(|member| members.power_off(member));
-    flip_a_byte(&members, B);
-    (0..3).for_each(|member| members.start(member));
-    assert_eq!(record_from_b(&members).await, [1; 500]);
-    members.serving(&[A, B, C]).await;
-    writer.check().await;
-}
-
-#[tokio::test]
-async fn a_database_that_is_damaged_while_it_serves_is_replaced() {
-    let (members, _) = with_a_record().await;
-    flip_a_byte(&members, B);
-    members.says(B, REJOINED).await;
-    assert_eq!(record_from_b(&members).await, [1; 500]);
-}
-
-#[tokio::test]
-async fn a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found() {
-    let (members, mut writer) = with_a_record().await;
-    // etcd answers for its latest write from memory.
-    writer.record_bytes = 8;
-    writer.save(1).await;
-    let leader = members.leader().await;
-    members.signal_supervisor(leader, Signal::STOP);
-    // A new client asks whoever answers first, and the leader from then on.
-    let store = members.client().await;
-    for _ in 0..20 {
-        flip_a_byte(&members, leader);
-        let snapshot = store.snapshot().await.unwrap();
-        assert_eq!(snapshot.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]);
-    }
-}
-
 /// Leaves `member` with a new identity, and its etcd about to start.
 async fn begin_replacing(members: &mut Members, member: usize) {
     members.power_off(member);
@@ -203,5 +110,32 @@ async fn a_learner_that_got_its_old_identity_from_a_stale_member_is_replaced_aga
     drop(gate);
     eventually("B has a log", async || members.path("data-1/etcd/member/wal").exists()).await;
     members.start_all().await;
+    writer.check().await;
+}
+
+/// On that disk A is the only voter, so it would elect itself beside the others' leader.
+#[tokio::test]
+async fn a_snapshot_from_when_a_member_ran_alone_founds_no_second_store() {
+    let mut members = Members::started(3).await;
+    (0..3).for_each(|member| members.power_off(member));
+    members.start(A);
+    members.says(A, "force-start").await;
+    assert!(members.vouch(A, &["--alone"]).await.status.success());
+    let is_over = |name| !members.path("data-0").join(name).exists();
+    members.says(A, "serving").await;
+    eventually("A settles", async || is_over("forced-alone") && is_over("etcd/member/alone")).await;
+    let mut writer = Writer::new(&members).await;
+    writer.basis = writer.store.snapshot().await.unwrap().revision;
+    writer.save(1).await;
+    members.copy_disk(A);
+    members.start_all().await;
+    members.power_off(A);
+    writer.save(3).await;
+    members.roll_etcd_back_unseen(A);
+    members.start(A);
+    members.says(A, "starting etcd").await;
+    assert!(members.log(A).contains("starting etcd as a learner"));
+    members.serving(&[A, B, C]).await;
+    members.kill(B);
     writer.check().await;
 }

@@ -4,6 +4,7 @@
 
 mod access;
 mod backup;
+mod damage;
 mod disks;
 mod identities;
 mod members;

@@ -85,6 +85,12 @@ impl Members {
         Store::connect(&self.args()).await.unwrap()
     }
 
+    /// A client that reaches no other member.
+    pub async fn client_of(&self, member: usize) -> Store {
+        let store = vec![self.address(member).to_string()];
+        Store::connect(&StoreArgs { store, ..self.args() }).await.unwrap()
+    }
+
     pub fn start(&mut self, member: usize) {
         let list: Vec<_> = self.all().map(|it| format!("m{it}={}", self.address(it))).collect();
         let log = File::options().create(true).append(true).open(self.file("log", member)).unwrap();
@@ -140,6 +146,16 @@ impl Members {
 
     pub fn signal_supervisor(&self, member: usize, signal: Signal) {
         kill_process(Pid::from_child(self.supervisors[member].as_ref().unwrap()), signal).unwrap();
+    }
+
+    /// The process that will write a running member's rollback guard.
+    pub fn guard_writer(&self, member: usize) -> Pid {
+        let words = format!("store-guard\0{}\0", self.file("data", member).display());
+        let is_it = |it: &fs::DirEntry| {
+            fs::read_to_string(it.path().join("cmdline")).is_ok_and(|line| line.contains(&words))
+        };
+        let found = fs::read_dir("/proc").unwrap().flatten().find(is_it).unwrap();
+        Pid::from_raw(found.file_name().to_str().unwrap().parse().unwrap()).unwrap()
     }
 
     /// Kills only the supervisor, and waits until its etcd has died with it.
@@ -216,6 +232,13 @@ impl Members {
     /// Puts back etcd's files in place and touches no other, much as a snapshot of the disk would.
     pub fn roll_etcd_back(&self, member: usize) {
         copy(self.file("copy", member).join("etcd"), self.file("data", member).join("etcd"));
+    }
+
+    /// The same, and the files' times do not show it either.
+    pub fn roll_etcd_back_unseen(&self, member: usize) {
+        let mut command = Command::new("cp");
+        command.arg("-rT").args(["copy", "data"].map(|it| self.file(it, member).join("etcd")));
+        assert!(command.status().unwrap().success());
     }
 
     /// Overwrites the files in place, which is the hardest way to notice.

@@ -176,9 +176,12 @@ async fn an_emptied_store_that_is_idle_does_not_go_on_reading_as_full() {
     eventually("the idle store is written", is_written).await;
     let mut deletion = writer.next();
     deletion.changes[0].records = (1..=writer.saved).map(|id| (Id(id), None)).collect();
-    eventually("the records are deleted", async || {
-        writer.store.commit(&deletion).await;
-        writer.held().await.is_empty()
+    // etcd copies the pages that it changes, so these records have taken it to its quota. It refuses
+    // deletions too until the supervisor has made room.
+    eventually("the records are deleted", async || match writer.store.commit(&deletion).await {
+        Outcome::Refused(Refusal::Full | Refusal::NoMajority) => false,
+        Outcome::Refused(other) => panic!("{other:?}"),
+        _ => writer.held().await.is_empty(),
     })
     .await;
     eventually("there is room again", async || is_half_full(&writer.store) == Some(false)).await;

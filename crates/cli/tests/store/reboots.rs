@@ -1,7 +1,7 @@
 //! Members that reboot, or are rolled back, while another has failed.
 
 use meshgate_testkit::expect_failure;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
 use crate::members::{Members, eventually};
 use crate::writer::Writer;
@@ -120,6 +120,44 @@ async fn a_rollback_to_when_the_supervisor_froze_does_not_start() {
     members.start(C);
     is_held_back(&members, B, &writer).await;
     members.start_all().await;
+    writer.check().await;
+}
+
+#[tokio::test]
+async fn a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    let guard_writer = members.guard_writer(B);
+    kill_process(guard_writer, Signal::STOP).unwrap();
+    members.copy_disk(B);
+    writer.save(3).await;
+    members.signal(B, Signal::KILL);
+    members.kill(A);
+    members.roll_etcd_back_unseen(B);
+    kill_process(guard_writer, Signal::CONT).unwrap();
+    members.kill(B);
+    members.clear_log(B);
+    members.start(B);
+    members.start(C);
+    is_held_back(&members, B, &writer).await;
+    members.start_all().await;
+    writer.check().await;
+}
+
+/// That is how systemd stops a unit, or cleans up after a crash.
+#[tokio::test]
+async fn a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    kill_process(members.guard_writer(B), Signal::TERM).unwrap();
+    members.signal(B, Signal::TERM);
+    members.kill(B);
+    members.clear_log(B);
+    members.start(B);
+    eventually("B starts", async || {
+        assert!(!members.log(B).contains("may be old"));
+        members.log(B).contains("starting etcd")
+    })
+    .await;
+    writer.save(1).await;
     writer.check().await;
 }
 

@@ -22,9 +22,12 @@ pub fn die_with_parent(command: &mut Command) -> &mut Command {
 }
 
 /// Runs the command as nobody's child, in a session of its own, so that it survives whatever ends
-/// this process with its group or its children. The `Child` that `spawn` gives has ended already.
+/// this process with its group or its children. It ignores SIGTERM, which systemd sends to all of a
+/// unit, so it must end by itself. The `Child` that `spawn` gives has ended already.
 pub fn outlive_parent(command: &mut Command) -> &mut Command {
     let detach = || {
+        // SAFETY: it installs no handler.
+        unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) };
         // SAFETY: this process has one thread, and the copy goes straight on to `exec`.
         if crate::check(unsafe { libc::fork() })? > 0 {
             // SAFETY: it ends the process without running any of its code.

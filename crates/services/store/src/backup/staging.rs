@@ -7,14 +7,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshgate_model::restore::{kept_part, merge};
 use meshgate_model::{
     Change, DecodeError, Epoch, Head, KEY_OVERHEAD_BYTES, Snapshot, TenantId, Version,
-    encode_stored,
 };
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use super::claim::{Claim, TAKEN_OVER, delete};
 use super::numbering::{Choice, Known, LEAD_KEY, Rule, choose};
-use crate::client::keys::{EpochKey, EpochKeys, Token, encode_head};
+use crate::client::keys::{EpochKey, EpochKeys, Token, encode_head, encode_record};
 use crate::etcd::kv::{Compare, Op, Range};
 
 /// Within the default limits of an etcd that Meshgate does not run.
@@ -199,10 +198,12 @@ fn puts<'a>(
         let head = with_head(all.tenant).then(|| {
             let head = Head { version: Version::new(epoch, 1), ..all.head.clone() };
             let key = keys.head(all.tenant);
-            (Some(Compare::absent(key.clone())), Op::put(key, encode_head(&head, Token::default())))
+            let value = encode_head(&key, &head, Token::default());
+            (Some(Compare::absent(key.clone())), Op::put(key, value))
         });
         let records = all.records.iter().filter_map(|(id, record)| {
-            Some((None, Op::put(keys.record(all.tenant, *id), encode_stored(record.as_ref()?))))
+            let key = keys.record(all.tenant, *id);
+            Some((None, Op::put(key.clone(), encode_record(&key, record.as_ref()?))))
         });
         head.into_iter().chain(records)
     })

@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use meshgate_model::{
     Change, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Refusal, Revision, Transaction,
-    encode_stored,
 };
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::keys::{EpochKey, Keys, Token, decode_head, encode_head};
+use super::keys::{EpochKey, Keys, Token, decode_head, encode_head, encode_record};
 use super::{Client, TIMEOUT};
 use crate::etcd::CallError;
 use crate::etcd::kv::{Compare, Op, Range, Txn};
@@ -89,7 +88,7 @@ impl Client {
             match found.first() {
                 Some(head) if head.puts > version.number() => read.revision = head.mod_revision - 1,
                 Some(head) if head.puts == version.number() => {
-                    let ours = decode_head(&head.value).ok()?.1 == token;
+                    let ours = decode_head(head).ok()?.1 == token;
                     let revision = Revision::new(version.epoch(), head.mod_revision);
                     return Some(if ours { Author::Ours(revision) } else { Author::Anothers });
                 }
@@ -121,10 +120,12 @@ fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Tx
     for Change { tenant, head, records } in &transaction.changes {
         let in_epoch = head.version.epoch() == basis.epoch();
         let before = head.version.number().checked_sub(1).filter(|_| in_epoch);
-        guards.push(Compare::put_times(keys.head(*tenant), before.ok_or(Outcome::Conflict)?));
-        writes.push(Op::put(keys.head(*tenant), encode_head(head, token)));
+        let key = keys.head(*tenant);
+        guards.push(Compare::put_times(key.clone(), before.ok_or(Outcome::Conflict)?));
+        writes.push(Op::put(key.clone(), encode_head(&key, head, token)));
         writes.extend(records.iter().map(|(id, record)| {
-            Op::write(keys.record(*tenant, *id), record.as_ref().map(encode_stored))
+            let key = keys.record(*tenant, *id);
+            Op::write(key.clone(), record.as_ref().map(|record| encode_record(&key, record)))
         }));
     }
     for &(tenant, version) in &transaction.unchanged {

@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{
-    Change, Commit, DecodeError, Revision, Snapshot, TenantId, Version, decode_stored,
-};
+use meshgate_model::{Change, Commit, DecodeError, Revision, Snapshot, TenantId, Version};
 
-use super::keys::{Closure, EpochKey, EpochKeys, Key, Keys, decode_head};
+use super::keys::{Closure, EpochKey, EpochKeys, Key, Keys, decode_head, decode_record};
 use crate::etcd::kv::Event;
 
 /// Why a feed cannot go on from where it is.
@@ -96,12 +94,12 @@ impl History {
             let value = (!deleted).then_some(&entry.value[..]);
             match self.keys.parse(&entry.key) {
                 Some(Key::Head(tenant)) => {
-                    let (head, _) = decode_head(&entry.value)?;
+                    let (head, _) = decode_head(entry)?;
                     commit.changes.push(Change { tenant, head, records: Vec::new() });
                 }
                 Some(Key::Record(tenant, id)) => {
                     let change = commit.changes.last_mut().filter(|last| last.tenant == tenant);
-                    let record = value.map(decode_stored).transpose()?;
+                    let record = value.map(|_| decode_record(entry)).transpose()?;
                     change.ok_or(Break::TenantGap(tenant))?.records.push((id, record));
                 }
                 Some(Key::Global(name)) => commit.globals.push((name.into(), value.map(Vec::from))),
@@ -130,7 +128,8 @@ mod tests {
     fn transaction(count: u64, version: u64) -> Vec<Event> {
         let keys = Keys::new("/m");
         let head = Head { version: Version(version), ..Head::default() };
-        let head = (keys.epoch(Epoch(0)).head(TENANT), encode_head(&head, [0; 8]).into());
+        let key = keys.epoch(Epoch(0)).head(TENANT);
+        let head = (key.clone(), encode_head(&key, &head, [0; 8]).into());
         let entry = |(key, value)| KeyValue { key, value, mod_revision: count * 10, puts: count };
         let entries = [(keys.epoch_key(), EpochKey::value(Epoch(0))), head].map(entry);
         entries.map(|entry| Event { deleted: false, entry }).into()

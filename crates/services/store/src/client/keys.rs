@@ -13,9 +13,10 @@
 
 use bytes::Bytes;
 use meshgate_model::{
-    DecodeError, Epoch, Head, Id, Revision, TenantId, decode_stored, encode_stored,
+    DecodeError, Epoch, Head, Id, Record, Revision, TenantId, decode_stored, encode_stored,
 };
 
+use super::checksum::{IN_HEAD, IN_RECORD, seal, verify};
 use crate::etcd::kv::KeyValue;
 
 /// How many ranges the tenants are split into, to be read side by side.
@@ -199,13 +200,23 @@ impl EpochKey {
 /// A random mark that a writer leaves on a head, to know its own write after a timeout.
 pub(crate) type Token = [u8; 8];
 
-pub(crate) fn encode_head(head: &Head, token: Token) -> Vec<u8> {
-    [encode_stored(head).as_slice(), &token].concat()
+pub(crate) fn encode_head(key: &[u8], head: &Head, token: Token) -> Vec<u8> {
+    seal(key, IN_HEAD, &[encode_stored(head).as_slice(), &token].concat())
 }
 
-pub(crate) fn decode_head(value: &[u8]) -> Result<(Head, Token), DecodeError> {
-    let (head, token) = value.split_last_chunk().ok_or(DecodeError::Damaged)?;
+pub(crate) fn decode_head(entry: &KeyValue) -> Result<(Head, Token), DecodeError> {
+    verify(entry)?;
+    let (head, token) = entry.value.split_last_chunk().ok_or(DecodeError::Damaged)?;
     Ok((decode_stored(head)?, *token))
+}
+
+pub(crate) fn encode_record(key: &[u8], record: &Record) -> Vec<u8> {
+    seal(key, IN_RECORD, &encode_stored(record))
+}
+
+pub(crate) fn decode_record(entry: &KeyValue) -> Result<Record, DecodeError> {
+    verify(entry)?;
+    decode_stored(&entry.value)
 }
 
 #[cfg(test)]

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshgate_model::{Change, DecodeError, Epoch, Id, Snapshot, TenantId, decode_stored};
+use meshgate_model::{Change, DecodeError, Epoch, Id, Snapshot, TenantId};
 use tokio::time::Instant;
 
-use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head};
+use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head, decode_record};
 use super::line::Line;
 use super::second_opinion::SecondOpinion;
 use super::{Client, TIMEOUT, Unavailable};
@@ -77,7 +77,7 @@ impl Client {
         let keyring = async |tenant| {
             let read = Range::key(keys.record(tenant, Id::SECRET));
             let found = self.router.retry(read, Instant::now() + PAGE_TIMEOUT).await?.found;
-            let record = found.first().map(|entry| decode_stored(&entry.value)).transpose()?;
+            let record = found.first().map(decode_record).transpose()?;
             let records = record.map(|record| (Id::SECRET, Some(record))).into_iter().collect();
             anyhow::Ok(Change { tenant, records, ..Change::default() })
         };
@@ -128,12 +128,12 @@ pub(super) fn add(
 ) -> Result<(), DecodeError> {
     match keys.parse(&entry.key) {
         Some(Key::Head(tenant)) => {
-            let (head, _) = decode_head(&entry.value)?;
+            let (head, _) = decode_head(entry)?;
             snapshot.tenants.push(Change { tenant, head, records: Vec::new() });
         }
         Some(Key::Record(tenant, id)) => {
             let owner = snapshot.tenants.last_mut().filter(|last| last.tenant == tenant);
-            let record = decode_stored(&entry.value)?;
+            let record = decode_record(entry)?;
             owner.ok_or(DecodeError::Damaged)?.records.push((id, Some(record)));
         }
         Some(Key::Global(name)) => snapshot.globals.push((name.into(), entry.value.to_vec())),

@@ -67,6 +67,8 @@ impl Client {
         };
         let tip_key = self.keys.epoch_key();
         let mut pages = pin!(async {
+            // Two members would agree that the epoch which a damaged key names is empty.
+            second.read(line, (tip_key.clone(), [&tip_key[..], &[0]].concat().into())).await?;
             let snapshot = read_pages(line, second, &keys).await?;
             // No page is newer than this.
             let read = line.read(Range::key(tip_key.clone())).await?;
@@ -80,6 +82,8 @@ impl Client {
             }
         };
         ensure!(end.epoch_key.revision >= from.epoch_key.revision, Break::WentBack);
+        let epoch = |read: TipRead| read.epoch_key.revision.epoch();
+        ensure!(epoch(end) == epoch(from), Break::NewEpoch);
         while changes.tip.epoch_key.revision < end.epoch_key.revision {
             changes.note(next_events().await?, &keys, &tip_key)?;
         }

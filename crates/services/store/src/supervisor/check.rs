@@ -4,18 +4,26 @@
 //! guard cannot vouch for starts on *probation*: it votes, but takes clients only on a port that
 //! nobody but its supervisor knows. Once another member agrees with it, it starts again in public.
 //! A member that serves is compared from time to time.
+//!
+//! Damage is copied to a member that is sent its leader's database, so the larger group may be wrong. When
+//! hashes differ, the checksums in the heads and records are heard first.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::End;
 use super::decision::majority;
+use super::rejoin::count_voters;
 use super::state::Supervisor;
-use crate::etcd::Connection;
+use crate::client::checksum::verify;
+use crate::etcd::kv::Range;
 use crate::etcd::membership::{GetHash, GetStatus, Hash, ListMembers, Ping};
+use crate::etcd::{CallError, Connection, Header};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const DISPUTE_PAUSE: Duration = Duration::from_secs(2);
@@ -24,11 +32,14 @@ const LEAST_INTERVAL: Duration = Duration::from_secs(5);
 const INTERVAL_PER_MIB: Duration = Duration::from_secs(3);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_TIMEOUT: Duration = Duration::from_secs(300);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
+const PAGE_KEYS: u64 = 10_000;
 
-/// What another member holds at the revision that this one has hashed.
+/// What a member holds at one revision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Answer {
-    Hash(u32),
+    /// Only hashes of histories that were compacted to the same point can be compared.
+    Hash { hash: u32, compacted: i64 },
     /// There is no such revision.
     Nothing,
 }
@@ -46,7 +57,9 @@ enum Verdict {
 pub(super) async fn check(supervisor: &Supervisor) -> End {
     let on_probation = supervisor.is_on_probation();
     loop {
-        let mib = u32::try_from(supervisor.files.database_bytes() >> 20).unwrap_or(u32::MAX);
+        // Not the size of the file, which grows by 16 MiB at once.
+        let used_bytes = supervisor.status.borrow().as_ref().map_or(0, |it| it.used_bytes);
+        let mib = u32::try_from(used_bytes >> 20).unwrap_or(u32::MAX);
         if on_probation {
             sleep(RETRY_PAUSE).await;
         } else {
@@ -74,44 +87,118 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
 async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
     let own = supervisor.connect_own().await?;
     let list = own.call(ListMembers { linearizable: true }).await?;
-    if list.members.iter().filter(|member| !member.is_learner).count() == 1 {
+    if count_voters(&list.members) == 1 {
         return Ok(Verdict::Sound);
     }
-    let mine = own.call(GetHash { revision: 0 }).await?;
-    let members = supervisor.config.args.members.len();
-    let others = (0..members).filter(|&member| member != supervisor.config.me);
-    let mut asks: FuturesUnordered<_> = others.map(|other| ask(supervisor, other, &mine)).collect();
-    let (own, mut answers) = (Answer::Hash(mine.hash), Vec::new());
-    while let Some(answer) = asks.next().await {
-        answers.extend(answer);
-        if answers.iter().filter(|&&answer| answer == own).count() + 1 >= majority(members) {
+    let at = own.call(GetStatus {}).await?.header;
+    let (me, members) = (supervisor.config.me, supervisor.config.args.members.len());
+    // A member that serves hears everybody, as a majority may have the same damage.
+    let enough = if supervisor.is_on_probation() { majority(members) } else { members };
+    let ask = async |member| ask(&connect(supervisor, member).await?, &at).await;
+    let Some((own, others)) = poll((0..members).map(ask), me, enough).await else {
+        return Ok(Verdict::Unknown);
+    };
+    if others.iter().all(|&(_, answer)| answer == own) {
+        return Ok(judge(own, &Vec::from_iter(others.iter().map(|&(_, answer)| answer))));
+    }
+    // `None` if the member fails meanwhile. One that is only slow is judged by its hash.
+    let is_flawed = async |member| {
+        let search = async { has_flaw(&connect(supervisor, member).await?).await.ok() };
+        timeout(SEARCH_TIMEOUT, search).await.unwrap_or(Some(false))
+    };
+    let searches =
+        others.iter().map(async |&(member, it)| (!is_flawed(member).await?).then_some(it));
+    let (has_own_flaw, others) = tokio::join!(is_flawed(me), join_all(searches));
+    let others: Vec<_> = others.into_iter().flatten().collect();
+    Ok(match (has_own_flaw == Some(true), others.iter().any(|&answer| answer != own)) {
+        (true, true) => Verdict::Damaged,
+        (true, false) => Verdict::Disputed,
+        (false, differs) => {
+            if !differs {
+                tracing::warn!("another member differs, and is damaged or has failed");
+            }
+            judge(own, &others)
+        }
+    })
+}
+
+async fn connect(supervisor: &Supervisor, member: usize) -> Option<Connection> {
+    if member == supervisor.config.me {
+        supervisor.connect_own().await.ok()
+    } else {
+        supervisor.connect_other(member).await.ok()
+    }
+}
+
+/// This member's answer, and those of the others that can be compared with it. Stops once `enough` agree.
+///
+/// All are asked at once: a store that is half full is compacted sooner than a large database is hashed.
+async fn poll(
+    asks: impl Iterator<Item = impl Future<Output = Option<Answer>>>,
+    me: usize,
+    enough: usize,
+) -> Option<(Answer, Vec<(usize, Answer)>)> {
+    let mut asks: FuturesUnordered<_> =
+        asks.enumerate().map(async |(member, ask)| (member, ask.await)).collect();
+    let (mut own, mut others) = (None, Vec::new());
+    while let Some((member, answer)) = asks.next().await {
+        if member == me {
+            own = Some(answer?);
+        } else {
+            others.extend(answer.map(|answer| (member, answer)));
+        }
+        if own.is_some() && others.iter().filter(|it| Some(it.1) == own).count() + 1 >= enough {
             break;
         }
     }
-    Ok(judge(own, &answers))
+    let own @ Answer::Hash { compacted, .. } = own? else { return None };
+    others.retain(|it| !matches!(it.1, Answer::Hash { compacted: to, .. } if to != compacted));
+    Some((own, others))
 }
 
-/// `None` if the member does not answer, or has compacted its history to another point.
-async fn ask(supervisor: &Supervisor, member: usize, mine: &Hash) -> Option<Answer> {
-    let other = supervisor.connect_other(member).await.ok()?;
+/// What a member holds at the revision of `at`. `None` if it does not answer, or has compacted that.
+async fn ask(member: &Connection, at: &Header) -> Option<Answer> {
     // After this it has applied all that this member had.
-    timeout(READ_TIMEOUT, other.call(ListMembers { linearizable: true })).await.ok()?.ok()?;
-    let header = timeout(READ_TIMEOUT, other.call(GetStatus {})).await.ok()?.ok()?.header;
-    if header.cluster_id != mine.header.cluster_id {
+    timeout(READ_TIMEOUT, member.call(ListMembers { linearizable: true })).await.ok()?.ok()?;
+    let header = timeout(READ_TIMEOUT, member.call(GetStatus {})).await.ok()?.ok()?.header;
+    if header.cluster_id != at.cluster_id {
         return None;
     }
-    if header.revision < mine.revision() {
+    if header.revision < at.revision {
         return Some(Answer::Nothing);
     }
-    // Asked for the revision of its last compaction, etcd gives a hash from before that.
-    let revision = if header.revision == mine.revision() { 0 } else { mine.revision() };
-    let theirs = tokio::select! {
-        theirs = other.call(GetHash { revision }) => theirs.ok()?,
-        () = falls_silent(&other) => return None,
+    let hashing = async {
+        // Asked for the revision of its last compaction, etcd gives a hash from before that.
+        if header.revision == at.revision {
+            let latest = member.call(GetHash { revision: 0 }).await?;
+            if latest.revision() == at.revision {
+                return Ok(latest);
+            }
+        }
+        member.call(GetHash { revision: at.revision }).await
     };
-    let is_comparable = theirs.compact_revision == mine.compact_revision
-        && (revision != 0 || theirs.revision() == mine.revision());
-    is_comparable.then_some(Answer::Hash(theirs.hash))
+    let Hash { hash, compact_revision, .. } = tokio::select! {
+        hash = hashing => hash.ok()?,
+        () = falls_silent(member) => return None,
+    };
+    Some(Answer::Hash { hash, compacted: compact_revision })
+}
+
+/// Whether a head or a record fails its checksum.
+async fn has_flaw(member: &Connection) -> Result<bool, CallError> {
+    let least = Bytes::from_static(&[0]);
+    // As the end of a range, that key stands for no end.
+    let mut page = Range { key: least.clone(), end: least, limit: PAGE_KEYS, revision: 0 };
+    loop {
+        let read = member.call(page.clone()).await?;
+        let has_flaw = read.found.iter().any(|entry| verify(entry).is_err());
+        match read.found.last() {
+            Some(last) if read.more && !has_flaw => {
+                page.key = [&last.key[..], &[0]].concat().into()
+            }
+            _ => return Ok(has_flaw),
+        }
+    }
 }
 
 async fn falls_silent(connection: &Connection) {
@@ -120,7 +207,7 @@ async fn falls_silent(connection: &Connection) {
     }
 }
 
-/// Two databases are not damaged alike, so the largest group of two or more is right.
+/// Where checksums show nothing, the largest group of two or more is taken to be right.
 fn judge(own: Answer, others: &[Answer]) -> Verdict {
     let count = |answer| others.iter().filter(|&&other| other == answer).count();
     let ours = count(own) + 1;
@@ -135,7 +222,26 @@ fn judge(own: Answer, others: &[Answer]) -> Verdict {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+    use tokio::sync::Barrier;
+
     use super::*;
+
+    fn hash(hash: u32) -> Answer {
+        Answer::Hash { hash, compacted: 5 }
+    }
+
+    #[test]
+    fn no_member_is_asked_only_after_another_has_finished_hashing() {
+        let all_have_begun = Barrier::new(3);
+        let ask = async |compacted| {
+            all_have_begun.wait().await;
+            Some(Answer::Hash { hash: 1, compacted })
+        };
+        let mut polling = std::pin::pin!(poll([5, 6, 5].into_iter().map(ask), 0, 3));
+        let polled = (0..3).find_map(|_| polling.as_mut().now_or_never());
+        assert_eq!(polled, Some(Some((hash(1), vec![(2, hash(1))]))));
+    }
 
     #[test]
     fn the_largest_group_is_right_and_nobody_is_right_alone() {
@@ -149,8 +255,8 @@ mod tests {
             (&[1, 2, 2, 2], Verdict::Damaged),
         ];
         for (others, expected) in cases {
-            let answers: Vec<_> = others.iter().copied().map(Answer::Hash).collect();
-            assert_eq!(judge(Answer::Hash(1), &answers), expected, "{others:?}");
+            let answers: Vec<_> = others.iter().copied().map(hash).collect();
+            assert_eq!(judge(hash(1), &answers), expected, "{others:?}");
         }
     }
 }

@@ -5,6 +5,7 @@
 //! etcd/member/owner    the name of the member that it belongs to
 //! etcd/member/damaged  there once its database was found to differ from the others'
 //! etcd/member/alone    there from `force-start --alone` until the member serves
+//! etcd/member/few      there while it has so few voters that old disks alone could be their majority
 //! learner              there while the member catches up, and serves no client; see `Trial`
 //! promoting            there while it may or may not have a vote
 //! token                names the store that this member is founding
@@ -28,6 +29,7 @@ use super::wal::Wal;
 const OWNER: &str = "etcd/member/owner";
 const DAMAGED: &str = "etcd/member/damaged";
 const ALONE: &str = "etcd/member/alone";
+const FEW_VOTERS: &str = "etcd/member/few";
 const LEARNER: &str = "learner";
 const PROMOTING: &str = "promoting";
 const TOKEN: &str = "token";
@@ -74,6 +76,10 @@ impl Files {
 
     pub fn seal(&self) -> PathBuf {
         self.0.join("seal")
+    }
+
+    pub fn owner(&self) -> PathBuf {
+        self.0.join(OWNER)
     }
 
     /// The size of the database, with that of one that is arriving.
@@ -216,7 +222,16 @@ impl DataDir {
     /// From then on the disk is good for nothing else.
     pub fn prepare_to_start_alone(&mut self) -> io::Result<()> {
         self.files.set(ALONE, Some(""))?;
+        self.set_few_voters(true)?;
         self.wal.commit_all(&self.files.root().join("wal.before-alone"))
+    }
+
+    pub fn has_few_voters(&self) -> bool {
+        self.files.has(FEW_VOTERS)
+    }
+
+    pub fn set_few_voters(&self, are_few: bool) -> io::Result<()> {
+        self.files.set(FEW_VOTERS, are_few.then_some(""))
     }
 
     pub fn must_start_alone(&self) -> bool {

@@ -69,6 +69,9 @@ pub(super) struct Report {
     /// It has asked for its vote, and may not have got it.
     #[serde(default)]
     pub is_promoting: bool,
+    /// Its disk is from the time after `force-start --alone`; see [`are_few`].
+    #[serde(default)]
+    pub has_few_voters: bool,
     /// Goes into a new store's cluster id. All founders take one member's.
     #[serde(default)]
     pub token: u64,
@@ -147,6 +150,12 @@ pub(super) fn majority(members: usize) -> usize {
     members / 2 + 1
 }
 
+/// Whether so many voters need fewer votes than all members do. A disk from such a time could elect
+/// a leader without any that is current, so it starts only if it has the most advanced log.
+pub(super) fn are_few(voters: usize, members: usize) -> bool {
+    majority(voters) < majority(members)
+}
+
 fn is_unused(disk: Disk) -> bool {
     matches!(disk, Disk::Empty | Disk::Voter(Log { term: 0 | 1, .. }))
 }
@@ -176,8 +185,11 @@ fn may_start(situation: &Situation, reports: &[Report], positions: &[Option<Posi
         .filter(|&member| reports[member].stage != Stage::Failing)
         .filter(|&member| reports[member].disk != Disk::Learner)
         .partition(|&member| positions[member] == best);
-    let is_sure_voter =
-        |member: usize| positions[member].is_some() && !reports[member].is_promoting;
+    let is_sure_voter = |member: usize| {
+        positions[member].is_some()
+            && !reports[member].is_promoting
+            && !reports[member].has_few_voters
+    };
     let rank = |member: usize| (is_sure_voter(member), positions[member], Reverse(member));
     let goes_first = |&&other: &&usize| {
         other != me && (reports[other].stage == Stage::Started || rank(other) > rank(me))
@@ -185,7 +197,7 @@ fn may_start(situation: &Situation, reports: &[Report], positions: &[Option<Posi
     let laggards_with_me = laggards.iter().filter(goes_first).count() + 1;
     let majority = majority(reports.len());
     let needed = foremost.len() + laggards_with_me <= majority || situation.stalled;
-    needed && laggards_with_me < majority
+    needed && laggards_with_me < majority && !reports[me].has_few_voters
 }
 
 #[cfg(test)]

@@ -138,13 +138,17 @@ impl RollbackGuard {
 pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     let mut file = File::options().write(true).open(&args.file)?;
     let files = Files::new(&args.dir);
-    let (seal, mut wal) = (stamp(&files.seal())?, Wal::new(files.wal()));
+    let (seal, owner) = (stamp(&files.seal())?, stamp(&files.owner())?);
+    let mut wal = Wal::new(files.wal());
     let (while_running, ended) = mpsc::channel::<()>();
     std::thread::spawn(move || drop((io::copy(&mut io::stdin(), &mut io::sink()), while_running)));
     while ended.recv_timeout(FOLLOW_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         let _ = wal.catch_up();
     }
-    Ok(file.write_all(&serde_json::to_vec(&evidence(&files, seal, &mut wal)?)?)?)
+    let evidence = evidence(&files, seal, &mut wal)?;
+    // This process may have been frozen, and so not have seen the log any longer than it is now.
+    ensure!(stamp(&files.owner())? == owner, "etcd's files were replaced");
+    Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
 }
 
 fn evidence(files: &Files, seal: Stamp, wal: &mut Wal) -> anyhow::Result<Evidence> {

@@ -205,6 +205,8 @@ impl EtcdRunner {
                 tracing::warn!("etcd does no work and holds up the others; ending it");
                 // Stuck in its disk it may live on, but it runs no more and so cannot vote.
                 etcd.start_kill()?;
+                // The others will not count on it, so it must not come back unasked.
+                self.guard.forget().context("cannot write to --runtime-dir")?;
                 supervisor.set_stage(Stage::Failing);
             }
             End::Damaged => {

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::advice;
 use super::decision::Stage;
 use super::peers::gather;
-use super::rejoin::{add_log_entry, end_turn, find_majority, promote};
+use super::rejoin::{add_log_entry, count_voters, end_turn, find_majority, promote};
 use super::state::Supervisor;
 use crate::etcd::Connection;
 use crate::etcd::membership::{GetStatus, ListMembers, Status};
@@ -60,7 +60,10 @@ async fn read(supervisor: &Supervisor) -> Infallible {
         let _ = statuses.wait_for(|it| it.as_ref().is_some_and(Status::is_serving)).await;
         if let Ok(own) = supervisor.connect_own().await {
             let read = || timeout(STATUS_TIMEOUT, own.call(ListMembers { linearizable: true }));
-            while let Ok(Ok(_)) = read().await {
+            while let Ok(Ok(list)) = read().await {
+                if let Err(error) = supervisor.note_voters(count_voters(&list.members)) {
+                    tracing::debug!("cannot write to --dir: {error}");
+                }
                 *supervisor.worked_at.lock() = Some(Instant::now());
                 sleep(SERVING_INTERVAL).await;
             }

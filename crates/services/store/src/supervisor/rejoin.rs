@@ -97,7 +97,7 @@ pub(super) fn may_resume(supervisor: &Supervisor, majority: &Majority) -> bool {
     let mut data = supervisor.data.lock();
     let Disk::Voter(log) = data.inspect() else { return false };
     let has_vote = majority.listing_of(supervisor, &log).is_some_and(|it| !it.is_learner);
-    has_vote && data.looks_original() && !data.must_start_alone()
+    has_vote && data.looks_original() && !data.must_start_alone() && !data.has_few_voters()
 }
 
 /// Lets the member keep its disk and its vote, so that the store is never a voter short.
@@ -139,12 +139,17 @@ pub(super) async fn replace(
     clear_disk(supervisor, majority.list.header.cluster_id).context("clearing --dir")?;
     let add = AddMember { peer_urls: vec![config.own().peer_url()], is_learner: true };
     let added = call(&majority.connection, add).await.context("adding a learner")?;
+    supervisor.note_voters(count_voters(&added.members) + 1).context("writing to --dir")?;
     supervisor.metrics.rejoins.inc();
     tracing::warn!("this disk was not proved current, so the member comes back as a learner");
     if has_failed_before {
         silence_stale_members(supervisor, reports).await;
     }
     Ok(Launch::Join(added.members.iter().map(known).collect::<Result<_, _>>()?))
+}
+
+pub(super) fn count_voters(members: &[Member]) -> usize {
+    members.iter().filter(|member| !member.is_learner).count()
 }
 
 /// A member that could not finish must not begin: it would cost the store a vote, and hold the turn.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use super::config::{Config, Member};
 use super::data::{DataDir, Files};
-use super::decision::{Disk, Report, Stage};
+use super::decision::{Disk, Report, Stage, are_few};
 use super::election::Leaderless;
 use super::metrics::Metrics;
 use super::peers::Link;
@@ -102,7 +102,13 @@ impl Supervisor {
         let (stage, is_on_probation) = (*self.stage.lock(), self.is_on_probation());
         let mut data = self.data.lock();
         let (is_promoting, token) = (data.is_promoting(), data.token());
-        Report { stage, disk: data.inspect(), is_on_probation, is_promoting, token }
+        let has_few_voters = data.has_few_voters();
+        Report { stage, disk: data.inspect(), is_on_probation, is_promoting, has_few_voters, token }
+    }
+
+    /// Notes on the disk whether a store with so many voters has too few.
+    pub fn note_voters(&self, voters: usize) -> std::io::Result<()> {
+        self.data.lock().set_few_voters(are_few(voters, self.config.args.members.len()))
     }
 
     pub fn is_on_probation(&self) -> bool {

@@ -7,7 +7,14 @@ fn log(index: u64) -> Disk {
 }
 
 fn report(disk: Disk, stage: Stage) -> Report {
-    Report { disk, stage, is_on_probation: false, is_promoting: false, token: 0 }
+    Report {
+        disk,
+        stage,
+        is_on_probation: false,
+        is_promoting: false,
+        has_few_voters: false,
+        token: 0,
+    }
 }
 
 fn waiting(disks: &[Disk]) -> Vec<Option<Report>> {
@@ -56,6 +63,16 @@ fn the_most_advanced_majority_goes_first() {
     assert_eq!(decisions(&waiting(&[log(3), log(9), log(7)])), [LATER, Start, Start]);
     assert_eq!(decisions(&waiting(&[log(9), log(9), log(7)])), [Start, Start, LATER]);
     assert_eq!(decisions(&waiting(&[log(9), Disk::Learner, log(7)])), [Start, LATER, Start]);
+}
+
+#[test]
+fn a_disk_from_when_its_member_ran_alone_starts_only_if_it_is_the_most_advanced() {
+    for (end, starts) in [(3, false), (9, true)] {
+        let mut reports = waiting(&[log(end), log(9), log(9)]);
+        reports[0].as_mut().unwrap().has_few_voters = true;
+        let stalled = Situation { stalled: true, ..situation(0, &reports) };
+        assert_eq!(decide(&stalled) == Decision::Start, starts);
+    }
 }
 
 #[test]

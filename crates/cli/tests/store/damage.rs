@@ -1,0 +1,200 @@
+//! Members whose database is damaged.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use meshgate_model::{Outcome, Transaction};
+use meshgate_store::{Store, StoreArgs};
+use meshgate_testkit::expect_failure;
+use rustix::process::Signal;
+
+use crate::members::{Members, eventually};
+use crate::writer::Writer;
+
+const REJOINED: &str = "comes back as a learner";
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+/// A store with one large record, which each member has written to its database.
+async fn with_a_record() -> (Members, Writer) {
+    let members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    writer.record_bytes = 500;
+    writer.save(1).await;
+    await_on_disk(&members, &[1; 500], "/first/").await;
+    (members, writer)
+}
+
+/// etcd may answer from memory for its latest write, and for all if they take under a quarter of a page.
+/// So a long key under `other_prefix` follows.
+async fn await_on_disk(members: &Members, bytes: &[u8], other_prefix: &str) {
+    let each_has = |bytes| (0..3).all(|it| !places(&database(members, it), bytes).is_empty());
+    eventually("each has it", async || each_has(bytes)).await;
+    let other = StoreArgs { store_prefix: other_prefix.repeat(200), ..members.args() };
+    let other = Store::connect(&other).await.unwrap();
+    eventually("the first read writes", async || other.revision().await.is_ok()).await;
+    eventually("each has that", async || each_has(other_prefix.as_bytes())).await;
+}
+
+fn database(members: &Members, member: usize) -> PathBuf {
+    members.path(&format!("data-{member}/etcd/member/snap/db"))
+}
+
+fn places(database: &Path, bytes: &[u8]) -> Vec<usize> {
+    let all = fs::read(database).unwrap();
+    all.windows(bytes.len()).enumerate().filter(|(_, it)| *it == bytes).map(|(at, _)| at).collect()
+}
+
+/// Changes the last byte of `bytes`, wherever the member's database has them.
+fn damage(members: &Members, member: usize, bytes: &[u8]) {
+    let path = database(members, member);
+    let (file, last) = (fs::File::options().write(true).open(&path).unwrap(), bytes.len() - 1);
+    for at in places(&path, bytes) {
+        file.write_all_at(&[bytes[last] ^ 1], (at + last) as u64).unwrap();
+    }
+}
+
+fn flip_a_byte(members: &Members, member: usize) {
+    damage(members, member, &[1; 500]);
+}
+
+/// The record, as the first answer of B itself has it.
+async fn record_from_b(members: &Members) -> Vec<u8> {
+    let (store, mut tenants) = (members.client_of(B).await, Vec::new());
+    eventually("B answers", async || store.snapshot().await.map(|it| tenants = it.tenants).is_ok())
+        .await;
+    tenants[0].records[0].1.clone().unwrap().meta
+}
+
+#[tokio::test]
+async fn a_database_that_is_damaged_at_a_restart_is_never_read() {
+    let (mut members, _) = with_a_record().await;
+    members.kill(B);
+    flip_a_byte(&members, B);
+    members.start(B);
+    assert_eq!(record_from_b(&members).await, [1; 500]);
+    assert!(members.log(B).contains(REJOINED));
+}
+
+#[tokio::test]
+async fn a_database_that_is_damaged_in_a_power_failure_is_never_read() {
+    let (mut members, mut writer) = with_a_record().await;
+    // C lags, so A and B start first, and disagree until it has come.
+    members.power_off(C);
+    writer.record_bytes = 8;
+    writer.save(1).await;
+    [A, B].into_iter().for_each(|member| members.power_off(member));
+    flip_a_byte(&members, B);
+    (0..3).for_each(|member| members.start(member));
+    assert_eq!(record_from_b(&members).await, [1; 500]);
+    members.serving(&[A, B, C]).await;
+    writer.check().await;
+}
+
+#[tokio::test]
+async fn a_database_that_is_damaged_while_it_serves_is_replaced() {
+    let (members, _) = with_a_record().await;
+    flip_a_byte(&members, B);
+    members.says(B, REJOINED).await;
+    assert_eq!(record_from_b(&members).await, [1; 500]);
+}
+
+#[tokio::test]
+async fn a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found() {
+    let (members, mut writer) = with_a_record().await;
+    // etcd answers for its latest write from memory.
+    writer.record_bytes = 8;
+    writer.save(1).await;
+    let leader = members.leader().await;
+    members.signal_supervisor(leader, Signal::STOP);
+    // A new client asks whoever answers first, and the leader from then on.
+    let store = members.client().await;
+    for _ in 0..20 {
+        flip_a_byte(&members, leader);
+        let snapshot = store.snapshot().await.unwrap();
+        assert_eq!(snapshot.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]);
+    }
+}
+
+/// Keeps every supervisor from finding the damage, or writing anything.
+async fn freeze_supervisors(members: &Members) {
+    for member in 0..3 {
+        members.says(member, "serving").await;
+    }
+    (0..3).for_each(|member| members.signal_supervisor(member, Signal::STOP));
+}
+
+#[tokio::test]
+async fn a_reader_that_reaches_one_member_does_not_believe_a_damaged_record() {
+    let (members, _) = with_a_record().await;
+    freeze_supervisors(&members).await;
+    let store = members.client_of(B).await;
+    eventually("the damage is noticed", async || {
+        flip_a_byte(&members, B);
+        match store.snapshot().await {
+            Ok(all) => assert_eq!(all.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]),
+            Err(error) => return error.to_string().contains("damaged"),
+        }
+        false
+    })
+    .await;
+}
+
+/// The next epoch is empty on every member, so two of them would agree on that.
+#[tokio::test]
+async fn a_damaged_epoch_key_does_not_make_the_store_look_empty() {
+    let (members, _) = with_a_record().await;
+    freeze_supervisors(&members).await;
+    let leader = members.leader().await;
+    let (store, own) = (members.client().await, members.client_of(leader).await);
+    eventually("the leader reads the damage", async || {
+        // etcd's KeyValue: two puts, and the value "0".
+        damage(&members, leader, b"\x20\x02\x2a\x010");
+        own.revision().await.is_ok_and(|it| it.epoch().0 == 1)
+    })
+    .await;
+    for _ in 0..3 {
+        if let Ok(all) = store.snapshot().await {
+            assert_eq!(all.tenants.len(), 1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_reaches_one_member_does_not_believe_a_damaged_global_key() {
+    let (members, writer) = with_a_record().await;
+    let globals = vec![("claim".into(), Some(b"a value of its own".to_vec()))];
+    let write = Transaction { globals, ..Transaction::default() };
+    let is_saved = async || matches!(writer.store.commit(&write).await, Outcome::Saved(_));
+    eventually("it is saved", is_saved).await;
+    await_on_disk(&members, b"a value of its own", "/second/").await;
+    freeze_supervisors(&members).await;
+    let store = members.client_of(B).await;
+    let mut is_believed = false;
+    eventually("B reads the damage", async || {
+        damage(&members, B, b"a value of its own");
+        match store.snapshot().await {
+            Ok(all) => is_believed = all.globals[0].1 != b"a value of its own",
+            Err(error) => return error.to_string().contains("damaged"),
+        }
+        is_believed
+    })
+    .await;
+    expect_failure("S13", || assert!(!is_believed));
+}
+
+/// A member that lags is sent its leader's database, damage and all. The same byte is changed on two here.
+#[tokio::test]
+async fn damage_that_was_copied_does_not_outvote_the_sound_member() {
+    let (members, _) = with_a_record().await;
+    freeze_supervisors(&members).await;
+    [A, C].into_iter().for_each(|member| flip_a_byte(&members, member));
+    members.signal_supervisor(B, Signal::CONT);
+    eventually("B has compared", async || members.log(B).contains("is damaged")).await;
+    assert!(!members.log(B).contains("so it is damaged"), "the sound database was given up");
+    members.signal_supervisor(A, Signal::CONT);
+    members.says(A, "so it is damaged").await;
+    assert_eq!(record_from_b(&members).await, [1; 500]);
+}

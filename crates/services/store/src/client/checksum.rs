@@ -1,0 +1,86 @@
+//! A checksum in each head and record, so that a damaged one is known without a second member.
+//!
+//! Release 0.1.0 refuses a record with a field that it does not know. But of a field that occurs more than
+//! once, protobuf keeps the last. So the checksum goes first, under the number of an existing field, and
+//! a zero under the same number cancels it:
+//!
+//! ```text
+//! format, tag, CRC-32C as a varint of five bytes, tag, 0, the rest
+//! ```
+//!
+//! It covers the key and the rest. What 0.1.0 wrote never repeats a field, and so has no checksum. Nor has
+//! a global key, as guards compare its bytes.
+
+use meshgate_model::{DecodeError, STORE_FORMAT};
+
+use crate::etcd::kv::KeyValue;
+
+/// The tags of `Head::version` and `Record::written`.
+pub(super) const IN_HEAD: u8 = 1 << 3;
+pub(super) const IN_RECORD: u8 = 3 << 3;
+
+const MORE: u8 = 0x80;
+
+/// `stored` begins with its format.
+pub(super) fn seal(key: &[u8], tag: u8, stored: &[u8]) -> Vec<u8> {
+    let (format, rest) = stored.split_at(1);
+    [format, &[tag], &sum(key, rest), &[tag, 0], rest].concat()
+}
+
+/// Passes an entry that has no checksum.
+pub(crate) fn verify(entry: &KeyValue) -> Result<(), DecodeError> {
+    let Some(([STORE_FORMAT, tag, found @ .., again, 0], rest)) =
+        entry.value.split_first_chunk::<9>()
+    else {
+        return Ok(());
+    };
+    let is_varint = found.iter().position(|&byte| byte < MORE) == Some(4);
+    let is_sealed = is_varint && tag == again && [IN_HEAD, IN_RECORD].contains(tag);
+    if is_sealed && *found != sum(&entry.key, rest) { Err(DecodeError::Damaged) } else { Ok(()) }
+}
+
+fn sum(key: &[u8], rest: &[u8]) -> [u8; 5] {
+    let crc = crc32c::crc32c_append(crc32c::crc32c(key), rest);
+    let [a, b, c, d, last] = [0, 7, 14, 21, 28].map(|shift| (crc >> shift) as u8);
+    // The last byte is never zero, as in the shortest form of a number.
+    [a | MORE, b | MORE, c | MORE, d | MORE, last | 0x10]
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Head, Record, Version, decode_stored, encode_stored};
+
+    use super::*;
+
+    fn entry(key: &'static str, value: Vec<u8>) -> KeyValue {
+        KeyValue { key: key.into(), value: value.into(), ..KeyValue::default() }
+    }
+
+    #[test]
+    fn a_reader_that_knows_no_checksum_reads_the_same() {
+        for version in [Version(0), Version(1 << 30)] {
+            let head = Head { version, project: "p".into(), ..Head::default() };
+            assert_eq!(
+                decode_stored(&seal(b"k", IN_HEAD, &encode_stored(&head))),
+                Ok(head.clone())
+            );
+            assert_eq!(verify(&entry("k", encode_stored(&head))), Ok(()));
+            let record = Record { written: version, ..Record::default() };
+            assert_eq!(decode_stored(&seal(b"k", IN_RECORD, &encode_stored(&record))), Ok(record));
+        }
+    }
+
+    #[test]
+    fn no_changed_bit_gives_another_record() {
+        let record = Record { meta: b"a name".to_vec(), written: Version(7), object: None };
+        let sealed = seal(b"k", IN_RECORD, &encode_stored(&record));
+        assert_eq!(verify(&entry("k", sealed.clone())), Ok(()));
+        assert!(verify(&entry("l", sealed.clone())).is_err());
+        for bit in 0..sealed.len() * 8 {
+            let mut value = sealed.clone();
+            value[bit / 8] ^= 1 << (bit % 8);
+            let read = verify(&entry("k", value.clone())).and_then(|()| decode_stored(&value));
+            assert!(read.is_err() || read == Ok(record.clone()), "bit {bit}");
+        }
+    }
+}
