@@ -22,6 +22,4 @@ And a range that is kept after a restore does not count as a grant, although its
 
 Two gave a wrong answer, which [P8](P8-restore-erases-a-move.md) has. Three excuses for prepared moves were removed afterwards. In the one traced seed with two routers, a VM asked in vain for more ports.
 
-After those fixes, 42,500 more seeds gave one wrong answer, which is **open**: 5000000602065, `early-reuse`. A gateway rebooted on an old disk
-while the other was in a crash loop, and entered service with a NAT range that had passed to another VM of the same tenant. Relays had just
-answered its probes with a newer revision. The cause is not traced further.
+After those fixes, 42,500 more seeds gave one wrong answer, which is [C20](C20-old-disk-with-a-reused-range.md).

@@ -36,8 +36,8 @@ pub enum Trust {
 pub struct Revocations {
     /// How far its own config has got.
     pub revision: Revision,
-    /// Public addresses that were given up by this revision may have new owners. Every enrolled gateway
-    /// has had it on disk, or else a restore began with it. So a gateway that lacks it must carry nothing.
+    /// Addresses and NAT ranges that were given up by this revision may have new owners. Every enrolled
+    /// gateway has had it on disk, or else a restore began with it. So a gateway that lacks it must carry nothing.
     pub released: Revision,
     /// For each of these tenants, the last version that may have taken a permission away.
     pub revoked: Vec<(TenantId, Version)>,

@@ -41,13 +41,15 @@ pub(super) struct Addresses<'a> {
     pool: PublicPool,
     edits: OrdMap<Ipv4Addr, Claim>,
     relied_on_disuse: Cell<bool>,
+    has_cleared_ranges: Cell<bool>,
 }
 
 impl<'a> Addresses<'a> {
     /// For the change that takes `tenant` to `version`.
     pub fn new(context: RequestContext<'a>, tenant: TenantId, version: Version) -> Self {
         let (pool, edits) = (context.view.pool.clone(), OrdMap::new());
-        Self { context, tenant, version, pool, edits, relied_on_disuse: Cell::new(false) }
+        let (relied_on_disuse, has_cleared_ranges) = Default::default();
+        Self { context, tenant, version, pool, edits, relied_on_disuse, has_cleared_ranges }
     }
 
     /// Adds the writes, and guards on all that was assumed. Returns what it wrote.
@@ -63,9 +65,11 @@ impl<'a> Addresses<'a> {
             }
         }
         // With a short hold-down, the upkeep may not have recorded the release yet.
-        let passed = view.hold_downs.addresses.passed.revision;
         let was_anothers = |address: &Ipv4Addr| matches!(view.pool.get(*address), Some(Claim::Released(by, _)) if *by != self.tenant);
-        if view.released < passed && self.edits.keys().any(was_anothers) {
+        let addresses = self.edits.keys().any(was_anothers).then_some(&view.hold_downs.addresses);
+        let ranges = self.has_cleared_ranges.get().then_some(&view.hold_downs.ranges);
+        let passed = addresses.into_iter().chain(ranges).map(|it| it.passed.revision).max();
+        if let Some(passed) = passed.filter(|&passed| view.released < passed) {
             transaction.globals.push(GlobalKey::Released.holding(Some(&passed)));
         }
         if took_any {
@@ -212,7 +216,9 @@ impl Claims for Addresses<'_> {
     }
 
     fn is_cleared(&self, released: Version) -> bool {
-        self.context.view.hold_downs.ranges.passed.covers(self.tenant, released)
+        let is_cleared = self.context.view.hold_downs.ranges.passed.covers(self.tenant, released);
+        self.has_cleared_ranges.update(|has| has || is_cleared);
+        is_cleared
     }
 
     fn range_sizes(&self) -> RangeSizes {
