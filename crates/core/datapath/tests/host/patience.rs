@@ -174,3 +174,89 @@ fn a_host_that_has_served_the_guest_before_its_reboot_takes_no_older_table() {
         assert_eq!(seen_as(&mut world, vm, &all[0].request), None, "{gateways_lose}");
     }
 }
+
+/// The backup's host would translate them, and the table that goes on would lack those flows.
+#[test]
+fn frames_that_follow_a_restore_open_no_flow_on_the_backups_host() {
+    let (mut world, vm, _) = talking();
+    let backup = world.cloud.clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    restore(&mut world, &backup);
+    world.wait(600);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let first = seen_as(&mut world, vm, &request);
+    world.wait(2_000);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.plug(vm, 1, false);
+    world.wait(2_000);
+    let later = seen_as(&mut world, vm, &request).unwrap();
+    assert!(first.is_none_or(|it| it == later), "{later} was {first:?}");
+}
+
+/// Its last frame on host 1 waits in a socket, and the agent is paused just after it has read the binding.
+#[test]
+fn a_frame_from_a_backlog_does_not_show_that_a_guest_has_stayed() {
+    for (pause, names_run) in [(0, false), (200, false), (20_000, false), (0, true)] {
+        let (mut world, vm, all) = talking();
+        let backup = world.cloud.clone();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        resume(&mut world, vm, 1, 1);
+        restore(&mut world, &backup);
+        if names_run {
+            world.restart(1, Disk::Kept);
+            world.begin_run(vm, 1, false);
+        }
+        let sent_at = world.now;
+        world.cloud.runs_on.insert(vm, 0);
+        world.plug(vm, 2, false);
+        world.wait(100);
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.hosts[1].pause();
+        world.wait(pause);
+        world.hosts[1].resume(world.now);
+        world.waited = world.now - sent_at;
+        world.inject(vm, &all[1].request.bytes());
+        world.waited = Default::default();
+        world.hosts[1].runs.clear();
+        resume(&mut world, vm, 1, 2);
+        assert!(world.client_speaks(&stream), "{pause} {names_run}");
+    }
+}
+
+/// No device is attached afresh here, so only its frames can show that it has stayed.
+#[test]
+fn an_emulated_vm_outlasts_a_restore_that_erases_its_move() {
+    let (mut world, vm, all) = talking();
+    let backup = world.cloud.clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.begin_run(vm, 2, false);
+    world.send_rarp(vm);
+    world.wait(2_000);
+    restore(&mut world, &backup);
+    world.wait(2_000);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(200);
+    assert!(all.iter().all(|it| world.client_speaks(it) && world.works(it)));
+}
+
+/// It is moved on from host 1 while the store has it on host 0, and falls back to its device.
+#[test]
+fn a_guest_that_has_fallen_back_since_a_restore_keeps_its_translation() {
+    let (mut world, vm, _) = talking();
+    let backup = world.cloud.clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    restore(&mut world, &backup);
+    world.wait(2_000);
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    world.wait(100);
+    resume(&mut world, vm, 2, 1);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.plug(vm, 1, false);
+    world.wait(2_000);
+    assert!(world.client_speaks(&stream));
+}

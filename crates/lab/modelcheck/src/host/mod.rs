@@ -200,9 +200,11 @@ impl Host {
     fn adopt_orphan(&mut self, cx: &Context) {
         let Some(stay) = self.own.stay.filter(|_| self.is_orphan_bound(cx)) else { return };
         let generation = cx.config.binding().generation;
+        let mut others = cx.config.bindings.iter().filter(|it| it.host != cx.me);
+        let has_stayed = others.all(|it| it.generation.epoch() < cx.config.epoch);
         if !cx.setup.has(Rule::SameDevice) {
             self.own.stay = Some(Stay { generation, device: self.attachment.device, ..stay });
-        } else if stay.device == self.attachment.device && stay.handed_to.is_none() {
+        } else if has_stayed && stay.device == self.attachment.device && stay.handed_to.is_none() {
             self.own.stay = Some(Stay { generation, ..stay });
         } else {
             self.begin_stay(generation, cx);
