@@ -196,3 +196,25 @@ fn tcp_in_a_guests_tunnel_is_cut_by_its_inner_header() {
         assert_eq!(pieces, (0..).zip(data.chunks(1_000)).map(piece).collect::<Vec<_>>());
     }
 }
+
+#[test]
+fn no_damage_to_a_guests_tunnel_makes_a_panic_or_a_longer_piece() {
+    let mut random = meshgate_model::SplitMix::new(11);
+    let (mut below, mut pieces) = (move |limit: usize| random.next_u64() as usize % limit, 0);
+    for round in 0..50_000 {
+        let (is_ipv6, gso, tcp_at) = [(false, 1, 70), (true, 4, 90)][round % 2];
+        let tcp_at = if below(4) == 0 { below(300) } else { tcp_at };
+        let words = [0, below(40) as u16, tcp_at as u16, 16].map(u16::to_ne_bytes);
+        let packet = in_vxlan(&[0x45; 120][..below(120)], 0, 0, is_ipv6);
+        let mut read = [&[1, gso], words.as_flattened(), &packet].concat();
+        for _ in 0..below(4) {
+            let at = below(read.len());
+            read[at] = below(256) as u8;
+        }
+        let _ = expand(&mut read, Framing::Ip, &mut Vec::new(), |one| {
+            pieces += 1;
+            assert!(one.len() <= packet.len());
+        });
+    }
+    assert!(pieces > 50_000, "{pieces}");
+}
