@@ -8,12 +8,12 @@
 the rules. A tenant that came from a 0.1.0 relay is sent again first. Dropping all that a stale host sends would have been simpler, and would break promise 5.
 
 At first a gateway, which keeps no flows, passed an open TCP connection on a floating IP if a rule allowed either direction, and everything on a forwarded port. With the default egress rule, deleting an
-ingress rule thus ended nothing. Now the host marks who opened the flow, and a forward is judged by its private port.
+ingress rule thus ended nothing. Now the host marks who opened the flow, and a forward is judged by its private port. A receiving host also refuses a source address that the stale sender has lost.
 
 **What is left.** A host of release 0.1.0 sets no mark.
-Routes and source addresses are still the sender's own business.
+Routes are still the sender's own business.
 
-**Test.** `witnesses::a_host_that_has_a_deletion_*`, `nor_the_answers_*`, `a_gateway_that_has_a_deletion_*`, `a_gateway_ends_a_stale_hosts_answers_*`, `and_its_calls_by_*`, `revocations::a_gateway_whose_log_is_from_an_older_relay_*`.
+**Test.** `witnesses::a_host_that_has_a_deletion_*`, `nor_the_answers_*`, `a_gateway_that_has_a_deletion_*`, `a_gateway_ends_a_stale_hosts_answers_*`, `and_its_calls_by_*`, `a_host_delivers_nothing_from_an_address_pair_*`, `revocations::a_gateway_whose_log_is_from_an_older_relay_*`.
 
 **Cost.** Gateways hold and log every tenant's rules. A current sender's packet costs one comparison on a host, and one look-up on a gateway.
 A port without port security keeps no flows, so a stale sender's answers to it are judged as calls, unless they are a SYN-ACK or an echo reply.

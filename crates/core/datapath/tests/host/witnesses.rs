@@ -2,8 +2,8 @@
 
 use meshgate_datapath::DropReason;
 use meshgate_model::{
-    Direction, Epoch, Forward, Id, Keyring, Object, ObjectRef, Revision, Revocations, Rule, Secret,
-    TenantId, Trust, Version,
+    AddressPair, Direction, Epoch, Forward, Id, Keyring, Object, ObjectRef, Revision, Revocations,
+    Rule, Secret, TenantId, Trust, Version,
 };
 
 use crate::world::*;
@@ -515,4 +515,21 @@ fn and_its_calls_by_a_deleted_egress_rule_although_ingress_is_open() {
     let revoked = delete_gate(&mut world);
     tell(&mut world, HOSTS..HOSTS + 2, &revoked_at(revoked));
     assert_eq!(open.map(|it| world.client_speaks(&it)), [false, true]);
+}
+
+#[test]
+fn a_host_delivers_nothing_from_an_address_pair_that_the_stale_sender_has_lost() {
+    let mut world = World::new();
+    let (stale, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let pair = AddressPair { cidr: net("10.0.0.200/32"), mac: world.cloud.read(stale).mac };
+    world.edit(|cloud| cloud.port(stale).address_pairs.push(pair));
+    let sends_as = |world: &mut World, source| {
+        let mut packet = world.packet(stale, "10.0.0.6:7", Kind::Udp);
+        packet.from.set_ip(ip(source));
+        world.send(stale, &packet).is_some()
+    };
+    assert!(sends_as(&mut world, "10.0.0.200"));
+    world.cut(0, true);
+    world.edit(|cloud| cloud.port(stale).address_pairs.clear());
+    assert_eq!(["10.0.0.200", "10.0.0.5"].map(|it| sends_as(&mut world, it)), [false, true]);
 }
