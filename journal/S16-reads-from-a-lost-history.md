@@ -7,6 +7,7 @@
 **Fix.** A read fails if the store is behind what the feed has seen. A server that notices *closes* the store, in the epoch key, so that all others stop too, also after a restart. If all servers have restarted, the agents show it: most of them, or five, are believed, so that a stolen one cannot stop the API. An operator then restores, or runs `meshgate new-epoch`.
 At first a restarted server answered, and took writes, until the agents had reconnected: 27 wrong reads and 3 writes in one run. Such writes can also hide the loss.
 So it now hears most agents, or five, and its relays ([O20](O20-relays-outlive-a-rollback.md)) before it does either, for 4 s at most. Agents whose enrolment was lost too now count; one of them could fill a relay's list of five, so that the store was never closed.
+An agent that a relay has once found ahead stays refused and named. It used to be served, with its lost changes, as soon as new writes had used its numbers again.
 
 **Still open.** If no relay or agent that knows better is heard in those 4 s, the server opens. It then has the same store, and hears the same, as after a power cut that left the fleet dark. The store is closed when they come, unless its revision has passed theirs by then; an agent can then keep a lost change.
 

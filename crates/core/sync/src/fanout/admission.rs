@@ -112,7 +112,7 @@ impl Fanout {
             return self.refuse(stream, RETIRED);
         }
         self.note_if_ahead(stream, now);
-        let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
+        let Some(subscriber) = self.subscribers.get(&stream) else { return };
         if self.catalog.has_erased(&subscriber.name, subscriber.floor) {
             self.erased.retain(|_, at| now < *at + ERASED_LIFE);
             if self.erased.len() < MAX_ERASED || self.erased.contains_key(&subscriber.name) {
@@ -131,11 +131,12 @@ impl Fanout {
         if self.catalog.revision < subscriber.floor || awaits_leader {
             return;
         }
-        if Self::is_of_another_life(&self.catalog, subscriber) {
+        if self.is_of_another_life(subscriber) {
             let why = "holds config that this store never had; restore the store, run \
                        `meshgate new-epoch`, or empty the agent's --dir";
             return self.refuse(stream, why);
         }
+        let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
         subscriber.identity = Some((host, role));
         let backlog = Backlog { after: subscriber.floor, since: now };
         if let Some(earlier) = self.stream_of(host) {

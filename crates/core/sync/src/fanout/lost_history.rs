@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use meshgate_model::{Epoch, Receipt, TenantId};
+use meshgate_model::{Epoch, Receipt, Revision, TenantId};
 use meshgate_wire::{stream::MAX_AGENTS_AHEAD, tunnel::Escrow};
 
 use super::{Fanout, StreamId, catalog::Catalog, subscriber::Subscriber};
-use crate::timing::Now;
+use crate::timing::{Now, is_stale};
 
 /// For how long an agent that is ahead is named, after it was last seen.
 const AHEAD_LIFE: Duration = Duration::from_secs(30);
@@ -23,6 +23,9 @@ const MAX_RETURNED_BYTES: usize = 1 << 20;
 #[derive(Debug, Default)]
 pub(super) struct LostHistory {
     ahead: BTreeMap<String, (Epoch, Now)>,
+    /// The revision of each enrolled agent that has been found ahead. The store's numbers will pass it, but
+    /// what it holds stays lost.
+    lost_at: BTreeMap<String, Revision>,
     /// The streams with receipts that the store lacks, and the key that those were found genuine under.
     returning: BTreeMap<StreamId, Option<Escrow>>,
     next_try: Now,
@@ -30,11 +33,13 @@ pub(super) struct LostHistory {
 
 impl Fanout {
     /// Whether an agent's versions come from another life of the store than this one's, in the same epoch.
-    pub(super) fn is_of_another_life(catalog: &Catalog, subscriber: &Subscriber) -> bool {
+    pub(super) fn is_of_another_life(&self, subscriber: &Subscriber) -> bool {
+        let catalog = &self.catalog;
         let known = |id| catalog.tenants.get(id).map(|tenant| tenant.version);
         let epoch = subscriber.held.get(&TenantId::FLEET).map(|version| version.epoch());
         let is_marked = subscriber.mark != 0 && epoch == Some(catalog.revision.epoch());
         (is_marked && subscriber.mark != catalog.mark)
+            || self.lost.lost_at.get(&subscriber.name) == Some(&subscriber.floor)
             || subscriber.held.iter().any(|(id, held)| known(id).is_some_and(|known| known < *held))
     }
 
@@ -46,8 +51,13 @@ impl Fanout {
             // Otherwise this relay may only be behind.
             self.fresh_at > Some(subscriber.opened)
         } else {
-            Self::is_of_another_life(&self.catalog, subscriber)
+            self.is_of_another_life(subscriber)
         };
+        let is_known = self.catalog.enrolled(&subscriber.name).is_some();
+        let is_sure = is_ahead && !is_stale(self.stale_ms(now));
+        if is_sure && is_known && subscriber.floor > Revision::ZERO {
+            self.lost.lost_at.insert(subscriber.name.clone(), subscriber.floor);
+        }
         let ahead = &mut self.lost.ahead;
         ahead.retain(|_, (_, seen)| now < *seen + AHEAD_LIFE);
         let has_room = ahead.len() < MAX_AGENTS_AHEAD || ahead.contains_key(&subscriber.name);

@@ -30,6 +30,23 @@ fn an_agent_of_another_life_of_the_store_is_refused_and_named_although_its_numbe
 }
 
 #[test]
+fn an_agent_that_was_found_ahead_is_not_served_once_new_writes_have_used_its_numbers_again() {
+    let rig = &mut Rig::new(2);
+    let before = (rig.store.clone(), rig.versions.clone(), rig.revision);
+    put_keyring(rig, Keyring { made_at: 1, ..Keyring::default() });
+    (rig.store, rig.versions, rig.revision) = before;
+    rig.restart_relay();
+    rig.connect(2);
+    rig.pass(400);
+    put_keyring(rig, Keyring { made_at: 2, ..Keyring::default() });
+    rig.pass(60_000);
+    rig.connect(2);
+    rig.pass(400);
+    assert!(rig.agents[&2].refused);
+    assert_eq!(ahead(rig), [("2".into(), Epoch(0))]);
+}
+
+#[test]
 fn agents_show_that_an_empty_store_was_wiped() {
     let rig = &mut Rig::new(2);
     (rig.store, rig.revision) = (Default::default(), Revision(2));
