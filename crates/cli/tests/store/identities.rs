@@ -113,20 +113,27 @@ async fn a_learner_that_got_its_old_identity_from_a_stale_member_is_replaced_aga
     writer.check().await;
 }
 
-/// On that disk A is the only voter, so it would elect itself beside the others' leader.
-#[tokio::test]
-async fn a_snapshot_from_when_a_member_ran_alone_founds_no_second_store() {
-    let mut members = Members::started(3).await;
-    (0..3).for_each(|member| members.power_off(member));
+/// Rebuilds a stopped store from A, and saves one write there.
+async fn start_alone(members: &mut Members) -> Writer {
+    members.power_off(A);
     members.start(A);
     members.says(A, "force-start").await;
     assert!(members.vouch(A, &["--alone"]).await.status.success());
     let is_over = |name| !members.path("data-0").join(name).exists();
     members.says(A, "serving").await;
     eventually("A settles", async || is_over("forced-alone") && is_over("etcd/member/alone")).await;
-    let mut writer = Writer::new(&members).await;
+    let mut writer = Writer::new(members).await;
     writer.basis = writer.store.snapshot().await.unwrap().revision;
     writer.save(1).await;
+    writer
+}
+
+/// On that disk A is the only voter, so it would elect itself beside the others' leader.
+#[tokio::test]
+async fn a_snapshot_from_when_a_member_ran_alone_founds_no_second_store() {
+    let mut members = Members::started(3).await;
+    [B, C].into_iter().for_each(|member| members.power_off(member));
+    let mut writer = start_alone(&mut members).await;
     members.copy_disk(A);
     members.start_all().await;
     members.power_off(A);
@@ -137,5 +144,23 @@ async fn a_snapshot_from_when_a_member_ran_alone_founds_no_second_store() {
     assert!(members.log(A).contains("starting etcd as a learner"));
     members.serving(&[A, B, C]).await;
     members.kill(B);
+    writer.check().await;
+}
+
+#[tokio::test]
+async fn members_that_were_given_up_do_not_replace_the_one_that_went_on_alone() {
+    let mut members = Members::started(3).await;
+    members.kill_all();
+    let writer = start_alone(&mut members).await;
+    members.power_off(A);
+    members.start(B);
+    members.start(C);
+    members.serving(&[B, C]).await;
+    members.start(A);
+    members.says(A, "starting etcd").await;
+    assert!(members.log(A).contains("starting etcd on its disk"));
+    members.says(B, "starting etcd as a learner").await;
+    members.says(C, "starting etcd as a learner").await;
+    members.serving(&[A, B, C]).await;
     writer.check().await;
 }

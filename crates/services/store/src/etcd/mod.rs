@@ -31,4 +31,6 @@ pub(crate) struct Header {
     pub member_id: u64,
     #[prost(uint64, tag = "3")]
     pub revision: u64,
+    #[prost(uint64, tag = "4")]
+    pub term: u64,
 }

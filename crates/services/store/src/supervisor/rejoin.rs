@@ -97,7 +97,9 @@ pub(super) fn may_resume(supervisor: &Supervisor, majority: &Majority) -> bool {
     let mut data = supervisor.data.lock();
     let Disk::Voter(log) = data.inspect() else { return false };
     let has_vote = majority.listing_of(supervisor, &log).is_some_and(|it| !it.is_learner);
-    has_vote && data.looks_original() && !data.must_start_alone() && !data.has_few_voters()
+    // A majority at a lower term is one that `force-start --alone` dropped, and must give way.
+    let is_outgrown = data.has_few_voters() && log.term <= majority.list.header.term;
+    has_vote && data.looks_original() && !data.must_start_alone() && !is_outgrown
 }
 
 /// Lets the member keep its disk and its vote, so that the store is never a voter short.

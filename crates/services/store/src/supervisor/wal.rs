@@ -19,6 +19,9 @@ const SEGMENTS_READ_AT_START: usize = 2;
 /// Above any record that etcd's request limit allows.
 const MAX_RECORD_BYTES: u64 = 256 << 20;
 
+/// More terms than the members that a forced start drops will ever get through without it.
+const ALONE_TERM_LEAD: u64 = 1 << 20;
+
 const FIRST_SEGMENT: &str = "0000000000000000-0000000000000000.wal";
 
 const METADATA: u64 = 1;
@@ -113,15 +116,17 @@ impl Wal {
         Ok(header == [0; 8])
     }
 
-    /// Notes in the log that all its entries are committed. etcd must not be running. A frame that
-    /// does not check out is cut off with all that follows, after a copy to `backup`.
+    /// Notes in the log that all its entries are committed, and raises its term far above the others'.
+    /// etcd must not be running. A frame that does not check out is cut off with all that follows,
+    /// after a copy to `backup`.
     pub fn commit_all(&mut self, backup: &Path) -> io::Result<()> {
         self.catch_up()?;
         let path = self.path(&self.mark);
         if !self.ends_cleanly()? {
             fs::copy(&path, backup)?;
         }
-        let state = HardState { term: self.log.term, vote: self.vote, commit: self.log.last.index };
+        let term = self.log.term + ALONE_TERM_LEAD;
+        let state = HardState { term, vote: self.vote, commit: self.log.last.index };
         let file = File::options().write(true).open(path)?;
         file.set_len(self.mark.offset)?;
         let mut crc = self.crc;
