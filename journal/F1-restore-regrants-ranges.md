@@ -21,7 +21,8 @@ At first it only granted from the top, and a gateway that had lately fallen behi
 Such a gateway now doubts only the backup's ranges. It can then miss a VM that came and went unseen, if the API servers have
 restarted too and that VM's ports were the highest free ones.
 
-A second look found three gaps: [N20](N20-rest-ends-early.md), [N21](N21-forwards-do-not-rest.md), and ports on a router behind static
+A second look found four gaps: [N20](N20-rest-ends-early.md), [N21](N21-forwards-do-not-rest.md),
+[N27](N27-behind-until-the-restore.md), and ports on a router behind static
 routes, which were not given back (`after_a_restore_a_vm_gets_back_its_ports_on_a_router_behind_static_routes`).
 [N24](N24-unseen-vm.md) and [N26](N26-backup-has-the-ports.md) are open.
 

@@ -67,8 +67,9 @@ impl PortsNote {
             || self.doubted.binary_search(&owner.tenant).is_err()
     }
 
-    pub fn stop_doubting(&mut self) {
-        self.doubted.clear();
+    /// `tenants` are in order. Returns those that were doubted before.
+    pub fn replace_doubted(&mut self, tenants: Vec<TenantId>) -> Vec<TenantId> {
+        std::mem::replace(&mut self.doubted, tenants)
     }
 }
 
@@ -125,6 +126,11 @@ impl PortRest {
         self.first_seen.entry(tenant).or_insert(now);
     }
 
+    /// In order, all that it has heard of.
+    pub fn tenants(&self) -> Vec<TenantId> {
+        self.first_seen.keys().copied().collect()
+    }
+
     pub fn release(&mut self, claim: Claim, owner: ObjectRef, now: Time) {
         if let Some(released) = use_of((claim, owner)) {
             self.releases.note(released, now);
@@ -165,14 +171,8 @@ impl PortRest {
 
     /// Empties the note once the rest is over. Returns whether that has changed it.
     pub fn expire(&mut self, note: &mut PortsNote, now: Time) -> bool {
-        if self.ends.is_none_or(|ends| now < ends) {
-            return false;
-        }
-        if now < self.rested_at {
-            return !std::mem::take(&mut note.doubted).is_empty();
-        }
-        self.ends = None;
-        std::mem::take(note) != PortsNote::default()
+        self.ends.take_if(|ends| (*ends).max(self.rested_at) <= now).is_some()
+            && std::mem::take(note) != PortsNote::default()
     }
 }
 
