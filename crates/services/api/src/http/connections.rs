@@ -29,12 +29,20 @@ const MIN_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 const BUSY_TIME: Duration = Duration::from_secs(1);
 /// An ordinary request holds less than this, and counts once.
 const BYTES_PER_WEIGHT: usize = 8 << 10;
+/// The part of the load that is for callers who have yet to log in. An evacuation opens thousands of connections at once.
+const MAX_STRANGERS_LOAD: usize = 8192;
+/// What each further request on a stranger's connection adds to that, for its task.
+const TASK_WEIGHT: usize = 4;
 const SWEEP_TIME: Duration = Duration::from_secs(1);
 
 pub struct Connections {
     open: Mutex<HashMap<u64, Arc<Connection>>>,
     /// Each connection counts once, or by the weights of its requests if those come to more.
     load: AtomicUsize,
+    /// The part of it that has no owner.
+    strangers_load: AtomicUsize,
+    /// What strangers' closed connections still hold, until their tasks have run.
+    lingering_load: AtomicUsize,
     max_load: usize,
     reply_time: Duration,
     last_id: AtomicU64,
@@ -45,6 +53,7 @@ pub struct Connections {
 pub struct Connection {
     pub peer: IpAddr,
     id: u64,
+    opened: Instant,
     all: Arc<Connections>,
     state: Mutex<State>,
     news: Notify,
@@ -57,6 +66,8 @@ struct State {
     requests: BTreeMap<u64, Option<Instant>>,
     /// The sum of their weights.
     weight: usize,
+    /// How many bytes its TLS and HTTP can hold, outside of any request.
+    buffered: usize,
     idle_until: Instant,
     busy_until: Option<Instant>,
     is_closed: bool,
@@ -65,6 +76,24 @@ struct State {
 impl State {
     fn load(&self) -> usize {
         if self.is_closed { 0 } else { self.weight.max(1) }
+    }
+
+    /// What it holds for a stranger, in weights.
+    fn held(&self) -> usize {
+        let tasks = self.requests.len().saturating_sub(1) * TASK_WEIGHT;
+        if self.owner.is_some() {
+            0
+        } else {
+            self.weight + tasks + self.buffered / BYTES_PER_WEIGHT
+        }
+    }
+
+    fn strangers_load(&self) -> usize {
+        if self.is_closed || self.owner.is_some() { 0 } else { self.held().max(1) }
+    }
+
+    fn lingering_load(&self) -> usize {
+        if self.is_closed { self.held() } else { 0 }
     }
 
     fn is_overdue(&self, now: Instant) -> bool {
@@ -91,6 +120,8 @@ impl Connections {
         Arc::new(Self {
             open: Mutex::default(),
             load: AtomicUsize::default(),
+            strangers_load: AtomicUsize::default(),
+            lingering_load: AtomicUsize::default(),
             max_load,
             reply_time,
             last_id: AtomicU64::default(),
@@ -102,19 +133,28 @@ impl Connections {
     /// Call [`Connection::forget`] when it has ended.
     pub fn add(self: &Arc<Self>, peer: IpAddr) -> Arc<Connection> {
         self.make_room();
-        let idle_until = Instant::now() + UNUSED_TIME;
+        let opened = Instant::now();
+        let idle_until = opened + UNUSED_TIME;
         let state = State {
             owner: None,
             requests: BTreeMap::new(),
             weight: 0,
+            buffered: 0,
             idle_until,
             busy_until: None,
             is_closed: false,
         };
         let (id, all) = (self.last_id.fetch_add(1, Relaxed), self.clone());
-        let connection =
-            Arc::new(Connection { peer, id, all, state: state.into(), news: Notify::new() });
+        let connection = Arc::new(Connection {
+            peer,
+            id,
+            opened,
+            all,
+            state: state.into(),
+            news: Notify::new(),
+        });
         self.load.fetch_add(1, Relaxed);
+        self.strangers_load.fetch_add(1, Relaxed);
         self.open.lock().insert(id, connection.clone());
         connection
     }
@@ -136,8 +176,27 @@ impl Connections {
         }
     }
 
+    /// Closes the strangers that have held most for longest. An honest caller is soon no stranger.
+    fn thin_out_strangers(&self) {
+        let is_over = |limit| self.strangers_load.load(Relaxed) >= limit;
+        let open = is_over(MAX_STRANGERS_LOAD).then(|| self.open.lock());
+        let Some(open) = open.filter(|_| is_over(MAX_STRANGERS_LOAD)) else { return };
+        let (mut strangers, now) = (Vec::new(), Instant::now());
+        for connection in open.values() {
+            let (load, age) = (connection.state.lock().strangers_load(), now - connection.opened);
+            strangers.extend((load > 0).then_some((load as u128 * age.as_nanos(), connection)));
+        }
+        strangers.sort_unstable_by_key(|&(rank, _)| rank);
+        while is_over(MAX_STRANGERS_LOAD - MAX_STRANGERS_LOAD / 16)
+            && let Some((_, connection)) = strangers.pop()
+        {
+            connection.close();
+        }
+    }
+
     /// Closes a sixteenth at once, because finding whose to close means looking at all of them.
     fn make_room(&self) {
+        self.thin_out_strangers();
         let is_over = |limit| self.load.load(Relaxed) >= limit;
         let open = is_over(self.max_load).then(|| self.open.lock());
         let Some(open) = open.filter(|_| is_over(self.max_load)) else { return };
@@ -174,10 +233,30 @@ impl Connection {
     }
 
     pub fn belongs_to(&self, project: &str) {
-        let owner = &mut self.state.lock().owner;
-        if owner.as_deref() != Some(project) {
-            *owner = Some(project.into());
-        }
+        self.edit(|state| {
+            if state.owner.as_deref() != Some(project) {
+                state.owner = Some(project.into());
+            }
+        });
+    }
+
+    /// It can hold so many more `bytes` that belong to no request.
+    pub fn buffers(&self, bytes: usize) {
+        self.edit(|state| state.buffered += bytes);
+        self.all.thin_out_strangers();
+    }
+
+    pub fn is_strangers(&self) -> bool {
+        self.state.lock().owner.is_none()
+    }
+
+    /// Whether strangers must wait for memory that is about to be freed.
+    pub fn is_held_back(&self) -> bool {
+        self.all.lingering_load.load(Relaxed) >= MAX_STRANGERS_LOAD / 4
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().is_closed
     }
 
     /// It has carried a request of a caller that sends many.
@@ -199,7 +278,7 @@ impl Connection {
     }
 
     pub fn forget(&self) {
-        self.edit(|state| state.is_closed = true);
+        self.edit(|state| (state.is_closed, state.buffered) = (true, 0));
         self.all.open.lock().remove(&self.id);
     }
 
@@ -213,9 +292,11 @@ impl Connection {
     /// Changes the state, and the server's load with it.
     fn edit<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.lock();
-        let before = state.load();
+        let before = (state.load(), state.strangers_load(), state.lingering_load());
         let result = change(&mut state);
-        self.all.load.fetch_add(state.load().wrapping_sub(before), Relaxed);
+        self.all.load.fetch_add(state.load().wrapping_sub(before.0), Relaxed);
+        self.all.strangers_load.fetch_add(state.strangers_load().wrapping_sub(before.1), Relaxed);
+        self.all.lingering_load.fetch_add(state.lingering_load().wrapping_sub(before.2), Relaxed);
         result
     }
 }

@@ -1,6 +1,6 @@
 //! Accepts connections, with or without TLS, and speaks HTTP/1.1 or HTTP/2 on them.
 
-use std::{convert::Infallible, io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -23,16 +23,15 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::{
-    connections::{Connection, Connections, Fate},
+    connections::{Connection, Connections, Exchange, Fate},
     lanes::Lanes,
     memory::{SMALL_BYTES, guarded},
+    metered::{FIELD_BYTES, Metered},
 };
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// Room for a query with 256 ids.
 const MAX_HEAD_BYTES: usize = 32 << 10;
-/// What a header field takes besides its text. On HTTP/2 it may be sent as one byte.
-const FIELD_BYTES: usize = 192;
 const MAX_STREAMS: u32 = 256;
 /// How much of its request bodies an HTTP/2 client may send before they are read.
 const WINDOW_BYTES: u32 = 256 << 10;
@@ -110,9 +109,10 @@ async fn greet(
     routes: Router,
 ) {
     let _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return converse(stream, &connection, routes).await };
-    if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
-        converse(stream, &connection, routes).await;
+    let stream = Metered::new(stream, connection.clone());
+    let Some(tls) = tls else { return Box::pin(converse(stream, &connection, routes)).await };
+    if let Ok(Ok(stream)) = Box::pin(timeout(HANDSHAKE_TIME, tls.accept(stream))).await {
+        Box::pin(converse(Metered::new(stream, connection.clone()), &connection, routes)).await;
     }
 }
 
@@ -128,7 +128,13 @@ async fn converse(
         .max_header_list_size(MAX_HEAD_BYTES as u32)
         .initial_connection_window_size(WINDOW_BYTES)
         .max_concurrent_streams(MAX_STREAMS);
-    let service = service_fn(|request| exchange(request, connection.clone(), routes.clone()));
+    // A request counts at once, and not only when its task gets to run.
+    let service = service_fn(|mut request| {
+        let exchange = connection.begin(detach_head(&mut request));
+        request.extensions_mut().insert(connection.clone());
+        let request = (!connection.is_closed()).then_some(request);
+        answer(request, exchange, routes.clone())
+    });
     if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!(%error, "a client's connection ended badly");
     }
@@ -152,14 +158,15 @@ fn detach_head(request: &mut Request<Incoming>) -> usize {
     bytes
 }
 
-async fn exchange(
-    mut request: Request<Incoming>,
-    connection: Arc<Connection>,
+/// There is no `request` if its connection is being closed.
+async fn answer(
+    request: Option<Request<Incoming>>,
+    exchange: Exchange,
     routes: Router,
-) -> Result<Response<Full<Bytes>>, Infallible> {
-    let exchange = connection.begin(detach_head(&mut request));
-    request.extensions_mut().insert(connection);
-    let (head, mut body) = routes.oneshot(request.map(Body::new)).await?.into_parts();
+) -> io::Result<Response<Full<Bytes>>> {
+    let request = request.ok_or(io::ErrorKind::ConnectionAborted)?;
+    let Ok(response) = routes.oneshot(request.map(Body::new)).await;
+    let (head, mut body) = response.into_parts();
     // Every handler makes its body in one piece.
     let frame = body.frame().await.and_then(|frame| frame.ok()?.into_data().ok());
     let bytes = frame.unwrap_or_default();
@@ -195,6 +202,45 @@ mod tests {
         stream.write_all(&bytes).await.unwrap();
         let _closed =
             timeout(Duration::from_secs(60), stream.read_to_end(&mut bytes)).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn strangers_hold_a_fixed_amount_on_any_number_of_connections() {
+        use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        static STARTED: AtomicUsize = AtomicUsize::new(0);
+        let hold = async || {
+            STARTED.fetch_add(1, Relaxed);
+            std::future::pending::<()>().await;
+        };
+        let listener = bind(([127, 0, 0, 1], 0).into()).and_then(listen).unwrap();
+        let (address, metrics) =
+            (listener.local_addr().unwrap(), Metrics::new(&mut Registry::default()));
+        let connections = Connections::new(1 << 20, HANDSHAKE_TIME, &metrics);
+        let routes = Router::new().route("/", get(hold));
+        tokio::spawn(serve(listener, None, connections, Lanes::start().unwrap().into(), routes));
+
+        // Each has a request, and then a head of 900 fields that never ends. That takes over 256 KiB.
+        let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+        for (flags, stream) in [(5, 1), (1, 3)] {
+            bytes.extend([0, 3, 135, 1, flags, 0, 0, 0, stream, 0x82, 0x86, 0x84]);
+            bytes.extend([0x95; 900]);
+        }
+        let mut streams = Vec::new();
+        for _ in 0..300 {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(&bytes).await.unwrap();
+            assert!(stream.read(&mut [0; 9]).await.is_ok());
+            streams.push(stream);
+        }
+        let all_served = async {
+            while STARTED.load(Relaxed) + (metrics.connections_closed.get() as usize) < 300 {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), all_served).await.unwrap();
+        assert!((100..200).contains(&metrics.connections_closed.get()));
     }
 
     #[tokio::test(flavor = "multi_thread")]

@@ -9,6 +9,7 @@ mod lanes;
 mod listener;
 mod login;
 mod memory;
+mod metered;
 mod networking;
 mod operator;
 mod reply;
