@@ -1,10 +1,20 @@
 //! Tells the files that an agent has made from copies that were put in their place.
 //!
-//! A copy has the same bytes. But no program can choose a file's inode, or the times of its birth and last change.
+//! A copy has the same bytes. But no program can choose a file's inode, or the times of its birth and last change,
+//! and none copies the room that is reserved beyond a file's end.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{
+    fs::{self, Metadata},
+    os::unix::fs::MetadataExt,
+    path::Path,
+};
+
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::config_disk::{open_private, overwrite};
+
+/// More than a file's labels take.
+const SEAL_ROOM: u64 = 16 << 10;
 
 /// Whether `folder` has been copied, or copied over, since the last call.
 ///
@@ -14,32 +24,56 @@ pub fn check_folder(
     forget: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let seal = folder.join("seal");
-    if !seal.exists() {
-        let _ = open_private(&seal, false);
+    let note = seal.with_extension("inode");
+    if is_changed(&note, &identity_of_seal(&seal)) {
+        forget()?;
     }
-    let changed = fs::metadata(&seal).map(|it| (it.ino(), it.ctime(), it.ctime_nsec()));
-    check(&seal, format!("{:?}", changed.ok()), forget)
+    if let Ok(file) = open_private(&seal, false)
+        && !file.metadata().is_ok_and(|it| has_room(&it))
+    {
+        let _ = fallocate(file, FallocateFlags::KEEP_SIZE, 0, SEAL_ROOM);
+    }
+    keep(&note, &identity_of_seal(&seal));
+    Ok(())
 }
 
 /// The same for one file that is written all the time, and so shows only whether it has been replaced.
-pub fn check_file(path: &Path, forget: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
-    let born = fs::metadata(path).map(|it| (it.ino(), it.created().ok()));
-    check(path, format!("{:?}", born.ok()), forget)
-}
-
-fn check(
+///
+/// Each of the `folders` notes which file was used last, since the file may come back together with its own.
+pub fn check_file(
     path: &Path,
-    identity: String,
+    folders: [&Path; 2],
     forget: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let note = path.with_extension("inode");
-    let noted = fs::read(&note).unwrap_or_default();
-    if noted != identity.as_bytes() {
-        if !noted.is_empty() {
-            forget()?;
-        }
-        // If the old note stays, the next start only forgets again.
-        let _ = overwrite(&note, identity.as_bytes());
+    let born = format!("{:?}", fs::metadata(path).map(|it| (it.ino(), it.created().ok())).ok());
+    let name = path.file_name().unwrap_or_default();
+    let notes = folders.map(|folder| folder.join(name).with_extension("inode"));
+    if notes.iter().any(|note| is_changed(note, &born)) {
+        forget()?;
     }
+    notes.iter().for_each(|note| keep(note, &born));
     Ok(())
+}
+
+fn has_room(seal: &Metadata) -> bool {
+    seal.blocks() * 512 >= SEAL_ROOM
+}
+
+/// The time of change is only for a file system that reserves no room, since `chown` and `chcon` set it too.
+fn identity_of_seal(seal: &Path) -> String {
+    match fs::metadata(seal) {
+        Ok(it) if has_room(&it) => "has room".into(),
+        other => format!("{:?}", other.map(|it| (it.ino(), it.ctime(), it.ctime_nsec())).ok()),
+    }
+}
+
+fn is_changed(note: &Path, identity: &str) -> bool {
+    fs::read(note).is_ok_and(|noted| !noted.is_empty() && noted != identity.as_bytes())
+}
+
+/// If the old note stays, the next start only forgets again.
+fn keep(note: &Path, identity: &str) {
+    if !fs::read(note).is_ok_and(|noted| noted == identity.as_bytes()) {
+        let _ = overwrite(note, identity.as_bytes());
+    }
 }
