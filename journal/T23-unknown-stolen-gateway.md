@@ -1,13 +1,16 @@
-# T23: a stolen gateway can speak for a VM to a gateway that has not heard of it (open)
+# T23: a stolen gateway could speak for a VM to a gateway that had not heard of it
 
 **How it showed.** In a test, a gateway whose config lacked the thief let out its packet from a VM's floating IP.
 
-**Cause.** The fix of [T5](T5-stolen-gateway.md) refuses the gateways that the config lists. Any other sender passes for a host, since hosts and gateways use the same outside key.
-So the victim must have heard no relay since the thief was enrolled.
+**Cause.** The fix of [T5](T5-stolen-gateway.md) refused the gateways that the config lists. Any other sender passed for a host, since hosts and gateways use the same outside key.
+So the victim had heard no relay since the thief was enrolled, or a restore into a wiped store had forgotten the thief.
 
-**Fix.** None yet. Refusing senders that the config does not name would cut off a VM that has just moved to a new host, which promise 5 forbids.
-A fix needs the role in the agent's id or in its share of the keys, and so new ids for the gateways that exist.
+**Fix.** A gateway's id now has bit 23 set, and a gateway takes nothing in a VM's name from such an id. A share of the keys works only under its own id, so a thief cannot clear the bit.
+Refusing all senders that the config does not name would have cut off a VM that has just moved to a new host.
 
-**Test.** `a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it`, which is expected to fail.
+Gateways that release 0.1.0 enrolled keep their ids, and are known only by the config. That leaves a config from before their enrolment, and so from before the upgrade.
+Retire and enrol them again, one at a time, to end that too.
 
-**Cost.** None.
+**Test.** `a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it`, `an_agents_id_shows_whether_it_is_a_gateway`.
+
+**Cost.** An epoch has ids for 8 million enrolments, and not 16. Release 0.1.0 takes the new ids as they are.

@@ -52,8 +52,21 @@ number! {
 }
 
 impl HostId {
-    /// How many agents one epoch of the store can enrol. A tunnel header has 24 bits for the count.
+    /// How many ids one epoch of the store has. A tunnel header has 24 bits for the count.
     pub const PER_EPOCH: u64 = 1 << 24;
+
+    /// The upper half of those are for gateways. Keys go by id, so no gateway can pass for a host.
+    pub const GATEWAY_BIT: u64 = Self::PER_EPOCH / 2;
+
+    /// Whether the id alone shows a gateway. Those that release 0.1.0 gave out do not.
+    pub fn is_gateways(self) -> bool {
+        self.0 & Self::GATEWAY_BIT != 0
+    }
+
+    /// Orders agents by when they were enrolled.
+    pub fn serial(self) -> Id {
+        Id(self.0 & !Self::GATEWAY_BIT)
+    }
 }
 
 impl From<Id> for HostId {

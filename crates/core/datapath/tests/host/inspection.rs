@@ -77,7 +77,8 @@ fn a_trace_says_why_a_datagram_waits_and_for_how_long() {
     world.wait(60_000);
     let found = trace(&world, 0, &TraceQuery { protocol: 17, ..from(vm, "203.0.113.9") });
     let detail = &found.steps.last().unwrap().detail;
-    assert!(detail.contains("have not reported: 6") && detail.contains("within 132 s"), "{detail}");
+    let silent = format!("have not reported: {}.", host_ref(HOSTS + 1).id.0);
+    assert!(detail.contains(&silent) && detail.contains("within 132 s"), "{detail}");
     assert_eq!(found.outcome, TraceOutcome::Dropped { reason: "unconfirmed".into() });
     assert_eq!(world.count("unconfirmed_ports"), 1);
 }

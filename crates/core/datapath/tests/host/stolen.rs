@@ -230,9 +230,8 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_or_its_host() {
     assert!(world.arrival().is_some(), "a host of the tenant can");
 }
 
-/// The first gateway sends the second a packet in the VM's name. Returns whether that leaves.
-fn speaks_for(world: &mut World, server: ObjectRef) -> bool {
-    let [thief, honest] = GATEWAYS;
+/// One gateway sends the other a packet in the VM's name. Returns whether that leaves.
+fn speaks_for(world: &mut World, [thief, honest]: [usize; 2], server: ObjectRef) -> bool {
     let (from, far) = ("198.19.0.1:5".parse().unwrap(), SERVER.parse().unwrap());
     let packet = Packet::new(from, far, Kind::tcp("A", 1, 1)).bytes();
     let frame = ethernet_frame(Default::default(), Default::default(), &packet);
@@ -249,16 +248,16 @@ fn speaks_for(world: &mut World, server: ObjectRef) -> bool {
 #[test]
 fn a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it() {
     let (mut world, [_, server]) = cloud();
-    let thief = Id(host_ref(GATEWAYS[0]).id.0);
+    let thief = Id(host_ref(GATEWAYS[1]).id.0);
     world.edit(|cloud| cloud.objects(TenantId::FLEET).remove(&thief));
-    let has_spoken = speaks_for(&mut world, server);
-    meshgate_testkit::expect_failure("T23", || assert!(!has_spoken));
+    let has_spoken = speaks_for(&mut world, [GATEWAYS[1], GATEWAYS[0]], server);
+    assert!(!has_spoken);
 }
 
 #[test]
 fn a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic() {
     let ((mut world, [_, server]), thief) = (cloud(), GATEWAYS[0]);
-    let has_spoken = speaks_for(&mut world, server);
+    let has_spoken = speaks_for(&mut world, GATEWAYS, server);
     world.capture.clear();
     let is_reachable = world.connect(Party::Outside, "198.19.0.1:80", TCP).is_some();
     let is_drawn = world.capture.iter().any(|it| it.to == thief && it.is_data());

@@ -1,6 +1,6 @@
 //! The registry of hosts and gateways, which is the tenant `TenantId::FLEET`.
 
-use meshgate_model::{Host, HostId, Id, Keyring, Object, RetiredName, Version};
+use meshgate_model::{Host, HostId, HostRole, Id, Keyring, Object, RetiredName, Version};
 use meshgate_neutron::{Edit, Error, Response, state::Key};
 use serde_json::json;
 
@@ -28,10 +28,15 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
             Some((_, known)) => return Err(differs(known)),
             None => {
                 let id = edit.take_id();
-                if Version(id.0).number() >= HostId::PER_EPOCH {
+                if Version(id.0).number() >= HostId::GATEWAY_BIT {
                     let message = "The fleet has run out of ids. A restore starts them afresh.";
                     return Err(Error::conflict("OutOfHostIds", message));
                 }
+                let id = if host.role == HostRole::Gateway {
+                    Id(id.0 | HostId::GATEWAY_BIT)
+                } else {
+                    id
+                };
                 edit.put(id, Object::Host(host.clone()));
                 successions.extend(retired(edit, &host.name).map(|(earlier, it)| Retirement {
                     name: it.name,

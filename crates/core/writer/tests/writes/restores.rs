@@ -23,7 +23,9 @@ fn enrol(rig: &mut Rig, name: &str) -> u64 {
 }
 
 fn names(rig: &Rig) -> Vec<String> {
-    rig.servers[0].cache.view().hosts().map(|(_, host)| host.name.clone()).collect()
+    let mut hosts = Vec::from_iter(rig.servers[0].cache.view().hosts());
+    hosts.sort_by_key(|(id, _)| id.serial());
+    hosts.into_iter().map(|(_, host)| host.name.clone()).collect()
 }
 
 fn hand_back(rig: &mut Rig, tenant: TenantId, receipt: &Receipt) {
@@ -174,4 +176,14 @@ fn a_wiped_store_knows_of_a_retirement_before_any_agent_has_called() {
     rig.feed(0);
     let names = names(rig);
     meshgate_testkit::expect_failure("T4", || assert!(!names.contains(&"host-0".into())));
+}
+
+#[test]
+fn an_agents_id_shows_whether_it_is_a_gateway() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    enrol(&mut rig, "after-the-gateways");
+    let view = rig.servers[0].cache.view();
+    assert!(view.hosts().any(|(id, _)| id.is_gateways()));
+    assert!(view.hosts().all(|(id, host)| id.is_gateways() == (host.role == HostRole::Gateway)));
+    assert_eq!(view.first_host_after_gap(), None);
 }

@@ -102,6 +102,8 @@ impl Server {
                 warnings: lag.map(|lag| lag.warnings).unwrap_or_default(),
             }
         };
-        view.hosts().map(describe).collect()
+        let mut agents: Vec<_> = view.hosts().map(describe).collect();
+        agents.sort_by_key(|agent| agent.id.serial());
+        agents
     }
 }
