@@ -10,9 +10,9 @@ use meshgate_client::Request;
 use serde_json::{Value, json};
 
 use crate::{
-    PATIENCE,
     cloud::{Cloud, SERVER},
     guest::Guest,
+    losses::Losses,
     recovery::store_tool,
     tenant::{Tenant, id},
 };
@@ -21,37 +21,46 @@ use crate::{
 const PAUSE: Duration = Duration::from_secs(3);
 const FLOWS: u16 = 200;
 
-struct Server(UdpSocket);
+struct Server<'a> {
+    cloud: &'a Cloud,
+    socket: UdpSocket,
+}
 
-impl Server {
-    fn start(cloud: &Cloud) -> Self {
-        let socket = cloud.internet.inside(|| UdpSocket::bind((SERVER, 53)).unwrap());
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        Self(socket)
+impl<'a> Server<'a> {
+    fn start(cloud: &'a Cloud) -> Self {
+        Self { cloud, socket: cloud.internet.inside(|| UdpSocket::bind((SERVER, 53)).unwrap()) }
     }
 
     /// Has `guest` open many flows. Gives its sockets, and where they seem to be.
     fn called_by(&self, guest: &Guest) -> (Vec<UdpSocket>, Vec<SocketAddr>) {
-        let call = |port| {
-            let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 20_000 + port)).unwrap();
-            socket.set_read_timeout(Some(PATIENCE)).unwrap();
-            socket.send_to(b"question", (SERVER, 53)).unwrap();
-            (socket, self.0.recv_from(&mut [0; 16]).unwrap().1)
-        };
+        let bind = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 20_000 + port)).unwrap();
+        let sockets = guest.inside(|| Vec::from_iter((0..FLOWS).map(bind)));
         guest.ping(SERVER, "");
-        guest.inside(|| (0..FLOWS).map(call).unzip())
+        let mut losses = Losses::from_now(self.cloud);
+        let call = |(number, socket): (usize, &UdpSocket)| {
+            let question = format!("{} {number}", guest.name).into_bytes();
+            let ask = || _ = socket.send_to(&question, (SERVER, 53)).unwrap();
+            ask();
+            losses.receive(self.cloud, &self.socket, |text| text == question, ask).1
+        };
+        let seen = sockets.iter().enumerate().map(call).collect();
+        (sockets, seen)
     }
 
     /// Answers `earlier` callers, and then `guest`. Returns how many of the first answers it got.
     fn late_answers_read_by(&self, guest: &Guest, earlier: &[SocketAddr]) -> usize {
         let (sockets, seen) = self.called_by(guest);
         let answer = |text: &[u8], to| {
-            self.0.send_to(text, to).unwrap();
+            self.socket.send_to(text, to).unwrap();
             sleep(Duration::from_micros(200));
         };
-        earlier.iter().for_each(|to| answer(b"late", to));
-        seen.iter().for_each(|to| answer(b"for you", to));
-        sockets.iter().filter(|socket| socket.recv(&mut [0; 16]).unwrap() == b"late".len()).count()
+        let mut losses = Losses::from_now(self.cloud);
+        earlier.iter().for_each(|to| answer(b"late", *to));
+        seen.iter().for_each(|to| answer(b"for you", *to));
+        let read = |(socket, to)| {
+            losses.receive(self.cloud, socket, |_| true, || answer(b"for you", to)).0
+        };
+        sockets.iter().zip(seen).map(read).filter(|text| text == b"late").count()
     }
 }
 

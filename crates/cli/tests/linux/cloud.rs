@@ -26,6 +26,8 @@ use crate::{PATIENCE, eventually, namespace::Namespace};
 pub const SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 2);
 pub const BORDER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
 
+pub const AGENTS: [&str; 5] = ["host-0", "host-1", "host-2", "gateway-0", "gateway-1"];
+
 /// What any test may run. `ss` and `tc` come with `ip`.
 const PROGRAMS: [&str; 4] = ["ip", "nft", "ping", "udhcpc"];
 
@@ -129,6 +131,12 @@ impl Cloud {
         self.ask(agent, json!({"query": "counters"}))
     }
 
+    /// How many packets an agent has dropped for these reasons.
+    pub fn drops(&self, agent: &str, reasons: &[&str]) -> Option<u64> {
+        let drops = self.counters(agent)?["drops"].take();
+        Some(reasons.iter().filter_map(|reason| drops[reason].as_u64()).sum())
+    }
+
     /// A port's flows on a host.
     pub fn flows(&self, host: &str, port: &Value) -> Vec<Value> {
         let query = json!({"query": "flows", "port": port["id"], "limit": 10_000});
@@ -186,7 +194,7 @@ impl Cloud {
             let log = fs::read_to_string(self.dir.path().join(format!("logs/{agent}-again.log")));
             eprintln!("{agent} last said {:?}", log.unwrap_or_default().lines().last());
         }
-        for agent in ["host-0", "host-1", "host-2", "gateway-0", "gateway-1"] {
+        for agent in AGENTS {
             let mut drops = self.counters(agent).unwrap_or_default()["drops"].take();
             drops.as_object_mut().into_iter().for_each(|drops| drops.retain(|_, count| count != 0));
             eprintln!("{agent} dropped {drops}");

@@ -14,7 +14,10 @@ use std::{
 use meshgate_wire::packet::{IPV4_BYTES, checksum::Sum, icmp};
 use socket2::{Domain, Protocol, Socket, Type};
 
-use crate::{PATIENCE, namespace::Namespace};
+use crate::{PATIENCE, cloud::Cloud, losses::Losses, namespace::Namespace};
+
+/// No agent holds a packet for this long.
+const FLIGHT_TIME: Duration = Duration::from_secs(2);
 
 pub struct Echoes {
     stop: Arc<AtomicBool>,
@@ -72,17 +75,19 @@ impl Echoes {
         times.windows(2).map(|pair| pair[1] - pair[0]).max().expect("nothing was heard")
     }
 
-    /// Stops, and waits for every ping to be answered, once.
-    pub fn assert_none_lost(self) {
+    /// Stops, and waits for every ping to be answered, once, or to be counted as dropped for being late.
+    pub fn assert_none_lost(self, cloud: &Cloud, losses: &mut Losses) {
         self.stop.store(true, Relaxed);
         let mut missing: BTreeSet<_> = (0..self.sender.join().unwrap()).collect();
         assert!(!missing.is_empty(), "nothing was sent");
         let mut heard = self.listener.join().unwrap().into_iter().map(|(number, _)| number);
-        let deadline = Instant::now() + PATIENCE;
+        let stopped = Instant::now();
         while !missing.is_empty() {
-            assert!(Instant::now() < deadline, "pings {missing:?} were lost");
+            assert!(stopped.elapsed() < PATIENCE, "pings {missing:?} were lost");
             if let Some(number) = heard.next().or_else(|| receive(&self.socket, icmp::ECHO_REPLY)) {
                 assert!(missing.remove(&number), "ping {number} was answered twice");
+            } else if stopped.elapsed() > FLIGHT_TIME && losses.account_for(cloud, missing.len()) {
+                return;
             }
         }
     }

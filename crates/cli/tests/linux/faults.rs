@@ -18,6 +18,7 @@ use serde_json::json;
 use crate::{
     cloud::{Cloud, SERVER},
     eventually,
+    losses::uninterrupted,
     tenant::{Tenant, id},
 };
 
@@ -54,7 +55,7 @@ impl Transfer {
         });
         let receive = thread::spawn(move || {
             let (mut hash, mut chunk) = (DefaultHasher::new(), vec![0; 1 << 16]);
-            while let length @ 1.. = reader.read(&mut chunk).unwrap() {
+            while let length @ 1.. = uninterrupted(|| reader.read(&mut chunk)).unwrap() {
                 hash.write(&chunk[..length]);
                 read.fetch_add(length, Relaxed);
             }

@@ -1,11 +1,10 @@
 //! A VM: a namespace with a real TCP/IP stack on a port.
 
 use std::{
-    fs::{self, Permissions},
+    fs,
     io::{self, Read, Write},
     net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
     ops::Deref,
-    os::unix::fs::PermissionsExt,
     thread,
 };
 
@@ -61,11 +60,12 @@ impl Guest {
     pub fn configure(&self, device: &str) {
         let folder = tempfile::tempdir().unwrap();
         let (script, mac) = (folder.path().join("script"), &self.port["mac_address"]);
-        fs::write(&script, DHCP_SCRIPT).unwrap();
-        fs::set_permissions(&script, Permissions::from_mode(0o700)).unwrap();
+        // A file that this process has written cannot be run while another test's fork still has it open.
+        fs::write(script.with_extension("text"), DHCP_SCRIPT).unwrap();
         let addresses = self.run(&format!(
-            "ip link set {device} address {mac} up
-             udhcpc --interface {device} --script {} --foreground --quit --now -t 60 -T 1
+            "install {0}.text {0}
+             ip link set {device} address {mac} up
+             udhcpc --interface {device} --script {0} --foreground --quit --now -t 60 -T 1
              ip -4 address show {device}",
             script.display()
         ));

@@ -4,7 +4,7 @@
 //! `cargo test -p meshgate-cli --test linux nat:: -- --ignored --nocapture`.
 
 use std::{
-    io::{Read, Write},
+    io::{ErrorKind, Read, Write},
     net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket},
     process::{Command, Stdio},
     sync::atomic::{AtomicU32, Ordering::Relaxed},
@@ -12,13 +12,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use etherparse::{Ipv4Header, UdpHeader, ip_number};
 use meshgate_sys::die_with_parent;
 
 use crate::{
     PATIENCE,
     cloud::{Cloud, SERVER},
     eventually,
+    fragments::Mixer,
+    losses::{Losses, uninterrupted},
     namespace::Namespace,
     tenant::{OPEN_PORT, Tenant},
 };
@@ -51,6 +52,18 @@ fn serve(namespace: &Namespace, port: u16, closer: Closer) {
     });
 }
 
+/// A guest with few ports may have none free until an earlier connection has had its last ACK.
+fn connect(to: SocketAddr, began: Instant) -> Option<TcpStream> {
+    loop {
+        match TcpStream::connect_timeout(&to, HANG.checked_sub(began.elapsed())?) {
+            Err(error) if error.kind() == ErrorKind::AddrNotAvailable => {
+                sleep(Duration::from_millis(10));
+            }
+            result => return result.inspect_err(|error| println!("calling {to}: {error}")).ok(),
+        }
+    }
+}
+
 /// How long each of `count` short connections took. It stops early once ten have hung.
 fn fetch(client: &Namespace, to: SocketAddr, closer: Closer, count: u32) -> Vec<Duration> {
     let (next, hung, start) = (AtomicU32::new(0), AtomicU32::new(0), Instant::now());
@@ -58,7 +71,7 @@ fn fetch(client: &Namespace, to: SocketAddr, closer: Closer, count: u32) -> Vec<
         let due = start + Duration::from_secs(number.into()) / FETCHES_PER_SECOND;
         sleep(due.saturating_duration_since(Instant::now()));
         let began = Instant::now();
-        let Ok(mut stream) = TcpStream::connect_timeout(&to, HANG) else {
+        let Some(mut stream) = connect(to, began) else {
             hung.fetch_add(1, Relaxed);
             return HANG;
         };
@@ -69,7 +82,9 @@ fn fetch(client: &Namespace, to: SocketAddr, closer: Closer, count: u32) -> Vec<
             .and_then(|()| stream.read_exact(&mut answer))
             .unwrap();
         assert_eq!(answer, number.to_be_bytes());
-        assert!(closer == Closer::Client || stream.read(&mut answer).unwrap() == 0);
+        assert!(
+            closer == Closer::Client || uninterrupted(|| stream.read(&mut answer)).unwrap() == 0
+        );
         began.elapsed()
     };
     let fetcher = || {
@@ -202,7 +217,7 @@ fn udp_socket(namespace: &Namespace, port: u16) -> UdpSocket {
     socket
 }
 
-/// Forty queries a second, each from a socket of its own, and none sent twice.
+/// Forty queries a second, each from a socket of its own, and sent twice only for a counted drop.
 fn dns_runs_without_the_store(seconds: u32) {
     let Some(mut cloud) = Cloud::start() else { return };
     let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
@@ -210,18 +225,19 @@ fn dns_runs_without_the_store(seconds: u32) {
     cloud.kill("store-0");
     let resolver = udp_socket(&cloud.internet, 53);
     guest.enter();
+    let mut losses = Losses::from_now(&cloud);
     let start = Instant::now();
     for number in 0..40 * seconds {
         let due = start + Duration::from_millis(25) * number;
         // After a stall it catches up, but stays under the ceiling of 70 a second.
         sleep(due.saturating_duration_since(Instant::now()).max(Duration::from_millis(15)));
-        let (socket, mut text) = (UdpSocket::bind("0.0.0.0:0").unwrap(), [0; 4]);
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        socket.send_to(&number.to_be_bytes(), (SERVER, 53)).unwrap();
-        let (_, from) = resolver.recv_from(&mut text).unwrap_or_else(|_| panic!("lost {number}"));
-        resolver.send_to(&text, from).unwrap();
-        socket.recv(&mut text).unwrap();
-        assert_eq!(text, number.to_be_bytes());
+        let (socket, query) = (UdpSocket::bind("0.0.0.0:0").unwrap(), number.to_be_bytes());
+        let ask = || _ = socket.send_to(&query, (SERVER, 53)).unwrap();
+        ask();
+        let (_, from) = losses.receive(&cloud, &resolver, |text| text == query, ask);
+        let answer = || _ = resolver.send_to(&query, from).unwrap();
+        answer();
+        assert_eq!(losses.receive(&cloud, &socket, |_| true, answer).0, query);
     }
     println!("{} queries in {:.1?}", 40 * seconds, start.elapsed());
     assert_eq!(cloud.counters("host-0").unwrap()["gauges"]["nat_ports"], 512);
@@ -286,22 +302,10 @@ fn stun_finds_an_endpoint_independent_mapping_and_two_guests_punch_through() {
         sockets[1].send_to(b"b", publics[0]).unwrap();
         sockets[0].recv_from(&mut [0]).is_ok_and(|(_, from)| from == publics[1])
     });
-    sockets[0].send_to(b"a", publics[1]).unwrap();
-    assert_eq!(sockets[1].recv_from(&mut [0]).unwrap().1, publics[0]);
-}
-
-/// A datagram of 2,392 times one byte, with no checksum, in three fragments.
-fn fragments(from: Ipv4Addr, to: Ipv4Addr, identification: u16, byte: u8) -> Vec<Vec<u8>> {
-    let udp = UdpHeader::without_ipv4_checksum(7000, OPEN_PORT, 2392).unwrap();
-    let body = [&udp.to_bytes()[..], &[byte; 2392]].concat();
-    let fragment = |(index, piece): (u16, &[u8])| {
-        let mut ip = Ipv4Header::new(800, 64, ip_number::UDP, from.octets(), to.octets()).unwrap();
-        (ip.identification, ip.dont_fragment, ip.more_fragments) =
-            (identification, false, index < 2);
-        ip.fragment_offset = (index * 100).try_into().unwrap();
-        [&ip.to_bytes()[..], piece].concat()
-    };
-    (0..).zip(body.chunks(800)).map(fragment).collect()
+    let mut losses = Losses::from_now(&cloud);
+    let send = || _ = sockets[0].send_to(b"a", publics[1]).unwrap();
+    send();
+    assert_eq!(losses.receive(&cloud, &sockets[1], |_| true, send).1, publics[0]);
 }
 
 #[test]
@@ -312,26 +316,11 @@ fn fragments_of_two_guests_behind_one_address_are_never_joined() {
         [("10.1.0.10", "host-0"), ("10.1.0.11", "host-1"), ("10.2.0.10", "host-2")]
             .map(|(address, host)| tenant.boot(&cloud, address, host));
     let hairpin = tenant.floating_ip(&cloud, &third);
+    let mut mixer = Mixer::new(&cloud, [&first, &second]);
     for (to, receiver) in [(SERVER, &cloud.internet), (hairpin, &*third)] {
         let socket = udp_socket(receiver, OPEN_PORT);
-        for (identification, order) in (1..=10).zip([[0, 1, 2], [0, 2, 1]].into_iter().cycle()) {
-            let [a, b] = [(&first, b'a'), (&second, b'b')].map(|(guest, byte)| {
-                let pieces = fragments(guest.address(), to, identification, byte);
-                move |at: usize| {
-                    guest.send_raw([pieces[order[at]].clone()]);
-                    // Time for it to reach the receiver. A fragment that comes before its first is
-                    // held for only 180 ms, which is less than starting `ping` may take.
-                    std::thread::sleep(std::time::Duration::from_millis(5));
-                }
-            });
-            for (send, at) in [(&a, 0), (&b, 1), (&b, 0), (&b, 2), (&a, 1), (&a, 2)] {
-                send(at);
-            }
-            for _ in 0..2 {
-                let mut data = [0; 2392];
-                assert_eq!(socket.recv(&mut data).unwrap(), data.len());
-                assert!(data.iter().all(|&byte| byte == data[0]), "it has both guests' bytes");
-            }
+        for order in [[0, 1, 2], [0, 2, 1]].into_iter().cycle().take(10) {
+            while !mixer.both_arrive(to, &socket, order) {}
         }
     }
 }

@@ -6,8 +6,8 @@ use meshgate_client::Request;
 use serde_json::json;
 
 use crate::{
-    PATIENCE,
     cloud::{Cloud, SERVER},
+    losses::Losses,
     tenant::{OPEN_PORT, Tenant},
 };
 
@@ -35,14 +35,22 @@ fn the_outside_cannot_use_the_tenants_addresses_or_the_pools() {
     let genuine = [upstream, [172, 20, 0, 3].into(), [10, 3, 0, 3].into(), SERVER];
     guest.run("for filter in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $filter; done");
     let listener = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
-    listener.set_read_timeout(Some(PATIENCE)).unwrap();
-    // One host takes them in order, so a forged one that passed would be read first.
-    for source in forged.into_iter().chain(genuine) {
+    let mut losses = Losses::from_now(&cloud);
+    let send = |source: Ipv4Addr| {
         cloud.internet.run(&format!("ip address replace {source}/32 dev lo"));
         let socket = cloud.internet.inside(|| UdpSocket::bind((source, 0)).unwrap());
-        socket.send_to(b"hello", (floating, OPEN_PORT)).unwrap();
+        socket.send_to(&source.octets(), (floating, OPEN_PORT)).unwrap();
+    };
+    // One host takes them in order, so a forged one that passed would be read first.
+    forged.into_iter().for_each(send);
+    for source in genuine {
+        let is_wanted = |text: &[u8]| {
+            assert!(genuine.iter().any(|it| it.octets() == text), "{text:?} passed");
+            source.octets() == text
+        };
+        send(source);
+        assert_eq!(losses.receive(&cloud, &listener, is_wanted, || send(source)).1.ip(), source);
     }
-    assert_eq!(genuine.map(|_| listener.recv_from(&mut [0; 8]).unwrap().1.ip()), genuine);
 
     let port = guest.port["id"].as_str().unwrap();
     for source in forged {

@@ -9,6 +9,7 @@ use std::{
 use crate::{
     cloud::{BORDER, Cloud, SERVER},
     eventually,
+    losses::Losses,
     namespace::Namespace,
     tenant::{OPEN_PORT, Tenant},
 };
@@ -86,7 +87,13 @@ fn icmp_errors_cross_nat_so_traceroute_and_path_mtu_discovery_work() {
     let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
     guest.ping(SERVER, "");
     for kind in ["", "--icmp"] {
-        let route = guest.run(&format!("traceroute {kind} -n -q 1 -N 1 -m 3 -w 20,0,0 {SERVER}"));
+        let mut losses = Losses::from_now(&cloud);
+        let trace =
+            || guest.run(&format!("traceroute {kind} -n -q 1 -N 1 -m 3 -w 20,0,0 {SERVER}"));
+        let mut route = trace();
+        while route.contains('*') && losses.account_for(&cloud, route.matches('*').count()) {
+            route = trace();
+        }
         let hops: Vec<_> =
             route.lines().skip(1).flat_map(|hop| hop.split_whitespace().nth(1)).collect();
         assert_eq!(hops, ["10.1.0.1".into(), BORDER.to_string(), SERVER.to_string()], "{route}");

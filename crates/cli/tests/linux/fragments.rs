@@ -1,0 +1,80 @@
+//! Two guests that send the fragments of two datagrams in turn, under one identification.
+
+use std::{
+    net::{Ipv4Addr, UdpSocket},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use etherparse::{Ipv4Header, UdpHeader, ip_number};
+
+use crate::{
+    cloud::Cloud,
+    eventually,
+    guest::Guest,
+    losses::{Losses, next_datagram},
+    tenant::OPEN_PORT,
+};
+
+/// Time for a fragment to reach the receiver.
+const GAP: Duration = Duration::from_millis(5);
+
+/// A fragment is held for its first for 200 ms, and that may wait 100 ms for the agent.
+/// So only a sender that takes longer than this can make an orphan.
+const SLOW_SENDING: Duration = Duration::from_millis(100);
+
+/// A datagram of 2,392 times one byte, with no checksum, in three fragments.
+fn fragments(from: Ipv4Addr, to: Ipv4Addr, identification: u16, byte: u8) -> Vec<Vec<u8>> {
+    let udp = UdpHeader::without_ipv4_checksum(7000, OPEN_PORT, 2392).unwrap();
+    let body = [&udp.to_bytes()[..], &[byte; 2392]].concat();
+    let fragment = |(index, piece): (u16, &[u8])| {
+        let mut ip = Ipv4Header::new(800, 64, ip_number::UDP, from.octets(), to.octets()).unwrap();
+        (ip.identification, ip.dont_fragment, ip.more_fragments) =
+            (identification, false, index < 2);
+        ip.fragment_offset = (index * 100).try_into().unwrap();
+        [&ip.to_bytes()[..], piece].concat()
+    };
+    (0..).zip(body.chunks(800)).map(fragment).collect()
+}
+
+pub struct Mixer<'a> {
+    cloud: &'a Cloud,
+    /// The second is on host-1.
+    guests: [&'a Guest; 2],
+    losses: Losses,
+    round: u8,
+}
+
+impl<'a> Mixer<'a> {
+    pub fn new(cloud: &'a Cloud, guests: [&'a Guest; 2]) -> Self {
+        Self { cloud, guests, losses: Losses::from_now(cloud), round: 0 }
+    }
+
+    /// `false` if a delay has cost a datagram, and an agent has counted that. Any other loss is a failure.
+    pub fn both_arrive(&mut self, to: Ipv4Addr, socket: &UdpSocket, order: [usize; 3]) -> bool {
+        self.round += 1;
+        assert!(self.round < 128, "most rounds are lost");
+        let bytes = [2 * self.round, 2 * self.round + 1];
+        let pieces = [0, 1]
+            .map(|nth| fragments(self.guests[nth].address(), to, self.round.into(), bytes[nth]));
+        let orphans = || self.cloud.drops("host-1", &["orphan_fragment"]).unwrap();
+        let (earlier_orphans, began) = (orphans(), Instant::now());
+        for (nth, at) in [(0, 0), (1, 1), (1, 0), (1, 2), (0, 1), (0, 2)] {
+            self.guests[nth].send_raw([pieces[nth][order[at]].clone()]);
+            sleep(GAP);
+        }
+        let (was_slow, mut missing) = (began.elapsed() > SLOW_SENDING, bytes.to_vec());
+        eventually("both arrive, or their drops are counted", || {
+            while let Some((data, _)) = next_datagram(socket) {
+                assert!(data == [data[0]; 2392], "it has both guests' bytes, or too few");
+                missing.retain(|&byte| byte != data[0]);
+                if missing.is_empty() {
+                    return true;
+                }
+            }
+            let is_orphan = was_slow && missing.contains(&bytes[1]) && orphans() > earlier_orphans;
+            self.losses.account_for(self.cloud, missing.len() - usize::from(is_orphan))
+        });
+        missing.is_empty()
+    }
+}
