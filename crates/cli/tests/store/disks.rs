@@ -1,6 +1,9 @@
 //! Members that come back with their own disk, an old one or an empty one.
 
+use std::time::Duration;
+
 use meshgate_model::Transaction;
+use rustix::process::Signal;
 use tokio::task::JoinSet;
 
 use crate::members::{Members, eventually};
@@ -117,6 +120,23 @@ async fn an_operator_can_vouch_when_a_member_is_gone_for_good() {
     assert!(members.vouch(B, &[]).await.status.success());
     writer.save(1).await;
     writer.check().await;
+}
+
+#[tokio::test]
+async fn force_start_waits_for_a_supervisor_that_is_slow() {
+    let mut members = Members::started(3).await;
+    members.kill_all();
+    members.lose_guard(B);
+    members.clear_log(B);
+    members.start(B);
+    members.says(B, "meshgate force-start").await;
+    members.signal_supervisor(B, Signal::STOP);
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        members.signal_supervisor(B, Signal::CONT);
+    };
+    let (vouched, ()) = tokio::join!(members.vouch(B, &[]), resume);
+    assert!(vouched.status.success(), "{vouched:?}");
 }
 
 #[tokio::test]

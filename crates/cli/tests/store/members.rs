@@ -261,7 +261,8 @@ impl Members {
     pub async fn vouch(&self, member: usize, flags: &[&str]) -> Output {
         let mut command = tokio::process::Command::new(MESHGATE);
         command.args(["vouch", "--member", &self.address(member).to_string()]).args(flags);
-        command.arg("--credentials").arg(self.path("credentials")).output().await.unwrap()
+        let output = command.arg("--credentials").arg(self.path("credentials")).output().await;
+        output.inspect(|it| eprint!("{}", String::from_utf8_lossy(&it.stderr))).unwrap()
     }
 
     /// Runs `meshgate backup` or `restore` on one file.

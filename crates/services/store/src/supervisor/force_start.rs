@@ -28,7 +28,8 @@ pub struct ForceStartArgs {
 pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
     let word = Ask::ForceStart(if args.alone { ForceStart::Alone } else { ForceStart::Current });
-    let answer: Result<(), String> = Link::new(args.member, &credentials).ask(&word).await?;
+    let answer: Result<(), String> =
+        Link::of_operator(args.member, &credentials).ask(&word).await?;
     answer.map_err(|reason| anyhow!("not starting {}: {reason}", args.member))?;
     println!("{} is starting on its disk.", args.member);
     println!(

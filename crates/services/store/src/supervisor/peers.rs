@@ -23,7 +23,12 @@ use super::state::{ForceStart, Supervisor};
 use crate::etcd::dial_tls;
 
 const MAX_LINE_BYTES: u64 = 4096;
+/// Supervisors ask each other again and again, so they can give up soon.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// An operator asks once, and a member in trouble may be slow. An order that is given up may still be obeyed.
+const OPERATOR_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a supervisor waits for an asker at each step.
+const ASKER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Ends one whose asker has vanished.
 const TUNNEL_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -55,13 +60,13 @@ pub(super) async fn serve(listener: TcpListener, supervisor: Arc<Supervisor>) {
 async fn converse(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
     let acceptor = TlsAcceptor::from(supervisor.config.credentials.server_config());
-    let mut stream = timeout(EXCHANGE_TIMEOUT, acceptor.accept(stream)).await??;
+    let mut stream = timeout(ASKER_TIMEOUT, acceptor.accept(stream)).await??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let is_control = matches!(meshgate_pki::peer(chain), Some(Peer::Control(_)));
     ensure!(is_control, "a relay may ask nothing of a supervisor");
     loop {
-        let ask = timeout(EXCHANGE_TIMEOUT, receive(&mut stream)).await??;
-        timeout(EXCHANGE_TIMEOUT, answer(&ask, &mut stream, &supervisor)).await??;
+        let ask = timeout(ASKER_TIMEOUT, receive(&mut stream)).await??;
+        timeout(ASKER_TIMEOUT, answer(&ask, &mut stream, &supervisor)).await??;
         if let Ask::Tunnel = ask {
             let mut etcd = TcpStream::connect(supervisor.own_address()).await?;
             etcd.set_nodelay(true)?;
@@ -101,13 +106,20 @@ pub(super) struct Link {
     address: String,
     tls: Arc<ClientConfig>,
     idle: Mutex<Option<TlsStream<TcpStream>>>,
+    patience: Duration,
 }
 
 impl Link {
     /// To the supervisor of the member whose client address is `member`.
     pub fn new(member: SocketAddr, credentials: &Credentials) -> Self {
         let address = supervisor_address(member).to_string();
-        Self { address, tls: credentials.client_config(), idle: Mutex::default() }
+        let tls = credentials.client_config();
+        Self { address, tls, idle: Mutex::default(), patience: EXCHANGE_TIMEOUT }
+    }
+
+    /// The same for an operator's command.
+    pub fn of_operator(member: SocketAddr, credentials: &Credentials) -> Self {
+        Self { patience: OPERATOR_TIMEOUT, ..Self::new(member, credentials) }
     }
 
     /// A stream to the member's etcd, wherever that listens.
@@ -135,7 +147,7 @@ impl Link {
             }
             exchange(dial_tls(&self.address, self.tls.clone()).await?).await
         };
-        let answer = timeout(EXCHANGE_TIMEOUT, attempts).await.context("no answer").flatten();
+        let answer = timeout(self.patience, attempts).await.context("no answer").flatten();
         answer.with_context(|| format!("cannot reach the supervisor at {}", self.address))
     }
 }
