@@ -37,14 +37,19 @@ fn enrol(cloud: &Cloud, name: &str) {
 
 fn stop(cloud: &Cloud, name: &str) {
     cloud.signal(name, Signal::TERM);
-    let process = format!("/proc/{}/cmdline", cloud.process(name)["pid"]);
-    eventually("it has ended", || std::fs::read(&process).unwrap_or_default().is_empty());
+    // Its folders stay locked until the last of its threads has ended.
+    let process = format!("/proc/{}/status", cloud.process(name)["pid"]);
+    let is_zombie = |status: &str| status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    eventually("it has ended", || {
+        std::fs::read_to_string(&process).ok().is_none_or(|it| is_zombie(&it))
+    });
 }
 
 fn start(cloud: &Cloud, name: &str) -> Running {
     let words: Vec<String> = serde_json::from_value(cloud.process(name)["command"].take()).unwrap();
     let mut command = Command::new(&words[0]);
-    Running(command.args(&words[1..]).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    let log = std::fs::File::create(cloud.dir().join(format!("logs/{name}-again.log"))).unwrap();
+    Running(command.args(&words[1..]).stdout(Stdio::null()).stderr(log).spawn().unwrap())
 }
 
 fn await_health(cloud: &Cloud) {

@@ -49,6 +49,12 @@ pub struct Cloud {
 
 impl Drop for Cloud {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            for log in std::fs::read_dir(self.dir().join("logs")).into_iter().flatten().flatten() {
+                let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+                eprintln!("{:?} last said {:?}", log.file_name(), text.lines().last());
+            }
+        }
         self.run("down");
     }
 }

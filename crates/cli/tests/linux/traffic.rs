@@ -87,16 +87,16 @@ fn icmp_errors_cross_nat_so_traceroute_and_path_mtu_discovery_work() {
     let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
     guest.ping(SERVER, "");
     for kind in ["", "--icmp"] {
-        let mut losses = Losses::from_now(&cloud);
-        let trace =
-            || guest.run(&format!("traceroute {kind} -n -q 1 -N 1 -m 3 -w 20,0,0 {SERVER}"));
-        let mut route = trace();
-        while route.contains('*') && losses.account_for(&cloud, route.matches('*').count()) {
-            route = trace();
+        // One run for each hop. If a socket gets an error and then a reply, traceroute may never read the reply.
+        for (hop, address) in (1..).zip([Ipv4Addr::new(10, 1, 0, 1), BORDER, SERVER]) {
+            let command = format!("traceroute {kind} -n -q 1 -f {hop} -m {hop} -w 20,0,0 {SERVER}");
+            let mut losses = Losses::from_now(&cloud);
+            let mut route = guest.run(&command);
+            while route.contains('*') && losses.account_for(&cloud, 1) {
+                route = guest.run(&command);
+            }
+            assert!(route.contains(&format!("\n {hop}  {address}  ")), "{route}");
         }
-        let hops: Vec<_> =
-            route.lines().skip(1).flat_map(|hop| hop.split_whitespace().nth(1)).collect();
-        assert_eq!(hops, ["10.1.0.1".into(), BORDER.to_string(), SERVER.to_string()], "{route}");
     }
 
     // A narrow link outside, which only the router there knows about.
