@@ -34,6 +34,8 @@ const CROWD: usize = 8_192;
 const KEPT_PER_ADDRESS: usize = 16;
 
 const EVENTS_PER_TURN: usize = 16;
+/// A stranger can connect faster than this thread accepts, and handshakes must go on meanwhile.
+const ACCEPTS_PER_TURN: usize = 256;
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 
 struct Handshake {
@@ -73,18 +75,25 @@ impl Handshakes {
         mut ended: impl FnMut(io::Result<Channel>) -> io::Result<()>,
     ) -> io::Result<Infallible> {
         let (mut events, mut swept) = (Events::with_capacity(EVENTS_PER_TURN), Instant::now());
+        let mut has_backlog = false;
         loop {
-            match self.poll.poll(&mut events, Some(SWEEP_PERIOD)) {
+            let patience = if has_backlog { Duration::ZERO } else { SWEEP_PERIOD };
+            match self.poll.poll(&mut events, Some(patience)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 other => other?,
             }
             for event in &events {
-                if event.token() != LISTENER {
+                if event.token() == LISTENER {
+                    has_backlog = true;
+                } else {
                     self.advance(event).into_iter().try_for_each(&mut ended)?;
-                } else if let Err(error) = self.accept() {
-                    tracing::warn!(%error, "cannot accept a stream; check the limit on open files");
                 }
             }
+            has_backlog = has_backlog
+                && self.accept().unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot accept a stream; check the limit on open files");
+                    false
+                });
             if swept.elapsed() >= SWEEP_PERIOD {
                 swept = Instant::now();
                 let mut stuck = self.open.extract_if(|_, it| it.began + STUCK < swept);
@@ -94,15 +103,15 @@ impl Handshakes {
         }
     }
 
-    /// Takes every connection that waits. After an error the rest wait for the next call.
-    fn accept(&mut self) -> io::Result<()> {
-        loop {
+    /// Takes some connections, and returns whether more may wait. After an error they wait for the next to come.
+    fn accept(&mut self) -> io::Result<bool> {
+        for _ in 0..ACCEPTS_PER_TURN {
             if self.open.len() >= self.crowd {
                 self.thin_out();
             }
             let (socket, from) = match self.listener.accept() {
                 Ok((socket, from)) => (socket, from.ip()),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(_) if self.thin_out() => continue,
                 Err(error) => return Err(error),
             };
@@ -115,6 +124,7 @@ impl Handshakes {
             let began = Instant::now();
             self.open.insert(token, Handshake { channel, from, began, has_spoken: false });
         }
+        Ok(true)
     }
 
     /// Closes all but the newest few of each address. Returns whether that was any.
@@ -155,16 +165,42 @@ impl Handshakes {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+
     use meshgate_pki::{Authority, Credentials, Secret};
 
     use super::*;
 
-    #[test]
-    fn a_strangers_idle_connections_are_closed_and_nobody_elses() {
+    fn listening() -> Handshakes {
         let (dir, authority) = (tempfile::tempdir().unwrap(), Authority::fleet(&Secret::new("s")));
         authority.unwrap().issue_control("r", &[]).unwrap().save(dir.path()).unwrap();
         let tls = Credentials::load(dir.path()).unwrap().server_config();
-        let mut relay = Handshakes::listen(([127, 0, 0, 1], 0).into(), tls).unwrap();
+        Handshakes::listen(([127, 0, 0, 1], 0).into(), tls).unwrap()
+    }
+
+    #[test]
+    fn a_flood_of_connections_does_not_hold_up_a_handshake_under_way() {
+        let relay = listening();
+        let address = relay.listener.local_addr().unwrap();
+        let connect = || std::net::TcpStream::connect(address).unwrap();
+        let mut first = connect();
+        first.write_all(b"this ends a handshake").unwrap();
+        (0..3 * ACCEPTS_PER_TURN).for_each(|_| drop(connect()));
+        let mut last = connect();
+        last.write_all(b"and so does this").unwrap();
+        // It goes on through the backlog with no new connection to wake it.
+        let (listener, mut had_backlog) =
+            (SockRef::from(&relay.listener).try_clone().unwrap(), Vec::new());
+        let _ = relay.run(|_| {
+            had_backlog.push(listener.accept().is_ok());
+            if had_backlog.len() < 2 { Ok(()) } else { Err(ErrorKind::Other.into()) }
+        });
+        assert_eq!(had_backlog, [true, false]);
+    }
+
+    #[test]
+    fn a_strangers_idle_connections_are_closed_and_nobody_elses() {
+        let mut relay = listening();
         relay.crowd = 50;
         let (address, mut held) = (relay.listener.local_addr().unwrap(), Vec::new());
         for last in [2].into_iter().chain([3; 60]) {
