@@ -10,7 +10,7 @@ first.
 remains, and the host keeps an unbound port's flows for 10 minutes. The first attempt still released the ranges when a subnet was
 settled; the simulator found that.
 
-**Test.** `a_port_that_is_bound_again_keeps_its_history_and_its_ranges`, the scenario `bound_again_while_running`, and the
+**Test.** `a_port_that_is_bound_again_keeps_its_history_and_its_ranges`, the scenario `bound_again_while_running` (which fails on 0.1.0), and the
 `adrift` seeds.
 
 **Cost.** A port with only an inactive binding keeps its ranges. A port that is used again must prove its guest's boot, which

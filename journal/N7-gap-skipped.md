@@ -7,6 +7,6 @@ public port.
 
 **Fix.** It no longer shortens them. Only the monotonic clock counts.
 
-**Test.** The scenario `all_forget_after_a_clock_jump`.
+**Test.** The scenario `all_forget_after_a_clock_jump` fails on 0.1.0. Its first version passed there, since its gateways had been up for seconds.
 
 **Cost.** A gateway that was really down for long has a gap for the full 191 s.

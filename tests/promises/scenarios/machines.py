@@ -76,7 +76,7 @@ class Machine(Namespace):
 
     def start(self):
         self.started = time.time()
-        clocks = f"unshare --time --monotonic=-{self._booted} --boottime=-{self._booted}".split()
+        clocks = f"unshare --time --monotonic={-self._booted} --boottime={-self._booted}".split()
         shell = [*clocks, "sh", "-c", _WITH_BOOT_ID, self.folder / "boot_id"]
         with open(self._log, "ab") as log:
             self._process = subprocess.Popen(
@@ -107,10 +107,9 @@ class Machine(Namespace):
         shutil.rmtree(self.run, ignore_errors=True)
         self.run.mkdir()
 
-    def lose_memory(self, keeps_uptime=False):
-        """What a reboot does to a machine's files and clocks."""
-        if not keeps_uptime:  # A container has its machine's.
-            self._booted = max(0, int(time.monotonic()) - BOOT_TAKES)
+    def lose_memory(self, uptime=BOOT_TAKES):
+        """What a reboot does to a machine's files and clocks. A container has its machine's uptime."""
+        self._booted = int(time.monotonic()) - uptime
         self.empty_run()
         (self.folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
 

@@ -117,7 +117,7 @@ def all_forget_after_a_clock_jump(lab):
     lab.established(*(lab.call_out(guest) for _ in range(5)))
     with lab.state_lost(host), lab.killed(*lab.gateways):
         for gateway in lab.gateways:
-            gateway.lose_memory(keeps_uptime=True)
+            gateway.lose_memory(uptime=3600)
             os.utime(gateway.disk / "last.boot", (0, 0))
     time.sleep(5)
     lab.expect("its new TCP works", [lab.call_out(guest, "tcp")], 1)
