@@ -6,7 +6,7 @@ use clap::{Parser, ValueEnum};
 use meshgate_modelcheck::{HUGE, LARGE, Outcome, Rule, SMALL, Setup, search, wander};
 
 /// How many random runs the whole plan makes within each of its largest bounds.
-const RUNS: u64 = 100_000;
+const RUNS: u64 = 250_000;
 
 /// So that the whole plan ends in minutes.
 const STATES: usize = 1_000_000;
