@@ -17,6 +17,9 @@ use crate::{
     witness::{Inquiry, Objection, WitnessMessage},
 };
 
+/// An agent of the first format answers no question. One that has spoken gets so many rounds to do so.
+const ROUNDS_TO_ANSWER: u32 = 4;
+
 #[derive(Debug, Default)]
 pub(super) struct Witnesses {
     /// How far its config has got. `None` until it has been told, and it asks nobody before that.
@@ -32,6 +35,8 @@ pub(super) struct Witnesses {
     answered: BTreeSet<HostId>,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
+    /// How many rounds of questions it has sent since any agent first spoke to it.
+    rounds_in_touch: Option<u32>,
 }
 
 impl Gateway {
@@ -61,10 +66,15 @@ impl Gateway {
         !self.is_vetoed() && (self.witnesses.has_heard_all || !self.consults_witnesses())
     }
 
-    /// The same of any witness that it can reach.
+    /// The same of any witness that it can reach. While it reaches none, it has nobody to serve either.
     pub(super) fn has_everyones_leave(&self) -> bool {
-        let inquiry = self.witnesses.inquiry.as_ref();
-        !self.is_vetoed() && inquiry.is_some_and(Inquiry::has_waited_for_strangers)
+        let Witnesses { inquiry, answered, rounds_in_touch, .. } = &self.witnesses;
+        let is_in_touch = !answered.is_empty()
+            || *rounds_in_touch >= Some(ROUNDS_TO_ANSWER)
+            || self.config.hosts.is_empty();
+        !self.is_vetoed()
+            && is_in_touch
+            && inquiry.as_ref().is_some_and(Inquiry::has_waited_for_strangers)
     }
 
     /// A relay that is in touch with the store outweighs any witness.
@@ -91,6 +101,9 @@ impl Gateway {
         });
         let questions = inquiry.poll(millis(now));
         self.witnesses.has_heard_all |= inquiry.has_heard_all();
+        if let Some(rounds) = &mut self.witnesses.rounds_in_touch {
+            *rounds = rounds.saturating_add((!questions.is_empty()).into());
+        }
         for (to, question) in questions {
             let question = question.encode();
             let Ok(sealed) = self.seal(to.id, WitnessMessage::header(), &question) else {
@@ -133,6 +146,7 @@ impl Gateway {
             && !self.witnesses.answered.contains(&agent.id)
         {
             inquiry.add(agent, TenantId::FLEET);
+            self.witnesses.rounds_in_touch.get_or_insert(0);
         }
     }
 

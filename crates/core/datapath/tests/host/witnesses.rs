@@ -276,6 +276,17 @@ fn a_witness_that_is_reached_late_still_has_its_veto() {
     assert_eq!(serve(&mut world, 1_000), []);
 }
 
+#[test]
+fn a_gateway_that_reaches_nobody_stays_out_until_a_witness_has_answered() {
+    for has_changed_hands in [true, false] {
+        let (mut world, owner) = gateways_rebooted(has_changed_hands, &[]);
+        serve(&mut world, 3_000);
+        assert!(world.gateways.iter().all(|node| !node.gateway.in_service()));
+        isolate(&mut world, &[0, 1, HOSTS, HOSTS + 1]);
+        assert_eq!(serve(&mut world, 600).last(), (!has_changed_hands).then_some(&owner));
+    }
+}
+
 /// Every agent that can be reached holds and hears the same in both histories. In the first, promise 5
 /// demands the very packets that promise 2 forbids in the second.
 #[test]
