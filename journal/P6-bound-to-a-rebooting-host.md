@@ -9,8 +9,12 @@ older table.
 **Fix.** Whatever it translated would have crossed a gateway. Gateways now record the newest binding that has sent anything. If
 all are sure that this one has not, the walk goes on.
 
+That helped only on a guest's first visit: a stale host serves a guest that is back under its earlier binding. So gateways also say how long the
+asker has sent nothing of the port. If that is since before the binding was made, as the old host's last echo shows, the walk goes on too.
+
 **Test.** `a_guest_keeps_its_connections_if_it_is_bound_to_a_host_that_is_rebooting` failed before.
 `a_host_that_has_served_the_guest_before_its_reboot_takes_no_older_table` and the model's `unused-binding` guard the other side.
+For a return, `a_guest_keeps_its_connections_if_it_returns_to_*` failed before, and `a_host_that_has_served_the_guest_under_an_old_binding_*` guards.
 
-**Cost.** One more field in a report. It helps only on the guest's first visit to that host, and only if every gateway has its
-record. Otherwise the connections are still dropped.
+**Cost.** Two more fields in a report, and a store to the port's record for each packet through a gateway. Every gateway must answer. On a return,
+each must have run since before the binding was made. Otherwise nobody can confirm the connections, and they are dropped.

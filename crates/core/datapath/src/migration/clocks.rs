@@ -30,9 +30,13 @@ impl RemoteClock {
 
     /// And no later than this.
     pub fn latest(self, uptime: Time) -> Time {
-        let age = self.uptime.since(uptime);
-        self.answered_at.saturating_sub(age).saturating_add(margin(age))
+        latest_before(self.answered_at, self.uptime.since(uptime))
     }
+}
+
+/// The latest that an instant can have been, if an answer that `came` then gave its `age` by another clock.
+pub fn latest_before(came: Time, age: Millis) -> Time {
+    came.saturating_sub(age).saturating_add(margin(age))
 }
 
 /// For drift, and for times that were rounded to the millisecond.

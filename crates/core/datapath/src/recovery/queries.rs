@@ -7,6 +7,7 @@ use meshgate_model::{Epoch, Generation, HostId, HostRef, Id};
 use super::{Query, Report, Translation, TranslationKey, digest_of};
 use crate::{
     conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, PortIndex},
+    migration::latest_before,
     time::{Millis, Time},
 };
 
@@ -69,6 +70,8 @@ struct Gateway {
     is_done: bool,
     unused_spare: Option<Id>,
     used_up_to: Option<Generation>,
+    /// When its report came, and for how long it had carried nothing from this host by then.
+    silence: (Time, Millis),
     query_at: Time,
     retry: Millis,
 }
@@ -138,6 +141,7 @@ impl Queries {
             is_done: report.is_last,
             unused_spare: report.unused_spare,
             used_up_to: report.used_up_to,
+            silence: (now, report.asker_silent_for),
             query_at: if report.pause { now } else { now + FIRST_RETRY },
             retry: Millis::ZERO,
         };
@@ -201,6 +205,17 @@ impl Queries {
     pub fn shows_nothing_under(&self, generation: Generation) -> bool {
         let is_sure = |it: &Gateway| it.used_up_to.is_some_and(|last| last < generation);
         self.is_answered() && self.gateways.values().all(is_sure)
+    }
+
+    /// By this host's clock, no gateway has carried anything of the port from this host since then.
+    pub fn silent_since(&self) -> Time {
+        let since = |it: &Gateway| latest_before(it.silence.0, it.silence.1);
+        self.gateways
+            .values()
+            .map(since)
+            .max()
+            .filter(|_| self.is_answered())
+            .unwrap_or(Time::NEVER)
     }
 
     pub fn is_answered(&self) -> bool {

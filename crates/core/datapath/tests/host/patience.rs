@@ -2,7 +2,10 @@
 
 use meshgate_model::{Epoch, ObjectRef, Version};
 
-use crate::{late_config::seen_as, world::*};
+use crate::{
+    late_config::{maroon, seen_as},
+    world::*,
+};
 
 /// A guest on device 1 of host 0, with a connection of each kind.
 fn talking() -> (World, ObjectRef, Vec<Connection>) {
@@ -259,4 +262,55 @@ fn a_guest_that_has_fallen_back_since_a_restore_keeps_its_translation() {
     world.plug(vm, 1, false);
     world.wait(2_000);
     assert!(world.client_speaks(&stream));
+}
+
+/// It has been on host 0, which dies. It goes on to host 1 and is bound to host 0 again, which then starts.
+#[test]
+fn a_guest_keeps_its_connections_if_it_returns_to_a_host_that_is_rebooting() {
+    let (mut world, vm, mut all) = talking();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    all.push(world.connect(vm, SERVER, TCP).unwrap());
+    world.hosts[0].kill();
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.wait(1_000);
+    world.restart(0, Disk::Blank);
+    resume(&mut world, vm, 0, 2);
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
+/// The same, but it was back before the reboot. Host 0 and a gateway had missed both moves, so what it sent
+/// then bore its first binding's generation.
+#[test]
+fn a_host_that_has_served_the_guest_under_an_old_binding_takes_no_older_table() {
+    for restarts_gateway in [false, true] {
+        let (mut world, vm, _) = talking();
+        maroon(&mut world);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.boot(vm, 1);
+        world.wait(4_000);
+        let dead = world.connect(vm, SERVER, TCP).unwrap();
+        world.wait(2_000);
+
+        world.edit(|cloud| cloud.bind(vm, 0));
+        world.boot(vm, 2);
+        world.wait(2_000);
+        let syn = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..dead.request.clone() };
+        let live = (0..3).find_map(|_| {
+            world.wait(1_000);
+            seen_as(&mut world, vm, &syn)
+        });
+        assert_ne!(live.unwrap(), dead.response.to);
+
+        world.hosts[0].kill();
+        world.gateways[0].is_cut = false;
+        if restarts_gateway {
+            world.gateways[0].restart_with_record(world.now);
+        }
+        world.network = Box::new(|_| (1, false));
+        world.hosts[0].is_cut = false;
+        world.restart(0, Disk::Blank);
+        resume(&mut world, vm, 0, 3);
+        assert_eq!(seen_as(&mut world, vm, &dead.request), None, "{restarts_gateway}");
+    }
 }

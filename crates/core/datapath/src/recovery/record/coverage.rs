@@ -59,6 +59,8 @@ pub struct Covered {
     pub oldest_spare: Id,
     /// It has seen every packet that a later binding than this has sent.
     pub bindings_after: Option<Generation>,
+    /// This process has seen every packet since then.
+    pub watched_since: Time,
 }
 
 /// Where the record began. A later process can go on from this, if it has the record too.
@@ -124,6 +126,7 @@ impl Coverage {
         // The bindings of a port that was not public then are not among those ids.
         let is_dated = came_later || ids.oldest_range.is_some_and(|it| it <= newest_before);
         Covered {
+            watched_since: self.began,
             bindings_after: (self.has_bindings && is_dated).then_some(Generation(newest_before.0)),
             unrecorded_until: if came_later {
                 Time::ZERO
