@@ -23,3 +23,5 @@ And a range that is kept after a restore does not count as a grant, although its
 Two gave a wrong answer, which [P8](P8-restore-erases-a-move.md) has. Three excuses for prepared moves were removed afterwards. In the one traced seed with two routers, a VM asked in vain for more ports.
 
 After those fixes, 42,500 more seeds gave one wrong answer, which is [C20](C20-old-disk-with-a-reused-range.md).
+Another 52,500 gave one more, [C22](C22-gateway-that-hears-nobody.md). With both fixes, 54,000 gave none, and 39 lost a connection. Two routers
+now lose no more than the other kinds, and have their ceiling.

@@ -59,9 +59,8 @@ impl Kind {
         let per_100_000 = match self {
             Self::Ordinary => 30,
             Self::Mixed => 150,
-            Self::Focused | Self::Lagging | Self::Emulated | Self::Adrift => 300,
+            Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
             Self::Restless | Self::RestlessEmulated => 400,
-            Self::TwoRouters => 1_200,
         };
         let expected = seeds * per_100_000 / 100_000;
         expected + 2 * expected.isqrt() + 2
