@@ -1,6 +1,5 @@
 //! A real, one-member etcd for the tests of this crate and of those that use it.
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -51,8 +50,10 @@ pub struct Etcd {
 impl Etcd {
     /// Starts it, and waits until it serves.
     pub async fn start() -> anyhow::Result<Self> {
-        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
-        Self::start_at(&address).await
+        // A free port of 127.0.0.1 may be another test's by the time etcd binds it. So it has its own
+        // address, and a port that the kernel gives to nobody.
+        let [x, y, z] = [(); 3].map(|()| rand::random_range(1..=254));
+        Self::start_at(&format!("127.{x}.{y}.{z}:{}", rand::random_range(2400..2500))).await
     }
 
     /// The same, with an empty disk, at a given address.
