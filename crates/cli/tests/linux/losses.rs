@@ -17,10 +17,15 @@ use crate::{
 /// The drops that only a delay causes.
 const LATE: [&str; 4] = ["overdue", "overloaded", "congested", "too_old"];
 
+/// A host asks the gateways about a new guest, and again if an answer is late. A gateway that has read the
+/// query refuses the datagrams that it has overtaken. Where no binding changes, nothing else counts as this.
+const OVERTAKEN: &str = "stale_binding";
+
 /// How long a read waits before the agents are asked what they have dropped.
 const READ_TIME: Duration = Duration::from_millis(100);
 
 pub struct Losses {
+    reasons: Vec<&'static str>,
     /// What each agent had counted when it was last asked.
     counted: [u64; AGENTS.len()],
     /// The drops that account for no loss yet.
@@ -30,13 +35,23 @@ pub struct Losses {
 impl Losses {
     /// Earlier drops account for nothing.
     pub fn from_now(cloud: &Cloud) -> Self {
-        Self { counted: AGENTS.map(|agent| cloud.drops(agent, &LATE).unwrap_or(0)), unclaimed: 0 }
+        Self::counting(cloud, [&LATE[..], &[OVERTAKEN]].concat())
+    }
+
+    /// The same for a test that changes a binding.
+    pub fn during_a_move(cloud: &Cloud) -> Self {
+        Self::counting(cloud, LATE.to_vec())
+    }
+
+    fn counting(cloud: &Cloud, reasons: Vec<&'static str>) -> Self {
+        let counted = AGENTS.map(|agent| cloud.drops(agent, &reasons).unwrap_or(0));
+        Self { reasons, counted, unclaimed: 0 }
     }
 
     /// Whether so many more packets were dropped for being late. If so, those drops are used up.
     pub fn account_for(&mut self, cloud: &Cloud, lost: usize) -> bool {
         for (agent, counted) in AGENTS.iter().zip(&mut self.counted) {
-            let now = cloud.drops(agent, &LATE).unwrap_or(*counted);
+            let now = cloud.drops(agent, &self.reasons).unwrap_or(*counted);
             self.unclaimed += now.saturating_sub(std::mem::replace(counted, now));
         }
         self.unclaimed.checked_sub(lost as u64).map(|rest| self.unclaimed = rest).is_some()
