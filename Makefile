@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore model mutants planted schema formats linearizability promises contract upgrade clients tempest terraform openstack rehearse clean help
+.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(CARGO) build --release -p meshgate-cli -p meshgate-lab
@@ -53,6 +53,8 @@ test-steps: bin/etcd
 		if $(CARGO) $$tool --version >/dev/null 2>&1; then $(MAKE) --no-print-directory lint-$$tool || exit; \
 		else echo "SKIPPED cargo-$$tool: it needs Rust's component for \`cargo $$tool\`"; fi; \
 	done
+	@if python3 -c 'import tomllib' 2>/dev/null; then $(MAKE) --no-print-directory hooks; \
+	else echo "SKIPPED make-hooks: it needs Python 3.11"; fi
 	@# Without its guest, a test that needs one says that it was skipped.
 	-@! command -v qemu-system-x86_64 >/dev/null || $(MAKE) --no-print-directory guest
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
@@ -65,6 +67,10 @@ explore: ## Run the simulator on 2,500 seeds of each of its nine kinds; ARGS='--
 model: ## Search a model of the rules for connection state, with all rules and without each
 	$(CARGO) run --release -p meshgate-modelcheck -- safety $(ARGS)
 	$(CARGO) run --release -p meshgate-modelcheck -- rules
+
+hooks: ## Check that every mutant and planted bug still finds its place in the code
+	python3 -B tests/mutants/run.py --fit
+	python3 -B tests/mutants/planted.py --fit
 
 mutants: bin/etcd $(if $(ARGS),,planted) ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some
 	python3 tests/mutants/run.py $(ARGS)
