@@ -1,7 +1,9 @@
 # The journal
 
-One entry for each key decision: the problem, the options with their numbers, and what went wrong.
+One entry for each key decision: the problem, the options with their numbers, and what went wrong. And one for each [bug](#bugs).
 Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are now.
+
+## Decisions
 
 **Foundations**
 
@@ -79,3 +81,181 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [model-check](model-check.md): every order of events in a model of connection state, and the wrong answers that it found.
 - [promise-checks](promise-checks.md): what the outside checker found, and the reviews of changed fault tests.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.
+
+## Bugs
+
+Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, its cause, its fix, its test and what the fix costs.
+[The known issues](../README.md#known-issues) are those that are open.
+
+**Lost data, and a cloud that lies after a restore**
+
+- [S1](S1-late-delete.md): a delayed request made a restore install an empty store.
+- [S2](S2-writes-during-a-restore.md): a restore without `--replace` discarded acknowledged writes.
+- [S3](S3-same-cluster-id.md): every store with the same members had the same cluster id.
+- [S4](S4-old-disk.md): one old disk of three lost writes.
+- [S5](S5-blind-spots.md): the three blind spots of the supervisor (partly open).
+- [S20](S20-disk-from-when-it-ran-alone.md): a snapshot from after `force-start --alone` started as a store of its own.
+- [alone-drops-writes](alone-drops-writes.md): force-start --alone dropped writes that were on its own disk.
+- [X2](X2-notes-after-upgrade.md): an upgrade voided the quorum notes.
+- [X3](X3-note-of-another-store.md): one start on an earlier store's disk spoiled the quorum notes.
+- [O1](O1-forced-start-keeps-the-epoch.md): after a forced start, agents silently joined another history.
+- [R1](R1-restore-misses-agents.md): after a restore, one address led to two tenants (partly open).
+- [N4](N4-epoch-used-twice.md): two restores got the same epoch, and hosts kept erased rules.
+- [O2](O2-wiped-store-answers.md): an empty store told Nova that its VMs had no ports (partly open).
+- [F1 (N3)](F1-restore-regrants-ranges.md): a restore cut a VM's connections, and gave its replies to another VM.
+- [N20](N20-rest-ends-early.md): ports stopped resting while a gateway still lacked the restore.
+- [N21](N21-forwards-do-not-rest.md): after a restore, replies reached another VM by a port forward.
+- [N24](N24-unseen-vm.md): a reply can reach a new VM after a restore, if nobody saw the last (open).
+- [N26](N26-backup-has-the-ports.md): a restore ends connections whose ports the backup gives to another VM (open).
+- [N27](N27-behind-until-the-restore.md): a gateway that was behind until a restore gave one tenant's replies to another.
+- [T4](T4-restore-lets-a-thief-back.md): a restore let a stolen host back in (partly open).
+- [O21](O21-receipts-given-up.md): a stolen host got back in for good if no API server could write for 10 s after a restore.
+- [O22](O22-forgotten-thief.md): a stolen host that a restore had forgotten could not be shut out.
+- [T1](T1-evicted-peers.md): a host enrolled after a restore cut itself and another host off.
+- [T7](T7-restore-winds-back-keys.md): a restore ended all traffic of a host that heard no relay.
+- [Rd](Rd-missed-restore.md): a host that missed a restore opened no new UDP through NAT.
+- [P8](P8-restore-erases-a-move.md): a restore cost a guest that had not left its device its connections.
+- [C21](C21-orphan-after-a-fallback.md): a table that outlasted a restore lacked the flows of a move that fell back.
+- [S13](S13-damaged-database.md): a damaged database was believed (partly open).
+- [S21](S21-copied-damage-wins.md): damage that had been copied outvoted the sound member.
+- [S14](S14-two-restores.md): two restores at once both reported success.
+- [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
+- [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).
+- [O20](O20-relays-outlive-a-rollback.md): a store that went back was never closed if the relays lived on.
+- [S11](S11-interrupted-restores.md): interrupted restores filled the store.
+- [F6](F6-silent-exit.md): a command fails and exits with 0.
+- [O8](O8-rotation-loses-audit-entries.md): the shipped log rotation drops audit entries.
+
+**Across tenants, and ways in**
+
+- [A1, D1, R3](A1-shared-device-name.md): a VM is joined to another tenant's port.
+- [X5](X5-names-made-to-collide.md): device names can be made to collide (partly open).
+- [R2 = P1](R2-old-gateway-disks.md): gateways on old disks served a former owner (partly open).
+- [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
+- [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.
+- [R13](R13-forged-relay-reply.md): a forged UDP reply made config count as confirmed.
+- [A2](A2-members-choose-public-addresses.md): a member takes any Internet address from every tenant.
+- [A8](A8-guessing-by-token.md): passwords can be guessed at full speed, unlogged.
+- [T5](T5-stolen-gateway.md): a stolen gateway could speak for any VM, and draw its traffic.
+- [T5b](T5b-stolen-gateways-word.md): a stolen gateway's word on the gateways' disks outlasted its retirement.
+- [T23](T23-unknown-stolen-gateway.md): a stolen gateway could speak for a VM to a gateway that had not heard of it.
+- [D12](D12-gateway-kernel.md): a VM reached a gateway's own kernel.
+- [F3](F3-device-without-filter.md): a device could get no filter.
+- [T9](T9-emergency-procedures.md): both emergency procedures for certificates failed as written.
+- [N6](N6-keys-ordered-by-clock.md): after a clock step, `retire` left tenants on the stolen host's keys.
+- [A11](A11-small-wrong-answers.md): small wrong answers.
+
+**Wrong translations, verdicts and duplicates**
+
+- [C1](C1-crash-loop.md): a crash loop gave every UDP flow a second translation.
+- [C2](C2-late-batch.md): a late batch passed for current config.
+- [C3](C3-bound-again.md): binding a running guest's port again gave it a second translation.
+- [C4](C4-old-boot-note.md): an old config disk made running guests look newly booted.
+- [C5](C5-late-stay.md): a stay for a finished binding hid a later table from the walk.
+- [C6](C6-emulated-vms.md): emulated VMs were not protected (partly open).
+- [C7](C7-older-flow.md): an older flow took the port of one that the walk could not insert.
+- [C8](C8-fell-back.md): a guest that fell back was translated again after a lost run folder.
+- [C9](C9-late-announcement.md): a late RARP, an early DISCOVER or an old copy gave a wrong translation (partly open).
+- [T3, P3](T3-replay-after-reboot.md): after a reboot, a recorded packet was delivered again.
+- [T20](T20-runtime-folder-from-a-copy.md): with an old copy of the runtime folder, recorded packets were delivered again.
+- [X8](X8-table-across-upgrade.md): after an upgrade, a displaced peer's replay was accepted.
+- [Rb = P2](Rb-old-host-disk.md): a host on an old disk applied a deleted rule.
+- [D14 (P4)](D14-dns-port-taken.md): a DNS socket lost its public port to another socket.
+- [N2](N2-two-routers-lost-state.md): behind two routers, new connections took the ports of lost ones.
+- [N7](N7-gap-skipped.md): a jump of the wall clock let a gateway skip its gap.
+- [N9](N9-fences.md): a gateway's restart forgot most fences, and one fence never yielded.
+- [N9](N9-slewed-clock.md): NTP could slew the clock that orders stays.
+- [Register item 5](late-segment.md): a late segment reached a NAT port's next user.
+- [N22](N22-move-lets-late-segments-in.md): one VM's move let late segments reach every VM on its host.
+- [N25](N25-late-segment-that-fits.md): a late segment whose numbers fit reaches a port's next VM (open).
+- [O6](O6-pool-loops.md): a second public subnet, or a TUN device that was down, looped packets.
+- [O5](O5-repeated-plug.md): a repeated event made Nova move a VM to a host without an agent.
+- [A20](A20-unclaimed-binding.md): deleting a binding bound the port to a host where its VM does not run.
+- [D7](D7-skipped-filter.md): packets skipped a VM that should filter them (partly open).
+- [A10](A10-remote-group.md): a remote group matched the next hop (partly open).
+- [D13](D13-icmp-answers.md): a ping admitted any ICMP.
+- [P5](P5-stale-sender.md): a stale sender's packets passed a deleted egress rule.
+- [D8](D8-fragment-numbers.md): fragments of different datagrams got one identification.
+- [D15](D15-checksums.md): a floating IP spoiled the checksums of UDP-Lite and DCCP.
+- [D16](D16-socket-mapping.md): a socket got another public port for each destination.
+- [F2](F2-stall-taken-for-sleep.md): a stall passed for idle time, so old packets were delivered.
+
+**Down for good, or for no good reason**
+
+- [R4, T2](R4-relay-that-serves-no-stream.md): an agent stayed with a relay that answered probes and served no stream.
+- [X1](X1-frozen-relay-without-probes.md): with probes filtered, an agent stayed with a frozen relay.
+- [X7](X7-returning-to-a-broken-relay.md): an agent returned every 36 s to a relay that served nothing.
+- [R5](R5-slow-path.md): with 1.5 s of delay a host got no config at all.
+- [R20](R20-healed-for-streams-alone.md): after a partition, an agent could take 32 s to reconnect.
+- [R21](R21-many-different-faults.md): with many different faults at once, a change can take over 3 s (open).
+- [X6](X6-new-agent-old-relay.md): a new agent beside a relay of 0.1.0 lost connections.
+- [S6](S6-learner-names-a-leader.md): two reboots deadlocked three healthy members.
+- [S7](S7-power-failure-in-promotion.md): a power failure during a promotion deadlocked the store.
+- [P9](P9-learner-beside-stale-member.md): a member that rejoined beside a stale one never came back.
+- [S8](S8-majority-up-and-stuck.md): a majority was up on good disks, and every write was refused.
+- [S10](S10-anothers-disk.md): a member started under another's identity.
+- [S12](S12-killed-while-founding.md): a kill during founding left an unused store waiting for an operator.
+- [X4](X4-founding-token.md): a founder that lost its token kept another from joining.
+- [S22](S22-hash-outrun-by-compaction.md): in a store that is half full, probation could last for ever.
+- [S9](S9-slow-readers.md): above half of the quota, slow readers never finished.
+- [F6](F6-emptied-store-reads-full.md): an emptied store went on reading as full.
+- [O3](O3-destination-crashes.md): one host's crash cut off a VM on another.
+- [O4](O4-never-activated.md): a short outage made a later, healthy move cut the VM off.
+- [Y3](Y3-fell-back-to-a-host-that-forgot.md): a guest that falls back to a host which has lost its state stays dark (open).
+- [N1](N1-two-routers-release.md): a VM behind two routers gave its only range back, again and again.
+- [T8](T8-cut-off-for-an-hour.md): a host that reached no relay stopped forwarding after an hour.
+- [R6, D4](R6-devices-stop-packets.md): devices stopped the packet thread for all tenants.
+- [R7](R7-port-without-a-slot.md): a port that found no slot was never tried again.
+- [R8](R8-config-log-grows.md): the config log grew without bound.
+- [R9](R9-slow-disk-at-boot.md): one slow read at boot left a host dark.
+- [Re](Re-intact-disk-stays-dark.md): a full disk, or being the only gateway, kept an agent dark after a reboot.
+- [W1](W1-dead-hosts-stop-gateways.md): hosts that were switched off stopped every gateway in an outage of the store (partly open).
+- [W2](W2-forged-objection.md): one datagram from someone without a key kept a rebooted agent dark (partly open).
+- [W3](W3-veto-of-a-whole-tenant.md): a host that missed one deletion carries nothing for that tenant after a reboot (open).
+- [D5](D5-dead-neighbours.md): hosts that were switched off cut the healthy ones off.
+- [Rc](Rc-half-cut-gateway.md): a gateway that was cut off from one host lost its packets.
+- [N5](N5-two-pools.md): with two public subnets, gateways watched the wrong route.
+- [N9](N9-pause.md): a long pause of an agent expired its TCP connections.
+- [N9](N9-range-releases.md): releases of ranges in an outage, and across a restore.
+- [N9](N9-stays-withdrawn.md): a gateway without a default route stayed withdrawn.
+- [R10](R10-damaged-guard.md): one flipped bit in config.guard left an agent without config.
+- [R10](R10-slow-catch-up.md): a catch-up of over 15 s never ended.
+- [R10](R10-tun-made-again.md): a gateway whose TUN was deleted neither returned nor ended.
+- [R11](R11-long-hello.md): a gateway's hello could exceed what a relay reads.
+- [R12](R12-tenant-too-large.md): a tenant of over 192 MiB was withdrawn from its hosts in silence.
+- [P6](P6-bound-to-a-rebooting-host.md): a guest that was bound to a rebooting host lost its TCP connections.
+- [P7](P7-silent-old-host.md): an old host that was silent for five minutes lost its guest's TCP connections.
+- [Y1](Y1-chown-loses-connections.md): a restart after `chown -R` lost every connection.
+- [N23](N23-old-numbers-shut-a-server-out.md): the filter for late segments could hang a connection after a move.
+- [Register item 14](register-14-ignored-resets.md): connections hang against a server that ignores resets (partly open).
+- [A9](A9-stranded-ports.md): VMs stay cut off, and `status` says that all is well.
+- [O7](O7-dead-api-server.md): the upgrade's safety check cannot see API servers.
+- [C10](C10-false-alarms.md): false break-in alarms.
+- [N8](N8-long-paths.md): on an idle link of over 40 ms, shedding never ended.
+- [D9](D9-forward-speaks-first.md): a forwarded UDP port stayed shut to its client.
+- [D10 (A10)](D10-distant-router.md): source NAT by a router behind static routes carried nothing.
+- [D11](D11-offloads.md): two offloads were dropped (partly open).
+
+**One caller against all**
+
+- [A5](A5-strangers-fill-memory.md): a stranger fills an API server's memory.
+- [A3](A3-disguised-lists.md): one project stops every API server with lists.
+- [A4](A4-refused-writes-block-moves.md): small refused writes block moves.
+- [A7](A7-nova-events-fill-the-store.md): one member fills the store with Nova's events.
+- [A6](A6-two-projects-take-all-memory.md): two projects take all members' memory.
+- [T6](T6-certificate-stalls-relay.md): one host's certificate stalled the relays, even after it was retired.
+- [T21](T21-held-packets-take-all-room.md): one sender's held packets kept out everybody's first packets.
+- [T22](T22-idle-connections-fill-a-relay.md): a stranger's idle connections kept every agent from joining a relay.
+- [Y2](Y2-connections-without-end.md): a stranger who kept connecting stopped all of a relay's handshakes.
+- [D2](D2-costly-frames.md): one VM stalled its host for all tenants.
+- [D3](D3-renewal-flood.md): an outsider's flood filled the control sockets.
+- [D6](D6-ghost-handshakes.md): handshakes that the VM never finished held its quota for two hours.
+
+**Checks that failed or hid something**
+
+- [F4](F4-simulator-bounds.md): the simulator's bounds and excuses hid wrong answers.
+- [X10](X10-first-answer.md): a false accusation of the simulator.
+- [replies-to-next-user](replies-to-next-user.md): simulated replies that reached a port's next user.
+- [F5](F5-stale-hooks.md): `make planted` and `make mutants` stop at once.
+- [F6](F6-flaky-tests.md): tests that fail now and then.
+- [X9](X9-cost-of-the-first-fixes.md): what the first fixes cost.
