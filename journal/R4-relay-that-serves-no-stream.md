@@ -21,5 +21,5 @@ filtered or not), `a_partition_that_heals_is_over_in_time` and
 `an_outage_of_the_store_with_udp_filtered_opens_one_stream_to_each_relay`.
 
 **Cost.** More handshakes and first batches when a join takes over 0.4 s, as in a crowd: at worst one for each relay.
-That was not measured on a large fleet. An agent that has just started tries only one more relay in each round. A
+On a large fleet that [swamped the relays](R22-failover-storm.md), so racing now begins later. An agent that has just started tries only one more relay in each round. A
 retired agent now knocks at every relay every 2 s, and not at one.

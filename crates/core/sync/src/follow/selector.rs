@@ -16,7 +16,9 @@ use meshgate_model::{Revision, SplitMix, TokenBucket};
 use meshgate_wire::stream::RelayProbe;
 
 use super::{attempts::Attempts, probes::Probes};
-use crate::timing::{CHECK_IN_PAUSE, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale};
+use crate::timing::{
+    CHECK_IN_PAUSE, JOIN_TIMEOUT, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale,
+};
 
 /// An agent keeps a stream to this many relays: one in use, and the others on standby. When half of
 /// eight relays fail, one in seven of their agents then needs a handshake.
@@ -34,6 +36,9 @@ const ROUNDS_BEFORE_BLIND: u32 = 2;
 /// Each round opens this many streams for each that has failed to serve, so that three rounds try
 /// nine relays. An agent that has just started opens one, since a whole fleet may be starting.
 const TRIES_PER_FAILURE: usize = 2;
+
+/// An agent whose own timer comes this late is short of CPU. More handshakes would only slow it further.
+const LATE: Duration = Duration::from_millis(100);
 
 /// A lost stream or a call starts a round at once: so many in a burst, and then one a second.
 const HURRIED_ROUNDS: usize = 4;
@@ -112,6 +117,11 @@ pub struct RelaySelector {
     unready: Vec<usize>,
     attempts: Attempts,
     was_ever_served: bool,
+    /// Until then the promise leaves time to try one relay at a time. A crowd that has lost its relay
+    /// joins slowly, and racing would multiply its handshakes.
+    patient_until: Now,
+    /// Until then it counts as short of CPU.
+    late_until: Now,
     probes: Probes,
     /// When the replies are next looked at, if a round is under way.
     decide_at: Option<Now>,
@@ -143,6 +153,8 @@ impl RelaySelector {
             unready: Vec::new(),
             attempts: Attempts::new(relays),
             was_ever_served: false,
+            patient_until: Now::ZERO,
+            late_until: Now::ZERO,
             probes: Probes::new(relays),
             decide_at: None,
             open_until: Now::ZERO,
@@ -181,6 +193,8 @@ impl RelaySelector {
         if !link.stale {
             (self.rounds, self.fresher) = (0, None);
             self.attempts.succeeded(link.relay);
+            let age = Duration::from_millis(stale_ms.into());
+            self.patient_until = (link.silent_at + PROBE_PAUSE.1).saturating_sub(age);
         }
     }
 
@@ -306,11 +320,22 @@ impl RelaySelector {
     pub fn poll(&mut self, revision: Revision, now: Now) -> Option<Action> {
         if self.actions.is_empty() && self.deadline() <= now {
             match self.decide_at.take() {
-                Some(_) => self.decide(revision, now),
+                Some(due) => {
+                    if now > due + LATE {
+                        self.late_until = now + JOIN_TIMEOUT;
+                    }
+                    self.decide(revision, now)
+                }
                 None => self.ask(None, now),
             }
         }
         self.actions.pop()
+    }
+
+    /// Whether the next hello should list the agent's objects. Only a relay that has just started needs
+    /// that, and a crowd's lists swamp the others. Without the list such a relay sends a snapshot.
+    pub fn should_list_objects(&self, reason: Reason) -> bool {
+        !self.was_ever_served || reason == Reason::NoRelay && self.rounds > WIDE_ROUNDS
     }
 
     /// Whether it has a relay that still speaks.
@@ -369,6 +394,15 @@ impl RelaySelector {
     /// For an agent that no relay speaks to.
     fn try_more(&mut self, revision: Revision, now: Now) {
         let own = self.link.and_then(|link| self.probes.reply_of(link.relay));
+        let is_crowded =
+            own.is_some_and(|own| own.is_starved) && self.first(is_well, now).is_none();
+        if let Some(link) = self.link.as_mut().filter(|link| !link.is_heard)
+            && (is_crowded || now < self.late_until)
+            && now < link.opened + JOIN_TIMEOUT
+        {
+            link.silent_at = (now + SILENCE).min(link.opened + JOIN_TIMEOUT);
+            return;
+        }
         if let Some(link) = self.link.filter(|link| link.is_heard) {
             self.attempts.ended(link.relay, now);
             self.attempts.keep(link.relay, false, now);
@@ -381,7 +415,7 @@ impl RelaySelector {
         let revision = if is_loading { revision.max(Revision(1)) } else { revision };
         let reason = if self.link.is_some() { Reason::Silent } else { Reason::NoRelay };
         let may_go_blind = self.link.is_some() || self.rounds >= ROUNDS_BEFORE_BLIND;
-        for _ in 0..self.tries_per_round() {
+        for _ in 0..self.tries_per_round(now) {
             // With nothing better, wait at a relay that is still reading the store. A whole fleet's
             // handshakes are then over by the time it has something to send.
             let loading = self.first(|it| it.revision == Revision::ZERO, now);
@@ -399,14 +433,15 @@ impl RelaySelector {
 
     fn scout(&mut self, link: Link, now: Now) {
         self.attempts.keep(link.relay, false, now);
-        for _ in 0..self.tries_per_round() {
+        for _ in 0..self.tries_per_round(now) {
             let Some(relay) = self.first_mute(now).filter(|_| self.rounds > 1) else { return };
             self.connect(relay, Reason::Scouting, now);
         }
     }
 
-    fn tries_per_round(&self) -> usize {
-        if self.was_ever_served { (TRIES_PER_FAILURE * self.attempts.count).max(1) } else { 1 }
+    fn tries_per_round(&self, now: Now) -> usize {
+        let may_race = self.was_ever_served && now >= self.patient_until.max(self.late_until);
+        if may_race { (TRIES_PER_FAILURE * self.attempts.count).max(1) } else { 1 }
     }
 
     fn connect(&mut self, relay: usize, reason: Reason, now: Now) {
@@ -419,7 +454,8 @@ impl RelaySelector {
     }
 
     fn follow(&mut self, relay: usize, now: Now) {
-        self.link = Some(Link::new(relay, now));
+        let link = Link::new(relay, now);
+        self.link = Some(Link { silent_at: link.silent_at.max(self.patient_until), ..link });
         (self.fresher, self.called, self.open_until) = (None, None, Now::ZERO);
         self.next_check_in = now + self.jitter(SETTLE_PAUSE);
     }
