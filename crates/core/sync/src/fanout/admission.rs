@@ -132,6 +132,9 @@ impl Fanout {
             return;
         }
         if self.is_of_another_life(subscriber) {
+            if !self.is_confirmed_since_hello(subscriber) {
+                return;
+            }
             let why = "holds config that this store never had; restore the store, run \
                        `meshgate new-epoch`, or empty the agent's --dir";
             return self.refuse(stream, why);

@@ -43,16 +43,19 @@ impl Fanout {
             || subscriber.held.iter().any(|(id, held)| known(id).is_some_and(|known| known < *held))
     }
 
+    /// Until then this relay may only be behind. Even the agent's revision does not show that, if it has
+    /// had only the first batches of a large change.
+    pub(super) fn is_confirmed_since_hello(&self, subscriber: &Subscriber) -> bool {
+        self.fresh_at > Some(subscriber.opened)
+    }
+
     /// Notes a waiting agent that holds a history which the store lacks.
     pub(super) fn note_if_ahead(&mut self, stream: StreamId, now: Now) {
         let Some(subscriber) = self.subscribers.get(&stream) else { return };
-        let has_seen_more = subscriber.floor > self.catalog.revision;
-        let is_ahead = if has_seen_more || self.catalog.is_blank() && !subscriber.held.is_empty() {
-            // Otherwise this relay may only be behind.
-            self.fresh_at > Some(subscriber.opened)
-        } else {
-            self.is_of_another_life(subscriber)
-        };
+        let has_more = subscriber.floor > self.catalog.revision
+            || self.catalog.is_blank() && !subscriber.held.is_empty()
+            || self.is_of_another_life(subscriber);
+        let is_ahead = has_more && self.is_confirmed_since_hello(subscriber);
         let is_known = self.catalog.enrolled(&subscriber.name).is_some();
         let is_sure = is_ahead && !is_stale(self.stale_ms(now));
         if is_sure && is_known && subscriber.floor > Revision::ZERO {

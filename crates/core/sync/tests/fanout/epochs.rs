@@ -4,7 +4,7 @@ use meshgate_model::*;
 use meshgate_sync::fanout::{Fanout, Presence};
 use meshgate_wire::tunnel::Escrow;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, port};
 
 const FLEET: TenantId = TenantId::FLEET;
 
@@ -44,6 +44,34 @@ fn an_agent_that_was_found_ahead_is_not_served_once_new_writes_have_used_its_num
     rig.pass(400);
     assert!(rig.agents[&2].refused);
     assert_eq!(ahead(rig), [("2".into(), Epoch(0))]);
+}
+
+#[test]
+fn an_agent_that_has_part_of_a_large_change_is_not_ahead_of_a_relay_that_merely_lags() {
+    let (leading, lagging) = (&mut Rig::new(3), &mut Rig::new(3));
+    let options = vec![DhcpOption { code: 1, value: vec![0; 9 << 20] }];
+    let detail = Some(PortDetail { dhcp_options: options, ..PortDetail::default() }.into());
+    let large = Object::Port(Port { detail, ..port(3, 3) });
+    let write = |rig: &mut Rig, tenant, object: &Object| {
+        rig.write(TenantId(tenant), 3, Some(object.clone()));
+    };
+    for rig in [&mut *leading, &mut *lagging] {
+        (1..=3).for_each(|tenant| write(rig, tenant, &Object::Port(port(3, 3))));
+        rig.pass(400);
+        rig.disconnect(3);
+    }
+    (1..=3).for_each(|tenant| write(leading, tenant, &large));
+    leading.connect(3);
+
+    // That relay dies after the first of two batches.
+    leading.disconnect(3);
+    lagging.agents.insert(3, leading.agents.remove(&3).unwrap());
+    lagging.connect(3);
+    let named = ahead(lagging);
+    (1..=3).for_each(|tenant| write(lagging, tenant, &large));
+    lagging.connect(3);
+    lagging.pass(600);
+    assert_eq!((named, lagging.current(TenantId(3)).contains(&3)), (vec![], true));
 }
 
 #[test]
