@@ -108,6 +108,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N24](N24-unseen-vm.md): a reply can reach a new VM after a restore, if nobody saw the last (open).
 - [N26](N26-backup-has-the-ports.md): a restore ends connections whose ports the backup gives to another VM (open).
 - [N27](N27-behind-until-the-restore.md): a gateway that was behind until a restore gave one tenant's replies to another.
+- [Z2](Z2-heartbeat-before-a-restore.md): one heartbeat undid that fix.
 - [T4](T4-restore-lets-a-thief-back.md): a restore let a stolen host back in (partly open).
 - [O21](O21-receipts-given-up.md): a stolen host got back in for good if no API server could write for 10 s after a restore.
 - [O22](O22-forgotten-thief.md): a stolen host that a restore had forgotten could not be shut out.
@@ -188,6 +189,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [R5](R5-slow-path.md): with 1.5 s of delay a host got no config at all.
 - [R20](R20-healed-for-streams-alone.md): after a partition, an agent could take 32 s to reconnect.
 - [R21](R21-many-different-faults.md): with many different faults at once, a change can take over 3 s (open).
+- [Z3](Z3-one-late-timer.md): one late timer keeps an agent at a relay that serves nothing (open).
 - [X6](X6-new-agent-old-relay.md): a new agent beside a relay of 0.1.0 lost connections.
 - [S6](S6-learner-names-a-leader.md): two reboots deadlocked three healthy members.
 - [S7](S7-power-failure-in-promotion.md): a power failure during a promotion deadlocked the store.
@@ -212,6 +214,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [W1](W1-dead-hosts-stop-gateways.md): hosts that were switched off stopped every gateway in an outage of the store (partly open).
 - [W2](W2-forged-objection.md): one datagram from someone without a key kept a rebooted agent dark (partly open).
 - [W3](W3-veto-of-a-whole-tenant.md): a host that missed one deletion carries nothing for that tenant after a reboot (open).
+- [Z1](Z1-lagging-relay.md): a relay that merely lagged took an agent for one of a lost history.
 - [D5](D5-dead-neighbours.md): hosts that were switched off cut the healthy ones off.
 - [Rc](Rc-half-cut-gateway.md): a gateway that was cut off from one host lost its packets.
 - [N5](N5-two-pools.md): with two public subnets, gateways watched the wrong route.

@@ -62,6 +62,16 @@ fn run(
     seed: u64,
     world: impl Fn(usize, usize, u64) -> Relay,
 ) -> (Vec<(u64, u64)>, usize) {
+    run_with_pause(relays, seed, 0..0, world)
+}
+
+/// The same for an agent whose timers do not fire during `pause`.
+fn run_with_pause(
+    relays: usize,
+    seed: u64,
+    pause: std::ops::Range<u64>,
+    world: impl Fn(usize, usize, u64) -> Relay,
+) -> (Vec<(u64, u64)>, usize) {
     let (mut selector, mut rivals) =
         (RelaySelector::new(relays, seed), Rivals::<Stream>::default());
     let (mut used, mut home, mut opened) = (None::<Stream>, None, 0);
@@ -93,7 +103,9 @@ fn run(
             selector.heard(now);
             selector.served(if is_fresh { 100 } else { 2000 });
         }
-        while let Some(action) = selector.poll(Revision(1), now) {
+        while !pause.contains(&ms)
+            && let Some(action) = selector.poll(Revision(1), now)
+        {
             match action {
                 Action::Ask(relay, asked) if state(relay).answers => {
                     let stale_ms = if state(relay).serves == Serves::Stale { 2000 } else { 100 };
@@ -260,4 +272,19 @@ fn a_partition_that_heals_for_streams_alone_is_over_in_time() {
         let took = slowest(&run(2, seed, world).0, healed);
         assert!(took < PROMISE, "{took:?}: seed {seed}");
     }
+}
+
+#[test]
+fn one_short_pause_does_not_keep_an_agent_at_a_relay_that_serves_nothing() {
+    let slowest_of = |seed: u64| {
+        let paused_at = FAULT_AT + seed * 10;
+        let (taken, _) = run_with_pause(3, seed, paused_at..paused_at + 200, |relay, home, ms| {
+            let works = ms < FAULT_AT || relay == (home + 1) % 3;
+            if works { WELL } else { Relay { serves: Serves::Nothing, ..WELL } }
+        });
+        slowest(&taken, 0)
+    };
+    let took = (0..150).map(slowest_of).max().unwrap_or_default();
+    assert!(took < PROMISE * 2, "{took:?}");
+    meshgate_testkit::expect_failure("Z3", || assert!(took < PROMISE, "{took:?}"));
 }
