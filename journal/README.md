@@ -188,6 +188,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [X7](X7-returning-to-a-broken-relay.md): an agent returned every 36 s to a relay that served nothing.
 - [R5](R5-slow-path.md): with 1.5 s of delay a host got no config at all.
 - [R20](R20-healed-for-streams-alone.md): after a partition, an agent could take 32 s to reconnect.
+- [R22](R22-failover-storm.md): at 4,000 hosts, this round's own fixes made a failover swamp the relays.
 - [R21](R21-many-different-faults.md): with many different faults at once, a change can take over 3 s (open).
 - [Z3](Z3-one-late-timer.md): one late timer keeps an agent at a relay that serves nothing (open).
 - [X6](X6-new-agent-old-relay.md): a new agent beside a relay of 0.1.0 lost connections.
