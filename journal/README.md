@@ -133,6 +133,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [X5](X5-names-made-to-collide.md): device names can be made to collide (partly open).
 - [R2 = P1](R2-old-gateway-disks.md): gateways on old disks served a former owner (partly open).
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
+- [C23](C23-adrift.md): a guest that is adrift can get a second translation (open).
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.
 - [R13](R13-forged-relay-reply.md): a forged UDP reply made config count as confirmed.
 - [A2](A2-members-choose-public-addresses.md): a member takes any Internet address from every tenant.
