@@ -21,4 +21,7 @@ A guest's DHCP script is now installed by another process, since a file cannot b
 
 **Test.** `force_start_waits_for_a_supervisor_that_is_slow`, and those above.
 
+Two readers found the tests that now accept a counted drop **looser** than before: any such drop can hide one real loss, and a duplicate passes
+the spoofing test and the DNS test's resolver. They have yet to be made as strict again.
+
 **Cost.** `force-start` takes 30 s, not 1 s, to give up on a machine that is silent.

@@ -95,6 +95,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [S4](S4-old-disk.md): one old disk of three lost writes.
 - [S5](S5-blind-spots.md): the three blind spots of the supervisor (partly open).
 - [S20](S20-disk-from-when-it-ran-alone.md): a snapshot from after `force-start --alone` started as a store of its own.
+- [Z5](Z5-lone-disk-deleted.md): dropped members can still have the one that went on alone delete its disk (open).
 - [alone-drops-writes](alone-drops-writes.md): force-start --alone dropped writes that were on its own disk.
 - [X2](X2-notes-after-upgrade.md): an upgrade voided the quorum notes.
 - [X3](X3-note-of-another-store.md): one start on an earlier store's disk spoiled the quorum notes.
@@ -191,6 +192,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [R20](R20-healed-for-streams-alone.md): after a partition, an agent could take 32 s to reconnect.
 - [R22](R22-failover-storm.md): at 4,000 hosts, this round's own fixes made a failover swamp the relays.
 - [R21](R21-many-different-faults.md): with many different faults at once, a change can take over 3 s (open).
+- [R23](R23-host-cpu.md): with the fixes, 4,000 hosts no longer fit one machine at 20,000 connections a second (open).
+- [O23](O23-api-starts-late.md): an API server that starts while agents are away refuses connections for 4 s (open).
+- [Z4](Z4-forgotten-and-brought-back.md): a host that a second restore brings back stays shut out for a while (open).
 - [Z3](Z3-one-late-timer.md): one late timer keeps an agent at a relay that serves nothing (open).
 - [X6](X6-new-agent-old-relay.md): a new agent beside a relay of 0.1.0 lost connections.
 - [S6](S6-learner-names-a-leader.md): two reboots deadlocked three healthy members.

@@ -15,6 +15,7 @@ Every run on the fixes is listed, apart from one that never started a node. All 
 | `229062c` | 12 | all 48, in 12 minutes with 5 jobs | **98 kept, 56 broken,** 14 and 97 not checked. None was starved. |
 | the same | 12 to 15 | `restore_after_many_moves`, added then | nothing broken |
 | `47e9f10` | 13 | 24 of the 49 | nothing broken; they do not check 56 |
+| `e4fd251` | 21, 22, 23 | all 49 | **98 kept, 56 broken,** 14 and 97 not checked, in each. Two episodes of seed 21 were starved. |
 
 **Row 56 is the price of the fix for S4 and S5.** Two members that reboot beside a dead one no longer start without it. They say so on `/healthz`,
 hosts go on forwarding, and nothing is lost. The row stays, so `reboot_beside_dead_member` fails, and with it `make contract`.

@@ -1,0 +1,12 @@
+# Z5: members that `--alone` dropped could still have the one that went on delete its disk
+
+**How it showed.** A went on alone and saved writes. It was switched off, and its files were copied, or given another mode or owner.
+The dropped members came back and formed their old majority. A then emptied its disk, the only one with those writes.
+
+**Cause.** S20's fix compared terms only for a disk that looks original. Any other was replaced.
+
+**Fix.** Open. A trial that passed the store's tests never gives up a disk whose term is a forced start ahead of the majority's. Its member waits, and says what to do.
+
+**Test.** None yet.
+
+**Cost.** That member would wait for an operator.
