@@ -7,6 +7,6 @@ the newer one has was enrolled, but refused by every peer until the keys had rot
 
 **Fix.** Open. `merge_fleets` should split those runs around the enrolled ids.
 
-**Test.** None yet.
+**Test.** `a_host_that_one_restore_forgot_is_heard_again_once_another_brings_it_back`, expected to fail.
 
 **Cost.** None.

@@ -155,6 +155,22 @@ fn a_stolen_host_that_a_restore_forgot_is_shut_out_once_it_is_enrolled_again_and
 }
 
 #[test]
+fn a_host_that_one_restore_forgot_is_heard_again_once_another_brings_it_back() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let older = rig.store.clone();
+    enrol(rig, "late");
+    let newer = rig.store.clone();
+    rig.store = older.restored_over(None);
+    rig.feed(0);
+    retire(rig, "host-0");
+    rig.store = newer.restored().restored_over(Some(&rig.store));
+    rig.feed(0);
+    let runs = fleet_keys(rig).forgotten;
+    let is_refused = is_shut_out(rig, rig.agent("late"));
+    meshgate_testkit::expect_failure("Z4", || assert!(!is_refused, "{runs:?}"));
+}
+
+#[test]
 fn a_backup_that_is_newer_than_a_store_which_went_back_brings_its_own_keys() {
     let rig = &mut Rig::new("198.18.0.0/24");
     let old = rig.store.clone();
