@@ -5,8 +5,8 @@ The dropped members came back and formed their old majority. A then emptied its 
 
 **Cause.** S20's fix compared terms only for a disk that looks original. Any other was replaced.
 
-**Fix.** Open. A trial that passed the store's tests never gives up a disk whose term is a forced start ahead of the majority's. Its member waits, and says what to do.
+**Fix.** Open.
 
-**Test.** None yet.
+**Test.** `nor_do_they_delete_its_disk_if_that_no_longer_looks_original`, expected to fail.
 
-**Cost.** That member would wait for an operator.
+**Cost.** None.
