@@ -5,8 +5,8 @@ The dropped members came back and formed their old majority. A then emptied its 
 
 **Cause.** S20's fix compared terms only for a disk that looks original. Any other was replaced.
 
-**Fix.** Open.
+**Fix.** A disk whose term is a forced start ahead of the majority's is never given up. Its member waits, and says what to do.
 
-**Test.** `nor_do_they_delete_its_disk_if_that_no_longer_looks_original`, expected to fail.
+**Test.** `nor_do_they_delete_its_disk_if_that_no_longer_looks_original`.
 
-**Cost.** None.
+**Cost.** That member waits for an operator.

@@ -170,7 +170,7 @@ async fn members_that_were_given_up_do_not_replace_the_one_that_went_on_alone() 
 async fn nor_do_they_delete_its_disk_if_that_no_longer_looks_original() {
     let mut members = Members::started(3).await;
     members.kill_all();
-    drop(start_alone(&mut members).await);
+    let writer = start_alone(&mut members).await;
     members.power_off(A);
     let seal = members.path("data-0/seal");
     fs::set_permissions(&seal, fs::metadata(&seal).unwrap().permissions()).unwrap();
@@ -178,9 +178,15 @@ async fn nor_do_they_delete_its_disk_if_that_no_longer_looks_original() {
     members.start(C);
     members.serving(&[B, C]).await;
     members.start(A);
-    members.says(A, "starting etcd").await;
-    let mut names = fs::read_dir(members.path("data-0")).unwrap().flatten();
-    let is_kept = members.log(A).contains("starting etcd on its disk")
-        || names.any(|it| it.file_name().to_string_lossy().starts_with("etcd.set-aside"));
-    meshgate_testkit::expect_failure("Z5", || assert!(is_kept, "the only copy of a write is gone"));
+    members.says(A, "this disk has the writes since").await;
+    for member in [B, C] {
+        members.power_off(member);
+        members.wipe(member);
+    }
+    assert!(members.vouch(A, &["--alone"]).await.status.success());
+    members.says(A, "serving").await;
+    members.start(B);
+    members.start(C);
+    members.serving(&[A, B, C]).await;
+    writer.check().await;
 }

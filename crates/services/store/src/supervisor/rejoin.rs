@@ -17,6 +17,7 @@ use super::decision::{Disk, Log, Report, Stage};
 use super::peers::Ask;
 use super::process::{Launch, STOP_TIMEOUT};
 use super::state::Supervisor;
+use super::wal::ALONE_TERM_LEAD;
 use crate::etcd::kv::{Compare, Op, Range, Txn};
 use crate::etcd::membership::{
     AddMember, Alarm, GetStatus, ListMembers, Member, MemberList, PromoteMember, RemoveMember,
@@ -123,6 +124,11 @@ pub(super) async fn replace(
     reports: &[Option<Report>],
     waits_for_turn: bool,
 ) -> anyhow::Result<Launch> {
+    ensure!(
+        !was_given_up(supervisor, majority),
+        "`force-start --alone` gave up the members that are running, and this disk has the writes \
+         since; stop them, empty their --dir, and run that command here again"
+    );
     let config = &supervisor.config;
     let everyone = config.args.members.iter().cloned();
     let everyone: Vec<_> = everyone.chain((0..reports.len()).map(stand_in)).collect();
@@ -148,6 +154,12 @@ pub(super) async fn replace(
         silence_stale_members(supervisor, reports).await;
     }
     Ok(Launch::Join(added.members.iter().map(known).collect::<Result<_, _>>()?))
+}
+
+/// Whether this disk is from after a forced start that dropped this majority.
+fn was_given_up(supervisor: &Supervisor, majority: &Majority) -> bool {
+    let (log, theirs) = (supervisor.data.lock().wal.log(), &majority.list.header);
+    log.cluster_id == theirs.cluster_id && log.term > theirs.term + ALONE_TERM_LEAD / 2
 }
 
 pub(super) fn count_voters(members: &[Member]) -> usize {

@@ -20,7 +20,7 @@ const SEGMENTS_READ_AT_START: usize = 2;
 const MAX_RECORD_BYTES: u64 = 256 << 20;
 
 /// More terms than the members that a forced start drops will ever get through without it.
-const ALONE_TERM_LEAD: u64 = 1 << 20;
+pub(super) const ALONE_TERM_LEAD: u64 = 1 << 20;
 
 const FIRST_SEGMENT: &str = "0000000000000000-0000000000000000.wal";
 
