@@ -5,8 +5,8 @@ the newer one has was enrolled, but refused by every peer until the keys had rot
 
 **Cause.** A restore keeps the keyring in use. It takes enrolled agents out of `retired`, but not out of `forgotten`.
 
-**Fix.** Open. `merge_fleets` should split those runs around the enrolled ids.
+**Fix.** A restore splits those runs around the enrolled ids. An id that neither side knows stays shut out.
 
-**Test.** `a_host_that_one_restore_forgot_is_heard_again_once_another_brings_it_back`, expected to fail.
+**Test.** `a_host_that_one_restore_forgot_is_heard_again_once_another_brings_it_back`.
 
 **Cost.** None.

@@ -87,10 +87,25 @@ fn merge_fleets(fleet: &mut Change, live: &Change, is_same_cloud: bool, epoch: E
         records.insert(id, record(Object::RetiredName(retired.clone())));
     }
     fleet.records = records.into_iter().collect();
-    for key in keyring_mut(fleet).into_iter().flat_map(|keyring| &mut keyring.keys) {
+    let Some(keyring) = keyring_mut(fleet) else { return };
+    for key in &mut keyring.keys {
         let all: BTreeSet<_> = key.retired.iter().chain(&shut_out).copied().collect();
         key.retired = all.difference(&enrolled).copied().collect();
     }
+    keyring.forgotten = without(&keyring.forgotten, &enrolled);
+}
+
+/// Splits runs of ids around the `enrolled`, each of which adds one run at most.
+fn without(runs: &[(HostId, HostId)], enrolled: &BTreeSet<HostId>) -> Vec<(HostId, HostId)> {
+    let mut rest = Vec::new();
+    for &(HostId(mut first), last) in runs {
+        for id in enrolled.range(HostId(first)..).take_while(|&&id| id <= last) {
+            rest.extend((first < id.0).then(|| (HostId(first), HostId(id.0 - 1))));
+            first = id.0.saturating_add(1);
+        }
+        rest.extend((first <= last.0).then_some((HostId(first), last)));
+    }
+    rest
 }
 
 type Retirements<'a> = BTreeMap<&'a str, (Id, &'a RetiredName)>;

@@ -160,14 +160,15 @@ fn a_host_that_one_restore_forgot_is_heard_again_once_another_brings_it_back() {
     let older = rig.store.clone();
     enrol(rig, "late");
     let newer = rig.store.clone();
+    enrol(rig, "latest");
+    let in_no_backup = rig.agent("latest");
     rig.store = older.restored_over(None);
     rig.feed(0);
     retire(rig, "host-0");
     rig.store = newer.restored().restored_over(Some(&rig.store));
     rig.feed(0);
-    let runs = fleet_keys(rig).forgotten;
-    let is_refused = is_shut_out(rig, rig.agent("late"));
-    meshgate_testkit::expect_failure("Z4", || assert!(!is_refused, "{runs:?}"));
+    assert!(!is_shut_out(rig, rig.agent("late")), "{:?}", fleet_keys(rig).forgotten);
+    assert!(is_shut_out(rig, in_no_backup));
 }
 
 #[test]

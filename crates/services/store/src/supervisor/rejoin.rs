@@ -127,7 +127,7 @@ pub(super) async fn replace(
     ensure!(
         !was_given_up(supervisor, majority),
         "`force-start --alone` gave up the members that are running, and this disk has the writes \
-         since; stop them, empty their --dir, and run that command here again"
+         since; stop them, move their --dir aside, and run that command here again"
     );
     let config = &supervisor.config;
     let everyone = config.args.members.iter().cloned();
