@@ -259,3 +259,16 @@ fn a_silent_relay_is_left_although_probes_no_longer_get_through() {
         assert!(opened.iter().any(has_left), "seed {seed}: {opened:?}");
     }
 }
+
+/// The stream that it has left cannot show that: its relay sends only so many batches that nobody confirms.
+#[test]
+fn an_agent_that_was_called_to_a_stale_relay_goes_back_in_time() {
+    for seed in 0..300 {
+        let mut agent = Agent::settled(seed);
+        let home = agent.relay.unwrap();
+        agent.selector.called(home, Revision(2), Duration::from_millis(agent.ms));
+        assert_eq!(agent.run(100, |relay| if relay == home { FROZEN } else { STALE }), 1);
+        agent.run(2_500, |relay| if relay == home { FRESH } else { STALE });
+        assert_eq!(agent.relay, Some(home), "seed {seed}");
+    }
+}

@@ -68,7 +68,8 @@ impl Attempts {
         record.blind_retry_at = record.blind_retry_at.max(now + JOIN_TIMEOUT);
         record.redial_at = None;
         if even_if_it_answers {
-            record.retry_at = now + JOIN_TIMEOUT;
+            // By then a fresh batch on it has won. If none has, its relay may be waiting for confirmations.
+            record.retry_at = now + SILENCE;
         }
     }
 
