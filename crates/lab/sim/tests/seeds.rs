@@ -103,11 +103,3 @@ fn a_seed_repeats_its_run_exactly() {
     assert_eq!((first.len(), &first), (20, &second));
     assert_ne!(first[0].digest, first[1].digest);
 }
-
-/// A change to the cores may move these seeds on. Sweep `--kind adrift` before calling the bug gone.
-#[test]
-fn a_guest_that_runs_on_while_it_is_adrift_keeps_its_translation() {
-    meshgate_testkit::expect_failure("C23", || {
-        [4_000_003_024_738, 4_000_003_028_038].into_iter().for_each(|seed| _ = run(seed));
-    });
-}

@@ -3,7 +3,7 @@
 use meshgate_model::{Epoch, ObjectRef, Version};
 
 use crate::{
-    late_config::{maroon, seen_as},
+    late_config::{last_source, maroon, seen_as},
     world::*,
 };
 
@@ -195,6 +195,55 @@ fn frames_that_follow_a_restore_open_no_flow_on_the_backups_host() {
     world.wait(2_000);
     let later = seen_as(&mut world, vm, &request).unwrap();
     assert!(first.is_none_or(|it| it == later), "{later} was {first:?}");
+}
+
+/// Host 1 passes the guest's last frame there on to host 0, which the guest then leaves for host 2. At the
+/// restore that frame is held on host 0, or is still on its way.
+fn keeps_translation_of_frame_from_before_a_restore(is_held: bool) {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    let arrive = |world: &mut World, host| {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.plug(vm, 2, true);
+        world.send_rarp(vm);
+        world.wait(50);
+    };
+    arrive(&mut world, 0);
+    let (backup, request) = (world.cloud.clone(), world.packet(vm, SERVER, Kind::Udp));
+    world.capture.clear();
+    world.network = Box::new(|_| (0, false));
+    world.inject_at(1, vm, &request.bytes());
+    world.settle();
+    world.network = Box::new(|_| (1, false));
+    let passed_on = world.capture.iter().find(|it| (it.from, it.to) == (1, 0)).cloned().unwrap();
+    arrive(&mut world, 2);
+
+    world.arrived.clear();
+    if is_held {
+        world.receive(passed_on.clone());
+    }
+    restore(&mut world, &backup);
+    if !is_held {
+        world.receive(passed_on);
+    }
+    world.wait(2_000);
+    let first = last_source(&mut world);
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.plug(vm, 2, false);
+    world.wait(2_000);
+    let later = seen_as(&mut world, vm, &request).unwrap();
+    assert!(first.is_none_or(|it| it == later), "{later} was {first:?}");
+}
+
+#[test]
+fn a_frame_that_is_held_at_a_restore_opens_no_flow_on_the_backups_host() {
+    keeps_translation_of_frame_from_before_a_restore(true);
+}
+
+#[test]
+fn nor_does_one_that_was_passed_on_before_it() {
+    keeps_translation_of_frame_from_before_a_restore(false);
 }
 
 /// Its last frame on host 1 waits in a socket, and the agent is paused just after it has read the binding.
