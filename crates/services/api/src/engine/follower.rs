@@ -47,7 +47,6 @@ pub struct FleetReport {
 struct Follower {
     engine: Arc<Engine>,
     cache: StoreCache,
-    loaded: bool,
     /// Whether its view may be used.
     is_open: bool,
     next_move_count: Duration,
@@ -68,7 +67,6 @@ pub async fn run(
     let mut follower = Follower {
         cache: StoreCache::new(&engine.settings),
         engine,
-        loaded: false,
         is_open: false,
         next_move_count: Duration::ZERO,
         fresh_at: None,
@@ -83,7 +81,7 @@ pub async fn run(
             _ = rounds.tick() => follower.keep_up(),
         }
         let is_heard = || !has_relays || follower.cache.has_heard_witnesses(follower.engine.now());
-        follower.is_open = follower.is_open || follower.loaded && is_heard();
+        follower.is_open = follower.is_open || *follower.engine.is_loaded.borrow() && is_heard();
         if follower.is_open {
             publisher.send_replace(Some(Arc::new(follower.cache.view().clone())));
         }
@@ -104,7 +102,7 @@ impl Follower {
                 with_effort(Effort::Heavy, || self.cache.reset(&snapshot, now))?;
                 let (revision, tenants) = (snapshot.revision, snapshot.tenants.len());
                 tracing::info!(%revision, tenants, "loaded the store");
-                self.loaded = true;
+                self.engine.is_loaded.send_replace(true);
             }
             Feed::Commits(commits) => {
                 with_effort(effort(&commits), || {

@@ -46,6 +46,8 @@ pub struct Engine {
     pub events: mpsc::Sender<Event>,
     settings: Settings,
     views: watch::Receiver<Published>,
+    /// Whether the store has been read.
+    is_loaded: watch::Sender<bool>,
     queues: WriteQueues,
     outbox: Outbox,
     started: Instant,
@@ -91,8 +93,18 @@ impl Engine {
         let (events, inbox) = mpsc::channel(MAX_QUEUED_EVENTS);
         let (queues, outbox, started) =
             (WriteQueues::new(&settings), Outbox::default(), Instant::now());
-        let engine =
-            Arc::new(Self { store, metrics, events, settings, views, queues, outbox, started });
+        let is_loaded = watch::Sender::new(false);
+        let engine = Arc::new(Self {
+            store,
+            metrics,
+            events,
+            settings,
+            views,
+            is_loaded,
+            queues,
+            outbox,
+            started,
+        });
         tasks.spawn(follower::run(engine.clone(), has_relays, inbox, publisher, health));
         engine
     }
@@ -145,7 +157,13 @@ impl Engine {
                 sleep(LOAD_CHECK_PAUSE).await;
             }
         };
-        tokio::select! { _ = self.view_when(|_| true) => {}, () = cut_off => {} }
+        let loaded = async { drop(self.is_loaded.subscribe().wait_for(|it| *it).await) };
+        tokio::select! { () = loaded => {}, () = cut_off => {} }
+    }
+
+    /// Whether it has read the store, and must hear relays and agents before it answers from that.
+    pub fn is_opening(&self) -> bool {
+        self.views.borrow().is_none() && *self.is_loaded.borrow()
     }
 
     /// Why this server cannot follow the store, although the store answers.

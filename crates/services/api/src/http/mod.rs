@@ -11,13 +11,18 @@ mod login;
 mod memory;
 mod metered;
 mod networking;
+mod opening;
 mod operator;
 mod reply;
 
 use std::sync::Arc;
 
 use axum::{
-    Router, extract::State, middleware::map_response_with_state, response::Response, routing::get,
+    Router,
+    extract::State,
+    middleware::{from_fn_with_state, map_response_with_state},
+    response::Response,
+    routing::get,
 };
 pub use connections::Connections;
 pub use lanes::Lanes;
@@ -84,6 +89,7 @@ impl Server {
             .merge(operator::routes())
             .method_not_allowed_fallback(async || Reply::from(Error::no_such_method()))
             .fallback(networking::handle)
+            .layer(from_fn_with_state(server.clone(), opening::hold))
             .layer(map_response_with_state(server.clone(), count))
             .with_state(server)
     }

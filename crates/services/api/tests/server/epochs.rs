@@ -62,3 +62,27 @@ async fn a_server_that_starts_gives_agents_time_to_show_that_the_store_has_gone_
     site.server(&["--relays", "127.0.0.1:1"]).await;
     assert!(started.elapsed().as_secs() >= 3);
 }
+
+/// The server is kept from opening by a host that never calls.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_waits_for_agents_takes_requests_and_holds_them() {
+    let site = Site::new().await;
+    let hosts = json!({"hosts": [{"name": "h", "tunnel": "10.0.0.1:6081", "role": "host"}]});
+    let first = site.server(&[]).await;
+    assert_eq!(first.post("admin", "/meshgate/v1/hosts", hosts).await.status, 200);
+    // On an address that no other test uses.
+    let free = std::net::TcpListener::bind("127.0.0.23:0").unwrap().local_addr().unwrap();
+    let flags = ["--relays", "127.0.0.1:1", "--metrics-listen", &free.to_string()];
+    let api = site.listening_server(&flags).await;
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let health = client.get(format!("http://{free}/healthz")).send().await.unwrap();
+    assert_eq!(health.status(), 503, "it listened only once it had opened");
+
+    let (write, status) = tokio::join!(
+        api.post("a", "/v2.0/networks", json!({"network": {}})),
+        api.get("admin", "/meshgate/v1/status"),
+    );
+    // On a busy machine its time may run out.
+    assert!([201, 503, 504].contains(&write.status), "{write:?}");
+    assert!(status.status == 503 || status.body["hosts"][0]["name"] == "h", "{status:?}");
+}

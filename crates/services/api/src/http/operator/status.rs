@@ -26,7 +26,7 @@ const BUILD_SECONDS: u64 = 300;
 
 pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     let engine = &server.engine;
-    let view = engine.latest().unwrap_or_default();
+    let (is_open, view) = (engine.latest().is_some(), engine.latest().unwrap_or_default());
     let (store, agents) = tokio::join!(engine.store.members(), server.agents(&view));
     let (asker, fleet) = oneshot::channel();
     let _ = engine.events.send(Event::Report(asker)).await;
@@ -62,6 +62,9 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
         problems: Vec::new(),
     };
     status.problems = problems(&status, &view, engine.why_unreadable());
+    if !is_open && status.problems.is_empty() {
+        status.problems.push("this API server is starting; ask again".into());
+    }
     status.problems.extend(overdue);
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));
