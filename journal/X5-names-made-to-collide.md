@@ -9,7 +9,7 @@ bindings could race, and whoever bound first kept the victim off a host.
 **Fix.** A new port's id lies a random step of up to 65,536 above the last, so lists stay oldest first. An id is skipped
 if any port of any tenant has its name. What is left is chance: a new port must hit one that was deleted and that its
 own stale host still has, at 2^-40 for each such port. Aiming saves only the first 2^24 of those 2^40 tries. Pairs that
-release 0.1.0 made keep their ids, and a stale host can still mistake those, so `status` fails until one is replaced.
+release 0.1.0 made keep their ids, and `status` fails until one is replaced.
 
 **Test.** `a_ports_id_cannot_be_foreseen`, `no_new_port_gets_a_device_name_that_any_tenants_port_has`.
 
@@ -19,7 +19,15 @@ listed in no order, and a deleted one's id comes back with a chance of 2^-38 for
 Scattered ids also undo the bitmap in which agents and relays keep them: each port takes a word of its own, some 14 bytes of a hello where it took about one
 (reckoned, not measured). A hello lists at most 87,000 ports, and the other tenants may come as snapshots.
 
-**Pairs from 0.1.0.** A port whose name has been shared is now placed only on a connected host, even after the other was deleted.
-Test: `a_port_whose_name_was_shared_is_not_placed_on_a_host_that_is_out_of_touch`.
-**Still open:** a server that loads the store after that deletion knows nothing of it. That needs a stored mark, and so a new format.
-Test: `a_server_that_starts_knows_of_a_shared_name_whose_other_port_was_deleted`.
+**Pairs from 0.1.0.** A host that misses the deletion or the move of one would join the other's VM to it. So the other is placed there only once that host has
+applied the change. The first try asked only whether the host was connected, and a server that started after the deletion knew nothing of it.
+
+A stored mark on the name was not enough either, since 0.1.0 may have done the deleting. So the burden is reversed: a new port is stored as having had a name of its own.
+Any other is placed only on a host that has been connected since the server loaded the store. So is one whose name has a `shared-name/` key, which covers a namesake that
+0.1.0 makes during an upgrade. What is left takes a rollback: 0.1.0 must both make a namesake for a newer port and delete it, while a host stays cut off and no newer server runs.
+
+Tests: `a_port_whose_name_was_shared_is_not_placed_on_a_host_that_is_out_of_touch`, `a_server_that_starts_knows_of_a_shared_name_whose_other_port_was_deleted`,
+`a_port_of_the_first_release_is_placed_only_on_a_host_that_has_been_heard`.
+
+Cost: a port of 0.1.0 cannot be bound to a host that has been away since the API server started (409). Nova would time out there anyway. Two bytes in a port's record, and one global key
+for each shared name. Release 0.1.0 keeps the first and ignores the second.

@@ -34,8 +34,9 @@ pub trait Cloud {
         self.tenants().iter().flat_map(of).collect()
     }
 
-    /// Whether several ports have had this number, and `host` may not know where they are now.
-    fn may_mistake(&self, _host: HostId, _number: u64) -> bool {
+    /// Whether `host` may still have a port with this number that has left it. `was_unique` says whether
+    /// the port that asks is known to have had the number to itself when it was made.
+    fn may_mistake(&self, _host: HostId, _number: u64, _was_unique: bool) -> bool {
         false
     }
 

@@ -1,19 +1,41 @@
-//! Every port of the cloud, by the name of its device.
+//! Every port of the cloud, by the name of its device, and the hosts that may still have another port
+//! under such a name. Only release 0.1.0 gave two ports one name.
 
-use imbl::OrdSet;
-use meshgate_model::{Change, ObjectRef};
+use imbl::{OrdMap, OrdSet};
+use meshgate_model::{Change, GlobalWrite, HostId, ObjectRef, Revision};
 use meshgate_neutron::{Tenant, state::Port};
+
+use crate::global::GlobalKey;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TapNames {
     ports: OrdSet<(u64, ObjectRef)>,
     /// The numbers that several ports have.
     shared: OrdSet<u64>,
-    /// Those too that several have had since this server loaded the store.
-    once_shared: OrdSet<u64>,
+    /// The numbers that the store has a [mark](GlobalKey::SharedName) for.
+    pub marked: OrdSet<u64>,
+    /// What a host must apply to know what became of its port with a shared number.
+    awaited: OrdMap<(HostId, u64), Revision>,
+    /// The revision at which this server loaded the store.
+    pub loaded: Revision,
+    /// The hosts that may have missed a deletion from before that.
+    pub unheard: OrdSet<HostId>,
 }
 
 impl TapNames {
+    /// Takes in a change, with its tenant as that found it.
+    pub fn before_change(&mut self, change: &Change, tenant: &Tenant, revision: Revision) {
+        if self.shared.is_empty() {
+            return;
+        }
+        for &(id, _) in &change.records {
+            let number = tenant.object_ref(id).tap_number();
+            if let Some(port) = tenant.get::<Port>(id).filter(|_| self.shared.contains(&number)) {
+                self.awaited.extend(port.object.placed_on().map(|host| ((host, number), revision)));
+            }
+        }
+    }
+
     /// Takes in a change, with its tenant as that left it.
     pub fn on_change(&mut self, change: &Change, tenant: &Tenant) {
         for &(id, _) in &change.records {
@@ -26,10 +48,17 @@ impl TapNames {
             }
             if self.ports_with(number).nth(1).is_some() {
                 self.shared.insert(number);
-                self.once_shared.insert(number);
             } else {
                 self.shared.remove(&number);
             }
+        }
+    }
+
+    /// A relay says that the hosts which it `has` have all applied this.
+    pub fn on_applied(&mut self, applied: Revision, has: impl Fn(HostId) -> bool) {
+        let known = self.awaited.iter().filter(|((host, _), at)| **at <= applied && has(*host));
+        for key in known.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.awaited.remove(&key);
         }
     }
 
@@ -38,8 +67,22 @@ impl TapNames {
         self.ports.range(from(number)..from(number + 1)).map(|&(_, port)| port)
     }
 
-    pub fn has_been_shared(&self, number: u64) -> bool {
-        self.once_shared.contains(&number)
+    /// See [`Cloud::may_mistake`](meshgate_neutron::Cloud::may_mistake).
+    pub fn may_mistake(&self, host: HostId, number: u64, was_unique: bool) -> bool {
+        let is_suspect =
+            !was_unique || self.shared.contains(&number) || self.marked.contains(&number);
+        self.awaited.contains_key(&(host, number)) || is_suspect && self.unheard.contains(&host)
+    }
+
+    /// The mark that a number needs, if it is shared and has none.
+    pub fn mark_for(&self, number: u64) -> Option<GlobalWrite> {
+        (self.shared.contains(&number) && !self.marked.contains(&number))
+            .then(|| GlobalKey::SharedName(number).holding(Some(&true)))
+    }
+
+    /// All the marks that are needed.
+    pub fn missing_marks(&self) -> impl Iterator<Item = GlobalWrite> {
+        self.shared.iter().filter_map(|&number| self.mark_for(number))
     }
 
     /// Each set of ports that have one name.

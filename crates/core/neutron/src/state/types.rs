@@ -160,6 +160,9 @@ pub struct Port {
     /// Its DHCP options as they were given.
     #[schema(8)]
     pub dhcp_options: Vec<DhcpOption>,
+    /// No other port had its device name when it was made. Release 0.1.0 did not see to that.
+    #[schema(9)]
+    pub had_unique_name: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

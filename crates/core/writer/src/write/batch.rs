@@ -237,12 +237,17 @@ impl<'a> Batch<'a> {
                 .push(GlobalKey::SavedReplies(id, version).holding(Some(&saved_replies)));
         }
         transaction.globals.extend(saved::save(events, &change, context.view));
+        let numbers: BTreeSet<_> =
+            change.records.iter().map(|&(id, _)| base.object_ref(id).tap_number()).collect();
+        transaction
+            .globals
+            .extend(numbers.iter().filter_map(|&it| context.view.tap_names.mark_for(it)));
         if places_a_port(&tenant, &change) {
             // The host may have been removed since the view was taken.
             transaction.unchanged.push((TenantId::FLEET, context.view.version(TenantId::FLEET)));
             // And a port with the same device name may have been placed there.
-            let numbers = change.records.iter().map(|&(id, _)| base.object_ref(id).tap_number());
-            let namesakes = numbers.flat_map(|number| context.view.tap_names.ports_with(number));
+            let namesakes =
+                numbers.iter().flat_map(|&number| context.view.tap_names.ports_with(number));
             let others: BTreeSet<_> =
                 namesakes.map(|it| it.tenant).filter(|&it| it != id).collect();
             transaction.unchanged.extend(others.iter().map(|&it| (it, context.view.version(it))));

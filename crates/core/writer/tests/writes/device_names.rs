@@ -101,7 +101,17 @@ fn a_port_whose_name_was_shared_is_not_placed_on_a_host_that_is_out_of_touch() {
     rig.call("admin", "DELETE", &format!("ports/{first}"), json!(null));
     rig.feed(0);
     assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 409);
+    // Being connected is not enough: the host must have the deletion.
+    assert_eq!(rig.run(0, bind(&second, "host-1")).response.status, 409);
+    report(&mut rig, "host-1");
     assert_eq!(rig.run(0, bind(&second, "host-1")).response.status, 200);
+}
+
+/// A relay tells the first server that this host is connected, and has everything.
+fn report(rig: &mut Rig, host: &str) {
+    let (presence, applied) = (vec![(rig.agent(host), true)], rig.store.revision);
+    let progress = Progress { applied, presence, ..Progress::default() };
+    rig.servers[0].cache.on_progress(0, &progress, rig.now);
 }
 
 #[test]
@@ -113,5 +123,32 @@ fn a_server_that_starts_knows_of_a_shared_name_whose_other_port_was_deleted() {
     rig.servers[0] = rig.boot(0);
     assert!(!rig.servers[0].cache.view().is_present(rig.agent("host-0")));
     let status = rig.run(0, bind(&second, "host-0")).response.status;
-    meshgate_testkit::expect_failure("X5", || assert_eq!(status, 409));
+    assert_eq!(status, 409);
+    report(&mut rig, "host-0");
+    assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 200);
+}
+
+/// Release 0.1.0 may have deleted its namesake, and left no trace of that.
+#[test]
+fn a_port_of_the_first_release_is_placed_only_on_a_host_that_has_been_heard() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let ports = counted_ports(&mut rig, 0, PROJECTS[0]);
+    let id = ObjectRef::from_uuid(ports[0].parse().unwrap()).unwrap();
+    rig.feed(0);
+    let tenant = rig.servers[0].cache.view().tenant(id.tenant).unwrap().clone();
+    let port = tenant.get::<meshgate_neutron::state::Port>(id.id).unwrap().clone();
+    let port = meshgate_neutron::state::Port { had_unique_name: false, ..port };
+    let head = Head { version: Version(tenant.head().version.0 + 1), ..tenant.head().clone() };
+    let record = meshgate_neutron::Resource::from(port).to_record();
+    let changes = vec![Change { tenant: id.tenant, head, records: vec![(id.id, Some(record))] }];
+    rig.store.commit(&Transaction { basis: rig.store.revision, changes, ..Transaction::default() });
+
+    rig.servers[0] = rig.boot(0);
+    assert_eq!(rig.run(0, bind(&ports[0], "host-0")).response.status, 409);
+    assert_eq!(rig.run(0, bind(&ports[1], "host-0")).response.status, 200);
+    // Once is enough, so an agent that restarts refuses nothing.
+    report(&mut rig, "host-0");
+    let presence = vec![(rig.agent("host-0"), false)];
+    rig.servers[0].cache.on_progress(0, &Progress { presence, ..Progress::default() }, rig.now);
+    assert_eq!(rig.run(0, bind(&ports[0], "host-0")).response.status, 200);
 }

@@ -56,7 +56,7 @@ pub static PORTS: Collection = Collection {
 pub fn blank(common: Common, network: Id) -> Port {
     let object =
         model::Port { network, up: true, detail: Some(Box::default()), ..Default::default() };
-    Port { common, object, ..Port::default() }
+    Port { common, object, had_unique_name: true, ..Port::default() }
 }
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {

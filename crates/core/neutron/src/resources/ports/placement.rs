@@ -76,14 +76,6 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
         tenant.get::<Port>(id).iter().flat_map(|port| port.object.placed_on()).collect()
     };
     let (own, before) = (edit.object_ref(id), hosts_of(edit, id));
-    let mut new_hosts = port.object.placed_on().filter(|host| !before.contains(host));
-    if new_hosts.any(|host| edit.cloud.may_mistake(host, own.tap_number())) {
-        let message = format!(
-            "That host is not connected, and may still have another port with the device name {}.",
-            own.tap_name()
-        );
-        return Err(Error::conflict("PortBindingError", message));
-    }
     for other in edit.namesakes(id) {
         let theirs = match other.tenant == edit.id() {
             true => hosts_of(edit, other.id),
@@ -97,6 +89,15 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
             );
             return Err(Error::conflict("PortBindingError", message));
         }
+    }
+    let mut new_hosts = port.object.placed_on().filter(|host| !before.contains(host));
+    if new_hosts.any(|host| edit.cloud.may_mistake(host, own.tap_number(), port.had_unique_name)) {
+        let message = format!(
+            "That host is not connected, or is behind, and may still have another port with the \
+             device name {}. Try again once it is connected.",
+            own.tap_name()
+        );
+        return Err(Error::conflict("PortBindingError", message));
     }
     Ok(())
 }
