@@ -52,12 +52,11 @@ impl Object {
         let gateways_too = match self {
             Self::Host(host) if host.role == HostRole::Host => return Audience::Itself,
             Self::RetiredName(_) => return Audience::Itself,
-            Self::Port(port) => port.is_public(),
-            Self::Subnet(subnet) => subnet.public_pools.is_some(),
+            Self::Port(port) => port.is_public() || port.router.is_some(),
             Self::Keyring(_) => true,
-            // A gateway applies them for a host that lacks a deletion.
-            Self::Rule(_) => true,
-            Self::Network(_) | Self::Router(_) | Self::Host(_) => false,
+            // A gateway applies rules and routes for a host that lacks a deletion.
+            Self::Rule(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => true,
+            Self::Host(_) => false,
             // A newer agent of either role may have a use for it.
             Self::Unknown(_) => true,
         };
@@ -196,7 +195,7 @@ pub enum Remote {
     /// Any address in this range; `0.0.0.0/0` for anyone.
     #[schema(1)]
     Cidr(IpNet),
-    /// Any port in this group. Membership goes by port id, because addresses are reused.
+    /// Any address of a port in this group. A port that uses its own fixed IP goes by its id, because addresses are reused.
     #[schema(2)]
     Group(Id),
 }

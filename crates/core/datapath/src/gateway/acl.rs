@@ -1,8 +1,10 @@
-//! A port's rules, applied for a host that lacks a change which took a permission away.
+//! A port's rules and routes, applied for a host that lacks a change which took a permission away.
 //!
 //! A gateway keeps no flows, so the host says who opened one. If a host of release 0.1.0 does not, either will do.
 
-use meshgate_model::{Direction, ObjectRef};
+use std::net::IpAddr;
+
+use meshgate_model::{Direction, Id, ObjectRef};
 use meshgate_wire::{
     packet::{Ipv4, TcpFlags, Transport, icmp},
     tunnel::Header,
@@ -14,8 +16,20 @@ use super::{
 };
 use crate::{
     DropReason,
-    tables::{RemoteEndpoint, Service},
+    pipeline::may_be_pinned,
+    tables::{RemoteEndpoint, Rules, Service, Topology},
 };
+
+/// What the present config allows one port.
+pub(super) struct Policy<'a> {
+    pub rules: &'a Rules,
+    /// `None` without port security.
+    pub groups: Option<&'a [Id]>,
+    pub topology: &'a Topology,
+    pub network: Id,
+    /// The router of each of its public addresses.
+    pub routers: &'a [(IpAddr, Id)],
+}
 
 /// For a packet that `claim` entitles its VM to send.
 #[inline]
@@ -26,7 +40,16 @@ pub(super) fn check(
     packet: Ipv4<&[u8]>,
 ) -> Result<(), DropReason> {
     let port = ObjectRef { tenant: header.tenant, id: header.source.port };
-    let Some((rules, groups)) = config.rules_for_stale(port, header.version) else { return Ok(()) };
+    let Some(policy) = config.policy_for_stale(port, header.version) else { return Ok(()) };
+    let (Policy { rules, topology, network, .. }, meta) = (&policy, packet.meta());
+    let leads_out = |&(address, router): &(IpAddr, Id)| {
+        address == claim.address
+            && topology.leads_out(*network, router, meta.key.destination, may_be_pinned(&meta))
+    };
+    if !policy.routers.iter().any(leads_out) {
+        return Err(DropReason::NoRoute);
+    }
+    let Some(groups) = policy.groups else { return Ok(()) };
     let tuple = packet.tuple();
     let noted = match header.marks {
         Header::OPENED_BY_VM => Some(false),

@@ -5,13 +5,14 @@
 use std::net::IpAddr;
 
 use meshgate_model::Id;
-use meshgate_wire::packet::{Ethernet, PacketMeta};
+use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
 
-use super::{FollowUp, Rejection, View};
+use super::{FollowUp, Rejection, View, conntrack::Packet};
 use crate::{
     DropReason,
+    conntrack::Side,
     services::IcmpError,
-    tables::{RouteError, RouteLookup, RoutePath, Start, unspecified},
+    tables::{PortEntry, RouteError, RouteLookup, RoutePath, Start, unspecified},
 };
 
 /// The path of a packet from the VM. If it must stay with a `peer`, a route that leads there is
@@ -88,6 +89,34 @@ pub fn from_outside<'a>(
         return Err(too_big(&path, public));
     }
     Ok(path)
+}
+
+/// Whether the present config would bring a frame from `sender` to this port, as its host did.
+pub fn check_stale(
+    view: &View,
+    sender: PortEntry,
+    link: Ethernet,
+    meta: &PacketMeta,
+) -> Result<(), DropReason> {
+    let (tenant, network, destination) = (view.tenant, sender.network(), meta.key.destination);
+    let is_switched = || {
+        let taker = tenant.ports.switch(network, link.destination, destination);
+        let may_be_senders =
+            !sender.has_port_security() || tenant.ports.has_own_mac(sender.id(), link.source);
+        may_be_senders && taker.is_some_and(|port| port.id() == view.id)
+    };
+    let pinned_to = may_be_pinned(meta).then_some(view.id);
+    let is_same =
+        |path: RoutePath| path.destination.peer() == Some(view.id) && path.link == Some(link);
+    let has_path = network == view.port.network && is_switched()
+        || tenant.routed_paths(network, destination, pinned_to).any(is_same);
+    if has_path { Ok(()) } else { Err(DropReason::NoRoute) }
+}
+
+/// Whether a packet may be of an open TCP connection, or follow a first fragment, and so keep an older path.
+pub fn may_be_pinned(meta: &PacketMeta) -> bool {
+    meta.transport == Transport::LaterFragment
+        || Packet::new(Side::Vm, meta).is_ok_and(|packet| packet.is_pinned())
 }
 
 /// Refuses a packet from the VM that is too long for its path and may not be fragmented.

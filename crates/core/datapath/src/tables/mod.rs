@@ -5,6 +5,7 @@
 
 mod fleet;
 mod interfaces;
+mod members;
 mod pairs;
 #[cfg(test)]
 mod path_tests;
@@ -16,6 +17,7 @@ mod rules;
 mod tenant;
 #[cfg(test)]
 mod tests;
+mod topology;
 mod unreadable;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -27,6 +29,7 @@ pub use ports::PortEntry;
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
 pub use rules::{RemoteEndpoint, Rules, Service};
 pub use tenant::{Tenant, Touched};
+pub use topology::Topology;
 pub use unreadable::Unreadable;
 
 /// The address, for code that serves only IPv4: ARP, DHCP and NAT.

@@ -195,6 +195,26 @@ impl Tenant {
         }
     }
 
+    /// The paths to `destination` from each router on `network`, for checking a stale host's packet: it no longer
+    /// shows which of them it was sent to. One that is `pinned_to` a peer may take a shorter route.
+    pub fn routed_paths(
+        &self,
+        network: Id,
+        destination: IpAddr,
+        pinned_to: Option<Id>,
+    ) -> impl Iterator<Item = RoutePath<'_>> {
+        let first_hops =
+            self.interfaces.ipv4_on(network).filter(move |_| self.mtu(network).is_some());
+        first_hops.filter_map(move |interface| {
+            let start = Start::Network(network, interface.mac);
+            let lookup = RouteLookup { start, destination, ttl: u8::MAX };
+            match pinned_to {
+                Some(peer) => self.lookup_route_to(lookup, peer).ok(),
+                None => self.lookup_route(lookup, &mut |_| ()).ok(),
+            }
+        })
+    }
+
     /// `None` if the router has no gateway to the outside, and otherwise whether it does source NAT.
     pub fn outside_of(&self, router: Id) -> Option<bool> {
         self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)

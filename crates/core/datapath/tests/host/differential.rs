@@ -90,9 +90,17 @@ impl Run {
                     return false;
                 };
                 let address = IpAddr::V4(*other.ip());
-                let is_its = peer.fixed_ips.iter().any(|it| it.address == address)
-                    || peer.address_pairs.iter().any(|it| it.cidr.contains(&address));
-                is_its && peer.groups.contains(&group)
+                let is_fixed = |port: &Port| port.fixed_ips.iter().any(|it| it.address == address);
+                let has_it = |port: &Port| {
+                    port.groups.contains(&group)
+                        && (is_fixed(port)
+                            || port.address_pairs.iter().any(|it| it.cidr.contains(&address)))
+                };
+                let mut all = self.world.cloud.tenants[&vm.tenant].1.values();
+                match is_fixed(peer) {
+                    true => has_it(peer),
+                    false => all.any(|it| matches!(it, Object::Port(port) if has_it(port))),
+                }
             };
             port.groups.contains(&rule.group)
                 && (rule.direction == Direction::Egress) == out

@@ -231,7 +231,42 @@ fn a_member_of_a_remote_group_is_admitted_by_way_of_a_router_vm() {
     assert_eq!(world.send(client, &packet).map(|it| it.0), Some(server.into()));
     let packet = world.packet(client, "10.0.1.5:53", Kind::Udp);
     let passed_on = world.send(hop, &packet).map(|it| it.0);
-    meshgate_testkit::expect_failure("A10", || assert_eq!(passed_on, Some(server.into())));
-    allow(&mut world, 17, 53, Remote::Cidr(net("10.0.0.5/32")));
-    assert_eq!(world.send(hop, &packet).map(|it| it.0), Some(server.into()));
+    assert_eq!(passed_on, Some(server.into()));
+
+    // The router VM gains nothing for itself, or for a stranger, and the group is followed as it changes.
+    let stranger = world.vm(0, "10.0.0.8");
+    let passes = |world: &mut World, from| {
+        let packet = world.packet(from, "10.0.1.5:53", Kind::Udp);
+        world.send(hop, &packet).is_some()
+    };
+    assert!(passes(&mut world, stranger) && !passes(&mut world, hop));
+    world.edit(|cloud| cloud.port(stranger).groups.clear());
+    assert!(!passes(&mut world, stranger) && passes(&mut world, client));
+    let pair = meshgate_model::AddressPair { cidr: net("10.0.0.8/30"), mac: Default::default() };
+    world.edit(|cloud| cloud.port(client).address_pairs.push(pair));
+    assert!(passes(&mut world, stranger));
+    world.edit(|cloud| cloud.delete(client.id));
+    assert!(!passes(&mut world, stranger));
+    assert_eq!(world.send(hop, &packet), None);
+}
+
+#[test]
+fn a_member_of_a_remote_group_can_be_called_by_way_of_a_router_vm() {
+    let (mut world, member, client) = guarded();
+    let hop = world.vm(2, "10.0.2.9");
+    let (direction, remote) = (Direction::Egress, Remote::Group(GROUP));
+    world.edit(|cloud| {
+        cloud.add(0, Object::Rule(Rule { group: WEB, direction, remote, ..Rule::default() }));
+        cloud.port(hop).port_security = false;
+        cloud.port(hop).groups.clear();
+        cloud.route(ROUTER, "10.0.0.4/30", "10.0.2.9");
+    });
+    let reached = |world: &mut World, to| {
+        let packet = world.packet(client, to, Kind::Udp);
+        world.send(client, &packet).map(|it| it.0)
+    };
+    assert_eq!(reached(&mut world, "10.0.0.5:53"), Some(hop.into()));
+    assert_eq!(reached(&mut world, "10.0.0.6:53"), None);
+    world.edit(|cloud| cloud.port(member).groups.clear());
+    assert_eq!(reached(&mut world, "10.0.0.5:53"), None);
 }

@@ -1,0 +1,95 @@
+//! A host that has missed the loss of a path sends by it, to hosts and gateways that have not.
+
+use meshgate_model::{AddressPair, Id, Object, Revocations, Router, TenantId};
+
+use crate::world::*;
+
+const INNER: Id = Id(20);
+
+/// Host 0 misses this edit, which the others know to take something away.
+fn behind_its_back(world: &mut World, edit: impl FnOnce(&mut Cloud)) {
+    world.cut(0, true);
+    world.edit(edit);
+    let revoked = vec![(TenantId(1), world.cloud.tenants[&TenantId(1)].0)];
+    let news = Revocations { revoked, ..Revocations::default() };
+    world.gateways.iter_mut().for_each(|node| node.gateway.learn_revocations(&news));
+}
+
+/// A router of its own for `10.0.3.0/24`, which reaches the rest by static routes. Returns its interface there.
+fn add_inner_router(cloud: &mut Cloud, routes: &[&str]) -> Id {
+    cloud.add_network(0, 3, 1400);
+    cloud.put(0, INNER, Object::Router(Router { up: true, ..Router::default() }));
+    cloud.attach(0, INNER, "10.0.2.2");
+    cloud.route(ROUTER, "10.0.3.0/24", "10.0.2.2");
+    routes.iter().for_each(|to| cloud.route(INNER, to, "10.0.2.1"));
+    cloud.attach(0, INNER, "10.0.3.1")
+}
+
+#[test]
+fn nothing_is_delivered_or_sent_out_by_a_path_that_is_gone() {
+    type Edit = fn(&mut Cloud, Id);
+    let edits: [(&str, Edit, bool); 5] = [
+        ("a route", |cloud, _| cloud.router(INNER).routes.drain(..2).for_each(drop), true),
+        ("an interface", |cloud, interface| cloud.delete(interface), false),
+        ("a router", |cloud, _| cloud.router(INNER).up = false, false),
+        ("the next router", |cloud, _| cloud.router(ROUTER).up = false, false),
+        ("a network on the way", |cloud, _| cloud.delete(Cloud::network_of(ip("10.0.2.1"))), false),
+    ];
+    for ((lost, edit, has_others), protocol) in
+        edits.into_iter().flat_map(|it| [(it, TCP), (it, UDP)])
+    {
+        let (mut world, mut interface) = (World::new(), Id(0));
+        let routes = ["10.0.0.0/24", "203.0.113.8/32", "10.0.1.0/24", "203.0.113.9/32"];
+        world.edit(|cloud| interface = add_inner_router(cloud, &routes));
+        let stale = world.vm(0, "10.0.3.5");
+        for address in ["10.0.0.5", "10.0.1.5", "10.0.3.6"] {
+            world.vm(1, address);
+        }
+        let open = ["10.0.0.5:7", "203.0.113.8:7", "10.0.1.5:7", "203.0.113.9:7", "10.0.3.6:7"]
+            .map(|to| (to, world.connect(stale, to, protocol).unwrap()));
+        behind_its_back(&mut world, |cloud| edit(cloud, interface));
+        for ((to, open), works) in open.iter().zip([false, false, has_others, has_others, true]) {
+            assert_eq!(world.client_speaks(open), works, "to {to}, without {lost}");
+            assert_eq!(world.connect(stale, to, protocol).is_some(), works, "{to}, {lost}");
+        }
+    }
+}
+
+#[test]
+fn a_router_vm_gets_nothing_by_a_deleted_route_or_pair() {
+    for loses_route in [true, false] {
+        let mut world = World::new();
+        let (stale, hop) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.9"));
+        let pair = AddressPair { cidr: net("10.0.0.200/32"), mac: Cloud::mac_of(ip("10.0.0.200")) };
+        world.edit(|cloud| {
+            cloud.port(hop).address_pairs.push(pair);
+            cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9");
+        });
+        let passing = |world: &mut World| {
+            ["10.9.0.1:7", "10.0.0.200:7"].map(|to| {
+                let packet = world.packet(stale, to, Kind::Udp);
+                world.send(stale, &packet).is_some()
+            })
+        };
+        assert_eq!(passing(&mut world), [true, true]);
+        behind_its_back(&mut world, |cloud| match loses_route {
+            true => cloud.router(ROUTER).routes.clear(),
+            false => cloud.port(hop).address_pairs.clear(),
+        });
+        assert_eq!(passing(&mut world), [!loses_route, loses_route]);
+    }
+}
+
+#[test]
+fn an_open_tcp_connection_keeps_its_way_past_a_route_that_its_host_lacks() {
+    let mut world = World::new();
+    let stale = world.vm(0, "10.0.0.5");
+    world.vm(1, "10.0.1.5");
+    world.vm(2, "10.0.2.9");
+    let open = ["10.0.1.5:7", SERVER].map(|to| world.connect(stale, to, TCP).unwrap());
+    behind_its_back(&mut world, |cloud| {
+        cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9");
+        cloud.route(ROUTER, "203.0.113.9/32", "10.0.2.9");
+    });
+    assert!(open.iter().all(|it| world.client_speaks(it)));
+}
