@@ -3,7 +3,7 @@
 use std::{
     net::{Ipv4Addr, SocketAddr, UdpSocket},
     thread::sleep,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use meshgate_client::Request;
@@ -11,8 +11,9 @@ use serde_json::{Value, json};
 
 use crate::{
     cloud::{Cloud, SERVER},
+    eventually,
     guest::Guest,
-    losses::Losses,
+    losses::{Losses, SILENCE, timed},
     recovery::store_tool,
     tenant::{Tenant, id},
 };
@@ -40,8 +41,9 @@ impl<'a> Server<'a> {
         let call = |(number, socket): (usize, &UdpSocket)| {
             let question = format!("{} {number}", guest.name).into_bytes();
             let ask = || _ = socket.send_to(&question, (SERVER, 53)).unwrap();
-            ask();
-            losses.receive(self.cloud, &self.socket, |text| text == question, ask).1
+            let (heard, from) = losses.pass(self.cloud, &self.socket, ask);
+            assert_eq!(heard, question);
+            from
         };
         let seen = sockets.iter().enumerate().map(call).collect();
         (sockets, seen)
@@ -56,11 +58,26 @@ impl<'a> Server<'a> {
         };
         let mut losses = Losses::from_now(self.cloud);
         earlier.iter().for_each(|to| answer(b"late", *to));
-        seen.iter().for_each(|to| answer(b"for you", *to));
-        let read = |(socket, to)| {
-            losses.receive(self.cloud, socket, |_| true, || answer(b"for you", to)).0
-        };
-        sockets.iter().zip(seen).map(read).filter(|text| text == b"late").count()
+        let (mut unread, mut late) = (Vec::from_iter(sockets.iter().zip(seen)), 0);
+        while !unread.is_empty() {
+            let sent = unread.iter().map(|&(_, to)| timed(|| answer(b"for you", to)));
+            let mut missing = Vec::from_iter(sent.zip(unread.iter().copied()));
+            let mut heard_at = Instant::now();
+            eventually("each answer arrives, unless it has met a stall", || {
+                missing.retain(|(_, (socket, _))| {
+                    socket.set_nonblocking(true).unwrap();
+                    let Ok(length) = socket.recv(&mut [0; 16]) else { return true };
+                    (heard_at, late) =
+                        (Instant::now(), late + usize::from(length == b"late".len()));
+                    false
+                });
+                let lost = Vec::from_iter(missing.iter().map(|(sent, _)| sent.clone()));
+                lost.is_empty()
+                    || heard_at.elapsed() > SILENCE && losses.are_excused(self.cloud, &lost)
+            });
+            unread = missing.into_iter().map(|(_, flow)| flow).collect();
+        }
+        late
     }
 }
 

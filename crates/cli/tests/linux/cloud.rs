@@ -183,6 +183,11 @@ impl Cloud {
         self.restarted.insert(agent.to_owned(), child);
     }
 
+    pub fn pid(&self, name: &str) -> u32 {
+        let first = || self.process(name)["pid"].as_u64().unwrap() as u32;
+        self.restarted.get(name).map_or_else(first, Child::id)
+    }
+
     /// A process's entry in `cluster.json`.
     pub fn process(&self, name: &str) -> &Value {
         let processes = self.manifest["processes"].as_array().unwrap();

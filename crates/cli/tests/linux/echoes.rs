@@ -1,8 +1,9 @@
 //! A steady stream of pings, to see exactly what is lost and for how long.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     net::{Ipv4Addr, UdpSocket},
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -14,15 +15,17 @@ use std::{
 use meshgate_wire::packet::{IPV4_BYTES, checksum::Sum, icmp};
 use socket2::{Domain, Protocol, Socket, Type};
 
-use crate::{PATIENCE, cloud::Cloud, losses::Losses, namespace::Namespace};
-
-/// No agent holds a packet for this long.
-const FLIGHT_TIME: Duration = Duration::from_secs(2);
+use crate::{
+    PATIENCE,
+    cloud::Cloud,
+    losses::{Losses, SILENCE, timed},
+    namespace::Namespace,
+};
 
 pub struct Echoes {
     stop: Arc<AtomicBool>,
     socket: UdpSocket,
-    sender: JoinHandle<u16>,
+    sender: JoinHandle<Vec<Range<Instant>>>,
     listener: JoinHandle<Vec<(u16, Instant)>>,
 }
 
@@ -46,11 +49,11 @@ impl Echoes {
         let share = || (socket.try_clone().unwrap(), stop.clone());
         let (outlet, stopped) = share();
         let sender = thread::spawn(move || {
-            let mut sent = 0;
-            while let Some((to, gap)) = target.filter(|_| !stopped.load(Relaxed) && sent < u16::MAX)
+            let mut sent = Vec::new();
+            while let Some((to, gap)) = target.filter(|_| !stopped.load(Relaxed))
+                && let Ok(number) = u16::try_from(sent.len())
             {
-                outlet.send_to(&request(sent), (to, 0)).unwrap();
-                sent += 1;
+                sent.push(timed(|| _ = outlet.send_to(&request(number), (to, 0)).unwrap()));
                 thread::sleep(gap);
             }
             sent
@@ -75,20 +78,29 @@ impl Echoes {
         times.windows(2).map(|pair| pair[1] - pair[0]).max().expect("nothing was heard")
     }
 
-    /// Stops, and waits for every ping to be answered, once, or to be counted as dropped for being late.
-    pub fn assert_none_lost(self, cloud: &Cloud, losses: &mut Losses) {
-        self.stop.store(true, Relaxed);
-        let mut missing: BTreeSet<_> = (0..self.sender.join().unwrap()).collect();
-        assert!(!missing.is_empty(), "nothing was sent");
-        let mut heard = self.listener.join().unwrap().into_iter().map(|(number, _)| number);
+    /// Stops them, and waits for every ping to be answered, once, unless it has met a stall.
+    pub fn assert_none_lost(all: [Self; 2], cloud: &Cloud, losses: &mut Losses) {
+        all.iter().for_each(|it| it.stop.store(true, Relaxed));
+        let mut streams = all.map(|Self { socket, sender, listener, .. }| {
+            let missing = BTreeMap::from_iter((0..).zip(sender.join().unwrap()));
+            assert!(!missing.is_empty(), "nothing was sent");
+            (socket, missing, listener.join().unwrap())
+        });
         let stopped = Instant::now();
-        while !missing.is_empty() {
-            assert!(stopped.elapsed() < PATIENCE, "pings {missing:?} were lost");
-            if let Some(number) = heard.next().or_else(|| receive(&self.socket, icmp::ECHO_REPLY)) {
-                assert!(missing.remove(&number), "ping {number} was answered twice");
-            } else if stopped.elapsed() > FLIGHT_TIME && losses.account_for(cloud, missing.len()) {
+        loop {
+            for (socket, missing, heard) in &mut streams {
+                let later = std::iter::from_fn(|| receive(socket, icmp::ECHO_REPLY));
+                for number in heard.drain(..).map(|(number, _)| number).chain(later) {
+                    assert!(missing.remove(&number).is_some(), "ping {number} was answered twice");
+                }
+            }
+            let missing = streams.iter().flat_map(|(_, missing, _)| missing);
+            let (numbers, lost): (Vec<u16>, Vec<_>) =
+                missing.map(|(n, at)| (*n, at.clone())).unzip();
+            if lost.is_empty() || stopped.elapsed() > SILENCE && losses.are_excused(cloud, &lost) {
                 return;
             }
+            assert!(stopped.elapsed() < PATIENCE, "pings {numbers:?} were lost");
         }
     }
 }

@@ -50,10 +50,9 @@ impl<'a> Mixer<'a> {
         Self { cloud, guests, losses: Losses::from_now(cloud), round: 0 }
     }
 
-    /// `false` if a delay has cost a datagram, and an agent has counted that. Any other loss is a failure.
+    /// `false` if a stall has cost a datagram, so that the round does not count. Any other loss is a failure.
     pub fn both_arrive(&mut self, to: Ipv4Addr, socket: &UdpSocket, order: [usize; 3]) -> bool {
         self.round += 1;
-        assert!(self.round < 128, "most rounds are lost");
         let bytes = [2 * self.round, 2 * self.round + 1];
         let pieces = [0, 1]
             .map(|nth| fragments(self.guests[nth].address(), to, self.round.into(), bytes[nth]));
@@ -63,17 +62,21 @@ impl<'a> Mixer<'a> {
             self.guests[nth].send_raw([pieces[nth][order[at]].clone()]);
             sleep(GAP);
         }
-        let (was_slow, mut missing) = (began.elapsed() > SLOW_SENDING, bytes.to_vec());
-        eventually("both arrive, or their drops are counted", || {
+        let (sent, mut missing) = (began..Instant::now(), bytes.to_vec());
+        eventually("both arrive, unless they have met a stall", || {
             while let Some((data, _)) = next_datagram(socket) {
                 assert!(data == [data[0]; 2392], "it has both guests' bytes, or too few");
+                assert!(missing.contains(&data[0]), "it has come twice");
                 missing.retain(|&byte| byte != data[0]);
                 if missing.is_empty() {
                     return true;
                 }
             }
-            let is_orphan = was_slow && missing.contains(&bytes[1]) && orphans() > earlier_orphans;
-            self.losses.account_for(self.cloud, missing.len() - usize::from(is_orphan))
+            let is_orphan = sent.end - sent.start > SLOW_SENDING
+                && missing.contains(&bytes[1])
+                && orphans() > earlier_orphans;
+            let lost = vec![sent.clone(); missing.len() - usize::from(is_orphan)];
+            self.losses.are_excused(self.cloud, &lost)
         });
         missing.is_empty()
     }

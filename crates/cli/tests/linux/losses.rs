@@ -1,87 +1,127 @@
 //! Datagrams that nobody sends again, on a machine that may be busy.
 //!
-//! An agent that gets no CPU for 100 ms must drop what has waited for it. So a test may lose a packet,
-//! but only if an agent has counted such a drop, and each drop accounts for one loss.
+//! An agent that gets no CPU for 100 ms must drop what has waited for it, so a packet that meets such a
+//! stall proves nothing. That takes two witnesses: the kernel must show the stall while this very packet
+//! was under way, and the agent must have counted a drop for it. Any other loss fails the test.
 
 use std::{
     io::{self, ErrorKind},
     net::{SocketAddr, UdpSocket},
-    time::Duration,
+    ops::Range,
+    time::{Duration, Instant},
 };
 
 use crate::{
+    PATIENCE,
     cloud::{AGENTS, Cloud},
-    eventually,
+    stalls::{MAX_WAIT, Stalls},
 };
 
-/// The drops that only a delay causes.
-const LATE: [&str; 4] = ["overdue", "overloaded", "congested", "too_old"];
+/// Each drop that a stall causes, for how long after the stall, and whether only at the agent that had it.
+/// Starved agents go on shedding new connections for a while, and hosts shed them for a gateway.
+const LATE: [(&str, Duration, bool); 3] = [
+    ("overdue", Duration::from_millis(5), true),
+    ("too_old", Duration::ZERO, false),
+    ("overloaded", Duration::from_secs(4), false),
+];
 
-/// A host asks the gateways about a new guest, and again if an answer is late. A gateway that has read the
-/// query refuses the datagrams that it has overtaken. Where no binding changes, nothing else counts as this.
-const OVERTAKEN: &str = "stale_binding";
+/// A packet that meets no stall has passed three agents by then.
+const FLIGHT_TIME: Duration = MAX_WAIT.saturating_mul(3);
 
-/// How long a read waits before the agents are asked what they have dropped.
-const READ_TIME: Duration = Duration::from_millis(100);
+/// After this much silence the agents are asked what they have dropped.
+pub const SILENCE: Duration = Duration::from_secs(1);
+
+/// More than this is no accident of a busy machine.
+const MAX_STALLS_EXCUSED: usize = 10;
+
+type Drops = [[u64; LATE.len()]; AGENTS.len()];
 
 pub struct Losses {
-    reasons: Vec<&'static str>,
-    /// What each agent had counted when it was last asked.
-    counted: [u64; AGENTS.len()],
-    /// The drops that account for no loss yet.
-    unclaimed: u64,
+    stalls: Stalls,
+    /// The drops up to the last excuse, which account for nothing more.
+    spent: Drops,
+    excuses: usize,
+}
+
+/// Runs `send`, and says between which times that was.
+pub fn timed(send: impl FnOnce()) -> Range<Instant> {
+    let began = Instant::now();
+    send();
+    began..Instant::now()
 }
 
 impl Losses {
-    /// Earlier drops account for nothing.
     pub fn from_now(cloud: &Cloud) -> Self {
-        Self::counting(cloud, [&LATE[..], &[OVERTAKEN]].concat())
+        let stalls = Stalls::watch(&AGENTS.map(|agent| cloud.pid(agent)));
+        Self { stalls, spent: drops(cloud), excuses: 0 }
     }
 
-    /// The same for a test that changes a binding.
-    pub fn during_a_move(cloud: &Cloud) -> Self {
-        Self::counting(cloud, LATE.to_vec())
-    }
-
-    fn counting(cloud: &Cloud, reasons: Vec<&'static str>) -> Self {
-        let counted = AGENTS.map(|agent| cloud.drops(agent, &reasons).unwrap_or(0));
-        Self { reasons, counted, unclaimed: 0 }
-    }
-
-    /// Whether so many more packets were dropped for being late. If so, those drops are used up.
-    pub fn account_for(&mut self, cloud: &Cloud, lost: usize) -> bool {
-        for (agent, counted) in AGENTS.iter().zip(&mut self.counted) {
-            let now = cloud.drops(agent, &self.reasons).unwrap_or(*counted);
-            self.unclaimed += now.saturating_sub(std::mem::replace(counted, now));
+    /// Whether each of the packets that were sent at these times has met a stall, and has a drop of its own.
+    pub fn are_excused(&mut self, cloud: &Cloud, lost: &[Range<Instant>]) -> bool {
+        let (counted, mut spent) = (drops(cloud), self.spent);
+        let mut take_drop = |sent: &Range<Instant>| {
+            let mut all = (0..LATE.len()).flat_map(|it| (0..AGENTS.len()).map(move |at| (at, it)));
+            let found = all.find(|&(agent, reason)| {
+                let (_, lasts, is_own) = LATE[reason];
+                let time = sent.start - lasts..sent.end + FLIGHT_TIME;
+                let mut suspects = (0..AGENTS.len()).filter(|&it| it == agent || !is_own);
+                counted[agent][reason] > spent[agent][reason]
+                    && suspects.any(|it| self.stalls.any_during(it, &time))
+            });
+            found.map(|(agent, reason)| spent[agent][reason] += 1).is_some()
+        };
+        let are_excused = lost.iter().all(&mut take_drop);
+        if are_excused {
+            println!("{} packets met a stall, and do not count", lost.len());
+            (self.spent, self.excuses) = (counted, self.excuses + 1);
+            assert!(self.excuses <= MAX_STALLS_EXCUSED, "the agents stall all the time");
         }
-        self.unclaimed.checked_sub(lost as u64).map(|rest| self.unclaimed = rest).is_some()
+        are_excused
     }
 
-    /// Waits for a datagram that is `wanted`. It is sent `again` only for a drop that accounts for its loss.
+    /// Gives the next datagram, whichever it is. What was `sent` goes `again` only if its loss is excused.
     #[track_caller]
     pub fn receive(
         &mut self,
         cloud: &Cloud,
         socket: &UdpSocket,
-        wanted: impl Fn(&[u8]) -> bool,
+        mut sent: Range<Instant>,
         again: impl Fn(),
     ) -> (Vec<u8>, SocketAddr) {
-        let mut found = None;
-        eventually("a datagram arrives, or its drop is counted", || {
-            found = std::iter::from_fn(|| next_datagram(socket)).find(|(data, _)| wanted(data));
-            if found.is_none() && self.account_for(cloud, 1) {
-                again();
+        loop {
+            if let Some(datagram) = next_datagram(socket) {
+                return datagram;
             }
-            found.is_some()
-        });
-        found.unwrap()
+            if self.are_excused(cloud, std::slice::from_ref(&sent)) {
+                sent = timed(&again);
+            }
+            assert!(sent.end.elapsed() < PATIENCE, "a datagram was lost, and not in a stall");
+        }
+    }
+
+    /// The same for a datagram that has yet to be sent.
+    #[track_caller]
+    pub fn pass(
+        &mut self,
+        cloud: &Cloud,
+        socket: &UdpSocket,
+        send: impl Fn(),
+    ) -> (Vec<u8>, SocketAddr) {
+        self.receive(cloud, socket, timed(&send), send)
     }
 }
 
-/// `None` if none comes soon.
+fn drops(cloud: &Cloud) -> Drops {
+    AGENTS.map(|agent| {
+        let drops = cloud.counters(agent).unwrap_or_default()["drops"].take();
+        LATE.map(|(reason, ..)| drops[reason].as_u64().unwrap_or(0))
+    })
+}
+
+/// `None` after [`SILENCE`].
 pub fn next_datagram(socket: &UdpSocket) -> Option<(Vec<u8>, SocketAddr)> {
     let mut data = [0; 4_096];
-    socket.set_read_timeout(Some(READ_TIME)).unwrap();
+    socket.set_read_timeout(Some(SILENCE)).unwrap();
     match uninterrupted(|| socket.recv_from(&mut data)) {
         Err(error) if error.kind() == ErrorKind::WouldBlock => None,
         read => read.map(|(length, from)| Some((data[..length].to_vec(), from))).unwrap(),

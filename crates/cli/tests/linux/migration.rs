@@ -129,7 +129,7 @@ fn a_guest_keeps_its_connections_through_a_rollback_and_moves_that_nothing_recor
 
     // A migration that fails because its new host dies. That host's kernel speaks on the TAP first.
     let gap = Duration::from_millis(10);
-    let mut losses = Losses::during_a_move(&site.cloud);
+    let mut losses = Losses::from_now(&site.cloud);
     let inside = Echoes::ping(&site.neighbour, private, gap);
     let outside = Echoes::ping(&site.cloud.internet, floating, gap);
     let target = site.prepare();
@@ -148,9 +148,7 @@ fn a_guest_keeps_its_connections_through_a_rollback_and_moves_that_nothing_recor
     site.hosts[1].start_agent(&mut site.cloud);
     site.cloud.settle();
     assert_alive(&connections, "after a rollback");
-    for echoes in [inside, outside] {
-        echoes.assert_none_lost(&site.cloud, &mut losses);
-    }
+    Echoes::assert_none_lost([inside, outside], &site.cloud, &mut losses);
 
     site.migrate(site.prepare());
     assert_alive(&connections, "before the activation");

@@ -7,7 +7,10 @@ use std::{
     io::{ErrorKind, Read, Write},
     net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket},
     process::{Command, Stdio},
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     thread::{self, sleep},
     time::{Duration, Instant},
 };
@@ -19,8 +22,9 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     fragments::Mixer,
-    losses::{Losses, uninterrupted},
+    losses::{Losses, SILENCE, uninterrupted},
     namespace::Namespace,
+    stalls::MAX_WAIT,
     tenant::{OPEN_PORT, Tenant},
 };
 
@@ -52,11 +56,12 @@ fn serve(namespace: &Namespace, port: u16, closer: Closer) {
     });
 }
 
-/// A guest with few ports may have none free until an earlier connection has had its last ACK.
-fn connect(to: SocketAddr, began: Instant) -> Option<TcpStream> {
+/// Callers that catch up after a stall can take all of a guest's few ports, since each connection keeps its
+/// own until the last ACK. Without a stall, a lack of ports means that such ACKs are lost.
+fn connect(to: SocketAddr, began: Instant, is_behind: impl Fn() -> bool) -> Option<TcpStream> {
     loop {
         match TcpStream::connect_timeout(&to, HANG.checked_sub(began.elapsed())?) {
-            Err(error) if error.kind() == ErrorKind::AddrNotAvailable => {
+            Err(error) if error.kind() == ErrorKind::AddrNotAvailable && is_behind() => {
                 sleep(Duration::from_millis(10));
             }
             result => return result.inspect_err(|error| println!("calling {to}: {error}")).ok(),
@@ -67,11 +72,19 @@ fn connect(to: SocketAddr, began: Instant) -> Option<TcpStream> {
 /// How long each of `count` short connections took. It stops early once ten have hung.
 fn fetch(client: &Namespace, to: SocketAddr, closer: Closer, count: u32) -> Vec<Duration> {
     let (next, hung, start) = (AtomicU32::new(0), AtomicU32::new(0), Instant::now());
+    let late_at = Mutex::new(None);
+    let note_lateness = |due: Instant| {
+        if due.elapsed() > MAX_WAIT {
+            *late_at.lock().unwrap() = Some(Instant::now());
+        }
+    };
     let one = |number: u32| {
         let due = start + Duration::from_secs(number.into()) / FETCHES_PER_SECOND;
         sleep(due.saturating_duration_since(Instant::now()));
         let began = Instant::now();
-        let Some(mut stream) = connect(to, began) else {
+        note_lateness(due);
+        let is_behind = || late_at.lock().unwrap().is_some_and(|at| began < at + SILENCE);
+        let Some(mut stream) = connect(to, began, is_behind) else {
             hung.fetch_add(1, Relaxed);
             return HANG;
         };
@@ -85,6 +98,7 @@ fn fetch(client: &Namespace, to: SocketAddr, closer: Closer, count: u32) -> Vec<
         assert!(
             closer == Closer::Client || uninterrupted(|| stream.read(&mut answer)).unwrap() == 0
         );
+        note_lateness(due);
         began.elapsed()
     };
     let fetcher = || {
@@ -217,7 +231,7 @@ fn udp_socket(namespace: &Namespace, port: u16) -> UdpSocket {
     socket
 }
 
-/// Forty queries a second, each from a socket of its own, and sent twice only for a counted drop.
+/// Forty queries a second, each from a socket of its own, and sent twice only if it has met a stall.
 fn dns_runs_without_the_store(seconds: u32) {
     let Some(mut cloud) = Cloud::start() else { return };
     let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
@@ -233,11 +247,10 @@ fn dns_runs_without_the_store(seconds: u32) {
         sleep(due.saturating_duration_since(Instant::now()).max(Duration::from_millis(15)));
         let (socket, query) = (UdpSocket::bind("0.0.0.0:0").unwrap(), number.to_be_bytes());
         let ask = || _ = socket.send_to(&query, (SERVER, 53)).unwrap();
-        ask();
-        let (_, from) = losses.receive(&cloud, &resolver, |text| text == query, ask);
+        let (heard, from) = losses.pass(&cloud, &resolver, ask);
+        assert_eq!(heard, query);
         let answer = || _ = resolver.send_to(&query, from).unwrap();
-        answer();
-        assert_eq!(losses.receive(&cloud, &socket, |_| true, answer).0, query);
+        assert_eq!(losses.pass(&cloud, &socket, answer).0, query);
     }
     println!("{} queries in {:.1?}", 40 * seconds, start.elapsed());
     assert_eq!(cloud.counters("host-0").unwrap()["gauges"]["nat_ports"], 512);
@@ -304,8 +317,7 @@ fn stun_finds_an_endpoint_independent_mapping_and_two_guests_punch_through() {
     });
     let mut losses = Losses::from_now(&cloud);
     let send = || _ = sockets[0].send_to(b"a", publics[1]).unwrap();
-    send();
-    assert_eq!(losses.receive(&cloud, &sockets[1], |_| true, send).1, publics[0]);
+    assert_eq!(losses.pass(&cloud, &sockets[1], send).1, publics[0]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::{
     cloud::{Cloud, SERVER},
-    losses::Losses,
+    losses::{Losses, next_datagram},
     tenant::{OPEN_PORT, Tenant},
 };
 
@@ -36,21 +36,20 @@ fn the_outside_cannot_use_the_tenants_addresses_or_the_pools() {
     guest.run("for filter in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $filter; done");
     let listener = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
     let mut losses = Losses::from_now(&cloud);
-    let send = |source: Ipv4Addr| {
-        cloud.internet.run(&format!("ip address replace {source}/32 dev lo"));
-        let socket = cloud.internet.inside(|| UdpSocket::bind((source, 0)).unwrap());
-        socket.send_to(&source.octets(), (floating, OPEN_PORT)).unwrap();
-    };
-    // One host takes them in order, so a forged one that passed would be read first.
-    forged.into_iter().for_each(send);
-    for source in genuine {
-        let is_wanted = |text: &[u8]| {
-            assert!(genuine.iter().any(|it| it.octets() == text), "{text:?} passed");
-            source.octets() == text
-        };
-        send(source);
-        assert_eq!(losses.receive(&cloud, &listener, is_wanted, || send(source)).1.ip(), source);
-    }
+    let [forgers, senders] = [forged, genuine].map(|sources| {
+        sources.map(|source| {
+            cloud.internet.run(&format!("ip address replace {source}/32 dev lo"));
+            cloud.internet.inside(|| UdpSocket::bind((source, 0)).unwrap())
+        })
+    });
+    let send = |socket: &UdpSocket| _ = socket.send_to(b"hello", (floating, OPEN_PORT)).unwrap();
+    // One host takes them in order, so a forged one that passed would be read first, and so would a copy.
+    let first_heard = senders.each_ref().map(|sender| {
+        let round = || forgers.iter().chain([sender]).for_each(send);
+        losses.pass(&cloud, &listener, round).1.ip()
+    });
+    assert_eq!(first_heard, genuine);
+    assert_eq!(next_datagram(&listener), None);
 
     let port = guest.port["id"].as_str().unwrap();
     for source in forged {

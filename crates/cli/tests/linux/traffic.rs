@@ -3,7 +3,7 @@
 use std::{
     io::ErrorKind,
     net::{Ipv4Addr, TcpListener, TcpStream, UdpSocket},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use crate::{
@@ -13,6 +13,9 @@ use crate::{
     namespace::Namespace,
     tenant::{OPEN_PORT, Tenant},
 };
+
+/// How long traceroute waits for an answer.
+const PROBE_WAIT: Duration = Duration::from_secs(20);
 
 #[test]
 fn guests_talk_across_hosts_through_a_router_and_past_a_firewall() {
@@ -89,12 +92,17 @@ fn icmp_errors_cross_nat_so_traceroute_and_path_mtu_discovery_work() {
     for kind in ["", "--icmp"] {
         // One run for each hop. If a socket gets an error and then a reply, traceroute may never read the reply.
         for (hop, address) in (1..).zip([Ipv4Addr::new(10, 1, 0, 1), BORDER, SERVER]) {
-            let command = format!("traceroute {kind} -n -q 1 -f {hop} -m {hop} -w 20,0,0 {SERVER}");
+            let wait = PROBE_WAIT.as_secs();
+            let command =
+                format!("traceroute {kind} -n -q 1 -f {hop} -m {hop} -w {wait},0,0 {SERVER}");
             let mut losses = Losses::from_now(&cloud);
-            let mut route = guest.run(&command);
-            while route.contains('*') && losses.account_for(&cloud, 1) {
-                route = guest.run(&command);
-            }
+            let route = loop {
+                let (began, route) = (Instant::now(), guest.run(&command));
+                let sent = || began..Instant::now() - PROBE_WAIT;
+                if !route.contains('*') || !losses.are_excused(&cloud, &[sent()]) {
+                    break route;
+                }
+            };
             assert!(route.contains(&format!("\n {hop}  {address}  ")), "{route}");
         }
     }

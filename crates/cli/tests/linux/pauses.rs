@@ -1,0 +1,120 @@
+//! Agents that are paused at any moment, and what a test may put down to that.
+
+use std::{
+    net::{Ipv4Addr, UdpSocket},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread::{self, sleep},
+    time::Duration,
+};
+
+use meshgate_model::SplitMix;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{
+    cloud::{AGENTS, Cloud, SERVER},
+    eventually,
+    losses::{Losses, next_datagram, timed},
+    namespace::Namespace,
+    stalls::MAX_WAIT,
+    tenant::{OPEN_PORT, Tenant},
+};
+
+fn signal(cloud: &Cloud, agent: &str, signal: Signal) {
+    kill_process(Pid::from_raw(cloud.pid(agent) as i32).unwrap(), signal).unwrap();
+}
+
+#[test]
+fn a_stall_excuses_only_the_packet_that_met_it() {
+    let Some(cloud) = Cloud::start() else { return };
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    guest.ping(SERVER, "");
+    let client = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
+    let server = cloud.internet.inside(|| UdpSocket::bind((SERVER, OPEN_PORT)).unwrap());
+    let send = || _ = client.send_to(b"?", (SERVER, OPEN_PORT)).unwrap();
+    let before = timed(|| ());
+    sleep(4 * MAX_WAIT);
+    let mut losses = Losses::from_now(&cloud);
+    signal(&cloud, "host-0", Signal::STOP);
+    sleep(2 * MAX_WAIT);
+    let during = [timed(send)];
+    sleep(2 * MAX_WAIT);
+    signal(&cloud, "host-0", Signal::CONT);
+    assert_eq!(next_datagram(&server), None);
+    assert!(!losses.are_excused(&cloud, &[before]));
+    eventually("the loss is excused", || losses.are_excused(&cloud, &during));
+    assert!(!losses.are_excused(&cloud, &during), "one drop has excused two losses");
+}
+
+/// Sends bursts to `to` for as long as the count lives, which is of the datagrams that arrive.
+fn stream(from: &Namespace, to: Ipv4Addr, at: &Namespace) -> Arc<AtomicU64> {
+    let sender = from.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
+    let receiver = at.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
+    receiver.set_nonblocking(true).unwrap();
+    let count = Arc::<AtomicU64>::default();
+    let shared = Arc::downgrade(&count);
+    thread::spawn(move || {
+        while let Some(count) = shared.upgrade() {
+            (0..20).for_each(|_| _ = sender.send_to(&[0; 1_000], (to, OPEN_PORT)));
+            sleep(Duration::from_millis(10));
+            while receiver.recv(&mut [0]).is_ok() {
+                count.fetch_add(1, Relaxed);
+            }
+        }
+    });
+    count
+}
+
+/// Packets cross every agent. One is paused, and every `kill_gap` pauses another dies within 3 ms of that.
+fn all_go_on_after(pauses: u64, kill_gap: u64) {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guests = [0, 1, 2].map(|n| tenant.boot(&cloud, &format!("10.1.0.1{n}"), AGENTS[n]));
+    let floating = tenant.floating_ip(&cloud, &guests[0]);
+    let streams = [
+        stream(&cloud.internet, floating, &guests[0]),
+        stream(&guests[0], guests[1].address(), &guests[1]),
+        stream(&guests[1], guests[2].address(), &guests[2]),
+        stream(&guests[2], SERVER, &cloud.internet),
+    ];
+    let mut random = SplitMix::new(pauses);
+    let mut below = |limit: u64| random.next_u64() % limit;
+    for pause in 0..pauses {
+        let paused = below(AGENTS.len() as u64) as usize;
+        // A host, since a gateway's device would go with it.
+        let killed = Some(below(3) as usize).filter(|&it| it != paused && pause % kill_gap == 0);
+        sleep(Duration::from_micros(below(10_000)));
+        signal(&cloud, AGENTS[paused], Signal::STOP);
+        if let Some(killed) = killed {
+            sleep(Duration::from_micros(below(3_000)));
+            cloud.kill(AGENTS[killed]);
+            cloud.restart(AGENTS[killed]);
+        }
+        // Most are short. A few fill the queues, or outlast the relay's patience.
+        let longest = [(200, 4_000_000), (20, 400_000), (1, 20_000)];
+        let (_, longest) = longest.into_iter().find(|(gap, _)| (pause + 1) % gap == 0).unwrap();
+        sleep(Duration::from_micros(below(longest)));
+        signal(&cloud, AGENTS[paused], Signal::CONT);
+        for stream in &streams {
+            stream.store(0, Relaxed);
+        }
+        eventually(&format!("packets flow after pause {pause}, of {}", AGENTS[paused]), || {
+            streams.iter().all(|it| it.load(Relaxed) > 20)
+                && cloud.counters(AGENTS[paused]).is_some()
+        });
+    }
+    tenant.port(&cloud, "10.2.0.10", "host-0");
+}
+
+#[test]
+fn agents_go_on_after_pauses_at_any_moment() {
+    all_go_on_after(40, 10);
+}
+
+#[test]
+#[ignore = "takes a quarter of an hour"]
+fn agents_go_on_after_thousands_of_pauses() {
+    all_go_on_after(6_000, 5);
+}
