@@ -25,6 +25,9 @@ const SECONDS_PER_LOSS: f32 = 1.0;
 /// The loss is averaged over about this many packets.
 const LOSS_PACKETS: f32 = 64.0;
 
+/// A link that loses more than this may have a full queue.
+const NOTABLE_LOSS: f32 = 0.02;
+
 /// Fewer late paths than this may all be late at their far ends.
 const PATHS_TO_BLAME_LINK: usize = 3;
 
@@ -62,7 +65,9 @@ impl Congestion {
         if self.link.is_idle(now) {
             self.late_addresses.clear();
         }
-        self.link.note(delay, now);
+        let (distance, is_losing) =
+            (self.paths.get(&from).map_or(0.0, Controller::distance), self.loss > NOTABLE_LOSS);
+        self.link.note((delay - distance).max(0.0), is_losing, now);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_GAP;
             self.shedding.expire(now);
@@ -79,7 +84,7 @@ impl Congestion {
             }
         }
         if let Some(path) = self.paths.get_mut(&from) {
-            path.note(delay, now);
+            path.note(delay, is_losing, now);
         }
     }
 

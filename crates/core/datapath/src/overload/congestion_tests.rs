@@ -200,3 +200,42 @@ fn shedding_ends_on_a_long_path_that_has_no_queue_and_begins_again_with_one() {
         assert!(shed[3..11] == [0; 8] && shed[11] > 500, "{idle_ms} ms: {shed:?}");
     }
 }
+
+/// What is shed in each 10 s of four minutes, if the paths take turns.
+fn shed_over_time(paths: u64, sample: impl Fn(u64, u64) -> (u64, bool)) -> [u64; 24] {
+    let (mut agent, packet, mut shed) = (Congestion::new(1), datagram(1, 0), [0; 24]);
+    for ms in (0..240_000).step_by(10) {
+        let path = ms / 1_000 % paths;
+        let (round_trip, follows_gap) = sample(path, ms);
+        note(&mut agent, path, round_trip, follows_gap, ms);
+        shed[ms as usize / 10_000] += u64::from(sheds(&mut agent, path, &packet, Some(ms), ms));
+    }
+    shed
+}
+
+#[test]
+fn shedding_ends_on_a_path_of_any_length_and_after_its_route_has_grown() {
+    for (first, later) in [(130, 130), (180, 180), (230, 230), (650, 650), (110, 210), (200, 300)] {
+        let shed = shed_over_time(1, |_, ms| match ms {
+            ..60_000 => (first + ms * 7 % 9, false),
+            60_000..230_000 => (later + ms * 7 % 9, false),
+            _ => (later + 300, false),
+        });
+        let has_ended = shed[3..6] == [0; 3] && shed[11..23] == [0; 12];
+        assert!(has_ended && shed[23] > 500, "{first} and {later} ms: {shed:?}");
+    }
+}
+
+#[test]
+fn long_paths_beside_a_short_one_do_not_pass_for_a_full_link() {
+    let shed = shed_over_time(4, |path, _| ([2, 250, 300, 400][path as usize], false));
+    assert_eq!(shed[12..], [0; 12], "{shed:?}");
+}
+
+#[test]
+fn a_queue_that_others_keep_full_does_not_pass_for_distance() {
+    for (round_trip, overflows) in [(300, true), (1_200, false)] {
+        let shed = shed_over_time(1, |_, ms| (round_trip, overflows && ms % 200 == 0));
+        assert!(shed.iter().all(|&it| it > 500), "{round_trip} ms: {shed:?}");
+    }
+}
