@@ -5,7 +5,11 @@
 **Cause.** Each packet that opened a flow, or found its record old, sent `Renew` to one or two gateways. Those messages skip the fair queue, and had no limit.
 
 **Fix.** A flow has one renewal under way. A host has a budget for them, of which a tenant gets as many as are left. A new flow that gets none is dropped,
-since no gateway would know of it. The budget is each host's, so a flood at dozens of hosts at once can still load a gateway.
+since no gateway would know of it.
+
+**Still open.** The budget is each host's, so a flood at dozens of hosts at once can load a gateway. A limit at the gateway was weighed: it has paid for a renewal
+by the time that it could refuse it, and the flow would be missing from its record. Hosts would have to be told to ask less, which is not built.
+`a_flood_at_forwarded_ports_of_many_hosts_costs_a_gateway_no_more_than_at_one` is expected to fail.
 
 **Test.** `a_flood_at_a_forwarded_port_causes_few_renewals_and_leaves_room_for_another_tenants`, `a_flow_has_one_renewal_under_way`.
 

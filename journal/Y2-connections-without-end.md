@@ -8,4 +8,8 @@
 
 **Test.** `a_flood_of_connections_does_not_hold_up_a_handshake_under_way`.
 
-**Cost.** None. Such a flood still fills the kernel's backlog, so that SYNs are lost and a handshake took up to 4 s. Only a firewall can end that.
+**Still open.** Such a flood fills the kernel's backlog, so that SYNs are lost and a handshake took up to 4 s. An API server has one backlog too. Two ways were weighed and not built.
+Several listeners on one port would let a second relay bind it unnoticed. A socket filter on busy addresses would shut out a fleet that returns from behind one NAT.
+`one_address_cannot_fill_the_kernels_backlog_for_all` is expected to fail.
+
+**Cost.** None.

@@ -33,6 +33,12 @@ const MAX_FLIGHT_BYTES: usize = 32 << 10;
 const CROWD: usize = 8_192;
 const KEPT_PER_ADDRESS: usize = 16;
 
+/// A stranger may have thousands of addresses. So with this many under way, or still no descriptor, those that
+/// have taken longer than any agent's go too. Until there are any, further connections wait in the backlog.
+const MAX_OPEN: usize = 2 * CROWD;
+const TIME_IN_A_CROWD: Duration = Duration::from_secs(2);
+const FULL_PAUSE: Duration = Duration::from_millis(100);
+
 const EVENTS_PER_TURN: usize = 16;
 /// A stranger can connect faster than this thread accepts, and handshakes must go on meanwhile.
 const ACCEPTS_PER_TURN: usize = 256;
@@ -52,6 +58,9 @@ pub(crate) struct Handshakes {
     open: HashMap<Token, Handshake>,
     /// How many of them make it look for some to close.
     crowd: usize,
+    max_open: usize,
+    /// It had no room, and looks for some again then.
+    full_until: Option<Instant>,
     last_token: usize,
     scratch: Vec<u8>,
 }
@@ -66,7 +75,17 @@ impl Handshakes {
         let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(socket.into()));
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         let (open, scratch) = (HashMap::new(), vec![0; SCRATCH_BYTES]);
-        Ok(Self { poll, listener, tls, open, crowd: CROWD, last_token: LISTENER.0, scratch })
+        Ok(Self {
+            poll,
+            listener,
+            tls,
+            open,
+            crowd: CROWD,
+            max_open: MAX_OPEN,
+            full_until: None,
+            last_token: LISTENER.0,
+            scratch,
+        })
     }
 
     /// Gives `ended` each stream whose client has proved who it is, or the reason why it has not.
@@ -77,7 +96,8 @@ impl Handshakes {
         let (mut events, mut swept) = (Events::with_capacity(EVENTS_PER_TURN), Instant::now());
         let mut has_backlog = false;
         loop {
-            let patience = if has_backlog { Duration::ZERO } else { SWEEP_PERIOD };
+            let pause = self.full_until.map(|it| it.saturating_duration_since(Instant::now()));
+            let patience = if has_backlog { pause.unwrap_or_default() } else { SWEEP_PERIOD };
             match self.poll.poll(&mut events, Some(patience)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 other => other?,
@@ -89,11 +109,14 @@ impl Handshakes {
                     self.advance(event).into_iter().try_for_each(&mut ended)?;
                 }
             }
-            has_backlog = has_backlog
-                && self.accept().unwrap_or_else(|error| {
+            self.full_until.take_if(|until| *until <= Instant::now());
+            if has_backlog && self.full_until.is_none() {
+                has_backlog = self.accept().unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot accept a stream; check the limit on open files");
-                    false
+                    self.full_until = Some(Instant::now() + FULL_PAUSE);
+                    true
                 });
+            }
             if swept.elapsed() >= SWEEP_PERIOD {
                 swept = Instant::now();
                 let mut stuck = self.open.extract_if(|_, it| it.began + STUCK < swept);
@@ -103,17 +126,24 @@ impl Handshakes {
         }
     }
 
-    /// Takes some connections, and returns whether more may wait. After an error they wait for the next to come.
+    /// Takes some connections, and returns whether more may wait.
     fn accept(&mut self) -> io::Result<bool> {
         for _ in 0..ACCEPTS_PER_TURN {
-            if self.open.len() >= self.crowd {
+            if self.open.len() >= self.crowd.min(self.max_open) {
                 self.thin_out();
+            }
+            if self.open.len() >= self.max_open {
+                self.close_slow();
+                return Err(io::Error::other("too many handshakes are under way"));
             }
             let (socket, from) = match self.listener.accept() {
                 Ok((socket, from)) => (socket, from.ip()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(_) if self.thin_out() => continue,
-                Err(error) => return Err(error),
+                Err(error) => {
+                    self.close_slow();
+                    return Err(error);
+                }
             };
             // Without this, a host that lost power would count as present for a quarter of an hour.
             SockRef::from(&socket).set_tcp_user_timeout(Some(STUCK))?;
@@ -140,6 +170,12 @@ impl Handshakes {
         }
         self.crowd = CROWD.max(2 * self.open.len());
         self.open.len() < tokens.len()
+    }
+
+    /// Closes those that have had their time.
+    fn close_slow(&mut self) {
+        let now = Instant::now();
+        self.open.retain(|_, it| now < it.began + TIME_IN_A_CROWD);
     }
 
     /// Takes a handshake one step further, and returns its outcome if that was the last.
@@ -198,14 +234,61 @@ mod tests {
         assert_eq!(had_backlog, [true, false]);
     }
 
+    fn socket_at(last: u8) -> Socket {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, last], 0)).into()).unwrap();
+        socket
+    }
+
+    #[test]
+    fn a_stranger_with_many_addresses_holds_only_so_many_connections_and_keeps_nobody_out() {
+        let mut relay = listening();
+        relay.max_open = 20;
+        let address = relay.listener.local_addr().unwrap().into();
+        let held = Vec::from_iter((2..=32).map(socket_at));
+        held.iter().for_each(|socket| socket.connect(&address).unwrap());
+        held[30].send(b"this ends a handshake").unwrap();
+        // It gets to the last with no new connection to wake it, and before any is stuck.
+        let Err(first_end) = relay.run(|end| end.map(drop));
+        assert!(first_end.to_string().contains("corrupt"), "{first_end}");
+    }
+
+    #[test]
+    fn a_full_relay_closes_only_handshakes_that_have_had_their_time() {
+        let mut relay = listening();
+        relay.max_open = 20;
+        let address = relay.listener.local_addr().unwrap().into();
+        let held = Vec::from_iter((2..32).map(socket_at));
+        for socket in &held {
+            socket.connect(&address).unwrap();
+            _ = relay.accept();
+            relay.open.values_mut().for_each(|it| it.began = Instant::now() + STUCK);
+        }
+        while relay.accept().is_ok() && relay.last_token < held.len() {}
+        assert_eq!(relay.open.len(), 20);
+        relay.open.get_mut(&Token(1)).unwrap().began = Instant::now() - 2 * TIME_IN_A_CROWD;
+        (0..2).for_each(|_| _ = relay.accept());
+        assert_eq!((relay.open.len(), relay.last_token), (20, 21));
+    }
+
+    /// A relay that is not accepting stands for one that a stranger outruns.
+    #[test]
+    fn one_address_cannot_fill_the_kernels_backlog_for_all() {
+        let relay = listening();
+        SockRef::from(&relay.listener).listen(8).unwrap();
+        let (address, patience) = (relay.listener.local_addr().unwrap().into(), 5 * FULL_PAUSE);
+        let connects = |last| socket_at(last).connect_timeout(&address, patience).is_ok();
+        assert!((0..100).take_while(|_| connects(3)).count() > 0);
+        meshgate_testkit::expect_failure("Y2", || assert!(connects(2)));
+    }
+
     #[test]
     fn a_strangers_idle_connections_are_closed_and_nobody_elses() {
         let mut relay = listening();
         relay.crowd = 50;
         let (address, mut held) = (relay.listener.local_addr().unwrap(), Vec::new());
         for last in [2].into_iter().chain([3; 60]) {
-            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-            socket.bind(&SocketAddr::from(([127, 0, 0, last], 0)).into()).unwrap();
+            let socket = socket_at(last);
             socket.connect(&address.into()).unwrap();
             held.push(socket);
             while relay.last_token < held.len() {

@@ -45,6 +45,24 @@ fn a_flood_at_a_forwarded_port_causes_few_renewals_and_leaves_room_for_another_t
     assert!(world.server_speaks(&stream));
 }
 
+/// Each host has a budget of its own, and a gateway takes what all of them send ahead of tenants' packets.
+#[test]
+fn a_flood_at_forwarded_ports_of_many_hosts_costs_a_gateway_no_more_than_at_one() {
+    let mut world = World::with_table(16 << 20);
+    for host in 0..HOSTS {
+        let victim = world.vm(host, &format!("10.0.0.{}", 5 + host));
+        forward(&mut world, victim, &format!("198.19.0.{}", 1 + host));
+    }
+    for port in 1..=30_000 {
+        let from = format!("203.0.113.7:{port}").parse().unwrap();
+        let to = format!("198.19.0.{}:500", 1 + port % HOSTS).parse().unwrap();
+        world.send(Party::Outside, &Packet::new(from, to, Kind::Udp));
+        world.capture.clear();
+    }
+    let renewals = world.count("record_renewals_sent");
+    meshgate_testkit::expect_failure("D3", || assert!(renewals < 10_000, "{renewals}"));
+}
+
 #[test]
 fn a_flow_has_one_renewal_under_way() {
     let mut world = World::new();
