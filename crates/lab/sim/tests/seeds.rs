@@ -28,6 +28,7 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "write: answer replayed",
         "audit: packets of old connections",
         "audit: packets of recovered connections",
+        "clock restarted",
         "guest booted afresh",
         "audit: new connections",
         "audit: unrecorded move",

@@ -17,7 +17,7 @@ use crate::{
     Coverage,
     nodes::HOLD_DOWN,
     scenario::Fleet,
-    workload::{History, Side, State, is_public},
+    workload::{Connection, History, Party, Sent, Side, State, is_public},
 };
 
 /// The time for which a tenant owns an address. It ends when another tenant is granted that
@@ -171,8 +171,12 @@ impl Isolation {
     }
 
     /// A reply reaches another VM by the same public port only once its caller has lost that port, and it has rested.
-    pub fn answered(&self, arrival: &Arrival, now: Now) -> Verdict {
-        let Arrival { party, packet, sent, connection, .. } = *arrival;
+    pub fn answered(
+        &self,
+        party: Party,
+        (sent, connection): (Sent, &Connection),
+        now: Now,
+    ) -> Verdict {
         let Some((caller, callee)) = connection.client.zip(connection.callee) else {
             return Ok(());
         };
@@ -193,7 +197,7 @@ impl Isolation {
         require!(
             is_floating || has_lost_it,
             "early-reply",
-            "{party:?} got {packet:?} of {connection:?}"
+            "{party:?} got {sent:?} of {connection:?}"
         );
         Ok(())
     }

@@ -17,6 +17,9 @@ pub struct Writes {
     settled: BTreeMap<usize, (u16, Revision)>,
     /// What restores have erased: after the first of each pair, and before the second.
     erased: Vec<(Revision, Revision)>,
+    /// The calls below this number were first sent before a restore. It may have erased their receipts, and
+    /// then a retry is a new request.
+    calls_before_restore: usize,
     revision: Revision,
 }
 
@@ -34,7 +37,8 @@ impl Writes {
         Ok(())
     }
 
-    pub fn restored(&mut self, backup: Revision, revision: Revision) {
+    pub fn restored(&mut self, backup: Revision, revision: Revision, calls: usize) {
+        self.calls_before_restore = calls;
         self.created.retain(|_, (_, saved)| *saved <= backup);
         self.erased.push((backup, revision));
         self.revision = revision;
@@ -61,7 +65,7 @@ impl Writes {
             require!(is_stored, "write-lost", "call {call} got {status}, and is not in the store");
         }
         let (first, _) = *self.settled.entry(call).or_insert((status, self.revision));
-        let is_same = first == status || !self.erased.is_empty();
+        let is_same = first == status || call < self.calls_before_restore;
         require!(is_same, "write-answer", "call {call} got {first} and then {status}");
         Ok(())
     }
@@ -70,8 +74,7 @@ impl Writes {
     pub fn refusals_stand(&self, clients: &Clients) -> Verdict {
         for (&call, (made, _)) in &self.created {
             let is_refused = match self.settled.get(&call) {
-                // A restore may erase the receipt, and then a retry is a new request.
-                Some(&(status, _)) => status >= 400 && self.erased.is_empty(),
+                Some(&(status, _)) => status >= 400 && call >= self.calls_before_restore,
                 None => clients.calls[call].open_attempts == 0,
             };
             require!(!is_refused, "write-refused", "call {call} was refused, yet made {made:?}");

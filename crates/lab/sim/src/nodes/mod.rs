@@ -48,7 +48,10 @@ pub trait Process {
 
 /// All that a process can touch.
 pub struct Io {
+    /// For an agent, its machine's uptime. For all else, the time since the run began.
     pub now: Now,
+    /// The time since the run began, for everyone.
+    pub time_of_day: Now,
     /// How long the message in hand has waited for its receiver.
     pub waited: Now,
     pub random: SmallRng,

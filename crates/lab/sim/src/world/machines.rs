@@ -18,6 +18,39 @@ struct Machine {
     is_paused: bool,
     has_lost_uplink: bool,
     deadline: Now,
+    clock: Clock,
+}
+
+/// A machine's monotonic clock. Each agent's has its own origin, and a reboot starts it again.
+#[derive(Clone, Copy, Default)]
+struct Clock {
+    /// When it was last set, by the run's time, and to what.
+    set_at: Now,
+    uptime: Now,
+}
+
+impl Clock {
+    fn read(self, now: Now) -> Now {
+        self.uptime + (now - self.set_at)
+    }
+
+    /// Lets a process act by this clock, and returns its next deadline by the run's.
+    fn run(
+        self,
+        process: &mut dyn Process,
+        io: &mut Io,
+        act: impl FnOnce(&mut dyn Process, &mut Io),
+    ) -> Now {
+        self.during(io, |io| act(process, io));
+        self.set_at.saturating_add(process.deadline().saturating_sub(self.uptime))
+    }
+
+    fn during<T>(self, io: &mut Io, act: impl FnOnce(&mut Io) -> T) -> T {
+        (io.time_of_day, io.now) = (io.now, self.read(io.now));
+        let result = act(io);
+        io.now = io.time_of_day;
+        result
+    }
 }
 
 pub struct Machines {
@@ -36,21 +69,37 @@ impl Machines {
     }
 
     pub fn start(&mut self, node: Node, io: &mut Io) {
+        let clock = self.machines.get(&node).map(|it| it.clock).unwrap_or_default();
         let mut process: Box<dyn Process> = match node {
             Node::Api(_) => Box::new(Api::start(self.fleet, io)),
             Node::Relay(_) => Box::new(Relay::start(self.fleet, io)),
-            Node::Agent(at) => Box::new(Agent::start(self.fleet, at, self.disks[at].0.clone(), io)),
+            Node::Agent(at) => {
+                let disk = self.disks[at].0.clone();
+                Box::new(clock.during(io, |io| Agent::start(self.fleet, at, disk, io)))
+            }
             Node::Store | Node::Users => return,
         };
         let has_lost_uplink = self.has_lost_uplink(node);
         if has_lost_uplink {
             process.lose_uplink();
         }
-        let (life, deadline) = (self.life(node) + 1, process.deadline());
+        let (life, deadline) = (self.life(node) + 1, clock.run(&mut *process, io, |_, _| {}));
         self.machines.insert(
             node,
-            Machine { process: Some(process), life, is_paused: false, has_lost_uplink, deadline },
+            Machine {
+                process: Some(process),
+                life,
+                is_paused: false,
+                has_lost_uplink,
+                deadline,
+                clock,
+            },
         );
+    }
+
+    /// For an agent's machine, before the agent starts.
+    pub fn set_uptime(&mut self, node: Node, uptime: Now, now: Now) {
+        self.machines.entry(node).or_default().clock = Clock { set_at: now, uptime };
     }
 
     pub fn kill(&mut self, node: Node, io: &mut Io) {
@@ -81,8 +130,8 @@ impl Machines {
     }
 
     pub fn drops(&self, node: Node, now: Now) -> BTreeMap<String, u64> {
-        let process = self.machines.get(&node).and_then(|machine| machine.process.as_ref());
-        process.map(|process| process.drops(now)).unwrap_or_default()
+        let drops = |it: &Machine| Some(it.process.as_ref()?.drops(it.clock.read(now)));
+        self.machines.get(&node).and_then(drops).unwrap_or_default()
     }
 
     pub fn set_disk_fault(&mut self, agent: usize, fault: DiskFault, is_on: bool) {
@@ -125,8 +174,8 @@ impl Machines {
         };
         match (&mut machine.process, message) {
             (Some(process), message) if is_datagram || life == machine.life => {
-                process.receive(from, message, io);
-                machine.deadline = process.deadline();
+                machine.deadline =
+                    machine.clock.run(&mut **process, io, |it, io| it.receive(from, message, io));
             }
             (_, Message::Up(stream, _)) => io.send(from, Message::Closed(stream)),
             _ => {}
@@ -142,9 +191,8 @@ impl Machines {
 
     pub fn on_timer(&mut self, node: Node, io: &mut Io) {
         match self.machines.get_mut(&node) {
-            Some(Machine { process: Some(process), deadline, .. }) => {
-                process.on_timer(io);
-                *deadline = process.deadline();
+            Some(Machine { process: Some(process), deadline, clock, .. }) => {
+                *deadline = clock.run(&mut **process, io, |it, io| it.on_timer(io));
             }
             _ => self.store.on_timer(io),
         }

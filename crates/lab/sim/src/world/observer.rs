@@ -1,10 +1,16 @@
 //! Shows what processes do to the checks, and then to the users.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Change, Commit, Revision, Snapshot, Trust, Version};
+use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Trust, Version};
+use meshgate_sync::timing::Now;
+use meshgate_wire::{
+    packet::ETHERNET_BYTES,
+    tunnel::{Kind, Sealed},
+};
+use rand::Rng;
 
-use super::{World, events::Event};
+use super::{World, audits::forget, events::Event};
 use crate::{
     Violation,
     checks::{
@@ -19,7 +25,7 @@ use crate::{
         trips::Trips,
         writes::Writes,
     },
-    nodes::Observation,
+    nodes::{HOLD_DOWN, Observation},
     scenario::{Fleet, Node},
     workload::{DHCP_CLIENT_PORT, Packet, Party, is_public},
 };
@@ -43,6 +49,8 @@ pub struct Checks {
     /// Hosts whose new rollback guard has yet to see confirmed config. VMs placed on them until
     /// then lose their state.
     pub amnesiacs: BTreeSet<usize>,
+    /// The agents whose clocks have restarted, each with its count of `too_old` at the last look.
+    pub too_old: BTreeMap<Node, u64>,
 }
 
 impl Checks {
@@ -61,6 +69,7 @@ impl Checks {
             active: vec![ActivePorts::new(); fleet.apis],
             is_disk_intact: true,
             amnesiacs: BTreeSet::new(),
+            too_old: BTreeMap::new(),
         }
     }
 }
@@ -106,13 +115,13 @@ impl World {
                 checks.order.applied(agent, frame, &self.history)?;
                 if checks.amnesiacs.contains(&agent) {
                     self.guests.end_paused_copies(agent);
-                    self.guests.forget(agent, &self.history);
+                    forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
                 }
             }
             (Node::Agent(agent), Observation::Service { trust, until }) => {
                 if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
                     self.guests.end_paused_copies(agent);
-                    self.guests.forget(agent, &self.history);
+                    forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
                 }
                 if until.is_some() && trust != Trust::Confirmed {
                     self.coverage.count("gateway vouched for");
@@ -151,8 +160,31 @@ impl World {
     fn restored(&mut self, snapshot: &Snapshot, backup: Revision) {
         self.checks.revision = snapshot.revision;
         snapshot.tenants.iter().for_each(|change| self.take_in(change, true));
-        self.checks.writes.restored(backup, snapshot.revision);
+        self.checks.writes.restored(backup, snapshot.revision, self.clients.calls.len());
         self.checks.isolation.restored(snapshot, &self.history, self.io.now);
+        let at = self.io.now + self.io.random.random_range(Now::ZERO..HOLD_DOWN);
+        if at < self.scenario.storm_ends {
+            self.plan(at, Event::ServersSpeak);
+        }
+    }
+
+    /// A reply counts as given to the VM that a gateway sends it to. That VM has a flow for it only by rare chance.
+    pub(super) fn passed_by_gateway(&mut self, datagram: &[u8], clear: &[u8]) -> Verdict {
+        let header = Sealed::parse(datagram).map(|sealed| *sealed.claimed());
+        let Some(header) = header.ok().filter(|it| it.kind == Kind::Data) else { return Ok(()) };
+        let packet = clear.get(ETHERNET_BYTES..).and_then(|inner| Packet::parse(inner).ok()?);
+        let Some(&sent) = packet.and_then(|it| self.guests.sent.get(it.mark)) else {
+            return Ok(());
+        };
+        let vm = ObjectRef { tenant: header.tenant, id: header.destination.port };
+        let connection = &self.guests.connections[sent.connection];
+        // A tenant may turn its own address into a floating IP at once, or back. That takes all that comes for it.
+        let port = self.history.at(vm.tenant, header.version).and_then(|state| state.port(vm.id));
+        let mut floating = port.iter().flat_map(|it| &it.detail).flat_map(|it| &it.floating);
+        if floating.any(|it| connection.callee.is_some_and(|to| it.public == *to.from.ip())) {
+            return Ok(());
+        }
+        self.checks.isolation.answered(Some(vm), (sent, connection), self.io.now)
     }
 
     fn delivered(
@@ -188,7 +220,7 @@ impl World {
         let connection = &all[sent.connection];
         let arrival = Arrival { party, packet, version, sent, connection, is_unread };
         checks.isolation.arrived(&arrival)?;
-        checks.isolation.answered(&arrival, now)?;
+        checks.isolation.answered(party, (sent, connection), now)?;
         let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
         self.coverage.count("packet delivered");
         let is_there = party.is_none_or(|vm| self.guests.host_of(vm, now) == Some(agent));

@@ -95,6 +95,7 @@ impl Guests {
     pub(super) fn resume(&mut self, id: ObjectRef, history: &History, io: &mut Io) {
         let (Some(vm), Some(port)) = (self.vms.get_mut(&id), history.port(id)) else { return };
         let rarp = Rarp { port: id, mac: port.mac, host: vm.host };
+        vm.came_at = io.now;
         let is_late = self.fleet.has(Complication::LateRarps) && !io.random.random::<bool>();
         if self.fleet.has(Complication::EarlyDevices) {
             self.follow_ups.push((io.random.millis(0..100), id, GuestAction::ShowDevice));

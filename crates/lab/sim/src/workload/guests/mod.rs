@@ -259,16 +259,19 @@ impl Guests {
         vm.and_then(|vm| self.vms.get(&vm)).is_some_and(|vm| vm.hosts_ever.contains(&host))
     }
 
-    /// The connections of every VM that has run on this host may be gone.
-    pub fn forget(&mut self, host: usize, history: &History) {
-        for (port, vm) in self.vms.iter_mut().filter(|(_, vm)| vm.hosts_ever.contains(&host)) {
-            vm.harmed_at = history.latest(port.tenant).map_or(Version::ZERO, |state| state.version);
+    /// The connections of every VM that has run on this host may be gone, unless they `have_followed` its last move.
+    pub fn forget(&mut self, host: usize, have_followed: impl Fn(Now) -> bool, history: &History) {
+        let mut harmed = BTreeSet::new();
+        for (&id, vm) in self.vms.iter_mut().filter(|(_, vm)| vm.hosts_ever.contains(&host)) {
+            let is_elsewhere = vm.host != host && vm.migrated_to.is_none() && !vm.is_adrift;
+            if !(is_elsewhere && vm.last_move().is_some_and(&have_followed)) {
+                vm.harmed_at = history.latest(id.tenant).map_or(Version::ZERO, |it| it.version);
+                harmed.insert(Some(id));
+            }
         }
-        for index in 0..self.connections.len() {
-            let Connection { client, callee, .. } = self.connections[index];
-            let server = callee.and_then(|callee| callee.party);
-            let is_harmed = self.has_run_on(client, host) || self.has_run_on(server, host);
-            self.connections[index].is_forgotten |= is_harmed;
+        for connection in &mut self.connections {
+            let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
+            connection.is_forgotten |= ends.iter().any(|end| harmed.contains(end));
         }
     }
 
@@ -347,6 +350,13 @@ impl Guests {
             (vm.needs_lease, vm.leased_at) = (false, now);
             vm.taps.send(vm.host, false);
         });
+    }
+
+    /// When each VM of a connection came to its device, if the connection has carried nothing since.
+    pub fn silent_moves(&self, connection: &Connection) -> impl Iterator<Item = Now> {
+        let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
+        let vms = ends.into_iter().flatten().filter_map(|vm| self.vms.get(&vm));
+        vms.filter_map(Vm::last_move).filter(|&at| connection.passed_at <= at)
     }
 
     /// Whether a connection's state may be gone. A host that opened it on config from before the

@@ -131,6 +131,17 @@ impl Guests {
         }
     }
 
+    /// The servers of the latest connections to the outside speak.
+    pub fn let_servers_speak(&mut self, history: &History, io: &mut Io) {
+        let is_wanted =
+            |c: &Connection| c.is_established && *c.to.ip() == OUTSIDE_SERVER && c.is_live(io.now);
+        let all = (0..self.connections.len()).rev();
+        let wanted = all.filter(|&at| is_wanted(&self.connections[at])).take(PROBED_CONNECTIONS);
+        for index in Vec::from_iter(wanted) {
+            self.send(index, Side::Server, Step::Data, history, io);
+        }
+    }
+
     /// Its host will try to give this connection the public port of the earlier one.
     fn call_from_same_socket(
         &mut self,

@@ -22,6 +22,8 @@ pub struct Vm {
     /// The host that it left in that migration, while that still has its paused copy.
     pub paused_on: Option<usize>,
     pub resumed_at: Now,
+    /// When it last came to a device while it ran.
+    pub came_at: Now,
     /// The new host of that migration has lost power since.
     pub may_have_died: bool,
     /// It keeps running for a moment after the store has moved it, so its old host gets late
@@ -93,6 +95,10 @@ impl Vm {
     pub fn announce(&mut self, Rarp { port, mac, host }: Rarp, io: &mut Io) {
         let frame = migration::frame(MigrationStep::Announce, mac);
         io.send(Node::Agent(host), Message::FromVm(port, frame, self.taps.send(host, true)));
+    }
+
+    pub fn last_move(&self) -> Option<Now> {
+        Some(self.lingers?.1.max(self.came_at))
     }
 
     pub fn place(&self, now: Now) -> usize {
