@@ -8,8 +8,12 @@
 
 **Test.** `no_plug_of_the_old_host_is_sent_while_a_move_waits_for_its_new_one`, and `test_nova_moves_no_guest_to_a_host_without_an_agent` with real Nova.
 
-**Cost.** If every API server dies just as a VM is started beside a leftover prepared binding, its event is not repeated, and Nova times out.
+**Cost.** One optional field in a host's list of devices.
 
 **Broken again.** Every server sends every plug. One that had been frozen, or cut off from the relays, took a boot from before the move for a new one, and sent
 its plug. So did one that had a plug to repeat and was behind the store. Now the host's list from before the change must itself be from after the move was
 prepared, and no plug is sent while the host knows a placement that the server does not. Test: `a_server_that_was_behind_sends_no_plug_from_before_the_move`.
+
+**And then too strict.** A server that starts has no earlier list. So if every server died just as a VM was started beside a leftover prepared binding, Nova timed out. Now the host, which misses none of its
+own lists, marks such a device. Only if its agent restarts then too is the event lost: nobody has seen whether the device or the move came first, and a wrong plug does more harm.
+Test: `a_server_that_starts_repeats_the_plug_of_a_vm_that_was_started_beside_a_leftover_binding`.

@@ -8,7 +8,6 @@ use std::{
 
 use etherparse::{Ipv4Header, UdpHeader, ip_number};
 use meshgate_sys::tun::{self, Kind};
-use meshgate_testkit::expect_failure;
 
 use crate::{
     cloud::Cloud,
@@ -51,8 +50,10 @@ fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
         let frame =
             [&virtio[..], &link, &ip.to_bytes(), &udp.to_bytes(), &vec![0; length]].concat();
         (&hypervisor).write_all(&frame).unwrap();
-        std::iter::from_fn(|| socket.recv(&mut [0; 4_000]).ok()).any(|read| read == length)
+        std::iter::from_fn(|| socket.recv(&mut [0; 1 << 16]).ok()).any(|read| read == length)
     };
     eventually("one that needs no offload arrives", || arrives(GSO_NONE, 2_000));
-    expect_failure("D11", || assert!((0..5).any(|_| arrives(GSO_UDP, 3_000))));
+    eventually("one that is left to the device arrives", || arrives(GSO_UDP, 3_000));
+    eventually("the longest arrives", || arrives(GSO_UDP, 65_000));
+    eventually("the others still arrive", || arrives(GSO_NONE, 2_001));
 }

@@ -14,7 +14,7 @@ use std::{
     ptr,
 };
 
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::{
     check,
@@ -82,6 +82,20 @@ pub fn attach_link(name: &str) -> io::Result<Option<File>> {
     address.sll_ifindex = index as libc::c_int;
     bind(&socket, &address)?;
     Ok(Some(OwnedFd::from(socket).into()))
+}
+
+/// Whether the next frame on a socket of [`attach_link`] has an offload that a virtio header cannot express.
+/// An ordinary read would drop it.
+pub fn is_next_inexpressible(link: &File) -> io::Result<bool> {
+    match SockRef::from(link).peek(&mut [mem::MaybeUninit::uninit(); 64]) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(true),
+        result => result.map(|_| false),
+    }
+}
+
+/// Without virtio headers such a frame can be read. This applies to writes too.
+pub fn set_virtio_headers(link: &File, are_on: bool) -> io::Result<()> {
+    set_option(link, libc::SOL_PACKET, PACKET_VNET_HDR, are_on.into())
 }
 
 fn is_up(name: &str) -> bool {

@@ -68,6 +68,9 @@ pub fn review(
     let switchover = host.switchover(local)?;
     let has_arrived = switchover.unrecorded().is_some() && local.phase() == Phase::Active;
     let pending = switchover.pending()?.generation;
+    if before.is_some() && before == may_have_been_frozen(host, local) {
+        return before;
+    }
     (has_arrived || before == Some(pending) && switchover.incoming().is_none()).then_some(pending)
 }
 
@@ -85,14 +88,27 @@ pub fn shown_by(
     (is_guests && came >= from).then_some(pending)
 }
 
-/// The prepared move for which this host is frozen, and from when a frame shows that it has failed.
+/// What to report if the guest speaks, on a host that is or may have been frozen for a prepared move, and from when.
 #[inline]
 pub fn frozen_for(host: &HostView, local: &LocalPort) -> Option<(Generation, Time)> {
-    let Phase::Away(since) = local.phase() else { return None };
+    local.config.as_ref()?.prepared?;
+    let Phase::Away(since) = local.phase() else {
+        return Some((may_have_been_frozen(host, local)?, host.awake_since + BACK_TIME));
+    };
     let switchover = host.switchover(local)?;
     let pending = switchover.pending().filter(|_| switchover.incoming().is_none())?.generation;
     let is_frozen = local.ownership().frozen_for().is_some_and(|to| to.generation == pending);
     is_frozen.then_some((pending, since.max(host.awake_since) + BACK_TIME))
+}
+
+/// The generation that a rollback would give this host, if it cannot remember whether the prepared move has
+/// happened. Gateways and peers may follow that move, and only a rollback brings them back.
+fn may_have_been_frozen(host: &HostView, local: &LocalPort) -> Option<Generation> {
+    let switchover = host.switchover(local)?;
+    let pending = switchover.pending().filter(|_| switchover.incoming().is_none())?;
+    let is_forgotten = pending.generation <= local.ownership().forgotten().newest();
+    (is_forgotten && switchover.here().is_some() && !matches!(local.phase(), Phase::Away(_)))
+        .then(|| pending.rollback_generation())
 }
 
 /// An ARP probe for the guest's address (RFC 5227), which it answers and learns nothing from.

@@ -180,8 +180,16 @@ impl Follower {
         let receipts = receipts.map(|(tenant, receipt)| (*tenant, receipt.clone())).collect();
         let (revision, mark) = (self.floor(), self.mark);
         let without_rules = self.without_rules.iter().copied().collect();
-        let resume =
-            Resume { revision, held, objects, unconfirmed_ms, mark, receipts, without_rules };
+        let resume = Resume {
+            revision,
+            held,
+            objects,
+            unconfirmed_ms,
+            mark,
+            receipts,
+            without_rules,
+            takes_long_batches: true,
+        };
         FromAgent::Hello { formats: Formats::SUPPORTED, resume }
     }
 

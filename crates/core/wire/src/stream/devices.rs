@@ -1,5 +1,6 @@
 //! Which of a host's ports have their devices. Agents tell relays, and relays tell API servers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use meshgate_model::{ObjectRef, Version};
@@ -29,9 +30,43 @@ pub struct Device {
     #[schema(5)]
     pub placement: Version,
     /// The generation of a prepared move, if the guest is known to run on this host during it: it has
-    /// come here, or has come back after the freeze.
+    /// come here, or has come back after the freeze. An old host that has forgotten whether it was frozen gives
+    /// the move's [rollback generation](meshgate_model::Binding::rollback_generation) instead.
     #[schema(6)]
     pub has_guest_during: Option<meshgate_model::Generation>,
+    /// The host has seen it made, or its carrier change, since it learnt of that placement.
+    #[schema(7)]
+    pub has_started_anew: bool,
+}
+
+/// Makes a host's lists, and remembers from one to the next which devices [have started
+/// anew](Device::has_started_anew). An API server that was dead has not seen the earlier lists.
+#[derive(Debug, Default)]
+pub struct Starts {
+    last: BTreeMap<ObjectRef, (Version, Option<Device>)>,
+}
+
+impl Starts {
+    /// Takes every port that is placed on the host, with its placement and its device.
+    pub fn list(
+        &mut self,
+        placed: impl IntoIterator<Item = (ObjectRef, Version, Option<Device>)>,
+    ) -> Devices {
+        let before = std::mem::take(&mut self.last);
+        for (port, placement, device) in placed {
+            let was = before.get(&port).filter(|(at, _)| *at == placement).map(|(_, was)| was);
+            let device = device.map(|now| {
+                let is_same = |was: Device| {
+                    !was.has_started_anew
+                        && (was.ifindex, was.carrier) == (now.ifindex, now.carrier)
+                };
+                let has_started_anew = was.is_some_and(|was| !was.is_some_and(is_same));
+                Device { placement, has_started_anew, ..now }
+            });
+            self.last.insert(port, (placement, device));
+        }
+        Vec::from_iter(self.last.values().filter_map(|(_, device)| *device)).into()
+    }
 }
 
 /// All the devices of one host, sorted by port. A clone is cheap.

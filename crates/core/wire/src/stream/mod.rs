@@ -15,13 +15,17 @@ use meshgate_schema::Message;
 
 pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted, Warnings};
 pub use control::{FromApi, HostLag, MAX_AGENTS_AHEAD, Progress, ToApi};
-pub use devices::{Device, Devices, MAX_DEVICES};
+pub use devices::{Device, Devices, MAX_DEVICES, Starts};
 pub use id_set::IdSet;
 pub use probe::{RelayCall, RelayProbe};
 pub use update::{Entries, Entry, EntryList, Update, UpdateKind, put_entry};
 
-/// The longest message from a relay. A relay splits its batches far below this.
-pub const MAX_DOWN_BYTES: usize = 256 << 20;
+/// The longest message from a relay, which is all that its length can say. A relay splits its batches far
+/// below this, but never a tenant's update.
+pub const MAX_DOWN_BYTES: usize = u32::MAX as usize - PREFIX_BYTES;
+
+/// The longest that an agent of release 0.1.0 takes.
+pub const FIRST_MAX_DOWN_BYTES: usize = 256 << 20;
 
 /// The longest message to a relay.
 pub const MAX_UP_BYTES: usize = 4 << 20;

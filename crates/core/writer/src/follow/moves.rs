@@ -22,13 +22,17 @@ impl UnfinishedMoves {
     /// The moves to end now.
     pub fn next_round(&mut self, view: &View, now: Duration) -> Vec<(ObjectRef, Generation)> {
         let devices = view.devices.values().flat_map(|list| list.iter());
-        let sighted = devices.filter_map(|device| Some((device.port, device.has_guest_during?)));
+        let sighted = devices.filter(|it| it.has_guest_during.is_some()).map(|it| it.port);
         let (before, mut due) = (std::mem::take(&mut self.since), Vec::new());
-        for key @ (id, _) in sighted {
+        for id in sighted {
             let port = view.tenant(id.tenant).and_then(|tenant| tenant.get::<Port>(id.id));
-            match port.map(|port| view.whereabouts(id, port)) {
-                Some(Whereabouts::FellBack) => due.push(key),
-                Some(Whereabouts::Moved) => {
+            let Some((port, to)) = port.and_then(|it| Some((it, it.object.prepared?))) else {
+                continue;
+            };
+            let key = (id, to.generation);
+            match view.whereabouts(id, port) {
+                Whereabouts::FellBack => due.push(key),
+                Whereabouts::Moved => {
                     let since = before.get(&key).copied().unwrap_or(now);
                     self.since.insert(key, since);
                     due.extend((now >= since + GRACE).then_some(key));

@@ -75,6 +75,9 @@ impl Plugs {
                 let changed = list.iter().filter(|it| has_started_anew(before, host, old, it));
                 restarted.extend(changed.map(|device| ((host, device.port), device.placement)));
             }
+            // A host of release 0.1.0 does not say so itself.
+            let started = list.iter().filter(|device| device.has_started_anew);
+            restarted.extend(started.map(|device| ((host, device.port), device.placement)));
             let old = old.unwrap_or_default();
             let came = list.iter().filter(|device| old.get(device.port) != Some(device));
             let went = old.iter().filter(|device| list.get(device.port).is_none());

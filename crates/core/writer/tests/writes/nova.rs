@@ -70,6 +70,7 @@ impl Vm {
             since: 1000,
             placement,
             has_guest_during,
+            ..Device::default()
         });
         let (presence, devices) = (vec![(host, true)], vec![(host, Vec::from_iter(tap).into())]);
         let applied = self.rig.store.revision;
@@ -486,4 +487,44 @@ fn deleting_an_unclaimed_binding_never_leads_to_the_host_of_another_move() {
     assert_eq!(vm.after(1), ("host-1".into(), false));
     assert_eq!(vm.on_binding("DELETE", "host-1"), 204);
     assert_eq!(vm.record().active.host, "");
+}
+
+#[test]
+fn an_old_host_that_has_forgotten_a_move_ends_it_only_if_the_new_one_has_no_device() {
+    for is_gone in [true, false] {
+        let mut vm = Vm::running();
+        let back_to = vm.prepare("host-1").map(|it| Generation(it.0 + 1));
+        vm.report("host-1", Some((1, false)));
+        vm.report_sighting("host-0", Some((1, true)), back_to);
+        assert_eq!(vm.after(30), ("host-0".into(), true));
+        if is_gone {
+            let presence = vec![(vm.rig.agent("host-1"), false)];
+            vm.progress(Progress { presence, ..Progress::default() });
+            assert_eq!(vm.after(1), ("host-0".into(), true), "its agent may be restarting");
+        } else {
+            vm.report("host-1", None);
+        }
+        assert_eq!(vm.after(5), ("host-0".into(), false));
+    }
+}
+
+#[test]
+fn a_server_that_starts_repeats_the_plug_of_a_vm_that_was_started_beside_a_leftover_binding() {
+    for is_started_after in [true, false] {
+        let mut vm = Vm::bound();
+        let (host, port) = (vm.rig.agent("host-0"), vm.port);
+        let tap = Device { port, ifindex: 1, carrier: true, since: 1000, ..Device::default() };
+        let mut starts = meshgate_wire::stream::Starts::default();
+        starts.list([(port, vm.record().object.placement(), (!is_started_after).then_some(tap))]);
+        vm.prepare("host-1");
+        let placement = vm.record().object.placement();
+        starts.list([(port, placement, (!is_started_after).then_some(tap))]);
+        starts.list([(port, placement, Some(tap))]);
+
+        vm.restart(1_000);
+        let devices = vec![(host, starts.list([(port, placement, Some(tap))]))];
+        let (presence, applied) = (vec![(host, true)], vm.rig.store.revision);
+        vm.progress(Progress { applied, presence, devices, ..Progress::default() });
+        assert_eq!(vm.told().contains(&Plugged), is_started_after);
+    }
 }

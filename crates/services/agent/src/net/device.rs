@@ -4,18 +4,27 @@ use std::{
     fs::File,
     io::{self, ErrorKind, Read, Write},
     os::unix::fs::FileTypeExt,
-    sync::Arc,
+    sync::{
+        Arc, RwLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use meshgate_sys::udp::{Inbox, Received};
-use meshgate_wire::offload::{Framing, MAX_DEVICE_BYTES, expand};
+use meshgate_sys::{
+    tun,
+    udp::{Inbox, Received},
+};
+use meshgate_wire::offload::{Framing, MAX_DEVICE_BYTES, expand, fragment};
 
 use super::Losses;
 
 /// A batch ends with the read that reaches either. With segmentation offload, one read is many packets.
 const MAX_PACKETS: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
+
+/// Writers share it. Whoever turns a socket's virtio headers off for one read has it alone.
+static VIRTIO_HEADERS: RwLock<()> = RwLock::new(());
 
 /// An open device.
 #[derive(Clone)]
@@ -24,12 +33,39 @@ pub struct Device {
     framing: Framing,
     /// It is a packet socket on the device, and so has timestamps.
     is_socket: bool,
+    /// Its guest has used an offload that a packet socket cannot express, so each frame is looked at first.
+    needs_peeking: Arc<AtomicBool>,
 }
 
 impl Device {
     pub fn new(file: File, framing: Framing) -> Self {
         let is_socket = file.metadata().is_ok_and(|it| it.file_type().is_socket());
-        Self { file: Arc::new(file), framing, is_socket }
+        Self { file: Arc::new(file), framing, is_socket, needs_peeking: Arc::default() }
+    }
+
+    /// `take` is given the frame, how long it has waited, and whether it lacks a virtio header.
+    fn read_one(
+        &self,
+        buffer: &mut [u8],
+        inbox: &mut Inbox,
+        take: &mut impl FnMut(&mut [u8], Option<Duration>, bool),
+    ) -> io::Result<()> {
+        if !self.is_socket {
+            let length = (&*self.file).read(buffer)?;
+            take(&mut buffer[..length.min(MAX_DEVICE_BYTES)], None, false);
+            return Ok(());
+        }
+        let is_bare = tun::is_next_inexpressible(&self.file)?;
+        let alone = is_bare.then(|| VIRTIO_HEADERS.write());
+        let restore = is_bare.then(|| tun::set_virtio_headers(&self.file, false)).transpose()?;
+        let mut read = (0, None);
+        let result = inbox.try_receive_one(&self.file, |Received { bytes, waited, .. }| {
+            read = (bytes.len().min(buffer.len()), Some(waited));
+            buffer[..read.0].copy_from_slice(&bytes[..read.0]);
+        });
+        restore.map(|()| tun::set_virtio_headers(&self.file, true)).transpose()?;
+        drop(alone);
+        result.map(|()| take(&mut buffer[..read.0], read.1, is_bare))
     }
 }
 
@@ -54,28 +90,35 @@ impl DeviceReader {
         let Self { buffer, segment, malformed } = self;
         let (mut packets, mut total) = (0, 0);
         while packets < MAX_PACKETS && total < MAX_BYTES {
-            let mut take = |read: &mut [u8], waited| {
+            let mut take = |read: &mut [u8], waited, is_bare| {
                 total += read.len();
                 let mut segments = 0;
                 let each = |packet: &mut [u8]| {
                     segments += 1;
                     each(packet, waited);
                 };
-                *malformed += u64::from(expand(read, device.framing, segment, each).is_err());
+                let result = match is_bare {
+                    true => fragment(read, segment, each),
+                    false => expand(read, device.framing, segment, each),
+                };
+                *malformed += u64::from(result.is_err());
                 packets += segments.max(1);
             };
-            let result = if device.is_socket {
-                let each = |Received { bytes, waited, .. }: Received| take(bytes, Some(waited));
+            let result = if device.is_socket && !device.needs_peeking.load(Relaxed) {
+                let each =
+                    |Received { bytes, waited, .. }: Received| take(bytes, Some(waited), false);
                 inbox.try_receive(&device.file, each).map(drop)
             } else {
                 buffer.resize(MAX_DEVICE_BYTES, 0);
-                let read = (&*device.file).read(buffer);
-                read.map(|length| take(&mut buffer[..length.min(MAX_DEVICE_BYTES)], None))
+                device.read_one(buffer, inbox, &mut take)
             };
             match result {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 // An offload that the virtio header cannot express. The kernel has dropped that packet.
-                Err(error) if error.kind() == ErrorKind::InvalidInput => take(&mut [], None),
+                Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                    device.needs_peeking.store(true, Relaxed);
+                    take(&mut [], None, false);
+                }
                 result => result?,
             }
         }
@@ -85,6 +128,7 @@ impl DeviceReader {
 
 /// Hands a device one packet, which is lost if the device is down or full.
 pub fn write(mut file: &File, bytes: &[u8], losses: &mut Losses) {
+    let _shared = VIRTIO_HEADERS.read();
     if file.write(bytes).is_err() {
         losses.send_failed += 1;
     }

@@ -93,6 +93,24 @@ impl Inbox {
     pub fn try_receive(
         &mut self,
         socket: &impl AsFd,
+        each: impl FnMut(Received<'_>),
+    ) -> io::Result<bool> {
+        self.receive_up_to(BATCH_MESSAGES, socket, each)
+    }
+
+    /// The same for only the next message.
+    pub fn try_receive_one(
+        &mut self,
+        socket: &impl AsFd,
+        each: impl FnMut(Received<'_>),
+    ) -> io::Result<()> {
+        self.receive_up_to(1, socket, each).map(drop)
+    }
+
+    fn receive_up_to(
+        &mut self,
+        most: usize,
+        socket: &impl AsFd,
         mut each: impl FnMut(Received<'_>),
     ) -> io::Result<bool> {
         self.arm();
@@ -103,7 +121,7 @@ impl Inbox {
             libc::recvmmsg(
                 fd,
                 headers,
-                BATCH_MESSAGES as _,
+                most.min(BATCH_MESSAGES) as _,
                 libc::MSG_DONTWAIT as _,
                 ptr::null_mut(),
             )
