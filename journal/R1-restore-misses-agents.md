@@ -9,11 +9,22 @@ The agent carries no public address and fails `/healthz`, and logs a relay's wor
 hold-down after every enrolled gateway has the epoch, and floating IPs read `DOWN` until they all have. That alone left the cut-off gateway delivering to the later tenant.
 So a gateway also stops once it has heard no relay for a hold-down, and reaches only a minority of the fleet; [W1](W1-dead-hosts-stop-gateways.md) narrowed that.
 
-**What is left.** A gateway and most of the hosts, if they reach only each other and the outside, hear the same whether or not the store is restored. Without a restore promise 5 demands that they
-go on. So they do, as does the only gateway that its config lists, and the later tenant gets what the border sends that way. `a_gateway_that_is_cut_off_with_most_hosts_cannot_know_of_a_restore` shows it.
-A restart also begins a stopped gateway's hold-down again. Sending them word by way of the border router was not tried: nothing makes it route a packet to that gateway.
+**Narrowed again.** The rule is now that no address is carried for its next tenant while any gateway may carry it for its last. Five ways round that were closed:
 
-**Test.** `revocations::an_agent_that_a_restore_has_erased_*`, `witnesses::an_agent_that_a_restore_has_erased_*`, `an_erased_gateway_*`, `a_gateway_that_is_cut_off_with_a_minority_*`, `restores::an_address_of_another_tenant_rests_*`.
+- A wiped store forgets a gateway. The others now remember it, and wait until a relay has told it or it is enrolled again.
+- A gateway forgot a release after one hold-down, although another had never had it. It now remembers for as much longer as the slowest has lagged.
+- A gateway that could not tell who had an address stopped doubting by its own clock. It now waits for the others too.
+- An enrolled gateway that heard no relay only withdrew when another showed it a later epoch. It now stops.
+- A restart began a cut-off gateway's hold-down again. `restore.note` now has the time, and the hosts count as lost until they answer.
+
+**No fix is possible** for the rest. A gateway and most of the hosts reach only each other and the outside. In one history the control plane is dead, and in the other it has restored the store.
+They hold and hear the same. Promise 5 demands the later tenant's packets in the first, and promise 2 forbids them in the second. They go on, while no other gateway carries the address.
+A gateway that has lost its config together with the store knows of no forgotten one, and does carry it. Refusing such a restore would leave a cloud without a store for as long as a gateway is dead.
+`a_gateway_that_is_cut_off_with_most_hosts_cannot_know_of_a_restore` shows the rest.
+
+**Test.** `revocations::an_agent_that_a_restore_has_erased_*`, `witnesses::an_agent_that_a_restore_has_erased_*`, `an_erased_gateway_*`, `a_gateway_that_is_cut_off_with_a_minority_*`, `restores::an_address_of_another_tenant_rests_*`,
+`restores::a_gateway_that_remembers_nothing_waits_*`, and `stragglers::*`.
 
 **Cost.** If the control plane and most of the fleet are lost together, the rest lose the outside 20 minutes later, until a relay is back.
-A dead gateway keeps such addresses dark until it is retired. All floating IPs read `DOWN` meanwhile, since the API cannot tell which changed tenants. Two optional messages.
+A dead gateway keeps such addresses dark until it is retired, and so too a whole gateway that has lost its disk. A forgotten one must be enrolled for that. All floating IPs read `DOWN` while an enrolled gateway
+lacks the restore, since the API cannot tell which changed tenants; for a forgotten one only `status` fails. Two optional messages, a warning, and two fields in `restore.note`.

@@ -14,12 +14,16 @@ Two other rules were weighed. A veto by anyone who is ahead would darken intact 
 Resting an address until its former host has the release would let one cut-off host keep it for ever.
 A first version waited 1.25 s for a relay and then 1.1 s for witnesses, and failed the simulator's audit; both are now shorter.
 
-**What is left.** Take gateways G and a host H, which reach only each other. In one history the power failed on Monday and returned on Friday.
-In the other the address went to another tenant on Tuesday while H was cut off, and on Friday G came back on Monday's disks.
+**Narrowed again.** A gateway's veto was lost at its restart, if the witness had gone. It is now in `restore.note`. And the former tenant's host, which hears no relay, now learns
+of the release from the gateways, and so is itself a witness against their old disks.
+
+**No fix is possible** for the rest. Take gateways G and a host H, which reach only each other. In one history the power failed on Monday and returned on Friday.
+In the other the address went to another tenant on Tuesday while H was cut off from all others, and on Friday G came back on Monday's disks.
 G and H hold the same bytes and hear the same packets. Promise 5 demands delivery in the first, and promise 2 forbids it in the second.
 `old_disks_that_nobody_contradicts_look_the_same_as_a_power_cut` plays both, and compares all that is said.
+Waiting for H before the address is given again would not do: H's disk can go back too, and any dead host would keep its addresses.
 
-**Test.** `witnesses::gateways_on_old_disks_*`, `a_witness_*`, and `reboots::a_gateway_with_an_old_disk_*` on real processes. The simulator now gives any number of gateways old disks.
+**Test.** `witnesses::gateways_on_old_disks_*`, `stragglers::a_veto_*`, `stragglers::the_former_tenants_host_*`, `a_witness_*`, and `reboots::a_gateway_with_an_old_disk_*` on real processes. The simulator now gives any number of gateways old disks.
 
 **Cost.** A gateway that has only disks to go by returns after about 1.4 s, as before. While hosts have no current config, each sends each gateway four small packets a second.
 Gateways log every revision, and the store has up to one more write a second for each API server. A liar can keep a rebooted agent dark until the store is back.

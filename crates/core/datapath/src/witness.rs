@@ -1,8 +1,8 @@
 //! A disk cannot vouch for itself. So an agent whose config is unconfirmed after a reboot asks the other
 //! agents what they know to have been taken away, and any one of them has a veto.
 //!
-//! What a witness says stays true for ever, so a late answer or a second copy does no harm. It is not
-//! logged or passed on, and counts only until the store confirms the config. So a liar can do no more
+//! What a witness says stays true for ever, so a late answer or a second copy does no harm. It counts
+//! only until the store confirms the config. So a liar can do no more
 //! than keep a rebooted agent dark during an outage.
 //!
 //! A disk that is a day old has keys that nobody else still holds. A witness then sends an [`Objection`].

@@ -8,26 +8,46 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use meshgate_model::HostId;
+use meshgate_model::{HostId, HostRef, Revision};
+use meshgate_schema::Schema;
 
 use super::Gateway;
 
 /// However short the hold-down, a cut of a few seconds is ridden out.
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The time that it has been cut off is saved so many times in a hold-down.
+const SAVES: u32 = 16;
+
+/// What a restart or a reboot must not begin again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub(super) struct CutNote {
+    /// For how long it had been cut off, and when that was.
+    #[schema(1)]
+    lasted: Option<(Duration, Duration)>,
+    /// A witness's word that has vetoed its config.
+    #[schema(2)]
+    pub veto: Revision,
+}
+
 #[derive(Debug)]
 pub(super) struct Fencing {
     patience: Duration,
-    cut_off_since: Option<Duration>,
+    /// As in [`CutNote`].
+    lasted: Option<(Duration, Duration)>,
+    /// That is an earlier process's, and this one has yet to look for the hosts.
+    is_resumed: bool,
     is_fenced: bool,
     /// [`Config::hosts_in_use`](super::config::Config::hosts_in_use), kept while no relay can change that.
     hosts_in_use: Option<BTreeSet<HostId>>,
 }
 
 impl Fencing {
-    pub fn new(hold_down: Duration) -> Self {
+    pub fn new(hold_down: Duration, CutNote { lasted, .. }: CutNote) -> Self {
         let patience = hold_down.max(LEAST_PATIENCE);
-        Self { patience, cut_off_since: None, is_fenced: false, hosts_in_use: None }
+        let is_fenced = lasted.is_some_and(|(lasted, _)| lasted >= patience);
+        Self { patience, lasted, is_resumed: lasted.is_some(), is_fenced, hosts_in_use: None }
     }
 }
 
@@ -40,10 +60,24 @@ impl Gateway {
     pub(super) fn review_fencing(&mut self, now: Duration) {
         let has_relay = self.health.has_relay(now);
         self.fencing.hosts_in_use.take_if(|_| has_relay);
+        if std::mem::take(&mut self.fencing.is_resumed) && !has_relay {
+            for (&id, &tunnel) in &self.config.hosts {
+                self.detours.presume_lost(HostRef { id, tunnel }, now);
+            }
+        }
         let is_cut_off = !has_relay && self.is_in_minority(now);
-        let Fencing { patience, cut_off_since, is_fenced, .. } = &mut self.fencing;
-        *cut_off_since = is_cut_off.then(|| cut_off_since.unwrap_or(now));
-        *is_fenced = cut_off_since.is_some_and(|since| since + *patience <= now);
+        let Fencing { patience, lasted, is_fenced, .. } = &mut self.fencing;
+        let (so_far, at) = lasted.unwrap_or((Duration::ZERO, now));
+        // After a reboot the clock has begun anew, so this counts too little, and never too much.
+        let total = so_far + now.saturating_sub(at);
+        *is_fenced = is_cut_off && total >= *patience;
+        let is_due = now < at || total >= (so_far + *patience / SAVES).min(*patience);
+        let noted = if is_due && so_far < *patience { (total, now) } else { (so_far, at) };
+        *lasted = is_cut_off.then_some(noted);
+    }
+
+    pub(super) fn cut_note(&self) -> CutNote {
+        CutNote { lasted: self.fencing.lasted, veto: self.veto() }
     }
 
     /// Whether it has lost a gateway, at least half of the hosts, and over half of all agents. A silent host

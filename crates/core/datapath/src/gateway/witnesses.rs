@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::{HostId, HostRef, Revision, Revocations, TenantId, Trust};
+use meshgate_model::{Epoch, HostId, HostRef, Revision, Revocations, TenantId, Trust};
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::Outgoing;
 
@@ -39,6 +39,13 @@ pub(super) struct Witnesses {
     rounds_in_touch: Option<u32>,
 }
 
+impl Witnesses {
+    /// `heard` is the veto that the last process was under.
+    pub fn new(heard: Revision) -> Self {
+        Self { heard, ..Self::default() }
+    }
+}
+
 impl Gateway {
     /// Says what the updates so far have taken away. From the first call on, the gateway consults
     /// witnesses for as long as its config is not [confirmed](Trust::Confirmed).
@@ -54,6 +61,27 @@ impl Gateway {
     pub fn is_vetoed(&self) -> bool {
         let Witnesses { revision, released, heard, objected, .. } = self.witnesses;
         revision.is_some_and(|it| it.max(self.on_disk) < released.max(heard).max(objected))
+    }
+
+    /// What a witness has said under a key, if its config lacks that. It stays true when the witness is gone.
+    pub(super) fn veto(&self) -> Revision {
+        let Witnesses { revision, heard, .. } = self.witnesses;
+        if revision.unwrap_or_default().max(self.on_disk) < heard { heard } else { Revision::ZERO }
+    }
+
+    /// Another gateway has config of this epoch. One that is current will be sent that in a moment.
+    pub(super) fn hear_of_epoch(&mut self, epoch: Epoch, now: Duration) {
+        if epoch > self.config.position.epoch && self.health.is_stale(now) {
+            self.witnesses.heard = self.witnesses.heard.max(Revision::new(epoch, 0));
+        }
+    }
+
+    /// Asks the gateways that a restore has forgotten whether they know of it.
+    pub(super) fn ask_forgotten(&mut self, sink: &mut impl GatewaySink) {
+        let question = WitnessMessage::Question { tenants: Vec::new() };
+        for to in Vec::from_iter(self.config.hold_down.forgotten().iter().map(|it| it.0)) {
+            let _ = self.send_sealed(to, WitnessMessage::header(), &question.encode(), sink);
+        }
     }
 
     fn consults_witnesses(&self) -> bool {
@@ -164,6 +192,14 @@ impl Gateway {
                 let is_gateway = self.config.gateways.contains_key(&sender.id);
                 if self.trust < Trust::Confirmed || is_gateway && self.health.is_stale(now) {
                     self.witnesses.heard = self.witnesses.heard.max(testimony.released);
+                }
+                self.config.hold_down.hear_gateway(sender.id, testimony.released.epoch());
+                // The host will then know better than this gateway's own disk, should that go back.
+                if !is_gateway
+                    && !sender.id.is_gateways()
+                    && testimony.released < self.witnesses.released
+                {
+                    self.testify(sender, &[], sink);
                 }
                 let Witnesses { objections, objected, .. } = &mut self.witnesses;
                 if objections.remove(&sender.id).is_some() {

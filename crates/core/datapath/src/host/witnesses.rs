@@ -25,6 +25,8 @@ const TELLING_GAP: Millis = Millis(250);
 pub struct Witnesses {
     /// `None` until the host has been told what its own log knows. It asks nobody before that.
     released: Option<Revision>,
+    /// The same from the gateways, while no relay is current. The host only passes it back to them.
+    hearsay: Revision,
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     /// For each tenant, the highest version that a witness has, and the last that took something away.
@@ -70,6 +72,9 @@ impl Witnesses {
 
     pub fn heard_relay(&mut self, stale: Millis, now: Time) {
         self.tell_at = self.tell_at.max(now + QUIET.saturating_sub(stale));
+        if stale < QUIET {
+            self.hearsay = Revision::ZERO;
+        }
     }
 }
 
@@ -140,7 +145,7 @@ impl Config {
     }
 
     pub fn testify(&self, tenants: &[TenantId]) -> WitnessMessage {
-        WitnessMessage::answer(self.released(), tenants, |id| {
+        WitnessMessage::answer(self.released().max(self.witnesses.hearsay), tenants, |id| {
             self.tenant(id).map(|tenant| (tenant.version, tenant.revoked()))
         })
     }
@@ -148,6 +153,9 @@ impl Config {
     /// Takes what a witness says of the tenants that it was asked about. Returns whether packets may now pass.
     pub fn hear_witness(&mut self, witness: HostId, testimony: &Testimony) -> bool {
         self.witnesses.objectors.remove(&witness);
+        if self.fleet.gateways.contains_key(&witness) {
+            self.witnesses.hearsay = self.witnesses.hearsay.max(testimony.released);
+        }
         let Witnesses { inquiry: Some(inquiry), heard, has_heard_all, .. } = &mut self.witnesses
         else {
             return false;
@@ -170,7 +178,7 @@ impl Config {
             true => inquiry.as_ref().map_or(Time::ZERO, Inquiry::due),
             false => Time::NEVER,
         };
-        if self.released() > Revision::ZERO { asks.min(*tell_at) } else { asks }
+        if self.witnesses.released.is_some() { asks.min(*tell_at) } else { asks }
     }
 
     /// The messages to send now.
@@ -183,7 +191,7 @@ impl Config {
             self.witnesses.has_heard_all |= inquiry.has_heard_all();
             self.witnesses.inquiry = Some(inquiry);
         }
-        if self.released() > Revision::ZERO && self.witnesses.tell_at <= now {
+        if self.witnesses.released.is_some() && self.witnesses.tell_at <= now {
             self.witnesses.tell_at = now + TELLING_GAP;
             messages.extend(self.gateways().map(|gateway| (gateway, self.testify(&[]))));
         }

@@ -10,14 +10,14 @@ use crate::world::*;
 
 const TENANT: TenantId = TenantId(1);
 const GATE: Id = Id(9);
-const ADDRESS: &str = "198.19.0.1";
+pub const ADDRESS: &str = "198.19.0.1";
 
 fn version(world: &World) -> Version {
     world.cloud.tenants[&TENANT].0
 }
 
 /// What the relays tell these agents.
-fn tell(world: &mut World, agents: impl IntoIterator<Item = usize>, news: &Revocations) {
+pub fn tell(world: &mut World, agents: impl IntoIterator<Item = usize>, news: &Revocations) {
     for agent in agents {
         match agent.checked_sub(HOSTS) {
             Some(gateway) => world.gateways[gateway].gateway.learn_revocations(news),
@@ -31,7 +31,7 @@ fn revoked_at(version: Version) -> Revocations {
 }
 
 /// Only these agents can reach each other.
-fn isolate(world: &mut World, island: &'static [usize]) {
+pub fn isolate(world: &mut World, island: &'static [usize]) {
     world.network =
         Box::new(|it| (usize::from(island.contains(&it.from) && island.contains(&it.to)), false));
 }
@@ -177,7 +177,7 @@ fn a_gateway_that_has_a_deletion_sends_nothing_out_by_that_rule_from_a_stale_hos
 }
 
 /// Runs the gateways as their agents would. Gives all that the outside could send to `ADDRESS` meanwhile.
-fn serve(world: &mut World, millis: u64) -> Vec<Party> {
+pub fn serve(world: &mut World, millis: u64) -> Vec<Party> {
     world.arrived.clear();
     for _ in 0..millis / 20 {
         world.wait(20);
@@ -196,7 +196,7 @@ fn serve(world: &mut World, millis: u64) -> Vec<Party> {
 
 /// `ADDRESS` leads to a VM on host 0, which is stale, and host 1 has another VM. Then both gateways reboot with
 /// no control plane. If it `has_changed_hands`, their disks are from before it went to a VM on host 2.
-fn gateways_rebooted(has_changed_hands: bool, island: &'static [usize]) -> (World, Party) {
+pub fn gateways_rebooted(has_changed_hands: bool, island: &'static [usize]) -> (World, Party) {
     let mut world = World::new();
     let (former, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
     world.edit(|cloud| cloud.float(former, ADDRESS));

@@ -233,6 +233,11 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
             all().filter(|it| it.warnings.unreadable_config),
             "too old for a tenant's config, and dropping its packets; upgrade",
         ),
+        name(
+            gateways.iter().filter(|it| it.warnings.awaits_forgotten_gateway),
+            "resting addresses for a gateway that a restore has forgotten, which their logs name; \
+             enrol it again, and retire it if it is gone",
+        ),
     ];
     lines.into_iter().flatten()
 }

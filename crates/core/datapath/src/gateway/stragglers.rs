@@ -1,0 +1,103 @@
+//! Other gateways that may still lead an address to the tenant that had it before a restore.
+//!
+//! Nobody can stop one that is cut off. So the side that has the restore keeps the address from its
+//! next tenant, until each such gateway is accounted for.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use meshgate_model::{Epoch, HostId, HostRef};
+use meshgate_schema::Schema;
+
+use super::vouching::Position;
+use crate::time::{Millis, Time};
+
+/// A gateway that keeps up is seen to do so within this.
+const USUAL_LAG: Millis = Millis(2_000);
+
+/// How far the slowest gateway is behind this one. It may still use what this one has as released.
+#[derive(Debug, Default)]
+pub(super) struct Lag {
+    /// Where this one was at some time, until all others are seen to have got there.
+    mark: Option<(Position, Time)>,
+    /// The longest lag that has lately ended, and until when it counts.
+    ended: (Millis, Time),
+}
+
+impl Lag {
+    /// `slowest` is `None` unless every other gateway has lately reported.
+    pub fn observe(&mut self, own: Position, slowest: Option<Position>, rest: Millis, now: Time) {
+        let &mut (mark, since) = self.mark.get_or_insert((own, now));
+        if slowest >= Some(mark) {
+            if since + USUAL_LAG < now {
+                self.ended = (self.longest(now), now + rest);
+            }
+            self.mark = Some((own, now));
+        }
+    }
+
+    /// No other gateway is enrolled.
+    pub fn end(&mut self, rest: Millis, now: Time) {
+        if let Some((mark, _)) = self.mark {
+            self.observe(mark, Some(mark), rest, now);
+        }
+        self.mark = None;
+    }
+
+    /// By how much longer than a hold-down a release must be remembered.
+    pub fn longest(&self, now: Time) -> Millis {
+        let present = self.mark.map(|(_, since)| now - since).filter(|lag| *lag > USUAL_LAG);
+        present.max((now < self.ended.1).then_some(self.ended.0)).unwrap_or(Millis::ZERO)
+    }
+}
+
+/// The enrolled gateways, each with its name.
+pub(super) type Roster = BTreeMap<HostId, (String, SocketAddr)>;
+
+/// The gateways that a restore has dropped from the fleet, although nobody has retired them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub(super) struct ForgottenGateways {
+    /// The last restore that has been looked at.
+    #[schema(1)]
+    epoch: Epoch,
+    /// Those that are not accounted for.
+    #[schema(2)]
+    gateways: Vec<(HostRef, String)>,
+    /// There have been some. The API servers know nothing of those, so their hold-down is no guide.
+    #[schema(3)]
+    pub had_any: bool,
+}
+
+impl ForgottenGateways {
+    /// Takes an update of the fleet in `epoch`. One that is enrolled again is waited for like any other.
+    pub fn compare(&mut self, epoch: Epoch, before: Roster, after: &Roster) {
+        let is_gone = |id: HostId, name: &str| {
+            !after.contains_key(&id) && after.values().all(|(other, _)| other != name)
+        };
+        if epoch > self.epoch {
+            let gone = before.into_iter().filter(|(id, (name, _))| is_gone(*id, name));
+            for (id, (name, tunnel)) in gone {
+                self.gateways.push((HostRef { id, tunnel }, name));
+                (self.epoch, self.had_any) = (epoch, true);
+            }
+        }
+        if epoch >= self.epoch {
+            self.gateways.retain(|(gateway, name)| is_gone(gateway.id, name));
+        }
+    }
+
+    /// A gateway says that a relay has told it of this epoch. If that has erased it, it carries nothing.
+    pub fn hear(&mut self, gateway: HostId, epoch: Epoch) -> bool {
+        let count = self.gateways.len();
+        self.gateways.retain(|(it, _)| it.id != gateway || epoch < self.epoch);
+        self.gateways.len() < count
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &(HostRef, String)> {
+        self.gateways.iter()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.gateways.is_empty()
+    }
+}

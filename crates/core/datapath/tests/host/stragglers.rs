@@ -1,0 +1,151 @@
+//! Gateways that have missed a restore or a release, and those that must allow for them.
+
+use meshgate_model::{Epoch, Id, Revision, Revocations, TenantId, Trust, Version};
+
+use crate::{
+    witnesses::{ADDRESS, gateways_rebooted, isolate, serve, tell},
+    world::*,
+};
+
+const RESTORED: Revision = Revision::new(Epoch(1), 0);
+const ALL: &[usize] = &[0, 1, 2, 3, HOSTS, HOSTS + 1];
+
+fn news(revision: Revision, released: Revision) -> Revocations {
+    Revocations { revision, released, ..Revocations::default() }
+}
+
+/// `ADDRESS` leads to a VM on host 0. That host and gateway 0 then hear no relay.
+fn cloud() -> (World, Party) {
+    let mut world = World::new();
+    let (later, ..) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"), world.vm(2, "10.0.0.7"));
+    world.edit(|cloud| cloud.float(later, ADDRESS));
+    tell(&mut world, HOSTS..HOSTS + 2, &Revocations::default());
+    world.gateways[0].is_cut = true;
+    world.cut(0, true);
+    (world, later.into())
+}
+
+/// Serves while gateway 1 hears a relay that is current.
+fn serve_with_relay(world: &mut World, millis: u64) -> Vec<Party> {
+    let step = |_| {
+        world.gateways[1].gateway.heard_relay(Default::default(), world.now);
+        serve(world, 200)
+    };
+    (0..millis / 200).flat_map(step).collect()
+}
+
+/// Gives `ADDRESS` back to the other tenant's VM. A `wiped` store does not know gateway 0.
+fn restore(world: &mut World, is_wiped: bool) -> Party {
+    world.gateways[1].gateway.heard_relay(Default::default(), world.now);
+    let former = world.edit(|cloud| {
+        cloud.tenants.values_mut().for_each(|(version, _)| *version = Version::new(Epoch(1), 1));
+        let later = *cloud.runs_on.iter().find(|(_, host)| **host == 0).unwrap().0;
+        cloud.detail(later).floating.clear();
+        let former = cloud.boot(1, 1, "10.0.0.5");
+        cloud.float(former, ADDRESS);
+        if is_wiped {
+            cloud.objects(TenantId::FLEET).remove(&Id(host_ref(HOSTS).id.0));
+        }
+        former
+    });
+    tell(world, [HOSTS + 1], &news(RESTORED, RESTORED));
+    former.into()
+}
+
+#[test]
+fn a_gateway_that_hears_no_relay_stops_when_another_has_a_restore_and_a_restart_changes_nothing() {
+    let (mut world, later) = cloud();
+    restore(&mut world, false);
+    serve(&mut world, 400);
+    assert!(!serve(&mut world, 1_000).contains(&later));
+    isolate(&mut world, &[0, HOSTS]);
+    world.gateways[0].restart(world.now);
+    tell(&mut world, [HOSTS], &Revocations::default());
+    assert!(!serve(&mut world, 1_000).contains(&later));
+}
+
+#[test]
+fn a_restart_does_not_begin_a_cut_off_gateways_hold_down_again() {
+    let (mut world, later) = cloud();
+    isolate(&mut world, &[0, HOSTS]);
+    for _ in 0..7 {
+        serve(&mut world, 1_000);
+        world.gateways[0].restart(world.now);
+    }
+    assert_eq!(serve(&mut world, 1_000), []);
+    isolate(&mut world, ALL);
+    assert!(serve(&mut world, 500).contains(&later) && world.gateways[0].gateway.in_service());
+}
+
+#[test]
+fn an_address_rests_until_a_gateway_that_the_restore_has_forgotten_is_accounted_for() {
+    for is_told in [true, false] {
+        let (mut world, _) = cloud();
+        let fleet = world.cloud.tenants[&TenantId::FLEET].1.clone();
+        world.network = Box::new(|it| {
+            (usize::from([0, HOSTS].contains(&it.from) == [0, HOSTS].contains(&it.to)), false)
+        });
+        let former = restore(&mut world, true);
+        for _ in 0..2 {
+            world.gateways[1].gateway.set_rested_epoch(Epoch(1));
+            assert!(!serve_with_relay(&mut world, 2_000).contains(&former));
+            assert!(world.gateways[1].gateway.forgotten_gateways().eq(["agent-4"]));
+            world.gateways[1].restart(world.now);
+        }
+        isolate(&mut world, ALL);
+        if is_told {
+            tell(&mut world, [HOSTS], &news(Revision::ZERO, RESTORED));
+        } else {
+            world.gateways[0].is_cut = false;
+            world.edit(|cloud| *cloud.objects(TenantId::FLEET) = fleet);
+        }
+        assert!(serve_with_relay(&mut world, 1_000).contains(&former), "told: {is_told}");
+        assert_eq!(world.gateways[1].gateway.forgotten_gateways().count(), 0);
+    }
+}
+
+/// The world's hold-down is nothing, so any release is older than that.
+#[test]
+fn an_address_rests_although_it_was_released_long_ago_if_a_gateway_has_missed_that() {
+    let (mut world, later) = cloud();
+    isolate(&mut world, &[1, 2, HOSTS + 1]);
+    serve_with_relay(&mut world, 1_000);
+    let Party::Vm(later) = later else { unreachable!() };
+    world.edit(|cloud| cloud.detail(later).floating.clear());
+    serve_with_relay(&mut world, 3_000);
+    let former = restore(&mut world, false);
+    assert!(!serve_with_relay(&mut world, 1_000).contains(&former));
+    isolate(&mut world, ALL);
+    world.gateways[0].is_cut = false;
+    world.publish();
+    assert!(serve_with_relay(&mut world, 1_000).contains(&former));
+}
+
+#[test]
+fn a_veto_outlasts_a_restart_and_its_witness() {
+    let (mut world, _) = gateways_rebooted(true, &[0, 1, HOSTS, HOSTS + 1]);
+    serve(&mut world, 2_000);
+    isolate(&mut world, &[0, HOSTS, HOSTS + 1]);
+    reboot_on_old_disks(&mut world);
+    assert_eq!(serve(&mut world, 3_000), []);
+}
+
+fn reboot_on_old_disks(world: &mut World) {
+    for node in &mut world.gateways {
+        node.restart(world.now);
+        node.gateway.set_trust(Trust::Saved);
+        node.gateway.learn_revocations(&news(Revision(10), Revision(5)));
+    }
+}
+
+#[test]
+fn the_former_tenants_host_learns_of_a_release_from_the_gateways_and_vetoes_their_old_disks() {
+    let (mut world, _) = cloud();
+    world.gateways[1].is_cut = true;
+    tell(&mut world, [0], &news(Revision(10), Revision::ZERO));
+    tell(&mut world, HOSTS..HOSTS + 2, &news(Revision(30), Revision(20)));
+    serve(&mut world, 2_000);
+    isolate(&mut world, &[0, HOSTS, HOSTS + 1]);
+    reboot_on_old_disks(&mut world);
+    assert_eq!(serve(&mut world, 3_000), []);
+}
