@@ -107,6 +107,50 @@ fn a_reboot_costs_a_packet_only_to_a_sender_that_has_just_spoken() {
     }
 }
 
+impl Agent {
+    /// Starts again on `table`, and gives the one that it had.
+    fn restart_on(&mut self, table: Peers) -> Peers {
+        self.now += SECOND / 100;
+        let table = table.started_at(self.now).with_seed(self.now.as_nanos() as u64);
+        std::mem::replace(&mut self.peers, table)
+    }
+
+    fn restart(&mut self) {
+        let table = self.restart_on(Peers::in_memory(1, 0));
+        self.restart_on(table);
+    }
+}
+
+#[test]
+fn a_restart_costs_no_packet_and_repeats_none() {
+    let (mut sender, mut receiver) = pair();
+    for _ in 0..4 {
+        let [taken, waiting] = [0; 2].map(|_| sender.data(&receiver));
+        assert!(receiver.takes(&taken, &mut sender));
+        receiver.restart();
+        assert!(receiver.takes(&waiting, &mut sender) && !receiver.takes(&taken, &mut sender));
+    }
+}
+
+#[test]
+fn a_table_that_was_put_aside_takes_nothing_that_another_took_meanwhile() {
+    for is_challenge_replayed in [false, true] {
+        let (mut sender, mut receiver) = pair();
+        let first = sender.data(&receiver);
+        let challenge = receiver.offer(&first).1.unwrap();
+        assert!(receiver.takes(&first, &mut sender));
+        let aside = receiver.restart_on(Peers::in_memory(4, 0));
+        receiver.hears(&mut sender);
+        if is_challenge_replayed {
+            _ = sender.offer(&challenge);
+        }
+        let recorded = sender.data(&receiver);
+        assert!(receiver.takes(&recorded, &mut sender));
+        receiver.restart_on(aside);
+        assert!(!receiver.takes(&recorded, &mut sender) && receiver.hears(&mut sender));
+    }
+}
+
 #[test]
 fn an_answer_that_is_lost_costs_no_packet() {
     let (mut sender, mut receiver) = pair();
@@ -161,7 +205,7 @@ fn a_sender_of_an_older_release_is_heard_once_it_has_skipped_ahead() {
     }
 }
 
-/// Agents reboot with clocks that start again, restart, fall silent, and evict each other from tables that are
+/// Agents reboot with clocks that start again, restart on either of two tables, fall silent, and evict each other from tables that are
 /// too small. Any packet that was ever sent may come at any time.
 #[test]
 fn no_packet_is_taken_twice_and_no_nonce_is_used_twice() {
@@ -171,10 +215,19 @@ fn no_packet_is_taken_twice_and_no_nonce_is_used_twice() {
         let slots = 1 + seed as usize % 3;
         let mut agents = [1, 2, 3].map(|id| Agent::new(id, slots, 0, 0));
         let (mut recorded, mut taken) = (Vec::<(usize, Packet)>::new(), BTreeSet::new());
+        let mut aside = [0; 3].map(|_| Some(Peers::in_memory(slots, 0)));
         for step in 1..2_000 {
             let (at, other) = (below(3), 1 + below(2));
             match below(100) {
-                0 => agents[at] = Agent::new(at as u64 + 1, slots, below(2_000) as u64, step),
+                0 => {
+                    agents[at] = Agent::new(at as u64 + 1, slots, below(2_000) as u64, step);
+                    aside[at] = Some(Peers::in_memory(slots, 0));
+                }
+                99 if seed % 2 == 1 => {
+                    aside[at] = aside[at].take().map(|table| agents[at].restart_on(table));
+                    let table = std::mem::replace(&mut agents[at].peers, Peers::in_memory(1, 0));
+                    agents[at].peers = table.with_seed(step << 32);
+                }
                 1 => {
                     let peers = std::mem::replace(&mut agents[at].peers, Peers::in_memory(1, 0));
                     agents[at].peers = peers.with_seed(step << 32);
