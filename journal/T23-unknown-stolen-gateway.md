@@ -8,9 +8,10 @@ So the victim had heard no relay since the thief was enrolled, or a restore into
 **Fix.** A gateway's id now has bit 23 set, and a gateway takes nothing in a VM's name from such an id. A share of the keys works only under its own id, so a thief cannot clear the bit.
 Refusing all senders that the config does not name would have cut off a VM that has just moved to a new host.
 
-Gateways that release 0.1.0 enrolled keep their ids, and are known only by the config. That leaves a config from before their enrolment, and so from before the upgrade.
-Retire and enrol them again, one at a time, to end that too.
+Gateways that release 0.1.0 enrolled keep their ids, and are known only by the config. A config can lack one in two ways: it is from that release, or from a backup.
+So a gateway does refuse unnamed senders while its fleet is from a relay of the first format, and while it may hold a key from before a restore.
 
-**Test.** `a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it`, `an_agents_id_shows_whether_it_is_a_gateway`.
+**Test.** `a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it`, `nor_can_one_that_the_first_release_enrolled_*`, `an_agents_id_shows_whether_it_is_a_gateway`.
 
 **Cost.** An epoch has ids for 8 million enrolments, and not 16. Release 0.1.0 takes the new ids as they are.
+At those times, which include each rotation in a cloud that was ever restored, a VM that moves unprepared to a host without public VMs waits for the gateway to have that change.

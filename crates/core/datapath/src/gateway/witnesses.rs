@@ -53,7 +53,11 @@ impl Gateway {
         self.witnesses.revision = Some(news.revision);
         self.witnesses.released = self.witnesses.released.max(news.released);
         for &(tenant, at) in &news.revoked {
-            self.config.set_revoked(tenant, at, !news.without_rules.contains(&tenant));
+            let is_of_first_format = news.without_rules.contains(&tenant);
+            self.config.set_revoked(tenant, at, !is_of_first_format);
+            if tenant == TenantId::FLEET {
+                self.config.is_of_first_format = is_of_first_format;
+            }
         }
     }
 

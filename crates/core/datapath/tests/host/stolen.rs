@@ -254,6 +254,29 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it() {
     assert!(!has_spoken);
 }
 
+/// Its id is like a host's, so a host without VMs plays it.
+#[test]
+fn nor_can_one_that_the_first_release_enrolled_after_an_old_config_or_a_backup() {
+    for is_restored in [false, true] {
+        let (mut world, vms @ [_, server]) = cloud();
+        let (thief, fleet) = (2, TenantId::FLEET);
+        if is_restored {
+            world.edit(|cloud| match cloud.objects(fleet).get_mut(&Id::SECRET) {
+                Some(Object::Keyring(keyring)) => keyring.set_restored(Version::ZERO),
+                _ => unreachable!(),
+            });
+        } else {
+            world.gateways[0].gateway.learn_revocations(&meshgate_model::Revocations {
+                revoked: vec![(fleet, Version(1))],
+                without_rules: [fleet].into(),
+                ..Default::default()
+            });
+        }
+        assert!(!speaks_for(&mut world, [thief, GATEWAYS[0]], server), "{is_restored}");
+        assert!(all_works(&mut world, vms));
+    }
+}
+
 #[test]
 fn a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic() {
     let ((mut world, [_, server]), thief) = (cloud(), GATEWAYS[0]);
