@@ -10,7 +10,11 @@ A change that only adds or moves something vetoes nothing, so a host that merely
 
 **What is left.** With no witness in reach this is [R2](R2-old-gateway-disks.md)'s case. A host's version can still go back over changes that took nothing away.
 
+**No fix is possible** from what peers hold. In one history the host applied version 9, sent nothing, and came back on a disk with 8. In the other it lost its power just before 9 came. Only a relay saw the difference,
+and none can be reached. Promise 1 forbids version 8 in the first, and promise 5 demands it in the second. Peers could note each sender's version of each tenant, and so expose some old disks. That would cost
+every packet a write, and only turn a host that drops a new VM's packets into one that drops all. `a_host_on_an_old_disk_uses_no_version_below_one_that_it_has_had` is expected to fail.
+
 **Test.** `witnesses::a_host_on_an_old_disk_*`, `a_host_that_the_old_disk_does_not_list_*`, `a_host_that_lacks_only_harmless_*`, `revocations::hosts_and_gateways_keep_*`.
 
 **Cost.** Packets wait one round trip after an unconfirmed start, or 0.4 s if a witness is dead. A host that lacks a revocation drops all of that tenant's packets until it hears a relay,
-even if its disk is intact. A relay that has just started takes every earlier version for a revocation.
+even if its disk is intact, unless that is [a few rules](W3-veto-of-a-whole-tenant.md). A relay that has just started takes every earlier version for a revocation.

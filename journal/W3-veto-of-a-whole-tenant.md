@@ -1,11 +1,15 @@
-# W3: a host that missed one deletion carries nothing for that tenant after a reboot (open)
+# W3: a host that missed one deletion carried nothing for that tenant after a reboot (partly open)
 
 **How it showed.** A host was off, or lost its power, as a rule was deleted. It came back on an intact disk while no relay ran. The tenant's VMs on it had no network, even by other rules.
 
-**Cause.** [Rb](Rb-old-host-disk.md)'s witnesses say only at which version something was last taken away. The host cannot tell that from an old disk, nor which packets it concerns.
+**Cause.** [Rb](Rb-old-host-disk.md)'s witnesses said only at which version something was last taken away. The host could not tell that from an old disk, nor which packets it concerned.
 
-**Fix.** None yet. Hosts would have to pass config to each other, and a stolen host could then write a tenant's rules. A list of the deleted rules' ids would be safe, but witnesses keep no such history.
+**Fix.** With each revocation, relays send the last 16 deleted rules' ids, and since which version nothing else has gone. Agents log that, and tell it as witnesses. A host within that run suspends those rules,
+also for open flows, until its config is confirmed. A witness can only take rules away, so a thief gains nothing; passing config from host to host would let one write a tenant's rules.
 
-**Test.** `a_host_that_missed_one_deletion_carries_what_other_rules_allow_after_a_reboot` is expected to fail.
+**What is left.** Any other revocation still stops the tenant, as does a witness whose relay has started since. To name a port or a route, the host would have to distrust one object in every stage. That is not built.
+Taking one witness's list over another's veto would let a thief bring a deleted rule back.
 
-**Cost.** Promise 5, for that tenant on that host, until any one relay that has the change is reached. The store is not needed.
+**Test.** `a_host_that_missed_one_deletion_*`, `a_late_witness_stops_an_open_flow_*`, `revocations::they_keep_the_last_deleted_rules_*`. `a_host_that_missed_the_loss_of_a_group_*` is expected to fail.
+
+**Cost.** Up to 200 bytes more in an update that deletes a rule, and in a snapshot. Optional fields. While a rule is suspended, that tenant's rules are asked for every packet.

@@ -13,8 +13,8 @@ use std::{
     ops::Bound,
 };
 
-use meshgate_model::{HostId, HostRef, Revision, TenantId, Version};
-use meshgate_schema::Schema;
+use meshgate_model::{DeletedRules, HostId, HostRef, Revision, TenantId, Version};
+use meshgate_schema::{Message, Schema};
 use meshgate_wire::tunnel::{HEADER_BYTES, Header, Kind, Sealed};
 
 use crate::time::{Millis, Time};
@@ -41,6 +41,9 @@ const MAX_TAGS: usize = 4_096;
 /// So that an answer fits in one packet.
 const TENANTS_PER_QUESTION: usize = 32;
 
+/// An answer ends with the tenant that takes it past this. The rest are asked again.
+const ANSWER_BYTES: usize = 1_000;
+
 /// The payload of a probe with the mark [`WITNESS`](Header::WITNESS).
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
@@ -49,6 +52,9 @@ pub enum WitnessMessage {
     Question {
         #[schema(1)]
         tenants: Vec<TenantId>,
+        /// The asker's version of each, if it can do without single rules.
+        #[schema(2)]
+        held: Vec<Version>,
     },
     #[schema(2)]
     Answer(Testimony),
@@ -67,7 +73,7 @@ pub struct Testimony {
 }
 
 /// Both versions are zero if the witness does not hold the tenant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct TenantTestimony {
     #[schema(1)]
@@ -77,6 +83,9 @@ pub struct TenantTestimony {
     /// No later one, up to `version`, has taken a permission away.
     #[schema(3)]
     pub revoked: Version,
+    /// Set if the asker lacks no revocation but these.
+    #[schema(4)]
+    pub deleted: Option<DeletedRules>,
 }
 
 impl WitnessMessage {
@@ -90,18 +99,36 @@ impl WitnessMessage {
             == (Kind::Probe, TenantId::FLEET, Header::WITNESS)
     }
 
-    /// `held` gives a tenant's version, and the last that took a permission away.
-    pub fn answer(
+    pub fn question(tenants: Vec<TenantId>) -> Self {
+        Self::Question { tenants, held: Vec::new() }
+    }
+
+    /// `known` gives a tenant's version, the last that took a permission away, and its last deleted rules.
+    pub fn answer<'a>(
         released: Revision,
-        tenants: &[TenantId],
-        held: impl Fn(TenantId) -> Option<(Version, Version)>,
+        (tenants, held): (&[TenantId], &[Version]),
+        known: impl Fn(TenantId) -> Option<(Version, Version, &'a DeletedRules)>,
     ) -> Self {
-        let testify = |&tenant: &TenantId| {
-            let (version, revoked) = held(tenant).unwrap_or_default();
-            TenantTestimony { tenant, version, revoked }
+        let testify = |(at, &tenant): (usize, &TenantId)| {
+            let Some((version, revoked, deleted)) = known(tenant) else {
+                return TenantTestimony { tenant, ..TenantTestimony::default() };
+            };
+            let is_of_use = held.get(at).is_some_and(|&held| deleted.explain(held, revoked));
+            TenantTestimony {
+                tenant,
+                version,
+                revoked,
+                deleted: is_of_use.then(|| deleted.clone()),
+            }
         };
-        let tenants = tenants.iter().take(TENANTS_PER_QUESTION).map(testify).collect();
-        Self::Answer(Testimony { released, tenants })
+        let mut bytes = 0;
+        let fits = |it: &TenantTestimony| {
+            let had_room = bytes < ANSWER_BYTES;
+            bytes += it.encode().len();
+            had_room
+        };
+        let asked = tenants.iter().take(TENANTS_PER_QUESTION).enumerate();
+        Self::Answer(Testimony { released, tenants: asked.map(testify).take_while(fits).collect() })
     }
 }
 
@@ -212,7 +239,7 @@ impl Inquiry {
         for (&id, (tunnel, tenants)) in later.chain(self.open.range(..=self.cursor)).take(most) {
             self.cursor = id;
             for some in Vec::from_iter(tenants.iter().copied()).chunks(TENANTS_PER_QUESTION) {
-                let question = WitnessMessage::Question { tenants: some.to_vec() };
+                let question = WitnessMessage::question(some.to_vec());
                 questions.push((HostRef { id, tunnel: *tunnel }, question));
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meshgate_schema::Schema;
 
-use crate::{Revision, TenantId, Version};
+use crate::{Id, Revision, TenantId, Version};
 
 /// Whether an agent's config is known to be no older than any that it has held before.
 ///
@@ -43,6 +43,33 @@ pub struct Revocations {
     pub revoked: Vec<(TenantId, Version)>,
     /// Those of them that came in part from a relay of the first format, which sends gateways no rules.
     pub without_rules: BTreeSet<TenantId>,
+    /// What some of them have lost lately.
+    pub deleted_rules: Vec<(TenantId, DeletedRules)>,
+}
+
+/// All that a run of a tenant's versions has taken away, where that is no more than a few rules.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct DeletedRules {
+    /// The version before the run.
+    #[schema(1)]
+    pub since: Version,
+    /// Its last, which is the last that took something away.
+    #[schema(2)]
+    pub until: Version,
+    /// At most [`MAX`](Self::MAX).
+    #[schema(3)]
+    pub rules: Vec<Id>,
+}
+
+impl DeletedRules {
+    /// With more, the run begins later. They go to each of the tenant's agents with each deletion.
+    pub const MAX: usize = 16;
+
+    /// Whether they are all that config of version `held` still allows, of what was taken away up to `revoked`.
+    pub fn explain(&self, held: Version, revoked: Version) -> bool {
+        self.until == revoked && (self.since..revoked).contains(&held)
+    }
 }
 
 /// The least time that a public address or NAT range rests before it gets a new owner.

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::{Epoch, HostId, HostRef, Revision, Revocations, TenantId, Trust};
+use meshgate_model::{Epoch, HostId, HostRef, Revision, Revocations, TenantId, Trust, Version};
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::Outgoing;
 
@@ -52,6 +52,9 @@ impl Gateway {
     pub fn learn_revocations(&mut self, news: &Revocations) {
         self.witnesses.revision = Some(news.revision);
         self.witnesses.released = self.witnesses.released.max(news.released);
+        for (tenant, deleted) in &news.deleted_rules {
+            self.config.set_deleted_rules(*tenant, deleted);
+        }
         for &(tenant, at) in &news.revoked {
             let is_of_first_format = news.without_rules.contains(&tenant);
             self.config.set_revoked(tenant, at, !is_of_first_format);
@@ -82,7 +85,7 @@ impl Gateway {
 
     /// Asks the gateways that a restore has forgotten whether they know of it.
     pub(super) fn ask_forgotten(&mut self, sink: &mut impl GatewaySink) {
-        let question = WitnessMessage::Question { tenants: Vec::new() };
+        let question = WitnessMessage::question(Vec::new());
         for to in Vec::from_iter(self.config.hold_down.forgotten().iter().map(|it| it.0)) {
             let _ = self.send_sealed(to, WitnessMessage::header(), &question.encode(), sink);
         }
@@ -190,7 +193,9 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         match Message::decode(payload).map_err(|_| DropReason::MalformedTunnel)? {
-            WitnessMessage::Question { tenants } => self.testify(sender, &tenants, sink),
+            WitnessMessage::Question { tenants, held } => {
+                self.testify(sender, (&tenants, &held), sink)
+            }
             WitnessMessage::Answer(testimony) => {
                 // A gateway that a restore has erased may hear of that from the others alone.
                 let is_gateway = self.config.gateways.contains_key(&sender.id);
@@ -203,7 +208,7 @@ impl Gateway {
                     && !sender.id.is_gateways()
                     && testimony.released < self.witnesses.released
                 {
-                    self.testify(sender, &[], sink);
+                    self.testify(sender, (&[], &[]), sink);
                 }
                 let Witnesses { objections, objected, .. } = &mut self.witnesses;
                 if objections.remove(&sender.id).is_some() {
@@ -223,11 +228,11 @@ impl Gateway {
     pub(super) fn testify(
         &mut self,
         to: HostRef,
-        tenants: &[TenantId],
+        asked: (&[TenantId], &[Version]),
         sink: &mut impl GatewaySink,
     ) {
-        let held = |tenant| self.config.version_and_revoked(tenant);
-        let answer = WitnessMessage::answer(self.witnesses.released, tenants, held);
+        let known = |tenant| self.config.revocations(tenant);
+        let answer = WitnessMessage::answer(self.witnesses.released, asked, known);
         let _ = self.send_sealed(to, WitnessMessage::header(), &answer.encode(), sink);
     }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Epoch, HostId, HostRef, ObjectRef, Revision, Revocations, TenantId, Version};
+use meshgate_model::{
+    Epoch, HostId, HostRef, Id, ObjectRef, Revision, Revocations, TenantId, Version,
+};
 use meshgate_wire::tunnel::Header;
 
 use super::{
@@ -13,13 +15,39 @@ use super::{
 use crate::{
     DropReason,
     time::{Millis, Time},
-    witness::{Inquiry, Testimony, WitnessMessage},
+    witness::{Inquiry, TenantTestimony, Testimony, WitnessMessage},
 };
 
 /// A host whose config has not been current for this long tells the gateways what it knows of released
 /// addresses, that often. One of them may be back on a disk from before this host had a VM.
 const QUIET: Millis = Millis(1_300);
 const TELLING_GAP: Millis = Millis(250);
+
+/// Witnesses that name more of one tenant's rules than this stop the whole tenant.
+const MAX_DELETED_RULES: usize = 256;
+
+/// The most that witnesses have said of one tenant.
+#[derive(Debug, Default)]
+struct Heard {
+    version: Version,
+    /// The last version that took something away.
+    revoked: Version,
+    /// The same from those that cannot say what it was.
+    unexplained: Version,
+    deleted_rules: BTreeSet<Id>,
+}
+
+impl Heard {
+    fn add(&mut self, said: &TenantTestimony, held: Version) {
+        self.version = self.version.max(said.version);
+        self.revoked = self.revoked.max(said.revoked);
+        let has_room = self.deleted_rules.len() < MAX_DELETED_RULES;
+        match said.deleted.as_ref().filter(|it| has_room && it.explain(held, said.revoked)) {
+            Some(deleted) => self.deleted_rules.extend(&deleted.rules),
+            None => self.unexplained = self.unexplained.max(said.revoked),
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 pub struct Witnesses {
@@ -29,8 +57,7 @@ pub struct Witnesses {
     hearsay: Revision,
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
-    /// For each tenant, the highest version that a witness has, and the last that took something away.
-    heard: BTreeMap<TenantId, (Version, Version)>,
+    heard: BTreeMap<TenantId, Heard>,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
     tell_at: Time,
@@ -44,11 +71,6 @@ impl Witnesses {
     /// A tenant has come, whose hosts have not been asked.
     pub fn begin_again(&mut self) {
         (self.inquiry, self.has_heard_all) = (None, false);
-    }
-
-    /// The store has confirmed the config.
-    pub fn dismiss(&mut self) {
-        (self.inquiry, self.heard, self.objectors) = Default::default();
     }
 
     /// The fleet's keys may have changed. Whoever still objects will say so again.
@@ -87,6 +109,27 @@ impl Config {
                 tenant.known_revoked = Some(*revoked);
             }
         }
+        for (id, deleted) in &news.deleted_rules {
+            self.tenants
+                .get_mut(id)
+                .into_iter()
+                .for_each(|it| it.deleted_rules.clone_from(deleted));
+        }
+    }
+
+    /// The store has confirmed the config.
+    pub fn dismiss_witnesses(&mut self) {
+        let Witnesses { inquiry, heard, objectors, .. } = &mut self.witnesses;
+        (*inquiry, *heard, *objectors) = Default::default();
+        self.tenants.iter_mut().for_each(|(_, tenant)| tenant.rules.resume_all());
+    }
+
+    /// Call it whenever a tenant's rules, or what witnesses have said of them, may have changed.
+    pub fn suspend_deleted_rules(&mut self, id: TenantId) {
+        if let Some((heard, tenant)) = self.witnesses.heard.get(&id).zip(self.tenants.get_mut(&id))
+        {
+            heard.deleted_rules.iter().for_each(|&rule| tenant.rules.suspend(rule));
+        }
     }
 
     pub fn released(&self) -> Revision {
@@ -103,9 +146,15 @@ impl Config {
     }
 
     /// Whether a witness knows that the tenant has taken something away since the version held.
+    pub fn lacks_revocation(&self, id: TenantId) -> bool {
+        let heard = self.witnesses.heard.get(&id).zip(self.tenant(id));
+        self.is_vetoed(id) || heard.is_some_and(|(heard, tenant)| heard.revoked > tenant.version)
+    }
+
+    /// The same, if it cannot say what. The tenant then carries nothing here.
     pub fn is_vetoed(&self, id: TenantId) -> bool {
         let heard = self.witnesses.heard.get(&id).zip(self.tenant(id));
-        heard.is_some_and(|((_, revoked), tenant)| tenant.version < *revoked)
+        heard.is_some_and(|(Heard { unexplained: revoked, .. }, tenant)| tenant.version < *revoked)
             || !self.witnesses.objectors.is_empty()
     }
 
@@ -124,7 +173,7 @@ impl Config {
         if self.is_vetoed(port.tenant) {
             return Some(DropReason::Outdated.into());
         }
-        let heard = self.witnesses.heard.get(&port.tenant).map(|(version, _)| *version);
+        let heard = self.witnesses.heard.get(&port.tenant).map(|heard| heard.version);
         let known = heard.max(self.tenant(port.tenant).map(|tenant| tenant.version));
         let ahead = sender.filter(|(_, version)| Some(*version) > known);
         effects.extend(ahead.map(|(witness, _)| SideEffect::AskWitness(witness, port.tenant)));
@@ -144,9 +193,14 @@ impl Config {
         self.witnesses.inquiry.iter_mut().for_each(|inquiry| inquiry.add(witness, tenant));
     }
 
-    pub fn testify(&self, tenants: &[TenantId]) -> WitnessMessage {
-        WitnessMessage::answer(self.released().max(self.witnesses.hearsay), tenants, |id| {
-            self.tenant(id).map(|tenant| (tenant.version, tenant.revoked()))
+    pub fn question(&self, tenants: Vec<TenantId>) -> WitnessMessage {
+        let held = |id: &TenantId| self.tenant(*id).map(|it| it.version).unwrap_or_default();
+        WitnessMessage::Question { held: tenants.iter().map(held).collect(), tenants }
+    }
+
+    pub fn testify(&self, asked: (&[TenantId], &[Version])) -> WitnessMessage {
+        WitnessMessage::answer(self.released().max(self.witnesses.hearsay), asked, |id| {
+            self.tenant(id).map(|tenant| (tenant.version, tenant.revoked(), &tenant.deleted_rules))
         })
     }
 
@@ -162,12 +216,14 @@ impl Config {
         };
         let mut is_news = false;
         for it in testimony.tenants.iter().filter(|it| inquiry.close(witness, it.tenant)) {
-            let (version, revoked) = heard.entry(it.tenant).or_default();
-            (*version, *revoked) = (it.version.max(*version), it.revoked.max(*revoked));
+            let held = self.tenants.get(&it.tenant).map(|it| it.version).unwrap_or_default();
+            heard.entry(it.tenant).or_default().add(it, held);
             is_news = true;
         }
         *has_heard_all |= inquiry.has_heard_all();
-        is_news && *has_heard_all
+        let may_pass = is_news && *has_heard_all;
+        testimony.tenants.iter().for_each(|it| self.suspend_deleted_rules(it.tenant));
+        may_pass
     }
 
     /// When [`poll_witnesses`](Self::poll_witnesses) has something to do.
@@ -188,12 +244,17 @@ impl Config {
             let mut inquiry =
                 self.witnesses.inquiry.take().unwrap_or_else(|| self.list_witnesses());
             messages = inquiry.poll(now);
+            for (_, message) in &mut messages {
+                if let WitnessMessage::Question { tenants, .. } = message {
+                    *message = self.question(std::mem::take(tenants));
+                }
+            }
             self.witnesses.has_heard_all |= inquiry.has_heard_all();
             self.witnesses.inquiry = Some(inquiry);
         }
         if self.witnesses.released.is_some() && self.witnesses.tell_at <= now {
             self.witnesses.tell_at = now + TELLING_GAP;
-            messages.extend(self.gateways().map(|gateway| (gateway, self.testify(&[]))));
+            messages.extend(self.gateways().map(|gateway| (gateway, self.testify((&[], &[])))));
         }
         messages
     }

@@ -2,8 +2,8 @@
 
 use meshgate_datapath::DropReason;
 use meshgate_model::{
-    AddressPair, Direction, Epoch, Forward, Id, Keyring, Object, ObjectRef, Revision, Revocations,
-    Rule, Secret, TenantId, Trust, Version,
+    AddressPair, DeletedRules, Direction, Epoch, Forward, Id, Keyring, Object, ObjectRef, Revision,
+    Revocations, Rule, Secret, TenantId, Trust, Version,
 };
 
 use crate::world::*;
@@ -425,11 +425,61 @@ fn the_last_gateway_goes_on_when_every_relay_and_most_hosts_are_dead() {
     meshgate_testkit::expect_failure("W1", || assert!(goes_on));
 }
 
+/// Deletes `GATE`. Every agent is told that it is `rule` that has gone.
+fn delete_gate_as(world: &mut World, rule: Id) -> Version {
+    let (since, until) = (version(world), delete_gate(world));
+    let deleted_rules = vec![(TENANT, DeletedRules { since, until, rules: vec![rule] })];
+    tell(world, 1..HOSTS + 2, &Revocations { deleted_rules, ..Revocations::default() });
+    until
+}
+
 #[test]
 fn a_host_that_missed_one_deletion_carries_what_other_rules_allow_after_a_reboot() {
-    let (mut world, [_, remote]) = host_on_old_disk(&[0, 1], delete_gate);
+    for (island, caller) in [(&[0, 1], 1), (&[0, HOSTS], 0)] {
+        let (mut world, callers) = host_on_old_disk(island, |world| delete_gate_as(world, GATE));
+        let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, callers[caller], to));
+        assert_eq!(passed, [false, true], "{island:?}");
+    }
+}
+
+#[test]
+fn a_late_witness_stops_an_open_flow_by_its_rule_and_a_false_one_only_until_a_relay_is_heard() {
+    for (rule, to, ends) in [(GATE, "10.0.0.5:7", true), (Cloud::INGRESS, "10.0.0.5:8", false)] {
+        let (mut world, [local, _]) = host_on_old_disk(&[0], |world| delete_gate_as(world, rule));
+        world.wait(1_000);
+        let open = world.connect(local, to, UDP).unwrap();
+        isolate(&mut world, &[0, 1]);
+        world.wait(1_000);
+        assert!(!world.client_speaks(&open));
+        world.cut(0, false);
+        world.hosts[0].confirm_config();
+        assert_eq!(world.client_speaks(&open), !ends);
+    }
+}
+
+#[test]
+fn a_host_that_missed_the_loss_of_a_group_carries_what_other_ports_may_after_a_reboot() {
+    let (mut world, [_, remote]) = host_on_old_disk(&[0, 1], |world| {
+        let other = world.vm(1, "10.0.0.8");
+        world.edit(|cloud| cloud.port(other).groups.clear());
+        version(world)
+    });
     let is_carried = passes(&mut world, remote, "10.0.0.5:8");
     meshgate_testkit::expect_failure("W3", || assert!(is_carried));
+}
+
+/// The host holds and hears the same if it has never had the later version. Promise 5 then demands that it forwards.
+#[test]
+fn a_host_on_an_old_disk_uses_no_version_below_one_that_it_has_had() {
+    let (mut world, [local, _]) = host_on_old_disk(&[0, 1], |world| {
+        let revoked = version(world);
+        world.vm(1, "10.0.0.8");
+        revoked
+    });
+    assert!(passes(&mut world, local, "10.0.0.5:7"));
+    let in_use = world.hosts[0].host.as_ref().unwrap().versions().find(|it| it.0 == TENANT);
+    let has_gone_back = in_use.is_some_and(|(_, held)| held < version(&world));
+    meshgate_testkit::expect_failure("Rb", || assert!(!has_gone_back));
 }
 
 /// Someone without a key reads agent `asker`'s questions to `witness`, and objects ahead of any answer.

@@ -6,8 +6,8 @@ use std::{
 };
 
 use meshgate_model::{
-    Formats, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations, TenantId, Trust,
-    Version,
+    DeletedRules, Formats, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations, TenantId,
+    Trust, Version,
 };
 use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, Update, UpdateKind};
 
@@ -42,6 +42,7 @@ pub struct Follower {
     released: Revision,
     revoked: BTreeMap<TenantId, Version>,
     without_rules: BTreeSet<TenantId>,
+    deleted_rules: BTreeMap<TenantId, DeletedRules>,
     /// How far it had got before it lost its log.
     lost_at: Revision,
     /// It is known never to have held more than its floor. A reboot loses that knowledge.
@@ -104,6 +105,7 @@ impl Follower {
             released: self.released,
             revoked,
             without_rules: self.without_rules.clone(),
+            deleted_rules: self.deleted_rules.clone().into_iter().collect(),
         }
     }
 
@@ -127,6 +129,7 @@ impl Follower {
             released,
             revoked,
             without_rules,
+            deleted_rules: batch.deleted_rules.clone(),
         })
     }
 
@@ -226,6 +229,7 @@ impl Follower {
             };
             if !matches!(update.kind, UpdateKind::Delta(_)) {
                 self.revoked.remove(&update.tenant);
+                self.deleted_rules.remove(&update.tenant);
                 self.held.remove(&update.tenant);
                 self.objects.remove(&update.tenant);
                 self.receipts.remove(&update.tenant);
@@ -245,6 +249,7 @@ impl Follower {
             }
         }
         self.without_rules.extend(&batch.without_rules);
+        self.deleted_rules.extend(batch.deleted_rules.iter().cloned());
     }
 
     fn note_keyring(&mut self, tenant: TenantId, keyring: Keyring) {

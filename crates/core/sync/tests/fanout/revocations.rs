@@ -33,6 +33,30 @@ fn hosts_and_gateways_keep_the_last_version_that_took_a_permission_away() {
 }
 
 #[test]
+fn they_keep_the_last_deleted_rules_too_and_since_when_nothing_else_has_gone() {
+    let mut rig = Rig::new(2);
+    let member = |groups: &[Id]| Some(Object::Port(Port { groups: groups.into(), ..port(1, 2) }));
+    rig.write(TENANT, 1, member(&[Id(5)]));
+    (100..120).for_each(|id| rig.write(TENANT, id, Some(Object::Rule(Rule::default()))));
+    rig.write(TENANT, 1, member(&[]));
+    let mut versions = vec![rig.versions[&TENANT]];
+    for id in 100..120 {
+        rig.write(TENANT, id, None);
+        versions.push(rig.versions[&TENANT]);
+        rig.pass(400);
+        let first = (id + 1 - DeletedRules::MAX as u64).max(100);
+        let (since, until) = (versions[first as usize - 100], rig.versions[&TENANT]);
+        let expected = DeletedRules { since, until, rules: (first..=id).map(Id).collect() };
+        for agent in rig.agents.values() {
+            assert_eq!(
+                agent.revocations_after_checkpoint().deleted_rules,
+                [(TENANT, expected.clone())]
+            );
+        }
+    }
+}
+
+#[test]
 fn an_idle_host_is_told_how_far_addresses_have_been_released() {
     let mut rig = Rig::new(2);
     rig.fanout.note_global(RELEASED_KEY, &encode_stored(&(Revision(2),)));
