@@ -27,6 +27,8 @@ pub(super) struct Witnesses {
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
     heard: Revision,
+    /// All gateways have had this on disk, so addresses may be given again before a relay says so.
+    pub on_every_disk: Revision,
     /// The same from each [`Objection`] that stands, and the most of those.
     objections: BTreeMap<HostId, Revision>,
     objected: Revision,
@@ -115,8 +117,9 @@ impl Gateway {
     /// A relay that is in touch with the store outweighs any witness.
     pub(super) fn dismiss_witnesses(&mut self, now: Duration) {
         if self.trust == Trust::Confirmed && !self.health.is_stale(now) {
-            let Witnesses { revision, released, .. } = self.witnesses;
-            self.witnesses = Witnesses { revision, released, ..Witnesses::default() };
+            let Witnesses { revision, released, on_every_disk, .. } = self.witnesses;
+            self.witnesses =
+                Witnesses { revision, released, on_every_disk, ..Witnesses::default() };
         }
     }
 
@@ -232,7 +235,10 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) {
         let known = |tenant| self.config.revocations(tenant);
-        let answer = WitnessMessage::answer(self.witnesses.released, asked, known);
+        let Witnesses { released, on_every_disk, .. } = self.witnesses;
+        let is_gateway = self.config.gateways.contains_key(&to.id);
+        let released = if is_gateway { released.max(on_every_disk) } else { released };
+        let answer = WitnessMessage::answer(released, asked, known);
         let _ = self.send_sealed(to, WitnessMessage::header(), &answer.encode(), sink);
     }
 }

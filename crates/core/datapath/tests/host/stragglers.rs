@@ -149,3 +149,26 @@ fn the_former_tenants_host_learns_of_a_release_from_the_gateways_and_vetoes_thei
     reboot_on_old_disks(&mut world);
     assert_eq!(serve(&mut world, 3_000), []);
 }
+
+/// No relay has yet said that anything was released.
+#[test]
+fn a_gateway_that_has_seen_more_on_anothers_disk_vetoes_it_for_good() {
+    for (was_on_disk, is_intact) in [(10, true), (20, false)] {
+        let (mut world, _) = cloud();
+        for _ in 0..5 {
+            for node in &mut world.gateways {
+                node.gateway.on_timer(world.now, &mut node.outputs);
+                node.gateway.findings(Revision(was_on_disk), world.now);
+            }
+            world.settle();
+            world.wait(100);
+        }
+        let node = &mut world.gateways[0];
+        node.restart(world.now);
+        node.gateway.set_trust(Trust::Saved);
+        node.gateway.learn_revocations(&news(Revision(10), Revision(5)));
+        serve(&mut world, 200);
+        world.gateways[1].is_dead = true;
+        assert_eq!(!serve(&mut world, 2_000).is_empty(), is_intact);
+    }
+}

@@ -1,0 +1,11 @@
+# W10: a gateway on an old disk served a range that had a new owner, although another gateway had seen its newer disk
+
+**How it showed.** In the simulator. Two gateways lagged behind the store, and one rebooted on an old disk. It waited while the other was ahead, and went into service when that lost its power.
+
+**Cause.** The gateways' word that all have a revision on disk lets the store give addresses again. But they were witnesses to that only once a relay had brought it back to them ([R2](R2-old-gateway-disks.md)).
+
+**Fix.** A gateway tells the other gateways the last revision that it has seen on every disk. No intact disk lacks that.
+
+**Test.** `a_gateway_that_has_seen_more_on_anothers_disk_vetoes_it_for_good`.
+
+**Cost.** A gateway that another has found on an old disk now waits for a relay even if the other dies, and even if no address was released.
