@@ -7,8 +7,14 @@ pairs, the frame went straight to the neighbour. And new connections to a floati
 as only those of an open TCP connection should be.
 
 **Fix.** Hosts index the MACs of all ports and pairs, and correct only one that none has. From the outside, only an open TCP connection is pinned.
-Anything else that a route sends elsewhere is dropped, because the VM's host cannot hand a translated packet to another port.
+The first fix dropped anything else that a route sends elsewhere, so such a floating IP carried nothing.
 
-**Test.** `a_frame_for_one_ports_mac_never_goes_to_another_port`, `a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm`, and the two after them. `a_floating_ips_packets_follow_a_route_to_another_vm` is expected to fail.
+Now the VM's host translates the packet and sends it on to that other VM, the filter. When the filter passes a packet out whose source is such a VM, its host hands it back to be translated. So a connection has one
+flow and one translation, whether the VM answers through the filter or straight to its router. `pipeline/filters.rs` has the rules. Two other ways were rejected. Giving the floating IP to the filter's port would cut open
+connections and the VM's direct answers. Having the filter's host remember what to hand back would give a second translation when it forgot.
 
-**Cost.** A third index of ports on each host, about 6 bytes a port. A floating IP carries nothing new while a route for its VM leads to another port.
+**Test.** `a_frame_for_one_ports_mac_never_goes_to_another_port`, `a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm`, the three after them, and `filters::*`.
+
+**Cost.** A third index of ports on each host, about 6 bytes a port. One more hop through the tunnel each way, and two marks in its header. A host of 0.1.0 ignores them, so the way out through a filter is broken
+until the VM's host is upgraded. It also drops the TCP segments of such a flow after a rollback. The VM's own ingress rules are applied before the filter too. If the VM is not on a subnet of the router that
+has its public address, packets that a route leads to another VM are still dropped.

@@ -215,6 +215,11 @@ impl Tenant {
         })
     }
 
+    /// The port that has `address` as a fixed IP, on one of the router's own subnets.
+    pub fn connected_port(&self, router: Id, address: IpAddr) -> Option<PortEntry<'_>> {
+        self.ports.with_address(self.interface_towards(router, address)?.network, address)
+    }
+
     /// `None` if the router has no gateway to the outside, and otherwise whether it does source NAT.
     pub fn outside_of(&self, router: Id) -> Option<bool> {
         self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)

@@ -256,7 +256,7 @@ fn only_an_open_tcp_connection_from_the_outside_keeps_its_way_past_a_new_route()
         cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9");
     });
     assert!(world.works(&tcp));
-    assert_eq!(world.send(Party::Outside, &udp.request), None);
+    assert_eq!(world.send(Party::Outside, &udp.request).map(|it| it.0), Some(filter.into()));
 }
 
 #[test]
@@ -270,5 +270,5 @@ fn a_floating_ips_packets_follow_a_route_to_another_vm() {
     });
     let syn = world.packet(Party::Outside, "198.19.0.1:80", Kind::tcp("S", 0, 0));
     let receiver = world.send(Party::Outside, &syn).map(|it| it.0);
-    meshgate_testkit::expect_failure("D7", || assert_eq!(receiver, Some(filter.into())));
+    assert_eq!(receiver, Some(filter.into()));
 }

@@ -224,6 +224,11 @@ impl Header {
     /// See [`OPENED_BY_VM`](Self::OPENED_BY_VM).
     pub const OPENED_BY_OUTSIDE: u8 = 4;
 
+    /// A mark on data between hosts: it came from the outside for the source port, whose host has translated it.
+    pub const TRANSLATED: u8 = 2;
+    /// A mark on data between hosts: it is for the outside, and the destination port's host must translate it.
+    pub const HANDED_BACK: u8 = 4;
+
     /// A mark on a reply that nobody asked for: the gateway is starved of CPU, so send it fewer new
     /// connections. The payload says how long its packets wait.
     pub const STARVED: u8 = 4;

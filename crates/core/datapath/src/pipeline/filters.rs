@@ -1,0 +1,59 @@
+//! A VM's traffic with the outside, while a static route leads its address to another VM: its *filter*.
+//!
+//! Only the VM's own host translates for it. So a packet passes that host twice:
+//!
+//! ```text
+//! in    gateway > the VM's host (DNAT) > the filter > the VM
+//! out   the VM > the filter > the VM's host (SNAT) > gateway
+//! ```
+//!
+//! The VM may also answer its router directly. Its table has one flow for the connection, which is the
+//! translated one. The leg between the filter and the VM has the same tuple, and passes by that flow
+//! without changing it. The filter's host needs no state to hand a packet back.
+
+use std::net::IpAddr;
+
+use meshgate_model::Id;
+
+use super::{CtState, View, acl, conntrack::Peer, nat};
+use crate::{
+    DropReason,
+    conntrack::{Flow, Side},
+    tables::{Destination, PortEntry, RouteLookup, Start},
+};
+
+/// In place of the outside, as the peer of a flow or a datagram that goes by way of a filter. A TCP connection
+/// that was opened before the route stays clear of the filter. No port has this id.
+pub const FILTERED: Id = Id(u64::MAX);
+
+/// A flow's peer, as its packets name it.
+#[inline]
+pub fn peer_of(peer: Id) -> Id {
+    if peer == FILTERED { Peer::OUTSIDE.id } else { peer }
+}
+
+/// The VM that has `address` on one of the router's own subnets, if a route leads that to another port.
+pub fn filtered_vm<'a>(view: &View<'a>, router: Id, address: IpAddr) -> Option<PortEntry<'a>> {
+    let vm = view.tenant.connected_port(router, address)?;
+    let lookup = RouteLookup { start: Start::Outside(router), destination: address, ttl: u8::MAX };
+    let path = view.tenant.lookup_route(lookup, &mut |_| ()).ok()?;
+    matches!(path.destination, Destination::Port(port) if port.id() != vm.id()).then_some(vm)
+}
+
+/// Whether that VM is this port's.
+pub fn has_filter(view: &View, router: Id, address: IpAddr) -> bool {
+    filtered_vm(view, router, address).is_some_and(|vm| vm.id() == view.id)
+}
+
+/// The verdict on a packet between this port and another that has the tuple of `flow`, if that is a translated
+/// flow with a filter.
+#[inline]
+pub fn inner_leg(view: &View, flow: &Flow) -> Option<Result<CtState, DropReason>> {
+    let (router, address) = (nat::router_of(view, flow)?, flow.sent_by(Side::Vm).source);
+    has_filter(view, router, address).then(|| acl::check(view, flow).map(|()| CtState::Untracked))
+}
+
+/// The same for a later fragment from the VM, whose first has been handed back and has left as `public`.
+pub fn is_inner_fragment(view: &View, private: IpAddr, public: IpAddr) -> bool {
+    nat::router_with(view, public).is_some_and(|it| has_filter(view, it, private))
+}
