@@ -16,5 +16,5 @@ connections and the VM's direct answers. Having the filter's host remember what 
 **Test.** `a_frame_for_one_ports_mac_never_goes_to_another_port`, `a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm`, the three after them, and `filters::*`.
 
 **Cost.** A third index of ports on each host, about 6 bytes a port. One more hop through the tunnel each way, and two marks in its header. A host of 0.1.0 ignores them, so the way out through a filter is broken
-until the VM's host is upgraded. It also drops the TCP segments of such a flow after a rollback. The VM's own ingress rules are applied before the filter too. If the VM is not on a subnet of the router that
-has its public address, packets that a route leads to another VM are still dropped.
+until the VM's host is upgraded. It also drops the TCP segments of such a flow after a rollback. The VM's own ingress rules are applied before the filter too. A floating IP's VM is always on a subnet of its router. For source NAT of an address that
+is not, a reply that a route leads to another VM than its sender is dropped.
