@@ -46,6 +46,22 @@ fn it_waits_for_any_host_that_would_be_misled() {
 }
 
 #[test]
+fn it_waits_for_hosts_that_would_send_its_address_to_another_ports_pair() {
+    for (cidr, waits) in [(address(99), true), (address(98), false)] {
+        for length in [32, 31] {
+            let cidr = ipnet::IpNet::new(cidr, length).unwrap();
+            let address_pairs = [AddressPair { cidr, mac: Mac::default() }][..].into();
+            let mut rig = large_tenant();
+            rig.write(TENANT, 7, Some(Object::Port(Port { address_pairs, ..port(7, 7) })));
+            rig.pass(5_000);
+            rig.agents.get_mut(&3).unwrap().mute = true;
+            rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
+            assert_eq!(ready(&rig) < rig.revision, waits || length == 31, "{cidr}");
+        }
+    }
+}
+
+#[test]
 fn a_prepared_move_waits_only_for_its_two_hosts() {
     let prepared = put(7, Port { prepared: port(7, 9).binding, ..port(7, 7) });
     assert!(waits_for(9, std::slice::from_ref(&prepared)));
