@@ -9,6 +9,9 @@ VM's TCP then discarded them.
 is young, and later to within 16 MiB. By arithmetic one in 40 million now passes a young flow, and one in 230 an older one. That
 applies only to a flow that has changed since the host last started or took in flows, because older numbers may be out of date.
 
+[N25](N25-late-segment-that-fits.md) has since narrowed that. The fragments in this item were mended with [D8](D8-fragment-numbers.md), as
+`no_identification_passes_to_another_vm_when_forwards_come_and_go` shows.
+
 None at all is not possible while ports are used again: a late segment whose two numbers both fit is, byte for byte, one of the
 new connection.
 

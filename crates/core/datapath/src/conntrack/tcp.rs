@@ -2,7 +2,8 @@
 //!
 //! The VM's segments are trusted, since the VM can harm only its own connections. The peer's segments may be
 //! forged by someone who knows the addresses and ports, so one counts only if its sequence
-//! number or its acknowledgement is exactly right, or once the VM has acknowledged it.
+//! number or its acknowledgement is exactly right, or once the VM has acknowledged it. A reset counts too
+//! if both are nearly right.
 //!
 //! A segment that does not count is still delivered, and the VM's TCP judges it. So there is no
 //! window to get wrong, and numbers that are out of date after a move cost no packet. The VM's next
@@ -22,11 +23,15 @@ const MAX_EARLY_DATA: u32 = 1 << 20;
 /// The window of a SYN-ACK is never scaled.
 const MAX_FIRST_WINDOW: u32 = u16::MAX as u32;
 
-/// A segment this near the next one that is due belongs to the connection.
+/// A segment this near the next one that is due may belong to the connection.
 const MAX_DISTANCE: u32 = 1 << 20;
 
-/// So does one that lags this little behind what the VM has sent, once that is over 128 KiB.
+/// So may one that lags this little behind what the VM has sent, once that is over 128 KiB.
 const MAX_LAG: u32 = 1 << 24;
+
+/// How far off both numbers of a reset may be. A guess hits that once in 2^31 tries, as it does an exact number.
+const RESET_AHEAD: u32 = 1 << 17;
+const RESET_LAG: u32 = 1 << 16;
 
 const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
 
@@ -155,6 +160,16 @@ impl ProtoState {
         tcp.sequence == self.expected
             || self.acknowledges_all(tcp)
             || self.has(PEER_FIN) && tcp.sequence == self.expected.wrapping_sub(1)
+            || self.has_crossed_data(tcp)
+    }
+
+    /// Whether both numbers are where data in flight both ways would put them.
+    fn has_crossed_data(self, tcp: Tcp) -> bool {
+        tcp.flags.has(TcpFlags::ACK)
+            && self.has(VM_ANSWERED | PEER_ANSWERED)
+            && !self.has(PENDING_FIN)
+            && tcp.sequence.wrapping_sub(self.expected) < RESET_AHEAD
+            && self.awaited.wrapping_sub(tcp.acknowledgement) < RESET_LAG
     }
 
     /// Whether the peer's segment shows that it has both sent a SYN and received the VM's.
@@ -174,11 +189,18 @@ impl ProtoState {
         tcp.flags.has(TcpFlags::ACK) && self.awaited.wrapping_sub(tcp.acknowledgement) <= slack
     }
 
-    /// Whether the peer's segment acknowledges what the VM has last sent, or is near the next that is due.
+    /// Whether the peer's segment acknowledges exactly what the VM has sent, or has one number that is near
+    /// and one that could be in flight.
     pub(super) fn fits(self, tcp: Tcp) -> bool {
-        let distance = tcp.sequence.wrapping_sub(self.expected).cast_signed().unsigned_abs();
-        let lag = if self.has(MATURE) { MAX_LAG } else { 0 };
-        self.awaited.wrapping_sub(tcp.acknowledgement) <= lag || distance <= MAX_DISTANCE
+        let apart = |a: u32, b: u32| a.wrapping_sub(b).cast_signed().unsigned_abs();
+        let (distance, lag) =
+            (apart(tcp.sequence, self.expected), self.awaited.wrapping_sub(tcp.acknowledgement));
+        let may_acknowledge = !tcp.flags.has(TcpFlags::ACK)
+            || self.has(PENDING_FIN)
+            || apart(self.awaited, tcp.acknowledgement) <= MAX_IN_FLIGHT;
+        lag == 0
+            || distance <= MAX_DISTANCE && may_acknowledge
+            || self.has(MATURE) && lag <= MAX_LAG && distance <= MAX_IN_FLIGHT
     }
 
     /// Looks for a sign that the VM has ended the handshake, in a segment that has led here from `before`. A bare
@@ -192,6 +214,11 @@ impl ProtoState {
             self.bits &= !EARLY_DATA;
             self.bits |= if has_taken_data || end_of(tcp) != tcp.sequence { MATURE } else { 0 };
         }
+    }
+
+    /// Whether a reset has ended it after its handshake. The server then keeps no TIME_WAIT.
+    pub fn was_aborted(self) -> bool {
+        self.has(RESET | PEER_ANSWERED)
     }
 
     /// Whether the VM has sent its FIN.
@@ -284,6 +311,8 @@ mod tests {
         ("a reset", OUT, "<R 500 0", Closed),
         ("a reset after unacknowledged data", OUT, "<A 500 100 9, <R 509 0", Closed),
         ("a reset that overtakes data", OUT, ">A 100 500 9, >A 100 500 4, <RA 600 109", Closed),
+        ("the same, with data both ways", OUT, ">A 100 500 9000, <RA 70000 1500", Closed),
+        ("resets that are only near in one number", OUT, "<RA 900000 99, <RA 600 101, <R 600 99", Established),
         ("guessed resets", OUT, "<R 501 100, <RA 499 99, <A 600 9 9, <R 609 0", Established),
         ("a reset for a guessed FIN", OUT, "<FA 700 9, <RA 9 701, >A 100 500, <RA 9 701", Established),
         ("a reset after data that the VM dropped", OUT, "<A 500 100 9, >A 100 500, <R 500 0", Closed),
@@ -313,6 +342,7 @@ mod tests {
             flags: TcpFlags(flags.sum()),
             sequence: number(1),
             acknowledgement: number(2),
+            opening_clock: 0,
             header_len: 20,
             payload_len: number(3) as u16,
         };

@@ -9,6 +9,7 @@
 use std::{hash::BuildHasher, net::SocketAddrV4};
 
 use foldhash::quality::FixedState;
+use hashbrown::HashMap;
 use meshgate_wire::packet::{FlowKey, protocol};
 
 use crate::{
@@ -32,9 +33,10 @@ const CURSORS: usize = 16;
 /// taken in this time as in use gives each a whole TIME_WAIT of rest.
 const RATE_WINDOW: Millis = Millis(30_000);
 
-/// How many connections' first sequence numbers a VM remembers, once it has opened that many to
-/// one server in 30 s.
-const OPENINGS: usize = 4_096;
+/// A VM remembers the openings on at least so many ports, and at most twice that. It is fewer unless it has opened
+/// [`BUSY`] connections to one server in 30 s.
+const OPENINGS: usize = 1_792;
+const FEW_OPENINGS: usize = 28;
 const BUSY: u32 = 16;
 
 #[derive(Debug)]
@@ -43,9 +45,25 @@ pub struct PortOrder {
     /// How many random choices have been made.
     draws: u64,
     cursors: [Cursor; CURSORS],
-    /// Empty until the VM has been [`BUSY`]. By a hash of the server and the public port: more of that
-    /// hash, and the [opening](crate::conntrack::Flow::opening) of the last connection between them.
-    openings: Vec<(u16, u16)>,
+    /// By a hash of the server and the public port: the latest, and those before.
+    openings: [HashMap<u32, Opening, FixedState>; 2],
+}
+
+/// What has happened to a TCP connection on a source NAT port.
+#[derive(Clone, Copy, Debug)]
+pub enum Step {
+    /// The VM has sent a SYN with this [clock](meshgate_wire::packet::Tcp::opening_clock).
+    Tried(u16),
+    Accepted,
+    /// A reset has ended it, so the server keeps no TIME_WAIT.
+    Aborted,
+}
+
+/// The clocks of the last SYN between a public port and a server, and of the last that it accepted.
+#[derive(Clone, Copy, Debug, Default)]
+struct Opening {
+    tried: Option<u16>,
+    accepted: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,7 +91,8 @@ impl PortOrder {
     pub fn new(seed: u64) -> Self {
         let hasher = FixedState::with_seed(seed);
         let cursor = |index| Cursor { next: hasher.hash_one(index) as u32, ..Cursor::default() };
-        Self { cursors: std::array::from_fn(cursor), hasher, draws: 0, openings: Vec::new() }
+        let openings = Default::default();
+        Self { cursors: std::array::from_fn(cursor), hasher, draws: 0, openings }
     }
 
     /// The positions to try for a new connection, out of `total`.
@@ -96,35 +115,33 @@ impl PortOrder {
         self.cursors[index] = cursor;
     }
 
-    /// Remembers where a TCP connection's sequence numbers begin, once the VM has been busy.
-    pub fn note_opening(
-        &mut self,
-        (tuple, public): (FlowKey, SocketAddrV4),
-        opening: u16,
-        now: Time,
-    ) {
-        if self.recently_taken(tuple, now) >= BUSY
-            || !self.openings.is_empty() && tuple.protocol == protocol::TCP
-        {
-            let (index, tag) = self.place_of(tuple, public);
-            self.openings.resize(OPENINGS, (0, 0));
-            self.openings[index] = (tag, opening);
+    pub fn note_step(&mut self, (tuple, public): (FlowKey, SocketAddrV4), step: Step, now: Time) {
+        let key = self.key_of(tuple, public);
+        let is_busy = self.recently_taken(tuple, now) >= BUSY;
+        let [latest, earlier] = &mut self.openings;
+        let most = if is_busy || latest.len() > FEW_OPENINGS { OPENINGS } else { FEW_OPENINGS };
+        if latest.len() >= most && !latest.contains_key(&key) {
+            *earlier = std::mem::take(latest);
+        }
+        let opening = latest.entry(key).or_insert_with(|| earlier.remove(&key).unwrap_or_default());
+        match step {
+            Step::Tried(clock) => opening.tried = Some(clock),
+            Step::Accepted => opening.accepted = opening.tried,
+            Step::Aborted => *opening = Opening::default(),
         }
     }
 
     /// Whether a server may refuse this SYN on that port, for having its last connection in TIME_WAIT. It
-    /// takes one whose sequence number is higher (RFC 1122, 4.2.2.13).
-    pub fn is_behind(&self, (tuple, public): (FlowKey, SocketAddrV4), opening: u16) -> bool {
-        !self.openings.is_empty() && tuple.protocol == protocol::TCP && {
-            let (index, tag) = self.place_of(tuple, public);
-            let (own_tag, last) = self.openings[index];
-            own_tag == tag && opening.wrapping_sub(last).cast_signed() < 0
-        }
+    /// takes one whose clock is higher (RFC 6191). A SYN that went unanswered may have been accepted.
+    pub fn is_behind(&self, (tuple, public): (FlowKey, SocketAddrV4), clock: u16) -> bool {
+        let key = self.key_of(tuple, public);
+        let opening = self.openings.iter().find_map(|it| it.get(&key));
+        let last = opening.and_then(|it| it.accepted.or(it.tried));
+        last.is_some_and(|last| clock.wrapping_sub(last).cast_signed() <= 0)
     }
 
-    fn place_of(&self, tuple: FlowKey, public: SocketAddrV4) -> (usize, u16) {
-        let hash = self.hasher.hash_one((tuple.destination, tuple.destination_port, public));
-        (hash as usize % OPENINGS, (hash >> 48) as u16)
+    fn key_of(&self, tuple: FlowKey, public: SocketAddrV4) -> u32 {
+        self.hasher.hash_one((tuple.destination, tuple.destination_port, public)) as u32
     }
 
     /// About how many TCP ports were taken towards this destination in the last 30 s.

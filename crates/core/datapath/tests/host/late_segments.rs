@@ -55,3 +55,34 @@ fn a_late_segment_whose_numbers_fit_does_not_reach_the_ports_next_vm() {
     let arrival = world.send(Party::Outside, &old.response);
     meshgate_testkit::expect_failure("N25", || assert_eq!(arrival, None));
 }
+
+#[test]
+fn a_reset_counts_although_the_vm_has_not_spoken_since_its_move() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let Connection { request, response, .. } = world.connect(vm, SERVER, TCP).unwrap();
+    world.send(vm, &segment(&request, 300_000, 500)).unwrap();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(3_000);
+    world.send(vm, &segment(&request, 2 << 20, 5 << 20)).unwrap();
+    world.wait(3_000);
+    world.cloud.runs_on.insert(vm, 1);
+    world.send_rarp(vm);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    let reset = Packet::new(response.from, response.to, Kind::tcp("RA", 5 << 20, (2 << 20) + 10));
+    world.send(Party::Outside, &reset).unwrap();
+    world.wait(5_000);
+    assert_eq!(world.send(Party::Outside, &segment(&response, 5 << 20, (2 << 20) + 10)), None);
+}
+
+#[test]
+fn a_reset_needs_no_acknowledgement_number() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let Connection { request, response, .. } = world.connect(vm, SERVER, TCP).unwrap();
+    world.send(vm, &segment(&request, 1 << 30, 500)).unwrap();
+    let reset = Packet::new(response.from, response.to, Kind::tcp("R", 500, 0));
+    world.send(Party::Outside, &reset).unwrap();
+    world.wait(5_000);
+    assert_eq!(world.send(Party::Outside, &segment(&response, 500, (1 << 30) + 10)), None);
+}

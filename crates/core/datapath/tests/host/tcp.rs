@@ -295,7 +295,10 @@ fn a_late_segment_does_not_pass_for_acknowledging_about_the_right_number() {
     let upload = Packet { kind: Kind::tcp("A", 300_000, 500), ..connection.request.clone() };
     world.send(vm, &upload).unwrap();
     assert_eq!(world.send(Party::Outside, &segment(1 << 30, 1 << 29)), None);
-    assert!(world.send(Party::Outside, &segment(1 << 30, 200_000)).is_some());
+    // One number that fits is not enough, unless it is exact.
+    assert_eq!(world.send(Party::Outside, &segment(1 << 30, 200_000)), None);
+    assert_eq!(world.send(Party::Outside, &segment(90_000, 1 << 29)), None);
+    assert!(world.send(Party::Outside, &segment(1 << 25, 200_000)).is_some());
     // The numbers that come with a move may be old.
     world.edit(|cloud| cloud.bind(vm, 1));
     assert!(world.send(Party::Outside, &segment(1 << 30, 1 << 29)).is_some());
@@ -336,7 +339,7 @@ fn a_connection_opens_although_the_server_ignores_resets_on_most_ports() {
         }
         !is_busy
     });
-    meshgate_testkit::expect_failure("register-14", || assert!(opens));
+    assert!(opens);
 }
 
 #[test]
@@ -353,6 +356,33 @@ fn without_the_store_a_syn_takes_a_port_whose_last_connection_had_lower_numbers(
         world.wait(100);
         let is_behind = |earlier: u32| first.wrapping_sub(earlier).cast_signed() < 0;
         behind += u32::from(last.insert(seen.from, first).is_some_and(is_behind) && number > 200);
+    }
+    assert!(behind < 10, "{behind} of 200");
+}
+
+/// The server then goes by those alone (RFC 6191).
+#[test]
+fn with_timestamps_it_takes_one_whose_last_connection_had_a_lower_timestamp() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    let (mut last, mut behind) = (std::collections::BTreeMap::new(), 0);
+    for number in 0..400_u32 {
+        let stamp = number.wrapping_mul(number).wrapping_mul(0x9e37_79b9) & !0xffff;
+        let options = [&[1, 1, 8, 10][..], &stamp.to_be_bytes(), &[0; 4]].concat();
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        // The data becomes the header's options, and the urgent pointer makes up for that in the checksum.
+        let mut bytes = syn.clone().with_data(options).bytes();
+        (bytes[32], bytes[38], bytes[39]) = (0x80, 0xcf, 0xff);
+        world.inject(vm, &bytes);
+        let (server, seen) = world.arrival().unwrap();
+        world.send(server, &seen.reply(Kind::tcp("SA", 499, 100))).unwrap();
+        world.send(vm, &bare(&syn, "AF", 100, 500)).unwrap();
+        world.send(server, &seen.reply(Kind::tcp("AF", 500, 101))).unwrap();
+        world.send(vm, &bare(&syn, "A", 101, 501)).unwrap();
+        world.wait(100);
+        let is_behind = |earlier: u32| stamp.wrapping_sub(earlier).cast_signed() < 0;
+        behind += u32::from(last.insert(seen.from, stamp).is_some_and(is_behind) && number > 200);
     }
     assert!(behind < 10, "{behind} of 200");
 }

@@ -118,6 +118,9 @@ pub struct Tcp {
     pub sequence: u32,
     /// The acknowledgement number.
     pub acknowledgement: u32,
+    /// In a connection's first segment, the high half of what a server compares with a connection that it has
+    /// in TIME_WAIT (RFC 6191): the timestamp if there is one, and else the sequence number.
+    pub opening_clock: u16,
     /// The bytes of the TCP header, options included.
     pub header_len: u8,
     /// The bytes of data in this packet.
@@ -179,13 +182,28 @@ fn parse_tcp(body: &[u8]) -> Result<Transport, BadPacket> {
         return Err(BadPacket::Field);
     }
     let payload_len = body.len().checked_sub(header_len.into()).ok_or(BadPacket::Truncated)?;
+    let flags = TcpFlags(header[13]);
+    let clock = || timestamp(&body[TCP_BYTES..header_len.into()]).unwrap_or(be32(header, 4));
     Ok(Transport::Tcp(Tcp {
-        flags: TcpFlags(header[13]),
+        flags,
+        opening_clock: if flags.is_opening() { (clock() >> 16) as u16 } else { 0 },
         sequence: be32(header, 4),
         acknowledgement: be32(header, 8),
         header_len,
         payload_len: payload_len as u16,
     }))
+}
+
+/// The sender's own, among TCP's options (RFC 7323).
+fn timestamp(mut options: &[u8]) -> Option<u32> {
+    loop {
+        options = match *options {
+            [1, ..] => &options[1..],
+            [8, 10, a, b, c, d, ..] => return Some(u32::from_be_bytes([a, b, c, d])),
+            [2..=255, length @ 2..=255, ..] => options.get(length.into()..)?,
+            _ => return None,
+        };
+    }
 }
 
 fn parse_icmp(body: &[u8], whole: bool) -> Result<Transport, BadPacket> {
