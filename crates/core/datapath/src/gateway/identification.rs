@@ -87,7 +87,7 @@ pub(super) struct Share {
 }
 
 impl Share {
-    /// `claim` is the owner's first on its address. `None` if it has the address to itself.
+    /// `claim` is the owner's largest on its address. `None` if it has the address to itself.
     pub fn of(claim: Claim, owner: ObjectRef, sharers: &Sharers) -> Option<Self> {
         match claim.kind {
             ClaimKind::Floating => None,
