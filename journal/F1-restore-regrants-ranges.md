@@ -24,7 +24,7 @@ restarted too and that VM's ports were the highest free ones.
 A second look found four gaps: [N20](N20-rest-ends-early.md), [N21](N21-forwards-do-not-rest.md),
 [N27](N27-behind-until-the-restore.md), and ports on a router behind static
 routes, which were not given back (`after_a_restore_a_vm_gets_back_its_ports_on_a_router_behind_static_routes`).
-[N24](N24-unseen-vm.md) and [N26](N26-backup-has-the-ports.md) are open.
+[N24](N24-unseen-vm.md) and [N26](N26-backup-has-the-ports.md) were mended later, and change some of what is said here.
 
 Granting nothing for 4 minutes would be simpler. But no VM that boots would have NAT, and it does nothing for a range that the
 backup itself gives to the wrong VM.

@@ -1,12 +1,19 @@
-# N24: a reply can reach a new VM after a restore, if nobody saw the last (open)
+# N24: a reply could reach a new VM after a restore, if nobody saw the last
 
 **How it showed.** By reading, and then in the test. A VM came and went while a gateway was behind, and the API servers restarted.
 
-**Cause.** Neither knows that those ports were in use, so a new VM may get them at once.
+**Cause.** Neither knew that those ports had been in use, so a new VM could get them at once.
 
-**Fix.** None. Resting all that such a gateway has not seen left 13 of 140 new connections without NAT: see
-[F1](F1-restore-regrants-ranges.md). Still to try: gateways could pass each other their notes.
+**Fix.** A server answers only what some gateway has carried, and that gateway had the VM in its config. So gateways ask each other about every
+claim that is new to them (`gateway/port_inquiry.rs`). One that saw another VM there has a veto. A gateway in doubt waits until one that missed nothing
+says that the ports were free, or until all say that they carried nothing there. One that has lately restarted cannot say that. New grants are no longer an exception.
 
-**Test.** Expected to fail: `ports_rest_although_neither_the_gateway_nor_the_api_server_saw_their_last_vm`.
+Resting all that a gateway had not seen, without asking, had left 13 of 140 new connections without NAT in `storm_of_restores`: see
+[F1](F1-restore-regrants-ranges.md). Now all 140 open.
 
-**Cost.** None.
+**Test.** `ports_rest_although_neither_the_gateway_nor_the_api_server_saw_their_last_vm`, `a_gateway_rests_the_ports_of_a_vm_that_only_another_saw` and
+`a_gateway_in_doubt_carries_ports_once_the_others_show_that_nobody_used_them` failed before.
+
+**Cost.** If one gateway restarted in the 4 minutes before a restore, and every other did too or fell behind, ranges that are granted in the 4 minutes after it
+carry nothing until those are over. That includes a lone gateway's restart. Otherwise a gateway in doubt needs one round trip. Two messages between gateways,
+which 0.1.0 drops, and two fields in `restore.note`.

@@ -1,11 +1,19 @@
-# N26: a restore ends connections whose ports the backup gives to another VM (open)
+# N26: a restore ended connections whose ports the backup gives to another VM
 
-**How it showed.** What [F1](F1-restore-regrants-ranges.md) leaves. The packets are dropped.
+**How it showed.** What [F1](F1-restore-regrants-ranges.md) left. The packets were dropped. So were those on a further address that the backup lacks.
 
-**Cause.** The store gives back only what is free. A host that was cut off can claim ports wrongly, so its word takes none from a VM.
+**Cause.** The store gave back only what was free. A host that was cut off can claim ports wrongly, so its word takes none from a VM.
 
-**Fix.** None was tried. The gateways' notes show whose claim is right, but the store never sees them.
+**Fix.** A gateway's word does, since nothing changes hands until every gateway has confirmed its release. It sends the request that a host would
+(`gateway/erased_ranges.rs`), for the first half of the ports' rest. The other VM cannot have used them, because gateways rest them. It gets new ranges at once, and so no longer
+waits 4 minutes. An address comes back if nobody holds it in the backup.
 
-**Test.** Expected to fail: `a_vm_keeps_the_ports_that_it_uses_although_the_backup_gives_them_to_another`.
+Connections still end where promise 2 or the backup's config demands it: the backup has the address as another tenant's, or as a floating IP.
+They also end if no gateway can show whose the ports were, or all restart before they have said so.
 
-**Cost.** None.
+**Test.** `a_vm_keeps_the_ports_that_it_uses_although_the_backup_gives_them_to_another`,
+`a_vm_keeps_its_ports_on_an_address_that_the_backup_lacks_unless_another_tenant_has_it`, and with Linux guests the scenario `restore_gives_ports_to_another`, failed before.
+`it_tells_the_store_whose_ports_a_restore_has_put_out_of_a_hosts_reach` and `a_gateways_word_takes_no_ports_once_they_have_rested` guard it.
+
+**Cost.** Up to 160 requests a second from each gateway, for 2 minutes at most. A stolen gateway can move ports within a tenant for 4 minutes after a restore.
+The address does not wait for the hold-down, and is not held against the quota.

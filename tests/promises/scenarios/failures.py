@@ -97,6 +97,29 @@ def restore(lab):
         time.sleep(1)
 
 
+@scenario(25, api_flags="--hold-down-ms 4000")
+def restore_gives_ports_to_another(lab):
+    """Since the backup one guest has lost its NAT ports, and a second has been granted them."""
+    tenant = lab.tenant("a")
+    loser, user = tenant.boot(lab.hosts[0]), tenant.boot(lab.hosts[1])
+    lab.cloud.on_store(f"backup {SCRATCH}/backup")
+    for guest in (loser, user):
+        guest.power_off()
+        tenant.write("PUT", f"ports/{guest.port}", {"port": {"device_id": "another"}})
+        guest.unbind(guest.machine)
+        tenant.write("PUT", f"ports/{guest.port}", {"port": {"device_id": ""}})
+    time.sleep(8)
+    user.bind(user.machine)
+    user.power_on(user.machine)
+    user.wait_until_active()
+    probes = lab.established(lab.call_out(user), lab.call_out(user, "tcp"))
+    lab.restore(SCRATCH / "backup", epoch=1000)
+    lab.cloud.meshgate("wait")
+    lab.expect("a guest keeps the ports that a backup gives to another", probes, 3)
+    loser.power_on(loser.machine)
+    lab.expect("that other gets new ports", [lab.call_out(loser, "tcp")], 5)
+
+
 @scenario(20, api_flags="--hold-down-ms 1000")
 def restore_returns_address(lab):
     """An address has changed tenants since the backup, and servers still answer the later one."""

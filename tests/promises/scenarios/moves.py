@@ -272,6 +272,19 @@ def bound_again_while_running(lab):
     time.sleep(3)
 
 
+@scenario(20)
+def unbound_while_running(lab):
+    """The port has no binding at all for a while. The guest never left."""
+    host = lab.hosts[0]
+    guest = lab.tenant("a").boot(host)
+    probes = lab.established(lab.call_out(guest), lab.call_out(guest, "tcp"))
+    guest.unbind(host)
+    time.sleep(1)
+    guest.bind(host)
+    probes += [lab.call_out(guest), lab.call_out(guest, "tcp")]
+    lab.expect("a guest that is bound again keeps its connections and opens new ones", probes, 3)
+
+
 def _run_folder_lost(lab, disk):
     """The machine and its guest run on. The gateways reboot, so nobody knows the guest's flows."""
     tenant, host = lab.tenant("a"), lab.hosts[0]

@@ -115,6 +115,12 @@ pub trait Claims {
         limits: ClaimLimits,
     ) -> Result<Ipv4Addr, ClaimError>;
 
+    /// Takes an address that a gateway has seen this tenant use until a restore, unless somebody holds it.
+    /// It needs no rest. Returns whether it did.
+    fn claim_back(&mut self, _address: Ipv4Addr, _owner: ObjectRef) -> bool {
+        false
+    }
+
     /// Gives up an address that this tenant holds.
     fn release(&mut self, address: Ipv4Addr);
 

@@ -5,28 +5,36 @@
 //! backup, or takes it for free, while servers still answer the VM that had it since. So for one range's
 //! rest a gateway carries neither unless its config from just before shows that no other VM was using it.
 //! That rest is counted from when every gateway has had the restore: one that lacks it still serves the later VM.
+//!
+//! Of ports that it has not seen in use, it [asks the other gateways](super::port_inquiry).
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
-use meshgate_model::{Epoch, ObjectRef, RANGE_REST, TenantId};
+use meshgate_model::{Epoch, HostId, ObjectRef, RANGE_REST, TenantId};
 use meshgate_schema::Schema;
 use meshgate_wire::packet::protocol;
 
-use super::claims::{Claim, ClaimKind};
+use super::{
+    claims::{Claim, ClaimKind},
+    port_inquiry::{Finding, PortInquiry},
+};
 use crate::time::{Millis, Time};
 
 /// A run of ports, and the VM that had it last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
 #[schema(closed)]
-struct PortUse {
+pub(super) struct PortUse {
     #[schema(1)]
-    address: IpAddr,
+    pub address: IpAddr,
     #[schema(2)]
     first: u16,
     #[schema(3)]
     last: u16,
     #[schema(4)]
-    user: ObjectRef,
+    pub user: ObjectRef,
 }
 
 /// Who had which ports just before the last restore. It is empty once they have rested.
@@ -39,16 +47,21 @@ pub(super) struct PortsNote {
     /// In order: the tenants that may have used more than that, unseen by this gateway.
     #[schema(2)]
     doubted: Vec<TenantId>,
-    /// The restore's. The API servers keep later grants off such ports themselves.
+    /// The restore's.
     #[schema(3)]
-    epoch: Epoch,
+    pub epoch: Epoch,
+    /// In order: the tenants for which an earlier process of this gateway may have carried such a use.
+    #[schema(1001, must_understand)]
+    forgotten: Vec<TenantId>,
+    /// Those that were enrolled just before the restore.
+    #[schema(1002, must_understand)]
+    pub gateways: Vec<HostId>,
 }
 
 impl PortsNote {
-    pub fn permits(&self, claim: Claim, owner: ObjectRef) -> bool {
-        if !takes_replies(claim) {
-            return true;
-        }
+    /// What it shows of ports that a VM has now.
+    pub fn finding(&self, claim: PortUse) -> Finding {
+        let owner = claim.user;
         let start =
             self.uses.partition_point(|it| (it.address, it.last) < (claim.address, claim.first));
         let overlaps = |it: &&PortUse| it.address == claim.address && it.first <= claim.last;
@@ -56,15 +69,19 @@ impl PortsNote {
         for earlier in self.uses[start..].iter().take_while(overlaps) {
             // Another tenant's use is a matter of the whole address.
             if earlier.user != owner && earlier.user.tenant == owner.tenant {
-                return false;
+                return Finding::Taken;
             }
             let shared =
                 earlier.last.min(claim.last).saturating_sub(earlier.first.max(claim.first));
             unknown = unknown.saturating_sub(u32::from(shared) + 1);
         }
-        unknown == 0
-            || claim.epoch >= self.epoch
-            || self.doubted.binary_search(&owner.tenant).is_err()
+        let lists = |tenants: &[TenantId]| tenants.binary_search(&owner.tenant).is_ok();
+        match () {
+            () if unknown == 0 => Finding::Own,
+            () if !lists(&self.doubted) => Finding::Free,
+            () if !lists(&self.forgotten) => Finding::Unseen,
+            () => Finding::Unsure,
+        }
     }
 
     /// `tenants` are in order. Returns those that were doubted before.
@@ -103,6 +120,10 @@ pub(super) struct PortRest {
     releases: LastUses,
     /// When this process first heard of each tenant.
     first_seen: BTreeMap<TenantId, Time>,
+    /// Of those, the ones that it heard of before its config was first current. An earlier process may have served them.
+    inherited: BTreeMap<TenantId, Time>,
+    has_been_current: bool,
+    pub inquiry: PortInquiry,
     /// While a rest lasts, its earliest end.
     ends: Option<Time>,
     /// When the ports have rested at every gateway.
@@ -117,13 +138,30 @@ impl PortRest {
             time,
             releases: LastUses::default(),
             first_seen: BTreeMap::new(),
+            inherited: BTreeMap::new(),
+            has_been_current: false,
+            inquiry: PortInquiry::default(),
             ends: None,
             rested_at: Time::NEVER,
         }
     }
 
-    pub fn see_tenant(&mut self, tenant: TenantId, now: Time) {
-        self.first_seen.entry(tenant).or_insert(now);
+    pub fn see_tenant(&mut self, tenant: TenantId, is_stale: bool, now: Time) {
+        self.has_been_current |= !is_stale;
+        self.first_seen.entry(tenant).or_insert_with(|| {
+            self.inherited.extend((!self.has_been_current).then_some((tenant, now)));
+            now
+        });
+    }
+
+    /// Whether a VM may use these ports, for all that is known of other VMs.
+    pub fn permits(&self, note: &PortsNote, claim: Claim, owner: ObjectRef) -> bool {
+        use_of((claim, owner)).is_none_or(|it| self.inquiry.permits(it, note.finding(it)))
+    }
+
+    /// Half of a rest. No gateway has ended its own by that long after this one's restore.
+    pub fn half_time(&self) -> Millis {
+        self.time / 2
     }
 
     /// In order, all that it has heard of.
@@ -143,26 +181,32 @@ impl PortRest {
         &mut self,
         claims: impl Iterator<Item = (Claim, ObjectRef)>,
         (epoch, earlier, caught_up_at): (Epoch, &PortsNote, Option<Time>),
+        gateways: Vec<HostId>,
         now: Time,
     ) -> PortsNote {
         self.releases.0.retain(|_, (_, at)| now < *at + self.time);
         let mut all = self.releases.clone();
         // A VM has not used what an earlier restore still keeps from it.
-        let used = claims.filter(|&(claim, owner)| earlier.permits(claim, owner));
+        let used = claims.filter(|&(claim, owner)| self.permits(earlier, claim, owner));
         let mut used = Vec::from_iter(used.filter_map(use_of));
         used.sort_unstable_by_key(|it| (it.address, it.first, it.user));
         earlier.uses.iter().chain(&used).for_each(|&it| all.note(it, now));
 
         let gap = caught_up_at.filter(|&at| now < at + self.time);
         let unseen = self.first_seen.iter().filter(|&(_, &since)| Some(since) <= gap);
-        let mut doubted = Vec::from_iter(unseen.map(|(&id, _)| id).chain(earlier.doubted.clone()));
-        doubted.sort_unstable();
-        doubted.dedup();
-        PortsNote { uses: all.0.into_values().map(|(it, _)| it).collect(), doubted, epoch }
+        let recent = self.inherited.iter().filter(|&(_, &since)| now < since + self.time);
+        PortsNote {
+            uses: all.0.into_values().map(|(it, _)| it).collect(),
+            doubted: union(unseen.map(|(&id, _)| id), &earlier.doubted),
+            epoch,
+            forgotten: union(recent.map(|(&id, _)| id), &earlier.forgotten),
+            gateways: union(gateways, &earlier.gateways),
+        }
     }
 
     pub fn begin(&mut self, now: Time) {
         (self.ends, self.rested_at) = (Some(now + self.time), Time::NEVER);
+        self.inquiry = PortInquiry::default();
     }
 
     pub fn all_have_restored(&mut self, now: Time) {
@@ -171,12 +215,20 @@ impl PortRest {
 
     /// Empties the note once the rest is over. Returns whether that has changed it.
     pub fn expire(&mut self, note: &mut PortsNote, now: Time) -> bool {
-        self.ends.take_if(|ends| (*ends).max(self.rested_at) <= now).is_some()
-            && std::mem::take(note) != PortsNote::default()
+        if self.ends.take_if(|ends| (*ends).max(self.rested_at) <= now).is_none() {
+            return false;
+        }
+        self.inquiry = PortInquiry::default();
+        std::mem::take(note) != PortsNote::default()
     }
 }
 
-fn use_of((claim, user): (Claim, ObjectRef)) -> Option<PortUse> {
+/// In order.
+pub(super) fn union<T: Copy + Ord>(some: impl IntoIterator<Item = T>, others: &[T]) -> Vec<T> {
+    BTreeSet::from_iter(some.into_iter().chain(others.iter().copied())).into_iter().collect()
+}
+
+pub(super) fn use_of((claim, user): (Claim, ObjectRef)) -> Option<PortUse> {
     let Claim { address, first, last, .. } = claim;
     (takes_replies(claim) && first <= last).then_some(PortUse { address, first, last, user })
 }

@@ -142,3 +142,22 @@ fn nor_is_one_that_an_earlier_restore_took_for_good() {
     world.wait(1_000);
     assert!(world.is_dead(&connection));
 }
+
+#[test]
+fn a_guest_that_is_unbound_and_bound_again_keeps_its_connections_and_opens_new_ones() {
+    for (pause, host) in [(0, 0), (20_000, 0), (20_000, 1)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let all = [TCP, UDP].map(|it| world.connect(vm, SERVER, it).unwrap());
+        world.edit(|cloud| {
+            let last = cloud.port(vm).binding.take();
+            cloud.detail(vm).previous.extend(last);
+        });
+        assert!(all.iter().all(|it| world.is_dead(it)));
+        world.wait(pause);
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.wait(1_000);
+        assert!(all.iter().all(|it| world.works(it)), "{pause} ms, host {host}");
+        assert!([TCP, UDP].into_iter().all(|it| world.connect(vm, SERVER, it).is_some()));
+    }
+}

@@ -1,11 +1,14 @@
 //! The public addresses that a router's ranges lie on: its gateway's, and more as it needs them.
 
-use std::{collections::BTreeSet, net::IpAddr};
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, Ipv4Addr},
+};
 
-use meshgate_model::{Id, NatRange, PortRun, RangeState};
+use meshgate_model::{Id, NatRange, ObjectRef, PortRun, RangeState};
 
 use crate::{
-    ClaimLimits, Edit, Tenant,
+    ClaimLimits, Claims, Edit, PublicSubnet, Tenant,
     resources::public,
     state::{Blocks, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router},
 };
@@ -36,22 +39,26 @@ pub(super) fn router_with(tenant: &Tenant, address: IpAddr) -> Option<Id> {
     tenant.nat_space.router_of(address).or_else(own)
 }
 
+pub(super) fn overlaps(range: &NatRange, ports: PortRun) -> bool {
+    range.address == ports.address && range.first <= ports.last && ports.first <= range.last
+}
+
+/// The parts of a range on either side of `ports`, which overlap it.
+pub(super) fn without(range: NatRange, ports: PortRun) -> impl Iterator<Item = NatRange> {
+    let below = (range.first < ports.first).then(|| NatRange { last: ports.first - 1, ..range });
+    let above = (range.last > ports.last).then(|| NatRange { first: ports.last + 1, ..range });
+    below.into_iter().chain(above)
+}
+
 /// Frees these ports where a backup has them as retired. A VM has had them since, so their rest is over.
 pub(super) fn end_erased_rest(edit: &mut Edit<'_>, ports: PortRun) {
-    let overlaps = |it: &NatRange| {
-        it.address == ports.address && it.first <= ports.last && ports.first <= it.last
-    };
+    let overlaps = |it: &NatRange| overlaps(it, ports);
     let records = edit.all::<RetiredRanges>().filter(|(_, retired)| {
         retired.released.epoch() < edit.version().epoch() && retired.ranges.iter().any(overlaps)
     });
     for (id, mut retired) in Vec::from_iter(records.map(|(id, it)| (id, it.clone()))) {
         for old in Vec::from_iter(retired.ranges.extract_if(.., |it| overlaps(it))) {
-            if old.first < ports.first {
-                retired.ranges.push(NatRange { last: ports.first - 1, ..old });
-            }
-            if old.last > ports.last {
-                retired.ranges.push(NatRange { first: ports.last + 1, ..old });
-            }
+            retired.ranges.extend(without(old, ports));
         }
         if retired.ranges.is_empty() { edit.remove(id) } else { edit.put(id, retired) }
     }
@@ -63,13 +70,31 @@ pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_growth: bool) -> 
     let limits = edit.cloud.default_quotas().public_addresses(edit);
     // Packets alone cause growth, so it always leaves the other tenants their share.
     let limits = if is_growth { ClaimLimits { shares_from: Some(0), ..limits } } else { limits };
+    add(edit, router, |claims, subnet, owner| claims.claim(subnet, None, owner, limits).ok())
+}
+
+/// Gives a router back a further address that a restore has taken.
+pub(super) fn take_back(edit: &mut Edit<'_>, router: Id, address: IpAddr) -> Option<()> {
+    let IpAddr::V4(address) = address else { return None };
+    add(edit, router, |claims, subnet, owner| {
+        let is_pooled = subnet.pools.iter().any(|pool| pool.contains(address));
+        (is_pooled && claims.claim_back(address, owner)).then_some(address)
+    })
+}
+
+/// Records the first address that `claim` gets on a subnet of the router's external network.
+fn add(
+    edit: &mut Edit<'_>,
+    router: Id,
+    claim: impl Fn(&mut dyn Claims, &PublicSubnet, ObjectRef) -> Option<Ipv4Addr>,
+) -> Option<()> {
     let network = gateway(edit, router)?.network;
     let is_own = network.tenant == edit.id();
     let provider = if is_own { Tenant::clone(edit) } else { edit.cloud.tenant(network.tenant)? };
     let owner = edit.object_ref(router);
     let public = provider.ids(Key::Names(network.id, Kind::Subnet)).find_map(|id| {
         let subnet = public::subnet(&provider, id)?;
-        let address = edit.claims.claim(&subnet, None, owner, limits).ok()?;
+        let address = claim(edit.claims, &subnet, owner)?;
         Some(PublicAddress { network, subnet: subnet.id, address })
     })?;
     let id = edit.take_id();

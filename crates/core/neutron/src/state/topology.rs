@@ -18,7 +18,7 @@ const HIGHEST: IpAddr = IpAddr::V4(Ipv4Addr::BROADCAST);
 pub(crate) type SnatRouters = BTreeMap<Id, SmallVec<[Id; 1]>>;
 
 impl Tenant {
-    /// The routers on which this port needs NAT ranges: none unless it has a binding.
+    /// The routers on which this port needs NAT ranges: none before its first binding.
     pub fn snat_routers(&self, port: &Port) -> SmallVec<[Id; 1]> {
         self.snat_routers_with(port, &mut SnatRouters::new())
     }
@@ -31,7 +31,7 @@ impl Tenant {
     ) -> SmallVec<[Id; 1]> {
         let translates = |(_, router): &(Id, &Router)| router.object.external && router.object.snat;
         let mut routers = SmallVec::<[Id; 1]>::new();
-        for ip in port.object.fixed_ips.iter().filter(|_| port.has_any_binding()) {
+        for ip in port.object.fixed_ips.iter().filter(|_| port.needs_ranges()) {
             let find = || self.routers_on(ip.subnet).filter(translates).map(|(id, _)| id).collect();
             routers.extend_from_slice(known.entry(ip.subnet).or_insert_with(find));
         }

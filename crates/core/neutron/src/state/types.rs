@@ -174,6 +174,12 @@ impl Port {
         self.object.binding.is_some() || !self.inactive.is_empty()
     }
 
+    /// Whether it should have NAT ranges. A guest may run on without a binding, and be bound again.
+    pub(crate) fn needs_ranges(&self) -> bool {
+        self.has_any_binding()
+            || self.object.detail.as_ref().is_some_and(|it| !it.ranges.is_empty())
+    }
+
     /// Whether it belongs to one of Nova's servers.
     pub fn is_novas(&self) -> bool {
         self.device_owner.starts_with("compute:")

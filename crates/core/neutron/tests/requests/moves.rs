@@ -105,7 +105,28 @@ fn a_port_that_is_bound_again_keeps_its_history_and_its_ranges() {
     assert_eq!(api.sent(&port).1.ranges, ranges);
 
     api.delete(&format!("{bindings}/host-1"));
-    assert_eq!((places(&api, &port).2, api.sent(&port).1.ranges), (vec![1, 2, 1], vec![]));
+    assert_eq!((places(&api, &port).2, api.sent(&port).1.ranges), (vec![1, 2, 1], ranges.clone()));
+    api.set("port", &port, json!({"binding:host_id": "host-1"}));
+    assert_eq!(api.sent(&port).1.ranges, ranges);
+}
+
+#[test]
+fn an_unbound_port_keeps_its_ranges_until_it_leaves_its_vm_or_its_router() {
+    for leaves_vm in [true, false] {
+        let (mut api, port) = booted();
+        let ranges = api.sent(&port).1.ranges;
+        api.set("port", &port, json!({"device_id": "server"}));
+        api.set("port", &port, json!({"binding:host_id": ""}));
+        api.set("port", &port, json!({"name": "adrift", "device_id": "server"}));
+        assert_eq!(api.sent(&port).1.ranges, ranges);
+        if leaves_vm {
+            api.set("port", &port, json!({"device_id": ""}));
+        } else {
+            let router = api.get("routers")["routers"][0]["id"].as_str().unwrap().to_owned();
+            api.set("router", &router, json!({"external_gateway_info": null}));
+        }
+        assert_eq!(api.sent(&port).1.ranges, []);
+    }
 }
 
 #[test]

@@ -156,7 +156,11 @@ impl<'a> Batch<'a> {
         let done = match work {
             Work::Request(request) => Ok(draft.write(request, context, addresses)),
             Work::Ranges(host, ask) => draft.attempt(context, addresses, |edit| {
-                ranges::answer(edit, *host, ask);
+                if context.view.is_gateway(*host) {
+                    ranges::give_back(edit, ask);
+                } else {
+                    ranges::answer(edit, *host, ask);
+                }
                 Ok(Response::empty(204))
             }),
             Work::Reclaim(_) => draft.attempt(context, addresses, |edit| {

@@ -48,6 +48,8 @@ pub struct Isolation {
     released: Vec<(TenantId, Claim, Now)>,
     /// Addresses that a restore handed back to an earlier owner. Stale gateways cannot know.
     revived: BTreeSet<IpAddr>,
+    /// Each range that was made of ports which another ceded after a restore, with that other.
+    ceded: BTreeSet<(TenantId, Option<Id>, Option<Id>)>,
     epoch: meshgate_model::Epoch,
     restored_at: Option<Now>,
     /// Until when each gateway forwards.
@@ -70,6 +72,7 @@ impl Isolation {
         }
         for tenant in commit.changes.iter().map(|change| change.tenant) {
             for claim in self.take_in(tenant, history, now, coverage) {
+                self.note_cession(tenant, &claim, now);
                 let is_rival = |other, old: &Claim| self.are_rivals((tenant, &claim), (other, old));
                 // A range that is born resting is no grant: it keeps what a host had before a restore.
                 // The store cannot know who else had it then, so gateways must keep the two apart.
@@ -126,13 +129,31 @@ impl Isolation {
         Ok(())
     }
 
+    /// One write may take ports from a VM that gateways keep off them, for the VM that had them before the
+    /// restore. What is left of that range stays with its VM under a new id. Both rest.
+    fn note_cession(&mut self, tenant: TenantId, claim: &Claim, now: Now) {
+        let earlier =
+            self.released.iter().filter(|(of, old, _)| *of == tenant && claim.overlaps(old));
+        let is_own = |(_, old, at): &(_, Claim, Now)| {
+            old.holder == claim.holder && (Some(*at) <= self.restored_at || *at == now)
+        };
+        if claim.is_resting && self.restored_at.is_some() && earlier.clone().any(is_own) {
+            let ceded = earlier.filter(|(.., at)| *at == now);
+            self.ceded.extend(ceded.map(|(_, old, _)| (tenant, claim.range, old.range)));
+        }
+    }
+
     fn are_rivals(
         &self,
         (tenant, claim): (TenantId, &Claim),
         (other, old): (TenantId, &Claim),
     ) -> bool {
         match other == tenant {
-            true => claim.overlaps(old) && claim.is_another_range_than(old),
+            true => {
+                claim.overlaps(old)
+                    && claim.is_another_range_than(old)
+                    && !self.ceded.contains(&(tenant, claim.range, old.range))
+            }
             false => claim.address == old.address && !self.revived.contains(&old.address),
         }
     }

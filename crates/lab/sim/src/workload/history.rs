@@ -56,7 +56,7 @@ impl State {
 #[derive(Debug, Default)]
 pub struct History {
     states: BTreeMap<TenantId, Vec<State>>,
-    /// Tenants that have asked to remove their router's gateway, or a binding. No other may lose its NAT ranges.
+    /// Tenants that have asked to remove their router's gateway. No other may lose its NAT ranges.
     pub range_removals: BTreeSet<TenantId>,
 }
 

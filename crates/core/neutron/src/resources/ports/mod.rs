@@ -107,12 +107,17 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     if port.object.up && !was_up {
         port.place(edit.version());
     }
+    let former_device = port.device_id.clone();
     assign_device(&mut port, fields)?;
     addresses::assign(edit, id, &mut port, fields)?;
     security::assign(edit, &mut port, fields)?;
     dhcp::assign(&mut port, fields)?;
     placement::assign(edit, id, &mut port, call)?;
     placement::require_own_device_name(edit, id, &port)?;
+    let was_bound = edit.get::<Port>(id).is_some_and(Port::has_any_binding);
+    if port.device_id != former_device && !(was_bound && port.has_any_binding()) {
+        ranges::release(edit, &mut port);
+    }
     settle(edit, id, port);
     Ok(())
 }
@@ -148,9 +153,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     if port.object.router.is_some() {
         return Err(owned_by_router(edit, id));
     }
-    placement::unbind(edit, &mut port);
-    port.inactive.clear();
-    ranges::settle(edit, &mut port);
+    ranges::release(edit, &mut port);
     edit.remove(id);
     Ok(())
 }

@@ -60,7 +60,7 @@ fn read_ends(tenant: &Tenant, fields: Fields<'_>) -> Result<(Option<Id>, Option<
     ))
 }
 
-fn unused_port(edit: &Edit<'_>, id: Id) -> Result<Port> {
+fn unused_port(edit: &mut Edit<'_>, id: Id) -> Result<Port> {
     let mut port: Port = edit.copy(id)?;
     let placed = port.has_any_binding();
     if placed || !port.device_id.is_empty() || floating_ips::any_names(edit, id) {
@@ -72,6 +72,7 @@ fn unused_port(edit: &Edit<'_>, id: Id) -> Result<Port> {
         return Err(Error::conflict("PortInUse", message));
     }
     port.active = HostBinding::default();
+    crate::ranges::release(edit, &mut port);
     port.common.revision += 1;
     port.common.updated_at = edit.cloud.now();
     Ok(port)

@@ -65,7 +65,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
 /// Grants or takes back NAT ranges on subnets whose way to the outside has changed.
 fn settle_subnets(edit: &mut Edit<'_>, subnets: &[Id]) {
     let mut ports: BTreeSet<_> = subnets.iter().flat_map(|&it| edit.ports_on(it)).collect();
-    ports.retain(|&id| edit.get::<Port>(id).is_some_and(Port::has_any_binding));
+    ports.retain(|&id| edit.get::<Port>(id).is_some_and(Port::needs_ranges));
     ranges::settle_all(edit, ports);
 }
 

@@ -1,0 +1,112 @@
+//! A VM came and went while a gateway was behind. An API server that has started since the restore
+//! does not know of it either, and grants its ports to a new VM.
+
+use super::*;
+
+const RESTORED: u64 = Version::new(Epoch(1), 1).0;
+const GONE: ObjectRef = ObjectRef { id: Id(12), ..LOW };
+const NEW: ObjectRef = ObjectRef { id: Id(13), ..LOW };
+const RESTS: Outcome = Err(DropReason::HoldDown);
+
+fn grant(bench: &mut Bench, first: u16) {
+    let mut granted = range(first);
+    granted.ranges[0].id = Id(RESTORED);
+    bench.write(NEW, RESTORED, port(1, granted));
+}
+
+fn reply(bench: &mut Bench, to: u16) -> Outcome {
+    bench.inbound(&udp(SERVER, &format!("198.18.0.1:{to}")))
+}
+
+#[test]
+fn ports_rest_although_neither_the_gateway_nor_the_api_server_saw_their_last_vm() {
+    let mut bench = Bench::new();
+    bench.gateway.config.hold_down.catch_up(recovery::millis(bench.now));
+    grant(&mut bench, 65_000);
+    assert_eq!(reply(&mut bench, 65_000), RESTS);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Past {
+    Current,
+    Behind,
+    Restarted,
+}
+
+/// Two gateways that know of each other, and hear a relay.
+fn pair(pasts: [Past; 2]) -> [Bench; 2] {
+    let mut all = [Bench::new(), Bench::new()];
+    for ((bench, name), past) in all.iter_mut().zip(["other", "gateway"]).zip(pasts) {
+        let (tunnel, role, unknown) = (binding(101).host.tunnel, HostRole::Gateway, <_>::default());
+        let host = Object::Host(Host { name: name.into(), tunnel, role, unknown });
+        bench.write(ObjectRef { tenant: TenantId::FLEET, id: Id(101) }, 2, Some(host));
+        if past != Past::Restarted {
+            bench.now += 2 * HOLD_DOWN;
+        }
+        if past == Past::Behind {
+            bench.write(HIGH, 2, port(1, range(1100)));
+        }
+        bench.gateway.heard_relay(Duration::ZERO, bench.now);
+    }
+    all
+}
+
+/// Half a second of the first one's probes, and all that follows from them.
+fn converse([asker, other]: &mut [Bench; 2]) {
+    let (tunnel, mut probes) = (binding(101).host.tunnel, Vec::<Vec<u8>>::new());
+    for _ in 0..5 {
+        asker.now += Duration::from_millis(100);
+        asker.gateway.on_timer(asker.now, &mut probes);
+    }
+    probes.retain(|it| Sealed::parse(it).unwrap().claimed().destination.port == Id(101));
+    while !probes.is_empty() {
+        let mut replies = Vec::<Vec<u8>>::new();
+        for mut probe in probes.drain(..) {
+            other.gateway.from_tunnel(tunnel, &mut probe, other.now, &mut replies);
+        }
+        for mut reply in replies {
+            asker.gateway.from_tunnel(tunnel, &mut reply, asker.now, &mut probes);
+        }
+    }
+}
+
+#[test]
+fn a_gateway_rests_the_ports_of_a_vm_that_only_another_saw() {
+    for past in [Past::Current, Past::Behind, Past::Restarted] {
+        let mut both = pair([past, Past::Current]);
+        both[1].write(GONE, 3, port(1, range(65_000)));
+        both[1].write(GONE, 4, None);
+        both.iter_mut().for_each(|bench| grant(bench, 65_050));
+        converse(&mut both);
+        assert_eq!(reply(&mut both[0], 65_060), RESTS, "{past:?}");
+    }
+}
+
+#[test]
+fn a_gateway_in_doubt_carries_ports_once_the_others_show_that_nobody_used_them() {
+    use Past::*;
+    for (pasts, carries) in [
+        ([Behind, Current], true),
+        ([Restarted, Current], true),
+        // A VM that no gateway saw has sent nothing.
+        ([Behind, Behind], true),
+        ([Behind, Restarted], false),
+        ([Restarted, Behind], false),
+    ] {
+        let mut both = pair(pasts);
+        both.iter_mut().for_each(|bench| grant(bench, 65_000));
+        assert_eq!(reply(&mut both[0], 65_000), RESTS, "{pasts:?}");
+        converse(&mut both);
+        let expected = if carries { reaches(NEW, 1) } else { RESTS };
+        assert_eq!(reply(&mut both[0], 65_000), expected, "{pasts:?}");
+    }
+}
+
+#[test]
+fn a_lone_gateway_that_was_only_behind_has_seen_all_that_it_carried() {
+    let mut bench = Bench::new();
+    bench.now += 2 * HOLD_DOWN;
+    bench.write(HIGH, 2, port(1, range(1100)));
+    grant(&mut bench, 65_000);
+    assert_eq!(reply(&mut bench, 65_000), reaches(NEW, 1));
+}
