@@ -16,6 +16,7 @@ mod control_thread;
 mod devices;
 mod echoes;
 mod faults;
+mod flows;
 mod fragments;
 mod guest;
 mod health;

@@ -28,7 +28,7 @@ const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
 
 /// What an agent's config log is after the reboot.
 #[derive(Clone, Copy, Debug)]
-enum Log<'a> {
+pub enum Log<'a> {
     Kept,
     Lost,
     /// It ends in half a record, and then a page of zeros.
@@ -40,7 +40,7 @@ fn log_path(cloud: &Cloud, agent: &str) -> PathBuf {
     PathBuf::from(cloud.process(agent)["data_dir"].as_str().unwrap()).join("config.log")
 }
 
-fn power_off(cloud: &mut Cloud, agent: &str, log: Log) {
+pub fn power_off(cloud: &mut Cloud, agent: &str, log: Log) {
     cloud.kill(agent);
     fs::remove_dir_all(cloud.process(agent)["witness_dir"].as_str().unwrap()).unwrap();
     let path = log_path(cloud, agent);

@@ -19,7 +19,7 @@ pub fn now() -> Duration {
 
 /// The usual clock, which the kernel's timers and other processes go by.
 pub fn slewed() -> Duration {
-    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
+    Duration::from_nanos(nanos(ClockId::Monotonic).try_into().unwrap_or_default())
 }
 
 /// Goes on from the offset of an earlier agent of this boot, and returns the one in use. Without one it
@@ -32,10 +32,47 @@ pub fn resume(offset: Option<i64>) -> i64 {
 
 fn nanos(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
+    #[cfg(test)]
+    let time = tests::slew(clock, time);
     time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
 /// The wall clock, in seconds since 1970. No packet's fate depends on it.
 pub fn unix_seconds() -> u64 {
     clock_gettime(ClockId::Realtime).tv_sec.try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use rustix::time::Timespec;
+
+    use super::*;
+    use crate::{config_disk::ConfigDisk, folders::Folders};
+
+    thread_local! {
+        /// The seconds that NTP has added, for this test alone.
+        static GAINED: Cell<i64> = const { Cell::new(0) };
+    }
+
+    pub fn slew(clock: ClockId, time: Timespec) -> Timespec {
+        let gained = if clock == ClockId::MonotonicRaw { 0 } else { GAINED.get() };
+        Timespec { tv_sec: time.tv_sec + gained, ..time }
+    }
+
+    #[test]
+    fn what_ntp_adds_does_not_count_as_time_even_across_a_restart() {
+        const HOUR: Duration = Duration::from_secs(3_600);
+        let [data, run] = [0; 2].map(|_| tempfile::tempdir().unwrap());
+        let disk = ConfigDisk { dir: data.path().into() };
+        let start = || drop(Folders::claim(data.path(), disk.clone(), run.path()).unwrap());
+        start();
+        let before = now();
+        GAINED.set(HOUR.as_secs() as i64);
+        assert!(slewed().abs_diff(before) > HOUR / 2, "the clock was not slewed");
+        assert!(now().abs_diff(before) < HOUR / 2);
+        start();
+        assert!(now().abs_diff(before) < HOUR / 2, "after a restart");
+    }
 }
