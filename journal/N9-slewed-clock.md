@@ -6,6 +6,6 @@
 
 **Fix.** It reads `CLOCK_MONOTONIC_RAW`. An offset in the run folder (`clock.offset`) keeps the times of an earlier agent valid.
 
-**Test.** None, since no test may slew the machine's clock.
+**Test.** `what_ntp_adds_does_not_count_as_time_even_across_a_restart`. It slews what the agent reads, since no test may slew the machine's clock.
 
 **Cost.** One more file. Timers are still set on the slewed clock.

@@ -8,6 +8,6 @@
 
 Two smaller holes went with it. A backup that is newer than a store which has gone back now brings its own keys and retired ids. And a retirement that comes back always counts as a new theft, also after another one.
 
-**Test.** `an_agent_keeps_its_keys_until_a_restored_store_has_taken_them_back`, `a_backup_that_is_newer_than_a_store_which_went_back_brings_its_own_keys`.
+**Test.** `an_agent_keeps_its_keys_until_a_restored_store_has_taken_them_back`, `a_backup_that_is_newer_than_a_store_which_went_back_brings_its_own_keys`, `a_store_that_is_short_of_space_takes_a_retirement_back`.
 
 **Cost.** After a restore into a wiped store, an agent with newer keys gets no config until an API server of this release can write.

@@ -10,7 +10,7 @@ had no relay for 16 s, and that could be repeated for ever.
 A stranger with thousands of addresses got past that. So at 16,384, or still without a descriptor, handshakes that have had 2 s are closed too. Younger ones never are,
 so that a whole fleet's return cannot undo itself; further connections wait in the backlog.
 
-**Test.** `a_strangers_idle_connections_are_closed_and_nobody_elses`, `a_stranger_with_many_addresses_holds_only_so_many_connections_and_keeps_nobody_out`,
+**Test.** `a_strangers_idle_connections_are_closed_and_nobody_elses`, `a_relay_that_many_addresses_have_filled_gets_to_those_that_wait`,
 `a_full_relay_closes_only_handshakes_that_have_had_their_time`.
 
 **Cost.** Agents that share an address with such a stranger may have to try again. A full relay takes 8,000 connections a second; a faster flood is [Y2](Y2-connections-without-end.md).

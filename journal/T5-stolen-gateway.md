@@ -6,6 +6,6 @@
 
 **Fix.** A gateway refuses data and state messages from a gateway.
 
-**Test.** `a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic`.
+**Test.** `a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic`, `a_stolen_gateway_cannot_ask_for_a_vms_flows_and_so_fence_off_its_host`.
 
 **Cost.** None.

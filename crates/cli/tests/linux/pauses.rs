@@ -114,7 +114,7 @@ fn agents_go_on_after_pauses_at_any_moment() {
 }
 
 #[test]
-#[ignore = "takes a quarter of an hour"]
+#[ignore = "takes seven minutes"]
 fn agents_go_on_after_thousands_of_pauses() {
     all_go_on_after(6_000, 5);
 }

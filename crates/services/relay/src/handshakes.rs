@@ -241,7 +241,7 @@ mod tests {
     }
 
     #[test]
-    fn a_stranger_with_many_addresses_holds_only_so_many_connections_and_keeps_nobody_out() {
+    fn a_relay_that_many_addresses_have_filled_gets_to_those_that_wait() {
         let mut relay = listening();
         relay.max_open = 20;
         let address = relay.listener.local_addr().unwrap().into();

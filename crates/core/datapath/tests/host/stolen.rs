@@ -288,6 +288,16 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic
 }
 
 #[test]
+fn a_stolen_gateway_cannot_ask_for_a_vms_flows_and_so_fence_off_its_host() {
+    let (mut world, vms @ [_, server]) = cloud();
+    let (kind, destination) = (tunnel::Kind::State, End { port: server.id, ..End::default() });
+    let (tenant, version) = (server.tenant, version(&world));
+    let header = Header { kind, tenant, destination, version, ..Header::default() };
+    send(&mut world, GATEWAYS.into(), header, &Lie::Query { generation: HUGE }.encode());
+    assert!(all_works(&mut world, vms));
+}
+
+#[test]
 fn nobody_obeys_a_retired_host_or_sends_it_anything() {
     let (mut world, vms @ [client, _]) = cloud();
     let stolen = world.vm(THIEF, "10.0.0.8");

@@ -21,7 +21,7 @@ fn message(answer: &Answer) -> String {
     member(&answer.response.body)["message"].to_string()
 }
 
-fn report_size(rig: &mut Rig, used_bytes: u64) {
+pub fn report_size(rig: &mut Rig, used_bytes: u64) {
     rig.feed(0);
     let revision_number = rig.store.revision.number();
     rig.servers[0].cache.on_size(StoreSize { used_bytes, quota_bytes: 10 * MIB, revision_number });

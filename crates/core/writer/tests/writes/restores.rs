@@ -77,6 +77,20 @@ fn a_restore_starts_one_rotation_of_every_key() {
 }
 
 #[test]
+fn a_store_that_is_short_of_space_takes_a_retirement_back() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let backup = rig.store.clone();
+    enrol(rig, "stolen");
+    let thief = rig.agent("stolen");
+    retire(rig, "stolen");
+    let receipt = fleet_keys(rig).receipt.unwrap();
+    rig.store = backup.restored_over(None);
+    crate::limits::report_size(rig, 10 << 20);
+    hand_back(rig, TenantId::FLEET, &receipt);
+    assert!(is_shut_out(rig, thief));
+}
+
+#[test]
 fn a_receipt_that_is_forged_or_older_changes_nothing() {
     let rig = &mut Rig::new("198.18.0.0/24");
     let backup = rig.store.clone();
