@@ -28,7 +28,6 @@ fn new_flows_work_after_reboots(rounds: u32) {
     let Some(mut cloud) = Cloud::start() else { return };
     let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
     guest.ping(SERVER, "");
-    let server = cloud.internet.inside(|| UdpSocket::bind((SERVER, OPEN_PORT)).unwrap());
     cloud.kill("store-0");
     cloud.kill("relay-0");
     for round in 0..rounds {
@@ -38,11 +37,13 @@ fn new_flows_work_after_reboots(rounds: u32) {
             await_service(&cloud, gateway);
         }
         sleep(Duration::from_secs(5));
-        let mut losses = Losses::from_now(&cloud);
+        // Without the store a VM has only 512 ports towards each server.
+        let server = cloud.internet.inside(|| UdpSocket::bind((SERVER, 0)).unwrap());
+        let (to, mut losses) = (server.local_addr().unwrap(), Losses::from_now(&cloud));
         for number in (20 * round..).take(20) {
             let client = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
             let text = number.to_be_bytes();
-            let ask = || _ = client.send_to(&text, (SERVER, OPEN_PORT)).unwrap();
+            let ask = || _ = client.send_to(&text, to).unwrap();
             let (heard, from) = losses.pass(&cloud, &server, ask);
             let answer = || _ = server.send_to(&heard, from).unwrap();
             assert_eq!(losses.pass(&cloud, &client, answer).0, text);
