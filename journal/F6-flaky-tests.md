@@ -23,5 +23,6 @@ A guest's DHCP script is now installed by another process, since a file cannot b
 
 At first any counted drop excused a loss, and duplicates were skipped. Two readers found that looser than before, and it hid F10. Now the kernel must show the stall,
 no drop is saved up for a later loss, and a duplicate fails. `a_stall_excuses_only_the_packet_that_met_it` tests the rule itself.
+On two cores that were taken away for up to 350 ms every few seconds, six runs of these tests needed 39 excuses. One failed, in STUN's discovery, which now goes by the same rule.
 
 **Cost.** `force-start` takes 30 s, not 1 s, to give up on a machine that is silent.

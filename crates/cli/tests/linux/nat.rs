@@ -300,7 +300,15 @@ fn stun_finds_an_endpoint_independent_mapping_and_two_guests_punch_through() {
     eventually("coturn listens", || listens(3478) && listens(3479));
 
     let publics = [&first, &second].map(|guest| {
-        let report = guest.run(&format!("turnutils_natdiscovery -m -L 10.1.0.10 -l 7000 {SERVER}"));
+        let command = format!("turnutils_natdiscovery -m -L 10.1.0.10 -l 7000 {SERVER}");
+        let mut losses = Losses::from_now(&cloud);
+        let report = loop {
+            let (began, report) = (Instant::now(), guest.run(&command));
+            let sent = vec![began..Instant::now(); report.matches("receive timeout").count()];
+            if sent.is_empty() || !losses.are_excused(&cloud, &sent) {
+                break report;
+            }
+        };
         assert!(report.contains("NAT with Endpoint Independent Mapping"), "{report}");
         let line = report.lines().find(|line| line.contains("reflexive addr")).unwrap();
         line.rsplit(' ').next().unwrap().parse::<SocketAddr>().unwrap()
