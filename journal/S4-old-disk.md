@@ -9,12 +9,18 @@ A note is rolled back with its disk.
 **Fix.** The notes are gone. Without a majority, an unverified member waits for every report, and `/healthz` gives the command that ends the wait.
 
 A first fix tied the notes more tightly to their files. It caught `rsync`, not a block snapshot, and had two bugs of its own (X2, X3).
-No note can be a proof. These two histories leave A and B with the same disks and the same memories, since A cannot tell being cut off from B being down:
+
+**No fix is possible** that keeps row 56. No note can be a proof. These two histories leave A and B with the same disks and the same memories, since A cannot tell being cut off from B being down:
 
 1. C dies. B reboots.
 2. C dies. A is cut off, and B's disk is snapshotted. C returns, saves writes with B, and dies. B reboots on the snapshot, and A returns.
 
-Only keeping C from voting with B would tell them apart, and then two members of three that are up could not write.
+Only keeping C from voting with B would tell them apart, and then two members of three that are up could not write. If A reboots too, as in row 56, it knows still less. Also weighed:
+
+- The API servers' notes. They are written after the answer, and no member knows whether it has heard every server.
+- A member that is shut down in order could hand its guard to a running peer, for one use. That seems sound, but helps neither after a power failure nor when both reboot,
+  and each other way to start would have to revoke it. It was not built.
+- A counter in a TPM is a real proof, which a virtual machine's snapshot takes back too.
 
 **Test.** `a_snapshot_from_before_the_dead_member_came_back_does_not_start`, and `a_reboot_beside_a_dead_member_waits_for_it_or_for_an_operator_and_loses_nothing`.
 Two tests and the scenarios `dead_member` and `two_dead_members` demanded the unsafe start. They now demand the wait, the advice and no loss.

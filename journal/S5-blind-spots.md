@@ -9,10 +9,12 @@ A machine that is rolled back with its memory loses them too.
 If that process dies too there is no guard, and the disk is unverified.
 
 That process could be frozen in its turn, and then vouched for files that `cp -r` had put back. It now also checks that a file among etcd's, which etcd never
-writes, is untouched. A tool that rewrites the log alone, in place and with a new time, while that process is frozen, would still pass.
+writes, is untouched. A tool that rewrote the log alone, in place and with a new time, still passed. So it also has inotify count how often the log is closed
+after writing, which the kernel does whether or not the process runs. One close more than etcd's own, and there is no guard. Doubting any long gap in its own running was weighed: time is no proof, and a busy machine has gaps.
+The count misses a tool that still has the log open, and is not made if the user has no inotify instance left.
 It died of the SIGTERM that systemd sends to a whole unit, unless the unit said `KillMode=process`, which in turn left a frozen one holding the lock for good. It now ignores that signal.
 
-**The third stays open, and cannot be fixed from inside.** In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
+**No fix is possible** for the third. In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
 
 1. B is paused at time t, and later goes on.
 2. B is snapshotted at t, saves writes with A, and is rolled back.
@@ -22,9 +24,11 @@ In the first B and C hold every write, and must serve, since only a minority has
 - Doubting a jump of the clock, or a new VM generation id. The clock is rolled back too. Either sign comes from the hypervisor after the machine
   runs again, and etcd votes in that same instant; B may even still lead, and need no vote.
 - Waiting for every member before each election and each write. That survives no crash at all.
-- A witness outside the store. An API server that saw the lost writes does refuse the store, but may be down or restarted, and cannot bring them back.
+- A witness outside the store. An API server that saw the lost writes does refuse the store, with a `--dir` also after a restart. But it may be down, and cannot bring them back.
+  For B to wait for one would make it a fourth member, whose crash stops the store.
 
 **Test.** `a_rollback_to_when_the_supervisor_froze_does_not_start`, `a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start`,
+`nor_does_a_rollback_of_the_log_alone`, `nor_does_one_while_etcd_is_frozen_too`, `what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback`,
 `a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one`. `a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
 
-**Cost.** One more process for each member. The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.
+**Cost.** One more process and one inotify instance for each member. The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.

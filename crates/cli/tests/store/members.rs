@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
@@ -239,6 +240,26 @@ impl Members {
         let mut command = Command::new("cp");
         command.arg("-rT").args(["copy", "data"].map(|it| self.file(it, member).join("etcd")));
         assert!(command.status().unwrap().success());
+    }
+
+    /// Only the log, as by a tool that skips the files that are the same and keeps no times.
+    pub fn roll_log_back_unseen(&self, member: usize) {
+        let folders = ["copy", "data"].map(|it| self.file(it, member).join("etcd/member/wal"));
+        assert!(Command::new("cp").arg("-rT").args(folders).status().unwrap().success());
+    }
+
+    /// Begins a record after the last of a frozen member's log. Close the result only once it is dead.
+    pub fn tear_log(&self, member: usize) -> File {
+        let first = "etcd/member/wal/0000000000000000-0000000000000000.wal";
+        let path = self.file("data", member).join(first);
+        let log = File::options().read(true).write(true).open(path).unwrap();
+        let (mut header, mut at) = ([0; 8], 0);
+        while log.read_exact_at(&mut header, at).is_ok() && header != [0; 8] {
+            at += 8 + u64::from(u32::from_le_bytes(*header.first_chunk().unwrap()))
+                .next_multiple_of(8);
+        }
+        log.write_all_at(&2048_u64.to_le_bytes(), at).unwrap();
+        log
     }
 
     /// Overwrites the files in place, which is the hardest way to notice.

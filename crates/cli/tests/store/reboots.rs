@@ -123,16 +123,14 @@ async fn a_rollback_to_when_the_supervisor_froze_does_not_start() {
     writer.check().await;
 }
 
-#[tokio::test]
-async fn a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start() {
+async fn rollback_under_a_frozen_guard(end_and_roll_back: impl Fn(&Members)) {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     let guard_writer = members.guard_writer(B);
     kill_process(guard_writer, Signal::STOP).unwrap();
     members.copy_disk(B);
     writer.save(3).await;
-    members.signal(B, Signal::KILL);
     members.kill(A);
-    members.roll_etcd_back_unseen(B);
+    end_and_roll_back(&members);
     kill_process(guard_writer, Signal::CONT).unwrap();
     members.kill(B);
     members.clear_log(B);
@@ -141,6 +139,65 @@ async fn a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start() {
     is_held_back(&members, B, &writer).await;
     members.start_all().await;
     writer.check().await;
+}
+
+#[tokio::test]
+async fn a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start() {
+    rollback_under_a_frozen_guard(|members| {
+        members.signal(B, Signal::KILL);
+        members.roll_etcd_back_unseen(B);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nor_does_a_rollback_of_the_log_alone() {
+    rollback_under_a_frozen_guard(|members| {
+        members.signal(B, Signal::KILL);
+        members.roll_log_back_unseen(B);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nor_does_one_while_etcd_is_frozen_too() {
+    rollback_under_a_frozen_guard(|members| {
+        members.signal(B, Signal::STOP);
+        members.roll_log_back_unseen(B);
+        members.signal(B, Signal::KILL);
+    })
+    .await;
+}
+
+/// etcd opens and closes its log more often when it mends it, or begins a segment.
+#[tokio::test]
+async fn what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    let restart = async |members: &mut Members| {
+        members.kill(B);
+        members.clear_log(B);
+        members.start(B);
+        eventually("B starts", async || {
+            assert!(!members.log(B).contains("may be old"));
+            members.log(B).contains("serving")
+        })
+        .await;
+    };
+    members.signal(B, Signal::STOP);
+    let log = members.tear_log(B);
+    members.kill(B);
+    drop(log);
+    restart(&mut members).await;
+    restart(&mut members).await;
+    restart(&mut members).await;
+    let folder = members.path("data-1/etcd/member/wal");
+    let names = || std::fs::read_dir(&folder).unwrap().flatten().map(|it| it.file_name());
+    assert!(names().any(|name| name.to_string_lossy().ends_with(".broken")));
+    writer.record_bytes = 4 << 20;
+    while !names().any(|name| name.to_string_lossy().starts_with("0000000000000001-")) {
+        writer.save(1).await;
+    }
+    restart(&mut members).await;
 }
 
 /// That is how systemd stops a unit, or cleans up after a crash.

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 
 use super::data::{DataDir, Files, Stamp, ignore_missing, is_as_written, stamp};
+use super::log_writers::LogWriters;
 use super::wal::{Mark, Wal};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -38,6 +39,9 @@ pub struct GuardArgs {
     dir: PathBuf,
     /// The file to write, which must exist
     file: PathBuf,
+    /// The log ended in part of a record when etcd was started
+    #[arg(long)]
+    torn: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -106,11 +110,17 @@ impl RollbackGuard {
     }
 
     /// Starts the process that writes the guard when `etcd_output` ends.
-    pub fn arm(&mut self, data: &DataDir, etcd_output: PipeReader) -> io::Result<()> {
+    pub fn arm(
+        &mut self,
+        data: &DataDir,
+        etcd_output: PipeReader,
+        is_torn: bool,
+    ) -> io::Result<()> {
         File::create(&self.path)?;
         // This very program, even if an upgrade has replaced its file.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("meshgate").arg("store-guard").arg(data.files.root()).arg(&self.path);
+        command.args(is_torn.then_some("--torn"));
         command.stdin(etcd_output).stdout(data.share_lock()?).stderr(Stdio::piped());
         meshgate_sys::outlive_parent(&mut command);
         self.writer = Some(tokio::process::Command::from(command).spawn()?);
@@ -139,15 +149,17 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     let mut file = File::options().write(true).open(&args.file)?;
     let files = Files::new(&args.dir);
     let (seal, owner) = (stamp(&files.seal())?, stamp(&files.owner())?);
-    let mut wal = Wal::new(files.wal());
+    let (mut wal, mut writers) = (Wal::new(files.wal()), LogWriters::new(files.wal(), args.torn));
     let (while_running, ended) = mpsc::channel::<()>();
     std::thread::spawn(move || drop((io::copy(&mut io::stdin(), &mut io::sink()), while_running)));
     while ended.recv_timeout(FOLLOW_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        writers.follow();
         let _ = wal.catch_up();
     }
     let evidence = evidence(&files, seal, &mut wal)?;
     // This process may have been frozen, and so not have seen the log any longer than it is now.
     ensure!(stamp(&files.owner())? == owner, "etcd's files were replaced");
+    ensure!(!writers.has_another_written(&wal.path(wal.mark())), "etcd's log was rewritten");
     Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
 }
 

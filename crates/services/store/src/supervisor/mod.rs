@@ -16,6 +16,7 @@ mod election;
 mod epochs;
 mod force_start;
 mod guard;
+mod log_writers;
 mod maintenance;
 mod metrics;
 mod monitor;
@@ -177,10 +178,11 @@ impl EtcdRunner {
         supervisor.metrics.starts.inc();
         self.guard.forget().context("cannot write to --runtime-dir")?;
         self.prepare(launch).context("cannot write to --dir")?;
+        let is_torn = supervisor.data.lock().wal.is_torn();
         let (output, input) = std::io::pipe()?;
         let etcd = process::start(supervisor, launch, input);
         let etcd = self.etcd.insert(etcd.context("cannot start etcd")?);
-        if let Err(error) = self.guard.arm(&supervisor.data.lock(), output) {
+        if let Err(error) = self.guard.arm(&supervisor.data.lock(), output, is_torn) {
             tracing::warn!("cannot write the guard, so the next restart will be slow: {error}");
         }
         let mut forced = supervisor.forced.subscribe();

@@ -110,6 +110,11 @@ impl Wal {
         self.mark.segment == FIRST_SEGMENT && self.ends_cleanly().unwrap_or(false)
     }
 
+    /// Whether part of a record follows the last whole one.
+    pub fn is_torn(&mut self) -> bool {
+        self.catch_up().is_ok_and(|log| log.is_some()) && self.ends_cleanly().is_ok_and(|it| !it)
+    }
+
     fn ends_cleanly(&self) -> io::Result<bool> {
         let mut header = [0; 8];
         File::open(self.path(&self.mark))?.read_at(&mut header, self.mark.offset)?;
