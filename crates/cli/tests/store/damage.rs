@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use meshgate_model::{Outcome, Transaction};
-use meshgate_store::{Store, StoreArgs};
+use meshgate_store::{Store, StoreArgs, testing::put_without_checksum};
 use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
 
@@ -152,7 +152,9 @@ async fn a_damaged_epoch_key_does_not_make_the_store_look_empty() {
     eventually("the leader reads the damage", async || {
         // etcd's KeyValue: two puts, and the value "0".
         damage(&members, leader, b"\x20\x02\x2a\x010");
-        own.revision().await.is_ok_and(|it| it.epoch().0 == 1)
+        let read = own.revision().await;
+        assert!(!read.as_ref().is_ok_and(|it| it.epoch().0 == 1), "the damage was believed");
+        read.is_err_and(|error| error.to_string().contains("damaged"))
     })
     .await;
     for _ in 0..3 {
@@ -162,27 +164,87 @@ async fn a_damaged_epoch_key_does_not_make_the_store_look_empty() {
     }
 }
 
-#[tokio::test]
-async fn a_reader_that_reaches_one_member_does_not_believe_a_damaged_global_key() {
+const CLAIM: &str = "a claim";
+const VALUE: &[u8] = b"a value of its own";
+
+fn claim(value: &[u8]) -> Vec<(String, Option<Vec<u8>>)> {
+    vec![(CLAIM.into(), Some(value.to_vec()))]
+}
+
+/// With a global key too, and no supervisor at work.
+async fn with_a_claim() -> Members {
     let (members, writer) = with_a_record().await;
-    let globals = vec![("claim".into(), Some(b"a value of its own".to_vec()))];
-    let write = Transaction { globals, ..Transaction::default() };
+    let write = Transaction { globals: claim(VALUE), ..Transaction::default() };
     let is_saved = async || matches!(writer.store.commit(&write).await, Outcome::Saved(_));
     eventually("it is saved", is_saved).await;
-    await_on_disk(&members, b"a value of its own", "/second/").await;
+    await_on_disk(&members, VALUE, "/second/").await;
     freeze_supervisors(&members).await;
-    let store = members.client_of(B).await;
-    let mut is_believed = false;
+    members
+}
+
+async fn with_a_claim_of_the_first_release() -> Members {
+    let (members, writer) = with_a_record().await;
+    put_without_checksum(&writer.store, CLAIM, VALUE).await.unwrap();
+    await_on_disk(&members, VALUE, "/second/").await;
+    freeze_supervisors(&members).await;
+    members
+}
+
+/// Whether a reader that reaches only B takes its word once `harm` has taken effect.
+async fn is_believed(members: &Members, harm: impl Fn()) -> bool {
+    let (store, mut sound, mut is_believed) = (members.client_of(B).await, None, false);
+    eventually("B answers", async || store.snapshot().await.map(|it| sound = Some(it)).is_ok())
+        .await;
     eventually("B reads the damage", async || {
-        damage(&members, B, b"a value of its own");
+        harm();
         match store.snapshot().await {
-            Ok(all) => is_believed = all.globals[0].1 != b"a value of its own",
+            Ok(all) => is_believed = Some(all) != sound,
             Err(error) => return error.to_string().contains("damaged"),
         }
         is_believed
     })
     .await;
+    is_believed
+}
+
+#[tokio::test]
+async fn a_reader_that_reaches_one_member_does_not_believe_a_damaged_global_key() {
+    let members = with_a_claim().await;
+    assert!(!is_believed(&members, || damage(&members, B, VALUE)).await);
+}
+
+#[tokio::test]
+async fn nor_does_it_miss_a_record_whose_key_is_damaged() {
+    let members = with_a_claim().await;
+    let tenant = members.client().await.snapshot().await.unwrap().tenants[0].tenant;
+    let folder = format!("/t/{:016x}/", tenant.0);
+    assert!(!is_believed(&members, || damage(&members, B, folder.as_bytes())).await);
+}
+
+#[tokio::test]
+async fn a_reader_that_reaches_one_member_does_not_believe_a_damaged_key_of_the_first_release() {
+    let members = with_a_claim_of_the_first_release().await;
+    let is_believed = is_believed(&members, || damage(&members, B, VALUE)).await;
     expect_failure("S13", || assert!(!is_believed));
+}
+
+/// Its guard fails on the leader, and holds on the others.
+#[tokio::test]
+async fn a_write_that_a_damaged_leader_has_judged_is_not_called_refused() {
+    let members = with_a_claim().await;
+    let leader = members.leader().await;
+    let own = members.client_of(leader).await;
+    eventually("the leader reads the damage", async || {
+        damage(&members, leader, VALUE);
+        match own.snapshot().await {
+            Ok(all) => all.globals[0].1 != VALUE,
+            Err(error) => error.to_string().contains("damaged"),
+        }
+    })
+    .await;
+    let (global_guards, globals) = (claim(VALUE), claim(b"the next"));
+    let write = Transaction { global_guards, globals, ..Transaction::default() };
+    assert_ne!(own.commit(&write).await, Outcome::Conflict);
 }
 
 /// A member that lags is sent its leader's database, damage and all. The same byte is changed on two here.
@@ -190,11 +252,32 @@ async fn a_reader_that_reaches_one_member_does_not_believe_a_damaged_global_key(
 async fn damage_that_was_copied_does_not_outvote_the_sound_member() {
     let (members, _) = with_a_record().await;
     freeze_supervisors(&members).await;
-    [A, C].into_iter().for_each(|member| flip_a_byte(&members, member));
+    is_outvoted_by_the_sound_member(&members, &[1; 500]).await;
+    assert_eq!(record_from_b(&members).await, [1; 500]);
+}
+
+#[tokio::test]
+async fn nor_does_copied_damage_in_a_global_key() {
+    is_outvoted_by_the_sound_member(&with_a_claim().await, VALUE).await;
+}
+
+/// B sees the same if its own is the only damaged database, and must then give way.
+#[tokio::test]
+async fn copied_damage_in_a_key_of_the_first_release_does_not_win() {
+    let members = with_a_claim_of_the_first_release().await;
+    let is_given_up = b_gives_way_to_damage(&members, VALUE).await;
+    expect_failure("S21", || assert!(!is_given_up));
+}
+
+async fn b_gives_way_to_damage(members: &Members, bytes: &[u8]) -> bool {
+    [A, C].into_iter().for_each(|member| damage(members, member, bytes));
     members.signal_supervisor(B, Signal::CONT);
     eventually("B has compared", async || members.log(B).contains("is damaged")).await;
-    assert!(!members.log(B).contains("so it is damaged"), "the sound database was given up");
+    members.log(B).contains("so it is damaged")
+}
+
+async fn is_outvoted_by_the_sound_member(members: &Members, bytes: &[u8]) {
+    assert!(!b_gives_way_to_damage(members, bytes).await, "the sound database was given up");
     members.signal_supervisor(A, Signal::CONT);
     members.says(A, "so it is damaged").await;
-    assert_eq!(record_from_b(&members).await, [1; 500]);
 }

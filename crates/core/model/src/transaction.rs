@@ -4,7 +4,7 @@ use meshgate_schema::Schema;
 
 use crate::{Change, Revision, TenantId, Version};
 
-/// The most records, heads and global keys that one transaction may write, and the most guards.
+/// The most that one transaction may hold, if a record, a head or a guard counts as one, and a global key as two.
 pub const MAX_TRANSACTION_KEYS: usize = 65_000;
 
 /// The most bytes that one transaction may take, encoded.

@@ -12,11 +12,18 @@ use tempfile::TempDir;
 use tokio::time::Instant;
 
 use crate::etcd::Connection;
-use crate::etcd::kv::{Compact, Range};
+use crate::etcd::kv::{Compact, Op, Range, Txn};
 use crate::etcd::membership::GetStatus;
 use crate::{Store, StoreArgs};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Writes a global key of epoch 0 as release 0.1.0 did, without a checksum. Feeds will read everything again.
+pub async fn put_without_checksum(store: &Store, name: &str, value: &[u8]) -> anyhow::Result<()> {
+    let put = Op::put(store.client.keys.epoch(Epoch(0)).global(name), value.to_vec());
+    let txn = Txn { guards: Vec::new(), writes: vec![put] };
+    Ok(store.client.router.retry(txn, Instant::now() + START_TIMEOUT).await.map(drop)?)
+}
 
 /// The etcd that `make build` leaves in `bin/`, or the one that `MESHGATE_ETCD` names.
 pub fn etcd_binary() -> anyhow::Result<PathBuf> {

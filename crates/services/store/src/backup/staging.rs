@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::claim::{Claim, TAKEN_OVER, delete};
 use super::numbering::{Choice, Known, LEAD_KEY, Rule, choose};
+use crate::client::checksum::{accompanied, write_both};
 use crate::client::keys::{EpochKey, EpochKeys, Token, encode_head, encode_record};
 use crate::etcd::kv::{Compare, Op, Range};
 
@@ -56,7 +57,8 @@ pub(super) async fn begin_epoch(
     let backed_up = kept_part(&snapshot.tenants);
     let (live, _) = in_use(claim, old, &backed_up).await?;
     snapshot.tenants = merge(snapshot.tenants, &live, epoch, mark);
-    let globals = snapshot.globals.iter().map(|(name, it)| Op::put(keys.global(name), it.clone()));
+    let globals =
+        snapshot.globals.iter().flat_map(|(name, it)| write_both(keys.global(name), Some(it)));
     let puts = puts(&snapshot.tenants, &keys, epoch, |_| true);
     let puts: Vec<_> = puts.chain(globals.map(|put| (None, put))).collect();
     await_room(claim, puts.iter().map(|(_, put)| put.encoded_len() + KEY_OVERHEAD_BYTES).sum())
@@ -158,7 +160,11 @@ async fn switch(
     // The claim keeps the epoch as it is.
     let mut guards = vec![fleet_unchanged];
     guards.extend((!replace).then(|| Compare::put_times(key.clone(), old.count)));
-    if claim.step(guards, vec![Op::put(key, EpochKey::value(new))]).await.context(UNKNOWN)? {
+    if claim
+        .step(guards, write_both(key, Some(&EpochKey::value(new))).into())
+        .await
+        .context(UNKNOWN)?
+    {
         return Ok(true);
     }
     // This also ends the chances of a copy of that request.
@@ -215,8 +221,11 @@ async fn write(claim: &Claim<'_>, puts: Vec<Put>) -> anyhow::Result<()> {
     let mut bytes = 0;
     for (guard, put) in puts {
         bytes += put.encoded_len();
+        let is_companion = put.key_put().and_then(accompanied).is_some();
         match batches.last_mut() {
-            Some((guards, batch)) if batch.len() < BATCH_WRITES && bytes <= BATCH_BYTES => {
+            Some((guards, batch))
+                if is_companion || batch.len() < BATCH_WRITES && bytes <= BATCH_BYTES =>
+            {
                 guards.extend(guard);
                 batch.push(put);
             }

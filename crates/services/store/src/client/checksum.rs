@@ -1,4 +1,4 @@
-//! A checksum in each head and record, so that a damaged one is known without a second member.
+//! A checksum for each key, so that a damaged one is known without a second member.
 //!
 //! Release 0.1.0 refuses a record with a field that it does not know. But of a field that occurs more than
 //! once, protobuf keeps the last. So the checksum goes first, under the number of an existing field, and
@@ -8,12 +8,19 @@
 //! format, tag, CRC-32C as a varint of five bytes, tag, 0, the rest
 //! ```
 //!
-//! It covers the key and the rest. What 0.1.0 wrote never repeats a field, and so has no checksum. Nor has
-//! a global key, as guards compare its bytes.
+//! It covers the key and the rest. What 0.1.0 wrote never repeats a field, and so has no checksum.
+//!
+//! That is for heads and records. Guards compare the bytes of the epoch key and of global keys, so each of
+//! those has its checksum in a *companion*: the very next key, written in the same transaction. Release 0.1.0
+//! skips that key, which is not UTF-8. When it writes the other, their revisions differ, and nothing is checked.
 
+use bytes::Bytes;
 use meshgate_model::{DecodeError, STORE_FORMAT};
 
-use crate::etcd::kv::KeyValue;
+use crate::etcd::kv::{KeyValue, Op, Range};
+
+/// What a companion adds to its key.
+const COMPANION: &[u8] = b"\0\xff";
 
 /// The tags of `Head::version` and `Record::written`.
 pub(super) const IN_HEAD: u8 = 1 << 3;
@@ -37,6 +44,38 @@ pub(crate) fn verify(entry: &KeyValue) -> Result<(), DecodeError> {
     let is_varint = found.iter().position(|&byte| byte < MORE) == Some(4);
     let is_sealed = is_varint && tag == again && [IN_HEAD, IN_RECORD].contains(tag);
     if is_sealed && *found != sum(&entry.key, rest) { Err(DecodeError::Damaged) } else { Ok(()) }
+}
+
+/// Puts or deletes a key and its companion.
+pub(crate) fn write_both(key: Bytes, value: Option<&[u8]>) -> [Op; 2] {
+    let companion = [&key[..], COMPANION].concat().into();
+    let companion = Op::write(companion, value.map(|value| sum(&key, value).into()));
+    [Op::write(key, value.map(Vec::from)), companion]
+}
+
+/// Reads a key and its companion.
+pub(super) fn read_both(key: Bytes) -> Range {
+    Range { end: [&key[..], COMPANION, &[0]].concat().into(), ..Range::key(key) }
+}
+
+/// The key that this one is the companion of, if any.
+pub(crate) fn accompanied(key: &[u8]) -> Option<&[u8]> {
+    key.strip_suffix(COMPANION)
+}
+
+/// Checks entries against their companions. They come in the order of their keys, or of their transaction.
+///
+/// Names are not compared, so that a damaged name shows too: etcd orders a key by the name that it should have.
+pub(crate) fn verify_companions<'a>(
+    entries: impl Iterator<Item = &'a KeyValue> + Clone,
+) -> Result<(), DecodeError> {
+    let is_damaged = entries.clone().zip(entries.skip(1)).any(|(entry, next)| {
+        let are_a_pair = accompanied(&next.key).is_some()
+            && accompanied(&entry.key).is_none()
+            && entry.mod_revision == next.mod_revision;
+        are_a_pair && next.value != sum(&entry.key, &entry.value)[..]
+    });
+    if is_damaged { Err(DecodeError::Damaged) } else { Ok(()) }
 }
 
 fn sum(key: &[u8], rest: &[u8]) -> [u8; 5] {
@@ -67,6 +106,26 @@ mod tests {
             assert_eq!(verify(&entry("k", encode_stored(&head))), Ok(()));
             let record = Record { written: version, ..Record::default() };
             assert_eq!(decode_stored(&seal(b"k", IN_RECORD, &encode_stored(&record))), Ok(record));
+        }
+    }
+
+    #[test]
+    fn a_companion_counts_only_for_what_was_written_with_it() {
+        let at = |mod_revision, entry| KeyValue { mod_revision, ..entry };
+        let companion = |key: &str| KeyValue {
+            key: [key.as_bytes(), COMPANION].concat().into(),
+            value: sum(key.as_bytes(), b"v").to_vec().into(),
+            ..KeyValue::default()
+        };
+        for (before, is_sound) in [
+            (entry("k", "v".into()), true),
+            (entry("k", "w".into()), false),
+            (entry("j", "v".into()), false),
+            // Release 0.1.0 has overwritten it, or deleted it.
+            (at(1, entry("k", "w".into())), true),
+            (companion("j"), true),
+        ] {
+            assert_eq!(verify_companions([before, companion("k")].iter()).is_ok(), is_sound);
         }
     }
 

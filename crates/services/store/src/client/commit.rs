@@ -9,10 +9,11 @@ use meshgate_model::{
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::keys::{EpochKey, Keys, Token, decode_head, encode_head, encode_record};
+use super::checksum::{read_both, verify_companions, write_both};
+use super::keys::{EpochKey, EpochKeys, Key, Keys, Token, decode_head, encode_head, encode_record};
 use super::{Client, TIMEOUT};
 use crate::etcd::CallError;
-use crate::etcd::kv::{Compare, Op, Range, Txn};
+use crate::etcd::kv::{Compare, Op, Range, TxnOrElse, TxnResult};
 
 /// After this long without word from a majority, a read goes first. A write that is not sent can be
 /// refused; one that is sent into an outage can only be called unknown.
@@ -56,6 +57,11 @@ impl Client {
             let attempt = timeout_at(deadline, self.router.attempt(&route, txn.clone()));
             let Ok(result) = attempt.await else { return Outcome::Unknown };
             match result {
+                // The other members may have decided otherwise.
+                Ok(done) if is_misjudged(&done, &self.keys.epoch(transaction.basis.epoch())) => {
+                    tracing::error!("a store member has judged a write by a damaged key");
+                    return Outcome::Unknown;
+                }
                 Ok(done) if done.succeeded => {
                     let epoch = transaction.basis.epoch();
                     return Outcome::Saved(Revision::new(epoch, done.header.revision));
@@ -98,6 +104,18 @@ impl Client {
     }
 }
 
+/// Whether a key that the guards compared is damaged on the member that answered.
+fn is_misjudged(done: &TxnResult, keys: &EpochKeys) -> bool {
+    let mut reads = done.steps.iter().filter_map(|step| Some(&step.read.as_ref()?.found[..]));
+    reads.any(|found| match found {
+        [head] if matches!(keys.parse(&head.key), Some(Key::Head(_))) => {
+            !decode_head(head).is_ok_and(|(it, _)| it.version.number() == head.puts)
+        }
+        [entry, companion] if entry.mod_revision < companion.mod_revision => true,
+        _ => verify_companions(found.iter()).is_err(),
+    })
+}
+
 fn settle(author: Option<Author>, if_unwritten: Outcome) -> Outcome {
     match author {
         Some(Author::Ours(revision)) => Outcome::Saved(revision),
@@ -108,20 +126,23 @@ fn settle(author: Option<Author>, if_unwritten: Outcome) -> Outcome {
 }
 
 /// etcd counts the puts of each key, and a head's count is its version's number. So the guard
-/// itself keeps a tenant's versions consecutive.
-fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Txn, Outcome> {
+/// itself keeps a tenant's versions consecutive. Whatever the guards compare is also read, to be checked.
+fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<TxnOrElse, Outcome> {
     let basis = transaction.basis;
     let keys = all_keys.epoch(basis.epoch());
     let mut guards = vec![
         Compare::holds(all_keys.epoch_key(), EpochKey::value(basis.epoch())),
         Compare::written_after(all_keys.epoch_key(), basis.number().saturating_sub(1)),
     ];
-    let mut writes = vec![Op::put(all_keys.epoch_key(), EpochKey::value(basis.epoch()))];
+    let mut reads = vec![Op::read(read_both(all_keys.epoch_key()))];
+    let mut writes =
+        Vec::from(write_both(all_keys.epoch_key(), Some(&EpochKey::value(basis.epoch()))));
     for Change { tenant, head, records } in &transaction.changes {
         let in_epoch = head.version.epoch() == basis.epoch();
         let before = head.version.number().checked_sub(1).filter(|_| in_epoch);
         let key = keys.head(*tenant);
         guards.push(Compare::put_times(key.clone(), before.ok_or(Outcome::Conflict)?));
+        reads.push(Op::read(Range::key(key.clone())));
         writes.push(Op::put(key.clone(), encode_head(&key, head, token)));
         writes.extend(records.iter().map(|(id, record)| {
             let key = keys.record(*tenant, *id);
@@ -133,16 +154,20 @@ fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Tx
             return Err(Outcome::Conflict);
         }
         guards.push(Compare::put_times(keys.head(tenant), version.number()));
+        reads.push(Op::read(Range::key(keys.head(tenant))));
     }
     guards.extend(transaction.global_guards.iter().map(|(name, value)| match value {
         Some(value) => Compare::holds(keys.global(name), value.clone()),
         None => Compare::absent(keys.global(name)),
     }));
+    let guarded = transaction.global_guards.iter();
+    reads.extend(guarded.map(|(name, _)| Op::read(read_both(keys.global(name)))));
     let globals = transaction.globals.iter();
-    writes.extend(globals.map(|(name, value)| Op::write(keys.global(name), value.clone())));
+    writes.extend(globals.flat_map(|(name, it)| write_both(keys.global(name), it.as_deref())));
 
-    let key_count = guards.len().max(writes.len());
-    let txn = Txn { guards, writes };
+    let then = reads.iter().cloned().chain(writes).collect();
+    let txn = TxnOrElse { guards, then, otherwise: reads };
+    let key_count = txn.guards.len().max(txn.then.len());
     if key_count > MAX_TRANSACTION_KEYS || txn.encoded_len() > MAX_TRANSACTION_BYTES {
         return Err(Outcome::Refused(Refusal::TooLarge));
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use meshgate_model::{Change, Commit, DecodeError, Revision, Snapshot, TenantId, Version};
 
+use super::checksum::{verify, verify_companions};
 use super::keys::{Closure, EpochKey, EpochKeys, Key, Keys, decode_head, decode_record};
 use crate::etcd::kv::Event;
 
@@ -48,6 +49,11 @@ impl History {
         }
     }
 
+    /// One of which only the end is known.
+    pub fn up_to(keys: &Keys, revision: Revision) -> Self {
+        Self::new(keys, EpochKey { revision, ..EpochKey::default() }, &Snapshot::default())
+    }
+
     pub fn revision(&self) -> Revision {
         self.epoch_key.revision
     }
@@ -61,6 +67,7 @@ impl History {
 
     /// Takes all the events of one revision. Those of a restore in progress make no commit.
     pub fn advance(&mut self, events: &[Event]) -> Result<Option<Commit>, Break> {
+        verify_events(events)?;
         let Some(epoch_key) = events.iter().find(|event| event.entry.key == self.tip_key) else {
             let ours = events.iter().any(|event| self.keys.parse(&event.entry.key).is_some());
             return if ours { Err(Break::Gap) } else { Ok(None) };
@@ -108,6 +115,13 @@ impl History {
         }
         Ok(commit)
     }
+}
+
+/// A watch that is behind is served from the database.
+pub(super) fn verify_events(events: &[Event]) -> Result<(), DecodeError> {
+    let puts = events.iter().filter(|event| !event.deleted).map(|event| &event.entry);
+    puts.clone().try_for_each(verify)?;
+    verify_companions(puts)
 }
 
 #[cfg(test)]

@@ -8,6 +8,8 @@
 //! e/EPOCH/s/NAME               a global key
 //! ```
 //!
+//! The epoch key and each global key are followed by a companion with their [checksum](super::checksum).
+//!
 //! The epoch key's revision is the store's, whatever else shares the etcd, and its count of puts shows
 //! a missed transaction. Each epoch has its own keys, so a restore takes effect in one write.
 

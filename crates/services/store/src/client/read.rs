@@ -6,11 +6,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshgate_model::{Change, DecodeError, Epoch, Id, Snapshot, TenantId};
 use tokio::time::Instant;
 
+use super::checksum::{accompanied, read_both, verify, verify_companions, write_both};
 use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head, decode_record};
 use super::line::Line;
 use super::second_opinion::SecondOpinion;
 use super::{Client, TIMEOUT, Unavailable};
-use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
+use crate::etcd::kv::{Compare, KeyValue, Range, Txn};
 
 const PAGE_KEYS: u64 = 10_000;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -37,7 +38,7 @@ impl Client {
     pub async fn close(&self, tip: EpochKey, why: Closure) -> Result<(), Unavailable> {
         let key = self.keys.epoch_key();
         let guards = vec![Compare::holds(key.clone(), tip.value_with(tip.closure))];
-        let writes = vec![Op::put(key, tip.value_with(Some(why)))];
+        let writes = write_both(key, Some(&tip.value_with(Some(why)))).into();
         self.router.retry(Txn { guards, writes }, Instant::now() + TIMEOUT).await.map(drop)
     }
 
@@ -46,15 +47,16 @@ impl Client {
         let began = Instant::now();
         let deadline = began + TIMEOUT;
         loop {
-            let read = self.router.retry(Range::key(self.keys.epoch_key()), deadline).await?;
+            let read = self.router.retry(read_both(self.keys.epoch_key()), deadline).await?;
             *self.confirmed_at.lock() = Some(began);
-            if let Some(entry) = read.found.first() {
-                let epoch_key =
-                    EpochKey::decode(entry).map_err(|error| Unavailable(error.to_string()))?;
+            if let Some(entry) = read.found.first().filter(|it| accompanied(&it.key).is_none()) {
+                let epoch_key = verify_companions(read.found.iter())
+                    .and_then(|()| EpochKey::decode(entry))
+                    .map_err(|error| Unavailable(error.to_string()))?;
                 return Ok(TipRead { epoch_key, etcd_revision: read.header.revision });
             }
             let guards = vec![Compare::absent(self.keys.epoch_key())];
-            let writes = vec![Op::put(self.keys.epoch_key(), EpochKey::value(Epoch(0)))];
+            let writes = write_both(self.keys.epoch_key(), Some(&EpochKey::value(Epoch(0)))).into();
             self.router.retry(Txn { guards, writes }, deadline).await?;
         }
     }
@@ -98,6 +100,7 @@ pub(super) async fn read_pages(
     let mut slices =
         stream::iter(keys.slices()).map(|slice| second.read(line, slice)).buffered(PARALLEL_PAGES);
     while let Some(entries) = slices.try_next().await? {
+        verify_companions(entries.iter())?;
         entries.iter().try_for_each(|entry| add(&mut snapshot, keys, entry))?;
     }
     Ok(snapshot)
@@ -137,7 +140,8 @@ pub(super) fn add(
             owner.ok_or(DecodeError::Damaged)?.records.push((id, Some(record)));
         }
         Some(Key::Global(name)) => snapshot.globals.push((name.into(), entry.value.to_vec())),
-        None => {}
+        // It may be a record whose key is damaged.
+        None => verify(entry)?,
     }
     Ok(())
 }

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use meshgate_model::{Change, DecodeError, Snapshot};
 
 use super::Client;
-use super::history::Break;
+use super::checksum::accompanied;
+use super::history::{Break, verify_events};
 use super::keys::{EpochKey, EpochKeys, Key};
 use super::line::Line;
 use super::read::{TipRead, add, read_pages};
@@ -39,7 +40,8 @@ impl Client {
                 never = second.mind() => match never {},
             };
             let is_cut_short = read.as_ref().is_err_and(|error| !error.is::<DecodeError>());
-            let disagrees = second.disagrees(|key| changes.latest.contains_key(key));
+            let disagrees = second
+                .disagrees(|key| changes.latest.contains_key(accompanied(key).unwrap_or(key)));
             if is_cut_short || !disagrees && (second.is_complete() || !is_disputed) {
                 return read;
             }
@@ -101,6 +103,7 @@ struct Changes {
 
 impl Changes {
     fn note(&mut self, events: Vec<Event>, keys: &EpochKeys, tip_key: &Bytes) -> Result<(), Break> {
+        verify_events(&events)?;
         for event in events {
             if event.entry.key == tip_key {
                 let (before, epoch_key) = (self.tip.epoch_key, EpochKey::decode(&event.entry)?);

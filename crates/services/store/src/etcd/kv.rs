@@ -72,9 +72,11 @@ struct Delete {
     end: Bytes,
 }
 
-/// One write in a transaction.
+/// One step of a transaction.
 #[derive(Clone, Message)]
 pub(crate) struct Op {
+    #[prost(message, optional, tag = "1")]
+    read: Option<Range>,
     #[prost(message, optional, tag = "2")]
     put: Option<Put>,
     #[prost(message, optional, tag = "3")]
@@ -82,8 +84,16 @@ pub(crate) struct Op {
 }
 
 impl Op {
+    pub fn read(range: Range) -> Self {
+        Self { read: Some(range), ..Self::default() }
+    }
+
+    pub fn key_put(&self) -> Option<&[u8]> {
+        self.put.as_ref().map(|put| &put.key[..])
+    }
+
     pub fn put(key: Bytes, value: impl Into<Bytes>) -> Self {
-        Self { put: Some(Put { key, value: value.into() }), delete: None }
+        Self { put: Some(Put { key, value: value.into() }), ..Self::default() }
     }
 
     pub fn delete(key: Bytes) -> Self {
@@ -91,7 +101,7 @@ impl Op {
     }
 
     pub fn delete_range(key: Bytes, end: Bytes) -> Self {
-        Self { put: None, delete: Some(Delete { key, end }) }
+        Self { delete: Some(Delete { key, end }), ..Self::default() }
     }
 
     pub fn write(key: Bytes, value: Option<Vec<u8>>) -> Self {
@@ -156,6 +166,30 @@ pub(crate) struct TxnResult {
     pub header: Header,
     #[prost(bool, tag = "2")]
     pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub steps: Vec<OpResult>,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct OpResult {
+    #[prost(message, optional, tag = "1")]
+    pub read: Option<Ranged>,
+}
+
+/// A transaction that also does something if a guard fails.
+#[derive(Clone, Message)]
+pub(crate) struct TxnOrElse {
+    #[prost(message, repeated, tag = "1")]
+    pub guards: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    pub then: Vec<Op>,
+    #[prost(message, repeated, tag = "3")]
+    pub otherwise: Vec<Op>,
+}
+
+impl Call for TxnOrElse {
+    const PATH: &'static str = Txn::PATH;
+    type Response = TxnResult;
 }
 
 impl Call for Txn {

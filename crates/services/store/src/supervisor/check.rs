@@ -6,7 +6,7 @@
 //! A member that serves is compared from time to time.
 //!
 //! Damage is copied to a member that is sent its leader's database, so the larger group may be wrong. When
-//! hashes differ, the checksums in the heads and records are heard first.
+//! hashes differ, the checksums of the keys are heard first.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use super::End;
 use super::decision::majority;
 use super::rejoin::count_voters;
 use super::state::Supervisor;
-use crate::client::checksum::verify;
+use crate::client::checksum::{verify, verify_companions};
 use crate::etcd::kv::Range;
 use crate::etcd::membership::{GetHash, GetStatus, Hash, ListMembers, Ping};
 use crate::etcd::{CallError, Connection, Header};
@@ -184,17 +184,19 @@ async fn ask(member: &Connection, at: &Header) -> Option<Answer> {
     Some(Answer::Hash { hash, compacted: compact_revision })
 }
 
-/// Whether a head or a record fails its checksum.
+/// Whether any key fails its checksum.
 async fn has_flaw(member: &Connection) -> Result<bool, CallError> {
     let least = Bytes::from_static(&[0]);
     // As the end of a range, that key stands for no end.
     let mut page = Range { key: least.clone(), end: least, limit: PAGE_KEYS, revision: 0 };
     loop {
         let read = member.call(page.clone()).await?;
-        let has_flaw = read.found.iter().any(|entry| verify(entry).is_err());
+        let has_flaw = read.found.iter().any(|entry| verify(entry).is_err())
+            || verify_companions(read.found.iter()).is_err();
         match read.found.last() {
-            Some(last) if read.more && !has_flaw => {
-                page.key = [&last.key[..], &[0]].concat().into()
+            // The next page begins with it again, as its companion may follow.
+            Some(last) if read.more && !has_flaw && last.key > page.key => {
+                page.key = last.key.clone()
             }
             _ => return Ok(has_flaw),
         }
