@@ -9,8 +9,12 @@ At first a restarted server answered, and took writes, until the agents had reco
 So it now hears most agents, or five, and its relays ([O20](O20-relays-outlive-a-rollback.md)) before it does either, for 4 s at most. Agents whose enrolment was lost too now count; one of them could fill a relay's list of five, so that the store was never closed.
 An agent that a relay has once found ahead stays refused and named. It used to be served, with its lost changes, as soon as new writes had used its numbers again.
 
-**Still open.** If no relay or agent that knows better is heard in those 4 s, the server opens. It then has the same store, and hears the same, as after a power cut that left the fleet dark. The store is closed when they come, unless its revision has passed theirs by then; an agent can then keep a lost change.
+A server with a `--dir` now also notes there the last revision that it saw, and closes a store that is behind it. Relays keep nothing: one more witness on the same machines adds little.
 
-**Test.** `no_server_answers_from_a_store_that_went_back_until_a_new_epoch`, `agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch`, `only_most_agents_are_believed_that_the_store_has_gone_back`, `a_server_that_starts_gives_agents_time_to_show_that_the_store_has_gone_back`, and `writes/witnesses.rs`. Expected to fail: `a_store_that_went_back_stays_shut_although_no_relay_or_agent_can_be_heard`.
+**No fix is possible** if those notes went back too, and no relay or agent that knows better is heard in the 4 s. Two histories then leave everything that can be reached the same:
+a power cut at revision r that left the fleet dark, and a rollback of all control machines to r. The first must be served. The store is closed when the agents come, unless its revision has passed theirs by then; an agent can then keep a lost change.
+The note is written up to 250 ms after the answer, so a crash can cost it the last writes. A server without `--dir` has none.
 
-**Cost.** An API server starts up to 4 s later while most agents are away. The API is down until an operator acts. Five stolen agents that are not retired could cause that. 0.1.0 cannot read a closed store.
+**Test.** `no_server_answers_from_a_store_that_went_back_until_a_new_epoch`, `agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch`, `only_most_agents_are_believed_that_the_store_has_gone_back`, `a_server_that_starts_gives_agents_time_to_show_that_the_store_has_gone_back`, `a_server_with_a_disk_closes_a_store_that_went_back_although_it_hears_nobody`, and `writes/witnesses.rs`. Expected to fail: `a_store_that_went_back_stays_shut_although_no_relay_or_agent_can_be_heard`.
+
+**Cost.** An API server answers up to 4 s later while most agents are away, and syncs a small file up to four times a second. The API is down until an operator acts. Five stolen agents that are not retired could cause that. 0.1.0 cannot read a closed store.

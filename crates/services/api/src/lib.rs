@@ -15,6 +15,7 @@ mod gate;
 mod http;
 mod identity;
 mod metrics;
+mod note;
 mod nova;
 mod relays;
 
@@ -29,6 +30,7 @@ use meshgate_telemetry::{Health, registry};
 use tokio::{
     net::TcpSocket,
     signal::unix::{SignalKind, signal},
+    sync::watch,
     task::JoinSet,
 };
 
@@ -38,6 +40,7 @@ use crate::{
     http::{Connections, Lanes, Server},
     identity::Identity,
     metrics::Metrics,
+    note::Note,
     nova::Nova,
     relays::Links,
 };
@@ -82,8 +85,15 @@ pub async fn serve(
 
     // Dropping the set ends every task, and each of them runs for ever unless it fails.
     let mut tasks = JoinSet::new();
+    let open = |dir| Note::open(dir, credentials.authority(), &args.store.store_prefix);
+    let note = args.dir.clone().map(open).transpose()?;
+    let (seen, changes) = watch::channel(note.as_ref().map(Note::load).unwrap_or_default());
+    if let Some(note) = note {
+        tasks.spawn(note.keep(changes));
+    }
     let engine = Engine::start(
         store,
+        seen,
         args.limits.settings(credentials.authority()),
         !args.relays.is_empty(),
         metrics,

@@ -2,7 +2,7 @@
 
 use meshgate_model::{Epoch, Host, HostId, HostRole, Keyring, Receipt, TenantId};
 use meshgate_wire::{stream::Progress, tunnel::PairKeys};
-use meshgate_writer::Work;
+use meshgate_writer::{Seen, Work};
 
 use crate::rig::{Rig, member, plain};
 use crate::rotations::{Agents, fleet_keys, keys, watch};
@@ -207,6 +207,24 @@ fn a_wiped_store_knows_of_a_retirement_before_any_agent_has_called() {
     rig.feed(0);
     let names = names(rig);
     meshgate_testkit::expect_failure("T4", || assert!(!names.contains(&"host-0".into())));
+}
+
+#[test]
+fn a_server_keeps_a_retirement_until_a_restored_store_has_taken_it_back() {
+    let (rig, mut seen) = (&mut Rig::new("198.18.0.0/24"), Seen::default());
+    let backup = rig.store.clone();
+    retire(rig, "host-0");
+    seen.observe(rig.servers[0].cache.view());
+    rig.store = backup.restored_over(None);
+    rig.feed(0);
+    // That gives the store a newer receipt, without the first retirement.
+    retire(rig, "host-1");
+    seen.observe(rig.servers[0].cache.view());
+    rig.run(0, seen.lost(rig.servers[0].cache.view()).unwrap());
+    rig.feed(0);
+    assert_eq!(names(rig), ["gateway-0", "gateway-1"]);
+    seen.observe(rig.servers[0].cache.view());
+    assert_eq!(seen.receipt, fleet_keys(rig).receipt);
 }
 
 #[test]

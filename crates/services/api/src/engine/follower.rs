@@ -11,7 +11,7 @@ use meshgate_model::{Commit, HostId, Revision};
 use meshgate_store::Feed;
 use meshgate_telemetry::Health;
 use meshgate_wire::stream::Progress;
-use meshgate_writer::{RelayState, StoreCache};
+use meshgate_writer::{RelayState, Seen, StoreCache};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
@@ -47,6 +47,7 @@ pub struct FleetReport {
 struct Follower {
     engine: Arc<Engine>,
     cache: StoreCache,
+    seen: watch::Sender<Seen>,
     /// Whether its view may be used.
     is_open: bool,
     next_move_count: Duration,
@@ -58,14 +59,16 @@ struct Follower {
 pub async fn run(
     engine: Arc<Engine>,
     has_relays: bool,
+    seen: watch::Sender<Seen>,
     mut events: mpsc::Receiver<Event>,
     publisher: watch::Sender<Published>,
     health: Health,
 ) -> anyhow::Result<()> {
-    let mut feed = engine.store.follow_as_witness();
+    let mut feed = engine.store.follow_as_witness(seen.borrow().revision);
     let (mut ticks, mut rounds) = (every(TICK), every(UPKEEP_TIME));
     let mut follower = Follower {
         cache: StoreCache::new(&engine.settings),
+        seen,
         engine,
         is_open: false,
         next_move_count: Duration::ZERO,
@@ -115,6 +118,7 @@ impl Follower {
                 self.fresh_at = Some(asked_at);
             }
         }
+        self.seen.send_if_modified(|seen| seen.observe(self.cache.view()));
         Ok(())
     }
 
@@ -164,7 +168,11 @@ impl Follower {
         }
         let (reclaims, rotations) =
             (self.cache.reclaims(), self.cache.rotations(super::unix_seconds()));
-        reclaims.into_iter().chain(rotations).for_each(|write| self.engine.write_unattended(write));
+        let lost = self.seen.borrow().lost(self.cache.view());
+        lost.into_iter()
+            .chain(reclaims)
+            .chain(rotations)
+            .for_each(|write| self.engine.write_unattended(write));
         self.engine.metrics.name_awaited(self.cache.rotation_awaits());
         let unconfirmed = self.cache.unconfirmed_time(self.engine.now());
         self.engine.metrics.gateways_unconfirmed_seconds.set(unconfirmed.as_secs_f64());

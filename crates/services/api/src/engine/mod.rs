@@ -16,7 +16,7 @@ use meshgate_model::Revision;
 use meshgate_neutron::{Error, Request, Response};
 use meshgate_store::Store;
 use meshgate_telemetry::Health;
-use meshgate_writer::{Answer, RequestContext, Settings, View, Write};
+use meshgate_writer::{Answer, RequestContext, Seen, Settings, View, Write};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
@@ -83,6 +83,7 @@ pub fn unix_seconds() -> u64 {
 impl Engine {
     pub fn start(
         store: Store,
+        seen: watch::Sender<Seen>,
         settings: Settings,
         has_relays: bool,
         metrics: Metrics,
@@ -105,7 +106,7 @@ impl Engine {
             outbox,
             started,
         });
-        tasks.spawn(follower::run(engine.clone(), has_relays, inbox, publisher, health));
+        tasks.spawn(follower::run(engine.clone(), has_relays, seen, inbox, publisher, health));
         engine
     }
 

@@ -1,9 +1,9 @@
 //! What servers answer when the store's history has been broken.
 
-use meshgate_store::{NewEpochArgs, new_epoch};
+use meshgate_store::{BackupArgs, NewEpochArgs, RestoreArgs, backup, new_epoch, restore};
 use serde_json::json;
 
-use crate::site::{Site, until};
+use crate::site::{Api, Site, send, until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_server_answers_from_a_store_that_went_back_until_a_new_epoch() {
@@ -85,4 +85,70 @@ async fn a_server_that_waits_for_agents_takes_requests_and_holds_them() {
     // On a busy machine its time may run out.
     assert!([201, 503, 504].contains(&write.status), "{write:?}");
     assert!(status.status == 503 || status.body["hosts"][0]["name"] == "h", "{status:?}");
+}
+
+async fn enrol(api: &Api, name: &str) -> u16 {
+    let hosts = json!({"hosts": [{"name": name, "tunnel": "10.0.0.1:6081", "role": "host"}]});
+    api.post("admin", "/meshgate/v1/hosts", hosts).await.status
+}
+
+/// Has a server with a `--dir` see `work`, and then wipes the store while no server runs. Returns that folder.
+async fn wipe_after(site: &mut Site, work: impl AsyncFnOnce(&Api, &Site)) -> String {
+    let dir = site.dir.path().join("note");
+    let api = site.server(&["--dir", dir.to_str().unwrap()]).await;
+    work(&api, site).await;
+    let last = api.post("a", "/v2.0/networks", json!({"network": {}})).await;
+    let last: u64 = last.headers["x-meshgate-revision"].to_str().unwrap().parse().unwrap();
+    let is_noted = |note: Vec<u8>| note[4..12] >= last.to_be_bytes()[..];
+    until(async || std::fs::read(dir.join("seen")).is_ok_and(is_noted)).await;
+    api.kill().await;
+    site.etcd.wipe().await.unwrap();
+    dir.display().to_string()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_with_a_disk_lets_nobody_enrol_into_a_wiped_store_until_a_new_epoch() {
+    let mut site = Site::new().await;
+    let dir = wipe_after(&mut site, async |_, _| ()).await;
+    let api = site.listening_server(&["--dir", &dir]).await;
+    assert_eq!([enrol(&api, "h").await, api.get("nova", "/v2.0/ports").await.status], [503; 2]);
+    new_epoch(NewEpochArgs { epoch: Some(1), store: site.etcd.args() }).await.unwrap();
+    until(async || enrol(&api, "h").await == 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_with_a_disk_closes_a_store_that_went_back_although_it_hears_nobody() {
+    let mut site = Site::new().await;
+    let dir = wipe_after(&mut site, async |api, _| {
+        for _ in 0..9 {
+            api.create("a", "network", json!({"name": "lost"})).await;
+        }
+    })
+    .await;
+    let unaware = site.server(&[]).await;
+    unaware.create("a", "network", json!({"name": "old"})).await;
+    let api = site.listening_server(&["--dir", &dir]).await;
+    assert_eq!(api.get("a", "/v2.0/networks").await.status, 503);
+    until(async || unaware.get("a", "/v2.0/networks").await.status == 503).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_with_a_disk_hands_a_retirement_back_although_no_agent_calls() {
+    let mut site = Site::new().await;
+    let file = site.dir.path().join("backup");
+    let dir = wipe_after(&mut site, async |api, site| {
+        assert_eq!([enrol(api, "honest").await, enrol(api, "stolen").await], [200; 2]);
+        backup(BackupArgs { file: file.clone(), store: site.etcd.args() }).await.unwrap();
+        let retire = api.request("admin", reqwest::Method::DELETE, "/meshgate/v1/hosts/stolen");
+        assert_eq!(send(retire).await.status, 204);
+    })
+    .await;
+    let store = site.etcd.args();
+    restore(RestoreArgs { file, replace: false, epoch: Some(1), store }).await.unwrap();
+    let api = site.server(&["--dir", &dir]).await;
+    until(async || {
+        let hosts = api.get("admin", "/meshgate/v1/hosts").await.body["hosts"].to_string();
+        hosts.contains("honest") && !hosts.contains("stolen")
+    })
+    .await;
 }

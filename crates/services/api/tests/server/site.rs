@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpSocket, TcpStream},
+    task::AbortHandle,
 };
 
 const USERS: &str = r#"
@@ -77,12 +78,12 @@ impl Site {
             line += &format!(" --users {}", self.file(&format!("users-{}", address.port()), USERS));
         }
         let args = Command::parse_from(line.split(' ').chain(flags.iter().copied())).args;
-        tokio::spawn(async {
+        let task = tokio::spawn(async {
             meshgate_api::serve(args, socket, std::future::pending()).await.unwrap()
         });
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         until(async || TcpStream::connect(address).await.is_ok()).await;
-        Api { url: format!("http://{address}"), client }
+        Api { url: format!("http://{address}"), client, task: task.abort_handle() }
     }
 }
 
@@ -100,6 +101,7 @@ pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
 pub struct Api {
     pub url: String,
     client: reqwest::Client,
+    task: AbortHandle,
 }
 
 #[derive(Debug)]
@@ -116,6 +118,11 @@ pub async fn send(request: RequestBuilder) -> Reply {
 }
 
 impl Api {
+    pub async fn kill(self) {
+        self.task.abort();
+        until(async || self.task.is_finished()).await;
+    }
+
     /// Opens a connection, sends these bytes, and reads nothing. Its receive buffer is small.
     pub async fn raw(&self, bytes: &str) -> TcpStream {
         let socket = TcpSocket::new_v4().unwrap();
