@@ -84,7 +84,7 @@ pub async fn run(
             _ = rounds.tick() => follower.keep_up(),
         }
         let is_heard = || !has_relays || follower.cache.has_heard_witnesses(follower.engine.now());
-        follower.is_open = follower.is_open || *follower.engine.is_loaded.borrow() && is_heard();
+        follower.is_open = follower.is_open || follower.engine.is_loaded() && is_heard();
         if follower.is_open {
             publisher.send_replace(Some(Arc::new(follower.cache.view().clone())));
         }

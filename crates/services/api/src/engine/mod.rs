@@ -154,7 +154,10 @@ impl Engine {
     /// may be no better off, and a 503 with the reason is the best that clients can get.
     pub async fn loaded_or_cut_off(&self) {
         let cut_off = async {
-            while self.why_unreadable().is_none() && self.store.revision().await.is_ok() {
+            while self.why_unreadable().is_none()
+                && !self.store.is_down()
+                && self.store.revision().await.is_ok()
+            {
                 sleep(LOAD_CHECK_PAUSE).await;
             }
         };
@@ -162,9 +165,9 @@ impl Engine {
         tokio::select! { () = loaded => {}, () = cut_off => {} }
     }
 
-    /// Whether it has read the store, and must hear relays and agents before it answers from that.
-    pub fn is_opening(&self) -> bool {
-        self.views.borrow().is_none() && *self.is_loaded.borrow()
+    /// Whether it has read the store. It must still hear relays and agents before it answers from that.
+    pub fn is_loaded(&self) -> bool {
+        *self.is_loaded.borrow()
     }
 
     /// Why this server cannot follow the store, although the store answers.
@@ -242,5 +245,31 @@ impl Engine {
     /// Refuses further writes, and waits for those under way, so that none ends as unknown.
     pub async fn drain(&self) {
         self.queues.close().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use meshgate_store::StoreArgs;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_server_that_finds_no_store_listens_at_once() {
+        let (store, store_prefix) = (vec!["127.0.0.1:1".into()], "/meshgate/".into());
+        let args = StoreArgs { store, store_credentials: None, store_prefix };
+        let (store, seen) = (Store::connect(&args).await.unwrap(), watch::Sender::default());
+        let (metrics, tasks) = (Metrics::new(&mut Default::default()), &mut JoinSet::new());
+        let engine = Engine::start(
+            store,
+            seen,
+            Settings::default(),
+            true,
+            metrics,
+            Health::default(),
+            tasks,
+        );
+        assert!(engine.loaded_or_cut_off().now_or_never().is_some());
     }
 }

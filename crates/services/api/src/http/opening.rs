@@ -1,4 +1,4 @@
-//! Requests that come while a server has read the store, and still waits to hear relays and agents.
+//! Requests that come before a server has opened. They are held while it waits to hear relays and agents.
 
 use std::{sync::Arc, time::Duration};
 
@@ -18,11 +18,12 @@ const HOLD_TIME: Duration = Duration::from_millis(4300);
 const WRITE_TIME: Duration = Duration::from_millis(4800);
 
 pub async fn hold(State(server): State<Arc<Server>>, request: Request, next: Next) -> Response {
-    if !server.engine.is_opening() {
+    if server.engine.latest().is_some() {
         return next.run(request).await;
     }
     let came = Instant::now();
-    if timeout_at(came + HOLD_TIME, server.engine.view_when(|_| true)).await.is_err() {
+    let opened = timeout_at(came + HOLD_TIME, server.engine.view_when(|_| true));
+    if server.engine.is_loaded() && opened.await.is_err() {
         let message = "This server waits to hear from agents. Try again.";
         return Reply(Answer::unavailable(message), None).into_response();
     }

@@ -36,6 +36,7 @@ pub struct Unavailable(pub String);
 #[allow(clippy::large_enum_variant, reason = "there is one for each member")]
 enum Probe {
     Pending,
+    Silent,
     Down(String),
     /// Waiting will not mend it: a bad release, or bad credentials.
     Unfit(String),
@@ -147,6 +148,13 @@ impl Router {
         let probes = self.probes.borrow();
         let Probe::Up(_, status) = &probes[choose(&probes)?.index] else { return None };
         Some(status.clone())
+    }
+
+    /// Whether no member has a leader, and that is known from more than silence.
+    pub fn is_down(&self) -> bool {
+        let probes = self.probes.borrow();
+        let says_so = |probe: &Probe| !matches!(probe, Probe::Pending | Probe::Silent);
+        choose(&probes).is_none() && probes.iter().any(says_so)
     }
 
     /// Asks for fresh probes and gives them a moment, before a retry.
@@ -267,7 +275,7 @@ async fn probe(address: &str, tls: &Tls, last: Probe) -> Probe {
             Ok(Ok(connection)) => connection,
             Ok(Err(error @ ConnectError::Tls(_))) => return Probe::Unfit(error.to_string()),
             Ok(Err(error)) => return Probe::Down(error.to_string()),
-            Err(_) => return Probe::Down("no answer".into()),
+            Err(_) => return Probe::Silent,
         },
     };
     match timeout(STATUS_TIMEOUT, connection.call(GetStatus {})).await {
@@ -276,14 +284,16 @@ async fn probe(address: &str, tls: &Tls, last: Probe) -> Probe {
             Err(reason) => Probe::Unfit(reason),
         },
         Ok(Err(error)) => Probe::Down(error.to_string()),
-        Err(_) => Probe::Down("no answer".into()),
+        Err(_) => Probe::Silent,
     }
 }
 
 fn describe(address: &str, probe: &Probe) -> MemberStatus {
     let unknown = MemberStatus { address: address.into(), ..MemberStatus::default() };
     match probe {
-        Probe::Pending => MemberStatus { problem: Some("no answer".into()), ..unknown },
+        Probe::Pending | Probe::Silent => {
+            MemberStatus { problem: Some("no answer".into()), ..unknown }
+        }
         Probe::Down(reason) | Probe::Unfit(reason) => {
             MemberStatus { problem: Some(reason.clone()), ..unknown }
         }
