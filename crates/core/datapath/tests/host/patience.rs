@@ -28,9 +28,10 @@ fn resume(world: &mut World, vm: ObjectRef, host: usize, device: u32) {
 /// The store goes back to the backup, and no guest moves.
 fn restore(world: &mut World, backup: &Cloud) {
     world.edit(|cloud| {
+        let last = cloud.tenants.values().map(|(version, _)| version.epoch().0 + 1).max();
         cloud.tenants.clone_from(&backup.tenants);
         for (version, _) in cloud.tenants.values_mut() {
-            *version = Version::new(Epoch(1 << 12), 1);
+            *version = Version::new(Epoch(last.unwrap().max(1 << 12)), 1);
         }
     });
 }
@@ -77,7 +78,51 @@ fn a_guest_that_stays_on_its_device_outlasts_a_restore_that_erases_its_move() {
     }
 }
 
-/// The same, but it does go where the backup has it, boots there, and uses its socket again.
+#[test]
+fn a_guest_that_stays_on_its_device_outlasts_two_restores_in_a_row() {
+    // Each backup lacks its port, has it on its former host, or has it where it runs.
+    for pair in [[1, 1], [1, 2], [0, 2], [0, 1]] {
+        let mut world = World::new();
+        world.vm(1, "10.0.0.6");
+        let mut backups = vec![world.cloud.clone()];
+        let vm = world.vm(0, "10.0.0.5");
+        world.boot(vm, 1);
+        backups.push(world.cloud.clone());
+        world.edit(|cloud| cloud.bind(vm, 1));
+        resume(&mut world, vm, 1, 1);
+        let all = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
+        backups.push(world.cloud.clone());
+        for backup in pair {
+            restore(&mut world, &backups[backup]);
+            world.wait(4_000);
+        }
+        if pair[1] == 1 {
+            world.edit(|cloud| cloud.bind(vm, 1));
+        }
+        world.plug(vm, 1, false);
+        world.wait(2_000);
+        assert!(all.iter().all(|it| world.works(it)), "{pair:?}");
+        assert!(world.connect(vm, SERVER, UDP).is_some(), "{pair:?}");
+    }
+}
+
+/// Between them it runs on another host, and falls back. The second restore erases that move.
+#[test]
+fn a_table_is_not_kept_through_a_second_restore_if_another_host_may_have_had_the_guest() {
+    let (mut world, vm, all) = talking();
+    let backup = world.cloud.clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    restore(&mut world, &backup);
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    restore(&mut world, &backup);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.plug(vm, 1, false);
+    world.wait(2_000);
+    assert!(!world.server_speaks(&all[0]));
+}
+
+/// A restore erases its move, but it does go where the backup has it, boots there, and uses its socket again.
 #[test]
 fn a_table_from_before_a_restore_is_not_kept_for_another_device() {
     let (mut world, vm, all) = talking();
