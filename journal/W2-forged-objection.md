@@ -7,9 +7,12 @@ although the witness itself answered that all was well.
 
 **Fix.** It is noted under the witness that was asked, and counts only until that one answers under a key.
 
-**What is left.** A forgery in the name of a witness that is dead. Ignoring objections would let a day-old disk pass ([R2](R2-old-gateway-disks.md)), which is worse.
-A fix needs a signature, such as the relays' over the number of the fleet's key. That was not built.
+That left a forgery in the name of a dead witness. So relays now sign the epoch and the number of the fleet's oldest key, with a key that comes from the escrow, and deal that with each share.
+An objection carries it, and so proves that the asker's keys are gone. One without proof counts only if such objectors are no fewer than the witnesses that answer under a key.
 
-**Test.** `a_forged_objection_ends_with_the_witnesss_own_answer`. `nobody_without_a_key_can_object_in_the_name_of_a_dead_host` is expected to fail.
+**What is left.** Forgeries in the names of that many dead witnesses, or to an agent whose share has no signer yet, as until the first rotation after an upgrade. A store that was founded again has another signer,
+so its agents' true objections look just the same. Ignoring them would let an old disk pass ([R2](R2-old-gateway-disks.md)), which is worse.
 
-**Cost.** None.
+**Test.** `a_forged_objection_ends_with_the_witnesss_own_answer`, `nobody_without_a_key_can_object_in_the_name_of_a_dead_host`, `revocations::a_share_*`. `nor_in_the_names_of_most_witnesses` is expected to fail.
+
+**Cost.** A share and an objection grow by about 100 and 72 bytes. An unconfirmed agent checks at most 8 signatures a round. After a store is founded again, an old disk serves if more of its witnesses are as old than object.

@@ -13,9 +13,11 @@ use std::{
     ops::Bound,
 };
 
-use meshgate_model::{DeletedRules, HostId, HostRef, Revision, TenantId, Version};
+use meshgate_model::{
+    Attestation, DeletedRules, Epoch, HostId, HostRef, Revision, TenantId, Version,
+};
 use meshgate_schema::{Message, Schema};
-use meshgate_wire::tunnel::{HEADER_BYTES, Header, Kind, Sealed};
+use meshgate_wire::tunnel::{Escrow, HEADER_BYTES, Header, Kind, PairKeys, Sealed};
 
 use crate::time::{Millis, Time};
 
@@ -37,6 +39,9 @@ const PER_LATE_ROUND: usize = 32;
 
 /// An objection to an earlier question than so many is not believed.
 const MAX_TAGS: usize = 4_096;
+
+/// Each takes the packet thread about 0.1 ms, and one that is good is enough.
+const SIGNATURES_PER_ROUND: u32 = 8;
 
 /// So that an answer fits in one packet.
 const TENANTS_PER_QUESTION: usize = 32;
@@ -132,16 +137,21 @@ impl WitnessMessage {
     }
 }
 
-/// A witness's reply to a question that it cannot open. It is in the clear, and shorter than the question.
+/// A witness's reply to a question that it cannot open. It is in the clear, and about as long as the question.
 ///
-/// Anyone who has seen the question can make one. So it counts only until that witness answers under a key.
-#[derive(Clone, Copy, Debug)]
+/// Anyone who has seen the question can make one. So it counts only until that witness answers under a key,
+/// and only if objections [are credible](Objection::are_credible).
+#[derive(Clone, Debug)]
 pub struct Objection {
     /// The end of the question's tag.
     tag: u64,
     /// The number of the fleet's key that the witness sends under.
     pub key: u32,
     pub released: Revision,
+    /// The witness's, without its signer.
+    attestation: Option<Attestation>,
+    /// The asker has seen proof that its keys are gone, or has nothing to check a proof with.
+    pub is_proved: bool,
 }
 
 impl Objection {
@@ -149,17 +159,40 @@ impl Objection {
     const MAGIC: [u8; 4] = *b"M\xc7W1";
 
     /// For a datagram that could not be opened, if it claims to be a question.
-    pub fn to(datagram: &[u8], key: u32, released: Revision) -> Option<Vec<u8>> {
+    pub fn to(datagram: &[u8], keys: &PairKeys, released: Revision) -> Option<Vec<u8>> {
         Sealed::parse(datagram).ok().filter(|it| WitnessMessage::is_in(it.claimed()))?;
         let (tag, released) = (tag_of(datagram)?.to_be_bytes(), released.0.to_be_bytes());
-        Some([&Self::MAGIC[..], &tag, &key.to_be_bytes(), &released].concat())
+        let mut bytes = [&Self::MAGIC[..], &tag, &keys.number.to_be_bytes(), &released].concat();
+        if let Some(Attestation { epoch, oldest, signature, .. }) = &keys.attestation {
+            bytes.extend([&epoch.0.to_be_bytes()[..], &oldest.to_be_bytes(), signature].concat());
+        }
+        Some(bytes)
+    }
+
+    /// Without proof they must not be outnumbered by the witnesses that have answered under a key. They are
+    /// not just ignored, since a store that was founded again has another signer.
+    pub fn are_credible(is_proved: bool, objectors: usize, answers: usize) -> bool {
+        objectors > 0 && (is_proved || objectors >= answers)
     }
 
     fn parse(datagram: &[u8]) -> Option<Self> {
         let (tag, rest) = datagram.strip_prefix(&Self::MAGIC)?.split_first_chunk()?;
         let (key, rest) = rest.split_first_chunk()?;
-        let released = Revision(u64::from_be_bytes(*rest.first_chunk()?));
-        Some(Self { tag: u64::from_be_bytes(*tag), key: u32::from_be_bytes(*key), released })
+        let (released, rest) = rest.split_first_chunk()?;
+        Some(Self {
+            tag: u64::from_be_bytes(*tag),
+            key: u32::from_be_bytes(*key),
+            released: Revision(u64::from_be_bytes(*released)),
+            attestation: Self::parse_attestation(rest),
+            is_proved: false,
+        })
+    }
+
+    fn parse_attestation(bytes: &[u8]) -> Option<Attestation> {
+        let (epoch, rest) = bytes.split_first_chunk()?;
+        let (oldest, signature) = rest.split_first_chunk()?;
+        let (epoch, oldest) = (Epoch(u32::from_be_bytes(*epoch)), u32::from_be_bytes(*oldest));
+        Some(Attestation { epoch, oldest, signature: signature.to_vec(), signer: Vec::new() })
     }
 }
 
@@ -177,6 +210,9 @@ pub struct Inquiry {
     cursor: HostId,
     /// Those of the last questions, and whom each was for.
     tags: BTreeMap<u64, HostId>,
+    /// The latest epoch and oldest key that an objection has proved.
+    attested: (Epoch, u32),
+    signatures_checked: u32,
 }
 
 impl Inquiry {
@@ -189,10 +225,27 @@ impl Inquiry {
     }
 
     /// The objection in a datagram and whose it is, if that witness has been asked and has yet to answer.
-    pub fn objection_in(&self, datagram: &[u8]) -> Option<(HostId, Objection)> {
+    pub fn objection_in(
+        &mut self,
+        datagram: &[u8],
+        keys: &PairKeys,
+    ) -> Option<(HostId, Objection)> {
         let objection = Objection::parse(datagram)?;
         let witness = self.tags.get(&objection.tag).filter(|it| self.open.contains_key(it))?;
-        Some((*witness, objection))
+        let Some(known) = &keys.attestation else {
+            return Some((*witness, Objection { is_proved: true, ..objection }));
+        };
+        let own = (known.epoch, keys.number);
+        if let Some(shown) = objection.attestation.as_ref().filter(|it| (it.epoch, it.oldest) > own)
+            && self.attested <= own
+            && self.signatures_checked < SIGNATURES_PER_ROUND
+        {
+            self.signatures_checked += 1;
+            if Escrow::has_attested(known, shown) {
+                self.attested = (shown.epoch, shown.oldest);
+            }
+        }
+        Some((*witness, Objection { is_proved: self.attested > own, ..objection }))
     }
 
     pub fn add(&mut self, witness: HostRef, tenant: TenantId) {
@@ -234,6 +287,7 @@ impl Inquiry {
             false => (ROUND, PER_ROUND),
         };
         (self.rounds, self.next_round) = (self.rounds.saturating_add(1), now + pause);
+        self.signatures_checked = 0;
         let later = self.open.range((Bound::Excluded(self.cursor), Bound::Unbounded));
         let mut questions = Vec::new();
         for (&id, (tunnel, tenants)) in later.chain(self.open.range(..=self.cursor)).take(most) {

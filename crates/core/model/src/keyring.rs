@@ -47,6 +47,9 @@ pub struct Keyring {
     /// a thief among them. Set from a retirement until the keys from before the restore are gone.
     #[schema(9)]
     pub forgotten: Vec<(HostId, HostId)>,
+    /// Only in the fleet's, as relays deal it.
+    #[schema(10)]
+    pub attestation: Option<Attestation>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -63,6 +66,24 @@ pub struct Receipt {
     /// A nonce, a tag and the ciphertext.
     #[schema(2)]
     pub sealed: Vec<u8>,
+}
+
+/// The control plane's word that the fleet's earlier keys are gone. It stays true, so anyone may repeat it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct Attestation {
+    /// The store's.
+    #[schema(1)]
+    pub epoch: Epoch,
+    /// The number of the oldest key that is left.
+    #[schema(2)]
+    pub oldest: u32,
+    /// Of those two, by Ed25519.
+    #[schema(3)]
+    pub signature: Vec<u8>,
+    /// The public key, which is the same all through a cloud's life.
+    #[schema(4)]
+    pub signer: Vec<u8>,
 }
 
 /// What a keyring has from before the store's epoch.

@@ -32,6 +32,7 @@ pub(super) struct Witnesses {
     /// The same from each [`Objection`] that stands, and the most of those.
     objections: BTreeMap<HostId, Revision>,
     objected: Revision,
+    is_objection_proved: bool,
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     answered: BTreeSet<HostId>,
@@ -68,7 +69,11 @@ impl Gateway {
 
     /// Whether somebody knows of a release, or a restore, that its config lacks.
     pub fn is_vetoed(&self) -> bool {
-        let Witnesses { revision, released, heard, objected, .. } = self.witnesses;
+        let Witnesses { revision, released, heard, objected, is_objection_proved, .. } =
+            self.witnesses;
+        let (objectors, answers) = (self.witnesses.objections.len(), self.witnesses.answered.len());
+        let is_credible = Objection::are_credible(is_objection_proved, objectors, answers);
+        let objected = if is_credible { objected } else { Revision::ZERO };
         revision.is_some_and(|it| it.max(self.on_disk) < released.max(heard).max(objected))
     }
 
@@ -166,14 +171,15 @@ impl Gateway {
     ) -> bool {
         let Witnesses { released, objections, objected, inquiry, .. } = &mut self.witnesses;
         if matches!(reason, DropReason::NoKey | DropReason::Forged)
-            && let Some(datagram) = &Objection::to(datagram, self.endpoint.keys.number, *released)
+            && let Some(datagram) = &Objection::to(datagram, &self.endpoint.keys, *released)
         {
             sink.tunnel(from, Outgoing { datagram, clear: &[] });
         }
-        let found = inquiry.as_ref().and_then(|inquiry| inquiry.objection_in(datagram));
+        let found = inquiry.as_mut().and_then(|it| it.objection_in(datagram, &self.endpoint.keys));
         let Some((witness, objection)) = found else { return false };
         let own = objections.entry(witness).or_default();
         (*own, *objected) = (objection.released.max(*own), objection.released.max(*objected));
+        self.witnesses.is_objection_proved = objection.is_proved;
         true
     }
 

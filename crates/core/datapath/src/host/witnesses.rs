@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meshgate_model::{
     Epoch, HostId, HostRef, Id, ObjectRef, Revision, Revocations, TenantId, Version,
 };
-use meshgate_wire::tunnel::Header;
+use meshgate_wire::tunnel::{Header, PairKeys};
 
 use super::{
     config::Config,
@@ -15,7 +15,7 @@ use super::{
 use crate::{
     DropReason,
     time::{Millis, Time},
-    witness::{Inquiry, TenantTestimony, Testimony, WitnessMessage},
+    witness::{Inquiry, Objection, TenantTestimony, Testimony, WitnessMessage},
 };
 
 /// A host whose config has not been current for this long tells the gateways what it knows of released
@@ -65,6 +65,9 @@ pub struct Witnesses {
     epoch: Epoch,
     /// These have left this host's keys behind, so nobody can say what else it has missed.
     objectors: BTreeSet<HostId>,
+    is_objection_proved: bool,
+    /// These still have its keys.
+    answered: BTreeSet<HostId>,
 }
 
 impl Witnesses {
@@ -75,18 +78,19 @@ impl Witnesses {
 
     /// The fleet's keys may have changed. Whoever still objects will say so again.
     pub fn forget_objections(&mut self) {
-        self.objectors.clear();
+        (self.objectors, self.answered, self.is_objection_proved) = Default::default();
     }
 
     pub fn note_sent(&mut self, witness: HostId, datagram: &[u8]) {
         self.inquiry.iter_mut().for_each(|inquiry| inquiry.note_sent(witness, datagram));
     }
 
-    /// Returns whether the datagram is a witness's objection. `key` is this host's.
-    pub fn take_objection(&mut self, datagram: &[u8], key: u32) -> bool {
-        let found = self.inquiry.as_ref().and_then(|inquiry| inquiry.objection_in(datagram));
+    /// Returns whether the datagram is a witness's objection. `keys` are this host's.
+    pub fn take_objection(&mut self, datagram: &[u8], keys: &PairKeys) -> bool {
+        let found = self.inquiry.as_mut().and_then(|inquiry| inquiry.objection_in(datagram, keys));
         let Some((witness, objection)) = found else { return false };
-        if (objection.released.epoch(), objection.key) > (self.epoch, key) {
+        if (objection.released.epoch(), objection.key) > (self.epoch, keys.number) {
+            self.is_objection_proved |= objection.is_proved;
             self.objectors.insert(witness);
         }
         true
@@ -119,8 +123,8 @@ impl Config {
 
     /// The store has confirmed the config.
     pub fn dismiss_witnesses(&mut self) {
-        let Witnesses { inquiry, heard, objectors, .. } = &mut self.witnesses;
-        (*inquiry, *heard, *objectors) = Default::default();
+        (self.witnesses.inquiry, self.witnesses.heard) = Default::default();
+        self.witnesses.forget_objections();
         self.tenants.iter_mut().for_each(|(_, tenant)| tenant.rules.resume_all());
     }
 
@@ -153,9 +157,10 @@ impl Config {
 
     /// The same, if it cannot say what. The tenant then carries nothing here.
     pub fn is_vetoed(&self, id: TenantId) -> bool {
+        let Witnesses { objectors, is_objection_proved, answered, .. } = &self.witnesses;
         let heard = self.witnesses.heard.get(&id).zip(self.tenant(id));
         heard.is_some_and(|(Heard { unexplained: revoked, .. }, tenant)| tenant.version < *revoked)
-            || !self.witnesses.objectors.is_empty()
+            || Objection::are_credible(*is_objection_proved, objectors.len(), answered.len())
     }
 
     /// The verdict on a port's packet, if the config may be too old to give one. `sender` is the agent that
@@ -222,6 +227,7 @@ impl Config {
         }
         *has_heard_all |= inquiry.has_heard_all();
         let may_pass = is_news && *has_heard_all;
+        self.witnesses.answered.insert(witness);
         testimony.tenants.iter().for_each(|it| self.suspend_deleted_rules(it.tenant));
         may_pass
     }

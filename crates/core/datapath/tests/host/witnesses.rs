@@ -488,7 +488,7 @@ fn forge_objections(world: &mut World, asker: usize, witness: usize) {
         (it.from, it.to) == (asker, witness) && it.kind() == meshgate_wire::tunnel::Kind::Probe
     };
     for question in Vec::from_iter(world.capture.iter().filter(is_question).cloned()) {
-        let bytes = [b"M\xc7W1", &question.bytes[80..88], &[0xff; 12][..]].concat();
+        let bytes = [b"M\xc7W1", &question.bytes[80..88], &[0xff; 84][..]].concat();
         world.receive(Datagram { from: witness, to: asker, bytes });
     }
 }
@@ -518,8 +518,17 @@ fn a_forged_objection_ends_with_the_witnesss_own_answer() {
 
 #[test]
 fn nobody_without_a_key_can_object_in_the_name_of_a_dead_host() {
-    let forwards = outlasts_forgery(&[0, HOSTS, HOSTS + 1]);
-    meshgate_testkit::expect_failure("W2", || assert!(forwards.contains(&true)));
+    assert_eq!(outlasts_forgery(&[0, HOSTS, HOSTS + 1]), [true; 2]);
+}
+
+/// It looks the same when they are in a cloud that was founded again.
+#[test]
+fn nor_in_the_names_of_most_witnesses() {
+    let (mut world, [local, _]) = host_on_old_disk(&[0, 1], |world| version(world));
+    world.wait(100);
+    (HOSTS..HOSTS + 2).for_each(|gateway| forge_objections(&mut world, 0, gateway));
+    let forwards = passes(&mut world, local, "10.0.0.5:7");
+    meshgate_testkit::expect_failure("W2", || assert!(forwards));
 }
 
 /// Rules that allow this protocol in by these ports and out by those. The first is `GATE`.

@@ -2,7 +2,10 @@
 
 use meshgate_model::*;
 use meshgate_sync::fanout::Presence;
-use meshgate_wire::stream::{Batch, Update, UpdateKind};
+use meshgate_wire::{
+    stream::{Batch, Update, UpdateKind},
+    tunnel::Escrow,
+};
 
 use crate::{
     TENANT,
@@ -54,6 +57,24 @@ fn they_keep_the_last_deleted_rules_too_and_since_when_nothing_else_has_gone() {
             );
         }
     }
+}
+
+#[test]
+fn a_share_has_the_relays_word_on_the_oldest_key_which_an_older_share_can_check() {
+    let mut rig = Rig::new(2);
+    rig.escrow = Some(Secret([1; 16]));
+    let [old, new] = [0, 5].map(|number| {
+        let mut keyring = Keyring::new(Secret([number as u8; 16]), 0);
+        (keyring.keys[0].number, keyring.sending) = (number, number);
+        rig.write(TenantId::FLEET, 0, Some(Object::Keyring(keyring)));
+        rig.pass(1_200);
+        match &rig.agents[&2].restored()[&TenantId::FLEET][&Id::SECRET] {
+            Object::Keyring(share) => share.attestation.clone().unwrap(),
+            _ => unreachable!(),
+        }
+    });
+    assert!(new.oldest == 5 && Escrow::has_attested(&old, &new));
+    assert!(!Escrow::has_attested(&old, &Attestation { oldest: 6, ..new }));
 }
 
 #[test]

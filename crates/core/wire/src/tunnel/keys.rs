@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{HostId, Key, KeyMaterial, Keyring, Secret};
+use meshgate_model::{Attestation, HostId, Key, KeyMaterial, Keyring, Secret};
 
 use super::{
     BadTunnel,
@@ -73,6 +73,8 @@ pub struct PairKeys {
     sending: u8,
     /// The whole number of that key.
     pub number: u32,
+    /// That of the keyring.
+    pub attestation: Option<Attestation>,
     retired: BTreeSet<HostId>,
     forgotten: Vec<(HostId, HostId)>,
     /// Each key has one place, and takes it from any other. A miss costs about as much as a packet.
@@ -91,7 +93,7 @@ impl PairKeys {
     pub fn new(cached: usize) -> Self {
         let cache = (0..cached.next_power_of_two()).map(|_| None).collect();
         let (shares, retired, forgotten) = Default::default();
-        Self { shares, sending: 0, number: 0, retired, forgotten, cache }
+        Self { shares, sending: 0, number: 0, attestation: None, retired, forgotten, cache }
     }
 
     /// Takes the fleet's keyring, as a relay has dealt it to this agent.
@@ -106,6 +108,7 @@ impl PairKeys {
         (self.sending, self.number) = (low_bits(keyring.sending), keyring.sending);
         self.retired = keyring.keys.iter().flat_map(|key| &key.retired).copied().collect();
         self.forgotten.clone_from(&keyring.forgotten);
+        self.attestation.clone_from(&keyring.attestation);
         self.cache.fill_with(|| None);
     }
 

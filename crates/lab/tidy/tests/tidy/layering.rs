@@ -11,6 +11,7 @@ const FLOORS: [&str; 4] = ["core", "services", "cli", "lab"];
 const PURE_LIBRARIES: &[&str] = &[
     "aegis",
     "crc32c",
+    "ed25519-compact",
     "foldhash",
     "form_urlencoded",
     "hashbrown",
