@@ -12,6 +12,7 @@ So a gateway also stops once it has heard no relay for a hold-down, and reaches 
 **Narrowed again.** The rule is now that no address is carried for its next tenant while any gateway may carry it for its last. Five ways round that were closed:
 
 - A wiped store forgets a gateway. The others now remember it, and wait until a relay has told it or it is enrolled again.
+  A first version missed an enrolment that was retired at once, since relays merge the two. Gateways are now sent retired names.
 - A gateway forgot a release after one hold-down, although another had never had it. It now remembers for as much longer as the slowest has lagged.
 - A gateway that could not tell who had an address stopped doubting by its own clock. It now waits for the others too.
 - An enrolled gateway that heard no relay only withdrew when another showed it a later epoch. It now stops.

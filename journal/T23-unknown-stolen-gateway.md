@@ -10,6 +10,7 @@ Refusing all senders that the config does not name would have cut off a VM that 
 
 Gateways that release 0.1.0 enrolled keep their ids, and are known only by the config. A config can lack one in two ways: it is from that release, or from a backup.
 So a gateway does refuse unnamed senders while its fleet is from a relay of the first format, and while it may hold a key from before a restore.
+A relay sends it the fleet again after its upgrade, which ends the first.
 
 **Test.** `a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it`, `nor_can_one_that_the_first_release_enrolled_*`, `an_agents_id_shows_whether_it_is_a_gateway`.
 

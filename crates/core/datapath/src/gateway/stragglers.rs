@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use meshgate_model::{Epoch, HostId, HostRef};
+use meshgate_model::{Epoch, HostId, HostRef, Id, RetiredName};
 use meshgate_schema::Schema;
 
 use super::vouching::Position;
@@ -50,8 +50,41 @@ impl Lag {
     }
 }
 
-/// The enrolled gateways, each with its name.
-pub(super) type Roster = BTreeMap<HostId, (String, SocketAddr)>;
+/// The names in the fleet.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Roster {
+    pub gateways: BTreeMap<HostId, (String, SocketAddr)>,
+    pub retired: BTreeMap<Id, RetiredName>,
+}
+
+impl Roster {
+    pub fn remove(&mut self, id: Id) {
+        self.gateways.remove(&id.into());
+        self.retired.remove(&id);
+    }
+
+    fn times_retired(&self, name: &str) -> u32 {
+        self.retired.values().find(|it| it.name == name).map_or(0, |it| it.times)
+    }
+
+    /// One that is enrolled again is waited for like any other.
+    fn accounts_for(&self, gateway: &LostGateway) -> bool {
+        self.gateways.values().any(|(name, _)| *name == gateway.name)
+            || self.times_retired(&gateway.name) > gateway.times_retired
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub(super) struct LostGateway {
+    #[schema(1)]
+    pub agent: HostRef,
+    #[schema(2)]
+    pub name: String,
+    /// How often earlier machines of that name had been.
+    #[schema(3)]
+    times_retired: u32,
+}
 
 /// The gateways that a restore has dropped from the fleet, although nobody has retired them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
@@ -62,38 +95,39 @@ pub(super) struct ForgottenGateways {
     epoch: Epoch,
     /// Those that are not accounted for.
     #[schema(2)]
-    gateways: Vec<(HostRef, String)>,
+    gateways: Vec<LostGateway>,
     /// There have been some. The API servers know nothing of those, so their hold-down is no guide.
     #[schema(3)]
     pub had_any: bool,
 }
 
 impl ForgottenGateways {
-    /// Takes an update of the fleet in `epoch`. One that is enrolled again is waited for like any other.
+    /// Takes an update of the fleet in `epoch`. `before` is empty unless that begins the epoch.
     pub fn compare(&mut self, epoch: Epoch, before: Roster, after: &Roster) {
-        let is_gone = |id: HostId, name: &str| {
-            !after.contains_key(&id) && after.values().all(|(other, _)| other != name)
-        };
         if epoch > self.epoch {
-            let gone = before.into_iter().filter(|(id, (name, _))| is_gone(*id, name));
-            for (id, (name, tunnel)) in gone {
-                self.gateways.push((HostRef { id, tunnel }, name));
+            let describe = |(&id, &(ref name, tunnel)): (&HostId, &(String, _))| LostGateway {
+                agent: HostRef { id, tunnel },
+                name: name.clone(),
+                times_retired: before.times_retired(name),
+            };
+            for lost in before.gateways.iter().map(describe).filter(|it| !after.accounts_for(it)) {
+                self.gateways.push(lost);
                 (self.epoch, self.had_any) = (epoch, true);
             }
         }
         if epoch >= self.epoch {
-            self.gateways.retain(|(gateway, name)| is_gone(gateway.id, name));
+            self.gateways.retain(|it| !after.accounts_for(it));
         }
     }
 
     /// A gateway says that a relay has told it of this epoch. If that has erased it, it carries nothing.
     pub fn hear(&mut self, gateway: HostId, epoch: Epoch) -> bool {
         let count = self.gateways.len();
-        self.gateways.retain(|(it, _)| it.id != gateway || epoch < self.epoch);
+        self.gateways.retain(|it| it.agent.id != gateway || epoch < self.epoch);
         self.gateways.len() < count
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &(HostRef, String)> {
+    pub fn iter(&self) -> impl Iterator<Item = &LostGateway> {
         self.gateways.iter()
     }
 

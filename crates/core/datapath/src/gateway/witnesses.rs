@@ -93,7 +93,7 @@ impl Gateway {
     /// Asks the gateways that a restore has forgotten whether they know of it.
     pub(super) fn ask_forgotten(&mut self, sink: &mut impl GatewaySink) {
         let question = WitnessMessage::question(Vec::new());
-        for to in Vec::from_iter(self.config.hold_down.forgotten().iter().map(|it| it.0)) {
+        for to in Vec::from_iter(self.config.hold_down.forgotten().iter().map(|it| it.agent)) {
             let _ = self.send_sealed(to, WitnessMessage::header(), &question.encode(), sink);
         }
     }

@@ -1,6 +1,8 @@
 //! Gateways that have missed a restore or a release, and those that must allow for them.
 
-use meshgate_model::{Epoch, Id, Revision, Revocations, TenantId, Trust, Version};
+use meshgate_model::{
+    Epoch, Id, Object, RetiredName, Revision, Revocations, TenantId, Trust, Version,
+};
 
 use crate::{
     witnesses::{ADDRESS, gateways_rebooted, isolate, serve, tell},
@@ -79,7 +81,7 @@ fn a_restart_does_not_begin_a_cut_off_gateways_hold_down_again() {
 
 #[test]
 fn an_address_rests_until_a_gateway_that_the_restore_has_forgotten_is_accounted_for() {
-    for is_told in [true, false] {
+    for end in ["told", "enrolled", "enrolled and retired in one update"] {
         let (mut world, _) = cloud();
         let fleet = world.cloud.tenants[&TenantId::FLEET].1.clone();
         world.network = Box::new(|it| {
@@ -93,13 +95,18 @@ fn an_address_rests_until_a_gateway_that_the_restore_has_forgotten_is_accounted_
             world.gateways[1].restart(world.now);
         }
         isolate(&mut world, ALL);
-        if is_told {
+        if end == "told" {
             tell(&mut world, [HOSTS], &news(Revision::ZERO, RESTORED));
+        } else if end != "enrolled" {
+            let retired =
+                RetiredName { name: "agent-4".into(), times: 1, unknown: Default::default() };
+            let retired = Object::RetiredName(retired);
+            world.edit(|cloud| cloud.objects(TenantId::FLEET).insert(Id(999), retired));
         } else {
             world.gateways[0].is_cut = false;
             world.edit(|cloud| *cloud.objects(TenantId::FLEET) = fleet);
         }
-        assert!(serve_with_relay(&mut world, 1_000).contains(&former), "told: {is_told}");
+        assert!(serve_with_relay(&mut world, 1_000).contains(&former), "{end}");
         assert_eq!(world.gateways[1].gateway.forgotten_gateways().count(), 0);
     }
 }

@@ -78,6 +78,28 @@ fn a_share_has_the_relays_word_on_the_oldest_key_which_an_older_share_can_check(
 }
 
 #[test]
+fn only_gateways_are_told_of_retired_names() {
+    let mut rig = Rig::new(2);
+    let retired = RetiredName { name: "gone".into(), times: 1, unknown: Default::default() };
+    rig.write(TenantId::FLEET, 99, Some(Object::RetiredName(retired)));
+    rig.pass(1_200);
+    for (&n, agent) in &rig.agents {
+        assert_eq!(agent.objects[&TenantId::FLEET].contains_key(&Id(99)), n == GATEWAY);
+    }
+}
+
+/// Until then it hears only the hosts that its config names.
+#[test]
+fn a_gateway_whose_fleet_is_from_an_older_relay_is_sent_that_again() {
+    let (mut rig, tenant) = (Rig::new(2), TenantId::FLEET);
+    let (version, gateway) = (rig.versions[&tenant], rig.agents.get_mut(&GATEWAY).unwrap());
+    let updates = vec![Update { tenant, kind: UpdateKind::Snapshot, version, entries: &[] }];
+    gateway.follower.advance(&Batch { revision: rig.revision, updates, ..Batch::default() });
+    rig.connect(GATEWAY);
+    assert!(rig.agents[&GATEWAY].follower.revocations().without_rules.is_empty());
+}
+
+#[test]
 fn an_idle_host_is_told_how_far_addresses_have_been_released() {
     let mut rig = Rig::new(2);
     rig.fanout.note_global(RELEASED_KEY, &encode_stored(&(Revision(2),)));
