@@ -6,9 +6,10 @@
 express it in a virtio header, so the kernel drops it and returns `EINVAL`.
 
 **Fix.** TCP in a UDP tunnel is cut by its inner header, over IPv4 or IPv6. Every TAP offers UFO, and only the hypervisor can decline it. But a peek fails in the same way, and drops
-nothing. So once a device has given `EINVAL`, the agent peeks at each of its frames, and reads such a one with the socket's virtio headers turned off. It then fills in the checksum and cuts fragments of 576 bytes.
-A second socket without those headers was rejected: its filter cannot tell UFO from a new guest's UDP segmentation, so packets would come twice.
+nothing. So the agent peeks at a device's frames, and reads such a one with the socket's virtio headers turned off. It then fills in the checksum and cuts fragments of 576 bytes.
+Peeking only after a first `EINVAL` lost that datagram. A second socket without those headers was rejected: its filter cannot tell UFO from a new guest's UDP segmentation, so packets would come twice.
 
 **Test.** `tcp_in_a_guests_tunnel_is_cut_by_its_inner_header`, `a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives`.
 
-**Cost.** The first such datagram after the agent attaches to a device is lost, and counted as malformed. That device then takes two system calls a frame. Each write to a device takes a shared lock.
+**Cost.** Under `--taps=link`, the first 8 frames of each batch take two system calls each, as do all of a device that has used UFO (not measured). A device's very first such datagram
+is dropped as malformed if it waits behind more frames than that. Each write to a device takes a shared lock.

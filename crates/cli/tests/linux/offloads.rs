@@ -53,7 +53,9 @@ fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
         std::iter::from_fn(|| socket.recv(&mut [0; 1 << 16]).ok()).any(|read| read == length)
     };
     eventually("one that needs no offload arrives", || arrives(GSO_NONE, 2_000));
-    eventually("one that is left to the device arrives", || arrives(GSO_UDP, 3_000));
+    socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    assert!(arrives(GSO_UDP, 3_000), "the very first that is left to the device");
+    socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
     eventually("the longest arrives", || arrives(GSO_UDP, 65_000));
     eventually("the others still arrive", || arrives(GSO_NONE, 2_001));
 }

@@ -87,7 +87,13 @@ pub fn attach_link(name: &str) -> io::Result<Option<File>> {
 /// Whether the next frame on a socket of [`attach_link`] has an offload that a virtio header cannot express.
 /// An ordinary read would drop it.
 pub fn is_next_inexpressible(link: &File) -> io::Result<bool> {
-    match SockRef::from(link).peek(&mut [mem::MaybeUninit::uninit(); 64]) {
+    let peek = || SockRef::from(link).peek(&mut [mem::MaybeUninit::uninit(); 64]);
+    // The first error may be left over from the end of a batch.
+    let again = |error: io::Error| match error.kind() {
+        io::ErrorKind::InvalidInput => peek(),
+        _ => Err(error),
+    };
+    match peek().or_else(again) {
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(true),
         result => result.map(|_| false),
     }

@@ -23,6 +23,10 @@ use super::Losses;
 const MAX_PACKETS: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
 
+/// A socket's first reads in a batch are peeked at. So only a backlog can cost a guest its first datagram
+/// with an offload that a packet socket cannot express.
+const PEEKED_READS: usize = 8;
+
 /// Writers share it. Whoever turns a socket's virtio headers off for one read has it alone.
 static VIRTIO_HEADERS: RwLock<()> = RwLock::new(());
 
@@ -46,26 +50,32 @@ impl Device {
     /// `take` is given the frame, how long it has waited, and whether it lacks a virtio header.
     fn read_one(
         &self,
-        buffer: &mut [u8],
+        buffer: &mut Vec<u8>,
         inbox: &mut Inbox,
         take: &mut impl FnMut(&mut [u8], Option<Duration>, bool),
     ) -> io::Result<()> {
         if !self.is_socket {
+            buffer.resize(MAX_DEVICE_BYTES, 0);
             let length = (&*self.file).read(buffer)?;
             take(&mut buffer[..length.min(MAX_DEVICE_BYTES)], None, false);
             return Ok(());
         }
-        let is_bare = tun::is_next_inexpressible(&self.file)?;
-        let alone = is_bare.then(|| VIRTIO_HEADERS.write());
-        let restore = is_bare.then(|| tun::set_virtio_headers(&self.file, false)).transpose()?;
-        let mut read = (0, None);
+        if !tun::is_next_inexpressible(&self.file)? {
+            let each = |Received { bytes, waited, .. }: Received| take(bytes, Some(waited), false);
+            return inbox.try_receive_one(&self.file, each);
+        }
+        self.needs_peeking.store(true, Relaxed);
+        let (alone, mut age) = (VIRTIO_HEADERS.write(), None);
+        tun::set_virtio_headers(&self.file, false)?;
         let result = inbox.try_receive_one(&self.file, |Received { bytes, waited, .. }| {
-            read = (bytes.len().min(buffer.len()), Some(waited));
-            buffer[..read.0].copy_from_slice(&bytes[..read.0]);
+            buffer.clear();
+            buffer.extend_from_slice(bytes);
+            age = Some(waited);
         });
-        restore.map(|()| tun::set_virtio_headers(&self.file, true)).transpose()?;
+        tun::set_virtio_headers(&self.file, true)?;
+        // Handling the frame may write to a device.
         drop(alone);
-        result.map(|()| take(&mut buffer[..read.0], read.1, is_bare))
+        result.map(|()| take(buffer, age, true))
     }
 }
 
@@ -88,8 +98,10 @@ impl DeviceReader {
         mut each: impl FnMut(&mut [u8], Option<Duration>),
     ) -> io::Result<bool> {
         let Self { buffer, segment, malformed } = self;
-        let (mut packets, mut total) = (0, 0);
+        let (mut packets, mut total, mut reads) = (0, 0, 0);
         while packets < MAX_PACKETS && total < MAX_BYTES {
+            reads += 1;
+            let is_batched = reads > PEEKED_READS && !device.needs_peeking.load(Relaxed);
             let mut take = |read: &mut [u8], waited, is_bare| {
                 total += read.len();
                 let mut segments = 0;
@@ -104,12 +116,11 @@ impl DeviceReader {
                 *malformed += u64::from(result.is_err());
                 packets += segments.max(1);
             };
-            let result = if device.is_socket && !device.needs_peeking.load(Relaxed) {
+            let result = if device.is_socket && is_batched {
                 let each =
                     |Received { bytes, waited, .. }: Received| take(bytes, Some(waited), false);
                 inbox.try_receive(&device.file, each).map(drop)
             } else {
-                buffer.resize(MAX_DEVICE_BYTES, 0);
                 device.read_one(buffer, inbox, &mut take)
             };
             match result {
