@@ -15,5 +15,8 @@ its plug. So did one that had a plug to repeat and was behind the store. Now the
 prepared, and no plug is sent while the host knows a placement that the server does not. Test: `a_server_that_was_behind_sends_no_plug_from_before_the_move`.
 
 **And then too strict.** A server that starts has no earlier list. So if every server died just as a VM was started beside a leftover prepared binding, Nova timed out. Now the host, which misses none of its
-own lists, marks such a device. Only if its agent restarts then too is the event lost: nobody has seen whether the device or the move came first, and a wrong plug does more harm.
+own lists, marks such a device.
 Test: `a_server_that_starts_repeats_the_plug_of_a_vm_that_was_started_beside_a_leftover_binding`.
+
+**Still open:** if the agent restarts then too, nobody knows whether the device or the move came first, and a wrong plug does more harm than none. Keeping the agent's last list in its run folder was not tried.
+`a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too` is expected to fail.

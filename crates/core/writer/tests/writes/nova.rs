@@ -528,3 +528,18 @@ fn a_server_that_starts_repeats_the_plug_of_a_vm_that_was_started_beside_a_lefto
         assert_eq!(vm.told().contains(&Plugged), is_started_after);
     }
 }
+
+#[test]
+fn a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too() {
+    let mut vm = Vm::bound();
+    vm.prepare("host-1");
+    let (host, port) = (vm.rig.agent("host-0"), vm.port);
+    let tap = Device { port, ifindex: 1, carrier: true, since: 1000, ..Device::default() };
+    let placed = [(port, vm.record().object.placement(), Some(tap))];
+    vm.restart(1_000);
+    let devices = vec![(host, meshgate_wire::stream::Starts::default().list(placed))];
+    let (presence, applied) = (vec![(host, true)], vm.rig.store.revision);
+    vm.progress(Progress { applied, presence, devices, ..Progress::default() });
+    let told = vm.told();
+    meshgate_testkit::expect_failure("O5", || assert_eq!(told, [Plugged]));
+}
