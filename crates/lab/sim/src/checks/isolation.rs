@@ -50,6 +50,8 @@ pub struct Isolation {
     revived: BTreeSet<IpAddr>,
     /// Each range that was made of ports which another ceded after a restore, with that other.
     ceded: BTreeSet<(TenantId, Option<Id>, Option<Id>)>,
+    /// When each such write was, and the restore before it.
+    cessions: Vec<(TenantId, Option<Id>, Now, Option<Now>)>,
     epoch: meshgate_model::Epoch,
     restored_at: Option<Now>,
     /// Until when each gateway forwards.
@@ -139,6 +141,9 @@ impl Isolation {
         };
         if claim.is_resting && self.restored_at.is_some() && earlier.clone().any(is_own) {
             let ceded = earlier.filter(|(.., at)| *at == now);
+            self.cessions.extend(
+                ceded.clone().map(|(_, old, _)| (tenant, old.range, now, self.restored_at)),
+            );
             self.ceded.extend(ceded.map(|(_, old, _)| (tenant, claim.range, old.range)));
         }
     }
@@ -210,7 +215,15 @@ impl Isolation {
                 && claim.address == *callee.from.ip()
                 && claim.ports.contains(&callee.from.port())
         };
-        let mut released = self.released.iter().filter(|(tenant, it, _)| is_its_range(*tenant, it));
+        // A restore that gives the caller its ports back in name only does not begin their rest again.
+        let was_nominal = |tenant, claim: &Claim, at| {
+            self.cessions.iter().any(|&(of, range, ceded_at, restored_at)| {
+                (of, range, ceded_at) == (tenant, claim.range, at)
+                    && Some(connection.opened_at) < restored_at
+            })
+        };
+        let mut released = (self.released.iter())
+            .filter(|(tenant, it, at)| is_its_range(*tenant, it) && !was_nominal(*tenant, it, *at));
         let is_rested =
             |(.., at): &(_, _, Now)| connection.opened_at > *at || now >= *at + HOLD_DOWN;
         let has_lost_it = released.clone().next().is_some() && released.all(is_rested);
