@@ -159,7 +159,10 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     let evidence = evidence(&files, seal, &mut wal)?;
     // This process may have been frozen, and so not have seen the log any longer than it is now.
     ensure!(stamp(&files.owner())? == owner, "etcd's files were replaced");
-    ensure!(!writers.has_another_written(&wal.path(wal.mark())), "etcd's log was rewritten");
+    // The file's times are only second best: they also differ just after etcd has renamed it into place.
+    let log = wal.path(wal.mark());
+    let is_rewritten = writers.has_another_written(&log).unwrap_or_else(|| !is_as_written(&log));
+    ensure!(!is_rewritten, "something other than etcd has changed its log");
     Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
 }
 
@@ -167,7 +170,6 @@ fn evidence(files: &Files, seal: Stamp, wal: &mut Wal) -> anyhow::Result<Evidenc
     wal.catch_up()?.context("etcd left no log")?;
     let (mark, path) = (wal.mark().clone(), wal.path(wal.mark()));
     let segment = stamp(&path)?;
-    ensure!(is_as_written(&path), "something other than etcd has changed its log");
     Ok(Evidence {
         boot_id: boot_id()?,
         seal,

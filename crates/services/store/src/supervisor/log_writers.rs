@@ -44,11 +44,11 @@ impl LogWriters {
         self.count();
     }
 
-    /// Call it once etcd has ended. Says no if there was never anything to watch, or no means to.
-    pub fn has_another_written(mut self, segment: &Path) -> bool {
+    /// Call it once etcd has ended. `None` if there was never anything to watch, or no means to.
+    pub fn has_another_written(mut self, segment: &Path) -> Option<bool> {
         self.count();
         let is_etcds = |watch| self.closes.get(&watch).is_some_and(|&it| it <= self.own_closes);
-        !self.closes.is_empty() && self.watch(segment).is_some_and(|watch| !is_etcds(watch))
+        self.watch(segment).filter(|_| !self.closes.is_empty()).map(|watch| !is_etcds(watch))
     }
 
     fn watch(&self, path: &Path) -> Option<i32> {
@@ -89,7 +89,7 @@ mod tests {
                 let writers = LogWriters::new(folder.path().into(), is_torn);
                 assert_eq!(fs::rename(next, &segment).is_ok(), is_next);
                 (0..closes).for_each(|_| fs::write(&segment, []).unwrap());
-                assert_eq!(writers.has_another_written(&segment), closes > own);
+                assert_eq!(writers.has_another_written(&segment), Some(closes > own));
             }
         }
     }
