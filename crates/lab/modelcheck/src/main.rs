@@ -8,17 +8,14 @@ use meshgate_modelcheck::{HUGE, LARGE, Outcome, Rule, SMALL, Setup, search, wand
 /// How many random runs the whole plan makes within each of its largest bounds.
 const RUNS: u64 = 250_000;
 
-/// So that the whole plan ends in minutes.
-const STATES: usize = 1_000_000;
-
 /// Checks a model of the rules for connection state.
 #[derive(Parser)]
 enum Command {
     /// Check that nothing goes wrong with all rules
     Safety {
-        /// Stop each search after about this many states. The largest have over 20 million
-        #[arg(long, default_value_t = STATES)]
-        states: usize,
+        /// For a quick look: stop each search after about this many states [default: visit all]
+        #[arg(long)]
+        states: Option<usize>,
     },
     /// Take each rule and assumption away in turn, and print what goes wrong
     Rules,
@@ -43,7 +40,7 @@ fn main() -> ExitCode {
     match Command::parse() {
         Command::Safety { states } => {
             for flags in SMALL.iter().chain(LARGE) {
-                let flags = format!("{flags} --states {states}");
+                let flags = states.map_or(flags.to_string(), |it| format!("{flags} --states {it}"));
                 let check = || search(&Setup::from_flags(&flags), threads);
                 is_as_expected &= is_safe(&format!("search {flags}"), check);
             }

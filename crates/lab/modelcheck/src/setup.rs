@@ -39,6 +39,8 @@ pub enum Rule {
     WholeTable,
     /// The gateways make a table whole only if their record has no gap
     NoGap,
+    /// What the gateways have reported before the guest came makes no table whole
+    EarlyReports,
     /// Reported flows that contradict each other are all dropped
     Disputes,
     /// The 191 s that make a table whole count from the guest's arrival
@@ -63,7 +65,7 @@ pub enum Rule {
     TrueBoot,
     /// Assumed: a guest does not outlast its host's memory of a freeze, and go on running there
     KeptFreeze,
-    /// Assumed: once its port is bound elsewhere, a guest stops before a gateway reboots, and after a rollback within 191 s
+    /// Assumed: a guest that runs on while its port is bound elsewhere meets no reboot of a gateway together with another fault, nor 191 s after a rollback
     LeavesSoon,
     /// Assumed: a guest that has left the host of a prepared binding does not come back under it
     OneTry,

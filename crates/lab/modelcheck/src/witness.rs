@@ -55,7 +55,8 @@ impl Rule {
             Self::LateStay => "--writes 4 --moves 2",
             Self::SameDevice => "--writes 3 --moves 3 --faults 1 --only restore",
             Self::UnusedBinding => "--writes 1 --moves 1 --faults 1 --only reboot",
-            Self::Freeze | Self::SilentHost | Self::Fence => "--writes 1 --moves 1",
+            Self::Freeze | Self::SilentHost => "--writes 1 --moves 1",
+            Self::Fence => "--writes 1 --moves 1 --mishaps 1",
             Self::ForgottenStays | Self::LostTable => "--faults 1",
             Self::Restore => "--writes 2 --moves 1 --faults 1 --only restore --connections 1",
             Self::WholeTable => "--moves 1",
@@ -75,7 +76,8 @@ impl Rule {
             Self::FirstDevice => "--writes 3 --moves 2 --connections 1",
             Self::KeptFreeze => "--protocol tcp --writes 1 --moves 1 --faults 1 --only reboot",
             Self::TimelyForget => "--writes 1 --moves 2 --faults 1",
-            Self::LeavesSoon => "--writes 1 --moves 1 --faults 1 --only gateway",
+            Self::EarlyReports => "--writes 1 --moves 1 --faults 1 --only gateway",
+            Self::LeavesSoon => "--writes 1 --moves 1 --faults 2",
             Self::OneTry => {
                 "--protocol tcp --writes 4 --moves 3 --faults 2 --mishaps 1 --connections 3"
             }
@@ -141,6 +143,7 @@ impl Rule {
                 resume_on(0),
                 vec![Host(0, Frame), Store(Rotate), Step::FallBack],
             ],
+            Self::LeavesSoon => vec![write(Bind(1), 1, 1), on(0, &[send(0)])],
             Self::ExpectedMove => vec![boot_away, on(1, &[send(0)])],
             _ => Vec::new(),
         }

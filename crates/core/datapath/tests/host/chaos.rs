@@ -148,7 +148,9 @@ fn explore(loses_disks: bool) {
             true => (1, false),
             false => ([0, 1, 1, 2][random.random_range(0..4)], random.random()),
         });
+        run.world.releases_old_calls = true;
         (0..80).for_each(|_| run.step(loses_disks.then_some(&old_disks)));
+        run.world.releases_old_calls = false;
 
         run.world.network = Box::new(|_| (1, false));
         (0..HOSTS).for_each(|host| run.heal(host));

@@ -2,7 +2,7 @@
 
 use meshgate_model::{Epoch, Version};
 
-use crate::world::*;
+use crate::{late_config::seen_as, world::*};
 
 /// The guest boots on host 1 and then on host 0 again, unknown to host 0 and the gateways. Host 1's pull
 /// comes last of all.
@@ -298,4 +298,76 @@ fn a_guests_first_datagram_in_an_outage_is_held_until_its_boot_is_proved() {
     assert!(world.send(vm, &request).is_none());
     world.wait(1_050);
     assert!(world.arrival().is_some());
+}
+
+/// The port is bound to host 1, which asks the gateways. Host 0 and the gateways miss that, the gateways
+/// reboot, and the guest opens another flow before it moves.
+#[test]
+fn what_the_gateways_have_reported_before_a_guest_came_makes_no_table_whole() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.boot(vm, 1);
+    world.wait(2_000);
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(2_000);
+
+    world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
+    world.cloud.runs_on.insert(vm, 0);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let live = seen_as(&mut world, vm, &request).unwrap();
+
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+    world.publish();
+    world.cloud.runs_on.insert(vm, 1);
+    world.plug_ahead(vm, 1);
+    world.send_rarp(vm);
+    let seen = seen_as(&mut world, vm, &request);
+    assert!(seen.is_none_or(|it| it == live), "{seen:?} was {live}");
+}
+
+/// Host 0 hands the guest over, and then loses its runtime folder. Like the gateways it hears no relay, so
+/// it goes on as it would if there had been no move.
+fn keeps_translation_after_a_forgotten_handover(reaches_gateways: bool) {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.boot(vm, 1);
+    world.wait(2_000);
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    let disk = world.hosts[0].copy_disk();
+    world.network =
+        Box::new(move |it| (usize::from(reaches_gateways || it.from != 1 || it.to < HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(2_000);
+
+    world.cloud.runs_on.insert(vm, 0);
+    world.hosts[0].reboot_on(disk, world.now);
+    world.plug(vm, 1, false);
+    world.wait(2_000);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let live = seen_as(&mut world, vm, &request);
+
+    world.network = Box::new(|_| (1, false));
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+    world.publish();
+    world.cloud.runs_on.insert(vm, 1);
+    world.plug_ahead(vm, 1);
+    world.send_rarp(vm);
+    let seen = seen_as(&mut world, vm, &request);
+    assert!(seen.zip(live).is_none_or(|(seen, live)| seen == live), "{seen:?} was {live:?}");
+}
+
+#[test]
+fn a_guest_that_runs_on_after_its_host_has_forgotten_a_handover_keeps_its_translation() {
+    keeps_translation_after_a_forgotten_handover(true);
+}
+
+#[test]
+fn a_forgotten_handover_does_no_harm_although_the_new_host_reaches_no_gateway() {
+    meshgate_testkit::expect_failure("register-2", || {
+        keeps_translation_after_a_forgotten_handover(false);
+    });
 }

@@ -202,3 +202,20 @@ fn hosts_shed_for_a_starved_gateway_only_what_would_cross_it() {
     assert!(matches!(run(95), [16..=20, 0]));
     assert_eq!(run(0), [0, 0]);
 }
+
+#[test]
+fn a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
+    use meshgate_model::HostId;
+    use meshgate_wire::tunnel::{Header, Kind, Peers};
+
+    let ([a, b], s) = ([HostId(1), HostId(2)], Duration::from_secs);
+    let stamped =
+        |sender, timestamps| Header { kind: Kind::Timestamp, sender, timestamps, ..<_>::default() };
+    let (mut at_a, mut at_b) = (Peers::in_memory(4, 0), Peers::in_memory(4, 0));
+    at_a.measure(&stamped(b, at_b.timestamps(a, s(70))), s(70));
+    at_b.measure(&stamped(a, at_a.timestamps(b, s(70))), s(70));
+    let mut rebooted = Peers::in_memory(4, 0);
+    rebooted.timestamps(b, s(5));
+    let sample = rebooted.measure(&stamped(b, at_b.timestamps(a, s(100))), s(5));
+    meshgate_testkit::expect_failure("C31", || assert!(!sample.is_too_old()));
+}

@@ -17,6 +17,20 @@ impl Stay {
         self.is_old && has_guest && !self.knowledge.is_whole()
     }
 
+    /// Whether its guest may still be opening flows on a host that has yet to answer.
+    pub fn has_only_copies(&self, cx: &Context) -> bool {
+        self.guest != Guest::Seen
+            && self.has_served
+            && !self.is_complete
+            && !self.knowledge.is_whole()
+            && !cx.setup.is_tcp()
+            && cx.setup.has(Rule::EarlyReports)
+    }
+
+    pub fn without_copies(self, cx: &Context) -> Self {
+        if self.has_only_copies(cx) { Self { table: Flows::NONE, ..self } } else { self }
+    }
+
     fn resume(&mut self, flows: Flows) {
         self.has_opened |= !flows.is_empty();
         self.import(flows);
@@ -103,6 +117,9 @@ impl Host {
             let disputed =
                 if cx.setup.has(Rule::Disputes) { record.disputed() } else { Flows::NONE };
             stay.resume(record.filter(|flow| !disputed.contains(flow)));
+            if stay.guest != Guest::Seen && cx.setup.has(Rule::EarlyReports) {
+                return Flows::NONE;
+            }
             if disputed.is_empty() {
                 stay.knowledge.datagrams = Datagrams::All;
             }
