@@ -5,7 +5,8 @@
 **Cause.** `early-reply` judged only delivered packets, and the wrong VM hardly ever has a flow for one.
 
 **Fix.** Each agent has its own uptime of up to a year, which a reboot starts again; that showed [C31](C31-echo-of-an-old-clock.md). `early-reply` also judges whom a gateway sends a reply to, and servers speak just
-after a restore. The excuses for a restore, a lost disk and a retried write are narrower. These are all that are left.
+after a restore. The excuses for a restore, a lost disk and a retried write are narrower. Connections that are lost in a restore are now counted, under a ceiling of their own.
+These excuses are all that are left.
 
 No wrong answer is counted for:
 
@@ -33,6 +34,7 @@ No lost connection is counted for:
 | That UDP too, or new UDP, if a gateway has also lost its record, or the guest was saved over a reboot in the outage | Nobody can confirm the translations. |
 | New TCP after a power loss in the outage, with such a gateway or a restore | No range is known to be unused. |
 | A first try just after a rebooted agent has counted `too_old` | C31. |
+| One whose prepared host has lost its disk, if the old host lacked its own binding meanwhile | [C33](C33-arbiter-without-a-stay.md). |
 | Any in a run with tables of 64 flows | A full table drops. |
 
 In the outage, the second host of an unrecorded move restarts and does not reboot, since the guests are silent there and it could learn of the move from nobody.

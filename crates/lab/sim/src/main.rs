@@ -65,30 +65,35 @@ struct Sweep {
 impl Sweep {
     /// The failures of which not one is allowed.
     fn errors(&self) -> usize {
-        self.failed.iter().filter(|(_, harm)| *harm != Harm::LostConnection).count()
+        self.failed
+            .iter()
+            .filter(|(_, harm)| matches!(harm, Harm::WrongAnswer | Harm::LateChange))
+            .count()
     }
 
     /// Returns whether every kind is within its ceiling of lost connections.
     fn print_summary(&self) -> bool {
         println!(
-            "kind                 seeds  wrong answers  late changes  lost connections  at most"
+            "kind                 seeds  wrong answers  late changes  lost connections  at most  in a restore  at most"
         );
         let mut is_within = true;
         for &kind in Kind::value_variants() {
             let failed = || self.failed.iter().filter(|(seed, _)| Kind::of(*seed) == kind);
-            let [wrong, late, lost] = [Harm::WrongAnswer, Harm::LateChange, Harm::LostConnection]
-                .map(|harm| failed().filter(|(_, it)| *it == harm).count() as u64);
+            let [wrong, late, lost, restored] =
+                [Harm::WrongAnswer, Harm::LateChange, Harm::LostConnection, Harm::LostInRestore]
+                    .map(|harm| failed().filter(|(_, it)| *it == harm).count() as u64);
             let clean = self.clean.iter().filter(|&&seed| Kind::of(seed) == kind).count();
             let seeds = (clean + failed().count()) as u64;
             let (name, most) =
                 (kind.to_possible_value().unwrap_or_default(), kind.most_lost(seeds));
+            let most_restored = Kind::most_lost_in_restores(seeds);
             if seeds > 0 {
                 println!(
-                    "{:17} {seeds:8} {wrong:14} {late:13} {lost:17} {most:8}",
+                    "{:17} {seeds:8} {wrong:14} {late:13} {lost:17} {most:8} {restored:13} {most_restored:8}",
                     name.get_name()
                 );
             }
-            is_within &= lost <= most;
+            is_within &= lost <= most && restored <= most_restored;
         }
         is_within
     }

@@ -16,7 +16,8 @@ fn run(seed: u64) -> Summary {
 #[test]
 fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
     let mut coverage = Coverage::default();
-    (0..SEEDS).for_each(|seed| coverage.merge(&run(seed).coverage));
+    let lost = sweep_into(&mut coverage, Kind::Ordinary, SEEDS);
+    assert!(lost.is_empty(), "{lost:?} lose a connection: see `make explore ARGS='--trace SEED'`");
     for case in [
         "public address passed to another tenant",
         "NAT range granted again",
@@ -51,16 +52,26 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
 /// These may lose a connection now and then, since a flow is dropped when two faults hide its translation,
 /// but none may give a wrong answer.
 fn sweep(kind: Kind, seeds: u64) -> Coverage {
-    let (mut lost, mut coverage) = (Vec::new(), Coverage::default());
+    let mut coverage = Coverage::default();
+    let lost = sweep_into(&mut coverage, kind, seeds);
+    assert!(lost.len() as u64 <= kind.most_lost(seeds), "too many lose a connection: {lost:?}");
+    coverage
+}
+
+/// Returns the seeds that lose a connection which has met no restore.
+fn sweep_into(coverage: &mut Coverage, kind: Kind, seeds: u64) -> Vec<u64> {
+    let (mut lost, mut restored) = (Vec::new(), Vec::new());
     for seed in kind.first_seed()..kind.first_seed() + seeds {
         match meshgate_sim::run(seed, false) {
             Ok(summary) => coverage.merge(&summary.coverage),
             Err(violation) if violation.harm() == Harm::LostConnection => lost.push(seed),
+            Err(violation) if violation.harm() == Harm::LostInRestore => restored.push(seed),
             Err(violation) => panic!("{violation}: see `make explore ARGS='--trace {seed}'`"),
         }
     }
-    assert!(lost.len() as u64 <= kind.most_lost(seeds), "too many lose a connection: {lost:?}");
-    coverage
+    let most = Kind::most_lost_in_restores(seeds);
+    assert!(restored.len() as u64 <= most, "too many lose one in a restore: {restored:?}");
+    lost
 }
 
 #[test]

@@ -408,3 +408,20 @@ fn a_host_that_has_served_the_guest_under_an_old_binding_takes_no_older_table() 
         assert_eq!(seen_as(&mut world, vm, &dead.request), None, "{restarts_gateway}");
     }
 }
+
+/// Host 1 is cut off while the guest is bound to it, and host 2 is down while a move to it is prepared.
+#[test]
+fn a_move_that_was_prepared_from_a_host_that_never_had_the_guest_costs_no_connection() {
+    let (mut world, vm, all) = talking();
+    world.cut(1, true);
+    world.hosts[2].kill();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.edit(|cloud| cloud.bind(vm, 3));
+    world.cut(1, false);
+    world.restart(2, Disk::Blank);
+    resume(&mut world, vm, 3, 1);
+    assert!(world.works(&all[1]));
+    meshgate_testkit::expect_failure("C33", || assert!(world.works(&all[0])));
+}

@@ -50,6 +50,8 @@ pub enum Harm {
     LateChange,
     /// A connection that should have worked was dropped.
     LostConnection,
+    /// The same for one that has met a restore.
+    LostInRestore,
 }
 
 impl Violation {
@@ -62,6 +64,7 @@ impl Violation {
         match self.check {
             "deadline" | "convergence" => Harm::LateChange,
             "broken" | "unreachable" => Harm::LostConnection,
+            "broken-by-restore" => Harm::LostInRestore,
             _ => Harm::WrongAnswer,
         }
     }

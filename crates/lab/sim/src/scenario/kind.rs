@@ -62,8 +62,12 @@ impl Kind {
             Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
             Self::Restless | Self::RestlessEmulated => 400,
         };
-        let expected = seeds * per_100_000 / 100_000;
-        expected + 2 * expected.isqrt() + 2
+        ceiling(seeds, per_100_000)
+    }
+
+    /// The same for connections that have met a restore, which is alike for all kinds.
+    pub fn most_lost_in_restores(seeds: u64) -> u64 {
+        ceiling(seeds, 200)
     }
 
     pub(crate) fn is_focused(self) -> bool {
@@ -85,4 +89,9 @@ impl Kind {
     pub(crate) fn is_adrift(self) -> bool {
         matches!(self, Self::Adrift | Self::Mixed)
     }
+}
+
+fn ceiling(seeds: u64, per_100_000: u64) -> u64 {
+    let expected = seeds * per_100_000 / 100_000;
+    expected + 2 * expected.isqrt() + 2
 }
