@@ -226,7 +226,10 @@ impl Isolation {
             .filter(|(tenant, it, at)| is_its_range(*tenant, it) && !was_nominal(*tenant, it, *at));
         let is_rested =
             |(.., at): &(_, _, Now)| connection.opened_at > *at || now >= *at + HOLD_DOWN;
-        let has_lost_it = released.clone().next().is_some() && released.all(is_rested);
+        // A restore may give the ports back on paper, to a VM whose connection has long been dead.
+        let was_dead =
+            released.clone().any(|(.., at)| connection.passed_at < *at && now >= *at + HOLD_DOWN);
+        let has_lost_it = was_dead || released.clone().next().is_some() && released.all(is_rested);
         let is_floating = callee.from.port() == connection.from.port();
         require!(
             is_floating || has_lost_it,
