@@ -10,6 +10,7 @@ without a prepared move, the guest runs on at A, and neither A nor a gateway hea
 
 **Fix.** Reports make a table whole only once the guest has come. B then asks again, and drops the flows that it had only copied. Until then replies to those still pass, which
 is why not asking at all had failed. Holding other packets meanwhile failed the random tests of hosts again, so only a frame that was passed on is refused.
+The model's full search found a flaw in this: a stay that drops its copies must also drop the wait that it took over with them.
 And a stay whose guest is a second late asks the gateways even if it lacks nothing, which fences A off.
 
 Still open: `kept-freeze` if B cannot reach that gateway either, and `leaves-soon` with a second fault, such as a dead flow that B resumes and A's late answer contradicts.

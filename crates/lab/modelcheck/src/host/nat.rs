@@ -28,7 +28,11 @@ impl Stay {
     }
 
     pub fn without_copies(self, cx: &Context) -> Self {
-        if self.has_only_copies(cx) { Self { table: Flows::NONE, ..self } } else { self }
+        if self.has_only_copies(cx) {
+            Self { table: Flows::NONE, has_earlier_wait: false, ..self }
+        } else {
+            self
+        }
     }
 
     fn resume(&mut self, flows: Flows) {
