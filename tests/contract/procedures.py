@@ -8,8 +8,9 @@ import subprocess
 import time
 import uuid
 
-from cloud import WORK, Fault
+from cloud import POOL, WORK, Fault
 from episodes import names_of_networks
+from guests import Tenant
 from lives import empty_store, hosts_agree, say
 from linux import now, sh, wait_for
 from restores import WRITERS
@@ -112,6 +113,39 @@ def guide_all_disks(run):
     run.store_recovers([17, 55], "After a power cut, with one disk from an earlier store")
     hosts_agree(run, cloud.hosts)
     over()
+
+
+@episode(70, hosts=4, key_lifetime=4)
+def guide_no_backup(run):
+    """All disks are lost with no backup. A new tenant gets the addresses of the old ones, whose guests run on. One host hears of it late."""
+    api, cloud, guests, load = run.api, run.cloud, run.guests, run.load
+    time.sleep(8)
+    pause_writers(run)
+    old_ids = {call["tenant"] for call in list(run.record.events) if "tenant" in call}
+    event = run.record.add("restore", backup=(0, 0), end=None)
+    late = cloud.cut("h1", cloud.control)
+    empty_store(cloud, forget=run.seed % 2)
+    run.expect([10, 28], "the store is empty", hold=5)
+    run.excuse(*run.traffic.select())
+    cloud.command(f"new-epoch --epoch 1000 {cloud.store_flags()}")
+    wait_for(lambda: api.call("GET", "/networks").ok, 20)
+    for name in cloud.agents:
+        cloud.enrol(name)
+    event["end"] = now()
+    guests.public = api.create("admin", "network", **{"router:external": True})["id"]
+    api.create("admin", "subnet", network_id=guests.public, cidr=POOL, ip_version=4, enable_dhcp=False)
+    load.network = api.create("ledger", "network")["id"]
+    api.create("ledger", "subnet", network_id=load.network, cidr="10.128.0.0/20", ip_version=4)
+    load.begin("write_ledger")
+    time.sleep(8)
+    late.end()
+    time.sleep(cloud.hold_down)
+    guests.tenants = [tenant := Tenant(api, "spare", guests.public)]
+    load.teams = [team := [guests.create(tenant, 11 + i, host) for i, host in enumerate(cloud.hosts)]]
+    new_ids = {call["tenant"] for call in list(run.record.events) if call.get("op") == "bind" and "tenant" in call and call["t"] > event["end"]}
+    run.fact([31], "earlier tenants whose id the new one has", sorted(old_ids & new_ids), [])
+    series = [run.traffic.start(guest, target, protocol, short=True) for guest in team[1:] for target in (team[0], run.outside) for protocol in ("udp", "tcp")]
+    run.expect([17, 79], "every agent was enrolled again, and new guests have booted", series, within=20, hold=8)
 
 
 @episode(110, hosts=4, key_lifetime=4)
@@ -260,7 +294,7 @@ def disturbed_restores(run):
 
 @episode(70, hosts=4)
 def damaged_member(run):
-    """While a member is down, the names of saved ports change in its database. Then it is made to lead, if it will."""
+    """While a member is down, the names of saved ports change in its database. It returns, and another member dies."""
     cloud = run.cloud
     mark = "precious-data"
     for number in range(20):
@@ -268,6 +302,7 @@ def damaged_member(run):
     names = names_of_networks(run)
     for fail in (cloud.kill, cloud.reboot):
         down = fail(victim := run.random.choice(cloud.stores))
+        down.event["disk"] = "damaged"
         time.sleep(1)
         for folder, _, files in os.walk(f"{cloud.nodes[victim].disk}/data"):
             if "db" in files:
