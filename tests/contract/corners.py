@@ -255,13 +255,17 @@ def odd_callers(run):
 
 @episode(70, hosts=4, key_lifetime=4)
 def wrong_clocks(run):
-    """Relays, API servers and agents restart with their time of day years off, in either direction, while guests move."""
+    """Relays, API servers and agents restart with their time of day up to years off, while guests move.
+
+    An agent's is only set back: libfaketime leaves the kernel's timestamps alone, so every packet would look overdue.
+    It has no effect on an agent that is linked statically, as those of `make build` are.
+    """
     cloud = run.cloud
     if not FAKETIME:
         raise Incomplete("libfaketime is not installed")
     run.load.begin_moves()
     for name in run.random.sample(cloud.relays + cloud.apis + cloud.agents, 12) + cloud.agents[:4]:
-        cloud.nodes[name].clock = offset = run.random.choice(("-2y", "-1d", "-15m", "+1h", "+2y"))
+        cloud.nodes[name].clock = offset = run.random.choice(("-2y", "-1d", "-15m") + ("+1h", "+2y") * (name not in cloud.agents))
         cloud.kill(name).end()
         run.fact([64], f"{name} is healthy within 20 s, with its clock at {offset}", wait_for(lambda: cloud.healthy(name), 20), True)
         run.expect([5, 64], f"{name} restarted with its clock at {offset}", within=6, hold=2)

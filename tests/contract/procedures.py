@@ -136,6 +136,7 @@ def guide_no_backup(run):
     api.create("admin", "subnet", network_id=guests.public, cidr=POOL, ip_version=4, enable_dhcp=False)
     load.network = api.create("ledger", "network")["id"]
     api.create("ledger", "subnet", network_id=load.network, cidr="10.128.0.0/20", ip_version=4)
+    run.store_recovers([17], "After a new epoch in an empty store")
     load.begin("write_ledger")
     time.sleep(8)
     late.end()
