@@ -24,6 +24,25 @@ Eleven of the 21 new episodes find a known bug at `a608fe2`. `old_disk_after_cha
 No episode plays the README's known issues, which break rows too: "kept" speaks only for what was played.
 A running guest whose port is unbound and bound again loses its TCP through NAT, and its open UDP for about 3 minutes. That is counted as a change of config.
 
+### Restores as they come in life
+
+Thirty more episodes play old backups over a changed fleet, two restores in a row, the guide's procedures, combined faults, a stolen host and a store of the full size.
+
+| commit | what | result |
+|---|---|---|
+| `f6896dc` | the 49 earlier episodes, seed 41 | **98 kept, 56 broken,** 14 and 97 not checked. None was starved. |
+| the same | the new ones, about 90 runs on one to eight seeds each | No wrong answer and no lost write. **17, 21, 35 and 84 broken:** [K1](K1-two-restores.md), N26 and O23. |
+| the same, and `a608fe2` | `tests/machines/rehearse` | 26 of 27 checks: [K2](K2-no-store-no-answer.md). |
+| `c171190` and `45edee3`, dev profile | about 45 runs, mostly of the new ones | K1, N26 and O23 no longer show. |
+| `45edee3`, dev profile | `tests/machines/rehearse`, twice | **26 of 27 in each:** K5 and K6, below. |
+
+- **K5.** After a power cut of all three, one member's etcd took 6.5 s to start while the others restarted theirs, so the store was not whole before the next fault.
+- **K6.** An API server that took just over a second to read the store refused 11 connections. The check allows a second, and the dev profile may be the cause.
+
+Five alarms came from the new episodes themselves, which were mended. They forced only one of two members that were held back, and a lone member only once although it
+had rebooted. They took a damaged member for part of a majority, and a lone one for none. And libfaketime does not move the kernel's timestamps, so an agent whose clock it set
+forward dropped every packet as overdue. Smaller slips of their rigs are left out.
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
