@@ -12,7 +12,12 @@ a held frame unplaces the stay, and a DISCOVER proves no boot after a loss of st
 The simulator found two flaws in the first attempt: a held frame counted as showing where the guest is now, and a RARP for an
 unknown port was dropped while the frames before it were held.
 
-Still open: a VM that neither numbers its runs nor is announced sends exactly what one that never left would.
+**No fix is possible** for a VM that neither numbers its runs nor is announced. Host A and a gateway hear only each other, and A reads a datagram from a socket that it has no flow for.
+
+1. The store is down, and the VM has never left. The socket is new, and promise 5 demands a translation.
+2. The VM has been on B, which translated that socket through another gateway, and has come back. Promise 3 forbids a new translation.
+
+A and its gateway have had the same bytes in both. Only the VM's silence meanwhile could hint at 2, and a VM in 1 may be silent as long. If A's gateway has heard of B, or B has reached A, the datagram is dropped.
 
 **Test.** The five `an_emulated_*` in `assumptions.rs` that pass, and the `emulated`, `restless-emulated` and `mixed` seeds.
 `an_emulated_vm_that_neither_numbers_its_runs_nor_is_announced_keeps_its_translation` is expected to fail.
