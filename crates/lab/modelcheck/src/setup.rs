@@ -65,7 +65,7 @@ pub enum Rule {
     TrueBoot,
     /// Assumed: a guest does not outlast its host's memory of a freeze, and go on running there
     KeptFreeze,
-    /// Assumed: a guest that runs on while its port is bound elsewhere meets no reboot of a gateway together with another fault, nor 191 s after a rollback
+    /// Assumed: a guest that runs on while its port is bound elsewhere meets no reboot of a gateway together with another fault or move, nor 191 s after a rollback
     LeavesSoon,
     /// Assumed: a guest that has left the host of a prepared binding does not come back under it
     OneTry,

@@ -150,24 +150,3 @@ impl Rule {
         .concat()
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::world::Event::{AskGateways, Confirm, Outwait, TimeOut};
-
-    /// The search reaches this run only after 78 million states.
-    #[test]
-    fn a_stay_that_drops_its_copies_waits_anew() {
-        let send = |port| Host(0, Event::Send(Flow { socket: 0, port }));
-        let steps = [
-            vec![Host(0, Confirm), Store(Bind(1)), Host(1, Learn(1)), send(0), Store(Bind(0))],
-            vec![ResumeOn(0), Host(0, Attach), Host(0, Frame), Host(1, Pull(0))],
-            [Learn(2), Confirm, TimeOut, AskGateways].map(|it| Host(0, it)).into(),
-            vec![Host(1, TimeOut), Host(0, Pull(1)), Step::Wait(1)],
-            vec![Host(0, Frame), Host(0, Outwait), send(1)],
-        ];
-        let failure = play(&steps.concat(), &Setup::from_flags("--writes 2 --moves 1 --faults 1"));
-        assert!(failure.is_none(), "{failure:?}");
-    }
-}

@@ -115,15 +115,6 @@ impl Stay {
         !self.is_unplaced || self.has_kept_device
     }
 
-    /// Whether its guest may still be opening flows on a host that has yet to answer. It has then opened no
-    /// datagram flow itself, and those that the gateways have reported may be outdated by the time that the guest comes.
-    pub fn has_only_copies(&self) -> bool {
-        self.guest != Guest::Seen
-            && self.has_served
-            && !self.is_complete
-            && !self.knowledge.is_whole()
-    }
-
     /// The table has every translation that has been used since this time, so the others are timing out.
     /// Until the guest has spoken here, it may be keeping them alive on another host. Its device proves
     /// nothing, because that may belong to a migration's paused copy.

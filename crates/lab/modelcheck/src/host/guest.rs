@@ -128,10 +128,6 @@ impl Host {
             }
             Guest::Awaited | Guest::Seen => is_other,
         };
-        if stay.has_only_copies(cx) && !is_new && guest == Guest::Seen {
-            self.own.stay = Some(stay.without_copies(cx));
-            self.restart_walk();
-        }
         if is_new {
             let Stay { generation, has_served, .. } = stay;
             let has_kept_device = stay.guest == Guest::Unseen && self.attachment.is_marked;

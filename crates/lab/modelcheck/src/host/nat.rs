@@ -17,24 +17,6 @@ impl Stay {
         self.is_old && has_guest && !self.knowledge.is_whole()
     }
 
-    /// Whether its guest may still be opening flows on a host that has yet to answer.
-    pub fn has_only_copies(&self, cx: &Context) -> bool {
-        self.guest != Guest::Seen
-            && self.has_served
-            && !self.is_complete
-            && !self.knowledge.is_whole()
-            && !cx.setup.is_tcp()
-            && cx.setup.has(Rule::EarlyReports)
-    }
-
-    pub fn without_copies(self, cx: &Context) -> Self {
-        if self.has_only_copies(cx) {
-            Self { table: Flows::NONE, has_earlier_wait: false, ..self }
-        } else {
-            self
-        }
-    }
-
     fn resume(&mut self, flows: Flows) {
         self.has_opened |= !flows.is_empty();
         self.import(flows);

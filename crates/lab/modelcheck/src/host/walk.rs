@@ -185,7 +185,6 @@ impl Walk {
         own: &mut Ownership,
         cx: &Context,
     ) -> Result<(), Stop> {
-        earlier = earlier.without_copies(cx);
         let is_placed = earlier.generation >= generation || !cx.setup.has(Rule::UnplacedIsHeld);
         let is_restored = earlier.epoch < cx.config.epoch && cx.setup.has(Rule::Restore);
         if is_restored {

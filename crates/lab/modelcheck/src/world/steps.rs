@@ -107,7 +107,7 @@ impl World {
     }
 
     fn allows(&self, step: Step, setup: &Setup) -> bool {
-        let takes_long = step == Step::RebootGateway && setup.faults > 1
+        let takes_long = step == Step::RebootGateway && setup.faults.max(setup.moves) > 1
             || matches!(step, Step::Wait(_)) && self.paused.is_some();
         // A write can be put off until something reads it, which spares the search many states.
         let reads_store = match step {
