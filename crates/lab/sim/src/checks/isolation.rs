@@ -140,6 +140,12 @@ impl Isolation {
             old.holder == claim.holder && (Some(*at) <= self.restored_at || *at == now)
         };
         if claim.is_resting && self.restored_at.is_some() && earlier.clone().any(is_own) {
+            // A range may be ceded piece by piece.
+            let was_cut = |(_, old, at): &&(_, Claim, Now)| {
+                self.cessions.contains(&(tenant, old.range, *at, self.restored_at))
+            };
+            let wholes = earlier.clone().filter(was_cut);
+            self.ceded.extend(wholes.map(|(_, old, _)| (tenant, claim.range, old.range)));
             let ceded = earlier.filter(|(.., at)| *at == now);
             self.cessions.extend(
                 ceded.clone().map(|(_, old, _)| (tenant, old.range, now, self.restored_at)),
