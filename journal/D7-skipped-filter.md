@@ -16,5 +16,8 @@ connections and the VM's direct answers. Having the filter's host remember what 
 **Test.** `a_frame_for_one_ports_mac_never_goes_to_another_port`, `a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm`, the three after them, and `filters::*`.
 
 **Cost.** A third index of ports on each host, about 6 bytes a port. One more hop through the tunnel each way, and two marks in its header. A host of 0.1.0 ignores them, so the way out through a filter is broken
-until the VM's host is upgraded. It also drops the TCP segments of such a flow after a rollback. The VM's own ingress rules are applied before the filter too. A floating IP's VM is always on a subnet of its router. For source NAT of an address that
-is not, a reply that a route leads to another VM than its sender is dropped.
+until the VM's host is upgraded. It also drops the TCP segments of such a flow after a rollback. The VM's own ingress rules are applied before the filter too.
+
+**Broken again.** A reply to source NAT for an address off the router's subnets was dropped if a route led it to another VM than its sender. It now follows any static route, but never goes to the next VM that has the address.
+Tests: `a_reply_for_an_address_behind_router_vms_goes_where_its_route_leads`, `but_not_to_the_next_vm_that_has_the_address`. The fix also caused [A40](A40-second-translation-by-a-filter.md),
+[A41](A41-outside-in-a-remote-group.md) and [A42](A42-handed-back-to-a-draining-range.md).

@@ -19,7 +19,7 @@ use super::{CtState, View, acl, conntrack::Peer, nat};
 use crate::{
     DropReason,
     conntrack::{Flow, Side},
-    tables::{Destination, PortEntry, RouteLookup, Start},
+    tables::{Destination, PortEntry, RouteError, RouteLookup, Start},
 };
 
 /// In place of the outside, as the peer of a flow or a datagram that goes by way of a filter. A TCP connection
@@ -35,9 +35,20 @@ pub fn peer_of(peer: Id) -> Id {
 /// The VM that has `address` on one of the router's own subnets, if a route leads that to another port.
 pub fn filtered_vm<'a>(view: &View<'a>, router: Id, address: IpAddr) -> Option<PortEntry<'a>> {
     let vm = view.tenant.connected_port(router, address)?;
+    is_routed_past(view, router, address, vm.id()).then_some(vm)
+}
+
+/// Whether a static route leads `address` to a port other than `port`. That holds while the next hop is down or
+/// not bound too, or its connections would get a second translation.
+pub fn is_routed_past(view: &View, router: Id, address: IpAddr, port: Id) -> bool {
     let lookup = RouteLookup { start: Start::Outside(router), destination: address, ttl: u8::MAX };
-    let path = view.tenant.lookup_route(lookup, &mut |_| ()).ok()?;
-    matches!(path.destination, Destination::Port(port) if port.id() != vm.id()).then_some(vm)
+    let mut last = None;
+    let path = view.tenant.lookup_route(lookup, &mut |hop| last = hop.route);
+    let ends_elsewhere = match path.map(|path| path.destination) {
+        Ok(destination) => matches!(destination, Destination::Port(it) if it.id() != port),
+        Err(failure) => matches!(failure, RouteError::Down | RouteError::Nobody(_)),
+    };
+    ends_elsewhere && last.is_some_and(|(_, next_hop)| next_hop != address)
 }
 
 /// Whether that VM is this port's.

@@ -7,12 +7,12 @@ use std::net::IpAddr;
 use meshgate_model::Id;
 use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
 
-use super::{FollowUp, Rejection, View, conntrack::Packet, filters::has_filter};
+use super::{FollowUp, Rejection, View, conntrack::Packet, filters::is_routed_past};
 use crate::{
     DropReason,
     conntrack::Side,
     services::IcmpError,
-    tables::{Destination, PortEntry, RouteError, RouteLookup, RoutePath, Start, unspecified},
+    tables::{PortEntry, RouteError, RouteLookup, RoutePath, Start, unspecified},
 };
 
 /// The path of a packet from the VM. If it must stay with a `peer`, a route that leads there is
@@ -60,7 +60,7 @@ fn correct_stale_mac(view: &View, link: Ethernet, address: IpAddr) -> Option<Eth
 }
 
 /// The path of a packet from the outside, which enters at `router` and which DNAT has sent to the
-/// VM's address `private`. Unless it `is_pinned`, a route may lead it to the VM's filter.
+/// VM's address `private`. Unless it `is_pinned`, a static route may lead it to another VM.
 pub fn from_outside<'a>(
     view: &View<'a>,
     meta: &PacketMeta,
@@ -82,9 +82,7 @@ pub fn from_outside<'a>(
         };
         Rejection { reason: failure.reason(), follow_up }
     })?;
-    let is_filter =
-        || matches!(path.destination, Destination::Port(_)) && has_filter(view, router, private);
-    if path.destination.peer() != Some(view.id) && !is_filter() {
+    if path.destination.peer() != Some(view.id) && !is_routed_past(view, router, private, view.id) {
         return Err(DropReason::NoRoute.into());
     }
     if is_too_big(meta, &path) {

@@ -1,6 +1,6 @@
 //! A route leads a VM's address to a filter, which is a VM with a port on each side.
 
-use meshgate_model::{AddressPair, Direction, Id, Object, ObjectRef, Rule};
+use meshgate_model::{AddressPair, Direction, Id, Object, ObjectRef, RangeState, Remote, Rule};
 use meshgate_testkit::ethernet_frame;
 
 use crate::world::*;
@@ -61,7 +61,7 @@ impl Filtered {
         let (party, seen) = if by_filter {
             self.hand_to_filter(&packet.bytes());
             let (party, seen) = self.world.arrival()?;
-            assert_eq!((party, seen.from), (self.inner.into(), packet.from));
+            assert_eq!((party, seen.from.ip()), (self.inner.into(), packet.from.ip()));
             self.world.send(self.outer, &seen)?
         } else {
             self.world.send(self.server, packet)?
@@ -186,4 +186,161 @@ fn a_filter_that_passes_a_packet_back_to_its_router_gets_it_until_its_time_to_li
     let (_, first) = it.world.send(Party::Outside, &call).unwrap();
     let (party, second) = it.world.send(it.outer, &first).unwrap();
     assert_eq!((party, [first.ttl, second.ttl]), (it.outer.into(), [call.ttl - 1, call.ttl - 2]));
+}
+
+impl Filtered {
+    /// The server has only source NAT. Returns a datagram of its that has gone out and been answered, and how it left.
+    fn call_out(&mut self) -> (Packet, Packet) {
+        let server = self.server;
+        self.world.edit(|cloud| cloud.detail(server).floating.clear());
+        let call = self.world.packet(server, SERVER, Kind::Udp);
+        let seen = self.outward(&call, true).unwrap();
+        assert!(self.inward(&seen.reply(Kind::Udp)).is_some());
+        (call, seen)
+    }
+
+    /// It sends for some seconds. What leaves must be translated as before, and in the end something must.
+    fn assert_keeps_its_translation(&mut self, (call, seen): &(Packet, Packet)) {
+        let mut last = None;
+        for _ in 0..40 {
+            self.hand_to_filter(&call.bytes());
+            self.world.settle();
+            self.world.arrived.clear();
+            self.world.inject(self.outer, &call.bytes());
+            self.world.settle();
+            self.world.wait(100);
+            let left = self.world.arrived.drain(..).filter(|it| it.0 == Party::Outside);
+            let sources = left.map(|(.., bytes)| Packet::parse([&bytes[..]].into_iter()).from);
+            last = sources.inspect(|from| assert_eq!(*from, seen.from)).last();
+        }
+        assert!(last.is_some());
+    }
+}
+
+#[test]
+fn a_call_keeps_its_translation_while_the_routes_next_hop_is_away() {
+    type Edit = fn(&mut meshgate_model::Port);
+    let edits: [Edit; 2] = [|port| port.up = false, |port| port.binding = None];
+    for edit in edits {
+        for mut it in all() {
+            let open = it.call_out();
+            let standby = it.world.vm(0, "10.0.2.10");
+            it.world.edit(|cloud| {
+                cloud.router(ROUTER).routes.clear();
+                cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.10");
+                edit(cloud.port(standby));
+            });
+            it.assert_keeps_its_translation(&open);
+        }
+    }
+}
+
+#[test]
+fn and_when_either_host_loses_its_state() {
+    for host in [1, 2] {
+        for mut it in all() {
+            let open = it.call_out();
+            it.world.restart(host, Disk::Blank);
+            it.assert_keeps_its_translation(&open);
+        }
+    }
+}
+
+/// Release 0.1.0 makes such flows too.
+#[test]
+fn so_does_one_that_the_filters_host_translated_before_the_route_came() {
+    for mut it in all().take(2) {
+        let routes = it.world.edit(|cloud| std::mem::take(&mut cloud.router(ROUTER).routes));
+        let call = it.world.packet(it.server, SERVER, Kind::Udp);
+        let seen = it.outward(&call, true).unwrap();
+        it.world.edit(|cloud| cloud.router(ROUTER).routes = routes);
+        assert!(it.inward(&seen.reply(Kind::Udp)).is_some());
+        it.world.restart(2, Disk::Blank);
+        it.assert_keeps_its_translation(&(call, seen));
+    }
+}
+
+#[test]
+fn and_when_either_vm_moves() {
+    for moves_server in [true, false] {
+        let mut it = all().nth(1).unwrap();
+        let open = it.call_out();
+        let moving = if moves_server { it.server } else { it.outer };
+        it.world.cut(if moves_server { 2 } else { 1 }, true);
+        it.world.edit(|cloud| cloud.bind(moving, 0));
+        it.world.wait(2_000);
+        assert_eq!(it.world.send(it.outer, &open.0).unwrap().1.from, open.1.from);
+        assert!(it.inward(&open.1.reply(Kind::Udp)).is_some());
+    }
+}
+
+#[test]
+fn a_remote_group_does_not_match_the_outside_at_a_filter() {
+    for (id, direction) in [(OWN_INGRESS, Direction::Ingress), (OWN_EGRESS, Direction::Egress)] {
+        let mut it = all().nth(1).unwrap();
+        // The filter is a member, and has a pair for all addresses.
+        let remote = Remote::Group(OWN_GROUP);
+        let rule = Rule { group: OWN_GROUP, direction, remote, ..Rule::default() };
+        it.world.edit(|cloud| cloud.put(0, id, Object::Rule(rule)));
+        let call = it.world.packet(Party::Outside, "198.19.0.1:80", Kind::Udp);
+        assert_eq!(it.inward(&call).is_some(), direction == Direction::Egress);
+        let call = it.world.packet(it.server, SERVER, Kind::Udp);
+        assert_eq!(it.outward(&call, true).is_some(), direction == Direction::Ingress);
+    }
+}
+
+#[test]
+fn icmp_errors_pass_the_filter_both_ways() {
+    for mut it in all() {
+        let (call, seen) = it.call_out();
+        let about = |cause: &Packet| cause.reply(Kind::Error(3, cause.clone().into()));
+        assert_eq!(it.inward(&about(&seen)).unwrap().to.ip(), call.from.ip());
+        let error = it.outward(&about(&call.reply(Kind::Udp)), true).unwrap();
+        assert_eq!(error.from.ip(), seen.from.ip());
+    }
+}
+
+#[test]
+fn a_reply_for_an_address_behind_router_vms_goes_where_its_route_leads() {
+    for protocol in [TCP, UDP] {
+        let mut world = World::new();
+        let (out, back) = (world.vm(1, "10.0.1.9"), world.vm(2, "10.0.2.9"));
+        world.edit(|cloud| {
+            [out, back].into_iter().for_each(|vm| cloud.port(vm).port_security = false);
+            cloud.route(ROUTER, "10.9.0.0/24", "10.0.2.9");
+        });
+        let [syn, syn_ack, ..] = kinds(protocol == TCP);
+        let call = Packet::new("10.9.0.7:5000".parse().unwrap(), SERVER.parse().unwrap(), syn);
+        let (_, seen) = world.send(out, &call).unwrap();
+        let reply = world.send(Party::Outside, &seen.reply(syn_ack));
+        assert_eq!(reply.map(|(party, seen)| (party, seen.to)), Some((back.into(), call.from)));
+    }
+}
+
+#[test]
+fn but_not_to_the_next_vm_that_has_the_address() {
+    let mut world = World::new();
+    let vm = world.vm(1, "10.0.1.5");
+    let open = world.connect(vm, SERVER, UDP).unwrap();
+    world.edit(|cloud| cloud.port(vm).fixed_ips[0].address = ip("10.0.1.6").into());
+    world.vm(2, "10.0.1.5");
+    assert_eq!(world.send(Party::Outside, &open.response), None);
+}
+
+#[test]
+fn a_draining_range_serves_a_call_that_is_handed_back() {
+    let mut it = all().next().unwrap();
+    let server = it.server;
+    it.world.edit(|cloud| cloud.detail(server).floating.clear());
+    it.world.store_down = true;
+    assert!((0..64).all(|_| it.world.connect(server, SERVER, TCP).is_some()));
+    it.world.edit(|cloud| cloud.detail(server).ranges[1].state = RangeState::Active);
+    it.world.connect(server, SERVER, TCP).unwrap();
+    // It forgets its peak, and so takes the second range for one that it can do without.
+    it.world.restart(1, Disk::Kept);
+    it.world.store_down = false;
+    (0..11).for_each(|_| it.world.wait(1_000));
+    it.world.store_down = true;
+    let call = it.world.packet(server, SERVER, Kind::tcp("S", 99, 0));
+    assert!(it.outward(&call, true).is_some());
 }

@@ -339,7 +339,9 @@ fn a_draining_range_serves_the_first_connection_that_needs_it() {
     world.connect(vm, SERVER, TCP).unwrap();
     // It forgets its peak, and so takes the second range for one that it can do without.
     world.restart(0, Disk::Kept);
-    world.wait(11_000);
+    world.store_down = false;
+    (0..11).for_each(|_| world.wait(1_000));
+    world.store_down = true;
     assert!(world.connect(vm, SERVER, TCP).is_some());
 }
 
