@@ -479,7 +479,14 @@ impl Run {
             self.translations.remove(&(vm, (number, from, to)));
         }
         if let Party::Vm(vm) = receiver {
-            let expected = if leaves { self.owner(to, number).map(|it| it.0) } else { peer };
+            let expected = match self.owner(to, number) {
+                _ if !leaves => peer,
+                // Once translated, it goes where the router's route leads.
+                Some(_) if *seen_to.ip() == ip(BEHIND_A_VM) => {
+                    self.route(*seen_to.ip()).ok().flatten()
+                }
+                owner => owner.map(|it| it.0),
+            };
             check(Some(vm) == expected && self.port(vm).up, "it reached the wrong VM")?;
             check(
                 leaves || (seen_from, seen_to) == (from, to),
