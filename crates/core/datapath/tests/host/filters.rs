@@ -201,7 +201,7 @@ impl Filtered {
 
     /// It sends for some seconds. What leaves must be translated as before, and in the end something must.
     fn assert_keeps_its_translation(&mut self, (call, seen): &(Packet, Packet)) {
-        let mut last = None;
+        let mut last = Vec::new();
         for _ in 0..40 {
             self.hand_to_filter(&call.bytes());
             self.world.settle();
@@ -210,10 +210,10 @@ impl Filtered {
             self.world.settle();
             self.world.wait(100);
             let left = self.world.arrived.drain(..).filter(|it| it.0 == Party::Outside);
-            let sources = left.map(|(.., bytes)| Packet::parse([&bytes[..]].into_iter()).from);
-            last = sources.inspect(|from| assert_eq!(*from, seen.from)).last();
+            last = Vec::from_iter(left.map(|(.., bytes)| Packet::parse([&bytes[..]]).from));
+            assert!(last.iter().all(|from| *from == seen.from), "{last:?}, not {}", seen.from);
         }
-        assert!(last.is_some());
+        assert!(!last.is_empty());
     }
 }
 
