@@ -11,8 +11,14 @@ Taking any delay that merely stays above its target failed `a_full_link_stays_sh
 That left paths of over 220 ms shedding for good. Now a steady delay of over 150 ms is taken whole, up to 700 ms, if under 2% is lost: no level of shedding holds a queue
 there, and one that stays full overflows. A path that still sheds at its limit is measured afresh, so a route may grow. The controller of the agent's own link leaves each path's length out.
 
+An attack broke that twice. One lost packet or one late interval in every 10 s began the count again, so a path of 110 ms still shed nine connections in ten for good.
+The delay may now be higher for under a third of the time. Allowing any rise of up to 2 s took a controlled queue for distance.
+And a path of known length made the link's controller forget the length that all paths had,
+so it shed for those that are seldom heard. The link now has a controller for each view, and is full only if both say so.
+
 **Test.** `shedding_ends_on_a_long_path_that_has_no_queue_and_begins_again_with_one`, `shedding_ends_on_a_path_of_any_length_and_after_its_route_has_grown`,
-`long_paths_beside_a_short_one_do_not_pass_for_a_full_link`, `a_queue_that_others_keep_full_does_not_pass_for_distance`.
+`long_paths_beside_a_short_one_do_not_pass_for_a_full_link`, `a_queue_that_others_keep_full_does_not_pass_for_distance`,
+`shedding_ends_on_a_long_path_that_now_and_then_loses_or_delays_a_packet`, `a_path_of_known_length_does_not_make_the_link_forget_that_all_are_long`.
 
 **Cost.** A long path sheds for up to a minute before its length is known, and again after 15 minutes of silence. A steady queue that loses nothing can pass for distance.
 A round trip of over 700 ms, which is more than a satellite's, is always taken for a queue.

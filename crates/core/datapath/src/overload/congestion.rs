@@ -7,7 +7,7 @@
 //! Each underlay address that is late has a controller. One more stands for this agent's own link, and
 //! sheds only while every path is late.
 
-use std::{collections::BTreeMap, net::IpAddr, time::Duration};
+use std::{cmp::min_by, collections::BTreeMap, net::IpAddr, time::Duration};
 
 use smallvec::SmallVec;
 
@@ -36,7 +36,10 @@ const MAX_PATHS: usize = 256;
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 
 pub struct Congestion {
+    /// It goes by whole round trips, and so learns a length that all paths have.
     link: Controller,
+    /// The same without each path's own length, where that is known. The link is full only if both say so.
+    link_queue: Controller,
     /// Some of the addresses that have been late since the link's controller was idle.
     late_addresses: SmallVec<[IpAddr; PATHS_TO_BLAME_LINK]>,
     paths: BTreeMap<IpAddr, Controller>,
@@ -50,6 +53,7 @@ impl Congestion {
     pub fn new(seed: u64) -> Self {
         Self {
             link: Controller::default(),
+            link_queue: Controller::default(),
             late_addresses: SmallVec::new(),
             paths: BTreeMap::new(),
             next_sweep: Duration::ZERO,
@@ -67,7 +71,8 @@ impl Congestion {
         }
         let (distance, is_losing) =
             (self.paths.get(&from).map_or(0.0, Controller::distance), self.loss > NOTABLE_LOSS);
-        self.link.note((delay - distance).max(0.0), is_losing, now);
+        self.link.note(delay, is_losing, now);
+        self.link_queue.note((delay - distance).max(0.0), is_losing, now);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_GAP;
             self.shedding.expire(now);
@@ -88,12 +93,14 @@ impl Congestion {
         }
     }
 
-    fn own_link(&self) -> Option<&Controller> {
-        (self.late_addresses.len() == PATHS_TO_BLAME_LINK).then_some(&self.link)
+    fn own_link(&self, now: Duration) -> Option<&Controller> {
+        let level = |it: &&Controller| it.level(Priority::Low, now);
+        let calmer = || min_by(&self.link, &self.link_queue, |a, b| level(a).total_cmp(&level(b)));
+        (self.late_addresses.len() == PATHS_TO_BLAME_LINK).then(calmer)
     }
 
     pub fn is_shedding(&self, now: Duration) -> bool {
-        self.own_link().into_iter().chain(self.paths.values()).any(|it| it.is_shedding(now))
+        self.own_link(now).into_iter().chain(self.paths.values()).any(|it| it.is_shedding(now))
     }
 
     pub fn first_tries_shed(&self) -> u64 {
@@ -102,7 +109,7 @@ impl Congestion {
 
     /// Draws whether a packet for this underlay address is dropped.
     pub fn sheds(&mut self, to: IpAddr, offer: Offer, now: Duration) -> bool {
-        let controllers = self.own_link().into_iter().chain(self.paths.get(&to));
+        let controllers = self.own_link(now).into_iter().chain(self.paths.get(&to));
         let pressure = controllers.filter(|it| it.is_shedding(now)).fold(None, |most, it| {
             let Pressure { low_level, high_level, delay } = most.unwrap_or_default();
             Some(Pressure {

@@ -239,3 +239,27 @@ fn a_queue_that_others_keep_full_does_not_pass_for_distance() {
         assert!(shed.iter().all(|&it| it > 500), "{round_trip} ms: {shed:?}");
     }
 }
+
+#[test]
+fn shedding_ends_on_a_long_path_that_now_and_then_loses_or_delays_a_packet() {
+    for idle in [110, 250] {
+        let loses = shed_over_time(1, |_, ms| (idle, ms % 5_000 == 0));
+        let delays = shed_over_time(1, |_, ms| (idle + 30 * u64::from(ms % 4_000 < 200), false));
+        let jitters = shed_over_time(1, |_, ms| (idle + SplitMix::new(ms).next_u64() % 40, false));
+        for shed in [loses, delays, jitters] {
+            assert_eq!(shed[6..], [0; 18], "{idle} ms: {shed:?}");
+        }
+    }
+}
+
+/// One path is heard so often that its length is known, and the others too seldom for that.
+#[test]
+fn a_path_of_known_length_does_not_make_the_link_forget_that_all_are_long() {
+    let (mut agent, packet, mut shed) = (Congestion::new(1), datagram(1, 0), [0; 24]);
+    for ms in (0..240_000).step_by(10) {
+        let path = if ms < 20_000 || ms % 5_000 < 1_000 { 0 } else { 1 + ms / 10 % 250 };
+        note(&mut agent, path, 110, false, ms);
+        shed[ms as usize / 10_000] += u64::from(sheds(&mut agent, 0, &packet, Some(ms), ms));
+    }
+    assert_eq!(shed[6..], [0; 18], "{shed:?}");
+}
