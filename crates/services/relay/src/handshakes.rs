@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use meshgate_channel::{Channel, SCRATCH_BYTES};
+use meshgate_sys::Backlogs;
 use meshgate_wire::stream::MAX_UP_BYTES;
 use mio::event::Event;
-use mio::net::TcpListener;
+use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use rustls::{ServerConfig, ServerConnection};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -54,6 +55,8 @@ struct Handshake {
 pub(crate) struct Handshakes {
     poll: Poll,
     listener: TcpListener,
+    /// For the addresses that connect most, if the kernel can tell them apart.
+    second: Option<(Backlogs, TcpListener)>,
     tls: Arc<ServerConfig>,
     open: HashMap<Token, Handshake>,
     /// How many of them make it look for some to close.
@@ -74,10 +77,19 @@ impl Handshakes {
         socket.listen(LISTEN_BACKLOG)?;
         let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(socket.into()));
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let second = Backlogs::beside(&listener, LISTEN_BACKLOG).and_then(|(backlogs, second)| {
+            let mut second = TcpListener::from_std(second);
+            poll.registry().register(&mut second, LISTENER, Interest::READABLE)?;
+            Ok((backlogs, second))
+        });
+        let second = second
+            .inspect_err(|error| tracing::warn!(%error, "all callers share one backlog"))
+            .ok();
         let (open, scratch) = (HashMap::new(), vec![0; SCRATCH_BYTES]);
         Ok(Self {
             poll,
             listener,
+            second,
             tls,
             open,
             crowd: CROWD,
@@ -136,7 +148,7 @@ impl Handshakes {
                 self.close_slow();
                 return Err(io::Error::other("too many handshakes are under way"));
             }
-            let (socket, from) = match self.listener.accept() {
+            let (socket, from) = match self.next_caller() {
                 Ok((socket, from)) => (socket, from.ip()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 Err(_) if self.thin_out() => continue,
@@ -155,6 +167,18 @@ impl Handshakes {
             self.open.insert(token, Handshake { channel, from, began, has_spoken: false });
         }
         Ok(true)
+    }
+
+    /// From each backlog in turn.
+    fn next_caller(&mut self) -> io::Result<(TcpStream, SocketAddr)> {
+        let Some((backlogs, second)) = &mut self.second else { return self.listener.accept() };
+        let mut both = [&self.listener, &*second];
+        both.rotate_left(self.last_token % 2);
+        let caller = match both[0].accept() {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => both[1].accept(),
+            other => other,
+        };
+        caller.inspect(|(_, from)| backlogs.note(from.ip(), Instant::now()))
     }
 
     /// Closes all but the newest few of each address. Returns whether that was any.
@@ -271,15 +295,23 @@ mod tests {
         assert_eq!((relay.open.len(), relay.last_token), (20, 21));
     }
 
-    /// A relay that is not accepting stands for one that a stranger outruns.
+    /// A relay that is no longer accepting stands for one that a stranger outruns.
     #[test]
     fn one_address_cannot_fill_the_kernels_backlog_for_all() {
-        let relay = listening();
-        SockRef::from(&relay.listener).listen(8).unwrap();
-        let (address, patience) = (relay.listener.local_addr().unwrap().into(), 5 * FULL_PAUSE);
-        let connects = |last| socket_at(last).connect_timeout(&address, patience).is_ok();
-        assert!((0..100).take_while(|_| connects(3)).count() > 0);
-        meshgate_testkit::expect_failure("Y2", || assert!(connects(2)));
+        let mut relay = listening();
+        relay.max_open = 2 * KEPT_PER_ADDRESS;
+        let address = relay.listener.local_addr().unwrap().into();
+        let connects = |last, patience| socket_at(last).connect_timeout(&address, patience).is_ok();
+        for count in 1..=3_000 {
+            assert!(connects(3, STUCK));
+            while relay.last_token < count {
+                relay.accept().unwrap();
+            }
+        }
+        let second = relay.second.iter().map(|(_, listener)| listener);
+        second.chain([&relay.listener]).for_each(|it| SockRef::from(it).listen(8).unwrap());
+        assert!((0..100).any(|_| !connects(3, 5 * FULL_PAUSE)), "its backlog never filled");
+        assert!(connects(2, STUCK));
     }
 
     #[test]

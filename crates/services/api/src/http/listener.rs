@@ -1,6 +1,12 @@
 //! Accepts connections, with or without TLS, and speaks HTTP/1.1 or HTTP/2 on them.
 
-use std::{io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    pin::Pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     Router,
@@ -13,6 +19,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
 };
+use meshgate_sys::Backlogs;
 use rustls::ServerConfig;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -63,9 +70,13 @@ pub async fn serve(
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         TlsAcceptor::from(Arc::new(config))
     });
+    let mut second = Backlogs::beside(&listener, BACKLOG.cast_signed())
+        .and_then(|(backlogs, second)| Ok((backlogs, TcpListener::from_std(second)?)))
+        .inspect_err(|error| tracing::warn!(%error, "all callers share one backlog"))
+        .ok();
     let accept = async {
         loop {
-            match listener.accept().await {
+            match next_caller(&listener, &mut second).await {
                 Ok((stream, peer)) => {
                     let connection = connections.add(peer.ip().to_canonical());
                     let conversation =
@@ -80,6 +91,16 @@ pub async fn serve(
         }
     };
     tokio::join!(accept, connections.sweep());
+}
+
+/// The `second` backlog is for the addresses that connect most. Each has the same chance.
+async fn next_caller(
+    first: &TcpListener,
+    second: &mut Option<(Backlogs, TcpListener)>,
+) -> io::Result<(TcpStream, SocketAddr)> {
+    let Some((backlogs, second)) = second else { return first.accept().await };
+    let caller = tokio::select! { it = first.accept() => it, it = second.accept() => it };
+    caller.inspect(|(_, from)| backlogs.note(from.ip(), Instant::now()))
 }
 
 /// Runs a connection's whole `conversation`, on whichever lane it belongs to at the time.
@@ -202,6 +223,25 @@ mod tests {
         stream.write_all(&bytes).await.unwrap();
         let _closed =
             timeout(Duration::from_secs(60), stream.read_to_end(&mut bytes)).await.unwrap();
+    }
+
+    /// The server shares this thread, so it accepts nothing while the stranger's calls block that.
+    #[tokio::test]
+    async fn an_address_that_keeps_connecting_waits_in_another_backlog() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap().listen(8).unwrap();
+        let address = listener.local_addr().unwrap();
+        let connections =
+            Connections::new(64, HANDSHAKE_TIME, &Metrics::new(&mut Registry::default()));
+        let lanes = Lanes::start().unwrap().into();
+        tokio::spawn(serve(listener, None, connections, lanes, Router::new()));
+        for _ in 0..3_000 {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(b"GET / HTTP/1.0\r\n\r\n").await.unwrap();
+            _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+        let connect = |_| std::net::TcpStream::connect_timeout(&address, HANDSHAKE_TIME);
+        assert_eq!((0..20).map_while(|it| connect(it).ok()).count(), 20, "the first has filled");
     }
 
     #[tokio::test]
