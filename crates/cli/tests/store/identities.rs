@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+
 use crate::members::{Members, copy, eventually};
 use crate::writer::Writer;
 
@@ -189,4 +191,62 @@ async fn nor_do_they_delete_its_disk_if_that_no_longer_looks_original() {
     members.start(C);
     members.serving(&[A, B, C]).await;
     writer.check().await;
+}
+
+/// It stands for a founder that lost its token, and founded a store that no other member joined.
+#[tokio::test]
+async fn a_member_that_runs_in_another_cluster_than_the_majority_is_replaced() {
+    let mut members = Members::started(3).await;
+    members.kill_all();
+    members.put_away(A);
+    [B, C].into_iter().for_each(|member| members.wipe(member));
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(3).await;
+    members.kill(A);
+    members.clear_log(A);
+    members.bring_back(A);
+    members.start(A);
+    members.says(A, "starting etcd as a learner").await;
+    assert!(members.log(A).contains("starting etcd on its disk"), "it never ran there");
+    members.serving(&[A, B, C]).await;
+    members.kill(B);
+    writer.check().await;
+}
+
+/// A runs and lags, so it has the only place that a laggard may have. But it may have no vote.
+#[tokio::test]
+async fn a_running_learner_that_has_asked_for_its_vote_makes_way_for_voters_that_reboot() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(3).await;
+    // Its supervisor is paused before it can ask, and its etcd catches up.
+    let gate = members.hold_new_etcds();
+    begin_replacing(&mut members, A).await;
+    members.says(A, "etcd is starting").await;
+    members.signal_supervisor(A, Signal::STOP);
+    drop(gate);
+    let has_caught_up = async || writer.store.members().await[A].applied_index > 0;
+    eventually("A has caught up", has_caught_up).await;
+    members.signal(A, Signal::STOP);
+    // These are the traces of a request that was lost.
+    fs::write(members.path("data-0/promoting"), "").unwrap();
+    fs::remove_file(members.path("data-0/learner")).unwrap();
+
+    // On new connections, no more entries wait for A.
+    [B, C].into_iter().for_each(|member| members.kill(member));
+    [B, C].into_iter().for_each(|member| members.start(member));
+    writer.save(3).await;
+    let leader = members.leader().await;
+    let alone = members.client_of(leader).await;
+    eventually("a read", async || alone.revision().await.is_ok()).await;
+    members.power_off(B + C - leader);
+    // Only the leader's log gets this, so the other voter lags too.
+    alone.commit(&writer.next()).await;
+    members.power_off(leader);
+
+    members.signal(A, Signal::CONT);
+    [B, C].into_iter().for_each(|member| members.start(member));
+    members.serving(&[A, B, C]).await;
+    assert!(writer.held().await.starts_with(&[1, 2, 3, 4, 5, 6]));
 }
