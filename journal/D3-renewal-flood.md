@@ -7,10 +7,11 @@
 **Fix.** A flow has one renewal under way. A host has a budget for them, of which a tenant gets as many as are left. A new flow that gets none is dropped,
 since no gateway would know of it.
 
-**Still open.** The budget is each host's, so a flood at dozens of hosts at once can load a gateway. A limit at the gateway was weighed: it has paid for a renewal
-by the time that it could refuse it, and the flow would be missing from its record. Hosts would have to be told to ask less, which is not built.
-`a_flood_at_forwarded_ports_of_many_hosts_costs_a_gateway_no_more_than_at_one` is expected to fail.
+That budget is each host's, so a flood at dozens of hosts could still load a gateway. It cannot refuse a renewal, since the flow is open by then. So it counts those of new
+forwarded flows in a budget of the same kind, and answers `Crowded` to any beyond the tenant's share. The host then opens no more for that tenant until its period ends.
 
-**Test.** `a_flood_at_a_forwarded_port_causes_few_renewals_and_leaves_room_for_another_tenants`, `a_flow_has_one_renewal_under_way`.
+**Test.** `a_flood_at_a_forwarded_port_causes_few_renewals_and_leaves_room_for_another_tenants`, `a_flow_has_one_renewal_under_way`,
+`a_flood_at_forwarded_ports_of_many_hosts_costs_a_gateway_no_more_than_at_one`.
 
-**Cost.** A tenant's forwarded UDP ports on one host take about 4,000 new flows a second.
+**Cost.** A tenant's forwarded UDP ports on one host take about 4,000 new flows a second, and on all hosts about 8,000 for each gateway that is told.
+Each host gets one round trip's worth more in every 500 ms. The message is new, and a host of 0.1.0 ignores it.

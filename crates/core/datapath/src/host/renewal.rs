@@ -1,6 +1,6 @@
 //! Keeps the gateways' record of a flow alive for as long as packets from the outside keep the flow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{HostRef, ObjectRef, TenantId};
 use meshgate_wire::{packet::Transport, tunnel::Header};
@@ -15,14 +15,9 @@ use crate::{
     conntrack::{Flow, FlowTable, Found, NatKind, PortIndex, Renewal, Side},
     migration::Message,
     pipeline::CtState,
-    recovery::{Translation, TranslationKey},
+    recovery::{Budget, Translation, TranslationKey},
     time::{Millis, Time},
 };
-
-/// Renewals skip the fair queue, and a stranger's packets can cause them. So a host asks for at most
-/// [`MAX_RENEWALS`] in this time. A tenant may ask for as many as are left, and for new flows half of that.
-const BUDGET_PERIOD: Millis = Millis(500);
-const MAX_RENEWALS: usize = 8_192;
 
 /// A flow's renewal is not asked for again this soon, unless it has been answered.
 const REPEAT_GAP: Millis = Millis(50);
@@ -30,26 +25,22 @@ const REPEAT_GAP: Millis = Millis(50);
 /// The renewals of the present period.
 #[derive(Default)]
 pub struct Renewals {
-    period_ends: Time,
-    total: usize,
-    by_tenant: BTreeMap<TenantId, usize>,
+    budget: Budget,
+    /// The tenants for which a gateway has had enough new flows, from all hosts together.
+    crowded: BTreeSet<TenantId>,
     unanswered: BTreeMap<(ObjectRef, TranslationKey), Time>,
 }
 
 impl Renewals {
     #[inline]
     pub fn expire(&mut self, now: Time) {
-        if self.total > 0 && now >= self.period_ends {
+        if self.budget.is_over(now) {
             *self = Self::default();
         }
     }
 
     pub fn begin(&mut self, port: ObjectRef, flow: TranslationKey, now: Time) {
-        if self.total == 0 {
-            self.period_ends = now + BUDGET_PERIOD;
-        }
-        self.total += 1;
-        *self.by_tenant.entry(port.tenant).or_default() += 1;
+        self.budget.count(port.tenant, now);
         self.unanswered.insert((port, flow), now);
     }
 
@@ -57,13 +48,23 @@ impl Renewals {
         self.unanswered.remove(&(port, flow));
     }
 
+    /// It lasts to the end of the period. Outside one, nothing would end it.
+    pub fn note_crowded(&mut self, tenant: TenantId) {
+        if self.budget.is_running() {
+            self.crowded.insert(tenant);
+        }
+    }
+
     fn is_under_way(&self, port: ObjectRef, flow: TranslationKey, now: Time) -> bool {
         self.unanswered.get(&(port, flow)).is_some_and(|&asked| now < asked + REPEAT_GAP)
     }
 
+    /// A tenant may ask for as many as are left, and for new flows half of that.
     fn has_room(&self, tenant: TenantId, is_new: bool) -> bool {
-        let own = self.by_tenant.get(&tenant).copied().unwrap_or_default();
-        self.total + own * if is_new { 3 } else { 1 } < MAX_RENEWALS
+        match is_new {
+            true => self.budget.has_room(tenant, 3) && !self.crowded.contains(&tenant),
+            false => self.budget.has_room(tenant, 1),
+        }
     }
 }
 

@@ -53,6 +53,8 @@ fn a_flood_at_forwarded_ports_of_many_hosts_costs_a_gateway_no_more_than_at_one(
         let victim = world.vm(host, &format!("10.0.0.{}", 5 + host));
         forward(&mut world, victim, &format!("198.19.0.{}", 1 + host));
     }
+    let bystander = world.edit(|cloud| cloud.boot(1, 0, "10.0.0.5"));
+    forward(&mut world, bystander, "198.19.0.99");
     for port in 1..=30_000 {
         let from = format!("203.0.113.7:{port}").parse().unwrap();
         let to = format!("198.19.0.{}:500", 1 + port % HOSTS).parse().unwrap();
@@ -60,7 +62,14 @@ fn a_flood_at_forwarded_ports_of_many_hosts_costs_a_gateway_no_more_than_at_one(
         world.capture.clear();
     }
     let renewals = world.count("record_renewals_sent");
-    meshgate_testkit::expect_failure("D3", || assert!(renewals < 10_000, "{renewals}"));
+    assert!(renewals < 10_000, "{renewals}");
+    let opens = |world: &mut World, to: &str| {
+        let packet = Packet::new("203.0.113.8:7".parse().unwrap(), to.parse().unwrap(), Kind::Udp);
+        world.send(Party::Outside, &packet).is_some()
+    };
+    assert!(opens(&mut world, "198.19.0.99:500") && !opens(&mut world, "198.19.0.1:500"));
+    world.wait(600);
+    assert!(opens(&mut world, "198.19.0.1:500"));
 }
 
 #[test]
