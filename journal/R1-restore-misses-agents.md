@@ -18,9 +18,12 @@ So a gateway also stops once it has heard no relay for a hold-down, and reaches 
 - An enrolled gateway that heard no relay only withdrew when another showed it a later epoch. It now stops.
 - A restart began a cut-off gateway's hold-down again. `restore.note` now has the time, and the hosts count as lost until they answer.
 
+**Broken again.** Only the gateways that had known a forgotten one waited for it. One that was new, or on an empty disk, took the API servers' word that the hold-down was over, and carried
+the address for its next tenant. Reports between gateways now say who still waits, and such a gateway asks the others first, for a second at most.
+
 **No fix is possible** for the rest. A gateway and most of the hosts reach only each other and the outside. In one history the control plane is dead, and in the other it has restored the store.
 They hold and hear the same. Promise 5 demands the later tenant's packets in the first, and promise 2 forbids them in the second. They go on, while no other gateway carries the address.
-A gateway that has lost its config together with the store knows of no forgotten one, and does carry it. Refusing such a restore would leave a cloud without a store for as long as a gateway is dead.
+A gateway that has lost its config together with the store, and reaches none that has kept it, knows of no forgotten one, and does carry it. Refusing such a restore would leave a cloud without a store for as long as a gateway is dead.
 `a_gateway_that_is_cut_off_with_most_hosts_cannot_know_of_a_restore` shows the rest.
 
 **Test.** `revocations::an_agent_that_a_restore_has_erased_*`, `witnesses::an_agent_that_a_restore_has_erased_*`, `an_erased_gateway_*`, `a_gateway_that_is_cut_off_with_a_minority_*`, `restores::an_address_of_another_tenant_rests_*`,
@@ -28,4 +31,4 @@ A gateway that has lost its config together with the store knows of no forgotten
 
 **Cost.** If the control plane and most of the fleet are lost together, the rest lose the outside 20 minutes later, until a relay is back.
 A dead gateway keeps such addresses dark until it is retired, and so too a whole gateway that has lost its disk. A forgotten one must be enrolled for that. All floating IPs read `DOWN` while an enrolled gateway
-lacks the restore, since the API cannot tell which changed tenants; for a forgotten one only `status` fails. Two optional messages, a warning, and two fields in `restore.note`.
+lacks the restore, since the API cannot tell which changed tenants; for a forgotten one only `status` fails. A new gateway in a cloud that was ever restored serves up to a second later. Two optional messages, a field in reports, a warning, and two fields in `restore.note`.

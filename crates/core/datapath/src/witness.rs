@@ -213,6 +213,8 @@ pub struct Inquiry {
     /// The latest epoch and oldest key that an objection has proved.
     attested: (Epoch, u32),
     signatures_checked: u32,
+    /// The round by which a witness has been asked again, if its signature has gone unchecked.
+    swamped_until: u32,
 }
 
 impl Inquiry {
@@ -238,14 +240,21 @@ impl Inquiry {
         let own = (known.epoch, keys.number);
         if let Some(shown) = objection.attestation.as_ref().filter(|it| (it.epoch, it.oldest) > own)
             && self.attested <= own
-            && self.signatures_checked < SIGNATURES_PER_ROUND
         {
-            self.signatures_checked += 1;
-            if Escrow::has_attested(known, shown) {
+            self.signatures_checked = self.signatures_checked.saturating_add(1);
+            if self.signatures_checked > SIGNATURES_PER_ROUND {
+                let turn = self.open.len().div_ceil(PER_LATE_ROUND) as u32;
+                self.swamped_until = self.rounds.saturating_add(turn + 1);
+            } else if Escrow::has_attested(known, shown) {
                 self.attested = (shown.epoch, shown.oldest);
             }
         }
         Some((*witness, Objection { is_proved: self.attested > own, ..objection }))
+    }
+
+    /// Whether more signatures have lately come than it checks. A true one may have been among them.
+    pub fn is_swamped(&self) -> bool {
+        self.rounds < self.swamped_until
     }
 
     pub fn add(&mut self, witness: HostRef, tenant: TenantId) {

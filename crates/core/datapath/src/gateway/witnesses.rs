@@ -72,7 +72,9 @@ impl Gateway {
         let Witnesses { revision, released, heard, objected, is_objection_proved, .. } =
             self.witnesses;
         let (objectors, answers) = (self.witnesses.objections.len(), self.witnesses.answered.len());
-        let is_credible = Objection::are_credible(is_objection_proved, objectors, answers);
+        let is_swamped = self.witnesses.inquiry.as_ref().is_some_and(Inquiry::is_swamped);
+        let is_credible =
+            Objection::are_credible(is_objection_proved || is_swamped, objectors, answers);
         let objected = if is_credible { objected } else { Revision::ZERO };
         revision.is_some_and(|it| it.max(self.on_disk) < released.max(heard).max(objected))
     }

@@ -157,10 +157,12 @@ impl Config {
 
     /// The same, if it cannot say what. The tenant then carries nothing here.
     pub fn is_vetoed(&self, id: TenantId) -> bool {
-        let Witnesses { objectors, is_objection_proved, answered, .. } = &self.witnesses;
+        let Witnesses { objectors, is_objection_proved, answered, inquiry, .. } = &self.witnesses;
+        let may_be_proved =
+            *is_objection_proved || inquiry.as_ref().is_some_and(Inquiry::is_swamped);
         let heard = self.witnesses.heard.get(&id).zip(self.tenant(id));
         heard.is_some_and(|(Heard { unexplained: revoked, .. }, tenant)| tenant.version < *revoked)
-            || Objection::are_credible(*is_objection_proved, objectors.len(), answered.len())
+            || Objection::are_credible(may_be_proved, objectors.len(), answered.len())
     }
 
     /// The verdict on a port's packet, if the config may be too old to give one. `sender` is the agent that
@@ -282,9 +284,14 @@ impl Config {
         inquiry
     }
 
-    /// Whether the sender of this header lacked a change that took a permission away.
+    /// Whether the sender of this header lacked a change that took a permission away, even one that only a witness has.
     #[inline]
     pub fn has_revoked_since(&self, header: &Header) -> bool {
         self.tenant(header.tenant).is_some_and(|tenant| header.version < tenant.revoked())
+            || self
+                .witnesses
+                .heard
+                .get(&header.tenant)
+                .is_some_and(|it| header.version < it.revoked)
     }
 }

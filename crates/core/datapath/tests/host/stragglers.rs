@@ -1,8 +1,11 @@
 //! Gateways that have missed a restore or a release, and those that must allow for them.
 
+use std::time::Duration;
+
 use meshgate_model::{
-    Epoch, Id, Object, RetiredName, Revision, Revocations, TenantId, Trust, Version,
+    Epoch, HostRole, Id, Object, RetiredName, Revision, Revocations, TenantId, Trust, Version,
 };
+use meshgate_testkit::agent_record;
 
 use crate::{
     witnesses::{ADDRESS, gateways_rebooted, isolate, serve, tell},
@@ -108,6 +111,32 @@ fn an_address_rests_until_a_gateway_that_the_restore_has_forgotten_is_accounted_
         }
         assert!(serve_with_relay(&mut world, 1_000).contains(&former), "{end}");
         assert_eq!(world.gateways[1].gateway.forgotten_gateways().count(), 0);
+    }
+}
+
+/// A third gateway is cut off, and the restore forgets it. The first then starts on an empty disk.
+#[test]
+fn a_gateway_with_an_empty_disk_hears_of_a_forgotten_one_from_the_others() {
+    for is_forgotten in [true, false] {
+        let (mut world, _) = cloud();
+        isolate(&mut world, ALL);
+        let (id, third) = agent_record("third", HostRole::Gateway, host_ref(HOSTS + 2));
+        if is_forgotten {
+            world.edit(|cloud| cloud.objects(TenantId::FLEET).insert(id, third));
+        }
+        world.cloud.objects(TenantId::FLEET).remove(&id);
+        let former = restore(&mut world, false);
+        world.gateways[0].reinstall(Duration::from_secs(1), &world.cloud, world.now);
+        let carries = |world: &mut World, millis| {
+            world.gateways[0].gateway.set_rested_epoch(Epoch(1));
+            serve_with_relay(world, millis).contains(&former)
+        };
+        assert_eq!(carries(&mut world, 400), !is_forgotten);
+        assert_eq!(world.gateways[0].gateway.in_service(), !is_forgotten);
+        assert_eq!(carries(&mut world, 3_000), !is_forgotten);
+        let retired = RetiredName { name: "third".into(), times: 1, unknown: Default::default() };
+        world.edit(|cloud| cloud.objects(TenantId::FLEET).insert(id, Object::RetiredName(retired)));
+        assert!(carries(&mut world, 2_000) && world.gateways[0].gateway.in_service());
     }
 }
 

@@ -9,10 +9,10 @@ use meshgate_model::{
 use crate::world::*;
 
 const TENANT: TenantId = TenantId(1);
-const GATE: Id = Id(9);
+pub const GATE: Id = Id(9);
 pub const ADDRESS: &str = "198.19.0.1";
 
-fn version(world: &World) -> Version {
+pub fn version(world: &World) -> Version {
     world.cloud.tenants[&TENANT].0
 }
 
@@ -26,7 +26,7 @@ pub fn tell(world: &mut World, agents: impl IntoIterator<Item = usize>, news: &R
     }
 }
 
-fn revoked_at(version: Version) -> Revocations {
+pub fn revoked_at(version: Version) -> Revocations {
     Revocations { revoked: vec![(TENANT, version)], ..Revocations::default() }
 }
 
@@ -37,7 +37,7 @@ pub fn isolate(world: &mut World, island: &'static [usize]) {
 }
 
 /// Leaves only `GATE`, which is for port 7, and a rule for port 8 to allow this direction.
-fn put_gate(world: &mut World, direction: Direction) {
+pub fn put_gate(world: &mut World, direction: Direction) {
     let any = if direction == Direction::Egress { Cloud::EGRESS } else { Cloud::INGRESS };
     for (id, port) in [(GATE, Some(7)), (any, Some(8))] {
         let (port_min, port_max, protocol) = (port, port, Some(17));
@@ -47,7 +47,7 @@ fn put_gate(world: &mut World, direction: Direction) {
     }
 }
 
-fn passes(world: &mut World, from: impl Into<Party> + Copy, to: &str) -> bool {
+pub fn passes(world: &mut World, from: impl Into<Party> + Copy, to: &str) -> bool {
     let packet = world.packet(from, to, Kind::Udp);
     world.arrived.clear();
     world.inject(from, &packet.bytes());
@@ -56,7 +56,7 @@ fn passes(world: &mut World, from: impl Into<Party> + Copy, to: &str) -> bool {
 }
 
 /// Host 0 has two VMs and host 1 one. Host 0 reboots, with no relay, on a disk that lacks `change`.
-fn host_on_old_disk(
+pub fn host_on_old_disk(
     island: &'static [usize],
     change: impl FnOnce(&mut World) -> Version,
 ) -> (World, [ObjectRef; 2]) {
@@ -74,7 +74,7 @@ fn host_on_old_disk(
     (world, callers)
 }
 
-fn delete_gate(world: &mut World) -> Version {
+pub fn delete_gate(world: &mut World) -> Version {
     world.edit(|cloud| cloud.delete(GATE));
     version(world)
 }
@@ -243,7 +243,7 @@ fn gateways_on_intact_disks_return_with_no_control_plane_and_so_does_the_last_on
 }
 
 /// The whole of a rotation of the fleet's key.
-fn rotate(world: &mut World) {
+pub fn rotate(world: &mut World) {
     world.edit(|cloud| {
         let mut keyring = Keyring::new(Secret([9; 16]), 0);
         (keyring.keys[0].number, keyring.sending) = (1, 1);
@@ -426,7 +426,7 @@ fn the_last_gateway_goes_on_when_every_relay_and_most_hosts_are_dead() {
 }
 
 /// Deletes `GATE`. Every agent is told that it is `rule` that has gone.
-fn delete_gate_as(world: &mut World, rule: Id) -> Version {
+pub fn delete_gate_as(world: &mut World, rule: Id) -> Version {
     let (since, until) = (version(world), delete_gate(world));
     let deleted_rules = vec![(TENANT, DeletedRules { since, until, rules: vec![rule] })];
     tell(world, 1..HOSTS + 2, &Revocations { deleted_rules, ..Revocations::default() });
@@ -483,7 +483,7 @@ fn a_host_on_an_old_disk_uses_no_version_below_one_that_it_has_had() {
 }
 
 /// Someone without a key reads agent `asker`'s questions to `witness`, and objects ahead of any answer.
-fn forge_objections(world: &mut World, asker: usize, witness: usize) {
+pub fn forge_objections(world: &mut World, asker: usize, witness: usize) {
     let is_question = |it: &&Datagram| {
         (it.from, it.to) == (asker, witness) && it.kind() == meshgate_wire::tunnel::Kind::Probe
     };
