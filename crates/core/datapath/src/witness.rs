@@ -47,7 +47,7 @@ const SIGNATURES_PER_ROUND: u32 = 8;
 const TENANTS_PER_QUESTION: usize = 32;
 
 /// An answer ends with the tenant that takes it past this. The rest are asked again.
-const ANSWER_BYTES: usize = 1_000;
+const ANSWER_BYTES: usize = 800;
 
 /// The payload of a probe with the mark [`WITNESS`](Header::WITNESS).
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]

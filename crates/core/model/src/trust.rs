@@ -47,7 +47,7 @@ pub struct Revocations {
     pub deleted_rules: Vec<(TenantId, DeletedRules)>,
 }
 
-/// All that a run of a tenant's versions has taken away, where that is no more than a few rules.
+/// All that a run of a tenant's versions has taken away, where that is no more than a few rules and memberships of groups.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct DeletedRules {
@@ -57,9 +57,12 @@ pub struct DeletedRules {
     /// Its last, which is the last that took something away.
     #[schema(2)]
     pub until: Version,
-    /// At most [`MAX`](Self::MAX).
+    /// At most [`MAX`](Self::MAX), together with `ports`.
     #[schema(3)]
     pub rules: Vec<Id>,
+    /// Those that have lost a group, and in which version.
+    #[schema(4)]
+    pub ports: Vec<(Version, Id)>,
 }
 
 impl DeletedRules {

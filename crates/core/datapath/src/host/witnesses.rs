@@ -23,7 +23,7 @@ use crate::{
 const QUIET: Millis = Millis(1_300);
 const TELLING_GAP: Millis = Millis(250);
 
-/// Witnesses that name more of one tenant's rules than this stop the whole tenant.
+/// Witnesses that name more of one tenant's rules and ports than this stop the whole tenant.
 const MAX_DELETED_RULES: usize = 256;
 
 /// The most that witnesses have said of one tenant.
@@ -35,15 +35,23 @@ struct Heard {
     /// The same from those that cannot say what it was.
     unexplained: Version,
     deleted_rules: BTreeSet<Id>,
+    /// The last version in which each of these ports lost a group.
+    ports: BTreeMap<Id, Version>,
 }
 
 impl Heard {
     fn add(&mut self, said: &TenantTestimony, held: Version) {
         self.version = self.version.max(said.version);
         self.revoked = self.revoked.max(said.revoked);
-        let has_room = self.deleted_rules.len() < MAX_DELETED_RULES;
+        let has_room = self.deleted_rules.len() + self.ports.len() < MAX_DELETED_RULES;
         match said.deleted.as_ref().filter(|it| has_room && it.explain(held, said.revoked)) {
-            Some(deleted) => self.deleted_rules.extend(&deleted.rules),
+            Some(deleted) => {
+                self.deleted_rules.extend(&deleted.rules);
+                for &(version, port) in &deleted.ports {
+                    let known = self.ports.entry(port).or_default();
+                    *known = version.max(*known);
+                }
+            }
             None => self.unexplained = self.unexplained.max(said.revoked),
         }
     }
@@ -125,7 +133,10 @@ impl Config {
     pub fn dismiss_witnesses(&mut self) {
         (self.witnesses.inquiry, self.witnesses.heard) = Default::default();
         self.witnesses.forget_objections();
-        self.tenants.iter_mut().for_each(|(_, tenant)| tenant.rules.resume_all());
+        for (_, tenant) in self.tenants.iter_mut() {
+            tenant.rules.resume_all();
+            tenant.ports.resume_all();
+        }
     }
 
     /// Call it whenever a tenant's rules, or what witnesses have said of them, may have changed.
@@ -133,6 +144,8 @@ impl Config {
         if let Some((heard, tenant)) = self.witnesses.heard.get(&id).zip(self.tenants.get_mut(&id))
         {
             heard.deleted_rules.iter().for_each(|&rule| tenant.rules.suspend(rule));
+            let missed = heard.ports.iter().filter(|(_, version)| **version > tenant.version);
+            missed.for_each(|(&port, _)| tenant.ports.suspend(port));
         }
     }
 

@@ -1,11 +1,11 @@
 //! What a rebooted host makes of witnesses that name what it has missed, and of forgers among them.
 
-use meshgate_model::{Direction, Revocations, Version};
+use meshgate_model::{DeletedRules, Direction, Object, Remote, Revocations, Rule, Version};
 
 use crate::{
     witnesses::{
-        GATE, delete_gate, delete_gate_as, forge_objections, host_on_old_disk, passes, put_gate,
-        revoked_at, rotate, tell, version,
+        GATE, TENANT, delete_gate, delete_gate_as, forge_objections, host_on_old_disk, isolate,
+        passes, put_gate, revoked_at, rotate, tell, version,
     },
     world::*,
 };
@@ -25,6 +25,55 @@ fn a_rule_that_a_witness_has_named_lets_in_nothing_from_a_stale_sender() {
     world.wait(3_000);
     let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, stale, to));
     assert_eq!(passed, [false, true]);
+}
+
+/// Only members of the group may call. Host 0 has the first two VMs, and a stale host the other two.
+#[test]
+fn a_host_that_missed_the_loss_of_a_group_carries_what_other_ports_may_after_a_reboot() {
+    let addresses = ["10.0.0.5", "10.0.0.6", "10.0.0.7", "10.0.0.8"];
+    for (loser, is_true) in [(1, true), (3, true), (1, false)] {
+        let mut world = World::new();
+        let vms = [0, 1, 2, 3].map(|at| world.vm(at / 2, addresses[at]));
+        for (id, direction) in
+            [(Cloud::INGRESS, Direction::Ingress), (Cloud::EGRESS, Direction::Egress)]
+        {
+            let rule =
+                Rule { group: GROUP, direction, remote: Remote::Group(GROUP), ..Rule::default() };
+            world.edit(|cloud| cloud.put(0, id, Object::Rule(rule)));
+        }
+        let (old, since) = (world.hosts[0].copy_disk(), version(&world));
+        world.cut(1, true);
+        if is_true {
+            world.edit(|cloud| cloud.port(vms[loser]).groups.clear());
+        } else {
+            world.vm(2, "10.0.0.9");
+        }
+        let until = version(&world);
+        // The host has the loss that is named first.
+        let ports = vec![(since, vms[0].id), (until, vms[loser].id)];
+        let lost = DeletedRules { since: Version::ZERO, until, rules: Vec::new(), ports };
+        let news = Revocations { deleted_rules: vec![(TENANT, lost)], ..revoked_at(until) };
+        tell(&mut world, HOSTS..HOSTS + 2, &news);
+        isolate(&mut world, &[0, 1]);
+        world.hosts[0].is_cut = true;
+        world.hosts[0].reboot_on(old, world.now);
+        tell(&mut world, [0], &Revocations::default());
+        world.wait(1_000);
+        let to = |vm: usize| format!("{}:7", addresses[vm]);
+        let open = world.connect(vms[0], &to(loser), UDP).unwrap();
+        isolate(&mut world, &[0, 1, HOSTS]);
+        world.wait(1_000);
+        assert!(world.is_dead(&open));
+        let calls = [(0, loser), (loser, 0), (0, 2), (2, 0)];
+        let passed = calls.map(|(from, vm)| passes(&mut world, vms[from], &to(vm)));
+        assert_eq!(passed, [false, false, true, true], "{loser}");
+        if loser == 1 {
+            assert!(!passes(&mut world, vms[loser], &to(2)));
+        }
+        world.cut(0, false);
+        world.hosts[0].confirm_config();
+        assert_eq!(passes(&mut world, vms[loser], &to(0)), !is_true);
+    }
 }
 
 /// Host 0's keys are gone. Host 1 and the first gateway are as stale, and only the other gateway objects.

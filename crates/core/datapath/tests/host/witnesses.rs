@@ -8,7 +8,7 @@ use meshgate_model::{
 
 use crate::world::*;
 
-const TENANT: TenantId = TenantId(1);
+pub const TENANT: TenantId = TenantId(1);
 pub const GATE: Id = Id(9);
 pub const ADDRESS: &str = "198.19.0.1";
 
@@ -428,7 +428,8 @@ fn the_last_gateway_goes_on_when_every_relay_and_most_hosts_are_dead() {
 /// Deletes `GATE`. Every agent is told that it is `rule` that has gone.
 pub fn delete_gate_as(world: &mut World, rule: Id) -> Version {
     let (since, until) = (version(world), delete_gate(world));
-    let deleted_rules = vec![(TENANT, DeletedRules { since, until, rules: vec![rule] })];
+    let deleted_rules =
+        vec![(TENANT, DeletedRules { since, until, rules: vec![rule], ports: Vec::new() })];
     tell(world, 1..HOSTS + 2, &Revocations { deleted_rules, ..Revocations::default() });
     until
 }
@@ -458,10 +459,10 @@ fn a_late_witness_stops_an_open_flow_by_its_rule_and_a_false_one_only_until_a_re
 }
 
 #[test]
-fn a_host_that_missed_the_loss_of_a_group_carries_what_other_ports_may_after_a_reboot() {
+fn a_host_that_missed_a_ports_going_down_carries_what_other_ports_may_after_a_reboot() {
     let (mut world, [_, remote]) = host_on_old_disk(&[0, 1], |world| {
         let other = world.vm(1, "10.0.0.8");
-        world.edit(|cloud| cloud.port(other).groups.clear());
+        world.edit(|cloud| cloud.port(other).up = false);
         version(world)
     });
     let is_carried = passes(&mut world, remote, "10.0.0.5:8");

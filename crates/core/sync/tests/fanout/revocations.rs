@@ -38,10 +38,13 @@ fn hosts_and_gateways_keep_the_last_version_that_took_a_permission_away() {
 #[test]
 fn they_keep_the_last_deleted_rules_too_and_since_when_nothing_else_has_gone() {
     let mut rig = Rig::new(2);
-    let member = |groups: &[Id]| Some(Object::Port(Port { groups: groups.into(), ..port(1, 2) }));
-    rig.write(TENANT, 1, member(&[Id(5)]));
+    rig.write(
+        TENANT,
+        1,
+        Some(Object::Port(Port { up: true, groups: [Id(5)][..].into(), ..port(1, 2) })),
+    );
     (100..120).for_each(|id| rig.write(TENANT, id, Some(Object::Rule(Rule::default()))));
-    rig.write(TENANT, 1, member(&[]));
+    rig.write(TENANT, 1, Some(Object::Port(Port { up: false, ..port(1, 2) })));
     let mut versions = vec![rig.versions[&TENANT]];
     for id in 100..120 {
         rig.write(TENANT, id, None);
@@ -49,13 +52,32 @@ fn they_keep_the_last_deleted_rules_too_and_since_when_nothing_else_has_gone() {
         rig.pass(400);
         let first = (id + 1 - DeletedRules::MAX as u64).max(100);
         let (since, until) = (versions[first as usize - 100], rig.versions[&TENANT]);
-        let expected = DeletedRules { since, until, rules: (first..=id).map(Id).collect() };
+        let expected =
+            DeletedRules { since, until, rules: (first..=id).map(Id).collect(), ports: Vec::new() };
         for agent in rig.agents.values() {
             assert_eq!(
                 agent.revocations_after_checkpoint().deleted_rules,
                 [(TENANT, expected.clone())]
             );
         }
+    }
+}
+
+#[test]
+fn and_the_ports_that_have_lost_nothing_but_a_group() {
+    let mut rig = Rig::new(2);
+    let member =
+        |up, groups: &[Id]| Some(Object::Port(Port { up, groups: groups.into(), ..port(1, 2) }));
+    (1..=2).for_each(|id| rig.write(TENANT, id, member(true, &[Id(5)])));
+    let [since, until] = [(1, false), (2, true)].map(|(id, up)| {
+        rig.write(TENANT, id, member(up, &[]));
+        rig.versions[&TENANT]
+    });
+    rig.pass(400);
+    let expected = DeletedRules { since, until, rules: Vec::new(), ports: vec![(until, Id(2))] };
+    for agent in rig.agents.values() {
+        let kept = agent.revocations_after_checkpoint().deleted_rules;
+        assert_eq!(kept, [(TENANT, expected.clone())]);
     }
 }
 
