@@ -7,8 +7,6 @@
 **Fix.** The folder has an empty file, `seal`, with room reserved beyond its end. No copy has that, and writing over the file frees it. If it is gone, the agent starts without its guards,
 as with an emptied folder. `sessions.table` is also emptied if it alone has been replaced.
 
-This cannot show a write into `sessions.table` itself that leaves the other files alone, or one into the mapped tables of a running agent. Both roll back its memory.
-
 **Test.** `an_old_copy_of_the_runtime_folder_is_not_believed`.
 
 **Broken again.** The folder itself could be moved aside, and moved back after the agent had run on another. Now `--dir` too notes which `sessions.table` was used last.
@@ -17,5 +15,12 @@ The seal's time of change also caused [Y1](Y1-chown-loses-connections.md).
 **And again.** Both folders could be moved aside and back, which no file in them can show. The sender can: any other table must have had an answer from it. So a restarted agent now challenges
 each sender, and names the last answer that its table took. If that is the last that was given, the floor stays, and no packet is lost. Test: `a_table_that_was_put_aside_takes_nothing_that_another_took_meanwhile`,
 `a_restart_costs_no_packet_and_repeats_none`. A sender of 0.1.0 cannot be asked, so until it is upgraded only the files vouch for its windows.
+
+**And again.** `cp` of `sessions.table` alone, from a copy made while the agent ran, kept the inode and the last answer. So that file has reserved room too, which `cp` and `rsync --inplace` free.
+
+**What is left.** A write into it that sets no length, as by `dd conv=notrunc`, or a snapshot of its file system that is rolled back within one boot. Both roll back the agent's memory.
+The sender cannot tell which of its packets were taken since. Refusing them all would lose, at every restart, the packets that have queued meanwhile. The test's last step is expected to fail.
+
+The challenge was suspected of losing connections in the simulator. Of 10,000 ordinary seeds from 9,000,000, 11 lose one with it, and the same 11 and two more without it.
 
 **Cost.** Four small files. After a restart each peer's first packets wait one round trip. A handshake has a sixth word, and a slot 17 more bytes.

@@ -55,6 +55,16 @@ pub fn check_file(
     Ok(())
 }
 
+/// Reserves room beyond the `end` of a file, and returns whether it had none. Whatever sets the file's
+/// length frees that room, as copying over it does.
+pub fn reserve_beyond(path: &Path, end: usize) -> bool {
+    let Ok(file) = open_private(path, false) else { return false };
+    let blocks = || file.metadata().map(|it| it.blocks()).ok();
+    let before = blocks();
+    let is_reserved = fallocate(&file, FallocateFlags::KEEP_SIZE, end as u64, SEAL_ROOM).is_ok();
+    is_reserved && blocks() > before
+}
+
 fn has_room(seal: &Metadata) -> bool {
     seal.blocks() * 512 >= SEAL_ROOM
 }
