@@ -124,6 +124,9 @@ impl Cloud {
     pub fn signal(&self, name: &str, signal: Signal) {
         let pid = self.process(name)["pid"].as_i64().unwrap();
         kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+        if signal == Signal::STOP {
+            meshgate_testkit::await_stop(pid as i32);
+        }
     }
 
     /// Makes an API call as the admin.

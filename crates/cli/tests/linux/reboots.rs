@@ -221,6 +221,7 @@ fn a_gateway_with_an_old_disk_or_a_stale_relay_delivers_nothing_to_a_former_owne
     ask(&cloud, "host-0", &json!({"query": "cut", "on": true})).unwrap();
     let relay = Pid::from_raw(cloud.process("relay-0")["pid"].as_i64().unwrap() as i32).unwrap();
     kill_process(relay, Signal::STOP).unwrap();
+    meshgate_testkit::await_stop(relay.as_raw_pid());
     cloud.kill("store-0");
     cloud.restart("store-0");
     cloud.call(Request::delete(format!("/v2.0/floatingips/{}", id(&floating))));

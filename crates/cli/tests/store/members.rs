@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use meshgate_launcher::Loopback;
 use meshgate_pki::{Authority, Secret};
 use meshgate_store::{Store, StoreArgs, testing::etcd_binary};
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use meshgate_testkit::{await_stop, children};
+use rustix::process::{Pid, Signal, getpgid, kill_process, kill_process_group};
 use tempfile::TempDir;
 
 const MESHGATE: &str = env!("CARGO_BIN_EXE_meshgate");
@@ -141,12 +142,18 @@ impl Members {
 
     /// To the supervisor and its etcd.
     pub fn signal(&self, member: usize, signal: Signal) {
-        kill_process_group(Pid::from_child(self.supervisors[member].as_ref().unwrap()), signal)
-            .unwrap();
+        let group = Pid::from_child(self.supervisors[member].as_ref().unwrap());
+        kill_process_group(group, signal).unwrap();
+        if signal == Signal::STOP {
+            let is_in_group = |&it: &i32| getpgid(Pid::from_raw(it)) == Ok(group);
+            let supervisor = group.as_raw_pid();
+            await_stop(supervisor);
+            children(supervisor).into_iter().filter(is_in_group).for_each(await_stop);
+        }
     }
 
     pub fn signal_supervisor(&self, member: usize, signal: Signal) {
-        kill_process(Pid::from_child(self.supervisors[member].as_ref().unwrap()), signal).unwrap();
+        send(Pid::from_child(self.supervisors[member].as_ref().unwrap()), signal);
     }
 
     /// The process that will write a running member's rollback guard.
@@ -248,6 +255,16 @@ impl Members {
         assert!(Command::new("cp").arg("-rT").args(folders).status().unwrap().success());
     }
 
+    /// As `rsync -a` does it: the files that have changed become new ones, and the rest are left alone.
+    pub fn replace_log_and_database(&self, member: usize) {
+        for folder in ["etcd/member/wal", "etcd/member/snap"] {
+            let folders = ["copy", "data"].map(|it| self.file(it, member).join(folder));
+            let copied =
+                Command::new("cp").args(["-aT", "--remove-destination"]).args(folders).status();
+            assert!(copied.unwrap().success());
+        }
+    }
+
     /// Begins a record after the last of a frozen member's log. Close the result only once it is dead.
     pub fn tear_log(&self, member: usize) -> File {
         let first = "etcd/member/wal/0000000000000000-0000000000000000.wal";
@@ -299,6 +316,13 @@ impl Members {
             .args(["--store", &self.args().store.join(",")]);
         command.arg("--store-credentials").arg(self.path("credentials"));
         command
+    }
+}
+
+pub fn send(process: Pid, signal: Signal) {
+    kill_process(process, signal).unwrap();
+    if signal == Signal::STOP {
+        await_stop(process.as_raw_pid());
     }
 }
 

@@ -9,6 +9,7 @@
 //! | start a real host or gateway, and restart it on the same files | [`HostFiles`], [`GatewayFiles`], [`SessionFile`] |
 //! | drive either role | [`Agent`] |
 //! | collect what they send | [`Outputs`] |
+//! | wait until a process is frozen | [`await_stop`] |
 //! | skip a test that needs root or a program | [`has_programs`], [`skip`] |
 //! | show a bug that is still open | [`expect_failure`] |
 //!
@@ -24,6 +25,7 @@ mod keys;
 mod known_bugs;
 mod outputs;
 mod packet;
+mod processes;
 mod sessions;
 mod skips;
 
@@ -34,5 +36,6 @@ pub use keys::{answer, gateway_keys, host_keys, introduced, keyring, open, resea
 pub use known_bugs::expect_failure;
 pub use outputs::{Output, Outputs, Party};
 pub use packet::{Kind, Packet, ethernet_frame};
+pub use processes::{await_stop, children};
 pub use sessions::SessionFile;
 pub use skips::{has_programs, skip};
