@@ -126,7 +126,7 @@ async fn a_rollback_to_when_the_supervisor_froze_does_not_start() {
 async fn rollback_under_a_frozen_guard(end_and_roll_back: impl Fn(&Members)) {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     let guard_writer = members.guard_writer(B);
-    kill_process(guard_writer, Signal::STOP).unwrap();
+    crate::members::send(guard_writer, Signal::STOP);
     members.copy_disk(B);
     writer.save(3).await;
     members.kill(A);
@@ -165,6 +165,18 @@ async fn nor_does_one_while_etcd_is_frozen_too() {
         members.signal(B, Signal::STOP);
         members.roll_log_back_unseen(B);
         members.signal(B, Signal::KILL);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nor_does_one_that_replaces_the_files() {
+    rollback_under_a_frozen_guard(|members| {
+        members.signal(B, Signal::STOP);
+        members.replace_log_and_database(B);
+        // The guard's writer finds the new files before it learns that etcd has ended.
+        kill_process(members.guard_writer(B), Signal::CONT).unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(1));
     })
     .await;
 }

@@ -1,7 +1,8 @@
 //! Notices that something other than etcd has written its log, even if the noticing process was frozen.
 //!
 //! The kernel queues an event each time that a file which was open for writing is closed. etcd keeps
-//! its last segment open until it ends, so any close beyond its own is another writer's.
+//! its last segment open until it ends, so any close beyond its own is another writer's. So is a segment
+//! that appears without having been one of etcd's spare files.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,6 +12,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
+use super::data::is_as_written;
+
 /// etcd closes a log whose last record is torn, and opens it once more to mend it.
 const CLOSES_FOR_A_REPAIR: i64 = 2;
 
@@ -18,37 +21,47 @@ pub(super) struct LogWriters {
     folder: PathBuf,
     /// `None` if the user has no inotify instance left.
     events: Option<OwnedFd>,
-    /// For each watch.
+    /// For each watch, those that etcd's own work does not explain. Its end explains one more.
     closes: BTreeMap<i32, i64>,
-    own_closes: i64,
+    has_missed_events: bool,
 }
 
 impl LogWriters {
     pub fn new(folder: PathBuf, is_torn: bool) -> Self {
         let events = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).ok();
-        let own_closes = 1 + if is_torn { CLOSES_FOR_A_REPAIR } else { 0 };
-        let mut writers = Self { folder, events, closes: BTreeMap::new(), own_closes };
-        writers.follow();
+        let mut writers =
+            Self { folder, events, closes: BTreeMap::new(), has_missed_events: false };
+        writers.watch_files(|path| {
+            Some(if is_torn && !is_spare(path) { -CLOSES_FOR_A_REPAIR } else { 0 })
+        });
         writers
     }
 
-    /// Watches the files that are new. etcd makes each segment long before it needs it.
+    /// Watches etcd's new files: a new member's first segment, and the spare that each later one begins as.
     pub fn follow(&mut self) {
+        let is_new = self.closes.is_empty();
+        self.watch_files(|path| (is_spare(path) || is_new && is_as_written(path)).then_some(0));
+        self.count();
+    }
+
+    fn watch_files(&mut self, first_count: impl Fn(&Path) -> Option<i64>) {
         let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let files = files.map(|it| it.path()).filter_map(|it| Some((first_count(&it)?, it)));
         // The kernel merges like events in a row. Those of the folder come between them.
-        for path in files.map(|it| it.path()).chain([self.folder.clone()]) {
+        for (count, path) in files.chain([(0, self.folder.clone())]) {
             if let Some(watch) = self.watch(&path) {
-                self.closes.entry(watch).or_default();
+                self.closes.entry(watch).or_insert(count);
             }
         }
-        self.count();
     }
 
     /// Call it once etcd has ended. `None` if there was never anything to watch, or no means to.
     pub fn has_another_written(mut self, segment: &Path) -> Option<bool> {
         self.count();
-        let is_etcds = |watch| self.closes.get(&watch).is_some_and(|&it| it <= self.own_closes);
-        self.watch(segment).filter(|_| !self.closes.is_empty()).map(|watch| !is_etcds(watch))
+        let is_etcds = |watch| self.closes.get(&watch).is_some_and(|&it| it <= 1);
+        self.watch(segment)
+            .filter(|_| !self.closes.is_empty())
+            .map(|watch| self.has_missed_events || !is_etcds(watch))
     }
 
     fn watch(&self, path: &Path) -> Option<i32> {
@@ -63,7 +76,7 @@ impl LogWriters {
         while let Ok(event) = reader.next() {
             let (kind, watch) = (event.events(), event.wd());
             if kind.contains(ReadFlags::QUEUE_OVERFLOW) {
-                self.own_closes = i64::MIN;
+                self.has_missed_events = true;
             } else if kind.contains(ReadFlags::IGNORED) {
                 self.closes.remove(&watch);
             } else {
@@ -75,13 +88,19 @@ impl LogWriters {
     }
 }
 
+fn is_spare(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it == "tmp")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn only_the_closes_that_etcd_makes_pass() {
-        for (is_torn, is_next, own) in [(false, false, 1), (false, true, 2), (true, false, 3)] {
+        for (is_torn, is_next, own) in
+            [(false, false, 1), (false, true, 2), (true, false, 3), (true, true, 2)]
+        {
             for closes in [own, own + 1] {
                 let folder = tempfile::tempdir().unwrap();
                 let [next, segment] = ["0.tmp", "1.wal"].map(|name| folder.path().join(name));
@@ -92,5 +111,18 @@ mod tests {
                 assert_eq!(writers.has_another_written(&segment), Some(closes > own));
             }
         }
+    }
+
+    #[test]
+    fn a_segment_that_takes_the_place_of_etcds_does_not_pass() {
+        let folder = tempfile::tempdir().unwrap();
+        let [copy, segment] = [".1.wal.XXXXXX", "1.wal"].map(|name| folder.path().join(name));
+        fs::write(&segment, []).unwrap();
+        let mut writers = LogWriters::new(folder.path().into(), false);
+        fs::write(&copy, []).unwrap();
+        writers.follow();
+        fs::rename(copy, &segment).unwrap();
+        writers.follow();
+        assert_eq!(writers.has_another_written(&segment), Some(true));
     }
 }
