@@ -85,11 +85,11 @@ pub async fn serve(
 
     // Dropping the set ends every task, and each of them runs for ever unless it fails.
     let mut tasks = JoinSet::new();
-    let open = |dir| Note::open(dir, credentials.authority(), &args.store.store_prefix);
-    let note = args.dir.clone().map(open).transpose()?;
-    let (seen, changes) = watch::channel(note.as_ref().map(Note::load).unwrap_or_default());
-    if let Some(note) = note {
-        tasks.spawn(note.keep(changes));
+    let seen = watch::Sender::default();
+    if let Some(dir) = args.dir.clone() {
+        let note = Note::new(dir, credentials.authority(), &args.store.store_prefix);
+        seen.send_replace(note.load().await);
+        tasks.spawn(note.keep(seen.subscribe()));
     }
     let engine = Engine::start(
         store,

@@ -4,8 +4,8 @@
 //! CRC-32C, revision, and if there is a receipt: its version, its sealed bytes
 //! ```
 //!
-//! It is only ever a reason to doubt the store. So nothing waits for it, and one that is old or lost costs
-//! only what it knew.
+//! It is only ever a reason to doubt the store. So a server goes on without a disk that is full or hangs, and
+//! a note that is old or lost costs only what it knew.
 
 use std::{
     fs::{self, File},
@@ -14,14 +14,17 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
 use meshgate_model::{Receipt, Revision, Version};
 use meshgate_writer::Seen;
-use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+use tokio::{
+    sync::{oneshot, watch},
+    time::{sleep, timeout},
+};
 
 const FILE: &str = "seen";
 /// The disk may be a store member's too.
 const SAVE_GAP: Duration = Duration::from_millis(250);
+const LOAD_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Note {
@@ -31,19 +34,23 @@ pub struct Note {
 }
 
 impl Note {
-    pub fn open(dir: PathBuf, authority: u64, prefix: &str) -> anyhow::Result<Self> {
-        fs::create_dir_all(&dir)
-            .with_context(|| format!("cannot create --dir {}", dir.display()))?;
+    pub fn new(dir: PathBuf, authority: u64, prefix: &str) -> Self {
         let owner = format!("{authority} {}", prefix.trim_end_matches('/'));
-        Ok(Self { dir, seed: crc32c::crc32c(owner.as_bytes()) })
+        Self { dir, seed: crc32c::crc32c(owner.as_bytes()) }
     }
 
-    pub fn load(&self) -> Seen {
-        let seen = fs::read(self.dir.join(FILE)).ok().map(|bytes| self.decode(&bytes));
-        if seen == Some(None) {
-            tracing::warn!("the note in --dir is damaged or another cloud's, so it is ignored");
-        }
-        seen.flatten().unwrap_or_default()
+    pub async fn load(&self) -> Seen {
+        let path = self.dir.join(FILE);
+        let read = timeout(LOAD_TIME, on_own_thread(|| fs::read(path))).await;
+        let problem = match read.map(|read| read.map(|bytes| self.decode(&bytes))) {
+            Ok(Ok(Some(seen))) => return seen,
+            Ok(Err(error)) if error.kind() == io::ErrorKind::NotFound => return Seen::default(),
+            Ok(Ok(None)) => "is damaged or another cloud's".into(),
+            Ok(Err(error)) => format!("cannot be read ({error})"),
+            Err(_) => "is on a disk that hangs".into(),
+        };
+        tracing::warn!("the note in --dir {problem}, so it is ignored");
+        Seen::default()
     }
 
     /// Saves each change.
@@ -54,7 +61,7 @@ impl Note {
                 seen.changed().await?;
             }
             let (note, latest) = (self.clone(), seen.borrow_and_update().clone());
-            let saved = spawn_blocking(move || note.save(&latest)).await?;
+            let saved = on_own_thread(move || note.save(&latest)).await;
             if let (Err(error), false) = (&saved, is_failing) {
                 tracing::warn!("cannot write to --dir: {error}");
             }
@@ -68,6 +75,7 @@ impl Note {
         if let Some(Receipt { written, sealed }) = &seen.receipt {
             body.extend(written.0.to_be_bytes().iter().chain(sealed));
         }
+        fs::create_dir_all(&self.dir)?;
         let draft = self.dir.join("draft");
         let mut file = File::create(&draft)?;
         file.write_all(&[&self.sum(&body)[..], &body].concat())?;
@@ -91,20 +99,29 @@ impl Note {
     }
 }
 
+/// Not on one of the runtime's, which waits for those when it ends.
+async fn on_own_thread<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (done, result) = oneshot::channel();
+    std::thread::Builder::new().spawn(move || drop(done.send(work())))?;
+    result.await.map_err(io::Error::other)?
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_a_sound_note_of_the_same_store_counts() {
+    #[tokio::test]
+    async fn only_a_sound_note_of_the_same_store_counts() {
         let dir = tempfile::tempdir().unwrap();
-        let open = |authority, prefix| Note::open(dir.path().into(), authority, prefix).unwrap();
+        let open = |authority, prefix| Note::new(dir.path().into(), authority, prefix);
         let receipt = Some(Receipt { written: Version(3), sealed: vec![1, 2] });
         let seen = Seen { revision: Revision(7), receipt };
         open(1, "/m/").save(&seen).unwrap();
-        assert_eq!(open(1, "/m").load(), seen);
+        assert_eq!(open(1, "/m").load().await, seen);
         assert_eq!(
-            [open(2, "/m/").load(), open(1, "/n/").load()],
+            [open(2, "/m/").load().await, open(1, "/n/").load().await],
             [Seen::default(), Seen::default()]
         );
         let mut bytes = fs::read(dir.path().join(FILE)).unwrap();

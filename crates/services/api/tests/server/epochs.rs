@@ -1,5 +1,7 @@
 //! What servers answer when the store's history has been broken.
 
+use std::{process::Command, sync::mpsc::RecvTimeoutError, time::Duration};
+
 use meshgate_store::{BackupArgs, NewEpochArgs, RestoreArgs, backup, new_epoch, restore};
 use serde_json::json;
 
@@ -151,4 +153,29 @@ async fn a_server_with_a_disk_hands_a_retirement_back_although_no_agent_calls() 
         hosts.contains("honest") && !hosts.contains("stolen")
     })
     .await;
+}
+
+/// To open a pipe takes for ever, as on a disk that hangs.
+#[test]
+fn a_server_starts_and_ends_although_its_disk_hangs_or_cannot_be_written() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        let site = Site::new().await;
+        let mut dirs = vec![site.file("no-folder", "") + "/note"];
+        for pipe in ["seen", "draft"] {
+            let dir = site.dir.path().join(pipe);
+            std::fs::create_dir(&dir).unwrap();
+            assert!(Command::new("mkfifo").arg(dir.join(pipe)).status().unwrap().success());
+            dirs.push(dir.display().to_string());
+        }
+        for dir in dirs {
+            site.server(&["--dir", &dir]).await.create("a", "network", json!({})).await;
+        }
+    });
+    let (ended, has_ended) = std::sync::mpsc::channel::<()>();
+    std::thread::spawn(move || drop((runtime, ended)));
+    assert_eq!(
+        has_ended.recv_timeout(Duration::from_secs(60)),
+        Err(RecvTimeoutError::Disconnected)
+    );
 }
