@@ -6,7 +6,8 @@ The dropped members came back and formed their old majority. A then emptied its 
 **Cause.** S20's fix compared terms only for a disk that looks original. Any other was replaced.
 
 **Fix.** A disk whose term is a forced start ahead of the majority's is never given up. Its member waits, and says what to do.
+If another member has gone on alone since, the terms are alike, and the first one's disk was still deleted. A disk that has too few voters is now set aside instead.
 
-**Test.** `nor_do_they_delete_its_disk_if_that_no_longer_looks_original`.
+**Test.** `nor_do_they_delete_its_disk_if_that_no_longer_looks_original`, `a_disk_that_went_on_alone_is_kept_when_another_has_done_so_since`.
 
 **Cost.** That member waits for an operator.

@@ -250,3 +250,62 @@ async fn a_running_learner_that_has_asked_for_its_vote_makes_way_for_voters_that
     members.serving(&[A, B, C]).await;
     assert!(writer.held().await.starts_with(&[1, 2, 3, 4, 5, 6]));
 }
+
+/// The operator takes A for lost in its turn. Its term is then no higher than B's.
+#[tokio::test]
+async fn a_disk_that_went_on_alone_is_kept_when_another_has_done_so_since() {
+    let mut members = Members::started(3).await;
+    members.kill_all();
+    start_alone(&mut members).await;
+    [A, B].into_iter().for_each(|member| members.power_off(member));
+    members.start(B);
+    members.says(B, "force-start").await;
+    assert!(members.vouch(B, &["--alone"]).await.status.success());
+    members.says(B, "serving").await;
+    members.start(A);
+    members.says(A, "starting etcd as a learner").await;
+    assert!(members.log(A).contains("etcd.set-aside"), "the only copy of its writes is gone");
+}
+
+/// The operator's word comes while the others serve, and must not be kept for their next outage.
+#[tokio::test]
+async fn a_forced_start_that_meets_a_majority_is_not_obeyed_later() {
+    let mut members = Members::started(3).await;
+    members.kill_all();
+    start_alone(&mut members).await;
+    members.power_off(A);
+    let seal = members.path("data-0/seal");
+    fs::set_permissions(&seal, fs::metadata(&seal).unwrap().permissions()).unwrap();
+    members.start(B);
+    members.start(C);
+    members.serving(&[B, C]).await;
+    members.start(A);
+    members.says(A, "cannot rejoin").await;
+    members.vouch(A, &["--alone"]).await;
+    members.says(A, "is not obeyed").await;
+    members.kill(B);
+    eventually("A has decided", async || {
+        assert!(!members.log(A).contains("as the only member"));
+        members.log(A).rsplit("an operator forced").next().unwrap().contains("waiting for m1")
+    })
+    .await;
+}
+
+/// A's etcd is slow to start, and the others have come back since the operator looked.
+#[tokio::test]
+async fn a_member_does_not_go_on_alone_beside_a_majority_that_serves() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    members.kill(A);
+    writer.save(3).await;
+    let gate = members.hold_new_etcds();
+    members.clear_log(A);
+    members.start(A);
+    members.says(A, "etcd is starting").await;
+    members.vouch(A, &["--alone"]).await;
+    eventually("A has decided", async || members.log(A).matches("starting etcd").count() > 1).await;
+    assert!(!members.log(A).contains("as the only member"));
+    drop(gate);
+    members.serving(&[A, B, C]).await;
+    writer.check().await;
+}

@@ -50,6 +50,10 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
         let (config, reports) = (&supervisor.config, &situation.reports);
         let launch = match (decide(&situation), majority) {
             (_, Some(majority)) => {
+                // A word that came just now may be newer than that majority.
+                if forced.is_some() {
+                    supervisor.drop_force_start();
+                }
                 let launch = if !failing && may_resume(supervisor, &majority) {
                     resume(supervisor, &majority).await
                 } else {
@@ -71,6 +75,15 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
         let interval = (began.elapsed() / 20).clamp(FIRST_POLL_INTERVAL, MAX_POLL_INTERVAL);
         sleep(interval.mul_f32(rand::random_range(0.5..1.5))).await;
     }
+}
+
+/// For a disk that is proved current, once an operator has said that it is all that is left.
+pub(super) async fn alone_unless_outvoted(supervisor: &Supervisor) -> Launch {
+    if find_majority(supervisor, &gather(supervisor).await).await.is_none() {
+        return Launch::Alone;
+    }
+    supervisor.drop_force_start();
+    Launch::Resume
 }
 
 /// Returns once the disk takes a write. Until then the others must not count on this member.

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use meshgate_pki::Credentials;
 
 use super::config::first_of_three;
@@ -29,9 +29,12 @@ pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
     let word = Ask::ForceStart(if args.alone { ForceStart::Alone } else { ForceStart::Current });
     let answer: Result<(), String> =
-        Link::of_operator(args.member, &credentials).ask(&word).await?;
+        Link::of_operator(args.member, &credentials).ask(&word).await.context("if the order has arrived, it may still be obeyed; read that member's log before you force another")?;
     answer.map_err(|reason| anyhow!("not starting {}: {reason}", args.member))?;
-    println!("{} is starting on its disk.", args.member);
+    println!(
+        "{} is starting on its disk, unless it finds that the others have a majority.",
+        args.member
+    );
     println!(
         "The store then begins a new epoch by itself, which every host follows. What that disk lacks \
          is undone on them, and no public address is granted until all have rested."

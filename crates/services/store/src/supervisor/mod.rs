@@ -129,7 +129,7 @@ impl EtcdRunner {
             let forced = *self.supervisor.forced.borrow();
             let launch = match forced {
                 _ if self.proof == Proof::Nothing => self.admit(failing).await?,
-                Some(ForceStart::Alone) => Launch::Alone,
+                Some(ForceStart::Alone) => admission::alone_unless_outvoted(&self.supervisor).await,
                 _ => Launch::Resume,
             };
             let started_at = Instant::now();

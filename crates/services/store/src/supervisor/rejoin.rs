@@ -225,8 +225,10 @@ async fn silence_stale_members(supervisor: &Supervisor, reports: &[Option<Report
 fn clear_disk(supervisor: &Supervisor, cluster_id: u64) -> std::io::Result<()> {
     let mut data = supervisor.data.lock();
     data.inspect();
-    // Whatever state it is in, another store's data may be the last copy.
-    if data.wal.log().cluster_id == cluster_id || !supervisor.files.wal().exists() {
+    // Whatever state it is in, another store's data may be the last copy. So may that of a member
+    // which went on alone.
+    let is_shared = data.wal.log().cluster_id == cluster_id && !data.has_few_voters();
+    if is_shared || !supervisor.files.wal().exists() {
         data.wipe()?;
     } else {
         data.set_aside()?;

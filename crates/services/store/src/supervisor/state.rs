@@ -144,6 +144,13 @@ impl Supervisor {
         }
     }
 
+    /// Call it on finding that the others have a majority. They may save writes that this disk lacks.
+    pub fn drop_force_start(&self) {
+        if self.forced.send_replace(None).is_some() {
+            tracing::warn!("the other members have a majority, so `force-start` is not obeyed");
+        }
+    }
+
     /// Says, in the log and at `/healthz`, what the member waits for; or that it serves.
     pub fn say(&self, waiting_for: Option<String>) {
         let mut said = self.said.lock();
