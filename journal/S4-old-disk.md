@@ -18,8 +18,8 @@ A first fix tied the notes more tightly to their files. It caught `rsync`, not a
 Only keeping C from voting with B would tell them apart, and then two members of three that are up could not write. If A reboots too, as in row 56, it knows still less. Also weighed:
 
 - The API servers' notes. They are written after the answer, and no member knows whether it has heard every server.
-- A member that is shut down in order could hand its guard to a running peer, for one use. That seems sound, but helps neither after a power failure nor when both reboot,
-  and each other way to start would have to revoke it. It was not built.
+- A member that is shut down in order could hand its guard to a running peer, for one use. That helps neither after a power failure nor when both reboot,
+  and each other way to start would have to revoke it. One of five can start while that peer is cut off, and so cannot; nor can a forced start. A rollback to the shutdown would then be vouched for. It was not built.
 - A counter in a TPM is a real proof, which a virtual machine's snapshot takes back too.
 
 **Test.** `a_snapshot_from_before_the_dead_member_came_back_does_not_start`, and `a_reboot_beside_a_dead_member_waits_for_it_or_for_an_operator_and_loses_nothing`.

@@ -9,6 +9,7 @@ sends, it never applies it, and tries again after 5 s and two election timeouts.
 The supervisor could restart an etcd that has its snapshot and stays silent, but cannot tell that from one that is reading a large database.
 Or it could ask for the member's vote without hearing from it, which is how [S7](S7-power-failure-in-promotion.md)'s state of doubt begins.
 
-**Test.** None. The race is inside etcd, and cannot be forced from outside.
+**Test.** Expected to fail: `a_member_that_misses_its_own_announcement_serves_as_soon_as_it_has_caught_up`.
+The race with a snapshot cannot be forced from outside, so it loses the entry with its leader, which ends in the same wait.
 
 **Cost.** For those 6 s a store of three has no member to spare.

@@ -1,9 +1,12 @@
 //! What a client sees while members die, freeze or fill up.
 
+use std::fs::File;
+use std::io::Read;
 use std::time::Duration;
 
 use meshgate_model::{Id, Outcome, Refusal};
 use meshgate_store::{Feed, Store};
+use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
@@ -185,4 +188,49 @@ async fn an_emptied_store_that_is_idle_does_not_go_on_reading_as_full() {
     })
     .await;
     eventually("there is room again", async || is_half_full(&writer.store) == Some(false)).await;
+}
+
+/// A starting etcd announces itself through Raft. Here that entry is lost with its leader.
+#[tokio::test]
+async fn a_member_that_misses_its_own_announcement_serves_as_soon_as_it_has_caught_up() {
+    let mut members = Members::new(5);
+    // So that the leader goes on without a majority for long enough to take that entry.
+    members.flags = vec!["--election-timeout-ms=5000".into()];
+    members.env = vec![("ETCD_LOG_LEVEL", "warn")];
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(1).await;
+    let leader = members.leader().await;
+    let [late, rest @ ..] = [1, 2, 3, 4].map(|it| (leader + it) % 5);
+    let url = format!("https://{}", members.address(late));
+    let log = format!("data-{leader}/etcd/member/wal/0000000000000000-0000000000000000.wal");
+    let log = members.path(&log);
+    let announcements = || {
+        let mut bytes = vec![0; 1 << 18];
+        File::open(&log).unwrap().read_exact(&mut bytes).unwrap();
+        bytes.windows(url.len()).filter(|&it| it == url.as_bytes()).count()
+    };
+    let before = announcements();
+    members.kill(late);
+    members.clear_log(late);
+    let gate = members.hold_new_etcds();
+    members.start(late);
+    members.says(late, "etcd is starting").await;
+    rest.into_iter().for_each(|member| members.signal(member, Signal::KILL));
+    drop(gate);
+    eventually("it has announced itself", async || announcements() > before).await;
+    members.signal(late, Signal::STOP);
+    members.kill(leader);
+
+    members.flags.clear();
+    for member in rest {
+        members.kill(member);
+        members.start(member);
+    }
+    writer.save(1).await;
+    members.signal(late, Signal::CONT);
+    members.says(late, "state: serving").await;
+    let has_timed_out = members.log(late).contains("failed to publish local member");
+    expect_failure("register-13", || assert!(!has_timed_out));
+    writer.check().await;
 }
