@@ -13,4 +13,4 @@ pass for a member that has the same address on another network.
 **Test.** `a_remote_group_matches_its_members_addresses_and_not_a_member_that_is_the_next_hop`, `a_member_of_a_remote_group_is_admitted_by_way_of_a_router_vm`,
 `a_member_of_a_remote_group_can_be_called_by_way_of_a_router_vm`.
 
-**Cost.** One more lookup for each new or revalidated flow. A host builds the index when it first sees a forwarded packet of that tenant, with an entry for each address and group.
+**Cost.** One more lookup for each new or revalidated flow. The index has an entry for each address: see [Y10](Y10-one-packet-builds-an-index.md).

@@ -3,6 +3,8 @@
 //! Every lookup takes an address of either family. Inside, each table keeps IPv4 and IPv6 rows
 //! apart, so that an IPv4 address takes four bytes and a tenant without IPv6 allocates nothing for it.
 
+#[cfg(test)]
+mod cost_tests;
 mod fleet;
 mod interfaces;
 mod members;

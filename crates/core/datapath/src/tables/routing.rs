@@ -14,6 +14,9 @@ use crate::{DropReason, services::IcmpError};
 /// A path through more routers than this counts as a loop, whatever the packet's time to live.
 const MAX_HOPS: u8 = 32;
 
+/// From further routers on one network, a stale host's packet must have taken the longest route.
+const MAX_PINNED_FIRST_HOPS: usize = 8;
+
 /// A route shorter than this is a default route, or half of one. It does not mean that the
 /// addresses in it are the tenant's own.
 const SHORTEST_INSIDE_ROUTE: u8 = 8;
@@ -203,12 +206,16 @@ impl Tenant {
         destination: IpAddr,
         pinned_to: Option<Id>,
     ) -> impl Iterator<Item = RoutePath<'_>> {
-        let first_hops =
-            self.interfaces.ipv4_on(network).filter(move |_| self.mtu(network).is_some());
-        first_hops.filter_map(move |interface| {
+        let (is_up, mut routers) = (self.mtu(network).is_some(), SmallVec::<[Id; 4]>::new());
+        // A router may have an interface on each of the network's subnets, and all lead the same way.
+        let first_hops = self.interfaces.ipv4_on(network).filter(move |it| {
+            let place = routers.binary_search(&it.router).err().filter(|_| is_up && it.up);
+            place.map(|place| routers.insert(place, it.router)).is_some()
+        });
+        first_hops.enumerate().filter_map(move |(number, interface)| {
             let start = Start::Network(network, interface.mac);
             let lookup = RouteLookup { start, destination, ttl: u8::MAX };
-            match pinned_to {
+            match pinned_to.filter(|_| number < MAX_PINNED_FIRST_HOPS) {
                 Some(peer) => self.lookup_route_to(lookup, peer).ok(),
                 None => self.lookup_route(lookup, &mut |_| ()).ok(),
             }
