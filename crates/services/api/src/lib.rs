@@ -71,7 +71,7 @@ pub async fn serve(
     let tls = shown.as_ref().unwrap_or(&credentials).server_config_without_client_auth();
     let identity = Identity::load(&args)?;
     let nova = Nova::load(&args)?;
-    let store = Store::connect(&args.store).await?;
+    let store = Store::open(&args.store)?;
 
     let (mut registry, health) = (registry("api"), Health::default());
     let metrics = Metrics::new(&mut registry);
@@ -108,7 +108,7 @@ pub async fn serve(
     let server = Server::new(args, identity, engine.clone(), links, audit.clone());
     let serve_http = async {
         // A refused connection sends a client or a load balancer on to another server at once.
-        engine.loaded_or_cut_off().await;
+        engine.time_to_listen().await;
         let listener = http::listen(socket).with_context(|| cannot_listen(address))?;
         tracing::info!(%address, tls = tls.is_some(), "serving the API");
         http::serve(listener, tls, connections, lanes.clone(), server.routes()).await;
@@ -116,6 +116,7 @@ pub async fn serve(
     };
     tokio::select! {
         served = serve_http => served?,
+        Err(unfit) = engine.store.check() => return Err(unfit),
         () = stop => {}
         Some(ended) = tasks.join_next() => ended??,
     }

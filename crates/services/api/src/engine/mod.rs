@@ -34,6 +34,10 @@ const READ_TIME: Duration = Duration::from_millis(4500);
 const LOAD_TIME: Duration = Duration::from_secs(2);
 /// While it loads the store, it asks this often whether that is still there.
 const LOAD_CHECK_PAUSE: Duration = Duration::from_millis(200);
+/// How long a starting server refuses connections, unless the store is known to be large.
+const REFUSAL_TIME: Duration = Duration::from_millis(200);
+/// A larger store takes so long to read that calls are better off at another server.
+const LARGE_STORE_BYTES: u64 = 32 << 20;
 const MAX_QUEUED_EVENTS: usize = 1024;
 
 /// The latest view, once the store has been read, and relays and agents have been heard.
@@ -152,7 +156,14 @@ impl Engine {
 
     /// Returns once this server has read the store, or has found that it cannot. In that case others
     /// may be no better off, and a 503 with the reason is the best that clients can get.
-    pub async fn loaded_or_cut_off(&self) {
+    /// Requests can wait for a store that is not large.
+    pub async fn time_to_listen(&self) {
+        let small = async {
+            sleep(REFUSAL_TIME).await;
+            while self.store.size().is_some_and(|size| size.used_bytes > LARGE_STORE_BYTES) {
+                sleep(LOAD_CHECK_PAUSE).await;
+            }
+        };
         let cut_off = async {
             while self.why_unreadable().is_none()
                 && !self.store.is_down()
@@ -162,7 +173,7 @@ impl Engine {
             }
         };
         let loaded = async { drop(self.is_loaded.subscribe().wait_for(|it| *it).await) };
-        tokio::select! { () = loaded => {}, () = cut_off => {} }
+        tokio::select! { () = loaded => {}, () = cut_off => {}, () = small => {} }
     }
 
     /// Whether it has read the store. It must still hear relays and agents before it answers from that.
@@ -255,21 +266,29 @@ mod tests {
 
     use super::*;
 
+    fn engine_of(store: Store, tasks: &mut JoinSet<anyhow::Result<()>>) -> Arc<Engine> {
+        let (metrics, seen) = (Metrics::new(&mut Default::default()), watch::Sender::default());
+        Engine::start(store, seen, Settings::default(), true, metrics, Health::default(), tasks)
+    }
+
+    fn store_at(address: String) -> StoreArgs {
+        let (store, store_prefix) = (vec![address], "/meshgate/".into());
+        StoreArgs { store, store_credentials: None, store_prefix }
+    }
+
     #[tokio::test]
     async fn a_server_that_finds_no_store_listens_at_once() {
-        let (store, store_prefix) = (vec!["127.0.0.1:1".into()], "/meshgate/".into());
-        let args = StoreArgs { store, store_credentials: None, store_prefix };
-        let (store, seen) = (Store::connect(&args).await.unwrap(), watch::Sender::default());
-        let (metrics, tasks) = (Metrics::new(&mut Default::default()), &mut JoinSet::new());
-        let engine = Engine::start(
-            store,
-            seen,
-            Settings::default(),
-            true,
-            metrics,
-            Health::default(),
-            tasks,
-        );
-        assert!(engine.loaded_or_cut_off().now_or_never().is_some());
+        let store = Store::connect(&store_at("127.0.0.1:1".into())).await.unwrap();
+        let tasks = &mut JoinSet::new();
+        assert!(engine_of(store, tasks).time_to_listen().now_or_never().is_some());
+    }
+
+    /// The member takes connections and says nothing, as etcd does until its first leader.
+    #[tokio::test]
+    async fn a_server_listens_soon_although_its_store_is_slow() {
+        let member = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let store = Store::open(&store_at(member.local_addr().unwrap().to_string())).unwrap();
+        let engine = engine_of(store, &mut JoinSet::new());
+        timeout(Duration::from_millis(900), engine.time_to_listen()).await.unwrap();
     }
 }
