@@ -17,7 +17,8 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::End;
-use super::decision::majority;
+use super::decision::{Report, Stage, majority};
+use super::peers::Ask;
 use super::rejoin::count_voters;
 use super::state::Supervisor;
 use crate::client::checksum::{verify, verify_companions};
@@ -33,6 +34,9 @@ const INTERVAL_PER_MIB: Duration = Duration::from_secs(3);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_TIMEOUT: Duration = Duration::from_secs(300);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long the end of probation waits for members that are starting, and for each one's report.
+const TIME_FOR_OTHERS: Duration = Duration::from_millis(1500);
+const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
 const PAGE_KEYS: u64 = 10_000;
 
 /// What a member holds at one revision.
@@ -73,7 +77,11 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
         let verdict = verdict.ok().and_then(Result::ok).unwrap_or(Verdict::Unknown);
         *supervisor.is_disputed.lock() = verdict == Verdict::Disputed;
         match verdict {
-            Verdict::Sound if on_probation => return End::Checked,
+            Verdict::Sound if on_probation => {
+                let others = (0..supervisor.links.len()).filter(|&it| it != supervisor.config.me);
+                let_others_start(others, |member| stage_of(supervisor, member)).await;
+                return End::Checked;
+            }
             Verdict::Damaged => return End::Damaged,
             Verdict::Disputed => {
                 tracing::warn!("this database differs from another member's, and no third decides");
@@ -82,6 +90,26 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
             Verdict::Sound | Verdict::Unknown => {}
         }
     }
+}
+
+/// A starting etcd proposes its own address once, and takes no client until that is saved. If its leader
+/// ends just then, it waits over 6 s before it tries again. So members that are starting go first.
+async fn let_others_start<F: Future<Output = Option<Stage>>>(
+    others: impl Iterator<Item = usize> + Clone,
+    stage_of: impl Fn(usize) -> F,
+) {
+    let is_starting = |stage| matches!(stage, Some(Stage::Waiting | Stage::Started));
+    let wait = async {
+        while join_all(others.clone().map(&stage_of)).await.into_iter().any(is_starting) {
+            sleep(RETRY_PAUSE).await;
+        }
+    };
+    let _ = timeout(TIME_FOR_OTHERS, wait).await;
+}
+
+async fn stage_of(supervisor: &Supervisor, member: usize) -> Option<Stage> {
+    let report = timeout(REPORT_TIMEOUT, supervisor.links[member].ask::<Report>(&Ask::Report));
+    Some(report.await.ok()?.ok()?.stage)
 }
 
 async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
@@ -243,6 +271,20 @@ mod tests {
         let mut polling = std::pin::pin!(poll([5, 6, 5].into_iter().map(ask), 0, 3));
         let polled = (0..3).find_map(|_| polling.as_mut().now_or_never());
         assert_eq!(polled, Some(Some((hash(1), vec![(2, hash(1))]))));
+    }
+
+    #[tokio::test]
+    async fn probation_does_not_end_under_a_member_that_is_starting() {
+        let wait =
+            |stage| let_others_start(0..2, move |member| async move { [None, stage][member] });
+        for stage in [Stage::Waiting, Stage::Started] {
+            assert!(wait(Some(stage)).now_or_never().is_none());
+        }
+        for stage in [Some(Stage::Led), Some(Stage::Failing), None] {
+            assert!(wait(stage).now_or_never().is_some());
+        }
+        // One that never starts holds nobody up for good.
+        wait(Some(Stage::Waiting)).await;
     }
 
     #[test]

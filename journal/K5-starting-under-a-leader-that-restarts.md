@@ -1,0 +1,13 @@
+# K5: after a power cut, one store member took 10 s to serve
+
+**How it showed.** `tests/machines/rehearse` failed "the cluster heals by itself", in one run of two. A member said "etcd is starting" for 6.5 s.
+
+**Cause.** A starting etcd proposes its own address, and takes no client until that is saved. If the proposal is lost, it tries again after 5 s and two election timeouts.
+The third member starts the moment that the other two have a leader, which is also when those end their probation by restarting etcd. The leader took the proposal with it.
+
+**Fix.** Probation ends only once no other member waits or is starting, or after 1.5 s.
+A leader that dies at that moment still costs the starting member 6 s. Restarting such an etcd was not built, since one that reads a large database looks the same.
+
+**Test.** `probation_does_not_end_under_a_member_that_is_starting`, and that rehearsal.
+
+**Cost.** After a power cut, two members wait up to 1.5 s for a third that answers but does not start, or 0.2 s for a silent one.
