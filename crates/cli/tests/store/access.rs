@@ -1,12 +1,17 @@
-//! What a relay's certificate is good for.
+//! What a relay's certificate is good for, and what a stranger can do.
 
+use std::io::ErrorKind::WouldBlock;
+use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
+use std::time::Instant;
 
 use meshgate_model::{Outcome, Refusal};
 use meshgate_pki::{Authority, Secret};
 use meshgate_store::{Feed, Store, StoreArgs};
+use meshgate_telemetry::MAX_STRANGERS;
+use tokio::net::TcpSocket;
 
-use crate::members::Members;
+use crate::members::{Members, eventually};
 use crate::writer::Writer;
 
 #[tokio::test]
@@ -56,4 +61,40 @@ async fn a_relay_follows_the_store_but_cannot_write_it_or_command_a_member() {
         let ran = curl.arg(raft).output().unwrap();
         assert_eq!(ran.status.success(), is_let_in, "{ran:?}");
     }
+}
+
+/// Each would hold a descriptor, and a supervisor that has none left cannot read its disk.
+#[tokio::test]
+async fn a_strangers_idle_connections_to_a_supervisor_are_closed_and_nobody_elses() {
+    let mut members = Members::new(1);
+    let at = |port| SocketAddr::new(members.address(0).ip(), port);
+    let (supervisor, metrics) = (at(2381), at(9701));
+    members.flags = vec![format!("--metrics-listen={metrics}")];
+    members.start_all().await;
+    for port in [supervisor, metrics] {
+        let connect = async |last| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, last], 0).into()).unwrap();
+            socket.connect(port).await.unwrap().into_std().unwrap()
+        };
+        let is_open = |it: &TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
+        let (began, bystander, mut held) = (Instant::now(), connect(2).await, Vec::new());
+        for _ in 0..MAX_STRANGERS + 50 {
+            held.push(connect(3).await);
+        }
+        let is_closed = async || !held[..50].iter().any(is_open);
+        eventually("the oldest are closed", is_closed).await;
+        // A busy machine may take so long that every handshake has had its time.
+        assert!(is_open(&bystander) || port == supervisor && began.elapsed().as_secs() >= 5);
+    }
+}
+
+#[tokio::test]
+async fn a_strangers_idle_connections_to_etcd_keep_no_client_out() {
+    let mut members = Members::new(1);
+    members.before_etcd("ulimit -n 200");
+    members.start_all().await;
+    let _held = [(); 100].map(|()| TcpStream::connect(members.address(0)).unwrap());
+    let read = members.client().await.revision().await;
+    meshgate_testkit::expect_failure("Y13", || assert!(read.is_ok()));
 }

@@ -194,16 +194,19 @@ impl Members {
     /// Supervisors that start from now on get an etcd that does nothing until the result is dropped.
     pub fn hold_new_etcds(&mut self) -> tempfile::NamedTempFile {
         let gate = tempfile::NamedTempFile::new_in(self.dir.path()).unwrap();
-        let (gate_path, etcd) = (gate.path().display(), self.etcd.display());
-        let script = format!(
-            "#!/bin/sh\nwhile [ $1 != --version -a -e {gate_path} ]; do sleep 0.02; done\nexec {etcd} \"$@\"\n"
-        );
+        let path = gate.path().display();
+        self.before_etcd(&format!("while [ $1 != --version -a -e {path} ]; do sleep 0.02; done"));
+        gate
+    }
+
+    /// Supervisors that start from now on get an etcd that first runs this shell command.
+    pub fn before_etcd(&mut self, command: &str) {
+        let script = format!("#!/bin/sh\n{command}\nexec {} \"$@\"\n", self.etcd.display());
         fs::write(self.path("held-etcd.sh"), script).unwrap();
         // By another process: a file that this one has open for writing cannot be run.
         self.etcd = self.path("held-etcd");
         let mut install = Command::new("install");
         assert!(install.arg(self.path("held-etcd.sh")).arg(&self.etcd).status().unwrap().success());
-        gate
     }
 
     /// Moves a stopped member's disk and rollback guard out of the way, unchanged.

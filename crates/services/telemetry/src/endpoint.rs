@@ -9,6 +9,7 @@ use anyhow::Context;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use parking_lot::Mutex;
 use prometheus_client::encoding::prometheus_text::encode;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
@@ -16,6 +17,9 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
+use crate::accept_strangers;
+
+const MAX_HEAD_BYTES: usize = 32 << 10;
 const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// A span of time. Prometheus wants every one in seconds.
@@ -114,11 +118,11 @@ impl MetricsArgs {
         let routes = axum::Router::new()
             .route("/metrics", get(move || async move { metrics(&registry) }))
             .route("/healthz", get(move || async move { health.reply() }));
-        tokio::spawn(async move {
-            if let Err(error) = axum::serve(listener, routes).await {
-                tracing::error!(%error, "the metrics endpoint stopped");
-            }
-        });
+        tokio::spawn(accept_strangers(listener, move |stream| {
+            let service = TowerToHyperService::new(routes.clone());
+            let mut http = hyper::server::conn::http1::Builder::new();
+            http.max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(stream), service)
+        }));
         Ok(())
     }
 }

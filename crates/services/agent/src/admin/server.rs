@@ -21,7 +21,7 @@ use crate::{
     net::{Source, listen_unix},
 };
 
-/// Beyond this many, the oldest connection is closed.
+/// Beyond this many of one protocol, its oldest connection is closed. Anybody can reach the HTTP port.
 const MAX_CONNECTIONS: usize = 32;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 
@@ -152,8 +152,9 @@ impl Server {
             let connection = Connection { stream, protocol, received, unsent, state };
             self.connections.insert(self.last_number, connection);
         }
-        if self.connections.len() > MAX_CONNECTIONS {
-            self.connections.pop_first();
+        let alike = self.connections.iter().filter(|(_, it)| it.protocol == protocol);
+        if let Some((&oldest, _)) = alike.rev().nth(MAX_CONNECTIONS) {
+            self.connections.remove(&oldest);
         }
     }
 }
@@ -188,5 +189,30 @@ impl Connection {
         let end: &[u8] = if self.protocol == Protocol::Http { b"\r\n\r\n" } else { b"\n" };
         let at = self.received.windows(end.len()).position(|window| window == end)?;
         Some(self.received.drain(..at + end.len()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mio::{Poll, net::UnixStream};
+
+    use super::*;
+
+    #[test]
+    fn strangers_at_the_http_port_close_no_operators_connection() {
+        let poll = Poll::new().unwrap();
+        let mut server = Server {
+            admin: None,
+            http: None,
+            connections: BTreeMap::new(),
+            last_number: LISTENERS,
+            ready: BTreeSet::new(),
+            registry: poll.registry().try_clone().unwrap(),
+        };
+        for protocol in [Protocol::Admin].into_iter().chain([Protocol::Http; 100]) {
+            server.add(Box::new(UnixStream::pair().unwrap().0), protocol);
+        }
+        assert!(server.is_open(1) && !server.is_open(2) && server.is_open(101));
+        assert_eq!(server.connections.len(), 1 + MAX_CONNECTIONS);
     }
 }

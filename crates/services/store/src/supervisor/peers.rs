@@ -1,5 +1,6 @@
 //! What supervisors and operators say to a supervisor: one line of JSON each way, over mutual TLS.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +8,14 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use meshgate_pki::{Credentials, Peer};
+use meshgate_telemetry::accept_strangers;
 use parking_lot::Mutex;
 use rustls::ClientConfig;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::client::TlsStream;
 
@@ -46,24 +48,26 @@ pub(super) enum Ask {
     Tunnel,
 }
 
-pub(super) async fn serve(listener: TcpListener, supervisor: Arc<Supervisor>) {
-    loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(EXCHANGE_TIMEOUT).await;
-            continue;
-        };
-        tokio::spawn(converse(stream, supervisor.clone()));
-    }
+pub(super) async fn serve(listener: TcpListener, supervisor: Arc<Supervisor>) -> Infallible {
+    accept_strangers(listener, |stream| greet(stream, supervisor.clone())).await
 }
 
-/// Answers until the asker hangs up or falls silent.
-async fn converse(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
+async fn greet(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
     let acceptor = TlsAcceptor::from(supervisor.config.credentials.server_config());
-    let mut stream = timeout(ASKER_TIMEOUT, acceptor.accept(stream)).await??;
+    let stream = timeout(ASKER_TIMEOUT, acceptor.accept(stream)).await??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let is_control = matches!(meshgate_pki::peer(chain), Some(Peer::Control(_)));
     ensure!(is_control, "a relay may ask nothing of a supervisor");
+    tokio::spawn(converse(stream, supervisor));
+    Ok(())
+}
+
+/// Answers until the asker hangs up or falls silent.
+async fn converse(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    supervisor: Arc<Supervisor>,
+) -> anyhow::Result<()> {
     loop {
         let ask = timeout(ASKER_TIMEOUT, receive(&mut stream)).await??;
         timeout(ASKER_TIMEOUT, answer(&ask, &mut stream, &supervisor)).await??;
