@@ -34,7 +34,7 @@ const READ_TIME: Duration = Duration::from_millis(4500);
 const LOAD_TIME: Duration = Duration::from_secs(2);
 /// While it loads the store, it asks this often whether that is still there.
 const LOAD_CHECK_PAUSE: Duration = Duration::from_millis(200);
-/// How long a starting server refuses connections, unless the store is known to be large.
+/// How long a starting server refuses connections, unless the store is large or every member is silent.
 const REFUSAL_TIME: Duration = Duration::from_millis(200);
 /// A larger store takes so long to read that calls are better off at another server.
 const LARGE_STORE_BYTES: u64 = 32 << 20;
@@ -160,7 +160,9 @@ impl Engine {
     pub async fn time_to_listen(&self) {
         let small = async {
             sleep(REFUSAL_TIME).await;
-            while self.store.size().is_some_and(|size| size.used_bytes > LARGE_STORE_BYTES) {
+            let is_small =
+                || self.store.size().is_some_and(|it| it.used_bytes <= LARGE_STORE_BYTES);
+            while !is_small() && !self.store.is_down() {
                 sleep(LOAD_CHECK_PAUSE).await;
             }
         };
@@ -283,12 +285,13 @@ mod tests {
         assert!(engine_of(store, tasks).time_to_listen().now_or_never().is_some());
     }
 
-    /// The member takes connections and says nothing, as etcd does until its first leader.
+    /// One member takes connections and says nothing, as etcd does until its first leader. The other is dead.
     #[tokio::test]
     async fn a_server_listens_soon_although_its_store_is_slow() {
         let member = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let store = Store::open(&store_at(member.local_addr().unwrap().to_string())).unwrap();
-        let engine = engine_of(store, &mut JoinSet::new());
+        let mut args = store_at(member.local_addr().unwrap().to_string());
+        args.store.push("127.0.0.1:1".into());
+        let engine = engine_of(Store::open(&args).unwrap(), &mut JoinSet::new());
         timeout(Duration::from_millis(900), engine.time_to_listen()).await.unwrap();
     }
 }
