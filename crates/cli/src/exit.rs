@@ -1,6 +1,9 @@
 //! Exit codes that scripts can act on.
 
-use std::process::ExitCode;
+use std::{
+    io::{Write, stderr},
+    process::ExitCode,
+};
 
 use meshgate_client::StatusCode;
 
@@ -54,7 +57,7 @@ pub fn report(result: anyhow::Result<Exit>) -> Exit {
     };
     // It may quote a tenant's text.
     let lines: Vec<_> = format!("{error:#}").lines().map(one_line).collect();
-    eprintln!("error: {}", lines.join("\n"));
+    _ = writeln!(stderr(), "error: {}", lines.join("\n"));
     match error.downcast_ref() {
         Some(Unknown(_) | Refused { status: StatusCode::SERVICE_UNAVAILABLE, .. }) => {
             Exit::Unavailable

@@ -7,6 +7,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use meshgate_client::Request;
 use meshgate_pki::{Authority, DEFAULT_DAYS, Secret};
+use meshgate_telemetry::tell;
 use serde_json::{Value, json};
 
 use super::Connection;
@@ -82,7 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     };
     credentials.save(out.join("credentials"))?;
-    println!("Enrolled {name}. Copy what is in {} to its machine, and start it.", out.display());
+    tell!("Enrolled {name}. Copy what is in {} to its machine, and start it.", out.display());
     Ok(())
 }
 

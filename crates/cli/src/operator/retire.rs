@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use meshgate_client::Request;
+use meshgate_telemetry::tell;
 
 use super::Connection;
 
@@ -33,6 +34,6 @@ pub async fn run(Args { name, force, connection }: Args) -> Result<()> {
         .call(Request::delete(format!("/meshgate/v1/hosts/{name}?force={force}")))
         .await;
     removed.with_context(|| format!("cannot retire {name}"))?;
-    println!("Retired {name}. Relays no longer serve it, and agents no longer speak with it.");
+    tell!("Retired {name}. Relays no longer serve it, and agents no longer speak with it.");
     Ok(())
 }

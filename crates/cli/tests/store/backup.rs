@@ -125,3 +125,17 @@ async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow(
     let is_new = async || other.revision().await.is_ok_and(|it| it.epoch() > Epoch(0));
     eventually("the other prefix has a new epoch too", is_new).await;
 }
+
+#[tokio::test]
+async fn a_command_whose_reader_has_left_ends_with_its_own_verdict() {
+    let members = Members::started(1).await;
+    Writer::new(&members).await.save(1).await;
+    let restore = ["restore", "--epoch=9", "--replace"];
+    for (words, code) in [(&["backup"][..], 0), (&restore[..2], 4), (&restore, 0)] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let mut command = members.command(words);
+        command.stdout(writer.try_clone().unwrap()).stderr(writer);
+        assert_eq!(command.status().await.unwrap().code(), Some(code), "{words:?}");
+    }
+}

@@ -8,3 +8,13 @@ pub use endpoint::{Health, MetricsArgs, Seconds, register_certificate, registry}
 pub use lobby::{MAX_STRANGERS, accept_strangers};
 pub use logging::{LogFormat, init_logging};
 pub use prometheus_client;
+
+/// Like `println!`, for a command's word on what it has done. A failure to write that does not undo it,
+/// so it must not end the command or change its exit code.
+#[macro_export]
+macro_rules! tell {
+    ($($text:tt)*) => {{
+        use std::io::Write;
+        _ = writeln!(std::io::stdout(), $($text)*);
+    }};
+}

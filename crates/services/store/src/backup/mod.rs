@@ -11,6 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use meshgate_model::Snapshot;
+use meshgate_telemetry::tell;
 
 pub use self::restore::{NewEpochArgs, RestoreArgs, new_epoch, restore};
 use crate::{Store, StoreArgs};
@@ -30,7 +31,7 @@ pub async fn backup(args: BackupArgs) -> anyhow::Result<()> {
     let snapshot = Store::connect(&args.store).await?.snapshot().await?;
     let path = args.file.display();
     file::write(&args.file, &snapshot).with_context(|| format!("cannot write {path}"))?;
-    println!("Saved {} at revision {} to {path}.", contents(&snapshot), snapshot.revision);
+    tell!("Saved {} at revision {} to {path}.", contents(&snapshot), snapshot.revision);
     Ok(())
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use meshgate_model::Epoch;
+use meshgate_telemetry::tell;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::claim::Claim;
@@ -57,7 +58,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     interruptibly(&claim, async {
         let terms = Terms { old, replace: args.replace, rule };
         let epoch = begin_epoch(&claim, snapshot, terms, say_waiting).await?;
-        println!("Restored {what} as epoch {}.", epoch.0);
+        tell!("Restored {what} as epoch {}.", epoch.0);
         Ok(())
     })
     .await
@@ -77,7 +78,7 @@ pub async fn new_epoch(args: NewEpochArgs) -> anyhow::Result<()> {
         }
         let rule = args.epoch.map_or(Rule::NextMinute, Rule::Given);
         let epoch = carry_over(&claim, rule, say_waiting).await?;
-        println!("The store goes on as epoch {}.", epoch.0);
+        tell!("The store goes on as epoch {}.", epoch.0);
         Ok(())
     })
     .await
@@ -97,7 +98,7 @@ pub(super) async fn carry_over(
 }
 
 fn say_waiting(wait: Duration) {
-    println!("Waiting {} s for the minute that names the new epoch.", wait.as_secs());
+    tell!("Waiting {} s for the minute that names the new epoch.", wait.as_secs());
 }
 
 /// Does `work` under the claim. However that ends, short of a kill, it leaves one epoch in the store.

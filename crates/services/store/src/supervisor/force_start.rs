@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use meshgate_pki::Credentials;
+use meshgate_telemetry::tell;
 
 use super::config::first_of_three;
 use super::peers::{Ask, Link};
@@ -31,11 +32,11 @@ pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
     let answer: Result<(), String> =
         Link::of_operator(args.member, &credentials).ask(&word).await.context("if the order has arrived, it may still be obeyed; read that member's log before you force another")?;
     answer.map_err(|reason| anyhow!("not starting {}: {reason}", args.member))?;
-    println!(
+    tell!(
         "{} is starting on its disk, unless it finds that the others have a majority.",
         args.member
     );
-    println!(
+    tell!(
         "The store then begins a new epoch by itself, which every host follows. What that disk lacks \
          is undone on them, and no public address is granted until all have rested."
     );
