@@ -25,4 +25,8 @@ At first any counted drop excused a loss, and duplicates were skipped. Two reade
 no drop is saved up for a later loss, and a duplicate fails. `a_stall_excuses_only_the_packet_that_met_it` tests the rule itself.
 On two cores that were taken away for up to 350 ms every few seconds, six runs of these tests needed 39 excuses. One failed, in STUN's discovery, which now goes by the same rule.
 
+Someone who wrote none of this checked it against 0.1.0's tests, and found each as strict, but for a loss with both witnesses. Idle agents wake 50 times a second, so none
+passes for stalled all the time. A sampler that is itself held up does see a stall, which still takes a counted drop. On two cores these tests passed 8 runs of 8 on a busy machine,
+and 4 of 4, with 20 excuses, beside four busy loops while both cores were taken away for up to 350 ms.
+
 **Cost.** `force-start` takes 30 s, not 1 s, to give up on a machine that is silent.
