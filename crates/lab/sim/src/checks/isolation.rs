@@ -43,7 +43,7 @@ pub struct Isolation {
     ownerships: BTreeMap<IpAddr, Vec<Ownership>>,
     /// What each tenant holds now, and what any has ever held.
     claims: BTreeMap<TenantId, Vec<Claim>>,
-    former: Vec<Claim>,
+    former: Vec<(Claim, meshgate_model::Epoch)>,
     /// What was given up, by a change or by a restore: by whom, and when.
     released: Vec<(TenantId, Claim, Now)>,
     /// Addresses that a restore handed back to an earlier owner. Stale gateways cannot know.
@@ -136,10 +136,8 @@ impl Isolation {
     fn note_cession(&mut self, tenant: TenantId, claim: &Claim, now: Now) {
         let earlier =
             self.released.iter().filter(|(of, old, _)| *of == tenant && claim.overlaps(old));
-        let is_own = |(_, old, at): &(_, Claim, Now)| {
-            old.holder == claim.holder && (Some(*at) <= self.restored_at || *at == now)
-        };
-        if claim.is_resting && self.restored_at.is_some() && earlier.clone().any(is_own) {
+        let is_left = earlier.clone().any(|(_, old, at)| old.holder == claim.holder && *at == now);
+        if claim.is_resting && self.restored_at.is_some() && (is_left || self.had_last(claim)) {
             // A range may be ceded piece by piece.
             let was_cut = |(_, old, at): &&(_, Claim, Now)| {
                 self.cessions.contains(&(tenant, old.range, *at, self.restored_at))
@@ -152,6 +150,13 @@ impl Isolation {
             );
             self.ceded.extend(ceded.map(|(_, old, _)| (tenant, claim.range, old.range)));
         }
+    }
+
+    /// Whether its VM had some of these ports in an earlier epoch, and no other got them later in that epoch.
+    fn had_last(&self, claim: &Claim) -> bool {
+        let earlier = self.former.iter().filter(|(it, at)| *at < self.epoch && it.overlaps(claim));
+        let last_holders = BTreeMap::from_iter(earlier.map(|(it, epoch)| (epoch, it.holder)));
+        last_holders.values().any(|&holder| holder == claim.holder)
     }
 
     fn are_rivals(
@@ -221,15 +226,7 @@ impl Isolation {
                 && claim.address == *callee.from.ip()
                 && claim.ports.contains(&callee.from.port())
         };
-        // A restore that gives the caller its ports back in name only does not begin their rest again.
-        let was_nominal = |tenant, claim: &Claim, at| {
-            self.cessions.iter().any(|&(of, range, ceded_at, restored_at)| {
-                (of, range, ceded_at) == (tenant, claim.range, at)
-                    && Some(connection.opened_at) < restored_at
-            })
-        };
-        let mut released = (self.released.iter())
-            .filter(|(tenant, it, at)| is_its_range(*tenant, it) && !was_nominal(*tenant, it, *at));
+        let mut released = self.released.iter().filter(|(tenant, it, _)| is_its_range(*tenant, it));
         let is_rested =
             |(.., at): &(_, _, Now)| connection.opened_at > *at || now >= *at + HOLD_DOWN;
         // A restore may give the ports back on paper, to a VM whose connection has long been dead.
@@ -281,10 +278,10 @@ impl Isolation {
             {
                 ownerships.push(Ownership { tenant, ended: None });
             }
-            if claim.range.is_some() && self.former.iter().any(|old| old.overlaps(claim)) {
+            if claim.range.is_some() && self.former.iter().any(|(old, _)| old.overlaps(claim)) {
                 coverage.count("NAT range granted again");
             }
-            self.former.push(claim.clone());
+            self.former.push((claim.clone(), self.epoch));
         }
         claims
     }
