@@ -62,6 +62,23 @@ fn it_waits_for_hosts_that_would_send_its_address_to_another_ports_pair() {
 }
 
 #[test]
+fn it_waits_for_hosts_that_lack_an_edit_which_took_its_address_from_another_port() {
+    let pair = AddressPair { cidr: address(99).into(), mac: Mac::default() };
+    let with_pair = Port { address_pairs: [pair][..].into(), ..port(7, 7) };
+    let with_address = Port { fixed_ips: port(99, 7).fixed_ips, ..port(7, 7) };
+    let waits = [with_pair, with_address].map(|before| {
+        let mut rig = large_tenant();
+        rig.write(TENANT, 7, Some(Object::Port(before)));
+        rig.pass(5_000);
+        rig.agents.get_mut(&3).unwrap().mute = true;
+        rig.write(TENANT, 7, Some(Object::Port(port(7, 7))));
+        rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
+        ready(&rig) < rig.revision
+    });
+    assert_eq!(waits, [true; 2]);
+}
+
+#[test]
 fn a_prepared_move_waits_only_for_its_two_hosts() {
     let prepared = put(7, Port { prepared: port(7, 9).binding, ..port(7, 7) });
     assert!(waits_for(9, std::slice::from_ref(&prepared)));
