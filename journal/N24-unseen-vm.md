@@ -14,6 +14,6 @@ Resting all that a gateway had not seen, without asking, had left 13 of 140 new 
 **Test.** `ports_rest_although_neither_the_gateway_nor_the_api_server_saw_their_last_vm`, `a_gateway_rests_the_ports_of_a_vm_that_only_another_saw` and
 `a_gateway_in_doubt_carries_ports_once_the_others_show_that_nobody_used_them` failed before.
 
-**Cost.** If one gateway restarted in the 4 minutes before a restore, and every other did too or fell behind, ranges that are granted in the 4 minutes after it
-carry nothing until those are over. That includes a lone gateway's restart. Otherwise a gateway in doubt needs one round trip. Two messages between gateways,
+**Cost.** If one gateway restarted in the 4 minutes before a restore, and every other did too or fell behind, new ranges carried nothing for 4 minutes.
+[N40](N40-dark-after-a-restart-and-a-restore.md) mends most of that. Otherwise a gateway in doubt needs one round trip. Two messages between gateways,
 which 0.1.0 drops, and two fields in `restore.note`.

@@ -11,7 +11,8 @@ waits 4 minutes. An address comes back if nobody holds it in the backup.
 Connections still end where promise 2 or the backup's config demands it: the backup has the address as another tenant's, or as a floating IP.
 They also end if no gateway can show whose the ports were, or all restart before they have said so.
 
-The simulator took that write for a grant without a rest, and in seed 6033773 for the start of a new rest. It now allows just this write, and still judges each reply.
+The simulator took that write for a grant without a rest, and in seed 6033773 for the start of a new rest. It now allows that write only for a VM
+that was the last to have the ports in an earlier epoch, and still judges each reply.
 
 **Test.** `a_vm_keeps_the_ports_that_it_uses_although_the_backup_gives_them_to_another`,
 `a_vm_keeps_its_ports_on_an_address_that_the_backup_lacks_unless_another_tenant_has_it`, and with Linux guests the scenario `restore_gives_ports_to_another`, failed before.

@@ -120,6 +120,22 @@ def restore_gives_ports_to_another(lab):
     lab.expect("that other gets new ports", [lab.call_out(loser, "tcp")], 5)
 
 
+@scenario(30)
+def restore_after_gateways_reboot(lab):
+    """No gateway remembers what it has carried in the last minutes."""
+    tenant = lab.tenant("a")
+    old = tenant.boot(lab.hosts[0])
+    lab.cloud.on_store(f"backup {SCRATCH}/backup")
+    lab.established(lab.call_out(old, "tcp"))
+    lab.reboot(*lab.gateways)
+    lab.heal()
+    lab.restore(SCRATCH / "backup", epoch=1000)
+    lab.cloud.meshgate("wait")
+    guests = old, tenant.boot(lab.hosts[1])
+    probes = [lab.call_out(guest, protocol) for guest in guests for protocol in ("udp", "tcp")]
+    lab.expect("old and new guests call out just after a restore", probes, 3)
+
+
 @scenario(20, api_flags="--hold-down-ms 1000")
 def restore_returns_address(lab):
     """An address has changed tenants since the backup, and servers still answer the later one."""

@@ -132,6 +132,10 @@ pub struct Router {
     /// Static routes. A next hop is a VM or another router, on a connected subnet.
     #[schema(4)]
     pub routes: Vec<Route>,
+    /// No VM of the tenant has lately given up one of so many highest NAT ports, on any address. After a
+    /// restore, a gateway that has restarted can carry those at once.
+    #[schema(5)]
+    pub unused_top_ports: u16,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

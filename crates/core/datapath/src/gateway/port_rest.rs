@@ -56,6 +56,9 @@ pub(super) struct PortsNote {
     /// Those that were enrolled just before the restore.
     #[schema(1002, must_understand)]
     pub gateways: Vec<HostId>,
+    /// For each tenant in `forgotten`, how many of the highest ports it cannot have used in that way.
+    #[schema(1003, must_understand)]
+    unused_top_ports: Vec<u16>,
 }
 
 impl PortsNote {
@@ -75,13 +78,19 @@ impl PortsNote {
                 earlier.last.min(claim.last).saturating_sub(earlier.first.max(claim.first));
             unknown = unknown.saturating_sub(u32::from(shared) + 1);
         }
-        let lists = |tenants: &[TenantId]| tenants.binary_search(&owner.tenant).is_ok();
+        let is_forgotten = |unused| u16::MAX - claim.first >= unused;
         match () {
             () if unknown == 0 => Finding::Own,
-            () if !lists(&self.doubted) => Finding::Free,
-            () if !lists(&self.forgotten) => Finding::Unseen,
-            () => Finding::Unsure,
+            () if self.doubted.binary_search(&owner.tenant).is_err() => Finding::Free,
+            () if self.unforgotten_ports(owner.tenant).is_some_and(is_forgotten) => Finding::Unsure,
+            () => Finding::Unseen,
         }
+    }
+
+    /// For how many of a tenant's highest ports it knows what it has carried, unless it does for all.
+    fn unforgotten_ports(&self, tenant: TenantId) -> Option<u16> {
+        let at = self.forgotten.binary_search(&tenant).ok()?;
+        Some(self.unused_top_ports.get(at).copied().unwrap_or(0))
     }
 
     /// `tenants` are in order. Returns those that were doubted before.
@@ -123,6 +132,8 @@ pub(super) struct PortRest {
     /// Of those, the ones that it heard of before its config was first current. An earlier process may have served them.
     inherited: BTreeMap<TenantId, Time>,
     has_been_current: bool,
+    /// When all that earlier processes carried has rested.
+    inheritance_ends: Time,
     pub inquiry: PortInquiry,
     /// While a rest lasts, its earliest end.
     ends: Option<Time>,
@@ -140,6 +151,7 @@ impl PortRest {
             first_seen: BTreeMap::new(),
             inherited: BTreeMap::new(),
             has_been_current: false,
+            inheritance_ends: Time::NEVER,
             inquiry: PortInquiry::default(),
             ends: None,
             rested_at: Time::NEVER,
@@ -148,6 +160,7 @@ impl PortRest {
 
     pub fn see_tenant(&mut self, tenant: TenantId, is_stale: bool, now: Time) {
         self.has_been_current |= !is_stale;
+        self.inheritance_ends = self.inheritance_ends.min(now + self.time);
         self.first_seen.entry(tenant).or_insert_with(|| {
             self.inherited.extend((!self.has_been_current).then_some((tenant, now)));
             now
@@ -179,7 +192,10 @@ impl PortRest {
     /// before. At `caught_up_at` the gateway may have missed a short use of some ports.
     pub fn note(
         &mut self,
-        claims: impl Iterator<Item = (Claim, ObjectRef)>,
+        (claims, unused_top_ports): (
+            impl Iterator<Item = (Claim, ObjectRef)>,
+            impl Fn(TenantId) -> u16,
+        ),
         (epoch, earlier, caught_up_at): (Epoch, &PortsNote, Option<Time>),
         gateways: Vec<HostId>,
         now: Time,
@@ -195,11 +211,16 @@ impl PortRest {
         let gap = caught_up_at.filter(|&at| now < at + self.time);
         let unseen = self.first_seen.iter().filter(|&(_, &since)| Some(since) <= gap);
         let recent = self.inherited.iter().filter(|&(_, &since)| now < since + self.time);
+        let forgotten = union(recent.map(|(&id, _)| id), &earlier.forgotten);
+        // An earlier restore has wound back what the config says.
+        let unused =
+            |&id| unused_top_ports(id).min(earlier.unforgotten_ports(id).unwrap_or(u16::MAX));
         PortsNote {
+            unused_top_ports: forgotten.iter().map(unused).collect(),
             uses: all.0.into_values().map(|(it, _)| it).collect(),
             doubted: union(unseen.map(|(&id, _)| id), &earlier.doubted),
             epoch,
-            forgotten: union(recent.map(|(&id, _)| id), &earlier.forgotten),
+            forgotten,
             gateways: union(gateways, &earlier.gateways),
         }
     }
@@ -216,7 +237,11 @@ impl PortRest {
     /// Empties the note once the rest is over. Returns whether that has changed it.
     pub fn expire(&mut self, note: &mut PortsNote, now: Time) -> bool {
         if self.ends.take_if(|ends| (*ends).max(self.rested_at) <= now).is_none() {
-            return false;
+            let recalls_all = self.inheritance_ends <= now && !note.forgotten.is_empty();
+            if recalls_all {
+                (note.forgotten, note.unused_top_ports) = Default::default();
+            }
+            return recalls_all;
         }
         self.inquiry = PortInquiry::default();
         std::mem::take(note) != PortsNote::default()

@@ -1,11 +1,14 @@
 //! A VM came and went while a gateway was behind. An API server that has started since the restore
 //! does not know of it either, and grants its ports to a new VM.
 
+use meshgate_model::{RANGE_REST, Router};
+
 use super::*;
 
 const RESTORED: u64 = Version::new(Epoch(1), 1).0;
 const GONE: ObjectRef = ObjectRef { id: Id(12), ..LOW };
 const NEW: ObjectRef = ObjectRef { id: Id(13), ..LOW };
+const ROUTER: ObjectRef = ObjectRef { id: Id(14), ..LOW };
 const RESTS: Outcome = Err(DropReason::HoldDown);
 
 fn grant(bench: &mut Bench, first: u16) {
@@ -108,5 +111,51 @@ fn a_lone_gateway_that_was_only_behind_has_seen_all_that_it_carried() {
     bench.now += 2 * HOLD_DOWN;
     bench.write(HIGH, 2, port(1, range(1100)));
     grant(&mut bench, 65_000);
+    assert_eq!(reply(&mut bench, 65_000), reaches(NEW, 1));
+}
+
+/// Its config has a router, which says that no VM has given up the highest 4,096 ports.
+fn add_router(bench: &mut Bench) {
+    let router = Router { unused_top_ports: 4_096, ..Router::default() };
+    bench.write(ROUTER, 3, Some(Object::Router(router)));
+}
+
+#[test]
+fn gateways_that_have_restarted_carry_the_ports_that_no_vm_has_given_up() {
+    for (first, keeps_router, carries) in
+        [(61_440, true, true), (61_439, true, false), (61_440, false, false)]
+    {
+        let (mut lone, mut both) = (Bench::new(), pair([Past::Restarted; 2]));
+        for bench in both.iter_mut().chain([&mut lone]) {
+            add_router(bench);
+            if !keeps_router {
+                bench.write(ROUTER, 4, None);
+            }
+            grant(bench, first);
+        }
+        converse(&mut both);
+        let expected = if carries { reaches(NEW, 1) } else { RESTS };
+        assert_eq!(reply(&mut lone, 61_450), expected, "{first} {keeps_router}");
+        assert_eq!(reply(&mut both[0], 61_450), expected, "{first} {keeps_router}");
+    }
+}
+
+#[test]
+fn a_second_restore_does_not_trust_what_the_first_has_wound_back() {
+    let mut bench = Bench::new();
+    let router = Router { unused_top_ports: 4_096, ..Router::default() };
+    bench.write(ROUTER, RESTORED, Some(Object::Router(router)));
+    bench.write(NEW, Version::new(Epoch(2), 1).0, port(1, range(65_000)));
+    assert_eq!(reply(&mut bench, 65_000), RESTS);
+}
+
+#[test]
+fn what_a_gateway_has_forgotten_rests_from_its_start_and_not_from_the_restore() {
+    let mut bench = Bench::new();
+    bench.now += RANGE_REST - Duration::from_secs(1);
+    bench.write(HIGH, 2, port(1, range(1100)));
+    grant(&mut bench, 65_000);
+    assert_eq!(reply(&mut bench, 65_000), RESTS);
+    bench.now += Duration::from_secs(1);
     assert_eq!(reply(&mut bench, 65_000), reaches(NEW, 1));
 }

@@ -36,7 +36,8 @@ pub static ROUTERS: Collection = Collection {
 };
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    let object = model::Router { up: true, ..Default::default() };
+    let unused_top_ports = ranges::unused_top_ports(edit);
+    let object = model::Router { up: true, unused_top_ports, ..Default::default() };
     edit.put(id, Router { common, object, gateway: None, unknown: Default::default() });
     update(edit, id, call)
 }
