@@ -43,9 +43,7 @@ fn pair(pasts: [Past; 2]) -> [Bench; 2] {
         let (tunnel, role, unknown) = (binding(101).host.tunnel, HostRole::Gateway, <_>::default());
         let host = Object::Host(Host { name: name.into(), tunnel, role, unknown });
         bench.write(ObjectRef { tenant: TenantId::FLEET, id: Id(101) }, 2, Some(host));
-        if past != Past::Restarted {
-            bench.now += 2 * HOLD_DOWN;
-        }
+        bench.now += if past == Past::Restarted { Duration::from_secs(10) } else { 2 * HOLD_DOWN };
         if past == Past::Behind {
             bench.write(HIGH, 2, port(1, range(1100)));
         }
