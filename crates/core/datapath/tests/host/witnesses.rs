@@ -489,8 +489,11 @@ pub fn forge_objections(world: &mut World, asker: usize, witness: usize) {
         (it.from, it.to) == (asker, witness) && it.kind() == meshgate_wire::tunnel::Kind::Probe
     };
     for question in Vec::from_iter(world.capture.iter().filter(is_question).cloned()) {
-        let bytes = [b"M\xc7W1", &question.bytes[80..88], &[0xff; 84][..]].concat();
-        world.receive(Datagram { from: witness, to: asker, bytes });
+        // Without a signature, and with a false one.
+        for rest in [&[0xff; 12][..], &[0xff; 84]] {
+            let bytes = [b"M\xc7W1", &question.bytes[80..88], rest].concat();
+            world.receive(Datagram { from: witness, to: asker, bytes });
+        }
     }
 }
 

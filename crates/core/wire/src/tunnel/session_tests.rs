@@ -205,6 +205,24 @@ fn a_sender_of_an_older_release_is_heard_once_it_has_skipped_ahead() {
     }
 }
 
+/// Its last packet of this release may also be a recording.
+#[test]
+fn a_sender_that_is_rolled_back_before_it_has_answered_is_heard() {
+    let (mut sender, mut receiver) = pair();
+    assert!(receiver.hears(&mut sender));
+    receiver.restart();
+    let last = sender.data(&receiver);
+    assert_eq!(receiver.offer(&last).0, Err(Refusal::Unproved));
+    let mut header = Header { lane: 0, ..last.header };
+    let taken = [0; 4].map(|_| {
+        header.sequence += 1;
+        let (verdict, reply) = receiver.offer(&Packet { header, salt: 7, payload: Vec::new() });
+        header.sequence = reply.map_or(header.sequence, |resync| resync.header.version.0);
+        verdict.is_ok()
+    });
+    assert_eq!(taken, [false, true, true, true]);
+}
+
 /// Agents reboot with clocks that start again, restart on either of two tables, fall silent, and evict each other from tables that are
 /// too small. Any packet that was ever sent may come at any time.
 #[test]
