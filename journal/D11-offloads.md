@@ -12,4 +12,4 @@ Peeking only after a first `EINVAL` lost that datagram. A second socket without 
 **Test.** `tcp_in_a_guests_tunnel_is_cut_by_its_inner_header`, `a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives`.
 
 **Cost.** Under `--taps=link`, the first 8 frames of each batch take two system calls each, as do all of a device that has used UFO (not measured). A device's very first such datagram
-is dropped as malformed if it waits behind more frames than that. Each write to a device takes a shared lock.
+is dropped as malformed if it waits behind more frames than that (`so_does_its_first_one_behind_a_backlog`, expected to fail). Each write to a device takes a shared lock.

@@ -18,5 +18,8 @@ prepared, and no plug is sent while the host knows a placement that the server d
 own lists, marks such a device.
 Test: `a_server_that_starts_repeats_the_plug_of_a_vm_that_was_started_beside_a_leftover_binding`.
 
-**Still open:** if the agent restarts then too, nobody knows whether the device or the move came first, and a wrong plug does more harm than none. Keeping the agent's last list in its run folder was not tried.
-`a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too` is expected to fail.
+The host keeps that in `devices.note`, so it outlasts the agent's restart. That costs one write to the runtime folder for each list.
+Test: `a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too`. See also [A44](A44-plug-after-a-call-off.md).
+
+**Still open:** if the agent loses that note, or was down for both the move and the start, nobody knows which came first, and a wrong plug does more harm than none.
+`a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_loses_its_note_too` is expected to fail.

@@ -14,6 +14,9 @@ Routes were still the sender's own business, so a deleted route, interface or pa
 its own config would have brought there. A gateway does the same, and the path must leave by the router that has the packet's public address. A routed frame does not show its first router, so any
 on the sender's network will do.
 
+A gateway whose log or relay was from between those two steps had rules and no routes, and so dropped all that a stale host sent. Batches now say that their relay sends both, and any other tenant is sent again
+(`so_is_one_whose_relay_sent_rules_but_no_routes`).
+
 **What is left.** A host of release 0.1.0 sets no mark.
 
 **Test.** `stale_routes::*`, `witnesses::a_host_that_has_a_deletion_*`, `nor_the_answers_*`, `a_gateway_that_has_a_deletion_*`, `a_gateway_ends_a_stale_hosts_answers_*`, `and_its_calls_by_*`, `a_host_delivers_nothing_from_an_address_pair_*`, `revocations::a_gateway_whose_log_is_from_an_older_relay_*`.

@@ -10,4 +10,4 @@ the new host is gone, or lists no device for the port. One that still has the gu
 **Test.** `an_old_host_that_has_lost_its_state_says_that_the_guest_is_back`, `it_asks_a_silent_guest_and_takes_its_word_back_if_the_move_then_happens`,
 `an_old_host_that_has_forgotten_a_move_ends_it_only_if_the_new_one_has_no_device`.
 
-**Cost.** The guest is dark for some seconds, and for as long as the store is down. If the old host loses its state before Nova has made the new TAP, the move is called off, and completes only on its activation.
+**Cost.** The guest is dark for some seconds, and for as long as the store is down. This fix caused [A43](A43-healthy-move-called-off.md) and [A44](A44-plug-after-a-call-off.md).

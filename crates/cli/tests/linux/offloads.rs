@@ -1,6 +1,7 @@
 //! What a guest's kernel leaves to its device.
 
 use std::{
+    fs,
     io::Write,
     net::{Ipv4Addr, UdpSocket},
     time::Duration,
@@ -8,6 +9,7 @@ use std::{
 
 use etherparse::{Ipv4Header, UdpHeader, ip_number};
 use meshgate_sys::tun::{self, Kind};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     cloud::Cloud,
@@ -25,8 +27,8 @@ fn mac_of(guest: &Guest) -> Vec<u8> {
     text.split(':').map(|byte| u8::from_str_radix(byte, 16).unwrap()).collect()
 }
 
-#[test]
-fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
+/// Gives `test` a guest's device, to send a datagram with an offload and a length, and its peer's socket.
+fn with_old_guest(test: impl FnOnce(&Cloud, &dyn Fn(u8, usize), &UdpSocket)) {
     let Some(mut cloud) = Cloud::start() else { return };
     cloud.kill("host-1");
     cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
@@ -38,7 +40,7 @@ fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
     let socket = peer.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
     socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
 
-    let arrives = |gso: u8, length: usize| {
+    let send = |gso: u8, length: usize| {
         let (from, to) = (guest.address().octets(), peer.address().octets());
         let mut ip = Ipv4Header::new(length as u16 + 8, 64, ip_number::UDP, from, to).unwrap();
         ip.dont_fragment = false;
@@ -50,12 +52,55 @@ fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
         let frame =
             [&virtio[..], &link, &ip.to_bytes(), &udp.to_bytes(), &vec![0; length]].concat();
         (&hypervisor).write_all(&frame).unwrap();
-        std::iter::from_fn(|| socket.recv(&mut [0; 1 << 16]).ok()).any(|read| read == length)
     };
-    eventually("one that needs no offload arrives", || arrives(GSO_NONE, 2_000));
-    socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
-    assert!(arrives(GSO_UDP, 3_000), "the very first that is left to the device");
-    socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
-    eventually("the longest arrives", || arrives(GSO_UDP, 65_000));
-    eventually("the others still arrive", || arrives(GSO_NONE, 2_001));
+    eventually("one that needs no offload arrives", || {
+        send(GSO_NONE, 2_000);
+        has_come(&socket, 2_000)
+    });
+    test(&cloud, &send, &socket);
+}
+
+fn has_come(socket: &UdpSocket, length: usize) -> bool {
+    std::iter::from_fn(|| socket.recv(&mut [0; 1 << 16]).ok()).any(|read| read == length)
+}
+
+#[test]
+fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
+    with_old_guest(|_, send, socket| {
+        let arrives = |gso, length| {
+            send(gso, length);
+            has_come(socket, length)
+        };
+        socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+        assert!(arrives(GSO_UDP, 3_000), "the very first that is left to the device");
+        socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        eventually("the longest arrives", || arrives(GSO_UDP, 65_000));
+        eventually("the others still arrive", || arrives(GSO_NONE, 2_001));
+    });
+}
+
+#[test]
+fn so_does_its_first_one_behind_a_backlog() {
+    with_old_guest(|cloud, send, socket| {
+        let pid = cloud.pid("host-1");
+        let agent = Pid::from_raw(pid as i32).unwrap();
+        kill_process(agent, Signal::STOP).unwrap();
+        let is_stopped = |task: fs::DirEntry| {
+            fs::read_to_string(task.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+        };
+        eventually("it has stopped", || {
+            fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(is_stopped)
+        });
+        (0..16).for_each(|_| send(GSO_NONE, 100));
+        send(GSO_UDP, 3_000);
+        kill_process(agent, Signal::CONT).unwrap();
+        // After a pause it may be overdue, so the test asks whether it could be read.
+        let malformed = || cloud.drops("host-1", &["malformed"]);
+        eventually("the backlog has been read", || {
+            send(GSO_NONE, 2_001);
+            has_come(socket, 2_001) && malformed().is_some()
+        });
+        let malformed = malformed();
+        meshgate_testkit::expect_failure("D11", || assert_eq!(malformed, Some(0)));
+    });
 }

@@ -20,9 +20,19 @@ pub(crate) struct TapNames {
     pub loaded: Revision,
     /// The hosts that may have missed a deletion from before that.
     pub unheard: OrdSet<HostId>,
+    /// If names are known to have been shared, those of them that have yet to apply that revision.
+    behind: OrdSet<HostId>,
 }
 
 impl TapNames {
+    /// The store has been loaded, with these hosts.
+    pub fn on_load(&mut self, revision: Revision, hosts: OrdSet<HostId>) {
+        if !(self.shared.is_empty() && self.marked.is_empty()) {
+            self.behind = hosts.clone();
+        }
+        (self.loaded, self.unheard) = (revision, hosts);
+    }
+
     /// Takes in a change, with its tenant as that found it.
     pub fn before_change(&mut self, change: &Change, tenant: &Tenant, revision: Revision) {
         if self.shared.is_empty() {
@@ -60,6 +70,11 @@ impl TapNames {
         for key in known.map(|(key, _)| *key).collect::<Vec<_>>() {
             self.awaited.remove(&key);
         }
+        if applied >= self.loaded {
+            for host in Vec::from_iter(self.behind.iter().copied().filter(|&host| has(host))) {
+                self.behind.remove(&host);
+            }
+        }
     }
 
     pub fn ports_with(&self, number: u64) -> impl Iterator<Item = ObjectRef> {
@@ -69,9 +84,10 @@ impl TapNames {
 
     /// See [`Cloud::may_mistake`](meshgate_neutron::Cloud::may_mistake).
     pub fn may_mistake(&self, host: HostId, number: u64, was_unique: bool) -> bool {
-        let is_suspect =
-            !was_unique || self.shared.contains(&number) || self.marked.contains(&number);
-        self.awaited.contains_key(&(host, number)) || is_suspect && self.unheard.contains(&host)
+        let was_shared = self.shared.contains(&number) || self.marked.contains(&number);
+        self.awaited.contains_key(&(host, number))
+            || was_shared && self.behind.contains(&host)
+            || (was_shared || !was_unique) && self.unheard.contains(&host)
     }
 
     /// The mark that a number needs, if it is shared and has none.

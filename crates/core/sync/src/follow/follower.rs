@@ -135,7 +135,7 @@ impl Follower {
 
     fn lacks_rules_after(&self, update: &Update, batch: &Batch) -> bool {
         let is_delta = matches!(update.kind, UpdateKind::Delta(_));
-        batch.revoked.is_empty() || is_delta && self.without_rules.contains(&update.tenant)
+        !batch.has_routes || is_delta && self.without_rules.contains(&update.tenant)
     }
 
     /// A relay that is behind this could take a version back, so it is of no use.

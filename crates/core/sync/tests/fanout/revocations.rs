@@ -147,6 +147,15 @@ fn an_agent_that_a_restore_has_erased_is_told_and_named_unless_the_store_is_just
 
 #[test]
 fn a_gateway_whose_log_is_from_an_older_relay_is_sent_the_rules_once() {
+    is_sent_all_again(false);
+}
+
+#[test]
+fn so_is_one_whose_relay_sent_rules_but_no_routes() {
+    is_sent_all_again(true);
+}
+
+fn is_sent_all_again(has_revocations: bool) {
     let mut rig = Rig::new(2);
     rig.write(TENANT, 2, Some(Object::Rule(Rule::default())));
     rig.pass(400);
@@ -155,6 +164,7 @@ fn a_gateway_whose_log_is_from_an_older_relay_is_sent_the_rules_once() {
     gateway.follower.advance(&Batch {
         revision: rig.revision,
         updates: vec![update],
+        revoked: Vec::from_iter(has_revocations.then_some(version)),
         ..Batch::default()
     });
     assert_eq!(gateway.follower.revocations().without_rules, [TENANT].into());

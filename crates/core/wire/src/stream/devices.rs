@@ -6,6 +6,8 @@ use std::sync::Arc;
 use meshgate_model::{ObjectRef, Version};
 use meshgate_schema::{Error, Proto, Raw, Schema, Value};
 
+use super::{put_message, take_message};
+
 /// A relay keeps this many devices per host. Any further ports of that host read `DOWN`.
 pub const MAX_DEVICES: usize = 16_384;
 
@@ -46,7 +48,37 @@ pub struct Starts {
     last: BTreeMap<ObjectRef, (Version, Option<Device>)>,
 }
 
+/// What [`Starts`] remembers.
+#[derive(Debug, Default, Schema)]
+#[schema(skip_unknown)]
+struct StartsNote {
+    #[schema(1)]
+    placements: Vec<(ObjectRef, Version)>,
+    #[schema(2)]
+    devices: Vec<Device>,
+}
+
 impl Starts {
+    /// All that it remembers, for the agent's next start. An older note only knows less.
+    pub fn note(&self) -> Vec<u8> {
+        let placements = self.last.iter().map(|(&port, &(at, _))| (port, at)).collect();
+        let devices = self.last.values().filter_map(|(_, device)| *device).collect();
+        let mut note = Vec::new();
+        put_message(&mut note, &StartsNote { placements, devices });
+        note
+    }
+
+    /// It remembers nothing if the note is cut short.
+    pub fn from_note(note: &[u8]) -> Self {
+        let (StartsNote { placements, devices }, _) =
+            take_message(note, note.len()).ok().flatten().unwrap_or_default();
+        let without = placements.into_iter().map(|(port, at)| (port, (at, None)));
+        let with = devices.into_iter().map(|it| (it.port, (it.placement, Some(it))));
+        let mut last = BTreeMap::from_iter(without);
+        last.extend(with);
+        Self { last }
+    }
+
     /// Takes every port that is placed on the host, with its placement and its device.
     pub fn list(
         &mut self,

@@ -119,7 +119,7 @@ impl Plugs {
             // that has just been started on its old host can be waiting for it.
             (_, Some((plug, _)))
                 if slot == Slot::Bound
-                    && prepared.is_some()
+                    && port.is_some_and(may_await_move)
                     && restarted.get(&(plug.host, id)).copied()
                         < port.map(|port| port.object.placement()) =>
             {
@@ -156,6 +156,18 @@ impl Plugs {
         let is_plugged = !is_bound || (device.carrier && port.object.up);
         is_plugged.then_some((plug, device.since.max(port.common.updated_at)))
     }
+}
+
+/// Whether Nova may be waiting for a new host's plug: a move is prepared, or has been called off without it.
+fn may_await_move(port: &Port) -> bool {
+    let Port { object, inactive, .. } = port;
+    let is_called_off = object.detail.as_ref().zip(object.binding).is_some_and(|(detail, now)| {
+        detail.previous.first().is_some_and(|last| {
+            detail.abandoned.contains(&last.generation)
+                && last.rollback_generation() == now.generation
+        })
+    });
+    object.prepared.is_some() || is_called_off && !inactive.is_empty()
 }
 
 /// Whether a device is known to have been made, or to have got carrier, since the port was last placed.

@@ -152,3 +152,38 @@ fn a_port_of_the_first_release_is_placed_only_on_a_host_that_has_been_heard() {
     rig.servers[0].cache.on_progress(0, &Progress { presence, ..Progress::default() }, rig.now);
     assert_eq!(rig.run(0, bind(&ports[0], "host-0")).response.status, 200);
 }
+
+#[test]
+fn a_host_that_is_connected_to_a_new_server_must_still_have_applied_the_deletion() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let [first, second] = namesakes(&mut rig);
+    assert_eq!(rig.run(0, bind(&first, "host-0")).response.status, 200);
+    let applied = rig.store.revision;
+    rig.call("admin", "DELETE", &format!("ports/{first}"), json!(null));
+    rig.servers[0] = rig.boot(0);
+    let (presence, revision) = (vec![(rig.agent("host-0"), true)], rig.store.revision);
+    let progress = Progress { revision, applied, presence, ..Progress::default() };
+    rig.servers[0].cache.on_progress(0, &progress, rig.now);
+    assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 409);
+    report(&mut rig, "host-0");
+    assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 200);
+}
+
+#[test]
+fn a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_known() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let mut elsewhere = Rig::new("198.18.0.0/24");
+    let before = elsewhere.store.log.len();
+    let [own, other] = [(&mut rig, PROJECTS[0]), (&mut elsewhere, PROJECTS[1])].map(|(rig, it)| {
+        counted_ports(rig, 0, it).into_iter().find(|it| name_of(it) == "1cad57f2-7d").unwrap()
+    });
+    assert_eq!(elsewhere.run(0, bind(&other, "host-0")).response.status, 200);
+    elsewhere.call("admin", "DELETE", &format!("ports/{other}"), json!(null));
+    for commit in &elsewhere.store.log[before..] {
+        let (basis, changes) = (rig.store.revision, commit.changes.clone());
+        rig.store.commit(&Transaction { basis, changes, ..Transaction::default() });
+    }
+    rig.servers[0] = rig.boot(0);
+    let status = rig.run(0, bind(&own, "host-0")).response.status;
+    meshgate_testkit::expect_failure("X5", || assert_eq!(status, 409));
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshgate_model::{Generation, Host, ObjectRef};
 use meshgate_neutron::state::Port;
-use meshgate_wire::stream::{Device, Progress};
+use meshgate_wire::stream::{Device, Progress, Starts};
 use meshgate_writer::{
     Delivery,
     EventName::{self, *},
@@ -514,7 +514,7 @@ fn a_server_that_starts_repeats_the_plug_of_a_vm_that_was_started_beside_a_lefto
         let mut vm = Vm::bound();
         let (host, port) = (vm.rig.agent("host-0"), vm.port);
         let tap = Device { port, ifindex: 1, carrier: true, since: 1000, ..Device::default() };
-        let mut starts = meshgate_wire::stream::Starts::default();
+        let mut starts = Starts::default();
         starts.list([(port, vm.record().object.placement(), (!is_started_after).then_some(tap))]);
         vm.prepare("host-1");
         let placement = vm.record().object.placement();
@@ -529,17 +529,56 @@ fn a_server_that_starts_repeats_the_plug_of_a_vm_that_was_started_beside_a_lefto
     }
 }
 
-#[test]
-fn a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too() {
+/// What Nova is told of a VM that is started beside a leftover binding, while the API servers and its agent restart.
+fn told_after_restarts(keeps_note: bool) -> Vec<EventName> {
     let mut vm = Vm::bound();
     vm.prepare("host-1");
     let (host, port) = (vm.rig.agent("host-0"), vm.port);
-    let tap = Device { port, ifindex: 1, carrier: true, since: 1000, ..Device::default() };
-    let placed = [(port, vm.record().object.placement(), Some(tap))];
+    let placement = vm.record().object.placement();
+    let mut starts = Starts::default();
+    starts.list([(port, placement, None)]);
+    let note = starts.note();
+    let mut starts = Starts::from_note(&note[..note.len() - usize::from(!keeps_note)]);
     vm.restart(1_000);
-    let devices = vec![(host, meshgate_wire::stream::Starts::default().list(placed))];
+    let tap = Device { port, ifindex: 1, carrier: true, since: 1000, ..Device::default() };
+    let devices = vec![(host, starts.list([(port, placement, Some(tap))]))];
     let (presence, applied) = (vec![(host, true)], vm.rig.store.revision);
     vm.progress(Progress { applied, presence, devices, ..Progress::default() });
-    let told = vm.told();
+    vm.told()
+}
+
+#[test]
+fn a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too() {
+    assert_eq!(told_after_restarts(true), [Plugged]);
+}
+
+#[test]
+fn a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_loses_its_note_too() {
+    let told = told_after_restarts(false);
     meshgate_testkit::expect_failure("O5", || assert_eq!(told, [Plugged]));
+}
+
+#[test]
+fn an_old_host_that_loses_its_state_does_not_end_a_move_that_has_yet_to_begin() {
+    let mut vm = Vm::running();
+    vm.report("host-1", None);
+    let back_to = vm.prepare("host-1").map(|it| Generation(it.0 + 1));
+    vm.report_sighting("host-0", Some((1, true)), back_to);
+    assert_eq!(vm.after(200), ("host-0".into(), true));
+    assert_eq!(vm.after(120), ("host-0".into(), false), "Nova has given up by now");
+}
+
+#[test]
+fn a_move_that_was_called_off_behind_novas_back_still_holds_back_the_old_hosts_plug() {
+    let mut vm = Vm::running();
+    let back_to = vm.prepare("host-1").map(|it| Generation(it.0 + 1));
+    vm.report_sighting("host-0", Some((1, true)), back_to);
+    assert_eq!(vm.after(5), ("host-0".into(), false));
+    assert_eq!(vm.told(), NOTHING);
+    // Nova still waits for the plug of a host that has no agent.
+    vm.restart(1_000);
+    vm.report("host-0", Some((1, true)));
+    assert_eq!(vm.told(), NOTHING);
+    vm.report("host-0", Some((2, true)));
+    assert_eq!(vm.told(), [Plugged], "it has been started anew");
 }
