@@ -344,3 +344,31 @@ fn a_draining_range_serves_a_call_that_is_handed_back() {
     let call = it.world.packet(server, SERVER, Kind::tcp("S", 99, 0));
     assert!(it.outward(&call, true).is_some());
 }
+
+#[test]
+fn a_filter_whose_host_lacks_the_route_does_not_answer_from_its_own_address() {
+    for mut it in all().take(2) {
+        let routes = it.world.edit(|cloud| std::mem::take(&mut cloud.router(ROUTER).routes));
+        it.world.cut(2, true);
+        it.world.edit(|cloud| cloud.router(ROUTER).routes = routes);
+        let call = it.world.packet(Party::Outside, "198.19.0.1:80", Kind::Udp);
+        let answered_from = |it: &mut Filtered| {
+            let seen = it.inward(&call)?;
+            Some(it.outward(&seen.reply(Kind::Udp), true)?.from)
+        };
+        assert_eq!(answered_from(&mut it), None);
+        it.world.wait(3_000);
+        it.world.cut(2, false);
+        assert_eq!(answered_from(&mut it), Some(call.to));
+    }
+}
+
+#[test]
+fn one_whose_host_lacks_some_other_change_goes_on() {
+    for mut it in all().take(2) {
+        let open = it.call_out();
+        it.world.cut(2, true);
+        it.world.vm(0, "10.0.0.5");
+        assert!(it.inward(&open.1.reply(Kind::Udp)).is_some());
+    }
+}
