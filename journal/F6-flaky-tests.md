@@ -14,6 +14,7 @@
 | `icmp_errors_cross_nat_...` | `traceroute --icmp`, in 8 of 960 runs. Where it was counted (6), the guest's kernel had the reply, while traceroute spun on the socket that had had the errors. | One run for each hop. |
 | `a_new_secret_shuts_a_thief_out_...` | It started an agent once the old one's main thread had ended. Another thread still held the folder's lock. | It waits for the last thread. |
 | any that starts a bare etcd | etcd ended at once. By reading: its port of 127.0.0.1 had been found free, and was taken before etcd bound it. | Each has a loopback address of its own, and a port that the kernel gives to nobody. |
+| `control_processes_on_three_machines_...` | It waited for a leader and then asked again, and that second question has only 0.5 s. | It keeps the first answer. |
 | `guests_may_use_their_own_tuples_again` | By reading: a guest with 64 ports may have none free for a moment, which counted as a hang. | The call waits for a port, within the same 20 s, but only while the callers are over 100 ms behind their schedule. |
 
 A guest's DHCP script is now installed by another process, since a file cannot be run while a fork still has it open for writing.

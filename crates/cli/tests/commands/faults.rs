@@ -1,6 +1,6 @@
 //! The launcher's faults do what they say. What Meshgate makes of them is tested elsewhere.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use meshgate_client::{Outcome, Request};
 use meshgate_launcher::{
@@ -72,8 +72,13 @@ async fn is_connected(cluster: &Cluster, agent: ProcessId) -> bool {
 async fn control_processes_on_three_machines_are_cut_off_and_come_back() {
     let lab = Lab::start(3).await;
     let (cluster, admin) = (&lab.machines[0], lab.machines[0].admin());
-    eventually("a leader", async || cluster.store_leader().await.is_some()).await;
-    let leader = cluster.store_leader().await.unwrap();
+    let found = Cell::new(None);
+    eventually("a leader", async || {
+        found.set(cluster.store_leader().await);
+        found.get().is_some()
+    })
+    .await;
+    let leader = found.get().unwrap();
     let cut = Fault::Cut { victims: vec![leader, Role::Api.at(0)] };
     lab.begin(&cut).await;
     eventually("another leader", async || {
