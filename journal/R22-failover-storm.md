@@ -1,7 +1,7 @@
 # R22: at 4,000 hosts, a failover swamped the relays that were left
 
 **How it showed.** `corvale-failover` failed three of three runs with this round's fixes, and passes at a608fe2. After half of the relays died, agents reconnected 312,000 times,
-changes came over 30 s late, deleted rules went on, and traffic stopped. Two of those runs also counted one `looped` packet, which was not traced.
+changes came over 30 s late, deleted rules went on, and traffic stopped. Two of those runs also counted one [`looped` packet](R34-detour-taken-for-a-loop.md).
 
 **Cause.** Two fixes together. [Racing streams](R4-relay-that-serves-no-stream.md) opened more as soon as a join took 0.4 s, which a crowd's does. And [X5's random ids](X5-names-made-to-collide.md)
 made the list of objects in each hello about 14 times as long. So slow joins caused more and costlier joins.

@@ -87,7 +87,8 @@ impl TunnelHops {
     }
 }
 
-/// A VM's frame for a floating IP makes two trips: out to a gateway, and in from there.
+/// A VM's frame for a floating IP makes two trips: out to a gateway, and in from there. Like any trip in,
+/// the second may begin with that gateway's detour to another.
 fn is_loop(tunnel_hops: &[TunnelHop], plan: &Plan) -> bool {
     let is_gateway = |agent| agent >= plan.spec.fleet.hosts;
     let ([from, to, ..], out) =
@@ -95,8 +96,11 @@ fn is_loop(tunnel_hops: &[TunnelHop], plan: &Plan) -> bool {
     match (Party::from_bits(from), Party::from_bits(to), out) {
         (Party::Vm(_), Party::Vm(_), Some(out)) => {
             let way_in = [&tunnel_hops[..out], &tunnel_hops[out + 1..]].concat();
+            let turns_at = tunnel_hops[out].to;
             is_gateway(tunnel_hops[out].from)
-                || way_in.iter().any(|it| it.to.is_some_and(is_gateway))
+                || way_in
+                    .iter()
+                    .any(|it| it.to.is_some_and(is_gateway) && Some(it.from) != turns_at)
                 || is_looping_trip(&way_in)
         }
         _ => is_looping_trip(tunnel_hops),
@@ -188,5 +192,15 @@ mod tests {
         assert!(is_loop(vm, &[(0, gateway), (gateway, 1), (1, gateway)]));
         assert!(is_loop(vm, &[(0, gateway), (gateway, 1), (1, 2), (2, 3)]));
         assert!(is_loop(Party::Server(0), &[(gateway, 0), (0, gateway)]));
+
+        let [first, second, third] = [0, 1, 2].map(|it| gateway + it);
+        assert!(!is_loop(vm, &[(0, first), (first, second), (second, 1)]), "a detour");
+        assert!(!is_loop(vm, &[(0, second), (first, 0), (second, first)]));
+        assert!(is_loop(vm, &[(0, first), (first, first)]));
+        assert!(is_loop(vm, &[(0, first), (first, second), (second, first)]));
+        assert!(is_loop(vm, &[(0, first), (first, second), (second, third)]));
+        assert!(is_loop(vm, &[(0, first), (first, second), (first, 1)]));
+        assert!(is_loop(vm, &[(0, first), (1, 2), (first, second), (second, 1)]));
+        assert!(is_loop(vm, &[(0, first), (second, third), (third, 1)]));
     }
 }
