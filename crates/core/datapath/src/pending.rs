@@ -39,9 +39,10 @@ impl<K, C> Waiting<K, C> {
 
 #[derive(Debug)]
 pub struct Pending<K, C> {
-    /// Oldest first.
-    packets: Vec<Waiting<K, C>>,
-    counts: BTreeMap<K, usize>,
+    /// Those of each key, oldest first, and numbered as they came.
+    packets: BTreeMap<K, Vec<(u64, Waiting<K, C>)>>,
+    len: usize,
+    next_number: u64,
     /// The bytes and the packets of each.
     tenants: BTreeMap<TenantId, (usize, usize)>,
     bytes: usize,
@@ -51,8 +52,9 @@ pub struct Pending<K, C> {
 impl<K, C> Default for Pending<K, C> {
     fn default() -> Self {
         Self {
-            packets: Vec::new(),
-            counts: BTreeMap::new(),
+            packets: BTreeMap::new(),
+            len: 0,
+            next_number: 0,
             tenants: BTreeMap::new(),
             bytes: 0,
             next_deadline: None,
@@ -62,11 +64,11 @@ impl<K, C> Default for Pending<K, C> {
 
 impl<K: Copy + Ord, C> Pending<K, C> {
     pub fn len(&self) -> usize {
-        self.packets.len()
+        self.len
     }
 
     pub fn count(&self, key: K) -> usize {
-        self.counts.get(&key).copied().unwrap_or(0)
+        self.packets.get(&key).map_or(0, Vec::len)
     }
 
     pub fn has_room(&self, key: K, tenant: TenantId, limits: Limits) -> bool {
@@ -78,21 +80,40 @@ impl<K: Copy + Ord, C> Pending<K, C> {
 
     /// Ask [`has_room`](Self::has_room) first, before the packet is copied.
     pub fn push(&mut self, packet: Waiting<K, C>) {
-        *self.counts.entry(packet.key).or_default() += 1;
+        (self.len, self.next_number) = (self.len + 1, self.next_number + 1);
         self.bytes += packet.cost();
         let (bytes, packets) = self.tenants.entry(packet.tenant).or_default();
         (*bytes, *packets) = (*bytes + packet.cost(), *packets + 1);
         self.next_deadline = Some(self.next_deadline.unwrap_or(Time::NEVER).min(packet.deadline));
-        self.packets.push(packet);
+        let same_key = self.packets.entry(packet.key).or_insert_with(|| Vec::with_capacity(1));
+        same_key.push((self.next_number, packet));
     }
 
     /// Removes the packets that are `wanted`, and returns them oldest first.
     pub fn take(&mut self, wanted: impl Fn(&Waiting<K, C>) -> bool) -> Vec<Waiting<K, C>> {
-        let taken: Vec<_> = self.packets.extract_if(.., |packet| wanted(packet)).collect();
-        if taken.is_empty() {
-            return taken;
-        }
-        for packet in &taken {
+        let mut taken = Vec::new();
+        self.packets.retain(|_, packets| {
+            taken.extend(packets.extract_if(.., |(_, packet)| wanted(packet)));
+            !packets.is_empty()
+        });
+        taken.sort_unstable_by_key(|(number, _)| *number);
+        self.next_deadline = self.iter().map(|packet| packet.deadline).min();
+        self.release(taken)
+    }
+
+    /// The same for one key. It looks at no other, so a long queue does not slow its own emptying.
+    pub fn take_key(&mut self, key: K) -> Vec<Waiting<K, C>> {
+        let taken = self.packets.remove(&key).unwrap_or_default();
+        self.release(taken)
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Waiting<K, C>> {
+        self.packets.values().flatten().map(|(_, packet)| packet)
+    }
+
+    fn release(&mut self, taken: Vec<(u64, Waiting<K, C>)>) -> Vec<Waiting<K, C>> {
+        self.len -= taken.len();
+        for (_, packet) in &taken {
             self.bytes -= packet.cost();
             match self.tenants.get_mut(&packet.tenant) {
                 Some((bytes, packets @ 2..)) => {
@@ -100,17 +121,11 @@ impl<K: Copy + Ord, C> Pending<K, C> {
                 }
                 _ => _ = self.tenants.remove(&packet.tenant),
             }
-            match self.counts.get_mut(&packet.key) {
-                Some(count @ 2..) => *count -= 1,
-                _ => _ = self.counts.remove(&packet.key),
-            }
         }
-        self.next_deadline = self.packets.iter().map(|packet| packet.deadline).min();
-        debug_assert_eq!(self.counts.values().sum::<usize>(), self.len());
         if self.packets.is_empty() {
             *self = Self::default();
         }
-        taken
+        taken.into_iter().map(|(_, packet)| packet).collect()
     }
 
     /// Drops the packets whose time is up.
@@ -123,19 +138,21 @@ impl<K: Copy + Ord, C> Pending<K, C> {
         }
     }
 
-    /// When [`expire`](Self::expire) next has something to drop.
+    /// Before this, [`expire`](Self::expire) has nothing to drop.
     pub fn deadline(&self) -> Option<Time> {
         self.next_deadline
     }
 
     /// What [`expire`](Self::expire) would count.
     pub fn overdue(&self, now: Time) -> impl Iterator<Item = DropReason> {
-        self.packets.iter().filter(move |packet| now >= packet.deadline).map(|it| it.reason)
+        self.iter().filter(move |packet| now >= packet.deadline).map(|it| it.reason)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
     use super::*;
 
     fn filled(packets: &[(char, Time)]) -> Pending<char, ()> {
@@ -186,6 +203,33 @@ mod tests {
             let counts = ['a', 'b', 'c'].map(|key| filled(&held).count(key) / 4);
             assert_eq!(counts, [8, 4, 2]);
         }
+    }
+
+    #[test]
+    fn one_keys_packets_are_taken_without_a_look_at_the_others() {
+        static LOOKS: AtomicUsize = AtomicUsize::new(0);
+        #[derive(Clone, Copy, Eq, PartialOrd)]
+        #[allow(clippy::derive_ord_xor_partial_ord)]
+        struct Key(u32);
+        impl PartialEq for Key {
+            fn eq(&self, other: &Self) -> bool {
+                self.cmp(other).is_eq()
+            }
+        }
+        impl Ord for Key {
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                LOOKS.fetch_add(1, Relaxed);
+                self.0.cmp(&other.0)
+            }
+        }
+        let (mut pending, reason) = (Pending::default(), DropReason::Unproved);
+        for key in (0..4_000).map(Key) {
+            let (tenant, deadline) = (TenantId(1), Time(1));
+            pending.push(Waiting { key, tenant, context: (), bytes: Vec::new(), deadline, reason });
+        }
+        LOOKS.store(0, Relaxed);
+        assert_eq!((pending.take_key(Key(7)).len(), pending.len()), (1, 3_999));
+        assert!(LOOKS.load(Relaxed) < 100);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::{
     DropCounts, DropReason,
     fragments::Datagram,
     pending::{Limits, Pending, Waiting},
-    time::Millis,
+    time::{Millis, Time},
     tunnel::{FIRST_PACKETS, MAX_HANDSHAKE, Opened},
 };
 
@@ -23,6 +23,9 @@ const LIMITS: Limits = Limits { bytes: 4 << 20, packets: 2_048, weight: 1, packe
 /// Every host of a fleet may begin a session at once.
 const UNPROVED_LIMITS: Limits =
     Limits { bytes: 16 << 20, packets: 16_384, packets_per_key: 1_024, ..LIMITS };
+
+/// Those expire together, in steps of this, since each expiry reads them all.
+const EXPIRY_STEP: Millis = Millis(50);
 
 /// Where a packet from a host came from.
 #[derive(Clone, Copy)]
@@ -58,7 +61,8 @@ impl Queues {
         now: Duration,
     ) -> Result<(), DropReason> {
         let Header { sender: key, tenant, .. } = *context.sealed.claimed();
-        let (reason, deadline) = (DropReason::Unproved, millis(now) + MAX_HANDSHAKE);
+        let (reason, Time(latest)) = (DropReason::Unproved, millis(now) + MAX_HANDSHAKE);
+        let deadline = Time(latest - latest % EXPIRY_STEP.0);
         let weight = if self.unproved.count(key) < FIRST_PACKETS { 1 } else { 3 };
         if !self.unproved.has_room(key, tenant, Limits { weight, ..UNPROVED_LIMITS }) {
             return Err(reason);
