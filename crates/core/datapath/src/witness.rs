@@ -33,6 +33,19 @@ const PATIENT_ROUNDS: u32 = 12;
 /// After those, it goes on asking whoever has not answered, this often.
 const LATE_ROUND: Millis = Millis(250);
 
+/// A host without current config tells each gateway what it knows this often, unasked.
+pub const TELLING_GAP: Millis = LATE_ROUND;
+
+/// What a fleet with so many gateways adds to that. Hosts grow with gateways, so the packets would grow with
+/// the square: 256,000 a second with 4,000 and 16. A rebooted gateway waits twice as much longer.
+pub fn telling_delay(gateways: usize) -> Millis {
+    const QUICK_GATEWAYS: u64 = 6;
+    // Tellings must not be so rare that each needs a handshake.
+    const MAX_GAPS: u64 = 7;
+    let gaps = (gateways as u64).saturating_pow(2) / QUICK_GATEWAYS.pow(2);
+    Millis(TELLING_GAP.0 * (gaps.clamp(1, MAX_GAPS) - 1))
+}
+
 /// One round asks so many witnesses, in turn. The later rounds ask fewer.
 const PER_ROUND: usize = 512;
 const PER_LATE_ROUND: usize = 32;
@@ -205,6 +218,8 @@ fn tag_of(datagram: &[u8]) -> Option<u64> {
 pub struct Inquiry {
     open: BTreeMap<HostId, (SocketAddr, BTreeSet<TenantId>)>,
     rounds: u32,
+    /// How many of the late rounds it waits for strangers too.
+    patient_late_rounds: u32,
     next_round: Time,
     /// The last witness that was asked.
     cursor: HostId,
@@ -218,6 +233,14 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
+    /// That of a gateway, which is one of so many.
+    pub fn of_gateway(gateways: usize) -> Self {
+        let pauses = (2 * telling_delay(gateways).0 / LATE_ROUND.0) as u32;
+        // The first late round follows the last early one closely.
+        let patient_late_rounds = pauses + u32::from(pauses > 0);
+        Self { patient_late_rounds, ..Self::default() }
+    }
+
     /// Notes a question as it was sealed.
     pub fn note_sent(&mut self, witness: HostId, datagram: &[u8]) {
         if self.tags.len() >= MAX_TAGS {
@@ -278,7 +301,7 @@ impl Inquiry {
 
     /// Whether those that it does not know have had their chance too.
     pub fn has_waited_for_strangers(&self) -> bool {
-        self.rounds > PATIENT_ROUNDS
+        self.rounds > PATIENT_ROUNDS + self.patient_late_rounds
     }
 
     pub fn due(&self) -> Time {
@@ -291,7 +314,7 @@ impl Inquiry {
         if now < self.due() {
             return Vec::new();
         }
-        let (pause, most) = match self.has_waited_for_strangers() {
+        let (pause, most) = match self.rounds > PATIENT_ROUNDS {
             true => (LATE_ROUND, PER_LATE_ROUND),
             false => (ROUND, PER_ROUND),
         };

@@ -138,7 +138,8 @@ impl Gateway {
     pub(super) fn ask_witnesses(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         let me = self.id();
         let inquiry = self.witnesses.inquiry.get_or_insert_with(|| {
-            let (mut inquiry, config) = (Inquiry::default(), &self.config);
+            let config = &self.config;
+            let mut inquiry = Inquiry::of_gateway(config.gateways.len());
             let all =
                 config.gateways.iter().chain(&config.hosts).filter(|(id, _)| Some(**id) != me);
             all.for_each(|(&id, &tunnel)| inquiry.add(HostRef { id, tunnel }, TenantId::FLEET));

@@ -15,13 +15,14 @@ use super::{
 use crate::{
     DropReason,
     time::{Millis, Time},
-    witness::{Inquiry, Objection, TenantTestimony, Testimony, WitnessMessage},
+    witness::{
+        Inquiry, Objection, TELLING_GAP, TenantTestimony, Testimony, WitnessMessage, telling_delay,
+    },
 };
 
 /// A host whose config has not been current for this long tells the gateways what it knows of released
-/// addresses, that often. One of them may be back on a disk from before this host had a VM.
+/// addresses. One of them may be back on a disk from before this host had a VM.
 const QUIET: Millis = Millis(1_300);
-const TELLING_GAP: Millis = Millis(250);
 
 /// Witnesses that name more of one tenant's rules and ports than this stop the whole tenant.
 const MAX_DELETED_RULES: usize = 256;
@@ -68,7 +69,9 @@ pub struct Witnesses {
     heard: BTreeMap<TenantId, Heard>,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
+    /// When it next tells the gateways, but for a [`telling_delay`], and whether it has done so in this outage.
     tell_at: Time,
+    has_told: bool,
     /// The epoch of its config.
     epoch: Epoch,
     /// These have left this host's keys behind, so nobody can say what else it has missed.
@@ -107,7 +110,7 @@ impl Witnesses {
     pub fn heard_relay(&mut self, stale: Millis, now: Time) {
         self.tell_at = self.tell_at.max(now + QUIET.saturating_sub(stale));
         if stale < QUIET {
-            self.hearsay = Revision::ZERO;
+            (self.hearsay, self.has_told) = (Revision::ZERO, false);
         }
     }
 }
@@ -250,12 +253,21 @@ impl Config {
     /// When [`poll_witnesses`](Self::poll_witnesses) has something to do.
     #[inline]
     pub fn witnesses_due(&self) -> Time {
-        let Witnesses { inquiry, tell_at, .. } = &self.witnesses;
+        let inquiry = &self.witnesses.inquiry;
         let asks = match self.consults_witnesses() {
             true => inquiry.as_ref().map_or(Time::ZERO, Inquiry::due),
             false => Time::NEVER,
         };
-        if self.witnesses.released.is_some() { asks.min(*tell_at) } else { asks }
+        if self.witnesses.released.is_some() { asks.min(self.telling_due()) } else { asks }
+    }
+
+    /// The hosts of a large fleet begin at different times.
+    #[inline]
+    fn telling_due(&self) -> Time {
+        let delay = telling_delay(self.fleet.gateways.len());
+        let phase = self.id().filter(|_| !self.witnesses.has_told);
+        let phase = phase.and_then(|id| id.0.checked_rem(delay.0)).unwrap_or(0);
+        self.witnesses.tell_at + delay + Millis(phase)
     }
 
     /// The messages to send now.
@@ -273,8 +285,8 @@ impl Config {
             self.witnesses.has_heard_all |= inquiry.has_heard_all();
             self.witnesses.inquiry = Some(inquiry);
         }
-        if self.witnesses.released.is_some() && self.witnesses.tell_at <= now {
-            self.witnesses.tell_at = now + TELLING_GAP;
+        if self.witnesses.released.is_some() && self.telling_due() <= now {
+            (self.witnesses.tell_at, self.witnesses.has_told) = (now + TELLING_GAP, true);
             messages.extend(self.gateways().map(|gateway| (gateway, self.testify((&[], &[])))));
         }
         messages
@@ -306,5 +318,38 @@ impl Config {
                 .heard
                 .get(&header.tenant)
                 .is_some_and(|it| header.version < it.revoked)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+
+    /// When a host tells the gateways in the 20 s after its last current config, at 1 s.
+    fn tellings(id: u64, gateways: u64) -> Vec<u64> {
+        let mut config = Config::new(Settings { name: "a".into(), seed: 0 });
+        let tunnel = ([127, 0, 0, 1], 1).into();
+        config.fleet.me = Some(HostRef { id: HostId(id), tunnel });
+        config.fleet.gateways = (0..gateways).map(|id| (HostId(9_000 + id), tunnel)).collect();
+        config.learn_revocations(&Revocations { released: Revision(5), ..Revocations::default() });
+        config.witnesses.heard_relay(Millis::ZERO, Time(1_000));
+        (0..20_000).filter(|ms| !config.poll_witnesses(Time(1_000 + ms)).is_empty()).collect()
+    }
+
+    #[test]
+    fn a_large_fleet_does_not_swamp_its_gateways_and_a_rebooted_one_waits_for_every_host() {
+        for (gateways, id) in [2, 8, 9, 16, 64].into_iter().flat_map(|n| [(n, 1), (n, 1_499)]) {
+            let told = tellings(id, gateways);
+            let (mut inquiry, mut waited) = (Inquiry::of_gateway(gateways as usize), Time::ZERO);
+            while !inquiry.has_waited_for_strangers() {
+                waited = inquiry.due();
+                inquiry.poll(waited);
+            }
+            // It has waited 750 ms for a relay before that.
+            assert!(told[0] < 750 + waited.0, "{gateways} gateways: {told:?}");
+            assert!(told.windows(3).all(|it| it[2] - it[0] <= waited.0), "{gateways}: {told:?}");
+            assert!(gateways < 16 || told[0] > 2_500 && told.len() <= 10, "{gateways}: {told:?}");
+        }
     }
 }

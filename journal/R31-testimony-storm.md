@@ -1,0 +1,13 @@
+# R31: without current config, 4,000 hosts sent the gateways 256,000 packets a second
+
+**How it showed.** As part of [R30](R30-late-hosts-probed-harder.md). A host that was 1.3 s late with its config, if only for lack of CPU, added to the load that made it late.
+
+**Cause.** Since R2's fix, such a host tells every gateway what it knows, four times a second, in case one is back on an old disk that does not list it. That grows with the square of the fleet.
+
+**Fix.** With more than eight gateways the gap grows, to 1.75 s with 16. Hosts then begin 2.8 to 4.3 s into an outage, each at its own time, so a failover causes none of it.
+A rebooted gateway waits as much longer, and so still hears every host twice before it forwards.
+
+**Test.** `a_large_fleet_does_not_swamp_its_gateways_and_a_rebooted_one_waits_for_every_host`.
+
+**Cost.** With 16 gateways, one that has only disks to go by returns after 4.4 s, and not 1.4. It counts the gateways on its own disk. So if the fleet has since grown beyond eight,
+and the only witness that it can reach is a host that the disk does not list, that veto can come up to 3 s after it has begun to forward.
