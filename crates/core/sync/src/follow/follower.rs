@@ -11,7 +11,10 @@ use meshgate_model::{
 };
 use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, Update, UpdateKind};
 
-use super::log::{RollbackGuard, Stage};
+use super::{
+    held_ids::HeldIds,
+    log::{RollbackGuard, Stage},
+};
 use crate::timing::whole_ms;
 
 /// Why a batch must not be used. Reconnecting repairs each: the new hello says what is held.
@@ -34,7 +37,7 @@ pub struct Follower {
     revision: Revision,
     held: BTreeMap<TenantId, Version>,
     /// The ids of each tenant's objects.
-    objects: BTreeMap<TenantId, IdSet>,
+    objects: BTreeMap<TenantId, HeldIds>,
     /// Those of its keyrings, and the mark of the fleet's.
     receipts: BTreeMap<TenantId, Receipt>,
     mark: u64,
@@ -157,8 +160,9 @@ impl Follower {
     pub fn hello(&self, uptime: Duration) -> FromAgent {
         let (mut objects, mut room) = (Vec::new(), MAX_UP_BYTES / 2);
         for (tenant, ids) in &self.objects {
+            let ids = ids.to_set();
             if let Some(left) = room.checked_sub(ids.max_encoded_bytes()) {
-                objects.push((*tenant, ids.clone()));
+                objects.push((*tenant, ids));
                 room = left;
             }
         }

@@ -6,6 +6,7 @@ mod copy;
 mod devices;
 mod echoes;
 mod follower;
+mod held_ids;
 pub mod log;
 mod probes;
 mod rivals;
