@@ -255,9 +255,10 @@ fn a_relay_that_has_refused_is_found_in_time_once_it_alone_works() {
 
 #[test]
 fn one_working_relay_is_found_in_time_when_the_others_fail_in_different_ways() {
-    let took = slowest_under_mixed_faults(8, 1_000);
-    assert!(took < PROMISE * 3 / 2, "{took:?}");
-    meshgate_testkit::expect_failure("R21", || assert!(took < PROMISE, "{took:?}"));
+    for (relays, seeds) in [(4, 400), (8, 1_000)] {
+        let took = slowest_under_mixed_faults(relays, seeds);
+        assert!(took < PROMISE, "{took:?}: {relays} relays");
+    }
 }
 
 #[test]
@@ -276,15 +277,41 @@ fn a_partition_that_heals_for_streams_alone_is_over_in_time() {
 
 #[test]
 fn one_short_pause_does_not_keep_an_agent_at_a_relay_that_serves_nothing() {
-    let slowest_of = |seed: u64| {
-        let paused_at = FAULT_AT + seed * 10;
-        let (taken, _) = run_with_pause(3, seed, paused_at..paused_at + 200, |relay, home, ms| {
-            let works = ms < FAULT_AT || relay == (home + 1) % 3;
+    for (relays, seed) in [3, 8].into_iter().flat_map(|n| (0..200).map(move |seed| (n, seed))) {
+        let pause = FAULT_AT + seed * 10..FAULT_AT + seed * 10 + 200;
+        let (taken, _) = run_with_pause(relays, seed, pause, |relay, home, ms| {
+            let works = ms < FAULT_AT || relay == (home + 1) % relays;
             if works { WELL } else { Relay { serves: Serves::Nothing, ..WELL } }
         });
-        slowest(&taken, 0)
+        let took = slowest(&taken, 0);
+        assert!(took < PROMISE, "{took:?}: {relays} relays, seed {seed}");
+    }
+}
+
+#[test]
+fn a_better_relay_that_answers_only_one_probe_is_still_tried() {
+    for (seed, mended) in (0..40).map(|seed| (seed, FAULT_AT + 10_000)) {
+        let (taken, _) = run(2, seed, |relay, home, ms| match (relay == home, ms) {
+            (_, ..FAULT_AT) => WELL,
+            (true, _) => Relay { serves: Serves::Stale, answers: false, ..WELL },
+            (false, _) if ms < mended => Relay { serves: Serves::Stale, ..WELL },
+            (false, _) => Relay { answers: ms < mended + seed * 10, ..WELL },
+        });
+        let took = slowest(&taken, mended);
+        assert!(took < PROMISE, "{took:?}: seed {seed}");
+    }
+}
+
+#[test]
+fn an_outage_of_the_store_opens_no_stream_whenever_it_ends() {
+    let opened = |seed: u64, length: u64| {
+        let world = |_, _, ms| match (FAULT_AT..FAULT_AT + length).contains(&ms) {
+            true => Relay { serves: Serves::Stale, ..WELL },
+            false => WELL,
+        };
+        run(8, seed, world).1
     };
-    let took = (0..150).map(slowest_of).max().unwrap_or_default();
-    assert!(took < PROMISE * 2, "{took:?}");
-    meshgate_testkit::expect_failure("Z3", || assert!(took < PROMISE, "{took:?}"));
+    for seed in 0..80 {
+        assert_eq!(opened(seed, 1_000 + seed * 50), 1, "seed {seed}");
+    }
 }

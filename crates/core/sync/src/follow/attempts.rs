@@ -22,6 +22,8 @@ struct Record {
     /// The same if it does not.
     blind_retry_at: Now,
     blind_tries: u32,
+    /// A stream has been opened to it since the last fresh batch, and has not ended.
+    is_being_tried: bool,
     /// Goes before both, while its newest stream has no TCP connection.
     redial_at: Option<Now>,
     /// Until when it is in [`DISGRACE`].
@@ -47,6 +49,10 @@ impl Attempts {
             || record.redial_at.is_some_and(|at| now >= at)
     }
 
+    pub fn is_being_tried(&self, relay: usize) -> bool {
+        self.relays[relay].is_being_tried
+    }
+
     pub fn set_dialling(&mut self, relay: usize, is_dialling: bool, now: Now) {
         self.relays[relay].redial_at = is_dialling.then_some(now + QUICK_RETRY);
     }
@@ -58,6 +64,7 @@ impl Attempts {
         let life = JOIN_TIMEOUT * (1 << record.blind_tries.min(MAX_DOUBLINGS));
         record.blind_retry_at = now + if self.probes_have_worked { life } else { QUICK_RETRY };
         record.redial_at = None;
+        record.is_being_tried = true;
         record.blind_tries += u32::from(!answers);
         self.count += 1;
     }
@@ -76,7 +83,7 @@ impl Attempts {
     pub fn ended(&mut self, relay: usize, retry_at: Now) {
         let record = &mut self.relays[relay];
         (record.retry_at, record.blind_retry_at) = (retry_at, retry_at + HEARTBEAT);
-        (record.blind_tries, record.redial_at) = (0, None);
+        (record.blind_tries, record.redial_at, record.is_being_tried) = (0, None, false);
     }
 
     /// This relay has sent a fresh batch, and the other streams are closed.

@@ -7,6 +7,7 @@ mod devices;
 mod echoes;
 mod follower;
 mod held_ids;
+mod last_resort;
 pub mod log;
 mod probes;
 mod rivals;

@@ -60,7 +60,11 @@ impl Probes {
 
     /// Whether probes say nothing of this relay: it has missed two, or none has answered.
     pub fn is_mute(&self, relay: usize) -> bool {
-        self.unanswered[relay] >= 2 || self.best().is_none()
+        self.has_missed_two(relay) || self.best().is_none()
+    }
+
+    pub fn has_missed_two(&self, relay: usize) -> bool {
+        self.unanswered[relay] >= 2
     }
 
     /// The highest revision in the replies of this round and the one before.

@@ -15,7 +15,11 @@ use std::time::Duration;
 use meshgate_model::{Revision, SplitMix, TokenBucket};
 use meshgate_wire::stream::RelayProbe;
 
-use super::{attempts::Attempts, probes::Probes};
+use super::{
+    attempts::Attempts,
+    last_resort::{LastResort, Lateness},
+    probes::Probes,
+};
 use crate::timing::{
     CHECK_IN_PAUSE, JOIN_TIMEOUT, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale,
 };
@@ -24,7 +28,7 @@ use crate::timing::{
 /// eight relays fail, one in seven of their agents then needs a handshake.
 const PREFERRED_RELAYS: usize = 3;
 
-/// The first rounds ask more than half of the relays, so that losing half hides no good one.
+/// The first round asks more than half of the relays, so that losing half hides no good one. The second asks all.
 const WIDE_ROUNDS: u32 = 2;
 
 /// How many relays each later round asks, which is what a long outage costs.
@@ -36,9 +40,6 @@ const ROUNDS_BEFORE_BLIND: u32 = 2;
 /// Each round opens this many streams for each that has failed to serve, so that three rounds try
 /// nine relays. An agent that has just started opens one, since a whole fleet may be starting.
 const TRIES_PER_FAILURE: usize = 2;
-
-/// An agent whose own timer comes this late is short of CPU. More handshakes would only slow it further.
-const LATE: Duration = Duration::from_millis(100);
 
 /// A lost stream or a call starts a round at once: so many in a burst, and then one a second.
 const HURRIED_ROUNDS: usize = 4;
@@ -82,7 +83,7 @@ pub enum Reason {
     Called,
     /// Its first choice works again.
     Returning,
-    /// Its relay is stale, and this one answers no probe. Only a stream can tell whether it is better.
+    /// No relay serves it, and only a stream can tell whether this one would.
     Scouting,
 }
 
@@ -120,8 +121,8 @@ pub struct RelaySelector {
     /// Until then the promise leaves time to try one relay at a time. A crowd that has lost its relay
     /// joins slowly, and racing would multiply its handshakes.
     patient_until: Now,
-    /// Until then it counts as short of CPU.
-    late_until: Now,
+    lateness: Lateness,
+    last_resort: LastResort,
     probes: Probes,
     /// When the replies are next looked at, if a round is under way.
     decide_at: Option<Now>,
@@ -154,7 +155,8 @@ impl RelaySelector {
             attempts: Attempts::new(relays),
             was_ever_served: false,
             patient_until: Now::ZERO,
-            late_until: Now::ZERO,
+            lateness: Lateness::default(),
+            last_resort: LastResort::default(),
             probes: Probes::new(relays),
             decide_at: None,
             open_until: Now::ZERO,
@@ -195,6 +197,7 @@ impl RelaySelector {
             self.attempts.succeeded(link.relay);
             let age = Duration::from_millis(stale_ms.into());
             self.patient_until = (link.silent_at + PROBE_PAUSE.1).saturating_sub(age);
+            self.last_resort.put_off(link.silent_at.saturating_sub(SILENCE + age));
         }
     }
 
@@ -244,9 +247,11 @@ impl RelaySelector {
         self.heard(now);
     }
 
-    /// Whether something has lately come on the stream in use.
+    /// Whether something has lately come on the stream in use, or it is so new that nothing can have.
     pub(super) fn is_speaking(&self, now: Now) -> bool {
-        self.link.is_some_and(|link| link.is_heard && now < link.silent_at)
+        self.link.is_some_and(|link| {
+            now < if link.is_heard { link.silent_at } else { link.opened + PROBE_WAIT }
+        })
     }
 
     /// The standby stream to this relay ended.
@@ -279,7 +284,9 @@ impl RelaySelector {
 
     /// A probe came back.
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
-        let Some(relay) = self.probes.note(probe).filter(|_| now < self.open_until) else { return };
+        let relay = self.probes.note(probe);
+        relay.filter(|_| !is_well(probe)).into_iter().for_each(|it| self.last_resort.excuse(it));
+        let Some(relay) = relay.filter(|_| now < self.open_until) else { return };
         self.attempts.probes_have_worked = true;
         let is_ready = self.order.first() == Some(&relay) || self.standbys.contains(&relay);
         let is_ready = is_ready && self.attempts.disgraced(relay, now).is_none();
@@ -305,14 +312,22 @@ impl RelaySelector {
 
     /// When [`poll`](Self::poll) next has something to do.
     pub fn deadline(&self) -> Now {
-        match (self.decide_at, self.link) {
+        let next = match (self.decide_at, self.link) {
             _ if !self.actions.is_empty() => Now::ZERO,
             (Some(at), _) => at,
             (None, Some(link)) if !link.stale => {
                 link.silent_at.min(self.next_check_in).max(self.next_round)
             }
             (None, _) => self.next_round,
-        }
+        };
+        self.last_resort_at().map_or(next, |at| at.min(next))
+    }
+
+    /// Every relay must have been asked first, and a long batch that is on its way is waited for.
+    fn last_resort_at(&self) -> Option<Now> {
+        let has_asked = self.rounds >= WIDE_ROUNDS && self.decide_at.is_none();
+        let is_coming = self.link.is_some_and(|link| link.is_heard && !link.is_served);
+        self.last_resort.at.filter(|_| has_asked && !is_coming)
     }
 
     /// The next thing to do, for an agent that holds `revision`. Take the time, then read the sockets,
@@ -321,11 +336,10 @@ impl RelaySelector {
         if self.actions.is_empty() && self.deadline() <= now {
             match self.decide_at.take() {
                 Some(due) => {
-                    if now > due + LATE {
-                        self.late_until = now + JOIN_TIMEOUT;
-                    }
+                    self.lateness.note(due, now);
                     self.decide(revision, now)
                 }
+                None if self.last_resort_at().is_some_and(|at| at <= now) => self.try_all(now),
                 None => self.ask(None, now),
             }
         }
@@ -352,8 +366,11 @@ impl RelaySelector {
     }
 
     fn ask(&mut self, called: Option<Revision>, now: Now) {
-        let count =
-            if self.rounds < WIDE_ROUNDS { self.order.len() / 2 + 1 } else { PROBES_PER_ROUND };
+        let count = match self.rounds {
+            0 => self.order.len() / 2 + 1,
+            ..WIDE_ROUNDS => self.order.len(),
+            _ => PROBES_PER_ROUND,
+        };
         let skip = self.rounds as usize * PROBES_PER_ROUND % self.order.len().max(1);
         let mut asked: Vec<_> = self.order.iter().copied().cycle().skip(skip).take(count).collect();
         asked.extend(self.preferred().chain(self.relay()).chain(self.fresher.map(|it| it.0)));
@@ -378,7 +395,7 @@ impl RelaySelector {
             }
             Some(link) if now < link.silent_at => {
                 let fresher = self.replace_stale(link, revision, now).zip(Some(Reason::Stale));
-                if self.fresher.is_none() {
+                if self.fresher.is_none_or(|(relay, _)| self.probes.is_mute(relay)) {
                     self.scout(link, now);
                 }
                 fresher
@@ -397,7 +414,7 @@ impl RelaySelector {
         let is_crowded =
             own.is_some_and(|own| own.is_starved) && self.first(is_well, now).is_none();
         if let Some(link) = self.link.as_mut().filter(|link| !link.is_heard)
-            && (is_crowded || now < self.late_until)
+            && (is_crowded || self.lateness.is_short_of_cpu(now))
             && now < link.opened + JOIN_TIMEOUT
         {
             link.silent_at = (now + SILENCE).min(link.opened + JOIN_TIMEOUT);
@@ -431,6 +448,21 @@ impl RelaySelector {
         }
     }
 
+    fn try_all(&mut self, now: Now) {
+        self.last_resort.at = None;
+        if self.lateness.is_short_of_cpu(now) {
+            return;
+        }
+        for relay in self.order.clone() {
+            let is_tried = self.relay() == Some(relay) || self.attempts.is_being_tried(relay);
+            let is_excused =
+                self.last_resort.is_excused(relay) && !self.probes.has_missed_two(relay);
+            if !is_tried && !is_excused {
+                self.connect(relay, Reason::Scouting, now);
+            }
+        }
+    }
+
     fn scout(&mut self, link: Link, now: Now) {
         self.attempts.keep(link.relay, false, now);
         for _ in 0..self.tries_per_round(now) {
@@ -440,7 +472,8 @@ impl RelaySelector {
     }
 
     fn tries_per_round(&self, now: Now) -> usize {
-        let may_race = self.was_ever_served && now >= self.patient_until.max(self.late_until);
+        let is_patient = now < self.patient_until || self.lateness.is_short_of_cpu(now);
+        let may_race = self.was_ever_served && !is_patient;
         if may_race { (TRIES_PER_FAILURE * self.attempts.count).max(1) } else { 1 }
     }
 
