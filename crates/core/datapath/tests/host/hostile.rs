@@ -231,7 +231,7 @@ fn first_packets_wait_for_one_handshake_and_keep_their_order() {
     let packet = world.packet(client, "10.0.0.6:80", Kind::Udp);
     world.handshakes.clear();
     assert!(world.send(client, &packet).is_some() && world.send(client, &packet).is_some());
-    assert_eq!(world.handshakes.len(), 3);
+    assert_eq!(world.handshakes.len(), 2);
 
     world.wait(3_000);
     world.loses_handshakes = true;

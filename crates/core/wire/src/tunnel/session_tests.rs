@@ -160,6 +160,33 @@ fn an_answer_that_is_lost_costs_no_packet() {
 }
 
 #[test]
+fn two_packets_prove_both_directions() {
+    let (mut client, mut server) = pair();
+    for _ in 0..3 {
+        let request = client.data(&server);
+        let challenge = server.offer(&request).1.unwrap();
+        let answer = client.offer(&challenge).1.unwrap();
+        assert!(server.offer(&answer).1.is_none(), "a third packet");
+        let response = server.data(&client);
+        assert!(server.offer(&request).0.is_ok() && client.offer(&response).0.is_ok());
+        (client.now, server.now) = (client.now + 5 * SECOND, server.now + 5 * SECOND);
+    }
+}
+
+#[test]
+fn an_offer_that_is_lost_costs_no_packet_and_one_that_was_recorded_opens_nothing() {
+    let (mut client, mut server) = pair();
+    let request = client.data(&server);
+    let challenge = server.offer(&request).1.unwrap();
+    let other_way = server.data(&client);
+    assert!(client.takes(&other_way, &mut server));
+    client = Agent::new(1, 4, 0, 1);
+    client.data(&server);
+    _ = client.offer(&challenge);
+    assert!(!client.takes(&other_way, &mut server));
+}
+
+#[test]
 fn each_lane_has_its_own_session() {
     let ((mut first, mut receiver), mut second) = (pair(), Agent::new(1, 4, 1 << 40, 1));
     second.peers = second.peers.on_lane(1);
