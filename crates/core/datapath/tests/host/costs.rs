@@ -83,3 +83,17 @@ fn a_flow_has_one_renewal_under_way() {
     assert_eq!(world.arrived.len(), 100);
     assert!(world.count("record_renewals_sent") <= 2);
 }
+
+/// Such handshakes are most of what makes 4,000 hosts too many for one machine.
+#[test]
+fn an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other() {
+    let mut world = World::new();
+    let (client, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let standing = world.connect(client, "10.0.0.6:80", TCP).unwrap();
+    world.wait(5_000);
+    world.handshakes.clear();
+    assert!(world.client_speaks(&standing) && world.server_speaks(&standing));
+    let extra = world.handshakes.len();
+    assert!(extra <= 2, "{extra}");
+    meshgate_testkit::expect_failure("R23", || assert_eq!(extra, 0));
+}
