@@ -31,6 +31,8 @@ pub struct Waiting<K, C> {
     pub reason: DropReason,
 }
 
+type Numbered<K, C> = (u64, Waiting<K, C>);
+
 impl<K, C> Waiting<K, C> {
     fn cost(&self) -> usize {
         size_of::<Self>() + self.bytes.len()
@@ -40,7 +42,7 @@ impl<K, C> Waiting<K, C> {
 #[derive(Debug)]
 pub struct Pending<K, C> {
     /// Those of each key, oldest first, and numbered as they came.
-    packets: BTreeMap<K, Vec<(u64, Waiting<K, C>)>>,
+    packets: BTreeMap<K, Vec<Numbered<K, C>>>,
     len: usize,
     next_number: u64,
     /// The bytes and the packets of each.
@@ -111,7 +113,7 @@ impl<K: Copy + Ord, C> Pending<K, C> {
         self.packets.values().flatten().map(|(_, packet)| packet)
     }
 
-    fn release(&mut self, taken: Vec<(u64, Waiting<K, C>)>) -> Vec<Waiting<K, C>> {
+    fn release(&mut self, taken: Vec<Numbered<K, C>>) -> Vec<Waiting<K, C>> {
         self.len -= taken.len();
         for (_, packet) in &taken {
             self.bytes -= packet.cost();

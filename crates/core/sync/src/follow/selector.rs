@@ -368,7 +368,7 @@ impl RelaySelector {
     fn ask(&mut self, called: Option<Revision>, now: Now) {
         let count = match self.rounds {
             0 => self.order.len() / 2 + 1,
-            ..WIDE_ROUNDS => self.order.len(),
+            1..WIDE_ROUNDS => self.order.len(),
             _ => PROBES_PER_ROUND,
         };
         let skip = self.rounds as usize * PROBES_PER_ROUND % self.order.len().max(1);
