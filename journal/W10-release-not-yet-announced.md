@@ -9,3 +9,4 @@
 **Test.** `a_gateway_that_has_seen_more_on_anothers_disk_vetoes_it_for_good`.
 
 **Cost.** A gateway that another has found on an old disk now waits for a relay even if the other dies, and even if no address was released.
+Release 0.1.0 reports revisions that it has not logged. So a gateway that is rebooted into this release while no relay answers may be vetoed on an intact disk, until one does.
