@@ -15,4 +15,5 @@ settled; the simulator found that.
 `unbound_while_running` failed before. The simulator no longer excuses it.
 
 **Cost.** An unbound port keeps its ranges, and any further addresses that they lie on. A port that is used again must prove its guest's boot, which
-takes a second unless its earlier hosts or the gateways answer. An API server of 0.1.0 still takes the ranges.
+takes a second unless its earlier hosts or the gateways answer. An API server of 0.1.0 still takes the ranges. But it overlooks those of a port that is already unbound when it
+clears the router's gateway. Until that port is bound or deleted, the address's next tenant can then lose the packets for those ports. None reaches the wrong VM.

@@ -9,13 +9,16 @@
 waits 4 minutes. An address comes back if nobody holds it in the backup.
 
 Connections still end where promise 2 or the backup's config demands it: the backup has the address as another tenant's, or as a floating IP.
-They also end if no gateway can show whose the ports were, or all restart before they have said so.
+They also end if no gateway can show whose the ports were, or all reboot before they have said so. A rebooted one cannot tell how much of the rest is over, and a late word could take ports that are in use.
+
+At first a mere restart of the gateways just after the restore ended them too. A gateway now goes on asking from its `restore.note`, by the time that its saved record has for the restore.
 
 The simulator took that write for a grant without a rest, and in seed 6033773 for the start of a new rest. It now allows that write only for a VM
 that was the last to have the ports in an earlier epoch, and still judges each reply.
 
 **Test.** `a_vm_keeps_the_ports_that_it_uses_although_the_backup_gives_them_to_another`,
 `a_vm_keeps_its_ports_on_an_address_that_the_backup_lacks_unless_another_tenant_has_it`, and with Linux guests the scenario `restore_gives_ports_to_another`, failed before.
+So did `it_still_tells_the_store_after_a_restart_but_not_once_half_the_rest_is_over`.
 `it_tells_the_store_whose_ports_a_restore_has_put_out_of_a_hosts_reach` and `a_gateways_word_takes_no_ports_once_they_have_rested` guard it.
 
 **Cost.** Up to 160 requests a second from each gateway, for 2 minutes at most. A stolen gateway can move ports within a tenant for 4 minutes after a restore.

@@ -13,7 +13,7 @@ use std::{
     net::IpAddr,
 };
 
-use meshgate_model::{Epoch, HostId, ObjectRef, RANGE_REST, TenantId};
+use meshgate_model::{Epoch, HostId, Id, ObjectRef, RANGE_REST, TenantId};
 use meshgate_schema::Schema;
 use meshgate_wire::packet::protocol;
 
@@ -91,6 +91,14 @@ impl PortsNote {
     fn unforgotten_ports(&self, tenant: TenantId) -> Option<u16> {
         let at = self.forgotten.binary_search(&tenant).ok()?;
         Some(self.unused_top_ports.get(at).copied().unwrap_or(0))
+    }
+
+    /// The uses that may have been NAT ranges, without their routers.
+    pub fn as_ranges(&self) -> impl Iterator<Item = (Claim, ObjectRef)> {
+        self.uses.iter().filter(|it| it.first > 0).map(|&PortUse { address, first, last, user }| {
+            let (kind, router) = (ClaimKind::Range, Id::default());
+            (Claim { address, kind, first, last, is_spare: false, router }, user)
+        })
     }
 
     /// `tenants` are in order. Returns those that were doubted before.
