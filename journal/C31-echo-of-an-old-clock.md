@@ -1,12 +1,13 @@
-# C31: a rebooted agent drops a peer's packets for one round trip (open)
+# C31: a rebooted agent dropped a peer's packets for one round trip
 
 **How it showed.** Once the simulator restarted clocks at a reboot, 5% of its seeds lost a packet in an audit, as `too_old`. None gave a wrong answer.
 
-**Cause.** For 15 minutes a peer echoes the clock that it last saw. A rebooted agent ignores echoes until it has sent that peer a timestamp, but the packets that cross that one still have the old echo.
+**Cause.** For 15 minutes a peer echoes the clock that it last saw. A rebooted agent ignored echoes until it had sent that peer a timestamp, but the packets that cross that one still have the old echo.
 
-**Fix.** None. Such a packet looks like one that has been on the network for seconds. Believing echoes only after a plausible one would deliver those on a path that is full from the start, and
-a drop is the lesser harm. Holding the packet until a later one shows the peer's clock would tell the two apart, and is not built.
+**Fix.** No true round trip is longer than the time since the agent's first timestamp to that peer, so a longer one counts as no echo. Until an echo has come, a challenge
+moves that time up to the session's beginning, since the earlier timestamps may have been lost. Believing echoes only after a quick one was rejected: it would deliver late packets on a path that is full from the start.
 
-**Test.** `a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old` is expected to fail. The simulator's audit gives a second try, but only just after such an agent has counted `too_old`.
+**Test.** `a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old` failed before. `so_is_one_that_comes_long_after_timestamps_which_the_peer_never_took` has the lost ones.
+The simulator's audit no longer gives a second try.
 
-**Cost.** None.
+**Cost.** Nine more bytes for each peer in `sessions.table`. A packet with an old echo has no known age, like the first between two agents.

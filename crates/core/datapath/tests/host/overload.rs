@@ -217,5 +217,5 @@ fn a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
     let mut rebooted = Peers::in_memory(4, 0);
     rebooted.timestamps(b, s(5));
     let sample = rebooted.measure(&stamped(b, at_b.timestamps(a, s(100))), s(5));
-    meshgate_testkit::expect_failure("C31", || assert!(!sample.is_too_old()));
+    assert!(!sample.is_too_old());
 }

@@ -7,7 +7,10 @@
 
 use std::time::Duration;
 
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U16};
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
+    little_endian::{U16, U64},
+};
 
 /// A packet that may have been on the network for longer is too old to deliver. By then its sender
 /// has tried again, and a socket that has closed may have left its port to another.
@@ -30,6 +33,12 @@ const RECENT_S: u16 = 1;
 
 /// An echo that is this little ahead of the clock shows drift or rounding, and not a wrap.
 const MAX_DRIFT_TICKS: u16 = 250;
+
+/// A peer's clock loses far less than one part in this many.
+const DRIFT_PARTS: u32 = 64;
+
+/// A round trip may seem this much longer than it was.
+const ROUNDING: Duration = Duration::from_millis(4 * TICK_MS as u64);
 
 /// What a packet says about time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -90,6 +99,11 @@ pub(super) struct PeerClock {
     offset: U16,
     /// The [`second`] in which it came. The top bit is [`WAS_QUICK`].
     heard: U16,
+    /// No timestamp that the peer has taken from this table is older. A longer round trip than the time
+    /// since can only come from the echo of a clock from before a reboot.
+    first_sent_ms: U64,
+    /// Zero until an echo has come that may be true.
+    is_echoed: u8,
 }
 
 /// The peer has been sent a timestamp. Until then, it echoes a clock from before a reboot.
@@ -100,7 +114,7 @@ const WAS_QUICK: u16 = 1 << TICK_BITS;
 
 impl PeerClock {
     pub fn stamp(&mut self, now: Duration) -> Timestamps {
-        self.offset |= U16::new(HAS_SENT);
+        self.note_sent(now);
         let sent = ticks(now);
         match self.silence_s(now) {
             Some(silence_s) => Timestamps::new(sent, self.offset.get(), silence_s <= RECENT_S),
@@ -110,8 +124,23 @@ impl PeerClock {
 
     /// Echoes the packet that `came`, even if that was too old to be remembered.
     pub fn answer(&mut self, stamps: Timestamps, came: Duration, now: Duration) -> Timestamps {
-        self.offset |= U16::new(HAS_SENT);
+        self.note_sent(now);
         Timestamps::new(ticks(now), stamps.sent.wrapping_sub(ticks(came)), true)
+    }
+
+    fn note_sent(&mut self, now: Duration) {
+        if self.offset.get() & HAS_SENT == 0 {
+            self.first_sent_ms.set(now.as_millis() as u64);
+            self.offset |= U16::new(HAS_SENT);
+        }
+    }
+
+    /// The peer has yet to take anything of the session that `began` then. Without an echo, nothing shows
+    /// that it has taken any earlier one.
+    pub fn note_challenge(&mut self, began: Duration) {
+        if self.is_echoed == 0 {
+            self.first_sent_ms.set(self.first_sent_ms.get().max(began.as_millis() as u64));
+        }
     }
 
     /// Only the peer's newest packet is remembered. The echo of one that was late would make all that
@@ -123,6 +152,10 @@ impl PeerClock {
             let ticks = shifted.saturating_sub(MAX_DRIFT_TICKS);
             Duration::from_millis((u32::from(ticks) * TICK_MS).into())
         });
+        let longest = came.saturating_sub(Duration::from_millis(self.first_sent_ms.get()));
+        let round_trip =
+            round_trip.filter(|&time| time <= longest + longest / DRIFT_PARTS + ROUNDING);
+        self.is_echoed |= u8::from(round_trip.is_some());
         let is_first_this_second = is_newest && self.heard.get() & TICK_MASK != second(came);
         if is_newest {
             let was_quick = self.silence_s(came).is_some() && self.heard.get() & WAS_QUICK != 0;
@@ -186,14 +219,16 @@ mod tests {
     fn one_answer_mends_the_echoes_of_a_clock_that_has_jumped() {
         let (mut at_a, mut at_b, s) =
             (PeerClock::default(), PeerClock::default(), Duration::from_secs);
-        at_a.measure(at_b.stamp(s(10)), true, s(10));
-        at_b.measure(at_a.stamp(s(10)), true, s(10));
+        for now in [s(10), s(210)] {
+            at_a.measure(at_b.stamp(now), true, now);
+            at_b.measure(at_a.stamp(now), true, now);
+        }
         // A's clock stands still for 30 s.
-        let refused = at_b.stamp(s(41));
-        assert!(at_a.measure(refused, true, s(11)).is_too_old());
-        assert!(!at_b.measure(at_a.answer(refused, s(11), s(11)), true, s(41)).is_too_old());
-        assert!(!at_a.measure(at_b.stamp(s(41)), true, s(11)).is_too_old());
-        assert!(!at_b.measure(at_a.stamp(s(11)), true, s(41)).is_too_old());
+        let refused = at_b.stamp(s(241));
+        assert!(at_a.measure(refused, true, s(211)).is_too_old());
+        assert!(!at_b.measure(at_a.answer(refused, s(211), s(211)), true, s(241)).is_too_old());
+        assert!(!at_a.measure(at_b.stamp(s(241)), true, s(211)).is_too_old());
+        assert!(!at_b.measure(at_a.stamp(s(211)), true, s(241)).is_too_old());
     }
 
     #[test]
@@ -210,5 +245,17 @@ mod tests {
         let (mut at_b, s) = (PeerClock::default(), Duration::from_secs);
         at_b.measure(PeerClock::default().stamp(s(70)), true, s(5));
         assert_eq!(PeerClock::default().measure(at_b.stamp(s(9)), true, s(2)).round_trip, None);
+    }
+
+    #[test]
+    fn so_is_one_that_comes_long_after_timestamps_which_the_peer_never_took() {
+        let s = Duration::from_secs;
+        for old_clock in 0..131 {
+            let (mut rebooted, mut at_b) = (PeerClock::default(), PeerClock::default());
+            at_b.measure(PeerClock::default().stamp(s(old_clock)), true, s(5));
+            rebooted.stamp(s(1));
+            rebooted.note_challenge(s(100));
+            assert!(!rebooted.measure(at_b.stamp(s(5)), true, s(101)).is_too_old());
+        }
     }
 }

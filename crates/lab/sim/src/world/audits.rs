@@ -21,7 +21,6 @@ pub fn forget(
 
 impl World {
     pub(super) fn begin_audit(&mut self) -> Verdict {
-        self.has_new_drops_by_age();
         if self.io.now == self.scenario.healed_audit {
             for (api, &(live, cleared)) in self.checks.reached.iter().enumerate() {
                 let settled = self.checks.settled;
@@ -97,15 +96,5 @@ impl World {
         let state = (&mut self.guests, &self.history);
         self.checks.audit = Audit::begin(state, held, excuses, may_be_cut_short, &mut self.io);
         Ok(())
-    }
-
-    /// Whether an agent whose clock has restarted has dropped a packet as `too_old` since the last call.
-    pub(super) fn has_new_drops_by_age(&mut self) -> bool {
-        let mut has_risen = false;
-        for (&node, known) in &mut self.checks.too_old {
-            let count = self.machines.drops(node, self.io.now).remove("too_old").unwrap_or(0);
-            has_risen |= std::mem::replace(known, count) < count;
-        }
-        has_risen
     }
 }

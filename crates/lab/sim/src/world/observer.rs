@@ -1,6 +1,6 @@
 //! Shows what processes do to the checks, and then to the users.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Trust, Version};
 use meshgate_sync::timing::Now;
@@ -49,8 +49,6 @@ pub struct Checks {
     /// Hosts whose new rollback guard has yet to see confirmed config. VMs placed on them until
     /// then lose their state.
     pub amnesiacs: BTreeSet<usize>,
-    /// The agents whose clocks have restarted, each with its count of `too_old` at the last look.
-    pub too_old: BTreeMap<Node, u64>,
 }
 
 impl Checks {
@@ -69,7 +67,6 @@ impl Checks {
             active: vec![ActivePorts::new(); fleet.apis],
             is_disk_intact: true,
             amnesiacs: BTreeSet::new(),
-            too_old: BTreeMap::new(),
         }
     }
 }
