@@ -203,8 +203,14 @@ impl Queries {
 
     /// Whether every gateway is sure that it has carried nothing under this binding or a later one.
     pub fn shows_nothing_under(&self, generation: Generation) -> bool {
-        let is_sure = |it: &Gateway| it.used_up_to.is_some_and(|last| last < generation);
-        self.is_answered() && self.gateways.values().all(is_sure)
+        self.used_up_to().is_some_and(|last| last < generation)
+    }
+
+    /// If every gateway can tell: no later binding than this has sent anything.
+    pub fn used_up_to(&self) -> Option<Generation> {
+        let mut all = self.gateways.values().map(|it| it.used_up_to);
+        all.try_fold(Generation::NONE, |last, it| Some(last.max(it?)))
+            .filter(|_| self.is_answered())
     }
 
     /// By this host's clock, no gateway has carried anything of the port from this host since then.

@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// A guest on device 1 of host 0, with a connection of each kind.
-fn talking() -> (World, ObjectRef, Vec<Connection>) {
+pub fn talking() -> (World, ObjectRef, Vec<Connection>) {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.boot(vm, 1);
@@ -18,7 +18,7 @@ fn talking() -> (World, ObjectRef, Vec<Connection>) {
 }
 
 /// The running guest comes to that host, on that device.
-fn resume(world: &mut World, vm: ObjectRef, host: usize, device: u32) {
+pub fn resume(world: &mut World, vm: ObjectRef, host: usize, device: u32) {
     world.cloud.runs_on.insert(vm, host);
     world.plug(vm, device, true);
     world.send_rarp(vm);
@@ -26,7 +26,7 @@ fn resume(world: &mut World, vm: ObjectRef, host: usize, device: u32) {
 }
 
 /// The store goes back to the backup, and no guest moves.
-fn restore(world: &mut World, backup: &Cloud) {
+pub fn restore(world: &mut World, backup: &Cloud) {
     world.edit(|cloud| {
         let last = cloud.tenants.values().map(|(version, _)| version.epoch().0 + 1).max();
         cloud.tenants.clone_from(&backup.tenants);
@@ -423,5 +423,5 @@ fn a_move_that_was_prepared_from_a_host_that_never_had_the_guest_costs_no_connec
     world.restart(2, Disk::Blank);
     resume(&mut world, vm, 3, 1);
     assert!(world.works(&all[1]));
-    meshgate_testkit::expect_failure("C33", || assert!(world.works(&all[0])));
+    assert!(world.works(&all[0]));
 }

@@ -27,7 +27,7 @@ use crate::{
     },
     nodes::{HOLD_DOWN, Observation},
     scenario::{Fleet, Node},
-    workload::{DHCP_CLIENT_PORT, Packet, Party, State, is_public},
+    workload::{DHCP_CLIENT_PORT, Packet, Party, is_public},
 };
 
 pub struct Checks {
@@ -141,16 +141,6 @@ impl World {
     fn take_in(&mut self, change: &Change, is_whole: bool) {
         self.history.push(change, is_whole);
         self.guests.follow(change.tenant, &self.history, &mut self.io);
-        // An old host that never has the guest keeps no note of whom it has let serve it (C33).
-        for (id, port) in self.history.latest(change.tenant).into_iter().flat_map(State::ports) {
-            let Some((from, to)) = port.binding.zip(port.prepared) else { continue };
-            let held = self.checks.order.held(Fleet::agent_at(from.host.tunnel), change.tenant);
-            let known = held.and_then(|held| self.history.at(change.tenant, held)?.port(id));
-            if known.is_none_or(|it| it.binding != port.binding) {
-                let vm = ObjectRef { tenant: change.tenant, id };
-                self.guests.suspect(vm, Fleet::agent_at(to.host.tunnel));
-            }
-        }
         let due = Event::Deadline(change.tenant, change.head.version);
         self.plan(self.io.now + deadline::LIMIT, due);
     }

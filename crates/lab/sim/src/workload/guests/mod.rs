@@ -255,11 +255,6 @@ impl Guests {
         current.is_some_and(|current| current.id != device)
     }
 
-    /// Nobody may be able to show that the VM has not run on this host.
-    pub fn suspect(&mut self, vm: ObjectRef, host: usize) {
-        self.vms.entry(vm).and_modify(|vm| _ = vm.hosts_ever.insert(host));
-    }
-
     pub fn has_run_on(&self, vm: Party, host: usize) -> bool {
         vm.and_then(|vm| self.vms.get(&vm)).is_some_and(|vm| vm.hosts_ever.contains(&host))
     }
