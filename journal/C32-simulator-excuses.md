@@ -33,7 +33,6 @@ No lost connection is counted for:
 | One whose VM's host has lost its disk, or an earlier host before such 1.5 s | Promise 3 says to drop it. UDP must still come back from the gateways. |
 | That UDP too, or new UDP, if a gateway has also lost its record, or the guest was saved over a reboot in the outage | Nobody can confirm the translations. |
 | New TCP after a power loss in the outage, with such a gateway or a restore | No range is known to be unused. |
-| One whose prepared host has lost its disk, if the old host lacked its own binding meanwhile | [C33](C33-arbiter-without-a-stay.md). |
 | Any in a run with tables of 64 flows | A full table drops. |
 
 In the outage, the second host of an unrecorded move restarts and does not reboot, since the guests are silent there and it could learn of the move from nobody.

@@ -1,13 +1,15 @@
-# C33: a move that never began can end a guest's TCP through NAT (open)
+# C33: a move that never began ended a guest's TCP through NAT
 
 **How it showed.** An ordinary seed of the simulator lost a connection, although no host on which the guest had sent anything lost its state.
 
 **Cause.** The port was bound to A, which was cut off and never served it. A move to B was prepared and given up, and B rebooted. Only A can say that B never served the guest, but it keeps
 that note in a stay, and had none. So the walk ended at B, and did not take the table from before A.
 
-**Fix.** None yet. A could refuse its consent unless it has a stay, or has forgotten one. But a host of 0.1.0 serves on any answer, so during an upgrade that would skip a table.
-A note outside the stay must outlast the port's record, which a host without flows removes at once.
+**Fix.** The gateways can say it too: whatever B translated crossed one of them. The walk passes an abandoned binding if each, asked since the guest came, is sure that it has carried nothing
+under that binding or any other of B's. A stay keeps their word, since the guest may send and move on before B is back. The walk waits for the reports for as long as the table does. If one cannot tell, the connection is still dropped, as promise 3 says.
+Having A refuse its consent was rejected, since a host of 0.1.0 serves on any answer. So was a note outside the stay, which would have to outlast the port's record.
 
-**Test.** `a_move_that_was_prepared_from_a_host_that_never_had_the_guest_costs_no_connection` is expected to fail. The simulator excuses the loss, if A lacked its binding while the move was prepared.
+**Test.** `a_move_that_was_prepared_from_a_host_that_never_had_the_guest_costs_no_connection` failed before. `an_abandoned_move_that_has_served_the_guest_still_hides_earlier_tables` shows the limit.
+The simulator no longer excuses the loss, and its seed 125 has the guest that moves on.
 
-**Cost.** None.
+**Cost.** One more field in a stay, which 0.1.0 skips.

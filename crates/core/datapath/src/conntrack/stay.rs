@@ -63,6 +63,9 @@ pub struct Stay {
     /// [`Stay::has_flows_since`] of the earlier tables that it has taken.
     #[schema(18)]
     pub earlier_flows_since: Option<Time>,
+    /// Every gateway has said, since the guest came, that no later binding than this had sent anything.
+    #[schema(19)]
+    pub used_up_to: Option<Generation>,
 }
 
 /// Whether a stay has met its guest.
