@@ -10,6 +10,6 @@ under that binding or any other of B's. A stay keeps their word, since the guest
 Having A refuse its consent was rejected, since a host of 0.1.0 serves on any answer. So was a note outside the stay, which would have to outlast the port's record.
 
 **Test.** `a_move_that_was_prepared_from_a_host_that_never_had_the_guest_costs_no_connection` failed before. `an_abandoned_move_that_has_served_the_guest_still_hides_earlier_tables` shows the limit.
-The simulator no longer excuses the loss, and its seed 125 has the guest that moves on.
+The simulator no longer excuses the loss. `one_that_has_not_costs_nothing_although_the_guest_moves_on_before_its_host_is_back` is its seed 125, which a first fix still lost.
 
 **Cost.** One more field in a stay, which 0.1.0 skips.

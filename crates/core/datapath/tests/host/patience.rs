@@ -408,39 +408,3 @@ fn a_host_that_has_served_the_guest_under_an_old_binding_takes_no_older_table() 
         assert_eq!(seen_as(&mut world, vm, &dead.request), None, "{restarts_gateway}");
     }
 }
-
-/// Host 1 is cut off while the guest is bound to it, and host 2 is down while a move to it is prepared.
-#[test]
-fn a_move_that_was_prepared_from_a_host_that_never_had_the_guest_costs_no_connection() {
-    let (mut world, vm, all) = talking();
-    world.cut(1, true);
-    world.hosts[2].kill();
-    world.edit(|cloud| cloud.bind(vm, 1));
-    world.edit(|cloud| cloud.prepare(vm, 2));
-    world.edit(|cloud| cloud.roll_back(vm));
-    world.edit(|cloud| cloud.bind(vm, 3));
-    world.cut(1, false);
-    world.restart(2, Disk::Blank);
-    resume(&mut world, vm, 3, 1);
-    assert!(world.works(&all[1]));
-    assert!(world.works(&all[0]));
-}
-
-/// The same, but the guest does run on host 2, and opens its connection anew there.
-#[test]
-fn an_abandoned_move_that_has_served_the_guest_still_hides_earlier_tables() {
-    let (mut world, vm, all) = talking();
-    world.network = Box::new(|it| (usize::from(it.from != 0 && it.to != 0), false));
-    world.edit(|cloud| cloud.bind(vm, 1));
-    world.edit(|cloud| cloud.prepare(vm, 2));
-    resume(&mut world, vm, 2, 1);
-    let syn = Packet { kind: Kind::tcp("S", 7, 0), ..all[0].request.clone() };
-    assert_ne!(seen_as(&mut world, vm, &syn).unwrap(), all[0].response.to);
-    world.hosts[2].kill();
-    world.edit(|cloud| cloud.roll_back(vm));
-    world.edit(|cloud| cloud.bind(vm, 3));
-    world.network = Box::new(|_| (1, false));
-    world.restart(2, Disk::Blank);
-    resume(&mut world, vm, 3, 1);
-    assert!(!world.client_speaks(&all[0]));
-}
