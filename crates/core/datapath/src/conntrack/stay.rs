@@ -63,9 +63,9 @@ pub struct Stay {
     /// [`Stay::has_flows_since`] of the earlier tables that it has taken.
     #[schema(18)]
     pub earlier_flows_since: Option<Time>,
-    /// Every gateway has said, since the guest came, that no later binding than this had sent anything.
+    /// Every gateway has said, since the guest came, that so many generations below this stay's had sent nothing.
     #[schema(19)]
-    pub used_up_to: Option<Generation>,
+    pub unused_before: u32,
 }
 
 /// Whether a stay has met its guest.
@@ -84,6 +84,20 @@ pub enum Guest {
 }
 
 impl Stay {
+    /// The rollback guard has no room for a higher [`unused_before`](Self::unused_before).
+    pub const MAX_UNUSED: u32 = (1 << 21) - 1;
+
+    /// No binding that is later than this one had sent anything when the guest came.
+    pub fn note_used_up_to(&mut self, last: Generation) {
+        let between = self.generation.0.saturating_sub(last.0).saturating_sub(1);
+        self.unused_before = between.min(Self::MAX_UNUSED.into()) as u32;
+    }
+
+    /// Whether that is an earlier generation, and the gateways have said that it sent nothing.
+    pub fn shows_unused(&self, earlier: Generation) -> bool {
+        earlier < self.generation && self.generation.0 - earlier.0 <= self.unused_before.into()
+    }
+
     /// Whether the guest may have run under this generation, or a later one, during this stay.
     pub fn may_reach(&self, generation: Generation) -> bool {
         self.generation >= generation
