@@ -25,3 +25,4 @@ The model has the rule `early-reports`, and its searches with one fault and one 
 
 **Cost.** One more query to each gateway for a guest that comes after its binding, or after its old host was given up for silent. In the second case its first datagrams
 wait for that round trip, and it opens no new ones while a gateway that has died since stays silent.
+What the old host had sent, and that query overtakes in a gateway's queue, is dropped.
