@@ -5,7 +5,7 @@
 
 use std::{
     io::{Read, Write},
-    net::{Ipv4Addr, TcpStream, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread::{self, sleep},
     time::{Duration, Instant},
@@ -262,4 +262,46 @@ fn hosts_leave_a_gateway_that_they_hear_and_cannot_reach() {
         streams.flow("when it cannot be reached");
         println!("heard and not reached: all flows back after {:.0?}", start.elapsed());
     });
+}
+
+/// The underlay drops what host-0 sends to these agents.
+fn block_tunnels(cloud: &Cloud, agents: &[&str]) {
+    let tunnel = |name| -> SocketAddr {
+        cloud.process(name)["addresses"]["tunnel"].as_str().unwrap().parse().unwrap()
+    };
+    cloud.fleet.run("nft add table ip cut '{ chain in { type filter hook input priority 0; }; }'");
+    for (from, to) in agents.iter().map(|name| (tunnel("host-0"), tunnel(name))) {
+        let (address, from, to) = (to.ip(), from.port(), to.port());
+        let rule = format!("ip daddr {address} udp sport {from} udp dport {to} drop");
+        cloud.fleet.run(&format!("nft add rule ip cut in {rule}"));
+    }
+}
+
+#[test]
+fn status_names_a_host_that_reaches_no_gateway() {
+    with_streams(|cloud, streams| {
+        block_tunnels(cloud, &["gateway-0", "gateway-1"]);
+        eventually("status names it", || problems(cloud).contains("UDP: host-0"));
+        cloud.fleet.run("nft delete table ip cut");
+        streams.flow("once the underlay is mended");
+        eventually("status forgets it", || !problems(cloud).contains("reaching no gateway"));
+    });
+}
+
+#[test]
+fn status_names_a_host_that_does_not_reach_another() {
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let [here, there] =
+        [0, 1].map(|n| tenant.boot(&cloud, &format!("10.1.0.1{n}"), &format!("host-{n}")));
+    block_tunnels(&cloud, &["host-1"]);
+    here.inside(|| {
+        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap();
+        for _ in 0..600 {
+            let _ = socket.send_to(&[0], (there.address(), 7));
+            sleep(PACKET_GAP);
+        }
+    });
+    let problems = problems(&cloud);
+    meshgate_testkit::expect_failure("Y15", || assert!(problems.contains("reaching no host")));
 }

@@ -42,6 +42,9 @@ const TRUST_TIME: Millis = Millis(800);
 /// How long packets wait for that answer, before they take their chance.
 const CHECK_TIME: Millis = Millis(150);
 
+/// Operators are told once probes have gone unanswered for this long, and until there has been none for this long.
+const ALARM_TIME: Millis = Millis(3_000);
+
 /// How many gateways are probed at a time. The one in use comes last.
 const PER_PROBE: usize = 2;
 
@@ -83,6 +86,8 @@ pub struct Gateways {
     probes_wanted: usize,
     /// When the first of those left.
     probed: Time,
+    /// When the first and the last of those left, if there was no long pause between.
+    in_vain: (Time, Time),
     /// The extra wait for an answer, while gateways are slow.
     allowance: Millis,
     probe_at: Time,
@@ -108,6 +113,7 @@ impl Gateways {
             probes_sent: 0,
             probes_wanted: 0,
             probed: Time::ZERO,
+            in_vain: (Time::ZERO, Time::ZERO),
             allowance: Millis::ZERO,
             probe_at: Time::NEVER,
             trusted_until: Time::ZERO,
@@ -211,6 +217,12 @@ impl Gateways {
         (self.probe_at, self.probes_sent) = (Time::NEVER, 0);
     }
 
+    /// Whether it has been sending for a while, and no gateway has answered a probe.
+    pub fn are_out_of_reach(&self, now: Time) -> bool {
+        let (first, last) = self.in_vain;
+        self.probes_sent > 0 && last >= first + ALARM_TIME && now < last + ALARM_TIME
+    }
+
     /// When there is next something to do.
     pub fn due(&self) -> Time {
         self.probe_at.min(self.release_at).min(self.homing.0)
@@ -305,6 +317,8 @@ impl Gateways {
         if rounds == 0 {
             self.probed = now;
         }
+        let goes_on = self.probes_sent > 0 && now < self.in_vain.1 + ALARM_TIME;
+        self.in_vain = (if goes_on { self.in_vain.0 } else { now }, now);
         self.probes_sent += width;
         let wait = (ANSWER_TIME + self.allowance) * (1 << rounds.min(2));
         self.probe_at =
@@ -316,6 +330,24 @@ impl Gateways {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gateways_count_as_out_of_reach_only_while_a_host_sends_in_vain() {
+        let mut gateways = Gateways::new(0);
+        gateways.replace(&[1, 2].map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).into());
+        let send = |gateways: &mut Gateways, tenths: std::ops::Range<u64>| {
+            for now in tenths.clone().map(|it| Time(100 * it)) {
+                gateways.choose(Expectation::Strong, now);
+                gateways.take_due_probes(now);
+            }
+            gateways.are_out_of_reach(Time(100 * tenths.end))
+        };
+        assert!(!send(&mut gateways, 10..30) && send(&mut gateways, 30..50));
+        assert!(!gateways.are_out_of_reach(Time(9_000)));
+        assert!(!send(&mut gateways, 90..100) && send(&mut gateways, 100..130));
+        gateways.replied(HostId(2), Time(13_000));
+        assert!(!send(&mut gateways, 130..140));
+    }
 
     #[test]
     fn the_hosts_of_a_withdrawn_gateway_spread_over_all_the_others() {

@@ -234,6 +234,11 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
             "too old for a tenant's config, and dropping its packets; upgrade",
         ),
         name(
+            hosts.iter().filter(|it| it.warnings.reaches_no_gateway),
+            "reaching no gateway, so VMs have no way out; check that one is enrolled and in \
+             service, and that the underlay passes the tunnels' UDP",
+        ),
+        name(
             gateways.iter().filter(|it| it.warnings.awaits_forgotten_gateway),
             "resting addresses for a gateway that a restore has forgotten, which their logs name; \
              enrol it again, and retire it if it is gone",

@@ -1,0 +1,11 @@
+# Y14: `status` said that all was well while VMs had no way out
+
+**How it showed.** The underlay dropped a host's tunnels, or those of every gateway, or the last gateway was retired. No packet passed, and `status` exited with 0.
+
+**Cause.** It knew only what relays see of agents, and what gateways say of themselves.
+
+**Fix.** A host whose probes of gateways have gone unanswered for 3 s says so among its warnings, until one is answered or it has sent none for 3 s. An idle host sends no probes, and says nothing.
+
+**Test.** `status_names_a_host_that_reaches_no_gateway`, `gateways_count_as_out_of_reach_only_while_a_host_sends_in_vain`.
+
+**Cost.** One optional field in an agent's warnings. `status` can go on failing for 5 s after such a fault.
