@@ -5,9 +5,10 @@
 **Cause.** A starting etcd proposes its own address, and takes no client until that is saved. If the proposal is lost, it tries again after 5 s and two election timeouts.
 The third member starts the moment that the other two have a leader, which is also when those end their probation by restarting etcd. The leader took the proposal with it.
 
-**Fix.** Probation ends only once no other member waits or is starting, or after 1.5 s.
-A leader that dies at that moment still costs the starting member 6 s. Restarting such an etcd was not built, since one that reads a large database looks the same.
+**Fix.** Probation ends only once no other member waits or is starting, or after 1.5 s. That first try was still slow in one of 24 power cuts: a member had stopped at once, and
+started again under a leader that took a second to stop. So it also waits until the others that are on probation have stopped.
+A leader that dies at that moment still costs the starting member 6 s, which is register-13 among the known issues.
 
 **Test.** `probation_does_not_end_under_a_member_that_is_starting`, and that rehearsal.
 
-**Cost.** After a power cut, two members wait up to 1.5 s for a third that answers but does not start, or 0.2 s for a silent one.
+**Cost.** After a power cut, two members wait up to 1.5 s for a third that answers but is slow to start or compare, or 0.4 s for a silent one.

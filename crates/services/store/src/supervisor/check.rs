@@ -34,7 +34,7 @@ const INTERVAL_PER_MIB: Duration = Duration::from_secs(3);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const HASH_TIMEOUT: Duration = Duration::from_secs(300);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long the end of probation waits for members that are starting, and for each one's report.
+/// How long the end of probation waits for members that are starting or stopping, and for each one's report.
 const TIME_FOR_OTHERS: Duration = Duration::from_millis(1500);
 const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
 const PAGE_KEYS: u64 = 10_000;
@@ -78,8 +78,7 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
         *supervisor.is_disputed.lock() = verdict == Verdict::Disputed;
         match verdict {
             Verdict::Sound if on_probation => {
-                let others = (0..supervisor.links.len()).filter(|&it| it != supervisor.config.me);
-                let_others_start(others, |member| stage_of(supervisor, member)).await;
+                wait_while(is_starting, || others(supervisor)).await;
                 return End::Checked;
             }
             Verdict::Damaged => return End::Damaged,
@@ -93,23 +92,39 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
 }
 
 /// A starting etcd proposes its own address once, and takes no client until that is saved. If its leader
-/// ends just then, it waits over 6 s before it tries again. So members that are starting go first.
-async fn let_others_start<F: Future<Output = Option<Stage>>>(
-    others: impl Iterator<Item = usize> + Clone,
-    stage_of: impl Fn(usize) -> F,
+/// ends just then, it waits over 6 s before it tries again. So probation does not end under such a member.
+fn is_starting(report: &Report) -> bool {
+    matches!(report.stage, Stage::Waiting | Stage::Started)
+}
+
+/// Nor does a member start again under one that is about to stop, or is stopping.
+fn is_leaving(report: &Report) -> bool {
+    report.stage == Stage::Led && report.is_on_probation
+}
+
+/// For a member whose probation is over, and whose etcd has stopped.
+pub(super) async fn let_others_stop(supervisor: &Supervisor) {
+    *supervisor.private_address.lock() = None;
+    wait_while(is_leaving, || others(supervisor)).await;
+}
+
+async fn wait_while<F: Future<Output = Vec<Report>>>(
+    is_any: fn(&Report) -> bool,
+    reports: impl Fn() -> F,
 ) {
-    let is_starting = |stage| matches!(stage, Some(Stage::Waiting | Stage::Started));
     let wait = async {
-        while join_all(others.clone().map(&stage_of)).await.into_iter().any(is_starting) {
+        while reports().await.iter().any(is_any) {
             sleep(RETRY_PAUSE).await;
         }
     };
     let _ = timeout(TIME_FOR_OTHERS, wait).await;
 }
 
-async fn stage_of(supervisor: &Supervisor, member: usize) -> Option<Stage> {
-    let report = timeout(REPORT_TIMEOUT, supervisor.links[member].ask::<Report>(&Ask::Report));
-    Some(report.await.ok()?.ok()?.stage)
+/// The reports of those that answer at once.
+async fn others(supervisor: &Supervisor) -> Vec<Report> {
+    let links = supervisor.links.iter().enumerate().filter(|it| it.0 != supervisor.config.me);
+    let asks = links.map(|(_, link)| timeout(REPORT_TIMEOUT, link.ask(&Ask::Report)));
+    join_all(asks).await.into_iter().flatten().flatten().collect()
 }
 
 async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
@@ -256,6 +271,7 @@ mod tests {
     use tokio::sync::Barrier;
 
     use super::*;
+    use crate::supervisor::decision::Disk;
 
     fn hash(hash: u32) -> Answer {
         Answer::Hash { hash, compacted: 5 }
@@ -275,16 +291,28 @@ mod tests {
 
     #[tokio::test]
     async fn probation_does_not_end_under_a_member_that_is_starting() {
-        let wait =
-            |stage| let_others_start(0..2, move |member| async move { [None, stage][member] });
-        for stage in [Stage::Waiting, Stage::Started] {
-            assert!(wait(Some(stage)).now_or_never().is_none());
-        }
-        for stage in [Some(Stage::Led), Some(Stage::Failing), None] {
-            assert!(wait(stage).now_or_never().is_some());
-        }
+        let wait = |is_any, stage, is_on_probation| {
+            let (disk, is_promoting, has_few_voters) = (Disk::Empty, false, false);
+            let report = Report {
+                stage,
+                disk,
+                is_on_probation,
+                is_promoting,
+                has_few_voters,
+                token: Default::default(),
+            };
+            wait_while(is_any, move || async move { vec![report] })
+        };
+        let waits = |is_any, stage, on_probation| {
+            wait(is_any, stage, on_probation).now_or_never().is_none()
+        };
+        assert!(
+            waits(is_starting, Stage::Waiting, false) && waits(is_starting, Stage::Started, true)
+        );
+        assert!(!waits(is_starting, Stage::Led, true) && !waits(is_starting, Stage::Failing, true));
+        assert!(waits(is_leaving, Stage::Led, true) && !waits(is_leaving, Stage::Led, false));
         // One that never starts holds nobody up for good.
-        wait(Some(Stage::Waiting)).await;
+        wait(is_starting, Stage::Waiting, false).await;
     }
 
     #[test]

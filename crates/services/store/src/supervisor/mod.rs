@@ -138,7 +138,7 @@ impl EtcdRunner {
             short_runs = if was_short { short_runs + 1 } else { 0 };
             failing = short_runs >= MAX_SHORT_RUNS || matches!(end, End::Useless(_));
             match end {
-                End::Checked => {}
+                End::Checked => check::let_others_stop(&self.supervisor).await,
                 End::StandBack => sleep(STAND_BACK_FOR).await,
                 _ => sleep(RESTART_PAUSE).await,
             }
