@@ -11,4 +11,6 @@ A leader that dies at that moment still costs the starting member 6 s, which is 
 
 **Test.** `probation_does_not_end_under_a_member_that_is_starting`, and that rehearsal.
 
-**Cost.** After a power cut, two members wait up to 1.5 s for a third that answers but is slow to start or compare, or 0.4 s for a silent one.
+**Measured.** Over 6 s for the last member in 4 of 96 power cuts of three members before, and in none of 120 after.
+
+**Cost.** The last member typically serves up to a second later. After a power cut, two members wait up to 1.5 s for a third that answers but is slow to start or compare, or 0.4 s for a silent one.
