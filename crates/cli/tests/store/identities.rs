@@ -267,6 +267,12 @@ async fn a_disk_that_went_on_alone_is_kept_when_another_has_done_so_since() {
     assert!(members.log(A).contains("etcd.set-aside"), "the only copy of its writes is gone");
 }
 
+async fn is_outvoted(members: &Members) {
+    let output = members.vouch(A, &["--alone"]).await;
+    assert!(!output.status.success(), "an order that was dropped passes for obeyed");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("have a majority"), "{output:?}");
+}
+
 /// The operator's word comes while the others serve, and must not be kept for their next outage.
 #[tokio::test]
 async fn a_forced_start_that_meets_a_majority_is_not_obeyed_later() {
@@ -281,7 +287,7 @@ async fn a_forced_start_that_meets_a_majority_is_not_obeyed_later() {
     members.serving(&[B, C]).await;
     members.start(A);
     members.says(A, "cannot rejoin").await;
-    members.vouch(A, &["--alone"]).await;
+    is_outvoted(&members).await;
     members.says(A, "is not obeyed").await;
     members.kill(B);
     eventually("A has decided", async || {
@@ -302,7 +308,7 @@ async fn a_member_does_not_go_on_alone_beside_a_majority_that_serves() {
     members.clear_log(A);
     members.start(A);
     members.says(A, "etcd is starting").await;
-    members.vouch(A, &["--alone"]).await;
+    is_outvoted(&members).await;
     eventually("A has decided", async || members.log(A).matches("starting etcd").count() > 1).await;
     assert!(!members.log(A).contains("as the only member"));
     drop(gate);

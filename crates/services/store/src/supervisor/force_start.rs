@@ -9,7 +9,7 @@ use meshgate_telemetry::tell;
 
 use super::config::first_of_three;
 use super::peers::{Ask, Link};
-use super::state::ForceStart;
+use super::state::{ForceStart, Outcome};
 
 /// Starts a store member that is held back. If its disk is old, saved writes can be lost.
 #[derive(Clone, Debug, clap::Args)]
@@ -29,13 +29,10 @@ pub struct ForceStartArgs {
 pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
     let word = Ask::ForceStart(if args.alone { ForceStart::Alone } else { ForceStart::Current });
-    let answer: Result<(), String> =
+    let answer: Outcome =
         Link::of_operator(args.member, &credentials).ask(&word).await.context("if the order has arrived, it may still be obeyed; read that member's log before you force another")?;
     answer.map_err(|reason| anyhow!("not starting {}: {reason}", args.member))?;
-    tell!(
-        "{} is starting on its disk, unless it finds that the others have a majority.",
-        args.member
-    );
+    tell!("{} is starting on its disk.", args.member);
     tell!(
         "The store then begins a new epoch by itself, which every host follows. What that disk lacks \
          is undone on them, and no public address is granted until all have rested."

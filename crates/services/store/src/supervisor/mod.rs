@@ -174,7 +174,7 @@ impl EtcdRunner {
         tracing::info!("starting etcd {launch}");
         supervisor.set_stage(Stage::Started);
         epochs::note_start(supervisor, launch).context("cannot write to --dir")?;
-        supervisor.forced.send_replace(None);
+        let orders = supervisor.take_orders();
         supervisor.metrics.starts.inc();
         self.guard.forget().context("cannot write to --runtime-dir")?;
         self.prepare(launch).context("cannot write to --dir")?;
@@ -185,6 +185,7 @@ impl EtcdRunner {
         if let Err(error) = self.guard.arm(&supervisor.data.lock(), output, is_torn) {
             tracing::warn!("cannot write the guard, so the next restart will be slow: {error}");
         }
+        orders.answer(launch);
         let mut forced = supervisor.forced.subscribe();
         let alone = async { drop(forced.wait_for(|it| *it == Some(ForceStart::Alone)).await) };
         let end = tokio::select! {

@@ -110,7 +110,7 @@ async fn tend(
         return Some(advice.unwrap_or(advice::NO_LEADER.into()));
     }
     // A force-start that was not used must not wait for some later, different emergency.
-    supervisor.forced.send_replace(None);
+    supervisor.drop_force_start();
     if status.is_learner {
         if let Err(error) = promote(supervisor, own).await {
             tracing::debug!("not promoted yet: {error:#}");

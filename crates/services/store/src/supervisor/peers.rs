@@ -38,7 +38,7 @@ const TUNNEL_LIFETIME: Duration = Duration::from_secs(600);
 pub(super) enum Ask {
     /// Answered by a [`Report`].
     Report,
-    /// Answered by a `Result<(), String>`.
+    /// Answered by an `Outcome`, once the order has been obeyed or dropped.
     ForceStart(ForceStart),
     /// Answered by an `Option<Leaderless>`.
     Leaderless,
@@ -70,7 +70,8 @@ async fn converse(
 ) -> anyhow::Result<()> {
     loop {
         let ask = timeout(ASKER_TIMEOUT, receive(&mut stream)).await??;
-        timeout(ASKER_TIMEOUT, answer(&ask, &mut stream, &supervisor)).await??;
+        let patience = if let Ask::ForceStart(_) = ask { OPERATOR_TIMEOUT } else { ASKER_TIMEOUT };
+        timeout(patience, answer(&ask, &mut stream, &supervisor)).await??;
         if let Ask::Tunnel = ask {
             let mut etcd = TcpStream::connect(supervisor.own_address()).await?;
             etcd.set_nodelay(true)?;
@@ -92,7 +93,9 @@ async fn answer(
             let answer = *supervisor.leaderless.lock();
             send(stream, &answer).await
         }
-        Ask::ForceStart(force_start) => send(stream, &supervisor.force_start(*force_start)).await,
+        Ask::ForceStart(force_start) => {
+            send(stream, &supervisor.force_start(*force_start).await).await
+        }
         Ask::StandBack => {
             let is_leaderless = *supervisor.stage.lock() == Stage::Started;
             if is_leaderless {

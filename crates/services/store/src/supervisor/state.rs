@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshgate_telemetry::Health;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use super::config::{Config, Member};
@@ -16,6 +16,7 @@ use super::decision::{Disk, Report, Stage, are_few};
 use super::election::Leaderless;
 use super::metrics::Metrics;
 use super::peers::Link;
+use super::process::Launch;
 use crate::etcd::Connection;
 use crate::etcd::membership::Status;
 
@@ -32,6 +33,25 @@ pub(super) enum ForceStart {
     Alone,
 }
 
+/// What the operator is told: that the order was obeyed, or why not.
+pub(super) type Outcome = Result<(), String>;
+
+/// The orders whose operators wait for their outcome.
+#[derive(Default)]
+pub(super) struct Orders(Vec<(ForceStart, oneshot::Sender<Outcome>)>);
+
+impl Orders {
+    /// Call it once etcd has been started.
+    pub fn answer(self, launch: &Launch) {
+        for (order, operator) in self.0 {
+            _ = operator.send(match (order, launch) {
+                (_, Launch::Alone) | (ForceStart::Current, Launch::Resume) => Ok(()),
+                _ => Err(format!("it was already starting {launch}")),
+            });
+        }
+    }
+}
+
 pub(super) struct Supervisor {
     pub config: Config,
     /// One for each member, in their order.
@@ -39,7 +59,9 @@ pub(super) struct Supervisor {
     pub data: Mutex<DataDir>,
     pub files: Files,
     pub stage: Mutex<Stage>,
+    /// The latest of `orders`, and changed under their lock.
     pub forced: watch::Sender<Option<ForceStart>>,
+    orders: Mutex<Orders>,
     /// What etcd last said of itself, if it answers.
     pub status: watch::Sender<Option<Status>>,
     /// Set while this member would vote for a new leader at once.
@@ -68,6 +90,7 @@ impl Supervisor {
             data: Mutex::new(data),
             stage: Mutex::new(stage),
             forced: watch::Sender::new(None),
+            orders: Mutex::default(),
             status: watch::Sender::new(None),
             leaderless: Mutex::default(),
             private_address: Mutex::default(),
@@ -128,25 +151,43 @@ impl Supervisor {
         *self.stage.lock() = stage;
     }
 
-    pub fn force_start(&self, force_start: ForceStart) -> Result<(), String> {
+    /// Returns once the order has been obeyed or dropped.
+    pub async fn force_start(&self, force_start: ForceStart) -> Outcome {
         let Report { stage, disk, .. } = self.report();
+        let must_start_alone = self.data.lock().must_start_alone();
         match (stage, disk, force_start) {
             (Stage::Led, ..) => Err("it is already running under a leader".into()),
             (Stage::Started, _, ForceStart::Current) => {
                 Err("it is running already; name a member that waits".into())
             }
+            (.., ForceStart::Current) if must_start_alone => {
+                Err("a forced start was interrupted; run it with --alone again".into())
+            }
             (_, Disk::Voter(_), _) => {
                 tracing::warn!(?force_start, "an operator forced this member to start");
-                self.forced.send_replace(Some(force_start));
-                Ok(())
+                self.add_order(force_start).await.unwrap_or(Err("its supervisor is ending".into()))
             }
             _ => Err("it has no usable log; name a member that has one".into()),
         }
     }
 
+    fn add_order(&self, order: ForceStart) -> oneshot::Receiver<Outcome> {
+        let (mut orders, (operator, outcome)) = (self.orders.lock(), oneshot::channel());
+        orders.0.push((order, operator));
+        self.forced.send_replace(Some(order));
+        outcome
+    }
+
+    pub fn take_orders(&self) -> Orders {
+        let mut orders = self.orders.lock();
+        self.forced.send_replace(None);
+        std::mem::take(&mut orders)
+    }
+
     /// Call it on finding that the others have a majority. They may save writes that this disk lacks.
     pub fn drop_force_start(&self) {
-        if self.forced.send_replace(None).is_some() {
+        for (_, operator) in self.take_orders().0 {
+            _ = operator.send(Err("the other members have a majority".into()));
             tracing::warn!("the other members have a majority, so `force-start` is not obeyed");
         }
     }
