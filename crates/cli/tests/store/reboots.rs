@@ -181,6 +181,20 @@ async fn nor_does_one_that_replaces_the_files() {
     .await;
 }
 
+#[tokio::test]
+async fn nor_does_one_by_a_tool_that_keeps_the_log_open() {
+    let open_log = std::cell::Cell::new(None);
+    rollback_under_a_frozen_guard(|members| {
+        members.signal(B, Signal::KILL);
+        let first = "etcd/member/wal/0000000000000000-0000000000000000.wal";
+        let [old, new] = ["copy-1", "data-1"].map(|it| members.path(it).join(first));
+        let mut log = std::fs::File::options().write(true).open(new).unwrap();
+        std::io::copy(&mut std::fs::File::open(old).unwrap(), &mut log).unwrap();
+        open_log.set(Some(log));
+    })
+    .await;
+}
+
 /// etcd opens and closes its log more often when it mends it, or begins a segment.
 #[tokio::test]
 async fn what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback() {

@@ -1,8 +1,13 @@
 //! The process and its children.
 
 use std::{
-    io,
-    os::unix::process::{CommandExt, parent_id},
+    fs::File,
+    io, mem,
+    os::{
+        fd::AsRawFd,
+        unix::process::{CommandExt, parent_id},
+    },
+    path::Path,
     process::{self, Command},
 };
 
@@ -38,6 +43,35 @@ pub fn outlive_parent(command: &mut Command) -> &mut Command {
     };
     // SAFETY: the closure makes only calls that are safe after a fork, and allocates nothing.
     unsafe { command.pre_exec(detach) }
+}
+
+/// Lets the child ask [`has_been_stopped`]. A SIGCONT that is blocked still has its effect, and stays pending.
+pub fn remember_stops(command: &mut Command) -> &mut Command {
+    // SAFETY: all zeroes are an empty set, which outlives both calls.
+    let block = || unsafe {
+        let mut set = mem::zeroed();
+        libc::sigaddset(&mut set, libc::SIGCONT);
+        check(libc::sigprocmask(libc::SIG_BLOCK, &set, std::ptr::null_mut())).map(drop)
+    };
+    // SAFETY: the closure makes only calls that are safe after a fork, and allocates nothing.
+    unsafe { command.pre_exec(block) }
+}
+
+/// Whether this process, started with [`remember_stops`], has ever been told to go on.
+pub fn has_been_stopped() -> bool {
+    // SAFETY: all zeroes are an empty set, which outlives both calls.
+    unsafe {
+        let mut set = mem::zeroed();
+        libc::sigpending(&mut set) != 0 || libc::sigismember(&set, libc::SIGCONT) != 0
+    }
+}
+
+/// Whether the kernel confirms that no process has this file open for writing. If one opens it just
+/// then, this process ends by SIGIO.
+pub fn has_no_writer(path: &Path) -> bool {
+    // SAFETY: this command takes one integer. The lease ends as the file is closed.
+    let lease = |it: File| unsafe { libc::fcntl(it.as_raw_fd(), libc::F_SETLEASE, libc::F_RDLCK) };
+    File::open(path).map(lease).is_ok_and(|result| result == 0)
 }
 
 /// From now on this thread, and what it spawns, waits for a core on waking instead of seizing one.

@@ -16,7 +16,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ use super::wal::{Mark, Wal};
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The log is followed so that little is left to read when etcd ends.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
+/// After a longer gap the writer counts as having been frozen, although no signal says so.
+const MAX_GAP: Duration = Duration::from_secs(5);
 /// A larger database would hold up a restart. It is compared with the others' instead.
 const MAX_CHECKSUMMED_BYTES: u64 = 512 << 20;
 
@@ -122,7 +124,7 @@ impl RollbackGuard {
         command.arg0("meshgate").arg("store-guard").arg(data.files.root()).arg(&self.path);
         command.args(is_torn.then_some("--torn"));
         command.stdin(etcd_output).stdout(data.share_lock()?).stderr(Stdio::piped());
-        meshgate_sys::outlive_parent(&mut command);
+        meshgate_sys::outlive_parent(meshgate_sys::remember_stops(&mut command));
         self.writer = Some(tokio::process::Command::from(command).spawn()?);
         Ok(())
     }
@@ -150,9 +152,12 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     let files = Files::new(&args.dir);
     let (seal, owner) = (stamp(&files.seal())?, stamp(&files.owner())?);
     let (mut wal, mut writers) = (Wal::new(files.wal()), LogWriters::new(files.wal(), args.torn));
+    ensure!(!meshgate_sys::has_been_stopped(), "it was frozen before it could watch the log");
     let (while_running, ended) = mpsc::channel::<()>();
+    let (mut looked_at, mut had_gap) = (Instant::now(), false);
     std::thread::spawn(move || drop((io::copy(&mut io::stdin(), &mut io::sink()), while_running)));
     while ended.recv_timeout(FOLLOW_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        had_gap |= std::mem::replace(&mut looked_at, Instant::now()).elapsed() > MAX_GAP;
         writers.follow();
         let _ = wal.catch_up();
     }
@@ -161,8 +166,12 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     ensure!(stamp(&files.owner())? == owner, "etcd's files were replaced");
     // The file's times are only second best: they also differ just after etcd has renamed it into place.
     let log = wal.path(wal.mark());
-    let is_rewritten = writers.has_another_written(&log).unwrap_or_else(|| !is_as_written(&log));
-    ensure!(!is_rewritten, "something other than etcd has changed its log");
+    let was_frozen = had_gap || looked_at.elapsed() > MAX_GAP || meshgate_sys::has_been_stopped();
+    let is_rewritten = match was_frozen {
+        true => !writers.has_only_etcd_written(&log),
+        false => writers.has_another_written(&log).unwrap_or_else(|| !is_as_written(&log)),
+    };
+    ensure!(!is_rewritten, "something other than etcd may have changed its log");
     Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
 }
 

@@ -9,6 +9,8 @@ use std::fs;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::Duration;
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
@@ -16,6 +18,10 @@ use super::data::is_as_written;
 
 /// etcd closes a log whose last record is torn, and opens it once more to mend it.
 const CLOSES_FOR_A_REPAIR: i64 = 2;
+
+/// An etcd that ends may close its output a moment before its log.
+const CLOSING_TIME: Duration = Duration::from_secs(1);
+const CLOSING_LOOKS: u32 = 50;
 
 pub(super) struct LogWriters {
     folder: PathBuf,
@@ -62,6 +68,13 @@ impl LogWriters {
         self.watch(segment)
             .filter(|_| !self.closes.is_empty())
             .map(|watch| self.has_missed_events || !is_etcds(watch))
+    }
+
+    /// The same, but sure: there was a count, and no writer has yet to close the file.
+    pub fn has_only_etcd_written(self, segment: &Path) -> bool {
+        let mut looks = (0..CLOSING_LOOKS).inspect(|_| sleep(CLOSING_TIME / CLOSING_LOOKS));
+        looks.any(|_| meshgate_sys::has_no_writer(segment))
+            && self.has_another_written(segment) == Some(false)
     }
 
     fn watch(&self, path: &Path) -> Option<i32> {
@@ -111,6 +124,19 @@ mod tests {
                 assert_eq!(writers.has_another_written(&segment), Some(closes > own));
             }
         }
+    }
+
+    #[test]
+    fn nothing_is_sure_without_a_count_or_while_the_log_is_open() {
+        let folder = tempfile::tempdir().unwrap();
+        let segment = folder.path().join("1.wal");
+        let open = fs::File::create(&segment).unwrap();
+        let writers = || LogWriters::new(folder.path().into(), false);
+        assert!(!writers().has_only_etcd_written(&segment));
+        drop(open);
+        let blind = LogWriters { events: None, closes: BTreeMap::new(), ..writers() };
+        assert!(!blind.has_only_etcd_written(&segment));
+        assert!(writers().has_only_etcd_written(&segment));
     }
 
     #[test]
