@@ -295,6 +295,34 @@ mod tests {
         assert_eq!((relay.open.len(), relay.last_token), (20, 21));
     }
 
+    /// Whether the last of so many addresses, which call in turn, is kept out of the first backlog.
+    fn is_kept_apart(addresses: u32) -> bool {
+        let mut relay = listening();
+        let (backlogs, second) = relay.second.as_mut().unwrap();
+        let (now, nth) = (Instant::now(), |n| std::net::Ipv4Addr::from_bits(0x7f01_0001 + n));
+        (0..20 * addresses).for_each(|n| backlogs.note(nth(n % addresses).into(), now));
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from((nth(addresses - 1), 0)).into()).unwrap();
+        socket.connect(&second.local_addr().unwrap().into()).unwrap();
+        loop {
+            match (second.accept(), relay.listener.accept()) {
+                (Err(_), Err(_)) => assert!(now.elapsed() < 10 * STUCK),
+                (second, _) => return second.is_ok(),
+            }
+        }
+    }
+
+    #[test]
+    fn hundreds_of_addresses_that_call_in_turn_are_kept_apart() {
+        assert_eq!([256, 400, 512].map(is_kept_apart), [true; 3]);
+    }
+
+    #[test]
+    fn so_are_thousands() {
+        let is_apart = is_kept_apart(2_000);
+        meshgate_testkit::expect_failure("Y2", || assert!(is_apart));
+    }
+
     /// A relay that is no longer accepting stands for one that a stranger outruns.
     #[test]
     fn one_address_cannot_fill_the_kernels_backlog_for_all() {

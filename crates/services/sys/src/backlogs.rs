@@ -16,8 +16,9 @@ use socket2::{Domain, SockRef, Socket, Type};
 use crate::options::{set_option, set_value};
 
 /// An address is busy if it made more than [`FAIR_SHARE`] of this many connections, which came in this time.
-const SAMPLE: usize = 1_024;
-const SAMPLE_TIME: Duration = Duration::from_secs(10);
+/// Each of [`MAX_BUSY`] addresses that call in turn makes that many.
+const SAMPLE: usize = (FAIR_SHARE + 1) * MAX_BUSY;
+const SAMPLE_TIME: Duration = Duration::from_secs(25);
 const FAIR_SHARE: usize = 4;
 
 /// It stays so for this long, or a stranger's addresses could take turns.
