@@ -22,6 +22,10 @@ use crate::{
 /// A flow's renewal is not asked for again this soon, unless it has been answered.
 const REPEAT_GAP: Millis = Millis(50);
 
+/// A host heeds `Crowded` only after so many of a tenant's renewals in a period. Or a flood at other hosts
+/// would shut the forwarded ports here.
+const QUIET_RENEWALS: usize = 64;
+
 /// The renewals of the present period.
 #[derive(Default)]
 pub struct Renewals {
@@ -48,9 +52,9 @@ impl Renewals {
         self.unanswered.remove(&(port, flow));
     }
 
-    /// It lasts to the end of the period. Outside one, nothing would end it.
+    /// It lasts to the end of the period.
     pub fn note_crowded(&mut self, tenant: TenantId) {
-        if self.budget.is_running() {
+        if self.budget.of(tenant) >= QUIET_RENEWALS {
             self.crowded.insert(tenant);
         }
     }

@@ -21,7 +21,7 @@ pub struct Budget {
 
 impl Budget {
     /// Whether a period has begun. The first renewal does that.
-    pub fn is_running(&self) -> bool {
+    fn is_running(&self) -> bool {
         self.total > 0
     }
 
@@ -38,10 +38,13 @@ impl Budget {
         *self.by_tenant.entry(tenant).or_default() += 1;
     }
 
+    pub fn of(&self, tenant: TenantId) -> usize {
+        self.by_tenant.get(&tenant).copied().unwrap_or_default()
+    }
+
     /// Whether more is left than `factor` times what the tenant has had.
     pub fn has_room(&self, tenant: TenantId, factor: usize) -> bool {
-        let own = self.by_tenant.get(&tenant).copied().unwrap_or_default();
-        self.total + own * factor < MAX_RENEWALS
+        self.total + self.of(tenant) * factor < MAX_RENEWALS
     }
 
     /// Counts one if the tenant has had fewer than are left, and returns whether it had.

@@ -73,6 +73,23 @@ fn a_flood_at_forwarded_ports_of_many_hosts_costs_a_gateway_no_more_than_at_one(
 }
 
 #[test]
+fn a_flood_at_some_hosts_leaves_the_tenants_quiet_forwarded_port_on_another_its_callers() {
+    let mut world = World::with_table(16 << 20);
+    for host in 0..HOSTS {
+        let vm = world.vm(host, &format!("10.0.0.{}", 5 + host));
+        forward(&mut world, vm, &format!("198.19.0.{}", 1 + host));
+    }
+    let mut opens = |port: usize, host: usize| {
+        let from = format!("203.0.113.7:{port}").parse().unwrap();
+        let to = format!("198.19.0.{}:500", 1 + host).parse().unwrap();
+        world.capture.clear();
+        world.send(Party::Outside, &Packet::new(from, to, Kind::Udp)).is_some()
+    };
+    (1..=15_000).for_each(|port| _ = opens(port, 1 + port % (HOSTS - 1)));
+    assert_eq!((1..=1_000).filter(|&port| opens(port, 0)).count(), 64);
+}
+
+#[test]
 fn a_flow_has_one_renewal_under_way() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
