@@ -7,7 +7,7 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread::{self, sleep},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use meshgate_model::SplitMix;
@@ -46,6 +46,50 @@ fn a_stall_excuses_only_the_packet_that_met_it() {
     assert!(!losses.are_excused(&cloud, &[before]));
     eventually("the loss is excused", || losses.are_excused(&cloud, &during));
     assert!(!losses.are_excused(&cloud, &during), "one drop has excused two losses");
+}
+
+/// No pause lasts 100 ms, and the agent runs too briefly between them to empty the TAP.
+#[test]
+fn short_pauses_add_up_for_the_frames_that_wait_through_them() {
+    /// What the agent may have decided on in time and not yet written: nine batches, and a little.
+    const ON_THEIR_WAY: usize = 300;
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let [from, to] = ["10.1.0.10", "10.1.0.11"].map(|it| tenant.boot(&cloud, it, "host-0"));
+    let sender = from.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
+    let receiver = to.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
+    receiver.set_nonblocking(true).unwrap();
+    rustix::net::sockopt::set_socket_recv_buffer_size_force(&receiver, 8 << 20).unwrap();
+    let send = |bytes: &[u8]| sender.send_to(bytes, (to.address(), OPEN_PORT)).is_ok();
+    let arrivals = |round| {
+        let mut first = [0];
+        let all = std::iter::from_fn(|| receiver.recv(&mut first).ok().map(|_| first[0]));
+        all.filter(|&it| it == round).count()
+    };
+    let agent = Pid::from_raw(cloud.pid("host-0") as i32).unwrap();
+    let stop = || {
+        kill_process(agent, Signal::STOP).unwrap();
+        meshgate_testkit::await_stop(agent.as_raw_pid());
+    };
+    for round in 1..=10 {
+        eventually("a fresh datagram arrives", || arrivals(0) > 0 || !send(&[0]));
+        stop();
+        // Each is longer than the last, so that no two are written as one.
+        (1..=900).for_each(|length| _ = send(&vec![round; length]));
+        for _ in 0..2 {
+            sleep(MAX_WAIT * 3 / 5);
+            arrivals(round);
+            kill_process(agent, Signal::CONT).unwrap();
+            let end = Instant::now() + MAX_WAIT / 20;
+            while receiver.recv(&mut [0]).is_err() && Instant::now() < end {}
+            stop();
+        }
+        arrivals(round);
+        kill_process(agent, Signal::CONT).unwrap();
+        sleep(MAX_WAIT);
+        let late = arrivals(round);
+        assert!(late <= ON_THEIR_WAY, "{late} came after two pauses");
+    }
 }
 
 /// Sends bursts to `to` for as long as the count lives, which is of the datagrams that arrive.
