@@ -6,10 +6,11 @@
 that note in a stay, and had none. So the walk ended at B, and did not take the table from before A.
 
 **Fix.** The gateways can say it too: whatever B translated crossed one of them. The walk passes an abandoned binding if each, asked since the guest came, is sure that it has carried nothing
-under that binding or any other of B's. A stay keeps their word, since the guest may send and move on before B is back. The walk waits for the reports for as long as the table does. If one cannot tell, the connection is still dropped, as promise 3 says.
+under that binding or any other of B's. A stay keeps their word, since the guest may send and move on before B is back. The walk waits for the reports for as long as the table does. If one cannot tell, a connection through NAT is still dropped, as promise 3 says. The walk then goes on for the others, which need no proof.
 Having A refuse its consent was rejected, since a host of 0.1.0 serves on any answer. So was a note outside the stay, which would have to outlast the port's record.
 
 **Test.** `a_move_that_was_prepared_from_a_host_that_never_had_the_guest_costs_no_connection` failed before. `an_abandoned_move_that_has_served_the_guest_still_hides_earlier_tables` shows the limit.
+`a_connection_without_nat_needs_no_gateways_word_for_that` failed while the walk ended there.
 The simulator no longer excuses the loss. `one_that_has_not_costs_nothing_although_the_guest_moves_on_before_its_host_is_back` is its seed 125, which a first fix still lost.
 
 **Cost.** One more field in a stay, which 0.1.0 skips.

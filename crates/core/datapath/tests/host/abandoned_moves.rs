@@ -62,3 +62,22 @@ fn one_that_has_not_costs_nothing_although_the_guest_moves_on_before_its_host_is
     world.wait(3_000);
     assert!(world.works(&all[0]));
 }
+
+#[test]
+fn a_connection_without_nat_needs_no_gateways_word_for_that() {
+    let (mut world, vm, all) = talking();
+    world.vm(0, "10.0.0.6");
+    let inside = world.connect(vm, "10.0.0.6:80", TCP).unwrap();
+    world.cut(1, true);
+    world.hosts[2].kill();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.edit(|cloud| cloud.bind(vm, 3));
+    world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
+    world.cut(1, false);
+    world.restart(2, Disk::Blank);
+    resume(&mut world, vm, 3, 1);
+    assert!(world.server_speaks(&inside));
+    assert!(!world.client_speaks(&all[0]), "nobody can confirm its translation");
+}

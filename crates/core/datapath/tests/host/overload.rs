@@ -203,8 +203,8 @@ fn hosts_shed_for_a_starved_gateway_only_what_would_cross_it() {
     assert_eq!(run(0), [0, 0]);
 }
 
-#[test]
-fn a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
+/// The rebooted agent has sent one timestamp `since_s` before, which its peer has not had.
+fn is_old_echo_too_old(since_s: u64) -> bool {
     use meshgate_model::HostId;
     use meshgate_wire::tunnel::{Header, Kind, Peers};
 
@@ -216,6 +216,16 @@ fn a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
     at_b.measure(&stamped(a, at_a.timestamps(b, s(70))), s(70));
     let mut rebooted = Peers::in_memory(4, 0);
     rebooted.timestamps(b, s(5));
-    let sample = rebooted.measure(&stamped(b, at_b.timestamps(a, s(100))), s(5));
-    assert!(!sample.is_too_old());
+    let sample = rebooted.measure(&stamped(b, at_b.timestamps(a, s(100))), s(5 + since_s));
+    sample.is_too_old()
+}
+
+#[test]
+fn a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
+    assert!(!is_old_echo_too_old(0));
+}
+
+#[test]
+fn nor_is_one_from_a_peer_that_has_lost_every_packet_since() {
+    meshgate_testkit::expect_failure("C31", || assert!(!(0..131).any(is_old_echo_too_old)));
 }

@@ -30,3 +30,15 @@ fn what_it_sends_just_after_the_restore_gets_no_translation_from_the_backups_hos
         assert!(first.is_none_or(|it| it == later), "{later} was {first:?}: {wait} {is_late}");
     }
 }
+
+#[test]
+fn a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections() {
+    let (mut world, vm, all) = talking();
+    let backup = world.cloud.clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    assert!(world.works(&all[0]));
+    restore(&mut world, &backup);
+    resume(&mut world, vm, 0, 2);
+    meshgate_testkit::expect_failure("C40", || assert!(world.works(&all[0])));
+}
