@@ -37,6 +37,8 @@ const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long the end of probation waits for members that are starting or stopping, and for each one's report.
 const TIME_FOR_OTHERS: Duration = Duration::from_millis(1500);
 const REPORT_TIMEOUT: Duration = Duration::from_millis(200);
+/// It then leaves the others this long to compare too, as they may have no majority once it has stopped.
+const TIME_TO_COMPARE: Duration = Duration::from_millis(150);
 const PAGE_KEYS: u64 = 10_000;
 
 /// What a member holds at one revision.
@@ -79,6 +81,7 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
         match verdict {
             Verdict::Sound if on_probation => {
                 wait_while(is_starting, || others(supervisor)).await;
+                sleep(TIME_TO_COMPARE).await;
                 return End::Checked;
             }
             Verdict::Damaged => return End::Damaged,
