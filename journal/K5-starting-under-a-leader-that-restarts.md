@@ -7,10 +7,11 @@ The third member starts the moment that the other two have a leader, which is al
 
 **Fix.** Probation ends only once no other member waits or is starting, or after 1.5 s. That first try was still slow in one of 24 power cuts: a member had stopped at once, and
 started again under a leader that took a second to stop. So it also waits until the others that are on probation have stopped.
+And it stays 150 ms more, so that all can compare and restart together. Without that, the last one typically came a second later than before.
 A leader that dies at that moment still costs the starting member 6 s, which is register-13 among the known issues.
 
 **Test.** `probation_does_not_end_under_a_member_that_is_starting`, and that rehearsal.
 
-**Measured.** Over 6 s for the last member in 4 of 96 power cuts of three members before, and in none of 120 after.
+**Measured.** Over 6 s for the last member in 4 of 96 power cuts of three members before, and in none of 90 after. The median stayed at 2.1 s.
 
-**Cost.** The last member typically serves up to a second later. After a power cut, two members wait up to 1.5 s for a third that answers but is slow to start or compare, or 0.4 s for a silent one.
+**Cost.** After a power cut, two members wait up to 1.5 s for a third that answers but is slow to start or compare, or 0.4 s for a silent one.
