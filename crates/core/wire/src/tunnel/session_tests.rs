@@ -6,6 +6,8 @@ use meshgate_model::{HostId, SplitMix};
 
 use super::{Header, Kind, Peers, Refusal, Reply, sequence_lead};
 
+mod races;
+
 const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
