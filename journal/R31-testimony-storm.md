@@ -11,3 +11,4 @@ A rebooted gateway waits as much longer, and so still hears every host twice bef
 
 **Cost.** With 16 gateways, one that has only disks to go by returns after 4.4 s, and not 1.4. It counts the gateways on its own disk. So if the fleet has since grown beyond eight,
 and the only witness that it can reach is a host that the disk does not list, that veto can come up to 3 s after it has begun to forward.
+That is open: `a_gateway_whose_old_disk_lists_few_gateways_waits_for_the_hosts_of_a_grown_fleet`. The gateway cannot know that the fleet has grown, so every gateway would have to wait that long.

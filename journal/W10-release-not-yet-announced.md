@@ -10,3 +10,5 @@
 
 **Cost.** A gateway that another has found on an old disk now waits for a relay even if the other dies, and even if no address was released.
 Release 0.1.0 reports revisions that it has not logged. So a gateway that is rebooted into this release while no relay answers may be vetoed on an intact disk, until one does.
+That is open: `a_gateway_that_reboots_out_of_the_first_release_serves_from_its_intact_disk`. Witnesses could ignore what 0.1.0 claims, but an old disk of that release would then serve, which is worse.
+Comparing the sums of tenants' versions, which 0.1.0 does log, might tell the two apart. It was not built.

@@ -112,6 +112,28 @@ fn a_host_that_reboots_without_the_store_forwards_on_the_newest_config() {
     eventually("the config is confirmed", || gauge(&cloud, "host-0", "config_confirmed") == 1);
 }
 
+#[test]
+fn a_hosts_veto_outlasts_its_agent_and_its_witnesses() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let old = fs::read(log_path(&cloud, "host-0")).unwrap();
+    let port = format!("/v2.0/ports/{}", id(&guest.port));
+    cloud.call(Request::put(port, &json!({"port": {"admin_state_up": false}})));
+    cloud.settle();
+    cloud.kill("store-0");
+    restart_relays(&mut cloud);
+    power_off(&mut cloud, "host-0", Log::Old(&old));
+    cloud.restart("host-0");
+    eventually("a veto", || gauge(&cloud, "host-0", "outdated_tenants") == 1);
+
+    GATEWAYS.into_iter().chain(["host-0"]).for_each(|agent| cloud.kill(agent));
+    cloud.restart("host-0");
+    eventually("the same veto", || gauge(&cloud, "host-0", "outdated_tenants") == 1);
+    cloud.restart("store-0");
+    eventually("the config is confirmed", || gauge(&cloud, "host-0", "config_confirmed") == 1);
+    assert_eq!(gauge(&cloud, "host-0", "outdated_tenants"), 0);
+}
+
 fn echoes(mut stream: &TcpStream) {
     stream.write_all(b"still there?").unwrap();
     stream.read_exact(&mut [0; 12]).unwrap();

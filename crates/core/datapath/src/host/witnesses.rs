@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{
-    Epoch, HostId, HostRef, Id, ObjectRef, Revision, Revocations, TenantId, Version,
+    DeletedRules, Epoch, HostId, HostRef, Id, ObjectRef, Revision, Revocations, TenantId, Version,
 };
+use meshgate_schema::Message;
 use meshgate_wire::tunnel::{Header, PairKeys};
 
 use super::{
@@ -56,6 +57,28 @@ impl Heard {
             None => self.unexplained = self.unexplained.max(said.revoked),
         }
     }
+
+    fn note(&self, tenant: TenantId) -> TenantTestimony {
+        let deleted = Some(DeletedRules {
+            since: self.unexplained,
+            until: self.revoked,
+            rules: self.deleted_rules.iter().copied().collect(),
+            ports: self.ports.iter().map(|(&port, &version)| (version, port)).collect(),
+        });
+        TenantTestimony { tenant, version: self.version, revoked: self.revoked, deleted }
+    }
+
+    fn from_note(TenantTestimony { version, revoked, deleted, .. }: TenantTestimony) -> Self {
+        let DeletedRules { since, rules, ports, .. } = deleted.unwrap_or_default();
+        let ports = ports.into_iter().map(|(version, port)| (port, version)).collect();
+        Self {
+            version,
+            revoked,
+            unexplained: since,
+            deleted_rules: rules.into_iter().collect(),
+            ports,
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +90,7 @@ pub struct Witnesses {
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     heard: BTreeMap<TenantId, Heard>,
+    has_unsaved_note: bool,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
     /// When it next tells the gateways, but for a [`telling_delay`], and whether it has done so in this outage.
@@ -82,6 +106,18 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
+    pub fn take_unsaved_note(&mut self) -> Option<Vec<u8>> {
+        std::mem::take(&mut self.has_unsaved_note).then(|| {
+            let tenants = self.heard.iter().map(|(&tenant, heard)| heard.note(tenant)).collect();
+            Testimony { tenants, ..Testimony::default() }.encode()
+        })
+    }
+
+    pub fn recall(&mut self, note: &[u8]) {
+        let tenants = Testimony::decode(note).unwrap_or_default().tenants;
+        self.heard = tenants.into_iter().map(|it| (it.tenant, Heard::from_note(it))).collect();
+    }
+
     /// A tenant has come, whose hosts have not been asked.
     pub fn begin_again(&mut self) {
         (self.inquiry, self.has_heard_all) = (None, false);
@@ -134,6 +170,7 @@ impl Config {
 
     /// The store has confirmed the config.
     pub fn dismiss_witnesses(&mut self) {
+        self.witnesses.has_unsaved_note |= !self.witnesses.heard.is_empty();
         (self.witnesses.inquiry, self.witnesses.heard) = Default::default();
         self.witnesses.forget_objections();
         for (_, tenant) in self.tenants.iter_mut() {
@@ -233,7 +270,8 @@ impl Config {
         if self.fleet.gateways.contains_key(&witness) {
             self.witnesses.hearsay = self.witnesses.hearsay.max(testimony.released);
         }
-        let Witnesses { inquiry: Some(inquiry), heard, has_heard_all, .. } = &mut self.witnesses
+        let Witnesses { inquiry: Some(inquiry), heard, has_heard_all, has_unsaved_note, .. } =
+            &mut self.witnesses
         else {
             return false;
         };
@@ -241,6 +279,7 @@ impl Config {
         for it in testimony.tenants.iter().filter(|it| inquiry.close(witness, it.tenant)) {
             let held = self.tenants.get(&it.tenant).map(|it| it.version).unwrap_or_default();
             heard.entry(it.tenant).or_default().add(it, held);
+            *has_unsaved_note |= it.revoked > held;
             is_news = true;
         }
         *has_heard_all |= inquiry.has_heard_all();
@@ -337,15 +376,27 @@ mod tests {
         (0..20_000).filter(|ms| !config.poll_witnesses(Time(1_000 + ms)).is_empty()).collect()
     }
 
+    /// For how long a rebooted gateway waits for strangers, if its disk lists so many gateways.
+    fn patience(gateways: u64) -> Time {
+        let (mut inquiry, mut waited) = (Inquiry::of_gateway(gateways as usize), Time::ZERO);
+        while !inquiry.has_waited_for_strangers() {
+            waited = inquiry.due();
+            inquiry.poll(waited);
+        }
+        waited
+    }
+
+    #[test]
+    fn a_gateway_whose_old_disk_lists_few_gateways_waits_for_the_hosts_of_a_grown_fleet() {
+        let (told, waited) = (tellings(1, 16), patience(8));
+        let is_heard = told.windows(3).all(|it| it[2] - it[0] <= waited.0);
+        meshgate_testkit::expect_failure("R31", || assert!(is_heard));
+    }
+
     #[test]
     fn a_large_fleet_does_not_swamp_its_gateways_and_a_rebooted_one_waits_for_every_host() {
         for (gateways, id) in [2, 8, 9, 16, 64].into_iter().flat_map(|n| [(n, 1), (n, 1_499)]) {
-            let told = tellings(id, gateways);
-            let (mut inquiry, mut waited) = (Inquiry::of_gateway(gateways as usize), Time::ZERO);
-            while !inquiry.has_waited_for_strangers() {
-                waited = inquiry.due();
-                inquiry.poll(waited);
-            }
+            let (told, waited) = (tellings(id, gateways), patience(gateways));
             // It has waited 750 ms for a relay before that.
             assert!(told[0] < 750 + waited.0, "{gateways} gateways: {told:?}");
             assert!(told.windows(3).all(|it| it[2] - it[0] <= waited.0), "{gateways}: {told:?}");

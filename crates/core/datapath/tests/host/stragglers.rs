@@ -186,25 +186,35 @@ fn the_former_tenants_host_learns_of_a_release_from_the_gateways_and_vetoes_thei
     assert_eq!(serve(&mut world, 3_000), []);
 }
 
-/// No relay has yet said that anything was released.
+/// Gateway 0 says that it has this revision on disk, and reboots on a log that ends at 10. No relay has yet
+/// said that anything was released.
+fn serves_after_claiming(on_disk: Revision) -> bool {
+    let (mut world, _) = cloud();
+    for _ in 0..5 {
+        for node in &mut world.gateways {
+            node.gateway.on_timer(world.now, &mut node.outputs);
+            node.gateway.findings(on_disk, world.now);
+        }
+        world.settle();
+        world.wait(100);
+    }
+    let node = &mut world.gateways[0];
+    node.restart(world.now);
+    node.gateway.set_trust(Trust::Saved);
+    node.gateway.learn_revocations(&news(Revision(10), Revision(5)));
+    serve(&mut world, 200);
+    world.gateways[1].is_dead = true;
+    !serve(&mut world, 2_000).is_empty()
+}
+
 #[test]
 fn a_gateway_that_has_seen_more_on_anothers_disk_vetoes_it_for_good() {
-    for (was_on_disk, is_intact) in [(10, true), (20, false)] {
-        let (mut world, _) = cloud();
-        for _ in 0..5 {
-            for node in &mut world.gateways {
-                node.gateway.on_timer(world.now, &mut node.outputs);
-                node.gateway.findings(Revision(was_on_disk), world.now);
-            }
-            world.settle();
-            world.wait(100);
-        }
-        let node = &mut world.gateways[0];
-        node.restart(world.now);
-        node.gateway.set_trust(Trust::Saved);
-        node.gateway.learn_revocations(&news(Revision(10), Revision(5)));
-        serve(&mut world, 200);
-        world.gateways[1].is_dead = true;
-        assert_eq!(!serve(&mut world, 2_000).is_empty(), is_intact);
-    }
+    assert_eq!([10, 20].map(Revision).map(serves_after_claiming), [true, false]);
+}
+
+/// Release 0.1.0 claims the revisions that changed nothing for it, but does not log them.
+#[test]
+fn a_gateway_that_reboots_out_of_the_first_release_serves_from_its_intact_disk() {
+    let serves = serves_after_claiming(Revision(20));
+    meshgate_testkit::expect_failure("W10", || assert!(serves));
 }

@@ -27,6 +27,27 @@ fn a_rule_that_a_witness_has_named_lets_in_nothing_from_a_stale_sender() {
     assert_eq!(passed, [false, true]);
 }
 
+#[test]
+fn a_hosts_veto_outlasts_a_restart_and_its_witness() {
+    for is_named in [false, true] {
+        let (mut world, [local, _]) = host_on_old_disk(&[0, 1], |world| match is_named {
+            true => delete_gate_as(world, GATE),
+            false => delete_gate(world),
+        });
+        world.wait(1_000);
+        isolate(&mut world, &[0]);
+        world.hosts[0].restart_unconfirmed(world.now);
+        tell(&mut world, [0], &Revocations::default());
+        world.wait(1_000);
+        let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, local, to));
+        assert_eq!(passed, [false, is_named]);
+        world.cut(0, false);
+        world.hosts[0].confirm_config();
+        let note = world.hosts[0].host.as_mut().unwrap().take_unsaved_testimony();
+        assert!(note.is_some() && passes(&mut world, local, "10.0.0.5:8"));
+    }
+}
+
 /// Only members of the group may call. Host 0 has the first two VMs, and a stale host the other two.
 #[test]
 fn a_host_that_missed_the_loss_of_a_group_carries_what_other_ports_may_after_a_reboot() {
