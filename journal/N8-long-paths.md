@@ -15,10 +15,12 @@ An attack broke that twice. One lost packet or one late interval in every 10 s b
 The delay may now be higher for under a third of the time. Allowing any rise of up to 2 s took a controlled queue for distance.
 And a path of known length made the link's controller forget the length that all paths had,
 so it shed for those that are seldom heard. The link now has a controller for each view, and is full only if both say so.
+A long path whose delay wandered by 15 ms still shed 97 connections in 100 for good. Once shedding is at its limit and under 2% is lost, the least delay of 10 s now counts, steady or not.
 
 **Test.** `shedding_ends_on_a_long_path_that_has_no_queue_and_begins_again_with_one`, `shedding_ends_on_a_path_of_any_length_and_after_its_route_has_grown`,
 `long_paths_beside_a_short_one_do_not_pass_for_a_full_link`, `a_queue_that_others_keep_full_does_not_pass_for_distance`,
-`shedding_ends_on_a_long_path_that_now_and_then_loses_or_delays_a_packet`, `a_path_of_known_length_does_not_make_the_link_forget_that_all_are_long`.
+`shedding_ends_on_a_long_path_that_now_and_then_loses_or_delays_a_packet`, `a_path_of_known_length_does_not_make_the_link_forget_that_all_are_long`,
+`shedding_ends_on_a_long_path_whose_delay_wanders`.
 
-**Cost.** A long path sheds for up to a minute before its length is known, and again after 15 minutes of silence. A steady queue that loses nothing can pass for distance.
+**Cost.** A long path sheds for up to a minute before its length is known, and again after 15 minutes of silence. A queue that loses nothing, and that no shedding drains, can pass for distance.
 A round trip of over 700 ms, which is more than a satellite's, is always taken for a queue.

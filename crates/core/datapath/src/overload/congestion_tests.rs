@@ -263,3 +263,15 @@ fn a_path_of_known_length_does_not_make_the_link_forget_that_all_are_long() {
     }
     assert_eq!(shed[6..], [0; 18], "{shed:?}");
 }
+
+#[test]
+fn shedding_ends_on_a_long_path_whose_delay_wanders() {
+    for idle in [110, 140, 250] {
+        let dips = shed_over_time(1, |_, ms| (idle + 15 * u64::from(ms % 4_000 >= 200), false));
+        let flips = shed_over_time(1, |_, ms| (idle + 20 * u64::from(ms % 4_000 >= 2_000), false));
+        let drifts = shed_over_time(1, |_, ms| (idle + (ms % 4_000).abs_diff(2_000) / 66, false));
+        for shed in [dips, flips, drifts] {
+            assert_eq!(shed[12..], [0; 12], "{idle} ms: {shed:?}");
+        }
+    }
+}
