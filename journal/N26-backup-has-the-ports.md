@@ -23,3 +23,6 @@ So did `it_still_tells_the_store_after_a_restart_but_not_once_half_the_rest_is_o
 
 **Cost.** Up to 160 requests a second from each gateway, for 2 minutes at most. A stolen gateway can move ports within a tenant for 4 minutes after a restore.
 The address does not wait for the hold-down, and is not held against the quota.
+
+**Still open.** The reboot. Even a lone gateway cannot go by its note, since that may be older than the end of the rest. Others could tell it how much is left, but here all have rebooted.
+Test: `it_still_tells_the_store_after_a_reboot`, which is expected to fail. The fix for restarts caused [N51](N51-forward-taken-for-a-range.md).

@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use meshgate_model::{
-    Epoch, Generation, Id, NAT_BLOCK_PORTS, ObjectRef, PortRun, RangeNeed, RangeRequest,
+    Epoch, Generation, NAT_BLOCK_PORTS, ObjectRef, PortRun, RangeNeed, RangeRequest,
 };
 use meshgate_wire::packet::protocol;
 
@@ -70,13 +70,13 @@ impl Gateway {
             }
             erased.held.push_back((claim, port));
             if is_restored && self.is_out_of_hosts_reach(claim, port) {
-                let Claim { address, first, last, .. } = claim;
+                let Claim { address, first, last, router, .. } = claim;
                 sink.ask_ranges(RangeRequest {
                     port,
                     generation: Generation::NONE,
                     seen,
                     need: RangeNeed::Grow { ports: 0 },
-                    router: self.router_of(claim, port),
+                    router: Some(router),
                     in_use: Some(PortRun { address, first, last }),
                 });
                 requests += 1;
@@ -86,19 +86,6 @@ impl Gateway {
             }
         }
         self.config.hold_down.erased = erased;
-    }
-
-    /// A range from the note lacks it. It is then the router that has the address, or else the VM's only one.
-    fn router_of(&self, claim: Claim, port: ObjectRef) -> Option<Id> {
-        if claim.router != Id::default() {
-            return Some(claim.router);
-        }
-        if let Some((other, _)) = self.config.claims.first_on(v4(claim.address)?) {
-            return Some(other.router);
-        }
-        let ranges = self.config.port(port)?.claims.iter().filter(|it| it.kind == ClaimKind::Range);
-        let mut routers = ranges.map(|it| it.router);
-        routers.next().filter(|&first| routers.all(|it| it == first))
     }
 
     /// Whether another VM of the tenant has some of these ports, or no VM has any on their address.

@@ -35,6 +35,9 @@ pub(super) struct PortUse {
     last: u16,
     #[schema(4)]
     pub user: ObjectRef,
+    /// Only a NAT range has one.
+    #[schema(1001, must_understand)]
+    router: Option<Id>,
 }
 
 /// Who had which ports just before the last restore. It is empty once they have rested.
@@ -78,7 +81,12 @@ impl PortsNote {
                 earlier.last.min(claim.last).saturating_sub(earlier.first.max(claim.first));
             unknown = unknown.saturating_sub(u32::from(shared) + 1);
         }
-        let is_forgotten = |unused| u16::MAX - claim.first >= unused;
+        // Routers count only the ranges that are given up, and not floating IPs or forwarded ports.
+        let is_forgotten = |unused| {
+            u16::MAX - claim.first >= unused
+                || claim.router.is_none()
+                || !self.had_ranges(claim.address)
+        };
         match () {
             () if unknown == 0 => Finding::Own,
             () if self.doubted.binary_search(&owner.tenant).is_err() => Finding::Free,
@@ -87,17 +95,22 @@ impl PortsNote {
         }
     }
 
+    fn had_ranges(&self, address: IpAddr) -> bool {
+        let first = self.uses.get(self.uses.partition_point(|it| it.address < address));
+        first.is_some_and(|it| it.address == address && it.router.is_some())
+    }
+
     /// For how many of a tenant's highest ports it knows what it has carried, unless it does for all.
     fn unforgotten_ports(&self, tenant: TenantId) -> Option<u16> {
         let at = self.forgotten.binary_search(&tenant).ok()?;
         Some(self.unused_top_ports.get(at).copied().unwrap_or(0))
     }
 
-    /// The uses that may have been NAT ranges, without their routers.
+    /// The uses that were NAT ranges.
     pub fn as_ranges(&self) -> impl Iterator<Item = (Claim, ObjectRef)> {
-        self.uses.iter().filter(|it| it.first > 0).map(|&PortUse { address, first, last, user }| {
-            let (kind, router) = (ClaimKind::Range, Id::default());
-            (Claim { address, kind, first, last, is_spare: false, router }, user)
+        self.uses.iter().filter_map(|&PortUse { address, first, last, user, router }| {
+            let (kind, router) = (ClaimKind::Range, router?);
+            Some((Claim { address, kind, first, last, is_spare: false, router }, user))
         })
     }
 
@@ -178,6 +191,12 @@ impl PortRest {
     /// Whether a VM may use these ports, for all that is known of other VMs.
     pub fn permits(&self, note: &PortsNote, claim: Claim, owner: ObjectRef) -> bool {
         use_of((claim, owner)).is_none_or(|it| self.inquiry.permits(it, note.finding(it)))
+    }
+
+    /// Whether some NAT range rests only because this gateway has forgotten what it carried.
+    pub fn rests_forgotten_range(&self, note: &PortsNote) -> bool {
+        let is_forgotten = |it: PortUse| it.router.is_some() && note.finding(it) == Finding::Unsure;
+        !note.forgotten.is_empty() && self.inquiry.unsettled().any(is_forgotten)
     }
 
     /// Half of a rest. No gateway has ended its own by that long after this one's restore.
@@ -263,7 +282,14 @@ pub(super) fn union<T: Copy + Ord>(some: impl IntoIterator<Item = T>, others: &[
 
 pub(super) fn use_of((claim, user): (Claim, ObjectRef)) -> Option<PortUse> {
     let Claim { address, first, last, .. } = claim;
-    (takes_replies(claim) && first <= last).then_some(PortUse { address, first, last, user })
+    let router = (claim.kind == ClaimKind::Range).then_some(claim.router);
+    (takes_replies(claim) && first <= last).then_some(PortUse {
+        address,
+        first,
+        last,
+        user,
+        router,
+    })
 }
 
 /// A forwarded TCP port takes only a SYN, which answers nobody. It may have the number of another VM's UDP port.

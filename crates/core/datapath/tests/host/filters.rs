@@ -372,3 +372,20 @@ fn one_whose_host_lacks_some_other_change_goes_on() {
         assert!(it.inward(&open.1.reply(Kind::Udp)).is_some());
     }
 }
+
+#[test]
+fn a_call_keeps_its_translation_through_any_two_losses_of_state() {
+    let losses = [[1, 2], [2, 1], [1, 1], [2, 2]];
+    for (lost, pause) in losses.into_iter().flat_map(|it| [(it, 0), (it, 100), (it, 2_000)]) {
+        for mut it in all() {
+            let open = it.call_out();
+            for host in lost {
+                it.world.restart(host, Disk::Blank);
+                it.hand_to_filter(&open.0.bytes());
+                it.world.wait(pause);
+                it.world.arrived.clear();
+            }
+            it.assert_keeps_its_translation(&open);
+        }
+    }
+}

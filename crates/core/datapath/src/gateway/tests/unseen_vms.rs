@@ -100,6 +100,8 @@ fn a_gateway_in_doubt_carries_ports_once_the_others_show_that_nobody_used_them()
         converse(&mut both);
         let expected = if carries { reaches(NEW, 1) } else { RESTS };
         assert_eq!(reply(&mut both[0], 65_000), expected, "{pasts:?}");
+        assert!(!carries || !both[0].gateway.rests_forgotten_range(), "{pasts:?}");
+        assert!(carries || both.iter().any(|it| it.gateway.rests_forgotten_range()), "{pasts:?}");
     }
 }
 
@@ -135,6 +137,7 @@ fn gateways_that_have_restarted_carry_the_ports_that_no_vm_has_given_up() {
         let expected = if carries { reaches(NEW, 1) } else { RESTS };
         assert_eq!(reply(&mut lone, 61_450), expected, "{first} {keeps_router}");
         assert_eq!(reply(&mut both[0], 61_450), expected, "{first} {keeps_router}");
+        assert_eq!([&lone, &both[0]].map(|it| it.gateway.rests_forgotten_range()), [!carries; 2]);
     }
 }
 
@@ -154,6 +157,48 @@ fn what_a_gateway_has_forgotten_rests_from_its_start_and_not_from_the_restore() 
     bench.write(HIGH, 2, port(1, range(1100)));
     grant(&mut bench, 65_000);
     assert_eq!(reply(&mut bench, 65_000), RESTS);
+    assert!(bench.gateway.rests_forgotten_range());
     bench.now += Duration::from_secs(1);
     assert_eq!(reply(&mut bench, 65_000), reaches(NEW, 1));
+    assert!(!bench.gateway.rests_forgotten_range());
+}
+
+/// The port forwards these UDP ports of 198.18.0.3.
+pub(super) fn forward(public_ports: (u16, u16)) -> PortDetail {
+    let (via, protocol) = (public(3), protocol::UDP);
+    let forward = Forward { via, protocol, public_ports, private_ports: (8, 8) };
+    PortDetail { forwards: vec![forward], ..PortDetail::default() }
+}
+
+#[test]
+fn a_routers_word_covers_no_forwarded_port() {
+    // Before the restart another VM had it. That lowered nothing.
+    for ports in [(65_000, 65_000), (64_000, 64_063)] {
+        let mut bench = Bench::new();
+        add_router(&mut bench);
+        bench.write(HIGH, 4, port(1, forward((53, 53))));
+        bench.write(NEW, RESTORED, port(1, forward(ports)));
+        assert_eq!(bench.inbound(&udp(SERVER, &format!("198.18.0.3:{}", ports.0))), RESTS);
+    }
+}
+
+#[test]
+fn nor_an_address_that_may_have_been_a_floating_ip() {
+    // The router has given it up since the backup, and until the restart a VM had all of it.
+    let mut bench = Bench::new();
+    add_router(&mut bench);
+    bench.write(HIGH, 4, port(1, forward((53, 53))));
+    let mut granted = range(65_000);
+    granted.ranges[0].address = public(3).public;
+    bench.write(NEW, RESTORED, port(1, granted));
+    assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.3:65000")), RESTS);
+}
+
+#[test]
+fn a_new_vm_behind_a_router_of_the_first_release_does_not_wait_for_a_restarted_gateway() {
+    let mut bench = Bench::new();
+    bench.write(ROUTER, 3, Some(Object::Router(Router::default())));
+    grant(&mut bench, 65_000);
+    let outcome = reply(&mut bench, 65_000);
+    meshgate_testkit::expect_failure("N40", || assert_eq!(outcome, reaches(NEW, 1)));
 }

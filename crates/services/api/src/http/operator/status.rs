@@ -243,6 +243,10 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
             "resting addresses for a gateway that a restore has forgotten, which their logs name; \
              enrol it again, and retire it if it is gone",
         ),
+        name(
+            gateways.iter().filter(|it| it.warnings.rests_forgotten_range),
+            "restarted just before a restore, so some VMs have no NAT until 4 minutes after that start",
+        ),
     ];
     lines.into_iter().flatten()
 }
