@@ -136,6 +136,25 @@ def restore_after_gateways_reboot(lab):
     lab.expect("old and new guests call out just after a restore", probes, 3)
 
 
+@scenario(30)
+def restore_of_forgotten_ports(lab):
+    """The backup has a guest on ports that were given up before the gateways rebooted."""
+    tenant = lab.tenant("a")
+    _, gone = tenant.boot(lab.hosts[0]), tenant.boot(lab.hosts[1])
+    lab.cloud.on_store(f"backup {SCRATCH}/backup")
+    tenant.write("DELETE", f"ports/{gone.port}")
+    lab.cloud.meshgate("wait")
+    time.sleep(2)
+    lab.reboot(*lab.gateways)
+    lab.heal()
+    lab.restore(SCRATCH / "backup", epoch=1000)
+    lab.cloud.meshgate("wait")
+    time.sleep(5)
+    status = lab.cloud.meshgate("status")
+    says_so = status.returncode != 0 and "some VMs have no NAT" in status.stdout
+    lab.read("status fails while a guest's ports rest", "status", says_so, True)
+
+
 @scenario(20, api_flags="--hold-down-ms 1000")
 def restore_returns_address(lab):
     """An address has changed tenants since the backup, and servers still answer the later one."""
