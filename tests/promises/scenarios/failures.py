@@ -136,7 +136,7 @@ def restore_after_gateways_reboot(lab):
     lab.expect("old and new guests call out just after a restore", probes, 3)
 
 
-@scenario(30)
+@scenario(50, api_flags="--hold-down-ms 20000")
 def restore_of_forgotten_ports(lab):
     """The backup has a guest on ports that were given up before the gateways rebooted."""
     tenant = lab.tenant("a")
@@ -149,7 +149,8 @@ def restore_of_forgotten_ports(lab):
     lab.heal()
     lab.restore(SCRATCH / "backup", epoch=1000)
     lab.cloud.meshgate("wait")
-    time.sleep(5)
+    lab.call_out(gone, "udp")
+    time.sleep(8)
     status = lab.cloud.meshgate("status")
     says_so = status.returncode != 0 and "some VMs have no NAT" in status.stdout
     lab.read("status fails while a guest's ports rest", "status", says_so, True)

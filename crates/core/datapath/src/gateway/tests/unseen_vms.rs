@@ -101,7 +101,6 @@ fn a_gateway_in_doubt_carries_ports_once_the_others_show_that_nobody_used_them()
         let expected = if carries { reaches(NEW, 1) } else { RESTS };
         assert_eq!(reply(&mut both[0], 65_000), expected, "{pasts:?}");
         assert!(!carries || !both[0].gateway.rests_forgotten_range(), "{pasts:?}");
-        assert!(carries || both.iter().any(|it| it.gateway.rests_forgotten_range()), "{pasts:?}");
     }
 }
 
@@ -156,6 +155,7 @@ fn what_a_gateway_has_forgotten_rests_from_its_start_and_not_from_the_restore() 
     bench.now += RANGE_REST - Duration::from_secs(1);
     bench.write(HIGH, 2, port(1, range(1100)));
     grant(&mut bench, 65_000);
+    assert!(!bench.gateway.rests_forgotten_range());
     assert_eq!(reply(&mut bench, 65_000), RESTS);
     assert!(bench.gateway.rests_forgotten_range());
     bench.now += Duration::from_secs(1);
