@@ -582,3 +582,40 @@ fn a_move_that_was_called_off_behind_novas_back_still_holds_back_the_old_hosts_p
     vm.report("host-0", Some((2, true)));
     assert_eq!(vm.told(), [Plugged], "it has been started anew");
 }
+
+#[test]
+fn a_move_that_has_begun_is_ended_at_once_for_a_guest_that_fell_back() {
+    for loses_server in [false, true] {
+        let mut vm = Vm::running();
+        vm.report("host-1", None);
+        let back_to = vm.prepare("host-1").map(|it| Generation(it.0 + 1));
+        if loses_server {
+            vm.restart(1_000);
+        } else {
+            vm.report("host-1", Some((1, true)));
+        }
+        vm.report("host-1", None);
+        vm.report_sighting("host-0", Some((1, true)), back_to);
+        assert_eq!(vm.after(5), ("host-0".into(), false), "{loses_server}");
+    }
+}
+
+#[test]
+fn a_move_that_is_tried_again_after_a_call_off_gets_only_the_new_hosts_plug() {
+    let mut vm = Vm::running();
+    let back_to = vm.prepare("host-1").map(|it| Generation(it.0 + 1));
+    vm.report_sighting("host-0", Some((1, true)), back_to);
+    assert_eq!(vm.after(5), ("host-0".into(), false));
+    vm.rig.call(
+        "admin",
+        "DELETE",
+        &format!("ports/{}/bindings/host-1", vm.port.uuid()),
+        json!(null),
+    );
+    vm.prepare("host-1");
+    vm.restart(1_000);
+    vm.report("host-0", Some((1, true)));
+    assert_eq!(vm.told(), NOTHING);
+    vm.report("host-1", Some((1, false)));
+    assert_eq!(vm.told(), [Plugged]);
+}
