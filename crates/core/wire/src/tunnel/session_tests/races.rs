@@ -66,7 +66,7 @@ impl Link {
     fn restart(&mut self, at: usize) {
         self.agents[at].restart();
         self.held[at].clear();
-        self.agents[1 - at].now = self.agents[at].now;
+        self.agents[1 - at].now += SECOND / 50;
     }
 }
 
