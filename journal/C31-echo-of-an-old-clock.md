@@ -4,10 +4,10 @@
 
 **Cause.** For 15 minutes a peer echoes the clock that it last saw. A rebooted agent ignored echoes until it had sent that peer a timestamp, but the packets that cross that one still have the old echo.
 
-**Fix.** No true round trip is longer than the time since the agent's first timestamp to that peer, so a longer one counts as no echo. Until an echo has come, a challenge
-moves that time up to the session's beginning, since the earlier timestamps may have been lost. Believing echoes only after a quick one was rejected: it would deliver late packets on a path that is full from the start.
+**Fix.** No true round trip is longer than the time since the agent's first timestamp to that peer, so a longer one counts as no echo. The peer's first challenge
+moves that time up to the session's beginning, since it has taken no earlier timestamp. Later ones must not ([C50](C50-late-first-reply.md)). Believing echoes only after a quick one was rejected: it would deliver late packets on a path that is full from the start.
 
-Still open: a peer that takes the session but loses all its data for over 2 s, as when it is paused, may send an old echo that could be true. One of about 22,000 ordinary seeds lost a packet to that.
+Still open: a peer that takes the session but loses all its data for over 2 s, as when it is paused, or that loses the first answer, may send an old echo that could be true. One of about 22,000 ordinary seeds lost a packet to that.
 `nor_is_one_from_a_peer_that_has_lost_every_packet_since` is expected to fail, and the simulator counts it.
 
 **Test.** `a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old` failed before. `so_is_one_that_comes_long_after_timestamps_which_the_peer_never_took` has the lost ones.

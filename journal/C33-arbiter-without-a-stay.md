@@ -12,5 +12,6 @@ Having A refuse its consent was rejected, since a host of 0.1.0 serves on any an
 **Test.** `a_move_that_was_prepared_from_a_host_that_never_had_the_guest_costs_no_connection` failed before. `an_abandoned_move_that_has_served_the_guest_still_hides_earlier_tables` shows the limit.
 `a_connection_without_nat_needs_no_gateways_word_for_that` failed while the walk ended there.
 The simulator no longer excuses the loss. `one_that_has_not_costs_nothing_although_the_guest_moves_on_before_its_host_is_back` is its seed 125, which a first fix still lost.
+The model has the rule as `unused-abandoned`. A rollback used to lose the gateways' word ([C51](C51-word-lost-in-a-rollback.md)).
 
 **Cost.** One more field in a stay, which 0.1.0 skips.

@@ -25,6 +25,8 @@ pub enum Rule {
     SameDevice,
     /// The walk passes a reboot only if the gateways have carried nothing under that binding
     UnusedBinding,
+    /// The same for an abandoned binding, and every other that its host has had
+    UnusedAbandoned,
     /// A host that answers a final pull stops serving
     Freeze,
     /// The walk waits at a silent host
@@ -43,6 +45,8 @@ pub enum Rule {
     EarlyReports,
     /// Reported flows that contradict each other are all dropped
     Disputes,
+    /// A boot counts only for the binding under which it was seen
+    BootOfOneBinding,
     /// The 191 s that make a table whole count from the guest's arrival
     WaitFromArrival,
     /// TCP opens only on ranges whose connections the table knows

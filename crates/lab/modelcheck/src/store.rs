@@ -30,6 +30,15 @@ impl Generation {
         Self(self.0 + 1)
     }
 
+    pub fn minus(self, count: u8) -> Self {
+        Self(self.0.saturating_sub(count))
+    }
+
+    /// How many lie between an earlier one and this.
+    pub fn count_after(self, earlier: Self) -> u8 {
+        self.0.saturating_sub(earlier.0).saturating_sub(1)
+    }
+
     pub fn epoch(self) -> Epoch {
         self.0 >> 4
     }

@@ -55,6 +55,12 @@ impl Rule {
             Self::LateStay => "--writes 4 --moves 2",
             Self::SameDevice => "--writes 3 --moves 3 --faults 1 --only restore",
             Self::UnusedBinding => "--writes 1 --moves 1 --faults 1 --only reboot",
+            Self::UnusedAbandoned => {
+                "--writes 2 --moves 2 --faults 1 --only reboot --connections 1"
+            }
+            Self::BootOfOneBinding => {
+                "--writes 2 --moves 3 --faults 1 --only reboot --connections 1"
+            }
             Self::Freeze | Self::SilentHost => "--writes 1 --moves 1",
             Self::Fence => "--writes 1 --moves 1 --mishaps 1",
             Self::ForgottenStays | Self::LostTable => "--faults 1",
@@ -129,6 +135,18 @@ impl Rule {
             Self::UnplacedDistrustsReports | Self::LateMark | Self::UnplacedIsKept => {
                 vec![boot_away]
             }
+            Self::UnusedAbandoned => vec![
+                write(Prepare(1), 1, 1),
+                resume_on(1),
+                on(1, &[Frame, Pull(0), send(0), Reboot(1)]),
+            ],
+            Self::BootOfOneBinding => vec![
+                vec![Host(0, Reboot(0)), BootOn(0)],
+                on(0, &[Attach, Frame]),
+                boot_away,
+                on(1, &[send(0)]),
+                write(Bind(0), 0, 2),
+            ],
             Self::FirstDevice => vec![write(Bind(1), 1, 1), on(1, &[Pull(0)])],
             Self::TimelyForget => {
                 vec![on(0, &[send(0)]), boot_on(0), write(Bind(1), 1, 1), boot_on(1)]

@@ -93,6 +93,15 @@ impl Stay {
         self.unused_before = between.min(Self::MAX_UNUSED.into()) as u32;
     }
 
+    /// It goes on after moves that never began, so the gateways' word reaches back as far as before.
+    pub fn renumber(&mut self, generation: Generation) {
+        let last = self.generation.0.saturating_sub(u64::from(self.unused_before) + 1);
+        self.generation = generation;
+        if self.unused_before > 0 {
+            self.note_used_up_to(Generation(last));
+        }
+    }
+
     /// Whether that is an earlier generation, and the gateways have said that it sent nothing.
     pub fn shows_unused(&self, earlier: Generation) -> bool {
         earlier < self.generation && self.generation.0 - earlier.0 <= self.unused_before.into()

@@ -81,3 +81,67 @@ fn a_connection_without_nat_needs_no_gateways_word_for_that() {
     assert!(world.server_speaks(&inside));
     assert!(!world.client_speaks(&all[0]), "nobody can confirm its translation");
 }
+
+/// The rollback gives the stay another generation.
+#[test]
+fn nor_does_another_move_that_is_given_up_before_that_host_is_back() {
+    let (mut world, vm, all) = talking();
+    world.cut(1, true);
+    world.hosts[2].kill();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.edit(|cloud| cloud.bind(vm, 3));
+    resume(&mut world, vm, 3, 1);
+    assert!(world.works(&all[1]));
+    // Other objects take their ids from the same counter.
+    (10..30).for_each(|it| _ = world.vm(0, &format!("10.0.0.{it}")));
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.cut(1, false);
+    world.restart(2, Disk::Blank);
+    world.wait(3_000);
+    assert!(world.works(&all[0]));
+}
+
+/// The guest has opened its connection anew on host 2, which some gateway may since have forgotten.
+#[test]
+fn no_restart_or_later_rollback_makes_one_that_has_served_pass_for_unused() {
+    for case in 0..32 {
+        let has = |bit: u32| case >> bit & 1 == 1;
+        let (mut world, vm, all) = talking();
+        world.network = Box::new(|it| (usize::from(it.from != 0 && it.to != 0), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.edit(|cloud| cloud.prepare(vm, 2));
+        resume(&mut world, vm, 2, 1);
+        let syn = Packet { kind: Kind::tcp("S", 7, 0), ..all[0].request.clone() };
+        assert_ne!(seen_as(&mut world, vm, &syn).unwrap(), all[0].response.to);
+        world.hosts[2].kill();
+        world.edit(|cloud| cloud.roll_back(vm));
+        for gateway in &mut world.gateways {
+            match (has(0), has(1)) {
+                (false, false) => {}
+                (false, true) => gateway.restart(world.now),
+                (true, false) => gateway.reboot(world.now),
+                (true, true) => gateway.restart_with_record(world.now),
+            }
+        }
+        world.edit(|cloud| cloud.bind(vm, 3));
+        world.network = Box::new(|_| (1, false));
+        resume(&mut world, vm, 3, 1);
+        if has(2) {
+            world.edit(|cloud| cloud.prepare(vm, 0));
+            world.edit(|cloud| cloud.roll_back(vm));
+        }
+        if has(3) {
+            world.restart(3, Disk::Kept);
+        }
+        if has(4) {
+            world.edit(|cloud| cloud.bind(vm, 0));
+            resume(&mut world, vm, 0, 2);
+        }
+        world.restart(2, Disk::Blank);
+        world.wait(3_000);
+        assert!(!world.client_speaks(&all[0]), "{case}");
+    }
+}

@@ -4,7 +4,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use meshgate_datapath::{Arrival, DropReason};
 
-use crate::world::{Connection, Datagram, Kind, Node, Party, SERVER, TCP, UDP, World};
+use crate::world::{
+    Connection, Datagram, Disk, Kind, Node, Packet, Party, SERVER, TCP, UDP, World,
+};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -228,4 +230,35 @@ fn a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
 #[test]
 fn nor_is_one_from_a_peer_that_has_lost_every_packet_since() {
     meshgate_testkit::expect_failure("C31", || assert!(!(0..131).any(is_old_echo_too_old)));
+}
+
+/// The client asks again, which begins a new session, and no reply has come before.
+#[test]
+fn a_first_reply_that_is_seconds_late_is_too_old_although_the_request_was_repeated() {
+    let mut delivered = Vec::new();
+    for keeps_sending in [false, true] {
+        for restarts in [false, true] {
+            let mut world = World::new();
+            let (client, server) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+            let request = world.packet(client, "10.0.0.6:53", Kind::Udp);
+            assert!(world.send(client, &request).is_some());
+            let reply = Packet { from: request.to, to: request.from, ..request.clone() };
+            let send_reply = |world: &mut World| world.inject(server, &reply.bytes());
+            let late = intercept(&mut world, send_reply);
+            for _ in 0..5 {
+                world.wait(1_000);
+                if keeps_sending {
+                    intercept(&mut world, send_reply);
+                }
+            }
+            if restarts {
+                world.restart(0, Disk::Kept);
+            }
+            assert!(world.send(client, &request).is_some());
+            if arrives_after(&mut world, late, 100) {
+                delivered.push((keeps_sending, restarts));
+            }
+        }
+    }
+    assert_eq!(delivered, []);
 }

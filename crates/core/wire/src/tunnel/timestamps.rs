@@ -102,8 +102,8 @@ pub(super) struct PeerClock {
     /// No timestamp that the peer has taken from this table is older. A longer round trip than the time
     /// since can only come from the echo of a clock from before a reboot.
     first_sent_ms: U64,
-    /// Zero until an echo has come that may be true.
-    is_echoed: u8,
+    /// Zero until the peer may have taken a timestamp: it has been answered, or has sent an echo that may be true.
+    may_be_known: u8,
 }
 
 /// The peer has been sent a timestamp. Until then, it echoes a clock from before a reboot.
@@ -135,12 +135,13 @@ impl PeerClock {
         }
     }
 
-    /// The peer has yet to take anything of the session that `began` then. Without an echo, nothing shows
-    /// that it has taken any earlier one.
+    /// The peer has yet to take anything of the session that `began` then. Before its first answer it has
+    /// taken no earlier one either. After that it may have, and its echo may be on the way.
     pub fn note_challenge(&mut self, began: Duration) {
-        if self.is_echoed == 0 {
+        if self.may_be_known == 0 {
             self.first_sent_ms.set(self.first_sent_ms.get().max(began.as_millis() as u64));
         }
+        self.may_be_known = 1;
     }
 
     /// Only the peer's newest packet is remembered. The echo of one that was late would make all that
@@ -155,7 +156,7 @@ impl PeerClock {
         let longest = came.saturating_sub(Duration::from_millis(self.first_sent_ms.get()));
         let round_trip =
             round_trip.filter(|&time| time <= longest + longest / DRIFT_PARTS + ROUNDING);
-        self.is_echoed |= u8::from(round_trip.is_some());
+        self.may_be_known |= u8::from(round_trip.is_some());
         let is_first_this_second = is_newest && self.heard.get() & TICK_MASK != second(came);
         if is_newest {
             let was_quick = self.silence_s(came).is_some() && self.heard.get() & WAS_QUICK != 0;

@@ -25,8 +25,8 @@ impl Attachment {
     }
 
     /// A boot counts only for the binding under which the guest sent its first frame.
-    pub fn check_boot(&mut self, stay: Stay) {
-        let is_due = stay.guest == Guest::Seen;
+    pub fn check_boot(&mut self, stay: Stay, cx: &Context) {
+        let is_due = stay.guest == Guest::Seen && cx.setup.has(Rule::BootOfOneBinding);
         self.boot_under.take_if(|&mut under| is_due && under != stay.generation);
     }
 

@@ -226,6 +226,24 @@ impl Host {
         }
     }
 
+    /// Only a fault and an abandoned binding give the answer a use, so without them it would only add states.
+    pub fn asks_for_traffic(&self, cx: &Context) -> bool {
+        let is_due = |stay: Stay| stay.guest == Guest::Seen && self.walk.awaits_traffic(&stay);
+        cx.setup.faults > 0
+            && cx.config.bindings.iter().any(|it| it.is_abandoned)
+            && self.active(cx).is_some_and(is_due)
+    }
+
+    /// The gateways have carried nothing under a later binding than that.
+    pub fn note_traffic(&mut self, used_up_to: Generation, cx: &Context) {
+        if self.asks_for_traffic(cx)
+            && let Some(stay) = &mut self.own.stay
+        {
+            stay.unused_before = stay.generation.count_after(used_up_to);
+            self.walk.has_heard_traffic = true;
+        }
+    }
+
     fn activate(&mut self, generation: Generation, silence: Silence, cx: &Context) {
         if self.own.has_orphan() {
             return;
@@ -233,14 +251,14 @@ impl Host {
         if self.own.holds() != generation {
             match self.own.stay.filter(|_| self.has_never_left(cx)) {
                 Some(stay) => {
-                    (self.own.stay, self.disputed) = (Some(Stay { generation, ..stay }), None)
+                    (self.own.stay, self.disputed) = (Some(stay.renumbered(generation)), None)
                 }
                 None => self.begin_stay(generation, cx),
             }
         }
         self.meet_attached(cx);
         self.distrust_spare(cx);
-        self.attachment.check_boot(self.own.stay.unwrap_or_default());
+        self.attachment.check_boot(self.own.stay.unwrap_or_default(), cx);
         self.poll_import(silence, cx);
     }
 

@@ -1,5 +1,7 @@
 //! What a host keeps across a restart of its agent, after `conntrack/ownership.rs` and `ports/stay.rs`.
 
+use std::ops::Range;
+
 use arrayvec::ArrayVec;
 
 use super::Context;
@@ -46,6 +48,8 @@ pub struct Stay {
     pub handed_to: Option<Generation>,
     pub latest_binding: Option<Generation>,
     pub has_kept_device: bool,
+    /// The gateways have said, since the guest came, that so many generations below this one had sent nothing.
+    pub unused_before: u8,
     pub table: Flows,
     /// The flows that the gateways have carried for other hosts since it began, and since a relay last
     /// confirmed the config. In the datapath, their age shows that.
@@ -233,6 +237,17 @@ impl Stay {
     pub fn may_reach(&self, generation: Generation) -> bool {
         self.generation >= generation
             || self.is_unplaced && self.latest_binding.is_none_or(|latest| generation <= latest)
+    }
+
+    /// After moves that never began. The gateways' word reaches back as far as before.
+    pub fn renumbered(self, generation: Generation) -> Self {
+        let last = self.unused().start.minus(1);
+        let unused_before = if self.unused_before > 0 { generation.count_after(last) } else { 0 };
+        Self { generation, unused_before, ..self }
+    }
+
+    pub fn unused(&self) -> Range<Generation> {
+        self.generation.minus(self.unused_before)..self.generation
     }
 
     pub fn is_blank(&self) -> bool {

@@ -1,5 +1,7 @@
 //! A stay's walk back through the bindings, after `migration/import.rs` and `migration/unplaced.rs`.
 
+use std::ops::Range;
+
 use super::{
     Context,
     stay::{Datagrams, Holding, Knowledge, Ownership, Ranges, Stay},
@@ -22,6 +24,10 @@ pub struct Walk {
     displaced: Flows,
     is_past_gap: bool,
     pub has_asked_gateways: bool,
+    /// The same, since the guest came.
+    pub has_heard_traffic: bool,
+    /// What the gateways told the stays that it has taken.
+    unused: Vec<Range<Generation>>,
 }
 
 /// One host, as the walk sees it.
@@ -162,11 +168,43 @@ impl Walk {
             Err(Stop::End)
         } else if !is_forgotten || forgotten.was_last_unused && generation == forgotten.up_to {
             Ok(())
+        } else if is_abandoned {
+            self.pass_abandoned(host, generation, own, cx)
         } else if generation == own.holds() && self.is_in_doubt(own, cx) {
             Err(Stop::NoAnswer)
         } else {
             Err(Stop::End)
         }
+    }
+
+    /// Its host has forgotten it. That is a gap, unless the gateways have carried nothing from that host.
+    fn pass_abandoned(
+        &mut self,
+        host: HostId,
+        generation: Generation,
+        own: &Ownership,
+        cx: &Context,
+    ) -> Result<(), Stop> {
+        let stay = own.stay.unwrap_or_default();
+        let listed = cx.config.bindings[1..].iter().filter(|it| it.host == host);
+        let first = listed.map(|it| it.generation).fold(generation, Ord::min);
+        let shows_unused = |it: &Range<_>| it.contains(&generation) && it.contains(&first);
+        if self.unused.iter().chain([&stay.unused()]).any(shows_unused)
+            || !cx.setup.has(Rule::UnusedAbandoned)
+        {
+            return Ok(());
+        }
+        if self.awaits_traffic(&stay) {
+            return Err(Stop::NoAnswer);
+        }
+        self.is_past_gap = true;
+        Ok(())
+    }
+
+    /// Whether the gateways may yet tell this stay which bindings have sent nothing.
+    pub fn awaits_traffic(&self, stay: &Stay) -> bool {
+        let is_settled = stay.is_complete || stay.knowledge.is_whole() || stay.unused_before > 0;
+        !is_settled && !self.has_heard_traffic
     }
 
     /// Whether its host may have served the guest under this binding before a reboot, and under no other.
@@ -185,6 +223,7 @@ impl Walk {
         own: &mut Ownership,
         cx: &Context,
     ) -> Result<(), Stop> {
+        self.unused.extend(Some(earlier.unused()).filter(|it| !it.is_empty()));
         let is_placed = earlier.generation >= generation || !cx.setup.has(Rule::UnplacedIsHeld);
         let is_restored = earlier.epoch < cx.config.epoch && cx.setup.has(Rule::Restore);
         if is_restored {

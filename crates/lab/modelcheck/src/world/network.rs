@@ -55,6 +55,7 @@ impl World {
             packet.is_overtaken |= packet.rank == rank && cx.setup.has(Rule::Overtaken);
         }
         self.hosts[usize::from(cx.me)].clear_doubt(self.gateways.used_up_to, cx);
+        self.hosts[usize::from(cx.me)].note_traffic(self.gateways.used_up_to, cx);
         if !self.host(cx.me).needs_reports(cx) {
             return;
         }

@@ -198,7 +198,8 @@ impl World {
         }
         offer(bound.is_some() && active.is_none(), Event::TimeOut);
         offer(active.is_some() && host.is_asking(cx), Event::GiveUp);
-        offer(host.needs_reports(cx) || host.is_in_doubt(cx), Event::AskGateways);
+        let asks = host.needs_reports(cx) || host.is_in_doubt(cx) || host.asks_for_traffic(cx);
+        offer(asks, Event::AskGateways);
         offer(cx.setup.is_tcp() && host.has_new_spare(cx), Event::TurnToSpare);
         offer(active.is_some_and(|stay| stay.has_outwaited(cx)), Event::Outwait);
 
