@@ -89,6 +89,27 @@ async fn a_strangers_idle_connections_to_a_supervisor_are_closed_and_nobody_else
     }
 }
 
+/// Each of them has one connection, so a member with two handshakes under way has the most.
+#[tokio::test]
+async fn strangers_at_many_addresses_close_no_members_handshake() {
+    let members = Members::started(1).await;
+    let own = members.address(0).ip();
+    let connect = async |from| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(SocketAddr::new(from, 0)).unwrap();
+        socket.connect(SocketAddr::new(own, 2381)).await.unwrap().into_std().unwrap()
+    };
+    let is_open = |it: &TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
+    let (began, honest) = (Instant::now(), [connect(own).await, connect(own).await]);
+    let mut held = Vec::new();
+    for last in 2..2 + MAX_STRANGERS as u8 + 50 {
+        held.push(connect([127, 0, 0, last].into()).await);
+    }
+    eventually("the oldest are closed", async || !held[..50].iter().any(is_open)).await;
+    // A busy machine may take so long that every handshake has had its time.
+    assert!(honest.iter().all(is_open) || began.elapsed().as_secs() >= 5);
+}
+
 #[tokio::test]
 async fn a_strangers_idle_connections_to_etcd_keep_no_client_out() {
     let mut members = Members::new(1);

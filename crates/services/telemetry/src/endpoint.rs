@@ -118,11 +118,15 @@ impl MetricsArgs {
         let routes = axum::Router::new()
             .route("/metrics", get(move || async move { metrics(&registry) }))
             .route("/healthz", get(move || async move { health.reply() }));
-        tokio::spawn(accept_strangers(listener, move |stream| {
-            let service = TowerToHyperService::new(routes.clone());
-            let mut http = hyper::server::conn::http1::Builder::new();
-            http.max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(stream), service)
-        }));
+        tokio::spawn(accept_strangers(
+            listener,
+            |_| false,
+            move |stream| {
+                let service = TowerToHyperService::new(routes.clone());
+                let mut http = hyper::server::conn::http1::Builder::new();
+                http.max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(stream), service)
+            },
+        ));
         Ok(())
     }
 }

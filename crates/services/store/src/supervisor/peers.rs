@@ -1,7 +1,8 @@
 //! What supervisors and operators say to a supervisor: one line of JSON each way, over mutual TLS.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,17 +49,28 @@ pub(super) enum Ask {
     Tunnel,
 }
 
+/// The members' addresses, and those that have shown a certificate. Strangers cannot crowd them out.
+type Known = Arc<Mutex<HashSet<IpAddr>>>;
+const MAX_KNOWN: usize = 64;
+
 pub(super) async fn serve(listener: TcpListener, supervisor: Arc<Supervisor>) -> Infallible {
-    accept_strangers(listener, |stream| greet(stream, supervisor.clone())).await
+    let members = supervisor.config.args.members.iter();
+    let known = Known::new(Mutex::new(members.map(|it| it.address.ip()).collect()));
+    let is_known = |from| known.lock().contains(&from);
+    accept_strangers(listener, is_known, |it| greet(it, known.clone(), supervisor.clone())).await
 }
 
-async fn greet(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
+async fn greet(stream: TcpStream, known: Known, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
     let acceptor = TlsAcceptor::from(supervisor.config.credentials.server_config());
     let stream = timeout(ASKER_TIMEOUT, acceptor.accept(stream)).await??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let is_control = matches!(meshgate_pki::peer(chain), Some(Peer::Control(_)));
     ensure!(is_control, "a relay may ask nothing of a supervisor");
+    let (from, mut known) = (stream.get_ref().0.peer_addr()?.ip(), known.lock());
+    if known.len() < MAX_KNOWN {
+        known.insert(from);
+    }
     tokio::spawn(converse(stream, supervisor));
     Ok(())
 }
