@@ -87,6 +87,27 @@ fn a_port_is_down_without_a_device_that_has_carrier_on_its_own_host() {
 }
 
 #[test]
+fn a_running_vm_whose_project_has_no_nat_range_left_is_found() {
+    let mut rig = Rig::new("198.18.0.0/27");
+    let [network, other] = ["a", "b"].map(|project| rig.routed_network(project).0);
+    let without_nat = |rig: &mut Rig| {
+        let revision = rig.store.revision;
+        report(rig, 0, revision, true);
+        let ports = rig.servers[0].cache.view().ports_without_nat();
+        Vec::from_iter(ports.map(|id| id.uuid().to_string()))
+    };
+    rig.vm(&network);
+    assert!(without_nat(&mut rig).is_empty());
+    // No gateway confirms that their ranges are free again.
+    for _ in 0..3000 {
+        let vm = rig.vm(&network);
+        rig.call("a", "DELETE", &format!("ports/{vm}"), json!(null));
+    }
+    let (late, _) = (rig.vm(&network), rig.vm(&other));
+    assert_eq!(without_nat(&mut rig), [late]);
+}
+
+#[test]
 fn a_list_of_devices_counts_only_from_a_relay_that_has_named_the_host() {
     let (mut rig, port, _, after) = booted();
     report(&mut rig, 0, after, true);

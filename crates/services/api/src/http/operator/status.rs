@@ -68,6 +68,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     status.problems.extend(overdue);
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));
+    status.problems.extend(with_effort(Effort::Heavy, || ports_without_nat(&view)));
     Json(status)
 }
 
@@ -106,6 +107,15 @@ fn stranded_ports(view: &View) -> Option<String> {
     let (ports, names) = (hosts.len(), names.join(", "));
     (ports > 0)
         .then(|| format!("ports on retired hosts carry nothing ({ports}, on {names}): {advice}"))
+}
+
+fn ports_without_nat(view: &View) -> Option<String> {
+    let ports: Vec<_> = view.ports_without_nat().collect();
+    let ids: Vec<_> = ports.iter().take(MAX_NAMES).map(|id| id.uuid().to_string()).collect();
+    let advice = "bring back or retire any gateway that is down, raise their project's \
+                  public_address quota, or add a public subnet";
+    let (count, ids) = (ports.len(), ids.join(", "));
+    (count > 0).then(|| format!("running VMs have no NAT range ({count}, as {ids}): {advice}"))
 }
 
 fn stuck_moves(view: &View) -> Vec<String> {
