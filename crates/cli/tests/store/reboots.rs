@@ -226,6 +226,25 @@ async fn what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback() {
     restart(&mut members).await;
 }
 
+#[tokio::test]
+async fn a_member_that_was_only_paused_restarts_beside_a_dead_one() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    let guard_writer = members.guard_writer(B);
+    crate::members::send(guard_writer, Signal::STOP);
+    writer.save(3).await;
+    kill_process(guard_writer, Signal::CONT).unwrap();
+    members.kill(B);
+    members.clear_log(B);
+    members.start(B);
+    eventually("B starts", async || {
+        assert!(!members.log(B).contains("may be old"));
+        members.log(B).contains("starting etcd")
+    })
+    .await;
+    writer.save(1).await;
+    writer.check().await;
+}
+
 /// That is how systemd stops a unit, or cleans up after a crash.
 #[tokio::test]
 async fn a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one() {

@@ -164,13 +164,9 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     let evidence = evidence(&files, seal, &mut wal)?;
     // This process may have been frozen, and so not have seen the log any longer than it is now.
     ensure!(stamp(&files.owner())? == owner, "etcd's files were replaced");
-    // The file's times are only second best: they also differ just after etcd has renamed it into place.
     let log = wal.path(wal.mark());
     let was_frozen = had_gap || looked_at.elapsed() > MAX_GAP || meshgate_sys::has_been_stopped();
-    let is_rewritten = match was_frozen {
-        true => !writers.has_only_etcd_written(&log),
-        false => writers.has_another_written(&log).unwrap_or_else(|| !is_as_written(&log)),
-    };
+    let is_rewritten = writers.has_been_rewritten(&log, was_frozen);
     ensure!(!is_rewritten, "something other than etcd may have changed its log");
     Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
 }

@@ -61,8 +61,17 @@ impl LogWriters {
         }
     }
 
-    /// Call it once etcd has ended. `None` if there was never anything to watch, or no means to.
-    pub fn has_another_written(mut self, segment: &Path) -> Option<bool> {
+    /// Call it once etcd has ended. A watcher that `was_frozen` must be sure.
+    pub fn has_been_rewritten(self, segment: &Path, was_frozen: bool) -> bool {
+        match was_frozen {
+            true => !self.has_only_etcd_written(segment),
+            // The file's times are only second best: they also differ just after etcd has renamed it into place.
+            false => self.has_another_written(segment).unwrap_or_else(|| !is_as_written(segment)),
+        }
+    }
+
+    /// `None` if there was never anything to watch, or no means to.
+    fn has_another_written(mut self, segment: &Path) -> Option<bool> {
         self.count();
         let is_etcds = |watch| self.closes.get(&watch).is_some_and(|&it| it <= 1);
         self.watch(segment)
@@ -71,7 +80,7 @@ impl LogWriters {
     }
 
     /// The same, but sure: there was a count, and no writer has yet to close the file.
-    pub fn has_only_etcd_written(self, segment: &Path) -> bool {
+    fn has_only_etcd_written(self, segment: &Path) -> bool {
         let mut looks = (0..CLOSING_LOOKS).inspect(|_| sleep(CLOSING_TIME / CLOSING_LOOKS));
         looks.any(|_| meshgate_sys::has_no_writer(segment))
             && self.has_another_written(segment) == Some(false)
@@ -137,6 +146,19 @@ mod tests {
         let blind = LogWriters { events: None, closes: BTreeMap::new(), ..writers() };
         assert!(!blind.has_only_etcd_written(&segment));
         assert!(writers().has_only_etcd_written(&segment));
+    }
+
+    #[test]
+    fn a_tool_that_keeps_the_log_open_is_noticed_after_a_freeze_that_left_no_sign() {
+        let folder = tempfile::tempdir().unwrap();
+        let segment = folder.path().join("1.wal");
+        let etcds = fs::File::create(&segment).unwrap();
+        let writers = LogWriters::new(folder.path().into(), false);
+        let tools = fs::File::create(&segment).unwrap();
+        drop(etcds);
+        let is_noticed = writers.has_been_rewritten(&segment, false);
+        drop(tools);
+        meshgate_testkit::expect_failure("S5", || assert!(is_noticed));
     }
 
     #[test]
