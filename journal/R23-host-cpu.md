@@ -14,6 +14,9 @@ That leaves 10 million datagrams more than the 17 million of 0.1.0, and three of
   Three of three runs still failed, if narrowly. It was not kept, since it loses a packet after a quick reboot, and finds a cut later. First contacts need a handshake whatever is done.
 - A sender could vouch for its first packets by its own clock. But if that has stood still, a recording is delivered twice.
 
+A quarter fewer connections hardly relieve the hosts, and two of three runs still failed, as did one of 0.1.0. In all three the first violations came 3 to 5 s after the killed relays
+had restarted. That is not traced, nor is the largest agent's memory, which has grown from about 50 MiB to 140.
+
 **Test.** `two_packets_prove_both_directions`, `scattered_ids_take_little_room_and_are_listed_as_they_were`. `an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other`
 is expected to fail. It shows the cause; the failure itself needs `corvale-failover` and 32 cores.
 

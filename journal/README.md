@@ -95,7 +95,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [S4](S4-old-disk.md): one old disk of three lost writes.
 - [S5](S5-blind-spots.md): the three blind spots of the supervisor (partly open).
 - [S20](S20-disk-from-when-it-ran-alone.md): a snapshot from after `force-start --alone` started as a store of its own.
-- [Z5](Z5-lone-disk-deleted.md): dropped members can still have the one that went on alone delete its disk (open).
+- [Z5](Z5-lone-disk-deleted.md): dropped members could have the one that went on alone delete its disk.
 - [alone-drops-writes](alone-drops-writes.md): force-start --alone dropped writes that were on its own disk.
 - [X2](X2-notes-after-upgrade.md): an upgrade voided the quorum notes.
 - [X3](X3-note-of-another-store.md): one start on an earlier store's disk spoiled the quorum notes.
@@ -106,8 +106,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [F1 (N3)](F1-restore-regrants-ranges.md): a restore cut a VM's connections, and gave its replies to another VM.
 - [N20](N20-rest-ends-early.md): ports stopped resting while a gateway still lacked the restore.
 - [N21](N21-forwards-do-not-rest.md): after a restore, replies reached another VM by a port forward.
-- [N24](N24-unseen-vm.md): a reply can reach a new VM after a restore, if nobody saw the last (open).
-- [N26](N26-backup-has-the-ports.md): a restore ends connections whose ports the backup gives to another VM (open).
+- [N24](N24-unseen-vm.md): a reply could reach a new VM after a restore, if nobody saw the last.
+- [N26](N26-backup-has-the-ports.md): a restore ends connections whose ports the backup gives to another VM (partly open).
 - [N27](N27-behind-until-the-restore.md): a gateway that was behind until a restore gave one tenant's replies to another.
 - [Z2](Z2-heartbeat-before-a-restore.md): one heartbeat undid that fix.
 - [T4](T4-restore-lets-a-thief-back.md): a restore let a stolen host back in (partly open).
@@ -119,7 +119,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [P8](P8-restore-erases-a-move.md): a restore cost a guest that had not left its device its connections.
 - [C21](C21-orphan-after-a-fallback.md): a table that outlasted a restore lacked the flows of a move that fell back.
 - [S13](S13-damaged-database.md): a damaged database was believed (partly open).
-- [S21](S21-copied-damage-wins.md): damage that had been copied outvoted the sound member.
+- [S21](S21-copied-damage-wins.md): damage that had been copied outvoted the sound member (partly open).
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).
@@ -127,6 +127,11 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [S11](S11-interrupted-restores.md): interrupted restores filled the store.
 - [F6](F6-silent-exit.md): a command fails and exits with 0.
 - [O8](O8-rotation-loses-audit-entries.md): the shipped log rotation drops audit entries.
+- [K1](K1-two-restores.md): two restores in a row cost a guest that never left its device its TCP connections.
+- [N50](N50-forwarded-port-after-a-restart.md): after a restart and a restore, a late reply reached a forwarded port's earlier VM.
+- [N51](N51-forward-taken-for-a-range.md): a gateway that restarted after a restore asked for forwarded ports as a NAT range.
+- [S30](S30-guard-after-a-new-segment.md): a member that ended just after its log began a segment had no guard.
+- [S41](S41-force-start-obeyed-late.md): `force-start` was obeyed although the others had a majority.
 
 **Across tenants, and ways in**
 
@@ -134,7 +139,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [X5](X5-names-made-to-collide.md): device names can be made to collide (partly open).
 - [R2 = P1](R2-old-gateway-disks.md): gateways on old disks served a former owner (partly open).
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
-- [C23](C23-adrift.md): a guest that is adrift can get a second translation (open).
+- [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.
 - [R13](R13-forged-relay-reply.md): a forged UDP reply made config count as confirmed.
 - [A2](A2-members-choose-public-addresses.md): a member takes any Internet address from every tenant.
@@ -147,12 +152,15 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [T9](T9-emergency-procedures.md): both emergency procedures for certificates failed as written.
 - [N6](N6-keys-ordered-by-clock.md): after a clock step, `retire` left tenants on the stolen host's keys.
 - [A11](A11-small-wrong-answers.md): small wrong answers.
+- [T41](T41-host-forgets-a-veto.md): a host on an old disk forgot a veto when its agent restarted.
+- [W10](W10-release-not-yet-announced.md): a gateway on an old disk served a range that had a new owner, although another gateway had seen its newer disk (partly open).
+- [W21](W21-signatures-crowd-out-a-veto.md): someone without a key could cancel a witness's veto.
 
 **Wrong translations, verdicts and duplicates**
 
 - [C1](C1-crash-loop.md): a crash loop gave every UDP flow a second translation.
 - [C2](C2-late-batch.md): a late batch passed for current config.
-- [C3](C3-bound-again.md): binding a running guest's port again gave it a second translation.
+- [C3](C3-bound-again.md): binding a running guest's port again gave it a second translation (partly open).
 - [C4](C4-old-boot-note.md): an old config disk made running guests look newly booted.
 - [C5](C5-late-stay.md): a stay for a finished binding hid a later table from the walk.
 - [C6](C6-emulated-vms.md): emulated VMs were not protected (partly open).
@@ -160,9 +168,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C8](C8-fell-back.md): a guest that fell back was translated again after a lost run folder.
 - [C9](C9-late-announcement.md): a late RARP, an early DISCOVER or an old copy gave a wrong translation (partly open).
 - [T3, P3](T3-replay-after-reboot.md): after a reboot, a recorded packet was delivered again.
-- [T20](T20-runtime-folder-from-a-copy.md): with an old copy of the runtime folder, recorded packets were delivered again.
+- [T20](T20-runtime-folder-from-a-copy.md): with an old copy of the runtime folder, recorded packets were delivered again (partly open).
 - [X8](X8-table-across-upgrade.md): after an upgrade, a displaced peer's replay was accepted.
-- [Rb = P2](Rb-old-host-disk.md): a host on an old disk applied a deleted rule.
+- [Rb = P2](Rb-old-host-disk.md): a host on an old disk applied a deleted rule (partly open).
 - [D14 (P4)](D14-dns-port-taken.md): a DNS socket lost its public port to another socket.
 - [N2](N2-two-routers-lost-state.md): behind two routers, new connections took the ports of lost ones.
 - [N7](N7-gap-skipped.md): a jump of the wall clock let a gateway skip its gap.
@@ -172,16 +180,23 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N22](N22-move-lets-late-segments-in.md): one VM's move let late segments reach every VM on its host.
 - [N25](N25-late-segment-that-fits.md): a late segment whose numbers fit reaches a port's next VM (open).
 - [O6](O6-pool-loops.md): a second public subnet, or a TUN device that was down, looped packets.
-- [O5](O5-repeated-plug.md): a repeated event made Nova move a VM to a host without an agent.
+- [O5](O5-repeated-plug.md): a repeated event made Nova move a VM to a host without an agent (partly open).
 - [A20](A20-unclaimed-binding.md): deleting a binding bound the port to a host where its VM does not run.
-- [D7](D7-skipped-filter.md): packets skipped a VM that should filter them (partly open).
-- [A10](A10-remote-group.md): a remote group matched the next hop (partly open).
+- [D7](D7-skipped-filter.md): packets skipped a VM that should filter them.
+- [A10](A10-remote-group.md): a remote group matched the next hop.
 - [D13](D13-icmp-answers.md): a ping admitted any ICMP.
 - [P5](P5-stale-sender.md): a stale sender's packets passed a deleted egress rule.
-- [D8](D8-fragment-numbers.md): fragments of different datagrams got one identification.
+- [D8](D8-fragment-numbers.md): fragments of different datagrams got one identification (partly open).
 - [D15](D15-checksums.md): a floating IP spoiled the checksums of UDP-Lite and DCCP.
 - [D16](D16-socket-mapping.md): a socket got another public port for each destination.
 - [F2](F2-stall-taken-for-sleep.md): a stall passed for idle time, so old packets were delivered.
+- [A40](A40-second-translation-by-a-filter.md): datagrams by way of a filter got a second translation.
+- [A41](A41-outside-in-a-remote-group.md): at a filter, the outside matched a remote group.
+- [C50](C50-late-first-reply.md): a first reply that was seconds late was delivered.
+- [W20](W20-named-rule-and-stale-sender.md): a rule that a witness had named still let a stale sender's packets in.
+- [register-2](register-2-guest-that-lingers.md): a guest that ran on after its port was bound elsewhere got a second translation (partly open).
+- [Register item 3](register-3-address-in-a-pair.md): a port inside another's address pair read `ACTIVE` too early.
+- [Register 6 and 7](register-6-overloaded-benchmarks.md): wrongly allowed and mistranslated packets in overloaded benchmarks (not shown to be gone).
 
 **Down for good, or for no good reason**
 
@@ -191,11 +206,11 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [R5](R5-slow-path.md): with 1.5 s of delay a host got no config at all.
 - [R20](R20-healed-for-streams-alone.md): after a partition, an agent could take 32 s to reconnect.
 - [R22](R22-failover-storm.md): at 4,000 hosts, this round's own fixes made a failover swamp the relays.
-- [R21](R21-many-different-faults.md): with many different faults at once, a change can take over 3 s (open).
+- [R21](R21-many-different-faults.md): with many different faults at once, a change could take over 3 s.
 - [R23](R23-host-cpu.md): with the fixes, 4,000 hosts no longer fit one machine at 20,000 connections a second (open).
-- [O23](O23-api-starts-late.md): an API server that starts while agents are away refuses connections for 4 s (open).
-- [Z4](Z4-forgotten-and-brought-back.md): a host that a second restore brings back stays shut out for a while (open).
-- [Z3](Z3-one-late-timer.md): one late timer keeps an agent at a relay that serves nothing (open).
+- [O23](O23-api-starts-late.md): an API server that started while agents were away refused connections for 4 s.
+- [Z4](Z4-forgotten-and-brought-back.md): a host that a second restore brought back stayed shut out for a while.
+- [Z3](Z3-one-late-timer.md): one late timer kept an agent at a relay that served nothing.
 - [X6](X6-new-agent-old-relay.md): a new agent beside a relay of 0.1.0 lost connections.
 - [S6](S6-learner-names-a-leader.md): two reboots deadlocked three healthy members.
 - [S7](S7-power-failure-in-promotion.md): a power failure during a promotion deadlocked the store.
@@ -209,7 +224,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [F6](F6-emptied-store-reads-full.md): an emptied store went on reading as full.
 - [O3](O3-destination-crashes.md): one host's crash cut off a VM on another.
 - [O4](O4-never-activated.md): a short outage made a later, healthy move cut the VM off.
-- [Y3](Y3-fell-back-to-a-host-that-forgot.md): a guest that falls back to a host which has lost its state stays dark (open).
+- [Y3](Y3-fell-back-to-a-host-that-forgot.md): a guest that fell back to a host which had lost its state stayed dark.
 - [N1](N1-two-routers-release.md): a VM behind two routers gave its only range back, again and again.
 - [T8](T8-cut-off-for-an-hour.md): a host that reached no relay stopped forwarding after an hour.
 - [R6, D4](R6-devices-stop-packets.md): devices stopped the packet thread for all tenants.
@@ -219,7 +234,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [Re](Re-intact-disk-stays-dark.md): a full disk, or being the only gateway, kept an agent dark after a reboot.
 - [W1](W1-dead-hosts-stop-gateways.md): hosts that were switched off stopped every gateway in an outage of the store (partly open).
 - [W2](W2-forged-objection.md): one datagram from someone without a key kept a rebooted agent dark (partly open).
-- [W3](W3-veto-of-a-whole-tenant.md): a host that missed one deletion carries nothing for that tenant after a reboot (open).
+- [W3](W3-veto-of-a-whole-tenant.md): a host that missed one deletion carries nothing for that tenant after a reboot (partly open).
 - [Z1](Z1-lagging-relay.md): a relay that merely lagged took an agent for one of a lost history.
 - [D5](D5-dead-neighbours.md): hosts that were switched off cut the healthy ones off.
 - [Rc](Rc-half-cut-gateway.md): a gateway that was cut off from one host lost its packets.
@@ -236,7 +251,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [P7](P7-silent-old-host.md): an old host that was silent for five minutes lost its guest's TCP connections.
 - [Y1](Y1-chown-loses-connections.md): a restart after `chown -R` lost every connection.
 - [N23](N23-old-numbers-shut-a-server-out.md): the filter for late segments could hang a connection after a move.
-- [Register item 14](register-14-ignored-resets.md): connections hang against a server that ignores resets (partly open).
+- [Register item 14](register-14-ignored-resets.md): connections hung against a server that ignores resets.
 - [A9](A9-stranded-ports.md): VMs stay cut off, and `status` says that all is well.
 - [O7](O7-dead-api-server.md): the upgrade's safety check cannot see API servers.
 - [C10](C10-false-alarms.md): false break-in alarms.
@@ -244,6 +259,32 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [D9](D9-forward-speaks-first.md): a forwarded UDP port stayed shut to its client.
 - [D10 (A10)](D10-distant-router.md): source NAT by a router behind static routes carried nothing.
 - [D11](D11-offloads.md): two offloads were dropped (partly open).
+- [A42](A42-handed-back-to-a-draining-range.md): a packet that a filter handed back was dropped while a range drained.
+- [A43](A43-healthy-move-called-off.md): an old host that lost its state ended a healthy move.
+- [A44](A44-plug-after-a-call-off.md): the old host's plug was repeated after a move had been called off.
+- [C30](C30-called-to-a-stale-relay.md): an agent that was called to a stale relay stayed there for 4 s.
+- [C31](C31-echo-of-an-old-clock.md): a rebooted agent dropped a peer's packets for one round trip (partly open).
+- [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT.
+- [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
+- [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
+- [F10](F10-overtaken-datagram.md): a healthy new guest lost a datagram to its own host's query.
+- [K2](K2-no-store-no-answer.md): an API server that found no store refused connections for 3 s.
+- [K5](K5-starting-under-a-leader-that-restarts.md): after a power cut, one store member took 10 s to serve.
+- [K6](K6-slow-to-listen.md): a starting API server refused connections for over a second.
+- [L1](L1-success-ends-in-a-panic.md): a command that had succeeded ended in a panic.
+- [N40](N40-dark-after-a-restart-and-a-restore.md): after gateways had restarted, a restore left new VMs without NAT for 4 minutes (partly open).
+- [R30](R30-late-hosts-probed-harder.md): gateways probed a slow fleet harder, and did not recover.
+- [R31](R31-testimony-storm.md): without current config, 4,000 hosts sent the gateways 256,000 packets a second (partly open).
+- [R32](R32-one-answer-ends-the-search.md): a relay that answered one probe ended the search.
+- [S42](S42-api-waits-for-its-note.md): an API server did not start without its `--dir`.
+- [T40](T40-offer-after-a-restart.md): an agent that had restarted lost what it sent in the first round trip.
+- [W22](W22-rolled-back-before-its-answer.md): an agent that was rolled back to 0.1.0 could lose most of its packets to a peer for good.
+- [Y14](Y14-all-is-well-without-a-way-out.md): `status` said that all was well while VMs had no way out.
+- [Y15](Y15-cut-between-hosts.md): `status` does not see a cut between two hosts (open).
+- [Z21](Z21-all-is-well-without-a-nat-range.md): `status` did not name a VM that got no NAT range.
+- [Register 10](register-10-paused-agent.md): twice, a paused agent never went on (not reproduced).
+- [Register 11](register-11-unexplained-losses.md): a stream that stalled, and two first packets that were lost (not reproduced).
+- [Register 13](register-13-slow-return.md): a wiped member's return can take 6 s (open).
 
 **One caller against all**
 
@@ -255,10 +296,15 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [T6](T6-certificate-stalls-relay.md): one host's certificate stalled the relays, even after it was retired.
 - [T21](T21-held-packets-take-all-room.md): one sender's held packets kept out everybody's first packets.
 - [T22](T22-idle-connections-fill-a-relay.md): a stranger's idle connections kept every agent from joining a relay.
-- [Y2](Y2-connections-without-end.md): a stranger who kept connecting stopped all of a relay's handshakes.
+- [Y2](Y2-connections-without-end.md): a stranger who kept connecting stopped all of a relay's handshakes (partly open).
 - [D2](D2-costly-frames.md): one VM stalled its host for all tenants.
 - [D3](D3-renewal-flood.md): an outsider's flood filled the control sockets.
 - [D6](D6-ghost-handshakes.md): handshakes that the VM never finished held its quota for two hours.
+- [Y10](Y10-one-packet-builds-an-index.md): one forwarded packet stopped a host for 7 s.
+- [Y11](Y11-routed-from-every-interface.md): one packet from a stale host took a gateway 0.4 s.
+- [Y12](Y12-strangers-at-the-side-ports.md): idle connections to a metrics or supervisor port used up a process's descriptors.
+- [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port keep new clients out (open).
+- [Z20](Z20-many-strangers-cut-supervisors-off.md): strangers at over 128 addresses closed the handshakes of store members.
 
 **Checks that failed or hid something**
 
@@ -268,3 +314,6 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [F5](F5-stale-hooks.md): `make planted` and `make mutants` stop at once.
 - [F6](F6-flaky-tests.md): tests that fail now and then.
 - [X9](X9-cost-of-the-first-fixes.md): what the first fixes cost.
+- [C32](C32-simulator-excuses.md): the simulator could not see three kinds of bug.
+- [R34](R34-detour-taken-for-a-loop.md): the benchmark took a detour for a loop.
+- [S40](S40-frozen-too-late.md): a test's frozen leader went on saving writes.

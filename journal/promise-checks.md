@@ -35,6 +35,9 @@ Thirty more episodes play old backups over a changed fleet, two restores in a ro
 | the same, and `a608fe2` | `tests/machines/rehearse` | 26 of 27 checks: [K2](K2-no-store-no-answer.md). |
 | `c171190` and `45edee3`, dev profile | about 45 runs, mostly of the new ones | K1, N26 and O23 no longer show. |
 | `45edee3`, dev profile | `tests/machines/rehearse`, twice | **26 of 27 in each:** K5 and K6, below. |
+| `c4b2e58` | all 79, seed 42 | **100 kept, 56 broken.** 24 are checked in part. None was starved. |
+| `dc5928e` | all 79, seed 43 | **100 kept, 56 broken.** `backup_of_previous_release` did not finish: a port of 0.1.0 was refused a host that the server had not heard (X5). |
+| `dc5928e` | `tests/machines/rehearse` | Passed. |
 
 - **K5.** After a power cut of all three, one member's etcd took 6.5 s to start while the others restarted theirs, so the store was not whole before the next fault.
 - **K6.** An API server that took just over a second to read the store refused 11 connections. The check allows a second, and the dev profile may be the cause.
