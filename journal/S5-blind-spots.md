@@ -13,9 +13,9 @@ writes, is untouched. A tool that rewrote the log alone, in place and with a new
 after writing, which the kernel does whether or not the process runs. One close more than etcd's own, and there is no guard. Doubting any long gap in its own running was weighed: time is no proof, and a busy machine has gaps.
 `rsync -a` got past that: it leaves the untouched file alone and puts a new log in place, whose count began at zero. A segment now counts only if it was there
 at the start, or began as one of etcd's spare files. The closes for a repair are allowed only to a segment that was there.
-The count misses a tool that still has the log open, and is not made if the user has no inotify instance left. So a process that has been frozen now vouches only if it has a count,
-and a lease shows that nobody has the log open for writing. It knows of a SIGSTOP from the SIGCONT, which it keeps blocked, and of any other freeze from a gap of 5 s.
-Demanding both always would make every restart unverified on a machine that is out of inotify instances. There, or if the tool keeps the log open, a rollback within a shorter gap without a signal is still missed.
+The count misses a tool that still has the log open, and is not made if the user has no inotify instance left. So the process vouches only if it has a count,
+and a lease shows that nobody has the log open for writing. At first it demanded that only after a SIGSTOP or a gap of 5 s, and so missed a short freeze by a cgroup. It now always does.
+Checking that the log holds what was last seen is not enough: a write and its rollback can both fall between two looks.
 It died of the SIGTERM that systemd sends to a whole unit, unless the unit said `KillMode=process`, which in turn left a frozen one holding the lock for good. It now ignores that signal.
 
 **No fix is possible** for the third. In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
@@ -35,6 +35,8 @@ In the first B and C hold every write, and must serve, since only a minority has
 `nor_does_a_rollback_of_the_log_alone`, `nor_does_one_while_etcd_is_frozen_too`, `nor_does_one_that_replaces_the_files`,
 `nor_does_one_by_a_tool_that_keeps_the_log_open`, `nothing_is_sure_without_a_count_or_while_the_log_is_open`, `what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback`,
 `a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one`. `a_member_that_was_only_paused_restarts_beside_a_dead_one` shows that a pause alone holds nobody back.
-`a_machine_that_is_rolled_back_with_its_memory_loses_nothing` and `a_tool_that_keeps_the_log_open_is_noticed_after_a_freeze_that_left_no_sign` are expected to fail.
+`a_tool_that_keeps_the_log_open_is_noticed_after_a_freeze_that_left_no_sign`, `a_member_whose_log_another_process_holds_open_does_not_start_unasked`.
+`a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
 
-**Cost.** One more process and one inotify instance for each member. The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.
+**Cost.** One more process and one inotify instance for each member. Without an instance, or on a file system without leases such as NFS, every restart counts as a reboot: it is slower, and waits beside a dead member.
+The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.

@@ -2,17 +2,19 @@
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
 
 use meshgate_launcher::Loopback;
+use meshgate_model::Transaction;
 use meshgate_pki::{Authority, Secret};
 use meshgate_store::{Store, StoreArgs, testing::etcd_binary};
 use meshgate_testkit::{await_stop, children};
-use rustix::process::{Pid, Signal, getpgid, kill_process, kill_process_group};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, getpgid, kill_process, kill_process_group, prlimit,
+};
 use tempfile::TempDir;
 
 const MESHGATE: &str = env!("CARGO_BIN_EXE_meshgate");
@@ -268,18 +270,25 @@ impl Members {
         }
     }
 
-    /// Begins a record after the last of a frozen member's log. Close the result only once it is dead.
-    pub fn tear_log(&self, member: usize) -> File {
-        let first = "etcd/member/wal/0000000000000000-0000000000000000.wal";
-        let path = self.file("data", member).join(first);
-        let log = File::options().read(true).write(true).open(path).unwrap();
-        let (mut header, mut at) = ([0; 8], 0);
-        while log.read_exact_at(&mut header, at).is_ok() && header != [0; 8] {
-            at += 8 + u64::from(u32::from_le_bytes(*header.first_chunk().unwrap()))
-                .next_multiple_of(8);
-        }
-        log.write_all_at(&2048_u64.to_le_bytes(), at).unwrap();
-        log
+    /// Has a member's etcd write half of a record, and die of that. Its supervisor is left frozen.
+    pub async fn tear_log(&self, member: usize) {
+        const RECORD_BYTES: u64 = 1 << 20;
+        // Its guard fails, so it takes room in the log and none in the database.
+        let global_guards = vec![("absent".into(), Some(vec![1; RECORD_BYTES as usize]))];
+        let refused = Transaction { global_guards, ..Transaction::default() };
+        let store = self.client().await;
+        let supervisor = Pid::from_child(self.supervisors[member].as_ref().unwrap());
+        send(supervisor, Signal::STOP);
+        let is_etcd = |&it: &Pid| it != self.guard_writer(member);
+        let mut children = children(supervisor.as_raw_pid()).into_iter().filter_map(Pid::from_raw);
+        let etcd = children.find(is_etcd).unwrap();
+        let limit = Some(RECORD_BYTES * 3 / 2);
+        prlimit(Some(etcd), Resource::Fsize, Rlimit { current: limit, maximum: limit }).unwrap();
+        eventually("etcd dies", async || {
+            store.commit(&refused).await;
+            fs::read_to_string(format!("/proc/{}/stat", etcd.as_raw_pid())).unwrap().contains(") Z")
+        })
+        .await;
     }
 
     /// Overwrites the files in place, which is the hardest way to notice.

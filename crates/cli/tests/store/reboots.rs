@@ -195,6 +195,20 @@ async fn nor_does_one_by_a_tool_that_keeps_the_log_open() {
     .await;
 }
 
+/// The guard's writer is not even frozen: all this could happen between two of its looks.
+#[tokio::test]
+async fn a_member_whose_log_another_process_holds_open_does_not_start_unasked() {
+    let (mut members, writer) = degraded(3, &[C]).await;
+    let first = "data-1/etcd/member/wal/0000000000000000-0000000000000000.wal";
+    let _log = std::fs::File::options().write(true).open(members.path(first)).unwrap();
+    members.kill(B);
+    members.clear_log(B);
+    members.start(B);
+    is_held_back(&members, B, &writer).await;
+    members.start_all().await;
+    writer.check().await;
+}
+
 /// etcd opens and closes its log more often when it mends it, or begins a segment.
 #[tokio::test]
 async fn what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback() {
@@ -209,10 +223,7 @@ async fn what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback() {
         })
         .await;
     };
-    members.signal(B, Signal::STOP);
-    let log = members.tear_log(B);
-    members.kill(B);
-    drop(log);
+    members.tear_log(B).await;
     restart(&mut members).await;
     restart(&mut members).await;
     restart(&mut members).await;

@@ -166,8 +166,10 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     ensure!(stamp(&files.owner())? == owner, "etcd's files were replaced");
     let log = wal.path(wal.mark());
     let was_frozen = had_gap || looked_at.elapsed() > MAX_GAP || meshgate_sys::has_been_stopped();
-    let is_rewritten = writers.has_been_rewritten(&log, was_frozen);
-    ensure!(!is_rewritten, "something other than etcd may have changed its log");
+    ensure!(
+        writers.has_only_etcd_written(&log, was_frozen),
+        "something other than etcd may have changed its log, or inotify or file leases are lacking"
+    );
     Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
 }
 

@@ -20,8 +20,8 @@ use super::data::is_as_written;
 const CLOSES_FOR_A_REPAIR: i64 = 2;
 
 /// An etcd that ends may close its output a moment before its log.
-const CLOSING_TIME: Duration = Duration::from_secs(1);
-const CLOSING_LOOKS: u32 = 50;
+const CLOSING_TIME: Duration = Duration::from_secs(2);
+const CLOSING_LOOKS: u32 = 200;
 
 pub(super) struct LogWriters {
     folder: PathBuf,
@@ -61,29 +61,28 @@ impl LogWriters {
         }
     }
 
-    /// Call it once etcd has ended. A watcher that `was_frozen` must be sure.
-    pub fn has_been_rewritten(self, segment: &Path, was_frozen: bool) -> bool {
-        match was_frozen {
-            true => !self.has_only_etcd_written(segment),
-            // The file's times are only second best: they also differ just after etcd has renamed it into place.
-            false => self.has_another_written(segment).unwrap_or_else(|| !is_as_written(segment)),
-        }
+    /// Call it once etcd has ended. A freeze may leave no sign, so this needs a count, and the kernel's word
+    /// that no writer has yet to close the file.
+    pub fn has_only_etcd_written(self, segment: &Path, was_frozen: bool) -> bool {
+        let is_closed = |_| {
+            let is_closed = meshgate_sys::has_no_writer(segment);
+            sleep(if is_closed { Duration::ZERO } else { CLOSING_TIME / CLOSING_LOOKS });
+            is_closed
+        };
+        // A new member's etcd may end before the first look at its log, and has then saved no write.
+        let has_just_begun = || !was_frozen && is_as_written(segment);
+        self.events.is_some()
+            && (0..CLOSING_LOOKS).any(is_closed)
+            && self.has_another_written(segment).map_or_else(has_just_begun, |it| !it)
     }
 
-    /// `None` if there was never anything to watch, or no means to.
+    /// `None` if there was never anything to watch.
     fn has_another_written(mut self, segment: &Path) -> Option<bool> {
         self.count();
         let is_etcds = |watch| self.closes.get(&watch).is_some_and(|&it| it <= 1);
-        self.watch(segment)
-            .filter(|_| !self.closes.is_empty())
-            .map(|watch| self.has_missed_events || !is_etcds(watch))
-    }
-
-    /// The same, but sure: there was a count, and no writer has yet to close the file.
-    fn has_only_etcd_written(self, segment: &Path) -> bool {
-        let mut looks = (0..CLOSING_LOOKS).inspect(|_| sleep(CLOSING_TIME / CLOSING_LOOKS));
-        looks.any(|_| meshgate_sys::has_no_writer(segment))
-            && self.has_another_written(segment) == Some(false)
+        let watch = self.watch(segment);
+        let is_sound = !self.has_missed_events && watch.is_some_and(is_etcds);
+        (watch.is_none() || !self.closes.is_empty()).then_some(!is_sound)
     }
 
     fn watch(&self, path: &Path) -> Option<i32> {
@@ -141,11 +140,11 @@ mod tests {
         let segment = folder.path().join("1.wal");
         let open = fs::File::create(&segment).unwrap();
         let writers = || LogWriters::new(folder.path().into(), false);
-        assert!(!writers().has_only_etcd_written(&segment));
+        assert!(!writers().has_only_etcd_written(&segment, false));
         drop(open);
         let blind = LogWriters { events: None, closes: BTreeMap::new(), ..writers() };
-        assert!(!blind.has_only_etcd_written(&segment));
-        assert!(writers().has_only_etcd_written(&segment));
+        assert!(!blind.has_only_etcd_written(&segment, false));
+        assert!(writers().has_only_etcd_written(&segment, false));
     }
 
     #[test]
@@ -156,9 +155,8 @@ mod tests {
         let writers = LogWriters::new(folder.path().into(), false);
         let tools = fs::File::create(&segment).unwrap();
         drop(etcds);
-        let is_noticed = writers.has_been_rewritten(&segment, false);
+        assert!(!writers.has_only_etcd_written(&segment, false));
         drop(tools);
-        meshgate_testkit::expect_failure("S5", || assert!(is_noticed));
     }
 
     #[test]
