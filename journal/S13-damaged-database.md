@@ -15,8 +15,11 @@ Guards compare the bytes of global keys and the epoch key, so those could hold n
 It counts only if both have one revision, so 0.1.0 may write beside it. A record whose key was damaged used to be skipped as of an unknown kind, and now fails its checksum.
 A damaged leader also judged guards by what it had, and called a write refused that the others applied. A transaction now reads all that it compares, and is `Unknown` if that is damaged.
 
-**Still open** for keys that 0.1.0 wrote. Refusing them from one member would stop every backup that is given one address.
-`meshgate new-epoch` writes them again; doing that unasked would cost each upgrade 20 minutes without new public addresses.
+**Keys that 0.1.0 wrote** had no checksum, and were believed from one member. Writing them again would take a new epoch, so the leader's supervisor now gives each a *late companion*,
+once a majority hold it alike and no member that answers differs. That names the key's revision, so either release may write over the key. It runs whenever 0.1.0 has written, which the epoch key's count of puts shows.
+Until then a snapshot needs a second member for such a key, and so does a write whose guard fails on one. A client that was given one address finds the others in the member list.
+
+What is left, in those seconds: a watch that catches up from a damaged database, and the live hosts that a restore keeps. Reading everything again at each such event would never end while 0.1.0 writes.
 
 etcd's own check at start was not enough: it passes when the others are down or have compacted, and stops a sound member beside a damaged one.
 
@@ -24,9 +27,12 @@ etcd's own check at start was not enough: it passes when the others are down or 
 `a_database_that_is_damaged_while_it_serves_is_replaced`, `a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found`,
 `a_damaged_epoch_key_does_not_make_the_store_look_empty`, `a_reader_that_reaches_one_member_does_not_believe_a_damaged_record`.
 And `a_reader_that_reaches_one_member_does_not_believe_a_damaged_global_key`, `nor_does_it_miss_a_record_whose_key_is_damaged`, `a_write_that_a_damaged_leader_has_judged_is_not_called_refused`.
-That for a key of the first release is expected to fail.
+For old keys: `a_reader_that_reaches_one_member_does_not_believe_a_damaged_key_of_the_first_release`, `nor_is_a_write_called_refused_for_such_a_key`,
+`what_the_first_release_writes_later_is_sealed_too_and_can_be_written_over`.
 
 **Cost.** 8 bytes in each head and record. One more key for each global key, one more put in each transaction, and a read for each guard.
 With one client on a busy machine, that cost etcd about 4% more CPU for each write, and 80 bytes of history, or 190 with an idempotency key.
 Writes a second fell by a tenth at most: 323 to 299, and 317 to 280 with a key, though only the later server was a debug build. The peak rate was not measured.
+Each key of 0.1.0 gets a second, of about 80 bytes, which may stay until the next epoch. While an API server of 0.1.0 writes, the leader reads all keys again and again, for a tenth of its time at most.
+Until they are sealed, a reader that can reach only one member of several loads nothing. On an etcd of your own nobody seals them, short of `meshgate new-epoch`.
 A global key that 0.1.0 deletes leaves its companion until the next epoch. A snapshot moves twice the bytes. After a reboot etcd starts twice. A restart reads the database twice, up to 512 MiB. Each comparison holds up a member's writes while it hashes.

@@ -8,9 +8,12 @@ the leader's database to a member that lags or is replaced.
 **Fix.** When hashes differ, each member is searched for a key that fails its checksum. One that has such a flaw has no say, and is replaced if it
 differs from one that has none. Global keys and the epoch key have one now too.
 
-**No fix is possible** for a key that 0.1.0 wrote, and numbers settle that. A and C hold x, and B holds y. Either x was written and B is damaged, or y was written
+Keys that 0.1.0 wrote get one within seconds of the upgrade, from what a majority holds.
+
+**No fix is possible** for damage that was copied before that, and numbers settle it. A and C hold x, and B holds y. Either x was written and B is damaged, or y was written
 and A's damage was copied to C. The log that would tell has been compacted.
 
-**Test.** `damage_that_was_copied_does_not_outvote_the_sound_member`, `nor_does_copied_damage_in_a_global_key`. Expected to fail: `copied_damage_in_a_key_of_the_first_release_does_not_win`.
+**Test.** `damage_that_was_copied_does_not_outvote_the_sound_member`, `nor_does_copied_damage_in_a_global_key`,
+`copied_damage_in_a_record_of_the_first_release_does_not_win_once_it_is_sealed`. Expected to fail: `copied_damage_in_a_key_of_the_first_release_does_not_win`.
 
 **Cost.** A dispute reads each database once. A member with a flaw now stops even if the store then has no majority.

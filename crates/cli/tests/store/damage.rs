@@ -4,8 +4,11 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use meshgate_model::{Outcome, Transaction};
-use meshgate_store::{Store, StoreArgs, testing::put_without_checksum};
+use meshgate_model::{Outcome, Snapshot, Transaction};
+use meshgate_store::testing::{
+    count_unsealed, put_without_checksum, read_unchecked, write_as_first_release,
+};
+use meshgate_store::{Store, StoreArgs};
 use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
 
@@ -224,8 +227,77 @@ async fn nor_does_it_miss_a_record_whose_key_is_damaged() {
 #[tokio::test]
 async fn a_reader_that_reaches_one_member_does_not_believe_a_damaged_key_of_the_first_release() {
     let members = with_a_claim_of_the_first_release().await;
-    let is_believed = is_believed(&members, || damage(&members, B, VALUE)).await;
-    expect_failure("S13", || assert!(!is_believed));
+    let store = members.client_of(B).await;
+    eventually("B reads the damage", async || {
+        damage(&members, B, VALUE);
+        read_unchecked(&store, CLAIM).await.is_ok_and(|it| it != VALUE)
+    })
+    .await;
+    // It finds the others by itself.
+    assert_eq!(snapshot(&store).await.globals[0].1, VALUE);
+    members.signal((B + 1) % 3, Signal::KILL);
+    for _ in 0..3 {
+        assert!(!store.snapshot().await.is_ok_and(|all| all.globals[0].1 != VALUE));
+    }
+}
+
+async fn snapshot(store: &Store) -> Snapshot {
+    let mut read = None;
+    eventually("it is read", async || store.snapshot().await.map(|it| read = Some(it)).is_ok())
+        .await;
+    read.unwrap()
+}
+
+#[tokio::test]
+async fn nor_is_a_write_called_refused_for_such_a_key() {
+    let members = with_a_claim_of_the_first_release().await;
+    let leader = members.leader().await;
+    let own = members.client_of(leader).await;
+    let save = async || matches!(own.commit(&Transaction::default()).await, Outcome::Saved(_));
+    eventually("a later write is saved", save).await;
+    let basis = snapshot(&own).await.revision;
+    let guarded = |it| Transaction { basis, global_guards: claim(it), ..Transaction::default() };
+    let conflicts = async || own.commit(&guarded(b"another")).await == Outcome::Conflict;
+    eventually("a true conflict is called one", conflicts).await;
+    eventually("the leader reads the damage", async || {
+        damage(&members, leader, VALUE);
+        read_unchecked(&own, CLAIM).await.is_ok_and(|it| it != VALUE)
+    })
+    .await;
+    assert_ne!(own.commit(&guarded(VALUE)).await, Outcome::Conflict);
+}
+
+/// With a record and several pages of global keys that release 0.1.0 wrote, once they have checksums.
+async fn upgraded() -> Members {
+    let (members, writer) = with_a_record().await;
+    write_as_first_release(&writer.store, 4500).await.unwrap();
+    let before = snapshot(&writer.store).await;
+    let are_sealed = async || count_unsealed(&writer.store).await.is_ok_and(|count| count == 0);
+    eventually("all have checksums", are_sealed).await;
+    assert_eq!(snapshot(&writer.store).await, before);
+    await_on_disk(&members, b"was 7.", "/second/").await;
+    members
+}
+
+#[tokio::test]
+async fn copied_damage_in_a_record_of_the_first_release_does_not_win_once_it_is_sealed() {
+    let members = upgraded().await;
+    freeze_supervisors(&members).await;
+    is_outvoted_by_the_sound_member(&members, &[1; 500]).await;
+}
+
+#[tokio::test]
+async fn what_the_first_release_writes_later_is_sealed_too_and_can_be_written_over() {
+    let members = upgraded().await;
+    let store = members.client().await;
+    write_as_first_release(&store, 10).await.unwrap();
+    eventually("all have checksums", async || count_unsealed(&store).await.is_ok_and(|it| it == 0))
+        .await;
+    let guards = vec![("old-7".into(), Some(b"was 7.".to_vec()))];
+    let write =
+        Transaction { global_guards: guards.clone(), globals: guards, ..Transaction::default() };
+    eventually("it is saved", async || matches!(store.commit(&write).await, Outcome::Saved(_)))
+        .await;
 }
 
 /// Its guard fails on the leader, and holds on the others.
@@ -261,7 +333,7 @@ async fn nor_does_copied_damage_in_a_global_key() {
     is_outvoted_by_the_sound_member(&with_a_claim().await, VALUE).await;
 }
 
-/// B sees the same if its own is the only damaged database, and must then give way.
+/// It comes before the key is sealed. B sees the same if its own is the only damaged database, and must then give way.
 #[tokio::test]
 async fn copied_damage_in_a_key_of_the_first_release_does_not_win() {
     let members = with_a_claim_of_the_first_release().await;

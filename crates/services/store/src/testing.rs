@@ -5,12 +5,14 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use meshgate_model::{Epoch, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
+use meshgate_model::{Epoch, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, encode_stored};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
+use crate::client::checksum::{read_both, unsealed};
+use crate::client::keys::{Key, decode_record};
 use crate::etcd::Connection;
 use crate::etcd::kv::{Compact, Op, Range, Txn};
 use crate::etcd::membership::GetStatus;
@@ -23,6 +25,39 @@ pub async fn put_without_checksum(store: &Store, name: &str, value: &[u8]) -> an
     let put = Op::put(store.client.keys.epoch(Epoch(0)).global(name), value.to_vec());
     let txn = Txn { guards: Vec::new(), writes: vec![put] };
     Ok(store.client.router.retry(txn, Instant::now() + START_TIMEOUT).await.map(drop)?)
+}
+
+/// Writes the records of epoch 0 again as release 0.1.0 would have, and with them `count` global keys.
+pub async fn write_as_first_release(store: &Store, count: usize) -> anyhow::Result<()> {
+    let (client, keys) = (&store.client, store.client.keys.epoch(Epoch(0)));
+    let ((key, end), deadline) = (keys.everything(), Instant::now() + START_TIMEOUT);
+    let found = client.router.retry(Range { key, end, ..Range::default() }, deadline).await?.found;
+    let records = found.iter().filter(|it| matches!(keys.parse(&it.key), Some(Key::Record(..))));
+    let mut writes = vec![Op::put(client.keys.epoch_key(), "0")];
+    for entry in records {
+        writes.push(Op::put(entry.key.clone(), encode_stored(&decode_record(entry)?)));
+    }
+    writes
+        .extend((0..count).map(|n| Op::put(keys.global(&format!("old-{n}")), format!("was {n}."))));
+    Ok(client.router.retry(Txn { guards: Vec::new(), writes }, deadline).await.map(drop)?)
+}
+
+/// A global key of epoch 0, as one member has it.
+pub async fn read_unchecked(store: &Store, name: &str) -> anyhow::Result<Vec<u8>> {
+    let read = Range::key(store.client.keys.epoch(Epoch(0)).global(name));
+    let found = store.client.router.retry(read, Instant::now() + START_TIMEOUT).await?.found;
+    Ok(found.first().context("there is no such key")?.value.to_vec())
+}
+
+/// How many keys of epoch 0 have no checksum, the epoch key included.
+pub async fn count_unsealed(store: &Store) -> anyhow::Result<usize> {
+    let (client, mut count) = (&store.client, 0);
+    let (key, end) = client.keys.epoch(Epoch(0)).everything();
+    for range in [Range { key, end, ..Range::default() }, read_both(client.keys.epoch_key())] {
+        let read = client.router.retry(range, Instant::now() + START_TIMEOUT).await?;
+        count += unsealed(&read.found).count();
+    }
+    Ok(count)
 }
 
 /// The etcd that `make build` leaves in `bin/`, or the one that `MESHGATE_ETCD` names.

@@ -1,10 +1,11 @@
 //! What the supervisors do about epochs: begin one after a forced start, and clean up after a restore that
-//! was killed.
+//! was killed. They also give the keys of release 0.1.0 their checksums.
 
 use std::time::Duration;
 
 use meshgate_model::TenantId;
-use tokio::time::Instant;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
 use super::claim::{self, Claim};
 use super::numbering::Rule;
@@ -16,17 +17,24 @@ use crate::etcd::kv::Range;
 /// A claim that has not been written for this long is taken from its restore, which then fails.
 const ABANDONED_AFTER: Duration = Duration::from_secs(15);
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
+/// While an API server of release 0.1.0 writes, every key is read again and again. So that rests for so many
+/// times as long as it took.
+const SEALING_RESTS: u32 = 10;
+const SEALING_GAP: Duration = Duration::from_secs(2);
+const MAX_SEALING_TIME: Duration = Duration::from_secs(60);
 
 /// Looks after the keys under one prefix.
 pub(crate) struct Tender {
     store: Store,
     /// How often the claim had been put, and since when that has been so.
     claim_seen: Option<(u64, Instant)>,
+    /// That may take long, and must hold up no new epoch.
+    sealing: JoinSet<String>,
 }
 
 impl Tender {
     pub fn new(store: Store) -> Self {
-        Self { store, claim_seen: None }
+        Self { store, claim_seen: None, sealing: JoinSet::new() }
     }
 
     /// Closes the store after a forced start. A disk that an operator calls current begins an epoch only
@@ -49,6 +57,10 @@ impl Tender {
 
     /// For the leader to call now and then.
     pub async fn tend(&mut self) -> anyhow::Result<()> {
+        let said = self.sealing.try_join_next().and_then(Result::ok).unwrap_or_default();
+        if self.sealing.is_empty() {
+            self.sealing.spawn(seal_and_rest(self.store.clone(), said));
+        }
         let client = &*self.store.client;
         let seen = claim::read(client).await?;
         let since = self.claim_seen.filter(|(puts, _)| *puts == seen.puts);
@@ -77,6 +89,18 @@ impl Tender {
             never = claim.keep_alive() => match never {},
         }
     }
+}
+
+/// Returns what went wrong, and logs it unless that was `said` last time.
+async fn seal_and_rest(store: Store, said: String) -> String {
+    let began = Instant::now();
+    let error = store.client.seal_old_keys().await.err();
+    let error = error.map(|error| format!("{error:#}")).unwrap_or_default();
+    if !error.is_empty() && error != said {
+        tracing::info!("cannot see to the checksums of release 0.1.0's keys yet: {error}");
+    }
+    sleep(SEALING_GAP + began.elapsed().min(MAX_SEALING_TIME) * SEALING_RESTS).await;
+    error
 }
 
 /// Every `--store-prefix` that is in use. It reads a few keys of each, and skips the epochs.

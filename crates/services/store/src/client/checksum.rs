@@ -13,6 +13,9 @@
 //! That is for heads and records. Guards compare the bytes of the epoch key and of global keys, so each of
 //! those has its checksum in a *companion*: the very next key, written in the same transaction. Release 0.1.0
 //! skips that key, which is not UTF-8. When it writes the other, their revisions differ, and nothing is checked.
+//!
+//! Any key that 0.1.0 wrote is [later](super::sealing) given a *late companion*, which names the key's revision
+//! after the checksum.
 
 use bytes::Bytes;
 use meshgate_model::{DecodeError, STORE_FORMAT};
@@ -21,6 +24,8 @@ use crate::etcd::kv::{KeyValue, Op, Range};
 
 /// What a companion adds to its key.
 const COMPANION: &[u8] = b"\0\xff";
+/// The length of a late companion's value.
+const LATE_BYTES: usize = 5 + 8;
 
 /// The tags of `Head::version` and `Record::written`.
 pub(super) const IN_HEAD: u8 = 1 << 3;
@@ -36,14 +41,55 @@ pub(super) fn seal(key: &[u8], tag: u8, stored: &[u8]) -> Vec<u8> {
 
 /// Passes an entry that has no checksum.
 pub(crate) fn verify(entry: &KeyValue) -> Result<(), DecodeError> {
-    let Some(([STORE_FORMAT, tag, found @ .., again, 0], rest)) =
-        entry.value.split_first_chunk::<9>()
+    match own_checksum(entry) {
+        Some((found, rest)) if *found != sum(&entry.key, rest) => Err(DecodeError::Damaged),
+        _ => Ok(()),
+    }
+}
+
+/// That, and what it covers.
+fn own_checksum(entry: &KeyValue) -> Option<(&[u8; 5], &[u8])> {
+    let ([STORE_FORMAT, tag, found @ .., again, 0], rest) = entry.value.split_first_chunk::<9>()?
     else {
-        return Ok(());
+        return None;
     };
     let is_varint = found.iter().position(|&byte| byte < MORE) == Some(4);
-    let is_sealed = is_varint && tag == again && [IN_HEAD, IN_RECORD].contains(tag);
-    if is_sealed && *found != sum(&entry.key, rest) { Err(DecodeError::Damaged) } else { Ok(()) }
+    (is_varint && tag == again && [IN_HEAD, IN_RECORD].contains(tag)).then_some((found, rest))
+}
+
+/// The entries that no checksum covers. They come in the order of their keys.
+pub(crate) fn unsealed(entries: &[KeyValue]) -> impl Iterator<Item = &KeyValue> {
+    let next = entries.iter().skip(1).map(Some).chain([None]);
+    let is_unsealed = |&(entry, next): &(&KeyValue, Option<&KeyValue>)| {
+        accompanied(&entry.key).is_none()
+            && own_checksum(entry).is_none()
+            && next.and_then(|next| checksum_in(next, entry)).is_none()
+    };
+    entries.iter().zip(next).filter(is_unsealed).map(|(entry, _)| entry)
+}
+
+/// Its key and its value.
+pub(super) fn late_companion(entry: &KeyValue) -> (Bytes, Vec<u8>) {
+    let value = [&sum(&entry.key, &entry.value)[..], &entry.mod_revision.to_be_bytes()].concat();
+    ([&entry.key[..], COMPANION].concat().into(), value)
+}
+
+pub(super) fn is_late(entry: &KeyValue) -> bool {
+    accompanied(&entry.key).is_some() && entry.value.len() == LATE_BYTES
+}
+
+/// A companion's checksum, and the revision of the write that this is for.
+pub(super) fn contents(companion: &KeyValue) -> (&[u8], u64) {
+    match companion.value.split_last_chunk().filter(|_| is_late(companion)) {
+        Some((sum, revision)) => (sum, u64::from_be_bytes(*revision)),
+        None => (&companion.value, companion.mod_revision),
+    }
+}
+
+/// The checksum that `next` has for the entry before it, if any.
+fn checksum_in<'a>(next: &'a KeyValue, entry: &KeyValue) -> Option<&'a [u8]> {
+    let are_a_pair = accompanied(&next.key).is_some() && accompanied(&entry.key).is_none();
+    Some(contents(next)).filter(|&(_, at)| are_a_pair && at == entry.mod_revision).map(|it| it.0)
 }
 
 /// Puts or deletes a key and its companion.
@@ -54,7 +100,7 @@ pub(crate) fn write_both(key: Bytes, value: Option<&[u8]>) -> [Op; 2] {
 }
 
 /// Reads a key and its companion.
-pub(super) fn read_both(key: Bytes) -> Range {
+pub(crate) fn read_both(key: Bytes) -> Range {
     Range { end: [&key[..], COMPANION, &[0]].concat().into(), ..Range::key(key) }
 }
 
@@ -70,10 +116,7 @@ pub(crate) fn verify_companions<'a>(
     entries: impl Iterator<Item = &'a KeyValue> + Clone,
 ) -> Result<(), DecodeError> {
     let is_damaged = entries.clone().zip(entries.skip(1)).any(|(entry, next)| {
-        let are_a_pair = accompanied(&next.key).is_some()
-            && accompanied(&entry.key).is_none()
-            && entry.mod_revision == next.mod_revision;
-        are_a_pair && next.value != sum(&entry.key, &entry.value)[..]
+        checksum_in(next, entry).is_some_and(|found| found != sum(&entry.key, &entry.value))
     });
     if is_damaged { Err(DecodeError::Damaged) } else { Ok(()) }
 }
@@ -126,6 +169,20 @@ mod tests {
             (companion("j"), true),
         ] {
             assert_eq!(verify_companions([before, companion("k")].iter()).is_ok(), is_sound);
+        }
+    }
+
+    #[test]
+    fn a_late_companion_counts_only_for_the_revision_that_it_names() {
+        let old = |mod_revision, value: &str| KeyValue { mod_revision, ..entry("k", value.into()) };
+        let (key, value) = late_companion(&old(3, "v"));
+        let late = KeyValue { key, value: value.into(), mod_revision: 9, puts: 1 };
+        for (before, is_sound, is_sealed) in
+            [(old(3, "v"), true, true), (old(3, "w"), false, true), (old(12, "w"), true, false)]
+        {
+            let entries = [before, late.clone()];
+            assert_eq!(verify_companions(entries.iter()).is_ok(), is_sound);
+            assert_eq!(unsealed(&entries).next().is_none(), is_sealed);
         }
     }
 

@@ -9,11 +9,12 @@ use meshgate_model::{
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::checksum::{read_both, verify_companions, write_both};
+use super::checksum::{contents, read_both, unsealed, verify_companions, write_both};
 use super::keys::{EpochKey, EpochKeys, Key, Keys, Token, decode_head, encode_head, encode_record};
+use super::router::{Route, Router};
 use super::{Client, TIMEOUT};
 use crate::etcd::CallError;
-use crate::etcd::kv::{Compare, Op, Range, TxnOrElse, TxnResult};
+use crate::etcd::kv::{Compare, KeyValue, Op, Range, TxnOrElse, TxnResult};
 
 /// After this long without word from a majority, a read goes first. A write that is not sent can be
 /// refused; one that is sent into an outage can only be called unknown.
@@ -66,6 +67,9 @@ impl Client {
                     let epoch = transaction.basis.epoch();
                     return Outcome::Saved(Revision::new(epoch, done.header.revision));
                 }
+                Ok(done) if !self.is_seconded(&done, transaction, &route, deadline).await => {
+                    return Outcome::Unknown;
+                }
                 Ok(_) if may_be_applied => return settle(author().await, Outcome::Unknown),
                 Ok(_) => return Outcome::Conflict,
                 Err(CallError::NoSpace) if may_be_applied => {
@@ -83,6 +87,47 @@ impl Client {
             self.router.pause().await;
         };
         if may_be_applied { Outcome::Unknown } else { Outcome::Refused(refusal) }
+    }
+
+    /// A guard that has failed on a key without a checksum may have held on the other members. So one of
+    /// them must have that key just as the first does.
+    async fn is_seconded(
+        &self,
+        done: &TxnResult,
+        transaction: &Transaction,
+        route: &Route,
+        deadline: Instant,
+    ) -> bool {
+        let keys = self.keys.epoch(transaction.basis.epoch());
+        let reads = done.steps.iter().filter_map(|step| Some(&step.read.as_ref()?.found[..]));
+        // Of a key that has been written since, another value is no surprise.
+        let is_old = |entry: &&KeyValue| entry.mod_revision <= transaction.basis.number();
+        let has_failed = |entry: &&KeyValue| match keys.parse(&entry.key) {
+            Some(Key::Global(name)) => (transaction.global_guards.iter())
+                .any(|(guarded, value)| guarded == name && value.as_deref() != Some(&entry.value)),
+            Some(_) => false,
+            None => entry.value != EpochKey::value(transaction.basis.epoch()),
+        };
+        let Some(entry) = reads.flat_map(unsealed).filter(is_old).find(has_failed) else {
+            return true;
+        };
+        let ask = async {
+            let mut others = self.router.voters().await.ok()?;
+            if others.len() == 1 {
+                return Some(true);
+            }
+            let read = Range { revision: done.header.revision, ..Range::key(entry.key.clone()) };
+            others.retain(|it| it != self.router.address_of(route).0);
+            let answer = Router::start(others, self.router.tls().clone())
+                .retry(read, deadline)
+                .await
+                .ok()?;
+            Some(
+                answer.header.member_id != done.header.member_id
+                    && answer.found.first() == Some(entry),
+            )
+        };
+        timeout_at(deadline, ask).await == Ok(Some(true))
     }
 
     /// Walks back through the tenant's heads to the change's version. `None` if it cannot.
@@ -111,7 +156,7 @@ fn is_misjudged(done: &TxnResult, keys: &EpochKeys) -> bool {
         [head] if matches!(keys.parse(&head.key), Some(Key::Head(_))) => {
             !decode_head(head).is_ok_and(|(it, _)| it.version.number() == head.puts)
         }
-        [entry, companion] if entry.mod_revision < companion.mod_revision => true,
+        [entry, companion] if entry.mod_revision < contents(companion).1 => true,
         _ => verify_companions(found.iter()).is_err(),
     })
 }

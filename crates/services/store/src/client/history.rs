@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use meshgate_model::{Change, Commit, DecodeError, Revision, Snapshot, TenantId, Version};
 
-use super::checksum::{verify, verify_companions};
+use super::checksum::{is_late, verify, verify_companions};
 use super::keys::{Closure, EpochKey, EpochKeys, Key, Keys, decode_head, decode_record};
 use crate::etcd::kv::Event;
 
@@ -121,7 +121,8 @@ impl History {
 pub(super) fn verify_events(events: &[Event]) -> Result<(), DecodeError> {
     let puts = events.iter().filter(|event| !event.deleted).map(|event| &event.entry);
     puts.clone().try_for_each(verify)?;
-    verify_companions(puts)
+    // The key of a late companion was written long before.
+    verify_companions(puts.filter(|entry| !is_late(entry)))
 }
 
 #[cfg(test)]

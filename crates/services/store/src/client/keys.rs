@@ -3,6 +3,7 @@
 //! ```text
 //! tip                          the epoch key; put by every transaction
 //! restoring                    which restore may write the next epoch, and its step
+//! sealed                       how far the keys of release 0.1.0 have been given checksums
 //! e/EPOCH/t/TENANT             the tenant's head; put once for each version
 //! e/EPOCH/t/TENANT/ID          a record
 //! e/EPOCH/s/NAME               a global key
@@ -50,6 +51,10 @@ impl Keys {
 
     pub fn restoring(&self) -> Bytes {
         format!("{}restoring", self.prefix).into()
+    }
+
+    pub fn sealed(&self) -> Bytes {
+        format!("{}sealed", self.prefix).into()
     }
 
     /// The keys of every epoch.

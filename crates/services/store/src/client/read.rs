@@ -73,13 +73,16 @@ impl Client {
         let (keys, mut fleet) = (self.keys.epoch(epoch), Snapshot::default());
         let at = self.tip().await?.etcd_revision;
         let line = Line::open(&self.router).await?;
-        for entry in line.unless_silent(read_span(&line, keys.tenant(TenantId::FLEET), at)).await? {
-            add(&mut fleet, &keys, &entry)?;
-        }
+        let entries =
+            line.unless_silent(read_span(&line, keys.tenant(TenantId::FLEET), at)).await?;
+        verify_companions(entries.iter())?;
+        entries.iter().try_for_each(|entry| add(&mut fleet, &keys, entry))?;
         let keyring = async |tenant| {
-            let read = Range::key(keys.record(tenant, Id::SECRET));
+            let read = read_both(keys.record(tenant, Id::SECRET));
             let found = self.router.retry(read, Instant::now() + PAGE_TIMEOUT).await?.found;
-            let record = found.first().map(decode_record).transpose()?;
+            verify_companions(found.iter())?;
+            let record = found.first().filter(|it| accompanied(&it.key).is_none());
+            let record = record.map(decode_record).transpose()?;
             let records = record.map(|record| (Id::SECRET, Some(record))).into_iter().collect();
             anyhow::Ok(Change { tenant, records, ..Change::default() })
         };

@@ -12,7 +12,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::etcd::membership::{GetStatus, ListMembers, Status};
+use super::TIMEOUT;
+use crate::etcd::membership::{GetStatus, ListMembers, Member, Status};
 use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
 
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -141,6 +142,20 @@ impl Router {
 
     pub fn address_of(&self, route: &Route) -> (&str, &Tls) {
         (&self.addresses[route.choice.index], &self.tls)
+    }
+
+    pub fn tls(&self) -> &Tls {
+        &self.tls
+    }
+
+    /// Where each voter takes clients, as the store itself lists them. Empty for one that has never started.
+    pub async fn voters(&self) -> Result<Vec<String>, Unavailable> {
+        let list = self.retry(ListMembers { linearizable: true }, Instant::now() + TIMEOUT).await?;
+        let address = |member: &Member| {
+            let url = member.client_urls.first().and_then(|url| url.split_once("://"));
+            url.map(|(_, address)| address.to_owned()).unwrap_or_default()
+        };
+        Ok(list.members.iter().filter(|it| !it.is_learner).map(address).collect())
     }
 
     /// The latest status of the member in use.

@@ -6,11 +6,13 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::checksum::{is_late, unsealed};
 use super::keys::Span;
 use super::line::Line;
 use super::read::read_span;
@@ -21,11 +23,13 @@ pub(super) struct SecondOpinion<'a> {
     /// A member that fails holds nothing up, and the rest is read without it.
     has_failed: watch::Sender<bool>,
     suspects: Mutex<BTreeSet<Bytes>>,
+    has_taken_on_trust: AtomicBool,
 }
 
 impl<'a> SecondOpinion<'a> {
     pub fn new(line: Option<&'a Line<'a>>) -> Self {
-        Self { line, has_failed: watch::Sender::new(false), suspects: Mutex::default() }
+        let (suspects, has_taken_on_trust) = Default::default();
+        Self { line, has_failed: watch::Sender::new(false), suspects, has_taken_on_trust }
     }
 
     /// Must run beside the reads.
@@ -50,13 +54,22 @@ impl<'a> SecondOpinion<'a> {
         let (ours, theirs) = tokio::try_join!(read_span(first, span.clone(), 0), second)?;
         match theirs {
             Some(theirs) => self.suspects.lock().extend(differences(&ours, &theirs)),
-            None => drop(self.has_failed.send_replace(true)),
+            None => {
+                self.has_failed.send_replace(true);
+                let is_unsealed = unsealed(&ours).next().is_some();
+                self.has_taken_on_trust.fetch_or(is_unsealed, Ordering::Relaxed);
+            }
         }
         Ok(ours)
     }
 
     pub fn is_complete(&self) -> bool {
         !*self.has_failed.borrow()
+    }
+
+    /// Whether a key without a checksum was read from one member alone.
+    pub fn has_taken_on_trust(&self) -> bool {
+        self.has_taken_on_trust.load(Ordering::Relaxed)
     }
 
     /// Whether a key differs that `has_changed` does not account for.
@@ -66,16 +79,24 @@ impl<'a> SecondOpinion<'a> {
 }
 
 /// The keys of entries that only one side has. Both are in key order.
+///
+/// Late companions come and go without a transaction, so only the same write of one is compared.
 fn differences(mut ours: &[KeyValue], mut theirs: &[KeyValue]) -> Vec<Bytes> {
     let mut keys = Vec::new();
     while let ([a, our_rest @ ..], [b, their_rest @ ..]) = (ours, theirs) {
-        if (&a.key, &a.value) != (&b.key, &b.value) {
-            keys.push(Bytes::copy_from_slice((&a.key).min(&b.key)));
+        let first = if a.key <= b.key { a } else { b };
+        let is_excused = match a.key == b.key {
+            true => a.mod_revision != b.mod_revision && (is_late(a) || is_late(b)),
+            false => is_late(first),
+        };
+        if (&a.key, &a.value) != (&b.key, &b.value) && !is_excused {
+            keys.push(Bytes::copy_from_slice(&first.key));
         }
         ours = if a.key <= b.key { our_rest } else { ours };
         theirs = if b.key <= a.key { their_rest } else { theirs };
     }
-    keys.extend(ours.iter().chain(theirs).map(|entry| Bytes::copy_from_slice(&entry.key)));
+    let rest = ours.iter().chain(theirs).filter(|entry| !is_late(entry));
+    keys.extend(rest.map(|entry| Bytes::copy_from_slice(&entry.key)));
     keys
 }
 

@@ -12,18 +12,42 @@ use bytes::Bytes;
 use meshgate_model::{Change, DecodeError, Snapshot};
 
 use super::Client;
-use super::checksum::accompanied;
+use super::checksum::{accompanied, read_both, verify_companions};
 use super::history::{Break, verify_events};
 use super::keys::{EpochKey, EpochKeys, Key};
 use super::line::Line;
 use super::read::{TipRead, add, read_pages};
+use super::router::Router;
 use super::second_opinion::SecondOpinion;
 use crate::etcd::kv::{Event, KeyValue, Range, Watch};
 
 impl Client {
     /// The store at some moment after `from` was read, and the epoch key of that moment.
     pub async fn snapshot(&self, from: TipRead) -> anyhow::Result<(Snapshot, TipRead)> {
-        let first = Line::open(&self.router).await?;
+        if let Some(read) = self.snapshot_by(&self.router, from, true).await? {
+            return Ok(read);
+        }
+        // Few readers come here, so few need to reach the addresses that the members give.
+        let voters = self.router.voters().await?;
+        let read = if voters.len() == 1 {
+            self.snapshot_by(&self.router, from, false).await?
+        } else {
+            self.snapshot_by(&Router::start(voters, self.router.tls().clone()), from, true).await?
+        };
+        read.context(
+            "only one of the store's members answers, and it could be damaged in a key of release \
+             0.1.0, which has no checksum yet; a second must be reachable",
+        )
+    }
+
+    /// `None` if it `needs_proof`, and has only one member's word for a key without a checksum.
+    async fn snapshot_by(
+        &self,
+        router: &Router,
+        from: TipRead,
+        needs_proof: bool,
+    ) -> anyhow::Result<Option<(Snapshot, TipRead)>> {
+        let first = Line::open(router).await?;
         let others = first.others().await;
         let lines: Vec<_> = [&first].into_iter().chain(&others).collect();
         // The first two members that agree are believed.
@@ -40,10 +64,15 @@ impl Client {
                 never = second.mind() => match never {},
             };
             let is_cut_short = read.as_ref().is_err_and(|error| !error.is::<DecodeError>());
-            let disagrees = second
-                .disagrees(|key| changes.latest.contains_key(accompanied(key).unwrap_or(key)));
+            let disagrees = second.disagrees(|key| match accompanied(key) {
+                // Every transaction writes that one.
+                Some(key) if key == self.keys.epoch_key() => {
+                    changes.tip.epoch_key.count > from.epoch_key.count
+                }
+                owner => changes.latest.contains_key(owner.unwrap_or(key)),
+            });
             if is_cut_short || !disagrees && (second.is_complete() || !is_disputed) {
-                return read;
+                return Ok(Some(read?).filter(|_| !(needs_proof && second.has_taken_on_trust())));
             }
             tracing::warn!("two of the store's members hold different records; asking another");
             is_disputed = true;
@@ -70,7 +99,8 @@ impl Client {
         let tip_key = self.keys.epoch_key();
         let mut pages = pin!(async {
             // Two members would agree that the epoch which a damaged key names is empty.
-            second.read(line, (tip_key.clone(), [&tip_key[..], &[0]].concat().into())).await?;
+            let Range { key, end, .. } = read_both(tip_key.clone());
+            verify_companions(second.read(line, (key, end)).await?.iter())?;
             let snapshot = read_pages(line, second, &keys).await?;
             // No page is newer than this.
             let read = line.read(Range::key(tip_key.clone())).await?;

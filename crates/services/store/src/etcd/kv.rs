@@ -8,7 +8,7 @@ use prost::Message;
 
 use super::{Call, Done, Header};
 
-#[derive(Clone, Message)]
+#[derive(Clone, PartialEq, Message)]
 pub(crate) struct KeyValue {
     #[prost(bytes = "bytes", tag = "1")]
     pub key: Bytes,
@@ -131,6 +131,7 @@ pub(crate) struct Compare {
 
 impl Compare {
     const GREATER: i32 = 1;
+    const LESS: i32 = 2;
     const MOD_REVISION: i32 = 2;
     const VALUE: i32 = 3;
 
@@ -144,6 +145,11 @@ impl Compare {
 
     pub fn holds(key: Bytes, value: impl Into<Bytes>) -> Self {
         Self { key, target: Self::VALUE, value: Some(value.into()), ..Self::default() }
+    }
+
+    /// Also holds if there is no such key.
+    pub fn written_before(key: Bytes, revision: u64) -> Self {
+        Self { relation: Self::LESS, ..Self::written_after(key, revision) }
     }
 
     pub fn written_after(key: Bytes, revision: u64) -> Self {

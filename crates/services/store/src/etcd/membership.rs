@@ -10,6 +10,9 @@ pub(crate) struct Member {
     pub id: u64,
     #[prost(string, repeated, tag = "3")]
     pub peer_urls: Vec<String>,
+    /// None until it has first started.
+    #[prost(string, repeated, tag = "4")]
+    pub client_urls: Vec<String>,
     #[prost(bool, tag = "5")]
     pub is_learner: bool,
 }
