@@ -63,9 +63,17 @@ impl HostId {
         self.0 & Self::GATEWAY_BIT != 0
     }
 
+    /// Marks a gateway that was enrolled before the cloud had a tenant.
+    pub const FOUNDER_BIT: u64 = Self::GATEWAY_BIT / 2;
+
+    /// Whether it is a gateway that every config with a public address lists, however old.
+    pub fn is_founders(self) -> bool {
+        self.0 & Self::FOUNDER_BIT != 0
+    }
+
     /// Orders agents by when they were enrolled.
     pub fn serial(self) -> Id {
-        Id(self.0 & !Self::GATEWAY_BIT)
+        Id(self.0 & !(Self::GATEWAY_BIT | Self::FOUNDER_BIT))
     }
 }
 

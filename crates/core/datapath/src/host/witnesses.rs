@@ -300,10 +300,11 @@ impl Config {
         if self.witnesses.released.is_some() { asks.min(self.telling_due()) } else { asks }
     }
 
-    /// The hosts of a large fleet begin at different times.
+    /// The hosts of a large fleet begin at different times. A rebooted gateway waits for as long as the
+    /// gateways on its disk call for, so only those count that every disk lists.
     #[inline]
     fn telling_due(&self) -> Time {
-        let delay = telling_delay(self.fleet.gateways.len());
+        let delay = telling_delay(self.fleet.founders);
         let phase = self.id().filter(|_| !self.witnesses.has_told);
         let phase = phase.and_then(|id| id.0.checked_rem(delay.0)).unwrap_or(0);
         self.witnesses.tell_at + delay + Millis(phase)
@@ -362,15 +363,27 @@ impl Config {
 
 #[cfg(test)]
 mod tests {
+    use meshgate_model::HostRole;
+    use meshgate_testkit::agent_record;
+    use meshgate_wire::stream::{Update, UpdateKind, put_entry};
+
     use super::*;
     use crate::Settings;
 
     /// When a host tells the gateways in the 20 s after its last current config, at 1 s.
-    fn tellings(id: u64, gateways: u64) -> Vec<u64> {
+    fn tellings(id: u64, founders: u64, gateways: u64) -> Vec<u64> {
         let mut config = Config::new(Settings { name: "a".into(), seed: 0 });
         let tunnel = ([127, 0, 0, 1], 1).into();
+        let mut entries = Vec::new();
+        for n in 0..gateways {
+            let id = HostId((9_000 + n) | if n < founders { HostId::FOUNDER_BIT } else { 0 });
+            let (id, record) = agent_record("g", HostRole::Gateway, HostRef { id, tunnel });
+            put_entry(&mut entries, id, Some(&record));
+        }
+        let (tenant, kind, version) = (TenantId::FLEET, UpdateKind::Snapshot, Version(1));
+        let update = Update { tenant, kind, version, entries: &entries };
+        config.fleet.apply(&update, "a", &mut PairKeys::new(1));
         config.fleet.me = Some(HostRef { id: HostId(id), tunnel });
-        config.fleet.gateways = (0..gateways).map(|id| (HostId(9_000 + id), tunnel)).collect();
         config.learn_revocations(&Revocations { released: Revision(5), ..Revocations::default() });
         config.witnesses.heard_relay(Millis::ZERO, Time(1_000));
         (0..20_000).filter(|ms| !config.poll_witnesses(Time(1_000 + ms)).is_empty()).collect()
@@ -388,15 +401,17 @@ mod tests {
 
     #[test]
     fn a_gateway_whose_old_disk_lists_few_gateways_waits_for_the_hosts_of_a_grown_fleet() {
-        let (told, waited) = (tellings(1, 16), patience(8));
-        let is_heard = told.windows(3).all(|it| it[2] - it[0] <= waited.0);
-        meshgate_testkit::expect_failure("R31", || assert!(is_heard));
+        for (founders, listed) in [(0, 1), (2, 2), (8, 8), (8, 9), (9, 9), (12, 14)] {
+            let (told, waited) = (tellings(1_499, founders, 16), patience(listed));
+            assert!(told[0] < 750 + waited.0, "{listed}: {told:?}");
+            assert!(told.windows(3).all(|it| it[2] - it[0] <= waited.0), "{listed}: {told:?}");
+        }
     }
 
     #[test]
     fn a_large_fleet_does_not_swamp_its_gateways_and_a_rebooted_one_waits_for_every_host() {
         for (gateways, id) in [2, 8, 9, 16, 64].into_iter().flat_map(|n| [(n, 1), (n, 1_499)]) {
-            let (told, waited) = (tellings(id, gateways), patience(gateways));
+            let (told, waited) = (tellings(id, gateways, gateways), patience(gateways));
             // It has waited 750 ms for a relay before that.
             assert!(told[0] < 750 + waited.0, "{gateways} gateways: {told:?}");
             assert!(told.windows(3).all(|it| it[2] - it[0] <= waited.0), "{gateways}: {told:?}");

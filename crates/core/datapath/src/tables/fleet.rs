@@ -16,6 +16,8 @@ pub struct Fleet {
     pub version: Option<Version>,
     pub me: Option<HostRef>,
     pub gateways: BTreeMap<HostId, SocketAddr>,
+    /// How many of those are [founders](HostId::is_founders).
+    pub founders: usize,
 }
 
 impl Fleet {
@@ -41,6 +43,7 @@ impl Fleet {
                 _ => {}
             }
         }
+        self.founders = self.gateways.keys().filter(|id| id.is_founders()).count();
     }
 }
 

@@ -20,6 +20,8 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
     if let Some((escrow, keyring)) = escrow.zip(keyring_of(edit).cloned()) {
         edit.put(Id::SECRET, Object::Keyring(Keyring { mark: escrow.mark(), ..keyring }));
     }
+    let is_founding = edit.version().epoch().0 == 0 && view.tenants().next().is_none();
+    let gateway_bits = HostId::GATEWAY_BIT | if is_founding { HostId::FOUNDER_BIT } else { 0 };
     let (mut enrolled, mut successions) = (Vec::new(), Vec::new());
     for host in hosts {
         check(host)?;
@@ -28,15 +30,11 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
             Some((_, known)) => return Err(differs(known)),
             None => {
                 let id = edit.take_id();
-                if Version(id.0).number() >= HostId::GATEWAY_BIT {
+                if Version(id.0).number() >= HostId::FOUNDER_BIT {
                     let message = "The fleet has run out of ids. A restore starts them afresh.";
                     return Err(Error::conflict("OutOfHostIds", message));
                 }
-                let id = if host.role == HostRole::Gateway {
-                    Id(id.0 | HostId::GATEWAY_BIT)
-                } else {
-                    id
-                };
+                let id = if host.role == HostRole::Gateway { Id(id.0 | gateway_bits) } else { id };
                 edit.put(id, Object::Host(host.clone()));
                 successions.extend(retired(edit, &host.name).map(|(earlier, it)| Retirement {
                     name: it.name,

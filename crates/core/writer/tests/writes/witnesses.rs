@@ -104,3 +104,14 @@ fn a_store_that_went_back_stays_shut_although_no_relay_or_agent_can_be_heard() {
     let is_open = cache.has_heard_witnesses(ms(60_000)) && cache.view().lost_epoch().is_none();
     expect_failure("S16", || assert!(!is_open));
 }
+
+#[test]
+fn only_gateways_from_before_the_first_tenant_are_founders() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let (tunnel, role) = (([127, 0, 0, 9], 9).into(), HostRole::Gateway);
+    let late = Host { name: "late".into(), tunnel, role, unknown: Default::default() };
+    assert_eq!(rig.run(0, plain(Work::Enrol(vec![late]))).response.status, 200);
+    for (id, host) in rig.boot(0).cache.view().hosts() {
+        assert_eq!(id.is_founders(), host.role == role && host.name != "late", "{}", host.name);
+    }
+}
