@@ -16,7 +16,8 @@ A first version waited 1.25 s for a relay and then 1.1 s for witnesses, and fail
 
 **Narrowed again.** A gateway's veto was lost at its restart, if the witness had gone. It is now in `restore.note`. And the former tenant's host, which hears no relay, now learns
 of the release from the gateways, and so is itself a witness against their old disks.
-A host keeps that only in memory. What witnesses have said of its own config [outlasts its agent](T41-host-forgets-a-veto.md).
+That [outlasts its agent](T41-host-forgets-a-veto.md), like what witnesses have said of its own config (`and_so_it_does_after_its_agent_has_restarted`).
+A vetoed gateway kept the veto to itself, so another that did not reach the witness served. Its reports now pass it on to any that is unconfirmed (`a_gateway_passes_a_veto_on_*`).
 
 **No fix is possible** for the rest. Take gateways G and a host H, which reach only each other. In one history the power failed on Monday and returned on Friday.
 In the other the address went to another tenant on Tuesday while H was cut off from all others, and on Friday G came back on Monday's disks.

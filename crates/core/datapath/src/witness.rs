@@ -8,7 +8,7 @@
 //! A disk that is a day old has keys that nobody else still holds. A witness then sends an [`Objection`].
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::SocketAddr,
     ops::Bound,
 };
@@ -76,6 +76,12 @@ pub enum WitnessMessage {
     },
     #[schema(2)]
     Answer(Testimony),
+    /// From a gateway with stale config. Only a host that can prove a later epoch replies, with an [`Objection`].
+    #[schema(3)]
+    RestoredSince {
+        #[schema(1)]
+        epoch: Epoch,
+    },
     #[schema(unknown)]
     Unknown,
 }
@@ -211,6 +217,48 @@ impl Objection {
 
 fn tag_of(datagram: &[u8]) -> Option<u64> {
     datagram.get(..HEADER_BYTES)?.last_chunk().copied().map(u64::from_be_bytes)
+}
+
+/// A gateway with stale config asks the hosts in turn whether the store has been restored. It may be serving,
+/// and a stolen host must not stop it, so only the relays' signature counts.
+#[derive(Debug, Default)]
+pub struct RestoreWatch {
+    pub next_round: Time,
+    /// The last host that was asked.
+    cursor: HostId,
+    /// Those of the last questions.
+    tags: VecDeque<u64>,
+    signatures_checked: u32,
+}
+
+impl RestoreWatch {
+    const ROUND: Millis = Millis(100);
+    const TAGS: usize = 32;
+
+    /// Begins a round, and gives the host to ask.
+    pub fn poll(&mut self, hosts: &BTreeMap<HostId, SocketAddr>, now: Time) -> Option<HostRef> {
+        (self.next_round, self.signatures_checked) = (now + Self::ROUND, 0);
+        let later = hosts.range((Bound::Excluded(self.cursor), Bound::Unbounded));
+        let (&id, &tunnel) = later.chain(hosts).next()?;
+        self.cursor = id;
+        Some(HostRef { id, tunnel })
+    }
+
+    /// Notes a question as it was sealed.
+    pub fn note_sent(&mut self, datagram: &[u8]) {
+        self.tags.truncate(Self::TAGS);
+        tag_of(datagram).into_iter().for_each(|tag| self.tags.push_front(tag));
+    }
+
+    /// The epoch after `own` that a datagram proves.
+    pub fn proof_in(&mut self, datagram: &[u8], keys: &PairKeys, own: Epoch) -> Option<Epoch> {
+        let objection = Objection::parse(datagram).filter(|it| self.tags.contains(&it.tag))?;
+        let shown = objection.attestation.filter(|it| it.epoch > own)?;
+        self.signatures_checked = self.signatures_checked.saturating_add(1);
+        let is_true = self.signatures_checked <= SIGNATURES_PER_ROUND
+            && Escrow::has_attested(keys.attestation.as_ref()?, &shown);
+        is_true.then_some(shown.epoch)
+    }
 }
 
 /// The questions that have no answer yet.

@@ -10,11 +10,11 @@ use meshgate_model::{Epoch, HostId, HostRef, Revision, Revocations, TenantId, Tr
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::Outgoing;
 
-use super::{Gateway, GatewaySink, recovery::millis};
+use super::{Gateway, GatewaySink, peering::PeerReport, recovery::millis, vouching::Position};
 use crate::{
     DropReason,
     time::Time,
-    witness::{Inquiry, Objection, WitnessMessage},
+    witness::{Inquiry, Objection, RestoreWatch, WitnessMessage},
 };
 
 /// An agent of the first format answers no question. One that has spoken gets so many rounds to do so.
@@ -24,11 +24,15 @@ const ROUNDS_TO_ANSWER: u32 = 4;
 pub(super) struct Witnesses {
     /// How far its config has got. `None` until it has been told, and it asks nobody before that.
     revision: Option<Revision>,
+    /// The same by another gateway that holds no more. A log of the first format lacks the revisions that changed nothing.
+    level: Revision,
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
     heard: Revision,
     /// All gateways have had this on disk, so addresses may be given again before a relay says so.
     pub on_every_disk: Revision,
+    /// Config that has got this far lacks nothing up to this revision, as the gateways' reports have shown.
+    pub agreed: (Revision, Position),
     /// The same from each [`Objection`] that stands, and the most of those.
     objections: BTreeMap<HostId, Revision>,
     objected: Revision,
@@ -40,6 +44,7 @@ pub(super) struct Witnesses {
     has_heard_all: bool,
     /// How many rounds of questions it has sent since any agent first spoke to it.
     rounds_in_touch: Option<u32>,
+    restore_watch: RestoreWatch,
 }
 
 impl Witnesses {
@@ -76,16 +81,61 @@ impl Gateway {
         let is_credible =
             Objection::are_credible(is_objection_proved || is_swamped, objectors, answers);
         let objected = if is_credible { objected } else { Revision::ZERO };
-        revision.is_some_and(|it| it.max(self.on_disk) < released.max(heard).max(objected))
+        revision.is_some_and(|it| it.max(self.reached()) < released.max(heard).max(objected))
     }
 
     /// What a witness has said under a key, if its config lacks that. It stays true when the witness is gone.
     pub(super) fn veto(&self) -> Revision {
         let Witnesses { revision, heard, .. } = self.witnesses;
-        if revision.unwrap_or_default().max(self.on_disk) < heard { heard } else { Revision::ZERO }
+        if revision.unwrap_or_default().max(self.reached()) < heard {
+            heard
+        } else {
+            Revision::ZERO
+        }
     }
 
-    /// Another gateway has config of this epoch. One that is current will be sent that in a moment.
+    fn reached(&self) -> Revision {
+        self.on_disk.max(self.witnesses.level)
+    }
+
+    /// Takes what another gateway's report shows of this one's disk.
+    pub(super) fn hear_report(&mut self, report: &PeerReport) {
+        if self.trust < Trust::Confirmed {
+            self.witnesses.heard = self.witnesses.heard.max(report.veto);
+        }
+        if !self.config.is_of_first_format || report.standing.trust == Trust::Empty {
+            return;
+        }
+        let present = (report.on_disk, report.standing.position);
+        for (revision, position) in report.agreed.into_iter().chain([present]) {
+            if position.epoch == self.config.position.epoch && position <= self.config.position {
+                self.witnesses.level = self.witnesses.level.max(revision);
+            }
+        }
+    }
+
+    pub(super) fn restore_watch_due(&self) -> Option<Duration> {
+        let may_ask = self.trust > Trust::Empty
+            && self.witnesses.revision.is_some()
+            && self.endpoint.keys.attestation.is_some()
+            && !self.config.hosts.is_empty();
+        let next_round = Duration::from_millis(self.witnesses.restore_watch.next_round.0);
+        may_ask.then(|| next_round.max(self.health.stale_at()))
+    }
+
+    pub(super) fn ask_about_restore(&mut self, now: Duration, sink: &mut impl GatewaySink) {
+        let Some(to) = self.witnesses.restore_watch.poll(&self.config.hosts, millis(now)) else {
+            return;
+        };
+        let question = WitnessMessage::RestoredSince { epoch: self.config.position.epoch };
+        if let Ok(sealed) = self.seal(to.id, WitnessMessage::header(), &question.encode()) {
+            let datagram = sealed.datagram.to_vec();
+            sink.tunnel(to.tunnel, sealed);
+            self.witnesses.restore_watch.note_sent(&datagram);
+        }
+    }
+
+    /// Another agent has config of this epoch. One that is current will be sent that in a moment.
     pub(super) fn hear_of_epoch(&mut self, epoch: Epoch, now: Duration) {
         if epoch > self.config.position.epoch && self.health.is_stale(now) {
             self.witnesses.heard = self.witnesses.heard.max(Revision::new(epoch, 0));
@@ -124,9 +174,9 @@ impl Gateway {
     /// A relay that is in touch with the store outweighs any witness.
     pub(super) fn dismiss_witnesses(&mut self, now: Duration) {
         if self.trust == Trust::Confirmed && !self.health.is_stale(now) {
-            let Witnesses { revision, released, on_every_disk, .. } = self.witnesses;
+            let Witnesses { revision, released, on_every_disk, agreed, .. } = self.witnesses;
             self.witnesses =
-                Witnesses { revision, released, on_every_disk, ..Witnesses::default() };
+                Witnesses { revision, released, on_every_disk, agreed, ..Witnesses::default() };
         }
     }
 
@@ -172,6 +222,11 @@ impl Gateway {
         reason: DropReason,
         sink: &mut impl GatewaySink,
     ) -> bool {
+        let (keys, own) = (&self.endpoint.keys, self.config.position.epoch);
+        if let Some(epoch) = self.witnesses.restore_watch.proof_in(datagram, keys, own) {
+            self.hear_of_epoch(epoch, self.admission.now());
+            return true;
+        }
         let Witnesses { released, objections, objected, inquiry, .. } = &mut self.witnesses;
         if matches!(reason, DropReason::NoKey | DropReason::Forged)
             && let Some(datagram) = &Objection::to(datagram, &self.endpoint.keys, *released)
@@ -232,7 +287,7 @@ impl Gateway {
                     self.witnesses.has_heard_all |= inquiry.has_heard_all();
                 }
             }
-            WitnessMessage::Unknown => {}
+            WitnessMessage::RestoredSince { .. } | WitnessMessage::Unknown => {}
         }
         Ok(())
     }

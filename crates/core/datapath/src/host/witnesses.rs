@@ -109,12 +109,13 @@ impl Witnesses {
     pub fn take_unsaved_note(&mut self) -> Option<Vec<u8>> {
         std::mem::take(&mut self.has_unsaved_note).then(|| {
             let tenants = self.heard.iter().map(|(&tenant, heard)| heard.note(tenant)).collect();
-            Testimony { tenants, ..Testimony::default() }.encode()
+            Testimony { released: self.hearsay, tenants }.encode()
         })
     }
 
     pub fn recall(&mut self, note: &[u8]) {
-        let tenants = Testimony::decode(note).unwrap_or_default().tenants;
+        let Testimony { released, tenants } = Testimony::decode(note).unwrap_or_default();
+        self.hearsay = released;
         self.heard = tenants.into_iter().map(|it| (it.tenant, Heard::from_note(it))).collect();
     }
 
@@ -146,6 +147,7 @@ impl Witnesses {
     pub fn heard_relay(&mut self, stale: Millis, now: Time) {
         self.tell_at = self.tell_at.max(now + QUIET.saturating_sub(stale));
         if stale < QUIET {
+            self.has_unsaved_note |= self.hearsay > Revision::ZERO;
             (self.hearsay, self.has_told) = (Revision::ZERO, false);
         }
     }
@@ -267,8 +269,9 @@ impl Config {
     /// Takes what a witness says of the tenants that it was asked about. Returns whether packets may now pass.
     pub fn hear_witness(&mut self, witness: HostId, testimony: &Testimony) -> bool {
         self.witnesses.objectors.remove(&witness);
-        if self.fleet.gateways.contains_key(&witness) {
-            self.witnesses.hearsay = self.witnesses.hearsay.max(testimony.released);
+        let is_news = testimony.released > self.released().max(self.witnesses.hearsay);
+        if is_news && self.fleet.gateways.contains_key(&witness) {
+            (self.witnesses.hearsay, self.witnesses.has_unsaved_note) = (testimony.released, true);
         }
         let Witnesses { inquiry: Some(inquiry), heard, has_heard_all, has_unsaved_note, .. } =
             &mut self.witnesses

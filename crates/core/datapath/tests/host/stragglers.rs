@@ -8,7 +8,7 @@ use meshgate_model::{
 use meshgate_testkit::agent_record;
 
 use crate::{
-    witnesses::{ADDRESS, gateways_rebooted, isolate, serve, tell},
+    witnesses::{ADDRESS, forge_objections, gateways_rebooted, isolate, rotate, serve, tell},
     world::*,
 };
 
@@ -186,6 +186,69 @@ fn the_former_tenants_host_learns_of_a_release_from_the_gateways_and_vetoes_thei
     assert_eq!(serve(&mut world, 3_000), []);
 }
 
+#[test]
+fn and_so_it_does_after_its_agent_has_restarted() {
+    let (mut world, _) = cloud();
+    world.gateways[1].is_cut = true;
+    tell(&mut world, [0], &news(Revision(10), Revision::ZERO));
+    tell(&mut world, HOSTS..HOSTS + 2, &news(Revision(30), Revision(20)));
+    serve(&mut world, 2_000);
+    isolate(&mut world, &[0, HOSTS, HOSTS + 1]);
+    world.hosts[0].restart_unconfirmed(world.now);
+    tell(&mut world, [0], &news(Revision(10), Revision::ZERO));
+    reboot_on_old_disks(&mut world);
+    assert_eq!(serve(&mut world, 3_000), []);
+}
+
+#[test]
+fn a_gateway_passes_a_veto_on_to_one_that_does_not_reach_the_witness() {
+    let (mut world, _) = gateways_rebooted(true, &[]);
+    world.network = Box::new(|it| {
+        let is_within = |island: &[usize]| island.contains(&it.from) && island.contains(&it.to);
+        (usize::from(is_within(&[0, HOSTS, HOSTS + 1]) || is_within(&[1, HOSTS + 1])), false)
+    });
+    assert_eq!(serve(&mut world, 3_000), []);
+}
+
+/// Gateway 0 reaches only hosts, of which all but the first have their relay.
+#[test]
+fn a_cut_off_gateway_stops_when_a_host_proves_a_restore() {
+    for (is_restored, has_rotated, is_alone) in
+        [(true, false, false), (true, true, false), (true, false, true), (false, true, false)]
+    {
+        let (mut world, later) = cloud();
+        if is_alone {
+            world.gateways[0].is_cut = false;
+            let other = Id(host_ref(HOSTS + 1).id.0);
+            world.edit(|cloud| cloud.objects(TenantId::FLEET).remove(&other));
+            world.gateways[0].is_cut = true;
+        }
+        isolate(&mut world, &[0, 1, 2, 3, HOSTS]);
+        assert!(serve(&mut world, 2_000).contains(&later));
+        if is_restored {
+            restore(&mut world, false);
+        }
+        if has_rotated {
+            rotate(&mut world);
+        }
+        serve(&mut world, 600);
+        assert_eq!(serve(&mut world, 1_000).contains(&later), !is_restored, "{is_alone}");
+    }
+}
+
+#[test]
+fn but_not_on_a_hosts_bare_word_or_a_false_signature() {
+    let (mut world, later) = cloud();
+    isolate(&mut world, &[0, 1, 2, 3, HOSTS]);
+    tell(&mut world, 1..HOSTS, &news(RESTORED, RESTORED));
+    for _ in 0..20 {
+        world.capture.clear();
+        serve(&mut world, 100);
+        (1..HOSTS).for_each(|host| forge_objections(&mut world, HOSTS, host));
+    }
+    assert!(serve(&mut world, 100).contains(&later));
+}
+
 /// Gateway 0 says that it has this revision on disk, and reboots on a log that ends at 10. No relay has yet
 /// said that anything was released.
 fn serves_after_claiming(on_disk: Revision) -> bool {
@@ -212,9 +275,55 @@ fn a_gateway_that_has_seen_more_on_anothers_disk_vetoes_it_for_good() {
     assert_eq!([10, 20].map(Revision).map(serves_after_claiming), [true, false]);
 }
 
-/// Release 0.1.0 claims the revisions that changed nothing for it, but does not log them.
+/// Release 0.1.0 claims the revisions that changed nothing for it, but does not log them. Gateway 0 does so
+/// up to 20, and `meanwhile` happens before it reboots into this release.
+fn serves_after_upgrade(misses_a_change: bool, meanwhile: impl FnOnce(&mut World)) -> bool {
+    let (mut world, _) = cloud();
+    let report = |world: &mut World, on_disk| {
+        for _ in 0..6 {
+            for node in world.gateways.iter_mut().filter(|node| !node.is_dead) {
+                node.gateway.on_timer(world.now, &mut node.outputs);
+                node.gateway.findings(Revision(on_disk), world.now);
+            }
+            world.settle();
+            world.wait(100);
+        }
+    };
+    if misses_a_change {
+        report(&mut world, 15);
+        world.vm(1, "10.0.0.8");
+        tell(&mut world, [HOSTS + 1], &news(Revision(20), Revision(20)));
+        world.gateways[0].is_dead = true;
+        world.wait(1_000);
+    }
+    report(&mut world, 20);
+    world.gateways[0].is_dead = true;
+    meanwhile(&mut world);
+    let node = &mut world.gateways[0];
+    node.is_dead = false;
+    node.restart(world.now);
+    node.gateway.set_trust(Trust::Saved);
+    node.gateway.learn_revocations(&Revocations {
+        revoked: vec![(TenantId::FLEET, Version(1))],
+        without_rules: [TenantId::FLEET].into(),
+        ..news(Revision(10), Revision::ZERO)
+    });
+    serve(&mut world, 2_000);
+    world.gateways[0].gateway.in_service()
+}
+
 #[test]
 fn a_gateway_that_reboots_out_of_the_first_release_serves_from_its_intact_disk() {
-    let serves = serves_after_claiming(Revision(20));
+    assert!(serves_after_upgrade(false, |_| ()));
+    assert!(!serves_after_upgrade(true, |_| ()));
+}
+
+/// Hosts do not hold every tenant, so they cannot say whether its config is level with a revision.
+#[test]
+fn so_does_one_that_reaches_no_other_gateway() {
+    let serves = serves_after_upgrade(false, |world| {
+        tell(world, 1..HOSTS, &news(Revision(20), Revision(20)));
+        world.gateways[1].is_dead = true;
+    });
     meshgate_testkit::expect_failure("W10", || assert!(serves));
 }
