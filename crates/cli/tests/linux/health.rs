@@ -4,7 +4,7 @@
 //! while its `/healthz` answers 200. A guest on each host talks to a server behind that router.
 
 use std::{
-    io::{Read, Write},
+    io::{ErrorKind::WouldBlock, Read, Write},
     net::{Ipv4Addr, SocketAddr, TcpStream, UdpSocket},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     thread::{self, sleep},
@@ -14,7 +14,7 @@ use std::{
 use meshgate_client::Request;
 use serde_json::json;
 
-use crate::{cloud::Cloud, eventually, guest::Guest, tenant::Tenant};
+use crate::{cloud::Cloud, eventually, guest::Guest, recovery::flag, tenant::Tenant};
 
 /// Only a default route leads there.
 const FAR_SERVER: (Ipv4Addr, u16) = (Ipv4Addr::new(192, 0, 2, 9), 7);
@@ -304,4 +304,44 @@ fn status_names_a_host_that_does_not_reach_another() {
     });
     let problems = problems(&cloud);
     meshgate_testkit::expect_failure("Y15", || assert!(problems.contains("reaching no host")));
+}
+
+/// Whether a health check is answered, if a crowd calls after it has sent so many bytes. Each stranger has an
+/// address of its own, and has begun a request.
+fn is_answered_in_a_crowd(cloud: &Cloud, process: &str, first_bytes: usize) -> bool {
+    use rustix::net::{AddressFamily, SocketType, bind, connect, socket};
+    let port: SocketAddr = flag(cloud, process, "--metrics-listen").parse().unwrap();
+    let (first, rest) = b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n".split_at(first_bytes);
+    let mut check = TcpStream::connect(port).unwrap();
+    check.write_all(first).unwrap();
+    let crowd = Vec::from_iter((2..250).map(|last| {
+        let socket = socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+        bind(&socket, &SocketAddr::from(([127, 0, 0, last], 0))).unwrap();
+        connect(&socket, &port).unwrap();
+        let mut stranger = TcpStream::from(socket);
+        _ = stranger.write(b"G");
+        stranger.set_nonblocking(true).unwrap();
+        stranger
+    }));
+    let is_open = |it: &&TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
+    eventually("many are closed", || crowd.iter().filter(is_open).count() < 150);
+    check.write_all(rest).and_then(|()| check.read_exact(&mut [0; 8])).is_ok()
+}
+
+#[test]
+fn a_crowd_at_a_metrics_port_closes_no_check_that_has_yet_to_ask() {
+    let Some(cloud) = Cloud::start() else { return };
+    for process in ["relay-0", "gateway-0"] {
+        let began = Instant::now();
+        // A caller has a second to ask, and a busy machine may take longer.
+        let is_late = || began.elapsed().as_millis() >= 900;
+        assert!(is_answered_in_a_crowd(&cloud, process, 0) || is_late(), "{process}");
+    }
+}
+
+#[test]
+fn nor_a_check_whose_request_comes_in_pieces() {
+    let Some(cloud) = Cloud::start() else { return };
+    let is_answered = is_answered_in_a_crowd(&cloud, "gateway-0", 4);
+    meshgate_testkit::expect_failure("Z20", || assert!(is_answered));
 }

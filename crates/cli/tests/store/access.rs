@@ -1,6 +1,6 @@
 //! What a relay's certificate is good for, and what a stranger can do.
 
-use std::io::ErrorKind::WouldBlock;
+use std::io::{ErrorKind::WouldBlock, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use std::time::Instant;
@@ -75,7 +75,10 @@ async fn a_strangers_idle_connections_to_a_supervisor_are_closed_and_nobody_else
         let connect = async |last| {
             let socket = TcpSocket::new_v4().unwrap();
             socket.bind(([127, 0, 0, last], 0).into()).unwrap();
-            socket.connect(port).await.unwrap().into_std().unwrap()
+            let mut stream = socket.connect(port).await.unwrap().into_std().unwrap();
+            // A metrics port takes silent connections a second later, and in any order.
+            stream.write_all(if port == metrics { b"G" } else { b"" }).unwrap();
+            stream
         };
         let is_open = |it: &TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
         let (began, bystander, mut held) = (Instant::now(), connect(2).await, Vec::new());

@@ -25,6 +25,12 @@ pub fn mark_as_control(socket: &impl AsFd) {
     _ = set_option(socket, libc::SOL_SOCKET, libc::SO_PRIORITY, INTERACTIVE);
 }
 
+/// The kernel hands a listener each connection only with its first bytes, or after a second without any. So a
+/// crowd cannot push a caller out between its handshake and its request. A refusal is no error.
+pub fn defer_accept(listener: &impl AsFd) {
+    _ = set_option(listener, libc::IPPROTO_TCP, libc::TCP_DEFER_ACCEPT, 1);
+}
+
 pub(crate) fn set_buffers(socket: &Socket, buffer_bytes: usize) -> io::Result<()> {
     let bytes = libc::c_int::try_from(buffer_bytes).unwrap_or(libc::c_int::MAX);
     // Root may pass the system's cap; anyone else gets as much as it allows.

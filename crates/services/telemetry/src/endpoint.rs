@@ -113,6 +113,7 @@ impl MetricsArgs {
         let listener = tokio::net::TcpListener::bind(address).await.with_context(|| {
             format!("cannot listen on {address}; choose another --metrics-listen")
         })?;
+        meshgate_sys::defer_accept(&listener);
         registry.register("healthy", "1 while /healthz answers 200", health.healthy.clone());
         let registry = Arc::new(registry);
         let routes = axum::Router::new()

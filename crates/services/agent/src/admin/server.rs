@@ -79,6 +79,7 @@ impl Server {
             let listener = TcpListener::bind(address).with_context(|| {
                 format!("cannot listen on {address}; choose another --metrics-listen")
             })?;
+            meshgate_sys::defer_accept(&listener);
             registry.register(http.insert(listener), token, Interest::READABLE)?;
         }
         let registry = registry.try_clone()?;
