@@ -33,5 +33,5 @@ Test: `a_host_that_is_connected_to_a_new_server_must_still_have_applied_the_dele
 Tests: `a_port_whose_name_was_shared_is_not_placed_on_a_host_that_is_out_of_touch`, `a_server_that_starts_knows_of_a_shared_name_whose_other_port_was_deleted`,
 `a_port_of_the_first_release_is_placed_only_on_a_host_that_has_been_heard`.
 
-Cost: a port of 0.1.0 cannot be bound to a host that has been away since the API server started (409). Nova would time out there anyway. Two bytes in a port's record, and one global key
+Cost: a port of 0.1.0 cannot be bound to a host that has been away since the API server started (503, after a wait: [N60](N60-binding-refused-just-after-a-restore.md)). Two bytes in a port's record, and one global key
 for each shared name. Release 0.1.0 keeps the first and ignores the second.

@@ -49,6 +49,8 @@ pub struct WriteQueue<T> {
     /// Jobs that would write nothing. Each waits until a read shows that the view has every write
     /// which was acknowledged before the job came.
     awaiting_read: Vec<(Check, Job<T>)>,
+    /// Jobs that are decided again at the next tick, each with its refusal in case its time is over by then.
+    postponed: Vec<(Job<T>, Response)>,
     /// The last compare-and-swap failed at this version. Retry when the cache has passed it, or after
     /// a linearizable read, in case a global key was the cause.
     conflict: Option<(Check, Version)>,
@@ -103,6 +105,7 @@ impl<T> WriteQueue<T> {
             queue: Jobs::new(),
             in_flight: None,
             awaiting_read: Vec::new(),
+            postponed: Vec::new(),
             conflict: None,
             confirming: false,
             unobserved: None,
@@ -156,7 +159,10 @@ impl<T> WriteQueue<T> {
 
     /// Whether it has nothing to do or to wait for.
     pub fn is_idle(&self) -> bool {
-        self.in_flight.is_none() && !self.confirming && !self.awaits_view()
+        self.in_flight.is_none()
+            && !self.confirming
+            && !self.awaits_view()
+            && self.postponed.is_empty()
     }
 
     /// Whether a newer view may let it go on.
@@ -274,11 +280,13 @@ impl<T> WriteQueue<T> {
             let decision = batch.decide(&job.write, job.confirmed || seen);
             let (Decision::Made(response)
             | Decision::Unconfirmed(response)
+            | Decision::NotYet(response)
             | Decision::NoRoom(Answer { response, .. })) = &decision;
             self.charge(&job.write, steps, response, batch.tenant());
             match decision {
                 Decision::NoRoom(refusal) => self.answer(job, refusal),
                 Decision::Unconfirmed(_) => self.awaiting_read.push((Check::Wanted, job)),
+                Decision::NotYet(refusal) => self.postponed.push((job, refusal)),
                 // Even a refusal waits for the transaction if it may rest on writes in it.
                 Decision::Made(response) if batch.is_dirty() => jobs.push((job, response)),
                 Decision::Made(response) => {
@@ -406,6 +414,13 @@ impl<T> WriteQueue<T> {
             self.answers.extend(job.client.take().zip(Some(Answer::unknown())));
         }
         let is_late = |job: &Job<T>| now >= job.came + QUEUE_TIME;
+        for (job, response) in std::mem::take(&mut self.postponed) {
+            if is_late(&job) {
+                self.answer(job, Answer { response, position: None, replayed: false });
+            } else {
+                self.queue.push_back(job);
+            }
+        }
         let mut late = self.queue.extract(is_late);
         late.extend(self.awaiting_read.extract_if(.., |(_, job)| is_late(job)).map(|(_, job)| job));
         for job in late {

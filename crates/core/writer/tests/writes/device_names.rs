@@ -88,6 +88,26 @@ fn two_ports_with_one_device_name_are_never_placed_on_one_host() {
     assert_eq!(rig.servers[0].cache.view().namesakes().count(), 0);
 }
 
+/// Lets time pass, until a write to the first server has its answer or `millis` are over.
+fn wait(rig: &mut Rig, number: usize, millis: u32) -> Option<u16> {
+    for _ in 0..millis / 50 {
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+        if let Some(answer) = rig.answer(number) {
+            return Some(answer.response.status);
+        }
+        rig.pass(50);
+    }
+    None
+}
+
+fn status_in_the_end(rig: &mut Rig, write: Write) -> u16 {
+    let (number, before) = (rig.submit(0, write), rig.store.revision);
+    let status = wait(rig, number, 4500).unwrap();
+    assert!(status < 300 || rig.store.revision == before, "a refusal has changed the store");
+    status
+}
+
 /// Such a host may still have the other port, and would join the new VM to that.
 #[test]
 fn a_port_whose_name_was_shared_is_not_placed_on_a_host_that_is_out_of_touch() {
@@ -97,12 +117,12 @@ fn a_port_whose_name_was_shared_is_not_placed_on_a_host_that_is_out_of_touch() {
     let presence = vec![(rig.agent("host-0"), false)];
     rig.servers[0].cache.on_progress(0, &Progress { presence, ..Progress::default() }, rig.now);
     assert_eq!(rig.run(0, bind(&first, "host-1")).response.status, 200);
-    assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 409);
+    assert_eq!(status_in_the_end(&mut rig, bind(&second, "host-0")), 503);
     rig.call("admin", "DELETE", &format!("ports/{first}"), json!(null));
     rig.feed(0);
-    assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 409);
+    assert_eq!(status_in_the_end(&mut rig, bind(&second, "host-0")), 503);
     // Being connected is not enough: the host must have the deletion.
-    assert_eq!(rig.run(0, bind(&second, "host-1")).response.status, 409);
+    assert_eq!(status_in_the_end(&mut rig, bind(&second, "host-1")), 503);
     report(&mut rig, "host-1");
     assert_eq!(rig.run(0, bind(&second, "host-1")).response.status, 200);
 }
@@ -122,17 +142,15 @@ fn a_server_that_starts_knows_of_a_shared_name_whose_other_port_was_deleted() {
     rig.call("admin", "DELETE", &format!("ports/{first}"), json!(null));
     rig.servers[0] = rig.boot(0);
     assert!(!rig.servers[0].cache.view().is_present(rig.agent("host-0")));
-    let status = rig.run(0, bind(&second, "host-0")).response.status;
-    assert_eq!(status, 409);
+    let status = status_in_the_end(&mut rig, bind(&second, "host-0"));
+    assert_eq!(status, 503);
     report(&mut rig, "host-0");
     assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 200);
 }
 
-/// Release 0.1.0 may have deleted its namesake, and left no trace of that.
-#[test]
-fn a_port_of_the_first_release_is_placed_only_on_a_host_that_has_been_heard() {
-    let mut rig = Rig::new("198.18.0.0/24");
-    let ports = counted_ports(&mut rig, 0, PROJECTS[0]);
+/// The first is stored as release 0.1.0 would have.
+fn ports_with_an_old_first(rig: &mut Rig) -> Vec<String> {
+    let ports = counted_ports(rig, 0, PROJECTS[0]);
     let id = ObjectRef::from_uuid(ports[0].parse().unwrap()).unwrap();
     rig.feed(0);
     let tenant = rig.servers[0].cache.view().tenant(id.tenant).unwrap().clone();
@@ -142,9 +160,16 @@ fn a_port_of_the_first_release_is_placed_only_on_a_host_that_has_been_heard() {
     let record = meshgate_neutron::Resource::from(port).to_record();
     let changes = vec![Change { tenant: id.tenant, head, records: vec![(id.id, Some(record))] }];
     rig.store.commit(&Transaction { basis: rig.store.revision, changes, ..Transaction::default() });
+    ports
+}
 
+/// Release 0.1.0 may have deleted its namesake, and left no trace of that.
+#[test]
+fn a_port_of_the_first_release_is_placed_only_on_a_host_that_has_been_heard() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let ports = ports_with_an_old_first(&mut rig);
     rig.servers[0] = rig.boot(0);
-    assert_eq!(rig.run(0, bind(&ports[0], "host-0")).response.status, 409);
+    assert_eq!(status_in_the_end(&mut rig, bind(&ports[0], "host-0")), 503);
     assert_eq!(rig.run(0, bind(&ports[1], "host-0")).response.status, 200);
     // Once is enough, so an agent that restarts refuses nothing.
     report(&mut rig, "host-0");
@@ -164,7 +189,7 @@ fn a_host_that_is_connected_to_a_new_server_must_still_have_applied_the_deletion
     let (presence, revision) = (vec![(rig.agent("host-0"), true)], rig.store.revision);
     let progress = Progress { revision, applied, presence, ..Progress::default() };
     rig.servers[0].cache.on_progress(0, &progress, rig.now);
-    assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 409);
+    assert_eq!(status_in_the_end(&mut rig, bind(&second, "host-0")), 503);
     report(&mut rig, "host-0");
     assert_eq!(rig.run(0, bind(&second, "host-0")).response.status, 200);
 }
@@ -184,6 +209,40 @@ fn a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_know
         rig.store.commit(&Transaction { basis, changes, ..Transaction::default() });
     }
     rig.servers[0] = rig.boot(0);
-    let status = rig.run(0, bind(&own, "host-0")).response.status;
-    meshgate_testkit::expect_failure("X5", || assert_eq!(status, 409));
+    let status = status_in_the_end(&mut rig, bind(&own, "host-0"));
+    meshgate_testkit::expect_failure("X5", || assert_eq!(status, 503));
+}
+
+#[test]
+fn a_binding_waits_for_a_host_that_is_about_to_reconnect() {
+    for is_restore in [true, false] {
+        let mut rig = Rig::new("198.18.0.0/24");
+        let ports = ports_with_an_old_first(&mut rig);
+        if is_restore {
+            report(&mut rig, "host-0");
+            rig.store = rig.store.clone().restored();
+            rig.feed(0);
+        } else {
+            rig.servers[0] = rig.boot(0);
+        }
+        let number = rig.submit(0, bind(&ports[0], "host-0"));
+        assert_eq!(wait(&mut rig, number, 3000), None, "{is_restore}");
+        assert!(!rig.queue(0, PROJECTS[0]).is_idle(), "nobody would tick it");
+        // It holds up no other write of its tenant.
+        assert_eq!(rig.run(0, bind(&ports[1], "host-1")).response.status, 200);
+        report(&mut rig, "host-0");
+        assert_eq!(wait(&mut rig, number, 300), Some(200), "{is_restore}");
+    }
+}
+
+#[test]
+fn a_binding_that_has_waited_in_vain_can_be_repeated_under_its_key() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let path = format!("ports/{}", ports_with_an_old_first(&mut rig)[0]);
+    let bind =
+        write("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-0"}}), Some("k"));
+    rig.servers[0] = rig.boot(0);
+    assert_eq!(status_in_the_end(&mut rig, bind.clone()), 503);
+    report(&mut rig, "host-0");
+    assert_eq!(status_in_the_end(&mut rig, bind), 200);
 }

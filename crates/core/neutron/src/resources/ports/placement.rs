@@ -97,7 +97,7 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
              device name {}. Try again once it is connected.",
             own.tap_name()
         );
-        return Err(Error::conflict("PortBindingError", message));
+        return Err(Error::new(503, "PortBindingError", message));
     }
     Ok(())
 }
