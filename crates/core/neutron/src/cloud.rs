@@ -115,6 +115,17 @@ pub trait Claims {
         limits: ClaimLimits,
     ) -> Result<Ipv4Addr, ClaimError>;
 
+    /// Takes any address of the subnet's pools, but of the tenant's own resting ones only one that `has_room`.
+    fn claim_with_room(
+        &mut self,
+        subnet: &PublicSubnet,
+        _has_room: &dyn Fn(Ipv4Addr) -> bool,
+        owner: ObjectRef,
+        limits: ClaimLimits,
+    ) -> Result<Ipv4Addr, ClaimError> {
+        self.claim(subnet, None, owner, limits)
+    }
+
     /// Takes an address that a gateway has seen this tenant use until a restore, unless somebody holds it.
     /// It needs no rest. Returns whether it did.
     fn claim_back(&mut self, _address: Ipv4Addr, _owner: ObjectRef) -> bool {

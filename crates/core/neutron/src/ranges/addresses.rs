@@ -10,8 +10,11 @@ use meshgate_model::{Id, NatRange, ObjectRef, PortRun, RangeState};
 use crate::{
     ClaimLimits, Claims, Edit, PublicSubnet, Tenant,
     resources::public,
-    state::{Blocks, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router},
+    state::{Blocks, FIRST_PORT, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router},
 };
+
+/// The router of retired ports that were a floating IP's.
+pub(super) const NO_ROUTER: Id = Id(0);
 
 fn gateway(tenant: &Tenant, router: Id) -> Option<PublicAddress> {
     tenant.get::<Router>(router)?.gateway
@@ -70,7 +73,11 @@ pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_growth: bool) -> 
     let limits = edit.cloud.default_quotas().public_addresses(edit);
     // Packets alone cause growth, so it always leaves the other tenants their share.
     let limits = if is_growth { ClaimLimits { shares_from: Some(0), ..limits } } else { limits };
-    add(edit, router, |claims, subnet, owner| claims.claim(subnet, None, owner, limits).ok())
+    let space = edit.nat_space.clone();
+    let has_room = |address: Ipv4Addr| space.of(address.into()).free > 0;
+    add(edit, router, |claims, subnet, owner| {
+        claims.claim_with_room(subnet, &has_room, owner, limits).ok()
+    })
 }
 
 /// Gives a router back a further address that a restore has taken.
@@ -149,6 +156,21 @@ pub(crate) fn ports_taken(tenant: &Tenant, router: Id) -> Vec<NatRange> {
         taken.extend(tenant.nat_space.of(address).taken().map(range));
     }
     taken
+}
+
+/// Retires all ports of a floating IP that is deleted, because one of the tenant's routers may have the
+/// address at once. Servers still answer the VMs that it has led to.
+pub(crate) fn floating_ip_deleted(edit: &mut Edit<'_>, address: IpAddr) {
+    let (router, state, first, last) =
+        (NO_ROUTER, RangeState::Resting, FIRST_PORT as u16, u16::MAX);
+    let ranges = vec![NatRange { id: Id(0), router, address, first, last, state }];
+    // One record for each address, however often it is taken and released.
+    if edit.nat_space.of(address).free < Blocks::ALL {
+        let earlier = edit.all::<RetiredRanges>().filter(|(_, it)| it.ranges == ranges);
+        Vec::from_iter(earlier.map(|(id, _)| id)).into_iter().for_each(|id| edit.remove(id));
+    }
+    let (id, released) = (edit.take_id(), edit.version());
+    edit.put(id, RetiredRanges { released, ranges, unknown: Default::default() });
 }
 
 /// Releases the further addresses of a router that has been put without a gateway, and whose

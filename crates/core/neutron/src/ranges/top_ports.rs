@@ -5,6 +5,7 @@
 
 use meshgate_model::{Format, NatRange};
 
+use super::addresses::NO_ROUTER;
 use crate::{
     Edit,
     state::{RetiredRanges, Router},
@@ -17,6 +18,8 @@ const STEP: u16 = 1 << 12;
 /// For a new router. An API server of the first format would not lower it.
 pub(crate) fn unused_top_ports(edit: &Edit<'_>) -> u16 {
     let retired = edit.all::<RetiredRanges>().flat_map(|(_, retired)| &retired.ranges);
+    // A floating IP's address has no range until all its ports have rested, and the count covers no such address.
+    let retired = retired.filter(|range| range.router != NO_ROUTER);
     if edit.cloud.format() < Format::SECOND { 0 } else { ports_above(retired) }
 }
 

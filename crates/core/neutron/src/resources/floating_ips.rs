@@ -14,6 +14,7 @@ use super::{
 use crate::{
     Caller, Edit, Error, Tenant,
     http::{Field, Fields, Result},
+    ranges,
     state::{
         Association, Common, FloatingIp, Key, Kind, Port, PortForwarding, PublicAddress, Subnet,
     },
@@ -168,6 +169,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     disassociate(edit, id)?;
     forwardings::delete_all_naming(edit, id)?;
     let address = edit.copy::<FloatingIp>(id)?.public.address;
+    ranges::floating_ip_deleted(edit, address.into());
     edit.claims.release(address);
     edit.remove(id);
     Ok(())

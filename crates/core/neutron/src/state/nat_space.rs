@@ -9,7 +9,7 @@ use meshgate_model::Id;
 pub(crate) const BLOCK_PORTS: u32 = meshgate_model::NAT_BLOCK_PORTS as u32;
 
 /// Ports below this are never used: servers treat them as privileged.
-const FIRST_PORT: u32 = 1024;
+pub(crate) const FIRST_PORT: u32 = 1024;
 const BLOCKS: usize = ((65536 - FIRST_PORT) / BLOCK_PORTS) as usize;
 
 /// A router can have a thousand addresses, nearly all full, so nothing here walks them all.

@@ -90,6 +90,11 @@ impl<'a> Addresses<'a> {
         self.edits.insert(address, claim);
     }
 
+    fn check_restore(&self) -> Result<(), ClaimError> {
+        let wait = self.context.view.rest_left_after_restore();
+        wait.map_or(Ok(()), |wait| Err(ClaimError::Restored(wait)))
+    }
+
     fn check_wanted(
         &self,
         address: Ipv4Addr,
@@ -120,10 +125,16 @@ impl<'a> Addresses<'a> {
 
     /// A free address is the best, because no reply is on its way to it. But a tenant takes back
     /// the oldest of its own if it has several resting, or has its share, or is at its quota.
-    fn choose(&self, subnet: &PublicSubnet, limits: ClaimLimits) -> Result<Ipv4Addr, ClaimError> {
+    fn choose(
+        &self,
+        subnet: &PublicSubnet,
+        will_do: &dyn Fn(Ipv4Addr) -> bool,
+        limits: ClaimLimits,
+    ) -> Result<Ipv4Addr, ClaimError> {
         let pools = &subnet.pools;
         let resting = self.pool.resting_of(self.tenant).map(|(_, address)| address);
-        let mut resting = resting.filter(|&address| pools.iter().any(|it| it.contains(address)));
+        let mut resting = resting
+            .filter(|&address| pools.iter().any(|it| it.contains(address)) && will_do(address));
         let own = resting.next();
         if let Err(over) = self.check_quota(subnet, limits) {
             return own.ok_or(over);
@@ -185,13 +196,24 @@ impl Claims for Addresses<'_> {
         owner: ObjectRef,
         limits: ClaimLimits,
     ) -> Result<Ipv4Addr, ClaimError> {
-        if let Some(wait) = self.context.view.rest_left_after_restore() {
-            return Err(ClaimError::Restored(wait));
-        }
-        let address = match wanted {
-            Some(wanted) => self.check_wanted(wanted, subnet, limits).map(|()| wanted)?,
-            None => self.choose(subnet, limits)?,
+        let Some(address) = wanted else {
+            return self.claim_with_room(subnet, &|_| true, owner, limits);
         };
+        self.check_restore()?;
+        self.check_wanted(address, subnet, limits)?;
+        self.set(address, Claim::Held(owner));
+        Ok(address)
+    }
+
+    fn claim_with_room(
+        &mut self,
+        subnet: &PublicSubnet,
+        has_room: &dyn Fn(Ipv4Addr) -> bool,
+        owner: ObjectRef,
+        limits: ClaimLimits,
+    ) -> Result<Ipv4Addr, ClaimError> {
+        self.check_restore()?;
+        let address = self.choose(subnet, has_room, limits)?;
         self.set(address, Claim::Held(owner));
         Ok(address)
     }

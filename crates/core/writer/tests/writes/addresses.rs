@@ -117,3 +117,44 @@ fn a_claim_and_the_deletion_of_its_network_never_both_succeed() {
         assert!(!rig.finish(1 - first, numbers[1 - first]).response.is_success());
     }
 }
+
+/// Project `a` has a router and a network behind it, and has just deleted a floating IP at [`ADDRESS`].
+fn after_a_floating_ip(pool: &str) -> (Rig, String, String) {
+    let mut rig = Rig::new(pool);
+    let made = member(&rig.run(0, claim(&rig, "a", Some(ADDRESS))).response.body);
+    let (network, router) = rig.routed_network("a");
+    rig.call("a", "DELETE", &format!("floatingips/{}", made["id"].as_str().unwrap()), Value::Null);
+    (rig, network, router)
+}
+
+fn uses_the_address(rig: &mut Rig, vm: &str) -> bool {
+    rig.feed(0);
+    let ranges = crate::ranges::ranges(rig, vm);
+    assert!(!ranges.is_empty());
+    ranges.iter().any(|range| range.address.to_string() == ADDRESS)
+}
+
+#[test]
+fn a_floating_ips_ports_rest_before_they_are_a_nat_range() {
+    let (mut rig, network, router) = after_a_floating_ip("198.18.0.0/24");
+    let info = json!({"network_id": rig.public, "external_fixed_ips": [{"ip_address": ADDRESS}]});
+    let body = json!({"router": {"external_gateway_info": info}});
+    rig.call("admin", "PUT", &format!("routers/{router}"), body);
+    let vm = rig.vm(&network);
+    assert!(!uses_the_address(&mut rig, &vm));
+
+    rig.confirm(&GATEWAYS);
+    rig.pass(1100);
+    let vm = rig.vm(&network);
+    assert!(uses_the_address(&mut rig, &vm));
+}
+
+#[test]
+fn a_router_takes_no_further_address_whose_ports_all_rest() {
+    let (mut rig, network, _) = after_a_floating_ip("198.18.0.0/29");
+    while status(&mut rig, 0, None) == 201 {}
+    let vms = [(); 100].map(|()| rig.vm(&network));
+    assert!(vms.iter().all(|vm| !uses_the_address(&mut rig, vm)));
+    // So the tenant can still have it back.
+    assert_eq!(rig.run(0, claim(&rig, "a", Some(ADDRESS))).response.status, 201);
+}
