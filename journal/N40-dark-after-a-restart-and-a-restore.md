@@ -20,6 +20,6 @@ the tenant's routers are from 0.1.0, or if it has ever given up an address's hig
 The record is as good as the gateway's config, so an old disk that nobody contradicts ([R2](R2-old-gateway-disks.md)) defeats it. An API server that is rolled back to 0.1.0 does not lower it.
 
 **Still open.** That wait. `status` now fails while a range rests for this reason and packets have been dropped, and names the gateways (the scenario `restore_of_forgotten_ports`).
-The fix also caused [N50](N50-forwarded-port-after-a-restart.md).
+The fix also caused [N50](N50-forwarded-port-after-a-restart.md) and [N62](N62-lost-grant-of-the-highest-ports.md), whose fix widens the wait.
 An API server could raise a router's count again once its tenant's retired ranges have rested. That was not built: it must never happen within a write that is still retiring an address.
 Test: `a_new_vm_behind_a_router_of_the_first_release_does_not_wait_for_a_restarted_gateway`, which is expected to fail.

@@ -202,3 +202,34 @@ fn a_new_vm_behind_a_router_of_the_first_release_does_not_wait_for_a_restarted_g
     let outcome = reply(&mut bench, 65_000);
     meshgate_testkit::expect_failure("N40", || assert_eq!(outcome, reaches(NEW, 1)));
 }
+
+#[test]
+fn a_disk_that_may_have_lost_its_last_grants_does_not_answer_for_the_highest_ports() {
+    // Just before a power cut it carried these ports for a VM. That grant had reached no disk.
+    let mut bench = Bench::new();
+    add_router(&mut bench);
+    bench.gateway.set_trust(Trust::Vouched);
+    grant(&mut bench, 65_000);
+    assert_eq!(reply(&mut bench, 65_000), RESTS);
+    bench.now += RANGE_REST;
+    assert_eq!(reply(&mut bench, 65_000), reaches(NEW, 1));
+}
+
+#[test]
+fn an_address_that_had_no_users_is_reported_for_as_long_as_it_rests() {
+    let mut bench = Bench::new();
+    add_router(&mut bench);
+    let mut granted = range(65_000);
+    granted.ranges[0].address = public(3).public;
+    bench.write(NEW, RESTORED, port(1, granted));
+    let packet = udp(SERVER, "198.18.0.3:65000");
+    assert!(!bench.gateway.rests_forgotten_range());
+    for pause in [Duration::ZERO, RANGE_REST, HOLD_DOWN - RANGE_REST - Duration::from_secs(1)] {
+        bench.now += pause;
+        assert_eq!(bench.inbound(&packet), RESTS);
+        assert!(bench.gateway.rests_forgotten_range(), "{:?}", bench.now);
+    }
+    bench.now += Duration::from_secs(1);
+    assert_eq!(bench.inbound(&packet), reaches(NEW, 1));
+    assert!(!bench.gateway.rests_forgotten_range());
+}

@@ -255,7 +255,8 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
         ),
         name(
             gateways.iter().filter(|it| it.warnings.rests_forgotten_range),
-            "restarted just before a restore, so some VMs have no NAT until 4 minutes after that start",
+            "unsure of the time before a restore, as after a restart, so some VMs have no NAT until 4 \
+             minutes after that start, or for the whole hold-down on an address that was not in use",
         ),
     ];
     lines.into_iter().flatten()
