@@ -24,6 +24,10 @@ pub(crate) struct TapNames {
     behind: OrdSet<HostId>,
 }
 
+/// Changes when a host is heard for which a binding may be waiting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Doubts(Revision, [usize; 3]);
+
 impl TapNames {
     /// The store has been loaded, with these hosts.
     pub fn on_load(&mut self, revision: Revision, hosts: OrdSet<HostId>) {
@@ -88,6 +92,10 @@ impl TapNames {
         self.awaited.contains_key(&(host, number))
             || was_shared && self.behind.contains(&host)
             || (was_shared || !was_unique) && self.unheard.contains(&host)
+    }
+
+    pub fn doubts(&self) -> Doubts {
+        Doubts(self.loaded, [self.awaited.len(), self.behind.len(), self.unheard.len()])
     }
 
     /// The mark that a number needs, if it is shared and has none.

@@ -48,7 +48,7 @@ pub(super) enum Decision {
     Unconfirmed(Response),
     /// There is no room for it now. This is not saved under its key, so that a retry can succeed.
     NoRoom(Answer),
-    /// What it needs may be there in a moment, such as word from a host. This is not saved under its key either.
+    /// It needs word from a host, which may come in a moment. This is not saved under its key either.
     NotYet(Response),
 }
 
@@ -110,11 +110,11 @@ impl<'a> Batch<'a> {
         let changes = self.draft.touched().len() > touched;
         if !changes {
             self.addresses = addresses.clone();
-            if response.status == 503 {
-                return Decision::NotYet(response);
-            }
             if !confirmed {
                 return Decision::Unconfirmed(response);
+            }
+            if response.status == 503 {
+                return Decision::NotYet(response);
             }
         }
         let frees =

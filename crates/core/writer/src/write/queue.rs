@@ -16,6 +16,7 @@ use super::{
 use crate::{
     RequestContext, Settings, View,
     global::{Claim, GlobalKey, SavedReply, Ticket},
+    tap_names::Doubts,
 };
 
 /// A write that has waited this long is refused, rather than sent with no time left to hear back.
@@ -49,8 +50,11 @@ pub struct WriteQueue<T> {
     /// Jobs that would write nothing. Each waits until a read shows that the view has every write
     /// which was acknowledged before the job came.
     awaiting_read: Vec<(Check, Job<T>)>,
-    /// Jobs that are decided again at the next tick, each with its refusal in case its time is over by then.
-    postponed: Vec<(Job<T>, Response)>,
+    /// Jobs that wait for word from a host, each with its refusal and the doubts behind that. They are decided
+    /// again only once those have changed, since that takes turns from other writes.
+    postponed: Vec<(Job<T>, Response, Doubts)>,
+    /// As of the last poll.
+    doubts: Doubts,
     /// The last compare-and-swap failed at this version. Retry when the cache has passed it, or after
     /// a linearizable read, in case a global key was the cause.
     conflict: Option<(Check, Version)>,
@@ -106,6 +110,7 @@ impl<T> WriteQueue<T> {
             in_flight: None,
             awaiting_read: Vec::new(),
             postponed: Vec::new(),
+            doubts: Doubts::default(),
             conflict: None,
             confirming: false,
             unobserved: None,
@@ -177,6 +182,7 @@ impl<T> WriteQueue<T> {
 
     /// The same, for a turn that a [`Scheduler`](super::Scheduler) has given.
     pub fn poll_within(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
+        self.doubts = context.view.tap_names.doubts();
         let step = self.in_flight.is_none().then(|| self.next_batch(scope, context)).flatten();
         step.or_else(|| self.ask_to_confirm())
     }
@@ -286,7 +292,7 @@ impl<T> WriteQueue<T> {
             match decision {
                 Decision::NoRoom(refusal) => self.answer(job, refusal),
                 Decision::Unconfirmed(_) => self.awaiting_read.push((Check::Wanted, job)),
-                Decision::NotYet(refusal) => self.postponed.push((job, refusal)),
+                Decision::NotYet(refusal) => self.postponed.push((job, refusal, self.doubts)),
                 // Even a refusal waits for the transaction if it may rest on writes in it.
                 Decision::Made(response) if batch.is_dirty() => jobs.push((job, response)),
                 Decision::Made(response) => {
@@ -414,9 +420,11 @@ impl<T> WriteQueue<T> {
             self.answers.extend(job.client.take().zip(Some(Answer::unknown())));
         }
         let is_late = |job: &Job<T>| now >= job.came + QUEUE_TIME;
-        for (job, response) in std::mem::take(&mut self.postponed) {
+        for (job, response, doubts) in std::mem::take(&mut self.postponed) {
             if is_late(&job) {
                 self.answer(job, Answer { response, position: None, replayed: false });
+            } else if doubts == self.doubts {
+                self.postponed.push((job, response, doubts));
             } else {
                 self.queue.push_back(job);
             }

@@ -246,3 +246,41 @@ fn a_binding_that_has_waited_in_vain_can_be_repeated_under_its_key() {
     report(&mut rig, "host-0");
     assert_eq!(status_in_the_end(&mut rig, bind), 200);
 }
+
+/// A turn that its server does not use keeps all others waiting until it has run out.
+#[test]
+fn a_binding_that_waits_takes_no_turn_from_another_server() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let ports = ports_with_an_old_first(&mut rig);
+    rig.servers[0] = rig.boot(0);
+    let waiting = rig.submit(0, bind(&ports[0], "host-0"));
+    assert_eq!(wait(&mut rig, waiting, 500), None);
+    let network = || write(PROJECTS[0], "POST", "networks", json!({"network": {}}), None);
+    // Server 1 loses twice, and so takes a ticket.
+    let loser = rig.submit(1, network());
+    for _ in 0..2 {
+        rig.feed(1);
+        let steps = rig.poll(1);
+        assert_eq!(rig.run(2, network()).response.status, 201);
+        rig.execute(1, steps);
+    }
+    rig.feed(1);
+    let mut ticket = rig.poll(1);
+    let commit = ticket.split_off(1);
+    rig.execute(1, ticket);
+    assert_eq!(wait(&mut rig, waiting, 100), None);
+    rig.execute(1, commit);
+    assert_eq!(rig.finish(1, loser).response.status, 201);
+    // No time passes for this one.
+    rig.feed(1);
+    assert_eq!(rig.run(1, network()).response.status, 201);
+}
+
+#[test]
+fn a_binding_that_another_server_has_made_does_not_wait() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let ports = ports_with_an_old_first(&mut rig);
+    rig.servers[0] = rig.boot(0);
+    assert_eq!(rig.run(1, bind(&ports[0], "host-0")).response.status, 200);
+    assert_eq!(rig.run(0, bind(&ports[0], "host-0")).response.status, 200);
+}
