@@ -77,6 +77,25 @@ impl External {
             && wish.address.is_none_or(|address| address == held.address)
     }
 
+    /// Claims an address for a router. One whose ports all rest is the last choice: its VMs would need another.
+    pub fn claim_for_nat(
+        &self,
+        edit: &mut Edit<'_>,
+        caller: &Caller,
+        router: Id,
+        wish: Wish<'_>,
+    ) -> Result<PublicAddress> {
+        let (space, limits) = (edit.nat_space.clone(), limits_for(edit, caller));
+        let has_room = |address: Ipv4Addr| space.of(address.into()).free > 0;
+        let holder = edit.object_ref(router);
+        for subnet in self.subnets_for(caller, wish)?.iter().filter(|_| wish.address.is_none()) {
+            if let Ok(address) = edit.claims.claim_with_room(subnet, &has_room, holder, limits) {
+                return Ok(PublicAddress { network: self.id(), subnet: subnet.id, address });
+            }
+        }
+        self.claim(edit, caller, router, wish)
+    }
+
     /// Claims an address for the resource `holder`.
     pub fn claim(
         &self,
@@ -85,11 +104,7 @@ impl External {
         holder: Id,
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
-        let holder = edit.object_ref(holder);
-        let limits = match caller.is_admin() {
-            true => ClaimLimits::default(),
-            false => edit.cloud.default_quotas().public_addresses(edit),
-        };
+        let (holder, limits) = (edit.object_ref(holder), limits_for(edit, caller));
         let mut refusal = ClaimError::Exhausted(None);
         for subnet in self.subnets_for(caller, wish)? {
             match edit.claims.claim(&subnet, wish.address, holder, limits) {
@@ -165,6 +180,13 @@ impl External {
             }
         }
         Ok(ids.into_iter().filter_map(|id| subnet(&self.owner, id)).collect())
+    }
+}
+
+fn limits_for(edit: &Edit<'_>, caller: &Caller) -> ClaimLimits {
+    match caller.is_admin() {
+        true => ClaimLimits::default(),
+        false => edit.cloud.default_quotas().public_addresses(edit),
     }
 }
 

@@ -158,3 +158,22 @@ fn a_router_takes_no_further_address_whose_ports_all_rest() {
     // So the tenant can still have it back.
     assert_eq!(rig.run(0, claim(&rig, "a", Some(ADDRESS))).response.status, 201);
 }
+
+/// As when a project's whole network is destroyed and made again.
+#[test]
+fn a_new_router_prefers_an_address_whose_ports_do_not_all_rest() {
+    let (mut rig, _, router) = after_a_floating_ip("198.18.0.0/29");
+    while status(&mut rig, 0, None) == 201 {}
+    let cleared = json!({"router": {"external_gateway_info": null}});
+    rig.call("a", "PUT", &format!("routers/{router}"), cleared);
+    let (network, _) = rig.routed_network("a");
+    let vm = rig.vm(&network);
+    assert!(!uses_the_address(&mut rig, &vm));
+    // The router has not needed both, so there is a floating IP again.
+    let response = rig.run(0, claim(&rig, "a", Some(ADDRESS))).response;
+    assert_eq!(response.status, 201);
+    let path = format!("floatingips/{}", member(&response.body)["id"].as_str().unwrap());
+    rig.call("a", "DELETE", &path, Value::Null);
+    // Such an address is still better than none.
+    rig.routed_network("a");
+}

@@ -32,7 +32,7 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
         Some(held) => held,
         None => {
             clear(edit, id)?;
-            external.claim(edit, caller, id, wish)?
+            external.claim_for_nat(edit, caller, id, wish)?
         }
     };
     set(edit, id, Some(address), snat)
