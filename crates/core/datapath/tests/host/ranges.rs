@@ -161,3 +161,20 @@ fn a_guest_that_is_unbound_and_bound_again_keeps_its_connections_and_opens_new_o
         assert!([TCP, UDP].into_iter().all(|it| world.connect(vm, SERVER, it).is_some()));
     }
 }
+
+/// Nothing is granted until the gateways have a restore on disk, which takes them about 1.5 s.
+#[test]
+fn a_vm_that_gets_no_range_at_first_has_one_a_second_after_it_could() {
+    let mut world = World::new();
+    world.store_down = true;
+    let vm = world.edit(|cloud| {
+        let vm = cloud.boot(1, 0, "10.0.0.5");
+        cloud.detail(vm).ranges.clear();
+        vm
+    });
+    world.wait(1_600);
+    assert!(world.cloud.ranges(vm).is_empty());
+    world.store_down = false;
+    world.wait(1_000);
+    assert!(!world.cloud.ranges(vm).is_empty());
+}
