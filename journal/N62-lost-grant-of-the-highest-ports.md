@@ -10,4 +10,5 @@ The disks vouch for each other, and the store is restored before they have caugh
 **Test.** `a_disk_that_may_have_lost_its_last_grants_does_not_answer_for_the_highest_ports` failed before.
 
 **Cost.** Part of N40's wait is back. If all gateways reboot and do not hear the old store again, new VMs have no NAT until 4 minutes after that start, and `status` says so.
+With Linux guests and a hold-down of 25 s, a new VM waited 25 s, against 1.4 s before. The backup's VMs did not wait.
 Carrying a range only once it is on disk would avoid that, but would make NAT wait for a slow disk.

@@ -105,9 +105,8 @@ impl PortInquiry {
         [self.latest(), next].concat()
     }
 
-    /// The ports that no gateway has said to be free or taken.
-    pub fn unsettled(&self) -> impl Iterator<Item = PortUse> {
-        self.answers.iter().filter(|(_, it)| !it.is_free && !it.is_taken).map(|(&ports, _)| ports)
+    pub fn is_taken(&self, ports: PortUse) -> bool {
+        self.answers.get(&ports).is_some_and(|it| it.is_taken)
     }
 
     pub fn awaits(&self, ports: &PortUse, gateway: HostId) -> bool {

@@ -193,10 +193,10 @@ impl PortRest {
         use_of((claim, owner)).is_none_or(|it| self.inquiry.permits(it, note.finding(it)))
     }
 
-    /// Whether some NAT range rests only because this gateway has forgotten what it carried.
-    pub fn rests_forgotten_range(&self, note: &PortsNote) -> bool {
-        let is_forgotten = |it: PortUse| it.router.is_some() && note.finding(it) == Finding::Unsure;
-        !note.forgotten.is_empty() && self.inquiry.unsettled().any(is_forgotten)
+    /// Whether it may not, although no gateway knows of another VM there.
+    pub fn doubts(&self, note: &PortsNote, claim: Claim, owner: ObjectRef) -> bool {
+        let is_taken = |it| note.finding(it) == Finding::Taken || self.inquiry.is_taken(it);
+        !self.permits(note, claim, owner) && !use_of((claim, owner)).is_some_and(is_taken)
     }
 
     /// Half of a rest. No gateway has ended its own by that long after this one's restore.

@@ -233,3 +233,23 @@ fn an_address_that_had_no_users_is_reported_for_as_long_as_it_rests() {
     assert_eq!(bench.inbound(&packet), reaches(NEW, 1));
     assert!(!bench.gateway.rests_forgotten_range());
 }
+
+#[test]
+fn a_gateway_that_drops_packets_because_another_has_restarted_reports_it() {
+    let mut both = pair([Past::Behind, Past::Restarted]);
+    both.iter_mut().for_each(|bench| grant(bench, 65_000));
+    converse(&mut both);
+    assert_eq!(reply(&mut both[0], 65_000), RESTS);
+    assert!(both[0].gateway.rests_forgotten_range());
+}
+
+#[test]
+fn a_range_that_has_lost_no_packet_or_is_gone_is_not_reported() {
+    let mut bench = Bench::new();
+    grant(&mut bench, 65_000);
+    bench.write(GONE, RESTORED + 1, port(1, range(64_000)));
+    assert_eq!(reply(&mut bench, 64_000), RESTS);
+    assert!(bench.gateway.rests_forgotten_range());
+    bench.write(GONE, RESTORED + 2, None);
+    assert!(!bench.gateway.rests_forgotten_range());
+}
