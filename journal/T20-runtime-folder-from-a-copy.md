@@ -13,14 +13,17 @@ as with an emptied folder. `sessions.table` is also emptied if it alone has been
 The seal's time of change also caused [Y1](Y1-chown-loses-connections.md).
 
 **And again.** Both folders could be moved aside and back, which no file in them can show. The sender can: any other table must have had an answer from it. So a restarted agent now challenges
-each sender, and names the last answer that its table took. If that is the last that was given, the floor stays, and no packet is lost. Test: `a_table_that_was_put_aside_takes_nothing_that_another_took_meanwhile`,
-`a_restart_costs_no_packet_and_repeats_none`. A sender of 0.1.0 cannot be asked, so until it is upgraded only the files vouch for its windows.
+each sender, and names the last answer that its table took. If that is the last that was given, the floor stays, and no packet is lost. Test: `a_table_that_was_put_aside_takes_nothing_that_another_took_meanwhile`.
 
 **And again.** `cp` of `sessions.table` alone, from a copy made while the agent ran, kept the inode and the last answer. So that file has reserved room too, which `cp` and `rsync --inplace` free.
 
-**What is left.** A write into it that sets no length, as by `dd conv=notrunc`, or a snapshot of its file system that is rolled back within one boot. Both roll back the agent's memory.
-The sender cannot tell which of its packets were taken since. Refusing them all would lose, at every restart, the packets that have queued meanwhile. The test's last step is expected to fail.
+**And last.** A write into it that sets no length, as by `dd conv=notrunc`, or a snapshot that is rolled back within one boot, leaves no trace. So no window is believed after a restart any more.
+The sender names what it has sent since the new process started, which no earlier one can have taken. It keeps the times of its last four bursts for that. It reckons the start back from the challenge, which holds if its clock gains,
+and on from an earlier process's word, which holds if its clock stands still. The later one counts. A sender of 0.1.0 has to leap again. Refusing all that was sent before the answer would be simpler, but would lose
+each peer's first packet after every restart, however much later that comes in a session.
+Tests: `a_table_that_is_rolled_back_in_place_takes_nothing_twice_*`, which failed before, and `a_restart_costs_no_later_packet_and_repeats_none`.
 
 The challenge was suspected of losing connections in the simulator. Of 10,000 ordinary seeds from 9,000,000, 11 lose one with it, and the same 11 and two more without it.
 
-**Cost.** Four small files. After a restart each peer's first packets wait one round trip. A handshake has a sixth word, and a slot 17 more bytes.
+**Cost.** Four small files. After a restart each peer's first packets wait one round trip. Those that were on their way as it started are lost. So are up to one round trip's of a steady stream, and a 0.1.0 sender's.
+A handshake has two more words, and a slot 65 more bytes.

@@ -124,13 +124,50 @@ impl Agent {
 }
 
 #[test]
-fn a_restart_costs_no_packet_and_repeats_none() {
+fn a_restart_costs_no_later_packet_and_repeats_none() {
     let (mut sender, mut receiver) = pair();
+    receiver.restart();
+    sender.now = receiver.now;
     for _ in 0..4 {
-        let [taken, waiting] = [0; 2].map(|_| sender.data(&receiver));
+        let taken = sender.data(&receiver);
         assert!(receiver.takes(&taken, &mut sender));
         receiver.restart();
-        assert!(receiver.takes(&waiting, &mut sender) && !receiver.takes(&taken, &mut sender));
+        let waiting = [0; 4].map(|_| {
+            receiver.now += SECOND / 100;
+            sender.now = receiver.now;
+            sender.data(&receiver)
+        });
+        assert!(waiting.iter().all(|packet| receiver.takes(packet, &mut sender)));
+        assert!(!receiver.takes(&taken, &mut sender));
+    }
+}
+
+#[test]
+fn a_table_that_is_rolled_back_in_place_takes_nothing_twice_whatever_the_senders_clock_does() {
+    // In thousandths of the true rate, before the recorded packets and after them.
+    for rates in [[1_000, 1_000], [1_000, 0], [0, 1_000], [1_010, 1_010], [990, 990]] {
+        let (mut sender, mut receiver) = pair();
+        receiver.restart();
+        let wait = |sender: &mut Agent, receiver: &mut Agent, ms: u32, rate: u32| {
+            sender.now += SECOND * ms * rate / 1_000_000;
+            receiver.now += SECOND * ms / 1_000;
+        };
+        for _ in 0..100 {
+            assert!(receiver.hears(&mut sender));
+            wait(&mut sender, &mut receiver, 1_000, rates[0]);
+        }
+        let copy = receiver.peers.copy();
+        let recorded = [0; 3].map(|_| {
+            wait(&mut sender, &mut receiver, 5, rates[0]);
+            let packet = sender.data(&receiver);
+            assert!(receiver.takes(&packet, &mut sender));
+            packet
+        });
+        receiver.restart_on(copy);
+        sender.now += SECOND * rates[1] / 100_000;
+        wait(&mut sender, &mut receiver, 500, rates[1]);
+        assert!(!recorded.iter().any(|packet| receiver.takes(packet, &mut sender)), "{rates:?}");
+        assert!(receiver.hears(&mut sender));
     }
 }
 
@@ -231,6 +268,28 @@ fn a_sender_of_an_older_release_is_heard_once_it_has_skipped_ahead() {
             assert_eq!(taken, [false, true, true]);
             assert!(!recorded.iter().any(|&packet| offer(packet, &mut sent)));
         }
+    }
+}
+
+#[test]
+fn a_table_that_is_rolled_back_in_place_takes_nothing_twice_from_an_older_release() {
+    for copied_after in 0..3 {
+        let (mut receiver, mut copies) = (pair().1, Vec::new());
+        let mut header = Header { sender: HostId(1), sequence: 1 << 40, ..Header::default() };
+        let mut send = |receiver: &mut Agent| {
+            header.sequence += 1;
+            let packet = Packet { header, salt: 7, payload: Vec::new() };
+            let (verdict, reply) = receiver.offer(&packet);
+            header.sequence = reply.map_or(header.sequence, |resync| resync.header.version.0);
+            verdict.is_ok().then_some(packet)
+        };
+        let recorded = Vec::from_iter((0..4).filter_map(|_| {
+            copies.push(receiver.peers.copy());
+            send(&mut receiver)
+        }));
+        receiver.restart_on(copies.swap_remove(copied_after));
+        assert!(recorded.len() == 3 && recorded.iter().all(|it| receiver.offer(it).0.is_err()));
+        assert!((0..3).any(|_| send(&mut receiver).is_some()));
     }
 }
 

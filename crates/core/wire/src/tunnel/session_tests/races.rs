@@ -67,6 +67,7 @@ impl Link {
         self.agents[at].restart();
         self.held[at].clear();
         self.agents[1 - at].now += SECOND / 50;
+        self.wait(SECOND / 1_000);
     }
 }
 
@@ -75,6 +76,7 @@ fn packets_that_cross_after_a_restart_or_a_silence_all_arrive() {
     for seed in 0..300 {
         let (mut link, mut random) = (Link::new(seed), SplitMix::new(seed));
         let mut below = |limit: u64| (random.next_u64() % limit) as usize;
+        (0..2).for_each(|at| link.restart(at));
         for round in 0..20 {
             match below(4) {
                 at @ 0..2 => link.restart(at),
