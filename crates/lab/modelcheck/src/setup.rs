@@ -43,6 +43,8 @@ pub enum Rule {
     NoGap,
     /// What the gateways have reported before the guest came makes no table whole
     EarlyReports,
+    /// Nor does a table that was taken before the guest came
+    EarlyTables,
     /// Reported flows that contradict each other are all dropped
     Disputes,
     /// A boot counts only for the binding under which it was seen
@@ -67,7 +69,7 @@ pub enum Rule {
     Consent,
     /// Assumed: a running guest never passes for one that has just booted
     TrueBoot,
-    /// Assumed: a guest does not outlast its host's memory of a freeze, and go on running there
+    /// Assumed: a guest does not outlast its host's memory of a freeze, and open TCP connections there
     KeptFreeze,
     /// Assumed: a guest that runs on while its port is bound elsewhere meets no reboot of a gateway together with another fault or move, nor 191 s after a rollback
     LeavesSoon,

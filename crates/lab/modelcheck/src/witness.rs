@@ -61,7 +61,8 @@ impl Rule {
             Self::BootOfOneBinding => {
                 "--writes 2 --moves 3 --faults 1 --only reboot --connections 1"
             }
-            Self::Freeze | Self::SilentHost => "--writes 1 --moves 1",
+            Self::Freeze => "--protocol tcp --writes 1 --moves 1",
+            Self::SilentHost => "--writes 1 --moves 1",
             Self::Fence => "--writes 1 --moves 1 --mishaps 1",
             Self::ForgottenStays | Self::LostTable => "--faults 1",
             Self::Restore => "--writes 2 --moves 1 --faults 1 --only restore --connections 1",
@@ -81,6 +82,7 @@ impl Rule {
             }
             Self::FirstDevice => "--writes 3 --moves 2 --connections 1",
             Self::KeptFreeze => "--protocol tcp --writes 1 --moves 1 --faults 1 --only reboot",
+            Self::EarlyTables => "--writes 1 --moves 1 --faults 1 --only reboot",
             Self::TimelyForget => "--writes 1 --moves 2 --faults 1",
             Self::EarlyReports => "--writes 1 --moves 1 --faults 1 --only gateway",
             Self::LeavesSoon => "--writes 1 --moves 1 --faults 2",

@@ -119,6 +119,12 @@ impl Stay {
         !(knows || self.has_opened || self.is_complete)
     }
 
+    /// Whether its guest may still be running on an earlier host. If that forgets its freeze, it opens flows
+    /// that this table lacks.
+    pub fn is_provisional(&self) -> bool {
+        self.guest != Guest::Seen && !self.is_complete
+    }
+
     /// Whether no other stay can need anything of it. An unplaced stay has taken no earlier table.
     pub fn is_empty(&self) -> bool {
         self.is_unplaced && self.is_blank()

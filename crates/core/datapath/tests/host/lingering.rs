@@ -1,6 +1,12 @@
 //! A guest that runs on after its port was bound elsewhere, while its host forgets the handover (register-2).
 
-use crate::{late_config::seen_as, world::*};
+use meshgate_model::ObjectRef;
+
+use crate::{
+    late_config::seen_as,
+    patience::{resume, talking},
+    world::*,
+};
 
 /// Host 0 and the gateways hear no relay. It loses its runtime folder `forgets_after` the binding, and the
 /// guest sends `sends_after` that.
@@ -49,4 +55,78 @@ fn it_keeps_its_translation_however_soon_or_late_that_is() {
         }
     }
     assert_eq!(broken, []);
+}
+
+/// The port is bound to each of `hosts` in turn, and host 0 forgets that it has handed over. The gateways
+/// have heard of no move, or have rebooted since.
+fn linger(world: &mut World, vm: ObjectRef, hosts: &[usize], reboots: bool) {
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    let disk = world.hosts[0].copy_disk();
+    world.network =
+        Box::new(move |it| (usize::from(reboots || it.from == 0 || it.to < HOSTS), false));
+    for &host in hosts {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.wait(2_000);
+    }
+    if reboots {
+        world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
+    }
+    world.cloud.runs_on.insert(vm, 0);
+    world.hosts[0].reboot_on(disk, world.now);
+    world.plug(vm, 1, false);
+    world.wait(2_000);
+}
+
+fn heal(world: &mut World) {
+    world.network = Box::new(|_| (1, false));
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+    world.publish();
+}
+
+#[test]
+fn and_if_the_port_is_bound_twice_or_the_gateways_forget_too() {
+    for (hosts, reboots) in [(&[1, 2][..], false), (&[1], true), (&[1, 2], true)] {
+        let (mut world, vm, _) = talking();
+        linger(&mut world, vm, hosts, reboots);
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        let live = (0..30).find_map(|_| {
+            world.wait(10_000);
+            seen_as(&mut world, vm, &request)
+        });
+        assert!(live.is_some());
+        heal(&mut world);
+        resume(&mut world, vm, hosts[hosts.len() - 1], 1);
+        let seen = seen_as(&mut world, vm, &request);
+        assert!(seen.is_none() || seen == live, "{seen:?} was {live:?}: {hosts:?} {reboots}");
+    }
+}
+
+#[test]
+fn a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways() {
+    for is_host_dead in [false, true] {
+        let (mut world, vm, all) = talking();
+        world.network = Box::new(move |it| (usize::from(is_host_dead || it.to != HOSTS), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(60_000);
+        if is_host_dead {
+            world.hosts[0].kill();
+        }
+        resume(&mut world, vm, 1, 1);
+        assert!(all.iter().all(|it| world.client_speaks(it)));
+        assert!(world.connect(vm, SERVER, UDP).is_some(), "{is_host_dead}");
+    }
+}
+
+/// The new host has the socket's earlier connection, and cannot ask the old one before it passes a segment.
+#[test]
+fn a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation() {
+    let (mut world, vm, all) = talking();
+    linger(&mut world, vm, &[1], false);
+    let segment = |kind| Packet { kind, ..all[0].request.clone() };
+    let live = seen_as(&mut world, vm, &segment(Kind::tcp("S", 7, 0))).unwrap();
+    heal(&mut world);
+    resume(&mut world, vm, 1, 1);
+    let seen = seen_as(&mut world, vm, &segment(Kind::tcp("A", 8, 1)));
+    meshgate_testkit::expect_failure("register-2", || assert!(seen.is_none_or(|it| it == live)));
 }

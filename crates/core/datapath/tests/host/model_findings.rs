@@ -367,7 +367,5 @@ fn a_guest_that_runs_on_after_its_host_has_forgotten_a_handover_keeps_its_transl
 
 #[test]
 fn a_forgotten_handover_does_no_harm_although_the_new_host_reaches_no_gateway() {
-    meshgate_testkit::expect_failure("register-2", || {
-        keeps_translation_after_a_forgotten_handover(false);
-    });
+    keeps_translation_after_a_forgotten_handover(false);
 }

@@ -100,6 +100,7 @@ fn a_packet_is_passed_on_once_at_most() {
     let (client, vm) = (world.vm(3, "10.0.0.5"), world.vm(0, "10.0.0.6"));
     world.cut(3, true);
     world.edit(|cloud| cloud.bind(vm, 1));
+    world.send_rarp(vm);
     world.cut(0, true);
     world.edit(|cloud| cloud.bind(vm, 2));
     assert!(world.connect(client, "10.0.0.6:53", UDP).is_none());

@@ -1,6 +1,9 @@
 //! What a host learns from the port's device, after `ports/guest.rs`.
 
-use super::{Context, DeviceId, Guest, Host, Silence, Stay, stay::Knowledge};
+use super::{
+    Context, DeviceId, Guest, Host, Silence, Stay,
+    stay::{Datagrams, Knowledge},
+};
 use crate::{Rule, store::Generation};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -135,6 +138,11 @@ impl Host {
             self.own
                 .replace(Stay { generation, has_served, is_unplaced, has_kept_device, ..new }, cx);
             self.restart_walk();
+        }
+        if guest == Guest::Seen && self.own.stay?.is_provisional(cx) {
+            self.restart_walk();
+            let stay = self.own.stay.as_mut()?;
+            (stay.knowledge.datagrams, stay.has_earlier_wait) = (Datagrams::Unknown, false);
         }
         let stay = self.own.stay.as_mut()?;
         let has_arrived = stay.guest != Guest::Seen && guest == Guest::Seen;

@@ -264,7 +264,7 @@ impl Host {
 
     /// Takes what the stay may take, and lets it serve once the wait is over.
     fn poll_import(&mut self, silence: Silence, cx: &Context) {
-        let Some(stay) = self.own.stay else { return };
+        let Some(stay) = self.own.stay.filter(|_| !self.walk.is_ahead_of_guest) else { return };
         let mut is_complete = stay.is_complete && stay.has_served;
         let mut is_waiting = false;
         if !is_complete {
@@ -289,6 +289,12 @@ impl Host {
             let is_lacking = !(knows.is_whole() && knows.ranges.are_known);
             is_complete |= is_asking && !lacks_consent && silence == Silence::Final;
             is_waiting = lacks_consent || is_asking && is_lacking && silence == Silence::Short;
+            let has_moved = bindings[1..].iter().any(|it| it.host != cx.me);
+            if is_complete && has_moved && stay.guest == Guest::Awaited && stay.is_provisional(cx) {
+                *walk = Walk::default();
+                walk.is_ahead_of_guest = true;
+                (is_complete, is_waiting) = (false, false);
+            }
         }
         if let Some(stay) = &mut self.own.stay
             && (is_complete || !is_waiting && !stay.has_served)

@@ -17,6 +17,11 @@ impl Stay {
         self.is_old && has_guest && !self.knowledge.is_whole()
     }
 
+    /// Whether its guest may still be running on an earlier host.
+    pub fn is_provisional(&self, cx: &Context) -> bool {
+        self.guest != Guest::Seen && !self.is_complete && cx.setup.has(Rule::EarlyTables)
+    }
+
     fn resume(&mut self, flows: Flows) {
         self.has_opened |= !flows.is_empty();
         self.import(flows);

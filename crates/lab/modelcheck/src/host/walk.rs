@@ -23,6 +23,8 @@ pub struct Walk {
     /// Those that found one of their tuples taken. Any older flow with the other is over too.
     displaced: Flows,
     is_past_gap: bool,
+    /// It has ended before the guest came, and begins again then.
+    pub is_ahead_of_guest: bool,
     pub has_asked_gateways: bool,
     /// The same, since the guest came.
     pub has_heard_traffic: bool,
@@ -238,10 +240,15 @@ impl Walk {
             self.is_past_gap |= held.order((host, &mut earlier), has_gap) && !is_blank;
         }
         if is_placed {
+            let is_provisional = earlier.is_provisional(cx);
+            if is_provisional {
+                earlier.knowledge.datagrams = Datagrams::Unknown;
+            }
             self.take_placed((host, earlier), own, cx);
             let has_every_table =
                 !self.is_past_gap && self.disputed.is_empty() && self.held.is_none();
-            let may_inherit = has_every_table && earlier.is_waiting() && !is_restored;
+            let may_inherit =
+                has_every_table && earlier.is_waiting() && !is_restored && !is_provisional;
             if let Some(stay) =
                 own.stay.as_mut().filter(|it| may_inherit && !it.knowledge.is_whole())
             {

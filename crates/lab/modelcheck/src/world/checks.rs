@@ -87,7 +87,7 @@ impl World {
         let cx = self.context(self.guest.host, setup);
         let has_thawed = self.guest.rank < self.yielded[usize::from(cx.me)];
         let may_serve = self.host(cx.me).bound(&cx).is_some() && self.is_attached();
-        has_thawed && may_serve && setup.has(Rule::KeptFreeze)
+        has_thawed && may_serve && setup.is_tcp() && setup.has(Rule::KeptFreeze)
     }
 
     /// The live connections whose packets get from the guest to the outside.
