@@ -9,7 +9,8 @@
 //!
 //! The VM may also answer its router directly. Its table has one flow for the connection, which is the
 //! translated one. The leg between the filter and the VM has the same tuple, and passes by that flow
-//! without changing it. The filter's host needs no state to hand a packet back.
+//! without changing it. The filter's host needs no state to hand a packet back, only to refuse it
+//! once the route is gone.
 
 use std::net::IpAddr;
 
@@ -54,6 +55,23 @@ pub fn is_routed_past(view: &View, router: Id, address: IpAddr, port: Id) -> boo
 /// Whether that VM is this port's.
 pub fn has_filter(view: &View, router: Id, address: IpAddr) -> bool {
     filtered_vm(view, router, address).is_some_and(|vm| vm.id() == view.id)
+}
+
+/// Refuses a datagram of a flow that has gone by way of a filter, once the route for that is gone. The VM's host
+/// would forget its translation, and the filter's would choose another.
+#[inline]
+pub fn check_route(view: &View, flow: &Flow, to: Destination) -> Result<(), DropReason> {
+    let source = flow.sent_by(Side::Vm).source;
+    let is_cut = match to {
+        Destination::Port(_) if flow.peer == FILTERED => {
+            nat::router_of(view, flow).is_some_and(|router| !has_filter(view, router, source))
+        }
+        Destination::Outside { router, .. } if flow.nat.is_none() && flow.peer != view.id => {
+            view.tenant.connected_port(router, source).is_some_and(|vm| vm.id() == flow.peer)
+        }
+        _ => false,
+    };
+    if is_cut { Err(DropReason::FlowCut) } else { Ok(()) }
 }
 
 /// The verdict on a packet between this port and another that has the tuple of `flow`, if that is a translated

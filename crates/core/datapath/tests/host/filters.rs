@@ -389,3 +389,26 @@ fn a_call_keeps_its_translation_through_any_two_losses_of_state() {
         }
     }
 }
+
+#[test]
+fn a_call_gets_no_other_translation_while_its_route_is_deleted() {
+    for (is_server_stale, has_port_security) in [(false, true), (false, false), (true, true)] {
+        for mut it in all() {
+            let server = it.server;
+            it.world.edit(|cloud| cloud.port(server).port_security = has_port_security);
+            let (call, seen) = it.call_out();
+            it.world.cut(1, is_server_stale);
+            let routes = it.world.edit(|cloud| std::mem::take(&mut cloud.router(ROUTER).routes));
+            for _ in 0..if is_server_stale { 2 } else { 15 } {
+                it.hand_to_filter(&call.bytes());
+                let passed =
+                    it.world.arrival().and_then(|(_, call)| it.world.send(it.outer, &call));
+                assert_eq!(passed.map(|it| it.1.from).filter(|&from| from != seen.from), None);
+                it.world.wait(10_000);
+            }
+            it.world.cut(1, false);
+            it.world.edit(|cloud| cloud.router(ROUTER).routes = routes);
+            it.assert_keeps_its_translation(&(call, seen));
+        }
+    }
+}
