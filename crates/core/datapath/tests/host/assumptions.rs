@@ -147,6 +147,34 @@ fn the_last_of_qemus_announcements_is_enough() {
     }
 }
 
+#[test]
+fn a_segment_of_an_open_connection_is_as_good_as_an_announcement() {
+    for (flags, has_booted) in [
+        (&["A"][..], false),
+        (&["R", "AF"], false),
+        (&["RA"], true),
+        (&["S", "A"], true),
+        (&["SA", "A"], true),
+    ] {
+        let (mut world, vm, _) = crate::patience::talking();
+        world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
+        world.store_down = true;
+        world.restart(0, Disk::Blank);
+        world.plug(vm, 2, true);
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        for _ in 0..3 {
+            world.inject(vm, &request.bytes());
+            world.wait(200);
+        }
+        for flags in flags {
+            world.inject(vm, &Packet { kind: Kind::tcp(flags, 7, 1), ..request.clone() }.bytes());
+        }
+        world.wait(3_000);
+        world.arrived.clear();
+        assert_eq!(seen_as(&mut world, vm, &request).is_some(), has_booted, "{flags:?}");
+    }
+}
+
 /// No node can tell this from a guest that has booted after a power failure, which must get NAT.
 #[test]
 fn a_resumed_guest_that_nobody_announces_or_remembers_keeps_its_translation() {
