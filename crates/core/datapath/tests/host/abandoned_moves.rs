@@ -85,6 +85,17 @@ fn a_connection_without_nat_needs_no_gateways_word_for_that() {
 /// The rollback gives the stay another generation.
 #[test]
 fn nor_does_another_move_that_is_given_up_before_that_host_is_back() {
+    assert!(outlasts_another_rollback(20));
+}
+
+#[test]
+fn not_even_after_millions_of_other_writes() {
+    assert!(outlasts_another_rollback(2_000_000));
+    let works = outlasts_another_rollback(3_000_000);
+    meshgate_testkit::expect_failure("C33", || assert!(works));
+}
+
+fn outlasts_another_rollback(ids_between: u64) -> bool {
     let (mut world, vm, all) = talking();
     world.cut(1, true);
     world.hosts[2].kill();
@@ -95,13 +106,13 @@ fn nor_does_another_move_that_is_given_up_before_that_host_is_back() {
     resume(&mut world, vm, 3, 1);
     assert!(world.works(&all[1]));
     // Other objects take their ids from the same counter.
-    (10..30).for_each(|it| _ = world.vm(0, &format!("10.0.0.{it}")));
+    world.cloud.last_id += ids_between;
     world.edit(|cloud| cloud.prepare(vm, 0));
     world.edit(|cloud| cloud.roll_back(vm));
     world.cut(1, false);
     world.restart(2, Disk::Blank);
     world.wait(3_000);
-    assert!(world.works(&all[0]));
+    world.works(&all[0])
 }
 
 /// The guest has opened its connection anew on host 2, which some gateway may since have forgotten.
