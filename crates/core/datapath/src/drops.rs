@@ -91,7 +91,8 @@ reasons! {
     TupleTaken = "tuple_taken",
     /// The port does not own the public address or port.
     NotOwner = "not_owner",
-    /// A restore took this public address from another tenant, and it rests before it is used again.
+    /// A restore took this public address from another tenant, and it rests before it is used again. Or
+    /// the packet is a fragment, and its identification rests.
     HoldDown = "hold_down",
     /// It would open a connection from a host that its VM has left since.
     StaleBinding = "stale_binding",

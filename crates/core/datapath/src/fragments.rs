@@ -14,7 +14,7 @@ use meshgate_wire::packet::PacketMeta;
 use crate::time::{Millis, Time};
 
 /// How long after its first fragment a datagram's others may come.
-const LIFETIME: Millis = Millis(2_000);
+pub const LIFETIME: Millis = Millis(2_000);
 
 /// What the fragments of one datagram share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -23,7 +23,7 @@ const IDENTIFICATIONS: usize = 1 << 16;
 const ZONES: usize = 8;
 
 /// How long a receiver may hold a fragment for the rest of its datagram (RFC 1122, 3.3.2).
-const REASSEMBLY_TIME: Millis = Millis(60_000);
+pub(super) const REASSEMBLY_TIME: Millis = Millis(60_000);
 
 /// The VMs that share each address by port forwards.
 #[derive(Debug, Default)]
@@ -81,7 +81,7 @@ impl Sharers {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Share {
     first: usize,
-    count: usize,
+    pub count: usize,
     /// Until then, a fragment with one of them might be joined to another VM's.
     pub mixes_until: Time,
 }

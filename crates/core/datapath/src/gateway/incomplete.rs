@@ -1,0 +1,99 @@
+//! Datagrams that have left a shared address with a fragment missing.
+//!
+//! Their receivers hold the rest, and would join it to the next datagram with that identification. A VM has
+//! few of those ([`identification`](super::identification)), so that next one is dropped. It is a cache: a
+//! gateway knows only of its own process's fragments.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::packet::{Ipv4, Transport};
+
+use super::identification::REASSEMBLY_TIME;
+use crate::{
+    DropReason,
+    fragments::{Datagram, LIFETIME},
+    time::Time,
+};
+
+/// Beyond this many, further ones are not remembered.
+const MAX_DATAGRAMS: usize = 65_536;
+
+/// Nor beyond one part in this many of a VM's identifications, or a second of overload would stop its
+/// fragments for a minute. That is only for a VM whose checksums can tell the receiver.
+const PARTS: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Incomplete {
+    senders: BTreeMap<ObjectRef, Sender>,
+    len: usize,
+    next_sweep: Time,
+}
+
+#[derive(Debug, Default)]
+struct Sender {
+    /// As their receivers know them.
+    datagrams: BTreeMap<Datagram, Progress>,
+    /// Until then, it counts as sending fragmented UDP without a checksum.
+    unchecked_until: Time,
+}
+
+#[derive(Debug)]
+struct Progress {
+    /// The identification that it came with.
+    own: u16,
+    last_at: Time,
+    bytes: usize,
+    /// Known from its last fragment.
+    length: Option<usize>,
+}
+
+impl Incomplete {
+    /// Notes a packet that is about to leave. It came with the identification `own`, and now has one of its VM's `count`.
+    pub fn admit(
+        &mut self,
+        (port, count): (ObjectRef, usize),
+        (own, packet): (u16, Ipv4<&[u8]>),
+        now: Time,
+    ) -> Result<(), DropReason> {
+        let Some(fragment) = packet.fragment() else { return Ok(()) };
+        self.sweep(now);
+        let (sender, key) = (self.senders.entry(port).or_default(), Datagram::of(&packet.meta()));
+        if packet.transport() == Transport::Udp && packet.payload().get(6..8) == Some(&[0; 2]) {
+            sender.unchecked_until = now + REASSEMBLY_TIME;
+        }
+        let held = sender.datagrams.get(&key);
+        if held.is_some_and(|it| it.own != own || now > it.last_at + LIFETIME) {
+            return Err(DropReason::HoldDown);
+        }
+        if held.is_none() {
+            let limit = if now < sender.unchecked_until { count } else { count.div_ceil(PARTS) };
+            if sender.datagrams.len() >= limit || self.len >= MAX_DATAGRAMS {
+                return Ok(());
+            }
+            self.len += 1;
+        }
+        let new = Progress { own, last_at: now, bytes: 0, length: None };
+        let (progress, bytes) =
+            (sender.datagrams.entry(key).or_insert(new), packet.payload().len());
+        (progress.last_at, progress.bytes) = (now, progress.bytes + bytes);
+        progress.length = progress.length.or((!fragment.more).then_some(fragment.offset + bytes));
+        if progress.length == Some(progress.bytes) {
+            sender.datagrams.remove(&key);
+            self.len -= 1;
+        }
+        Ok(())
+    }
+
+    fn sweep(&mut self, now: Time) {
+        if now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = now + LIFETIME;
+        self.senders.retain(|_, sender| {
+            sender.datagrams.retain(|_, it| now < it.last_at + REASSEMBLY_TIME);
+            !sender.datagrams.is_empty() || now < sender.unchecked_until
+        });
+        self.len = self.senders.values().map(|sender| sender.datagrams.len()).sum();
+    }
+}
