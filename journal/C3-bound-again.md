@@ -16,8 +16,7 @@ settled; the simulator found that.
 
 **Cost.** An unbound port keeps its ranges, and any further addresses that they lie on. A port that is used again must prove its guest's boot, which
 takes a second unless its earlier hosts or the gateways answer. An API server of 0.1.0 still takes the ranges. But it overlooks those of a port that is already unbound when it
-clears the router's gateway. Until that port is bound or deleted, the address's next tenant can then lose the packets for those ports. None reaches the wrong VM.
+clears the router's gateway. The address's next tenant then lost the packets for those ports.
 
-**Still open.** That last case. Two fixes were weighed. Keeping ranges only once all is upgraded would end connections during the upgrade, and whenever no relay has reported.
-Gateways that ignore an unbound port's ranges would not rest them after a restart and a restore.
-Test: `a_range_that_the_first_release_leaves_on_an_unbound_port_hides_no_other_tenants_address`, which is expected to fail.
+**That too is fixed.** A gateway sets an unbound port's range aside once another tenant, another router or a floating IP has its address. Ignoring all such ranges was rejected, since they would not rest after a restart and a restore.
+Test: `a_range_that_the_first_release_leaves_on_an_unbound_port_hides_no_other_tenants_address`, which failed before. It costs a gateway one more entry for each unbound port's range.

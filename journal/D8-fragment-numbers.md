@@ -12,14 +12,23 @@ comes back within a minute with other VMs, fragments are dropped until that is o
 A VM's numbers are now those of its largest range on the address, and not of its first: 2,560 for a router's first ten VMs, and more for one that has grown.
 A first range that rested after a restore used to leave its packets with numbers outside its share; one that rests is now passed over.
 
-**Still open.** After that many datagrams to one destination a number comes again, as it does after 65,536 without NAT (RFC 4963). That matters only if a fragment
-was lost, and the checksum then tells, if there is one. The 513th datagram within a receiver's minute can take one of its VM's numbers, take another VM's, or be dropped.
-Dropping would hold a VM to nine fragmented datagrams a second, loss or no loss, and was not built. Numbering at the gateways would give up that two VMs never mix, whenever one restarts.
+After that many datagrams to one destination a number comes again. That does harm only if the receiver holds a part of the last one. A gateway knows that of every fragment that was lost in the VM, on its host or in the
+underlay. So it drops the next datagrams with that number for a minute (`gateway/incomplete.rs`). If all numbers could rest so, a second of overload would stop a VM's fragments for a minute. So a sixteenth may, and beyond that the
+receiver's checksum has to tell. All may for a VM that sends fragmented UDP without one.
+
+**Still open:** that heavy loss, a gateway that has restarted or been left meanwhile, and a loss beyond the gateway. **No fix is possible** for the last. A VM has used all its numbers within a minute, and sends one more datagram.
+
+1. All fragments have arrived. This is ordinary use, such as NFS or a VPN, and the datagram must pass.
+2. A router outside has lost one. Whichever number the datagram takes may be that one's, so it must be dropped.
+
+No node hears of that loss before the receiver gives up, a minute later. Always dropping would hold a VM to nine fragmented datagrams a second. More numbers only move the limit: all 65,536 last for 1,092 a second, and a host without NAT
+has the same problem beyond that (RFC 4963). Gateways could lend each other's VMs half of the numbers, destination by destination. That was not built: it would halve those that need no state, and let two VMs mix during an upgrade.
 
 **Test.** `datagrams_with_different_identifications_keep_different_ones`,
 `fragments_of_two_vms_that_a_third_forwards_never_share_an_identification`,
-`no_identification_passes_to_another_vm_when_forwards_come_and_go`, `a_vm_has_as_many_identifications_as_its_largest_range_has_ports`.
+`no_identification_passes_to_another_vm_when_forwards_come_and_go`, `a_vm_has_as_many_identifications_as_its_largest_range_has_ports`,
+`the_identification_of_a_datagram_that_left_incomplete_rests_for_a_minute`, `after_heavy_loss_only_a_vm_without_checksums_has_to_wait`.
 Expected to fail: `no_identification_comes_again_while_a_receiver_may_hold_its_fragments`.
 
 **Cost.** That minute of drops. A VM behind forwards has an eighth of the numbers that it had, or a sixteenth. Old and new
-gateways divide them differently.
+gateways divide them differently. After a loss, up to a sixteenth of a VM's fragmented datagrams are dropped for a minute, and all if they have no checksum and the loss was heavy.

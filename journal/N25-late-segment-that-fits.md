@@ -10,6 +10,8 @@ The first attempt demanded that of a reset without an acknowledgement too, and s
 
 **No fix is possible** for the rest. In one history the server sent a segment on the old connection, and the network delayed it. In another it sends the same
 bytes on the new one. No node can tell them apart, and promise 3 demands that the second arrives.
+Marking the new connection does not help. A server echoes only the acknowledgement and perhaps a timestamp, a long connection passes through all values of those, and the old one's may have been lost with their host.
+Nor does a longer rest or a reset at its end: a server that was silent all through it may send just before the new SYN reaches it.
 
 **Test.** `a_late_segment_does_not_pass_for_acknowledging_about_the_right_number` failed before. Expected to fail: `a_late_segment_whose_numbers_fit_does_not_reach_the_ports_next_vm`.
 

@@ -14,15 +14,24 @@ And a stay whose guest has yet to come asks the gateways even if it lacks nothin
 Dropping the reported flows when the guest comes was built too, and taken out. The model's full search found two second translations that it caused, each after 78 million states: B had kept
 such a flow alive for 191 s, and then trusted a wait that had not counted it.
 
-Still open: `kept-freeze` if B cannot reach that gateway either, and `leaves-soon` if B resumes a dead flow, whose port A then gives to a live one.
-A and the gateway then see just what they would in an outage without a move, where promise 5 demands the flow. B could distrust its table whenever a guest is late and a gateway
-silent. That was not built: it would bar new UDP for 191 s after an ordinary move beside one dead gateway.
+That left `kept-freeze` if B cannot reach the gateway, or that reboots. So a table that came before the guest is now provisional too. B does not thank A, which therefore keeps it, and walks again when the guest comes.
+If A has forgotten, that walk ends at a gap, and the gateways must report. Either one is enough, so an ordinary move beside a dead gateway waits for nothing. A later host inherits no wholeness from a provisional table.
+
+**Still open:** a flow that B has taken before the guest came, and whose socket or port A has used anew since. For UDP that is `leaves-soon`. For TCP the guest connects the same socket to the same server again, after A has forgotten.
+B would have to drop what it has taken, and cannot tell these apart if A is silent:
+
+1. The guest has stayed paused or idle since the handover, and A has died. B has the only copy of its connections, and must keep them.
+2. The guest has run on at A, as above, and A has died since. B's copy is wrong.
+
+Holding every packet until A answers would mend the case in which it does, and TCP's sequence numbers could tell most others. Neither was built. The server refuses such a segment by those numbers.
 
 **Test.** `what_the_gateways_have_reported_before_a_guest_came_makes_no_table_whole` and `a_guest_that_runs_on_after_its_host_has_forgotten_a_handover_keeps_its_translation` failed before,
 and `it_keeps_its_translation_however_soon_or_late_that_is` with that wait.
 The model has the rule `early-reports`, and its searches with one fault and one move now let a gateway reboot at any time.
-`a_forgotten_handover_does_no_harm_although_the_new_host_reaches_no_gateway` is expected to fail.
+`a_forgotten_handover_does_no_harm_although_the_new_host_reaches_no_gateway` and `and_if_the_port_is_bound_twice_or_the_gateways_forget_too` failed without the second walk, which is the model's `early-tables`.
+`a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways` guards its cost. `a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation` is expected to fail.
 
 **Cost.** One more query to each gateway for a guest that comes after its binding, or after its old host was given up for silent. In the second case its first datagrams
 wait for that round trip, and it opens no new ones while a gateway that has died since stays silent.
 What the old host had sent, and that query overtakes in a gateway's queue, is dropped.
+The table of a guest that comes after its binding is copied twice, and its old host keeps it until then, for two hours at most. Its first new datagrams wait for that or for the gateways, and for 191 s if both fail.

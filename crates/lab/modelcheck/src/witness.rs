@@ -149,7 +149,9 @@ impl Rule {
                 on(1, &[send(0)]),
                 write(Bind(0), 0, 2),
             ],
-            Self::FirstDevice => vec![write(Bind(1), 1, 1), on(1, &[Pull(0)])],
+            Self::FirstDevice => {
+                vec![write(Bind(1), 1, 1), on(1, &[Pull(0)]), vec![Store(Bind(2)), BootOn(2)]]
+            }
             Self::TimelyForget => {
                 vec![on(0, &[send(0)]), boot_on(0), write(Bind(1), 1, 1), boot_on(1)]
             }

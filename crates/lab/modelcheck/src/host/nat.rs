@@ -19,7 +19,9 @@ impl Stay {
 
     /// Whether its guest may still be running on an earlier host.
     pub fn is_provisional(&self, cx: &Context) -> bool {
-        self.guest != Guest::Seen && !self.is_complete && cx.setup.has(Rule::EarlyTables)
+        // It does the work of the other two as well, so it goes with either.
+        let rules = [Rule::EarlyTables, Rule::EarlyReports, Rule::WaitFromArrival];
+        self.guest != Guest::Seen && !self.is_complete && rules.iter().all(|&it| cx.setup.has(it))
     }
 
     fn resume(&mut self, flows: Flows) {

@@ -87,7 +87,9 @@ impl World {
         let cx = self.context(self.guest.host, setup);
         let has_thawed = self.guest.rank < self.yielded[usize::from(cx.me)];
         let may_serve = self.host(cx.me).bound(&cx).is_some() && self.is_attached();
-        has_thawed && may_serve && setup.is_tcp() && setup.has(Rule::KeptFreeze)
+        // The datagrams of a guest that has yet to leave need no assumption.
+        let is_exposed = setup.is_tcp() || self.spent.moves > 0;
+        has_thawed && may_serve && is_exposed && setup.has(Rule::KeptFreeze)
     }
 
     /// The live connections whose packets get from the guest to the outside.
