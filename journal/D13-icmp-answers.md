@@ -9,3 +9,6 @@
 **Test.** `a_ping_lets_in_its_answer_and_no_other_icmp_whatever_its_identifier`.
 
 **Cost.** None.
+
+**Broken again.** Every type was taken for a request, which the next type answers. So a source quench admitted redirects. Only echo, timestamp, information, mask and
+extended echo requests have answers now. Test: `only_an_icmp_request_has_an_answer`.

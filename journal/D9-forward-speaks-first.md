@@ -11,3 +11,7 @@ client's packet to another replaces that guess while it has no answer.
 **Test.** `a_server_that_speaks_first_does_not_shut_its_client_out_of_a_forwarded_port`.
 
 **Cost.** None. The outside sees such datagrams come from the forward's address.
+
+**Broken again.** If the server had begun to call before its forward or floating IP was made, its flow through source NAT shut the client out just the same. If that flow has never had an answer, the client's
+packet now cuts it, and it expires. To replace it at once would give a live flow a second translation. One that has had an answer stays (promise 3).
+That costs such a socket up to 32 s of its datagrams to that client. Test: `nor_does_one_that_began_before_it_had_the_forward_or_a_floating_ip`.

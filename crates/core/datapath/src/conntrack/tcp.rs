@@ -207,11 +207,18 @@ impl ProtoState {
     /// ACK of the SYN is none, since that is how the VM answers what it refuses.
     pub(super) fn seek_proof(&mut self, before: Self, side: Side, tcp: Tcp) {
         if side == Side::Peer {
-            self.bits |= if self.expected == before.expected { 0 } else { EARLY_DATA };
-        } else if !tcp.flags.has(TcpFlags::SYN | TcpFlags::RST) {
+            match self.expected.wrapping_sub(before.expected).cast_signed() {
+                // A FIN with an old number would make the VM's last acknowledgement look like a new one.
+                ..0 => *self = before,
+                0 => {}
+                1.. => self.bits |= EARLY_DATA,
+            }
+            return;
+        }
+        self.bits &= !EARLY_DATA;
+        if !tcp.flags.has(TcpFlags::SYN | TcpFlags::RST) {
             let has_taken_data = is_just_before(before.expected, tcp.acknowledgement)
                 || before.expected == tcp.acknowledgement && before.has(EARLY_DATA);
-            self.bits &= !EARLY_DATA;
             self.bits |= if has_taken_data || end_of(tcp) != tcp.sequence { MATURE } else { 0 };
         }
     }

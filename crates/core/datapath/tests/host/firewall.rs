@@ -188,6 +188,24 @@ fn a_ping_lets_in_its_answer_and_no_other_icmp_whatever_its_identifier() {
 }
 
 #[test]
+fn only_an_icmp_request_has_an_answer() {
+    // Timestamp and mask requests; then a source quench, a timestamp reply and an unassigned type.
+    for (kind, is_request) in [(13, true), (17, true), (4, false), (14, false), (7, false)] {
+        let (mut world, peer, guarded) = guarded();
+        let egress = Rule { group: WEB, direction: Direction::Egress, ..Rule::default() };
+        world.edit(|cloud| cloud.add(0, Object::Rule(egress)));
+        let ping = world.packet(guarded, "10.0.0.5:0", Kind::Ping);
+        let back = ping.reply(Kind::Ping);
+        for (from, way, kind) in [(guarded, &ping, kind), (peer, &back, kind + 1)] {
+            let packet = Packet { kind: Kind::Error(kind, ping.clone().into()), ..way.clone() };
+            world.inject(from, &packet.bytes());
+            world.settle();
+        }
+        assert_eq!(world.arrived.len(), 1 + usize::from(is_request), "type {kind}");
+    }
+}
+
+#[test]
 fn a_remote_group_matches_its_members_addresses_and_not_a_member_that_is_the_next_hop() {
     use meshgate_model::AddressPair;
     let (mut world, hop, client) = guarded();

@@ -396,6 +396,43 @@ fn a_server_that_speaks_first_does_not_shut_its_client_out_of_a_forwarded_port()
 }
 
 #[test]
+fn nor_does_one_that_began_before_it_had_the_forward_or_a_floating_ip() {
+    for (is_floating, is_answered) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let mut call = world.packet(vm, SERVER, Kind::Udp);
+        call.from.set_port(500);
+        let (_, first) = world.send(vm, &call).unwrap();
+        if is_answered {
+            world.send(Party::Outside, &first.reply(Kind::Udp)).unwrap();
+        }
+        let (public, private) = (ip(FLOATING).into(), ip("10.0.0.5").into());
+        let via = Floating { router: ROUTER, public, private };
+        let forward =
+            Forward { via, protocol: 17, public_ports: (500, 500), private_ports: (500, 500) };
+        world.edit(|cloud| match is_floating {
+            true => _ = cloud.float(vm, FLOATING),
+            false => cloud.detail(vm).forwards.push(forward),
+        });
+        assert_eq!(world.send(vm, &call).unwrap().1.from, first.from);
+
+        // The old flow goes on if it has had an answer. Otherwise it expires, with no other translation.
+        let knock = Packet::new(call.to, "198.19.0.1:500".parse().unwrap(), Kind::Udp);
+        for seconds in (0..=60).step_by(10) {
+            let arrives = world.send(Party::Outside, &knock).is_some();
+            let seen = world.send(vm, &call).map(|(_, seen)| seen.from);
+            let expected = match seconds {
+                _ if is_answered => (false, Some(first.from)),
+                ..=30 => (false, None),
+                _ => (true, Some(knock.to)),
+            };
+            assert_eq!((arrives, seen), expected, "after {seconds} s, floating: {is_floating}");
+            world.wait(10_000);
+        }
+    }
+}
+
+#[test]
 fn handshakes_that_the_vm_never_finished_do_not_shut_it_out_for_hours() {
     let mut world = World::with_table(64 << 20);
     let vm = world.vm(0, "10.0.0.5");

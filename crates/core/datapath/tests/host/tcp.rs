@@ -278,6 +278,42 @@ fn a_vm_that_answers_a_refused_ack_with_its_own_has_not_finished_the_handshake()
     assert!(sinks.iter().all(|sink| world.works(sink)));
 }
 
+/// The VM repeats its acknowledgement of the SYN, after segments that make that look like one of data.
+#[test]
+fn segments_that_the_vm_refuses_do_not_make_its_acknowledgement_a_proof() {
+    for has_old_fin in [true, false] {
+        let mut world = World::with_table(64 << 10);
+        let vm = world.vm(0, "10.0.0.5");
+        world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+        for _ in 0..2_000 {
+            let Some(ghost) = world.connect(Party::Outside, FLOATING, TCP) else { break };
+            match has_old_fin {
+                true => world.send(Party::Outside, &bare(&ghost.request, "FA", 50, 500)),
+                false => world.send(vm, &bare(&ghost.response, "SA", 499, 100)),
+            };
+            world.send(vm, &bare(&ghost.response, "A", 500, 100));
+        }
+        assert!((0..100).all(|_| world.connect(vm, SERVER, TCP).is_some()), "{has_old_fin}");
+    }
+}
+
+#[test]
+fn handshakes_that_other_vms_never_finished_do_not_shut_a_vm_out() {
+    for tenants in [1, 2] {
+        let mut world = World::with_table(64 << 10);
+        let vm = world.vm(0, "10.0.0.5");
+        world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+        let target = world.edit(|cloud| cloud.boot(tenants - 1, 0, "10.0.0.6"));
+        world.edit(|cloud| cloud.float(target, "198.19.0.2"));
+        let silent = world.connect(Party::Outside, FLOATING, TCP).unwrap();
+        for _ in 0..2_000 {
+            world.connect(Party::Outside, "198.19.0.2:80", TCP);
+        }
+        assert!((0..300).all(|_| world.connect(vm, SERVER, TCP).is_some()), "{tenants}");
+        assert!(world.works(&silent));
+    }
+}
+
 #[test]
 fn a_late_segment_does_not_pass_for_acknowledging_about_the_right_number() {
     let mut world = World::new();
