@@ -10,3 +10,6 @@ and might restore twice. `restore`, `enrol`, `retire` and `force-start` print in
 **Test.** `a_command_whose_reader_has_left_ends_with_its_own_verdict`.
 
 **Cost.** None.
+
+**Broken again.** `capture` panicked if its standard error could not be written, and `hash-password` if its output could not. The first now goes on, and the second fails with 4.
+Test: `a_capture_goes_on_although_nobody_reads_its_remarks`.

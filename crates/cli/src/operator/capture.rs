@@ -46,13 +46,18 @@ pub async fn run(args: Args) -> Result<()> {
     let port = lookup::port(&client, &args.port).await?;
     let host = lookup::host_of(&port)?;
     let mut file = Recording::create(args.write, args.count.unwrap_or(usize::MAX))?;
-    eprintln!("Capturing {} on {host}.", one_line(&port.label()));
+    _ = writeln!(io::stderr(), "Capturing {} on {host}.", one_line(&port.label()));
     tokio::select! {
         ended = follow(&client, port, &mut file) => ended?,
         () = tokio::time::sleep(args.seconds.unwrap_or(Duration::MAX)) => {}
         _ = tokio::signal::ctrl_c() => {}
     }
-    eprintln!("{} captured, {} missed.", count(file.written, "frame"), file.missed);
+    _ = writeln!(
+        io::stderr(),
+        "{} captured, {} missed.",
+        count(file.written, "frame"),
+        file.missed
+    );
     Ok(())
 }
 
@@ -73,7 +78,7 @@ async fn follow(client: &Client, mut port: Port, file: &mut Recording) -> Result
         if idle {
             let latest = client.port(port.id).await?;
             if latest.host() != port.host() {
-                eprintln!("It has moved to {}.", lookup::host_of(&latest)?);
+                _ = writeln!(io::stderr(), "It has moved to {}.", lookup::host_of(&latest)?);
                 (port, from) = (latest, 0);
                 continue;
             }

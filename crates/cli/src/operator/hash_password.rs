@@ -1,6 +1,6 @@
 //! `meshgate hash-password`.
 
-use std::io::{IsTerminal, stdin};
+use std::io::{IsTerminal, Write, stdin, stdout};
 
 use anyhow::{Result, ensure};
 
@@ -14,6 +14,5 @@ pub fn run() -> Result<()> {
         stdin().lines().next().transpose()?.unwrap_or_default()
     };
     ensure!(!password.is_empty(), "the password is empty; type it, or give it on standard input");
-    println!("{}", meshgate_api::hash_password(&password)?);
-    Ok(())
+    Ok(writeln!(stdout(), "{}", meshgate_api::hash_password(&password)?)?)
 }

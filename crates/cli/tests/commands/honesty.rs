@@ -66,3 +66,15 @@ fn a_ports_name_neither_commands_the_terminal_nor_forges_a_line() {
     assert!(listed.out.is_ascii());
     assert_eq!(listed.json()[0]["name"], name);
 }
+
+#[test]
+fn a_capture_goes_on_although_nobody_reads_its_remarks() {
+    let cloud = Cloud::up("--hosts 1 --store-replicas 1");
+    let network = cloud.create("network", json!({}));
+    let port = cloud.create("port", json!({"network_id": network, "binding:host_id": "host-0"}));
+    cloud.run("wait --timeout 60").expect(0, &[]);
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut capture = cloud.command(&format!("capture {port} --seconds 0.1 --write c.pcap"));
+    assert_eq!(capture.stderr(writer).status().unwrap().code(), Some(0));
+}
