@@ -17,3 +17,6 @@ retried at a server of the other release gets 422.
 
 **Broken again.** An id in capitals or without hyphens still escaped a search of the audit log, and a stranger's login name could put terminal commands there.
 Ids are now logged in their usual form, and each line is ASCII. Tests: the first above, and `a_flood_of_made_up_names_hides_no_guess_at_a_real_one`.
+
+The id of what was made was read from the reply, so `?fields=name`, a bulk request or 16 KiB of tags kept it out of the log. It now comes from the write itself, and an enrolment's line names its hosts.
+Test: `the_audit_log_names_what_was_made_however_it_was_asked_for`.

@@ -35,7 +35,7 @@ const REFUSALS_BURST: usize = 1000;
 const MAX_TEXT_CHARS: usize = 255;
 /// Room for the longest that names anything: a tag of 255 characters, each of 12 once it is escaped.
 const MAX_PATH_CHARS: usize = 3200;
-/// A longer reply is not searched for the id of what was made.
+/// A longer reply that is replayed is not searched for the id of what was made.
 const MAX_SEARCHED_BYTES: usize = 16 << 10;
 const FLUSH_TIME: Duration = Duration::from_secs(1);
 
@@ -49,6 +49,13 @@ pub enum Event {
     LoginFailed,
     /// A known user lacks the role.
     Denied,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Created {
+    One(Uuid),
+    Many(Vec<Uuid>),
 }
 
 #[derive(Serialize)]
@@ -68,7 +75,7 @@ pub struct Entry {
     #[serde(skip_serializing_if = "Option::is_none")]
     revision: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    created: Option<Uuid>,
+    created: Option<Created>,
     #[serde(skip_serializing_if = "Option::is_none")]
     query: Option<Value>,
     /// It is a wrong password for a user who exists.
@@ -116,9 +123,13 @@ impl Entry {
             id: Uuid,
         }
         let (status, body) = (answer.response.status, &answer.response.body);
-        let made = (status == 201 && body.len() <= MAX_SEARCHED_BYTES)
+        let made = (answer.replayed && status == 201 && body.len() <= MAX_SEARCHED_BYTES)
             .then(|| serde_json::from_slice::<std::collections::BTreeMap<&str, Resource>>(body));
-        let created = made.and_then(|made| Some(made.ok()?.pop_first()?.1.id));
+        let created = match answer.response.created[..] {
+            [] => made.and_then(|made| Some(Created::One(made.ok()?.pop_first()?.1.id))),
+            [id] => Some(Created::One(id)),
+            ref ids => Some(Created::Many(ids.to_vec())),
+        };
         let revision = answer.position.map(|position| position.revision.0);
         Self { status: Some(status), revision, created, ..self }
     }

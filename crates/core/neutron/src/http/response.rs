@@ -1,22 +1,37 @@
 //! Answers.
 
 use serde_json::{Value, json};
+use uuid::Uuid;
 
 use super::Error;
 
 /// The answer to a request.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Response {
     /// The HTTP status.
     pub status: u16,
     /// JSON, or nothing.
     pub body: Vec<u8>,
+    /// What the request has made, for the audit log. The caller can keep that out of the body.
+    pub created: Vec<Uuid>,
+}
+
+/// As the client sees them, so a replayed answer equals the first.
+impl PartialEq for Response {
+    fn eq(&self, other: &Self) -> bool {
+        (self.status, &self.body) == (other.status, &other.body)
+    }
 }
 
 impl Response {
     /// An answer with a body.
     pub fn json(status: u16, body: &Value) -> Self {
-        Self { status, body: to_json(body) }
+        Self::raw(status, to_json(body))
+    }
+
+    /// The same with a body that is JSON already.
+    pub fn raw(status: u16, body: Vec<u8>) -> Self {
+        Self { status, body, created: Vec::new() }
     }
 
     /// `{name: inner}`.
@@ -38,12 +53,12 @@ impl Response {
         }
         let links = links.map(|links| format!(",\"{name}_links\":{links}")).unwrap_or_default();
         body.extend(format!("]{links}}}").bytes());
-        Self { status, body }
+        Self::raw(status, body)
     }
 
     /// An answer without a body.
     pub fn empty(status: u16) -> Self {
-        Self { status, body: Vec::new() }
+        Self::raw(status, Vec::new())
     }
 
     /// Whether the request was carried out.

@@ -99,13 +99,15 @@ impl Request {
         };
         let ids = items.into_iter().map(create).collect::<Result<Vec<_>>>()?;
         let view = View::of(edit, &self.caller);
+        let created = ids.iter().map(|&id| edit.uuid(id)).collect();
         let mut shown =
             ids.into_iter().filter_map(|id| of.render(view, id)).map(|r| self.query.select(r));
-        Ok(if bulk {
+        let response = if bulk {
             Response::list(201, of.plural, shown.map(|it| to_json(&it)), None)
         } else {
             Response::wrapping(201, of.singular, shown.next().unwrap_or_default())
-        })
+        };
+        Ok(Response { created, ..response })
     }
 
     fn create(&self, edit: &mut Edit<'_>, of: &Collection, call: Call<'_>) -> Result<Id> {

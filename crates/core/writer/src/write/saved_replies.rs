@@ -70,7 +70,7 @@ impl IdempotencyKey {
         }
         let status = saved_reply.status;
         let response = match &saved_reply.body {
-            KeptBody::Whole(body) => Response { status, body: body.clone() },
+            KeptBody::Whole(body) => Response::raw(status, body.clone()),
             KeptBody::One(name, id) => Response::json(status, &json!({name: self.show(id, cloud)})),
             KeptBody::Many(name, ids) => {
                 let all: Vec<_> = ids.iter().map(|id| self.show(id, cloud)).collect();

@@ -122,8 +122,13 @@ impl Server {
     ) -> Answer {
         let (server, connection) = (self.clone(), connection_of(parts).cloned());
         let mut entry = self.entry(Event::Write, parts).by(principal);
-        if matches!(write.work, Work::Remove { force: true, .. }) {
-            entry = entry.asking(json!({"force": true}));
+        match &write.work {
+            Work::Remove { force: true, .. } => entry = entry.asking(json!({"force": true})),
+            Work::Enrol(hosts) => {
+                let names: Vec<_> = hosts.iter().map(|host| &host.name).collect();
+                entry = entry.asking(json!({"hosts": names}));
+            }
+            _ => {}
         }
         let logged = tokio::spawn(async move {
             let on_busy = || connection.iter().for_each(|connection| connection.mark_busy());

@@ -27,7 +27,8 @@ impl From<neutron::Response> for Reply {
 
 impl IntoResponse for Reply {
     fn into_response(self) -> Response {
-        let Answer { response: neutron::Response { status, body }, position, replayed } = self.0;
+        let Answer { response: neutron::Response { status, body, .. }, position, replayed } =
+            self.0;
         let has_body = !body.is_empty();
         let mut reply = Response::new(Body::from(guarded(body.into(), self.1)));
         *reply.status_mut() = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);

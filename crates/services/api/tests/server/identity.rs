@@ -141,6 +141,24 @@ async fn the_audit_log_names_who_wrote_captured_or_was_turned_away() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_audit_log_names_what_was_made_however_it_was_asked_for() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    api.post("a", "/v2.0/networks?fields=name", json!({"network": {}})).await;
+    api.post("a", "/v2.0/networks", json!({"networks": [{}, {}]})).await;
+    let tags = Vec::from_iter((0..50).map(|n| format!("{n}{}", "\u{20ac}".repeat(250))));
+    api.create("a", "network", json!({"tags": tags})).await;
+    let host = json!({"name": "newcomer", "tunnel": "127.9.9.9:6081", "role": "gateway"});
+    api.post("admin", "/meshgate/v1/hosts", json!({"hosts": [host]})).await;
+    until(async || site.audit().len() == 4).await;
+
+    let (log, made) = (json!(site.audit()).to_string(), api.get("a", "/v2.0/networks").await);
+    let ids = made.body["networks"].as_array().unwrap().iter().filter_map(|it| it["id"].as_str());
+    assert_eq!(ids.filter(|id| log.contains(id)).count(), 4, "{log}");
+    assert!(log.contains("newcomer"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_password_alone_does_not_make_a_token() {
     use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
     let sign = |key: &[u8], text: &[u8]| {

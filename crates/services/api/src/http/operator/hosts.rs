@@ -82,5 +82,5 @@ pub(super) async fn query(mut operator: Operator) -> Result<Reply, Reply> {
         let message = format!("The agent of {host} does not answer. See `meshgate status`.");
         Error::new(503, "HostUnreachable", message)
     })?;
-    Ok(Response { status: 200, body: answer.into_bytes() }.into())
+    Ok(Response::raw(200, answer.into_bytes()).into())
 }
