@@ -411,7 +411,7 @@ fn nor_does_one_that_began_before_it_had_the_forward_or_a_floating_ip() {
         let forward =
             Forward { via, protocol: 17, public_ports: (500, 500), private_ports: (500, 500) };
         world.edit(|cloud| match is_floating {
-            true => _ = cloud.float(vm, FLOATING),
+            true => cloud.float(vm, FLOATING),
             false => cloud.detail(vm).forwards.push(forward),
         });
         assert_eq!(world.send(vm, &call).unwrap().1.from, first.from);
