@@ -7,7 +7,7 @@
 **Fix.** While nothing has ever been written, `/v2.0` answers 503. The first `enrol` of an agent, or an operator's first POST, says that the cloud is new, so installing takes no new step. Once an agent of an earlier store has called, those are refused too, until `restore` or `new-epoch`. A server without `--relays` has no VMs, and is open.
 At first an `enrol` before that call opened a wiped store for good, because agents that it did not know were not counted. They now close it, once they are as many as those that it knows, or five.
 
-An API server with a `--dir` [knows](S16-reads-from-a-lost-history.md) that there was a store, and refuses that `enrol` from the start.
+An API server with a `--dir` or an `--audit-log` [knows](S16-reads-from-a-lost-history.md) that there was a store, and refuses that `enrol` from the start.
 
 **No fix is possible** if every server has lost that too, or has none. Between such an `enrol` and the agents' calls the API says that there are no ports. A first install and a cloud whose control machines were all
 replaced have the same disks, hear the same, and get the same command. Demanding `new-epoch` of every new cloud would be another command, and break every existing way to install one.

@@ -47,7 +47,8 @@ pub struct Args {
     /// Append the audit log to this file, instead of writing it to standard error
     #[arg(long, value_name = "FILE")]
     pub audit_log: Option<PathBuf>,
-    /// Folder in which to note what the store has held, so that its loss is known after a restart too
+    /// Folder in which to note what the store has held, so that its loss is known after a restart too.
+    /// By default a hidden one beside --audit-log
     #[arg(long, value_name = "DIR", env = "MESHGATE_API_DIR")]
     pub dir: Option<PathBuf>,
     /// What clients may take of this server.

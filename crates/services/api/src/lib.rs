@@ -86,7 +86,7 @@ pub async fn serve(
     // Dropping the set ends every task, and each of them runs for ever unless it fails.
     let mut tasks = JoinSet::new();
     let seen = watch::Sender::default();
-    if let Some(dir) = args.dir.clone() {
+    if let Some(dir) = note::folder(&args) {
         let note = Note::new(dir, credentials.authority(), &args.store.store_prefix);
         seen.send_replace(note.load().await);
         tasks.spawn(note.keep(seen.subscribe()));

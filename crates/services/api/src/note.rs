@@ -21,10 +21,23 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use crate::Args;
+
 const FILE: &str = "seen";
 /// The disk may be a store member's too.
 const SAVE_GAP: Duration = Duration::from_millis(250);
 const LOAD_TIME: Duration = Duration::from_secs(5);
+
+/// The command lines of release 0.1.0 name no other place that a server may write than its audit log's.
+/// Call it once that has been opened.
+pub fn folder(args: &Args) -> Option<PathBuf> {
+    let beside_log = || {
+        let is_file = |path: &&PathBuf| fs::symlink_metadata(path).is_ok_and(|it| it.is_file());
+        let name = format!(".meshgate-api-{}-{}", args.listen.ip(), args.listen.port());
+        Some(args.audit_log.as_ref().filter(is_file)?.with_file_name(name))
+    };
+    args.dir.clone().or_else(beside_log)
+}
 
 #[derive(Clone)]
 pub struct Note {

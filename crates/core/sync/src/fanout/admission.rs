@@ -107,8 +107,8 @@ impl Fanout {
     }
 
     pub(super) fn admit(&mut self, stream: StreamId, now: Now) {
-        let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
-        if self.catalog.has_revoked(&subscriber.name, subscriber.retirements) {
+        let Some(subscriber) = self.subscribers.get(&stream) else { return };
+        if self.is_retired(subscriber) {
             return self.refuse(stream, RETIRED);
         }
         self.note_if_ahead(stream, now);

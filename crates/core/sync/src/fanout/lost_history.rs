@@ -28,7 +28,16 @@ pub(super) struct LostHistory {
     lost_at: BTreeMap<String, Revision>,
     /// The streams with receipts that the store lacks, and the key that those were found genuine under.
     returning: BTreeMap<StreamId, Option<Escrow>>,
+    /// What this relay itself held of the fleet before a restore that lost it.
+    forgotten: Vec<Forgotten>,
     next_try: Now,
+}
+
+#[derive(Debug)]
+struct Forgotten {
+    receipt: Receipt,
+    /// How often each name had been retired.
+    retirements: BTreeMap<String, u32>,
 }
 
 impl Fanout {
@@ -76,7 +85,15 @@ impl Fanout {
 
     /// The agents that this relay served have what it held, and say no new hello.
     pub(super) fn begin_epoch(&mut self, before: &Catalog) {
-        self.lost = LostHistory::default();
+        let mut forgotten = std::mem::take(&mut self.lost).forgotten;
+        let (receipt, escrow) = (before.receipts.get(&TenantId::FLEET), self.catalog.escrow);
+        let retirements = before.retirements.clone();
+        forgotten.extend(receipt.cloned().map(|receipt| Forgotten { receipt, retirements }));
+        forgotten.retain(|Forgotten { receipt, .. }| {
+            self.catalog.lacks(TenantId::FLEET, receipt)
+                && escrow.is_some_and(|it| it.open(TenantId::FLEET, receipt).is_some())
+        });
+        self.lost.forgotten = forgotten;
         for stream in self.by_host.values().copied().collect::<Vec<_>>() {
             let Some(subscriber) = self.subscribers.get_mut(&stream) else { continue };
             let held = subscriber.held.keys().filter_map(|id| before.receipts.get_key_value(id));
@@ -84,6 +101,16 @@ impl Fanout {
             subscriber.receipts.extend(lost.map(|(id, receipt)| (*id, receipt.clone())));
             self.review_receipts(stream);
         }
+    }
+
+    fn forgotten(&self) -> impl Iterator<Item = &Forgotten> {
+        self.lost.forgotten.iter().filter(|it| self.catalog.lacks(TenantId::FLEET, &it.receipt))
+    }
+
+    /// Whether its certificate has been revoked, even if the store has yet to take that back.
+    pub(super) fn is_retired(&self, Subscriber { name, retirements, .. }: &Subscriber) -> bool {
+        self.catalog.has_revoked(name, *retirements)
+            || self.forgotten().any(|it| it.retirements.get(name) > Some(retirements))
     }
 
     /// For an agent that is being served. It keeps its config for as long as its keys are newer than the
@@ -115,11 +142,15 @@ impl Fanout {
 
     /// The receipts to send to an API server now. Call it only while there is one.
     pub fn take_receipts(&mut self, now: Now) -> Vec<(TenantId, Receipt)> {
-        if self.lost.returning.is_empty() || now < self.lost.next_try {
+        if self.lost.returning.is_empty() && self.forgotten().next().is_none()
+            || now < self.lost.next_try
+        {
             return Vec::new();
         }
         self.lost.next_try = now + RETRY_PAUSE;
-        let (mut all, mut bytes) = (BTreeSet::new(), 0);
+        let own: Vec<_> =
+            self.forgotten().map(|it| (TenantId::FLEET, it.receipt.clone())).collect();
+        let (mut all, mut bytes) = (BTreeSet::from_iter(&own), 0);
         for stream in self.lost.returning.keys() {
             if let Some(subscriber) = self.subscribers.get(stream)
                 && bytes < MAX_RETURNED_BYTES

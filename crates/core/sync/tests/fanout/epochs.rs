@@ -119,3 +119,30 @@ fn an_agent_keeps_its_keys_until_a_restored_store_has_taken_them_back() {
         assert_eq!(rig.current(FLEET), [1, 2]);
     }
 }
+
+#[test]
+fn a_relay_that_lives_on_shuts_a_retired_agent_out_and_hands_that_back_although_no_other_calls() {
+    let rig = &mut Rig::new(2);
+    rig.escrow = Some(Secret([1; 16]));
+    (1..=2).for_each(|n| rig.disconnect(n));
+    let backup = rig.store.clone();
+    let retired = RetiredName { name: "2".into(), times: 1, ..RetiredName::default() };
+    rig.write(FLEET, 9, Some(Object::RetiredName(retired)));
+    let receipt = Escrow(Secret([1; 16])).seal(FLEET, Version(9), vec![1]);
+    put_keyring(rig, Keyring { receipt: Some(receipt.clone()), ..Keyring::default() });
+    let mut restored = Keyring::default();
+    restored.set_restored(Version::ZERO);
+    rig.store = backup;
+    rig.store.get_mut(&FLEET).unwrap().insert(Id::SECRET, Object::Keyring(restored.clone()));
+    rig.revision = Revision::new(Epoch(1), 1);
+    rig.versions.insert(FLEET, Version::new(Epoch(1), 1));
+    rig.reload();
+    rig.connect(2);
+    rig.pass(600);
+    assert!(rig.agents[&2].refused);
+    assert_eq!(rig.fanout.take_receipts(rig.now), [(FLEET, receipt.clone())]);
+    restored.set_restored(receipt.written);
+    put_keyring(rig, restored);
+    rig.pass(600);
+    assert_eq!(rig.fanout.take_receipts(rig.now), []);
+}

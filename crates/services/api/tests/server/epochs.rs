@@ -119,6 +119,18 @@ async fn a_server_with_a_disk_lets_nobody_enrol_into_a_wiped_store_until_a_new_e
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_has_only_an_audit_log() {
+    let (mut site, flags) = (Site::new().await, ["--listen", "127.0.0.1:9696"]);
+    let api = site.server(&flags).await;
+    assert_eq!(enrol(&api, "earlier").await, 200);
+    until(async || site.dir.path().join(".meshgate-api-127.0.0.1-9696/seen").exists()).await;
+    api.kill().await;
+    site.etcd.wipe().await.unwrap();
+    let api = site.listening_server(&flags).await;
+    assert_eq!([enrol(&api, "h").await, api.get("nova", "/v2.0/ports").await.status], [503; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_server_with_a_disk_closes_a_store_that_went_back_although_it_hears_nobody() {
     let mut site = Site::new().await;
     let dir = wipe_after(&mut site, async |api, _| {

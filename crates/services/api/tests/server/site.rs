@@ -70,8 +70,10 @@ impl Site {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = socket.local_addr().unwrap();
-        let mut line =
-            format!("api --no-tls --listen {address} --store {}", self.etcd.args().store[0]);
+        let mut line = format!("api --no-tls --store {}", self.etcd.args().store[0]);
+        if !flags.contains(&"--listen") {
+            line += &format!(" --listen {address}");
+        }
         line += &format!(" --credentials {}", self.credentials().display());
         line += &format!(" --audit-log {}", self.dir.path().join("audit").display());
         if !flags.contains(&"--users") {
