@@ -24,8 +24,10 @@ applied the change. The first try asked only whether the host was connected, and
 
 A stored mark on the name was not enough either, since 0.1.0 may have done the deleting. So the burden is reversed: a new port is stored as having had a name of its own.
 Any other is placed only on a host that has been connected since the server loaded the store. So is one whose name has a `shared-name/` key, which covers a namesake that
-0.1.0 makes during an upgrade. What is left takes a rollback: 0.1.0 must both make a namesake for a newer port and delete it, while a host stays cut off and no newer server runs.
-`a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_known` is expected to fail. Suspecting each name that another tenant's counter has passed was weighed: it would refuse one new port in some hundreds.
+0.1.0 makes during an upgrade. 
+**In a rollback** 0.1.0 could both make a namesake for a newer port and delete it, while a host stayed cut off and no newer server ran. But it counts its ids one by one, and leaves a new field of the head,
+`checked_id`, behind. A server that loads the store works out the names of the ids in between, and marks each that a newer port has. Only then does the field move on.
+Test: `a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_known`. Cost: up to 10 bytes in a head. If over 4 million ids are unchecked, every name counts as shared, and stays so.
 
 **Broken again.** A server that started took a connected host for one that had the deletion. For a name that is known to have been shared, the host must now have applied all that the server loaded.
 Test: `a_host_that_is_connected_to_a_new_server_must_still_have_applied_the_deletion`. For other ports of 0.1.0 being connected is still enough, or each start would refuse their moves for seconds.

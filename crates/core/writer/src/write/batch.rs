@@ -229,7 +229,10 @@ impl<'a> Batch<'a> {
         let (id, version) = (base.id(), draft.version());
         let (mut tenant, change) = draft.finish();
         let records = change.map(|change| change.records).unwrap_or_default();
-        let head = Head { version, writer: context.settings.server, ..tenant.head().clone() };
+        let mut head = Head { version, writer: context.settings.server, ..tenant.head().clone() };
+        if context.view.tap_names.are_all_marked() {
+            head.checked_id = Some(head.last_id);
+        }
         // A change without records has nothing to fail on.
         let _ = tenant.apply(&Change { tenant: id, head: head.clone(), records: Vec::new() });
         let change = Change { tenant: id, head, records };

@@ -205,12 +205,23 @@ fn a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_know
     assert_eq!(elsewhere.run(0, bind(&other, "host-0")).response.status, 200);
     elsewhere.call("admin", "DELETE", &format!("ports/{other}"), json!(null));
     for commit in &elsewhere.store.log[before..] {
-        let (basis, changes) = (rig.store.revision, commit.changes.clone());
+        let (basis, mut changes) = (rig.store.revision, commit.changes.clone());
+        // That release does not know this field.
+        changes.iter_mut().for_each(|it| it.head.checked_id = None);
         rig.store.commit(&Transaction { basis, changes, ..Transaction::default() });
     }
-    rig.servers[0] = rig.boot(0);
-    let status = status_in_the_end(&mut rig, bind(&own, "host-0"));
-    meshgate_testkit::expect_failure("X5", || assert_eq!(status, 503));
+    // Writing the tenant, before or after the name's mark is saved, does not lose the trace.
+    for saves_mark in [false, true, false] {
+        rig.servers[0] = rig.boot(0);
+        assert_eq!(status_in_the_end(&mut rig, bind(&own, "host-0")), 503);
+        if saves_mark {
+            rig.servers[0].cache.upkeep().iter().for_each(|it| _ = rig.store.commit(it));
+            rig.feed(0);
+        }
+        rig.create(PROJECTS[1], "network", json!({}));
+    }
+    report(&mut rig, "host-0");
+    assert_eq!(status_in_the_end(&mut rig, bind(&own, "host-0")), 200);
 }
 
 #[test]
