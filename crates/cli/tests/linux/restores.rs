@@ -1,7 +1,7 @@
 //! Restores as in life: the backup is many changes old, and since then hosts have been enrolled, one has
 //! been stolen, keys have rotated, and a host has lost its way to the relays.
 
-use std::{fs, process::Command};
+use std::{fs, path::PathBuf, process::Command};
 
 use meshgate_client::Request;
 use serde_json::{Value, json};
@@ -44,7 +44,7 @@ fn await_rotation(cloud: &Cloud) {
     });
 }
 
-/// The control machines lose power, and the store's disk is given to `damage`.
+/// The control machines lose power, the API servers their notes, and the store's disk is given to `damage`.
 fn restart_the_control_plane(cloud: &mut Cloud, damage: impl FnOnce(&str)) {
     restart_all(cloud, &["store", "relay", "api"], damage);
 }
@@ -58,6 +58,12 @@ fn restart_all(cloud: &mut Cloud, roles: &[&str], damage: impl FnOnce(&str)) {
     let data = flag(cloud, "store-0", "--dir");
     fs::File::open(format!("{data}/lock")).unwrap().lock().unwrap();
     damage(&data);
+    for api in control.iter().filter(|name| name.starts_with("api")) {
+        let home = PathBuf::from(flag(cloud, api, "--audit-log")).with_file_name("");
+        let mut files = fs::read_dir(home).unwrap().map(|it| it.unwrap().path());
+        let note = files.find(|it| it.join("seen").exists()).expect("the server keeps a note");
+        fs::remove_dir_all(note).unwrap();
+    }
     fs::remove_dir_all(flag(cloud, "store-0", "--runtime-dir")).unwrap();
     control.iter().for_each(|name| cloud.restart(name));
 }
