@@ -141,3 +141,29 @@ def stalled_disks(run):
     if not granted:
         guests.take_over(later, ADDRESS)
     run.expect([17], "the address has its next owner", callers)
+
+
+@episode(60, hosts=5)
+def power_cut_after_a_deletion(run):
+    """The site loses power just after a host has applied a rule's deletion. The agents come back before the control plane."""
+    cloud, guest = run.cloud, run.guest("h4")
+    run.recovery = RECOVERY_WITH_GAP
+    run.load.end("open_and_close_gates", "pass_address_round")
+    disks = Disks(run, cloud.stores + cloud.agents)
+    for delay in (3, 0):  # the first is the control
+        gate = run.load.gate(run.load.teams[0][0], guest, "ingress")
+        gate.open()
+        run.require(gate.probes)
+        time.sleep(3)
+        run.api.create("red", "security_group_rule", security_group_id=run.red.group, direction="ingress", protocol="tcp", port_range_min=gate.port, port_range_max=gate.port)
+        time.sleep(0.05)  # so that the deletion is not the first change for a while
+        gate.close()
+        run.applied()
+        next(run.load.watch_versions(None, "h4"))
+        time.sleep(delay)
+        for fault in disks.cut_power(cloud.control + cloud.agents)[len(cloud.control) :]:
+            fault.end()
+        time.sleep(6)
+        cloud.heal()
+        run.store_recovers([1, 17, 20, 56], "After a power cut of the site")
+        run.traffic.stop(*gate.probes)
