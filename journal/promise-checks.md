@@ -46,6 +46,21 @@ Five alarms came from the new episodes themselves, which were mended. They force
 had rebooted. They took a damaged member for part of a majority, and a lone one for none. And libfaketime does not move the kernel's timestamps, so an agent whose clock it set
 forward dropped every packet as overdue. Smaller slips of their rigs are left out.
 
+### Real disks, silent flows and a thief's own packets
+
+Ten more episodes close gaps in rows 43, 50, 68, 76, 77, 85, 86, 87 and 97, and cut the power of ext4 disks. All runs were at `c97d469`, on five cores of a busy machine.
+
+| what | result |
+|---|---|
+| the 79 earlier episodes, seed 61 | **98 kept; 17, 56 and 84 broken.** None was starved. `wrong_backup_first` lost a connection, and 13 when it was repeated to find the cause. |
+| the new ones, on two to four seeds each | **12, 16, 17, 21, 30, 76 and 84 broken,** by the first three faults below. |
+| `tests/promises`, seed 71 | The episodes and 53 of 54 scenarios passed. `restore_after_gateways_reboot` was late, and again in three of six repeats. |
+
+- `power_cut_after_a_deletion`: the whole site lost power within half a second of a rule's deletion, before any agent had synced it. The rule applied again until a relay answered.
+- `spare_granted_between_restores`: between two restores, a VM's ports became another's unused spare. The gateways' word kept them there, and its connections ended.
+- `ports_run_out`: without the store, UDP stopped at 466 to 504 of a VM's 512 ports. After a failure it tried the same 256 each time.
+- The late scenario: a new VM's host asked for a range 1.5 s and then 3.1 s after its boot, and the store began to grant at about the first of those.
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
