@@ -8,6 +8,8 @@
 the sender of any packet with a newer version. If it is behind that version, the tenant carries nothing there and is left out of `versions`.
 A change that only adds or moves something vetoes nothing, so a host that merely lagged comes back.
 
+A host that had been told of a revocation kept that to itself, so another that reached only this one applied the rule. It now passes it on (`a_host_passes_on_what_a_witness_has_told_it`). Deleted ports are in [A10](A10-remote-group.md).
+
 **What is left.** With no witness in reach this is [R2](R2-old-gateway-disks.md)'s case. A host's version can still go back over changes that took nothing away.
 
 **No fix is possible** from what peers hold. In one history the host applied version 9, sent nothing, and came back on a disk with 8. In the other it lost its power just before 9 came. Only a relay saw the difference,

@@ -9,9 +9,12 @@ also for open flows, until its config is confirmed. A witness can only take rule
 
 They also name a port that has lost a group, which is then in none. Rules only allow, so that too can only drop packets. [W20](W20-named-rule-and-stale-sender.md) was a hole in the first version.
 
-**What is left.** Any other revocation still stops the tenant, as does a witness whose relay has started since. Doing without an address, a route or a whole port does not only drop packets: it can send them another way, past a filter. So those are not named.
-Taking one witness's list over another's veto would let a thief bring a deleted rule back.
+Removing an address, a route or a whole port from the tables could send packets another way, past a filter. So those stay there, and the packets that would use them are dropped.
+A port that has gone down or lost an address is *closed*. Nothing is routed to or from the destination of a lost route, and a router that has lost an interface or a flag counts as a lost default route. Switching goes on.
 
-**Test.** `a_host_that_missed_one_deletion_*`, `a_late_witness_stops_an_open_flow_*`, `revocations::they_keep_the_last_deleted_rules_*`. `a_host_that_missed_the_loss_of_a_group_*`, `revocations::and_the_ports_*`. `a_host_that_missed_a_ports_going_down_*` is expected to fail.
+**What is left.** More than 16 losses still stop the tenant, as does a network's going down, and a witness whose relay has started since. A closed port carries nothing, even if it lost only one address.
+Only a comparison of all objects would do without the lists, and gateways do not hold them all. Taking one host's comparison over a gateway's veto would let a thief bring a deleted rule back. It was not built.
 
-**Cost.** Up to 400 bytes more in an update that deletes a rule or takes a group, and in a snapshot. Optional fields. While a rule is suspended, that tenant's rules are asked for every packet.
+**Test.** `a_host_that_missed_one_deletion_*`, `a_late_witness_stops_an_open_flow_*`, `revocations::they_keep_the_last_deleted_rules_*`. `a_host_that_missed_the_loss_of_a_group_*`, `revocations::and_the_ports_*`. `a_host_that_missed_a_ports_going_down_*`, `one_that_missed_the_loss_of_a_route_*`, `revocations::and_where_lost_routes_led`. `a_host_that_missed_a_loss_that_nobody_can_name_*` is expected to fail.
+
+**Cost.** Up to 400 bytes more in an update that takes something away, and in a snapshot. Optional fields. While a rule is suspended, that tenant's rules are asked for every packet.

@@ -8,13 +8,14 @@
 //! A disk that is a day old has keys that nobody else still holds. A witness then sends an [`Objection`].
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet, VecDeque},
     net::SocketAddr,
     ops::Bound,
 };
 
 use meshgate_model::{
-    Attestation, DeletedRules, Epoch, HostId, HostRef, Revision, TenantId, Version,
+    Attestation, DeletedRules, Epoch, HostId, HostRef, Id, Revision, TenantId, Version,
 };
 use meshgate_schema::{Message, Schema};
 use meshgate_wire::tunnel::{Escrow, HEADER_BYTES, Header, Kind, PairKeys, Sealed};
@@ -23,15 +24,15 @@ use crate::time::{Millis, Time};
 
 /// The first rounds of questions follow each other closely, and the agent waits for them. They are counted,
 /// and not timed, so that an agent that was itself paused has still asked.
-const ROUND: Millis = Millis(50);
-const FIRST_ROUNDS: u32 = 8;
+pub const ROUND: Millis = Millis(50);
+pub const FIRST_ROUNDS: u32 = 8;
 
 /// A gateway that has only disks to go by waits this many. By then it has twice been called by the
 /// gateways and hosts that its own config does not list.
 const PATIENT_ROUNDS: u32 = 12;
 
 /// After those, it goes on asking whoever has not answered, this often.
-const LATE_ROUND: Millis = Millis(250);
+pub const LATE_ROUND: Millis = Millis(250);
 
 /// A host without current config tells each gateway what it knows this often, unasked.
 pub const TELLING_GAP: Millis = LATE_ROUND;
@@ -82,6 +83,16 @@ pub enum WitnessMessage {
         #[schema(1)]
         epoch: Epoch,
     },
+    /// Which of these ports does the witness lack? See `host/roll_call.rs`.
+    #[schema(4)]
+    RollCall {
+        #[schema(1)]
+        tenant: TenantId,
+        #[schema(2)]
+        ports: Vec<Id>,
+    },
+    #[schema(5)]
+    Absent(Absent),
     #[schema(unknown)]
     Unknown,
 }
@@ -94,6 +105,21 @@ pub struct Testimony {
     pub released: Revision,
     #[schema(2)]
     pub tenants: Vec<TenantTestimony>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Absent {
+    #[schema(1)]
+    pub tenant: TenantId,
+    /// Zero if the witness cannot say.
+    #[schema(2)]
+    pub version: Version,
+    /// The first port of the question.
+    #[schema(3)]
+    pub first: Id,
+    #[schema(4)]
+    pub ports: Vec<Id>,
 }
 
 /// Both versions are zero if the witness does not hold the tenant.
@@ -110,6 +136,9 @@ pub struct TenantTestimony {
     /// Set if the asker lacks no revocation but these.
     #[schema(4)]
     pub deleted: Option<DeletedRules>,
+    /// Only in a host's own note: the ports that a roll call has shown to be deleted.
+    #[schema(5)]
+    pub absent: Vec<Id>,
 }
 
 impl WitnessMessage {
@@ -127,11 +156,23 @@ impl WitnessMessage {
         Self::Question { tenants, held: Vec::new() }
     }
 
+    /// The reply to a roll call, from a witness that holds this version.
+    pub fn absent(
+        tenant: TenantId,
+        version: Version,
+        asked: &[Id],
+        has: impl Fn(Id) -> bool,
+    ) -> Self {
+        let first = asked.first().copied().unwrap_or_default();
+        let ports = asked.iter().copied().filter(|&id| !has(id)).collect();
+        Self::Absent(Absent { tenant, version, first, ports })
+    }
+
     /// `known` gives a tenant's version, the last that took a permission away, and its last deleted rules.
     pub fn answer<'a>(
         released: Revision,
         (tenants, held): (&[TenantId], &[Version]),
-        known: impl Fn(TenantId) -> Option<(Version, Version, &'a DeletedRules)>,
+        known: impl Fn(TenantId) -> Option<(Version, Version, Cow<'a, DeletedRules>)>,
     ) -> Self {
         let testify = |(at, &tenant): (usize, &TenantId)| {
             let Some((version, revoked, deleted)) = known(tenant) else {
@@ -142,7 +183,8 @@ impl WitnessMessage {
                 tenant,
                 version,
                 revoked,
-                deleted: is_of_use.then(|| deleted.clone()),
+                deleted: is_of_use.then(|| deleted.into_owned()),
+                absent: Vec::new(),
             }
         };
         let mut bytes = 0;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ipnet::IpNet;
 use meshgate_schema::Schema;
 
 use crate::{Id, Revision, TenantId, Version};
@@ -47,7 +48,7 @@ pub struct Revocations {
     pub deleted_rules: Vec<(TenantId, DeletedRules)>,
 }
 
-/// All that a run of a tenant's versions has taken away, where that is no more than a few rules and memberships of groups.
+/// All that a run of a tenant's versions has taken away, where that is no more than a few rules, routes and rights of ports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct DeletedRules {
@@ -57,12 +58,18 @@ pub struct DeletedRules {
     /// Its last, which is the last that took something away.
     #[schema(2)]
     pub until: Version,
-    /// At most [`MAX`](Self::MAX), together with `ports`.
+    /// At most [`MAX`](Self::MAX), together with the other lists.
     #[schema(3)]
     pub rules: Vec<Id>,
     /// Those that have lost a group, and in which version.
     #[schema(4)]
     pub ports: Vec<(Version, Id)>,
+    /// Those that have lost more, such as an address, or have gone down.
+    #[schema(5)]
+    pub closed: Vec<(Version, Id)>,
+    /// The destinations of lost routes. A router that has lost anything else counts as a default route.
+    #[schema(6)]
+    pub routes: Vec<(Version, IpNet)>,
 }
 
 impl DeletedRules {

@@ -1,12 +1,15 @@
 //! What a gateway has heard from [witnesses](crate::witness), and what it says as one.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     time::Duration,
 };
 
-use meshgate_model::{Epoch, HostId, HostRef, Revision, Revocations, TenantId, Trust, Version};
+use meshgate_model::{
+    Epoch, HostId, HostRef, ObjectRef, Revision, Revocations, TenantId, Trust, Version,
+};
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::Outgoing;
 
@@ -287,7 +290,15 @@ impl Gateway {
                     self.witnesses.has_heard_all |= inquiry.has_heard_all();
                 }
             }
-            WitnessMessage::RestoredSince { .. } | WitnessMessage::Unknown => {}
+            WitnessMessage::RollCall { tenant, ports } => {
+                let version = self.config.keys(tenant).map_or(Version::ZERO, |it| it.1);
+                let has = |id| self.config.port(ObjectRef { tenant, id }).is_some();
+                let reply = WitnessMessage::absent(tenant, version, &ports, has);
+                self.send_sealed(sender, WitnessMessage::header(), &reply.encode(), sink)?;
+            }
+            WitnessMessage::RestoredSince { .. }
+            | WitnessMessage::Absent(_)
+            | WitnessMessage::Unknown => {}
         }
         Ok(())
     }
@@ -298,7 +309,10 @@ impl Gateway {
         asked: (&[TenantId], &[Version]),
         sink: &mut impl GatewaySink,
     ) {
-        let known = |tenant| self.config.revocations(tenant);
+        let known = |tenant| {
+            let (version, revoked, deleted) = self.config.revocations(tenant)?;
+            Some((version, revoked, Cow::Borrowed(deleted)))
+        };
         let Witnesses { released, on_every_disk, .. } = self.witnesses;
         let is_gateway = self.config.gateways.contains_key(&to.id);
         let released = if is_gateway { released.max(on_every_disk) } else { released };

@@ -1,85 +1,33 @@
 //! What a host has heard from [witnesses](crate::witness), and what it says as one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use meshgate_model::{
-    DeletedRules, Epoch, HostId, HostRef, Id, ObjectRef, Revision, Revocations, TenantId, Version,
+    Epoch, HostId, HostRef, Id, ObjectRef, Port, Revision, Revocations, TenantId, Version,
 };
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::{Header, PairKeys};
 
 use super::{
     config::Config,
+    heard::Heard,
     queue::Wait,
+    roll_call::RollCalls,
     verdict::{SideEffect, Verdict},
 };
 use crate::{
     DropReason,
+    ports::LocalPorts,
     time::{Millis, Time},
-    witness::{
-        Inquiry, Objection, TELLING_GAP, TenantTestimony, Testimony, WitnessMessage, telling_delay,
-    },
+    witness::{Absent, Inquiry, Objection, TELLING_GAP, Testimony, WitnessMessage, telling_delay},
 };
 
 /// A host whose config has not been current for this long tells the gateways what it knows of released
 /// addresses. One of them may be back on a disk from before this host had a VM.
 const QUIET: Millis = Millis(1_300);
-
-/// Witnesses that name more of one tenant's rules and ports than this stop the whole tenant.
-const MAX_DELETED_RULES: usize = 256;
-
-/// The most that witnesses have said of one tenant.
-#[derive(Debug, Default)]
-struct Heard {
-    version: Version,
-    /// The last version that took something away.
-    revoked: Version,
-    /// The same from those that cannot say what it was.
-    unexplained: Version,
-    deleted_rules: BTreeSet<Id>,
-    /// The last version in which each of these ports lost a group.
-    ports: BTreeMap<Id, Version>,
-}
-
-impl Heard {
-    fn add(&mut self, said: &TenantTestimony, held: Version) {
-        self.version = self.version.max(said.version);
-        self.revoked = self.revoked.max(said.revoked);
-        let has_room = self.deleted_rules.len() + self.ports.len() < MAX_DELETED_RULES;
-        match said.deleted.as_ref().filter(|it| has_room && it.explain(held, said.revoked)) {
-            Some(deleted) => {
-                self.deleted_rules.extend(&deleted.rules);
-                for &(version, port) in &deleted.ports {
-                    let known = self.ports.entry(port).or_default();
-                    *known = version.max(*known);
-                }
-            }
-            None => self.unexplained = self.unexplained.max(said.revoked),
-        }
-    }
-
-    fn note(&self, tenant: TenantId) -> TenantTestimony {
-        let deleted = Some(DeletedRules {
-            since: self.unexplained,
-            until: self.revoked,
-            rules: self.deleted_rules.iter().copied().collect(),
-            ports: self.ports.iter().map(|(&port, &version)| (version, port)).collect(),
-        });
-        TenantTestimony { tenant, version: self.version, revoked: self.revoked, deleted }
-    }
-
-    fn from_note(TenantTestimony { version, revoked, deleted, .. }: TenantTestimony) -> Self {
-        let DeletedRules { since, rules, ports, .. } = deleted.unwrap_or_default();
-        let ports = ports.into_iter().map(|(version, port)| (port, version)).collect();
-        Self {
-            version,
-            revoked,
-            unexplained: since,
-            deleted_rules: rules.into_iter().collect(),
-            ports,
-        }
-    }
-}
 
 #[derive(Debug, Default)]
 pub struct Witnesses {
@@ -90,6 +38,7 @@ pub struct Witnesses {
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     heard: BTreeMap<TenantId, Heard>,
+    roll_calls: RollCalls,
     has_unsaved_note: bool,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
@@ -173,11 +122,13 @@ impl Config {
     /// The store has confirmed the config.
     pub fn dismiss_witnesses(&mut self) {
         self.witnesses.has_unsaved_note |= !self.witnesses.heard.is_empty();
-        (self.witnesses.inquiry, self.witnesses.heard) = Default::default();
+        (self.witnesses.inquiry, self.witnesses.heard, self.witnesses.roll_calls) =
+            Default::default();
         self.witnesses.forget_objections();
         for (_, tenant) in self.tenants.iter_mut() {
             tenant.rules.resume_all();
             tenant.ports.resume_all();
+            tenant.lost_routes = Vec::new();
         }
     }
 
@@ -185,9 +136,7 @@ impl Config {
     pub fn suspend_deleted_rules(&mut self, id: TenantId) {
         if let Some((heard, tenant)) = self.witnesses.heard.get(&id).zip(self.tenants.get_mut(&id))
         {
-            heard.deleted_rules.iter().for_each(|&rule| tenant.rules.suspend(rule));
-            let missed = heard.ports.iter().filter(|(_, version)| **version > tenant.version);
-            missed.for_each(|(&port, _)| tenant.ports.suspend(port));
+            heard.withhold(tenant, self.witnesses.roll_calls.complete_up_to(id));
         }
     }
 
@@ -232,14 +181,17 @@ impl Config {
         if !self.consults_witnesses() {
             return None;
         }
-        if self.is_vetoed(port.tenant) {
+        let is_closed = self.tenant(port.tenant).is_some_and(|it| it.ports.is_closed(port.id));
+        if is_closed || self.is_vetoed(port.tenant) {
             return Some(DropReason::Outdated.into());
         }
         let heard = self.witnesses.heard.get(&port.tenant).map(|heard| heard.version);
         let known = heard.max(self.tenant(port.tenant).map(|tenant| tenant.version));
         let ahead = sender.filter(|(_, version)| Some(*version) > known);
         effects.extend(ahead.map(|(witness, _)| SideEffect::AskWitness(witness, port.tenant)));
-        (ahead.is_some() || !self.has_heard_all_witnesses()).then_some(Verdict::Defer(
+        let awaits =
+            !self.has_heard_all_witnesses() || self.witnesses.roll_calls.awaits(port.tenant);
+        (ahead.is_some() || awaits).then_some(Verdict::Defer(
             Wait::Witness,
             port,
             DropReason::Outdated,
@@ -262,28 +214,74 @@ impl Config {
 
     pub fn testify(&self, asked: (&[TenantId], &[Version])) -> WitnessMessage {
         WitnessMessage::answer(self.released().max(self.witnesses.hearsay), asked, |id| {
-            self.tenant(id).map(|tenant| (tenant.version, tenant.revoked(), &tenant.deleted_rules))
+            let tenant = self.tenant(id)?;
+            // The asker may not reach the witness that this host has heard.
+            Some(match self.witnesses.heard.get(&id).filter(|it| it.revoked > tenant.version) {
+                Some(heard) => (tenant.version, heard.revoked, Cow::Owned(heard.passed_on(tenant))),
+                None => (tenant.version, tenant.revoked(), Cow::Borrowed(&tenant.deleted_rules)),
+            })
         })
     }
 
+    pub fn answer_roll_call(&self, id: TenantId, ports: &[Id]) -> WitnessMessage {
+        let tenant = self.tenant(id).filter(|it| !it.left && it.unreadable.is_empty());
+        let has = |port| tenant.is_none_or(|it| it.ports.get(port).is_some());
+        WitnessMessage::absent(id, tenant.map_or(Version::ZERO, |it| it.version), ports, has)
+    }
+
+    /// Returns whether packets may now pass.
+    pub fn hear_roll_call(&mut self, witness: HostId, said: &Absent) -> bool {
+        let Witnesses { roll_calls, heard, has_unsaved_note, .. } = &mut self.witnesses;
+        let Some(absent) = roll_calls.hear(witness, said) else { return false };
+        *has_unsaved_note |= !absent.is_empty();
+        heard.entry(said.tenant).or_default().absent.extend(absent);
+        self.suspend_deleted_rules(said.tenant);
+        self.has_heard_all_witnesses() && !self.witnesses.roll_calls.awaits(said.tenant)
+    }
+
     /// Takes what a witness says of the tenants that it was asked about. Returns whether packets may now pass.
-    pub fn hear_witness(&mut self, witness: HostId, testimony: &Testimony) -> bool {
+    pub fn hear_witness(
+        &mut self,
+        from: HostRef,
+        testimony: &Testimony,
+        local: &LocalPorts,
+    ) -> bool {
+        let (witness, is_gateway) = (from.id, self.fleet.gateways.contains_key(&from.id));
         self.witnesses.objectors.remove(&witness);
         let is_news = testimony.released > self.released().max(self.witnesses.hearsay);
-        if is_news && self.fleet.gateways.contains_key(&witness) {
+        if is_news && is_gateway {
             (self.witnesses.hearsay, self.witnesses.has_unsaved_note) = (testimony.released, true);
         }
-        let Witnesses { inquiry: Some(inquiry), heard, has_heard_all, has_unsaved_note, .. } =
-            &mut self.witnesses
+        let Witnesses {
+            inquiry: Some(inquiry),
+            heard,
+            has_heard_all,
+            has_unsaved_note,
+            roll_calls,
+            ..
+        } = &mut self.witnesses
         else {
             return false;
         };
         let mut is_news = false;
         for it in testimony.tenants.iter().filter(|it| inquiry.close(witness, it.tenant)) {
-            let held = self.tenants.get(&it.tenant).map(|it| it.version).unwrap_or_default();
-            heard.entry(it.tenant).or_default().add(it, held);
-            *has_unsaved_note |= it.revoked > held;
+            let tenant = self.tenants.get(&it.tenant);
+            let (held, heard) = (
+                tenant.map_or(Version::ZERO, |it| it.version),
+                heard.entry(it.tenant).or_default(),
+            );
+            *has_unsaved_note |= it.revoked > held || it.version > held.max(heard.version);
+            heard.add(it, held);
             is_news = true;
+            if let Some(tenant) = tenant.filter(|_| it.version > held && heard.unexplained <= held)
+            {
+                let is_gateway = is_gateway || witness.is_gateways();
+                let ports = || match is_gateway {
+                    true => ports_with_ranges(local, it.tenant),
+                    false => tenant.ports.iter().map(|port| port.id()).collect(),
+                };
+                roll_calls.begin(it.tenant, (from, is_gateway, it.version), ports);
+            }
         }
         *has_heard_all |= inquiry.has_heard_all();
         let may_pass = is_news && *has_heard_all;
@@ -297,7 +295,10 @@ impl Config {
     pub fn witnesses_due(&self) -> Time {
         let inquiry = &self.witnesses.inquiry;
         let asks = match self.consults_witnesses() {
-            true => inquiry.as_ref().map_or(Time::ZERO, Inquiry::due),
+            true => inquiry
+                .as_ref()
+                .map_or(Time::ZERO, Inquiry::due)
+                .min(self.witnesses.roll_calls.due()),
             false => Time::NEVER,
         };
         if self.witnesses.released.is_some() { asks.min(self.telling_due()) } else { asks }
@@ -327,6 +328,7 @@ impl Config {
             }
             self.witnesses.has_heard_all |= inquiry.has_heard_all();
             self.witnesses.inquiry = Some(inquiry);
+            self.witnesses.roll_calls.poll(now, &mut messages);
         }
         if self.witnesses.released.is_some() && self.telling_due() <= now {
             (self.witnesses.tell_at, self.witnesses.has_told) = (now + TELLING_GAP, true);
@@ -362,6 +364,15 @@ impl Config {
                 .get(&header.tenant)
                 .is_some_and(|it| header.version < it.revoked)
     }
+}
+
+/// The tenant's ports on this host that a gateway holds for as long as they are in use.
+fn ports_with_ranges(local: &LocalPorts, tenant: TenantId) -> Vec<Id> {
+    let has_ranges = |port: &Port| port.detail.as_ref().is_some_and(|it| !it.ranges.is_empty());
+    let own = local.iter().filter(|it| it.id().tenant == tenant);
+    own.filter(|it| it.config.as_ref().is_some_and(|it| has_ranges(it)))
+        .map(|it| it.id().id)
+        .collect()
 }
 
 #[cfg(test)]

@@ -1,11 +1,13 @@
 //! What a rebooted host makes of witnesses that name what it has missed, and of forgers among them.
 
-use meshgate_model::{DeletedRules, Direction, Object, Remote, Revocations, Rule, Version};
+use meshgate_model::{
+    DeletedRules, Direction, Object, ObjectRef, Remote, Revocations, Rule, Version,
+};
 
 use crate::{
     witnesses::{
-        GATE, TENANT, delete_gate, delete_gate_as, forge_objections, host_on_old_disk, isolate,
-        passes, put_gate, revoked_at, rotate, tell, version,
+        ADDRESS, GATE, TENANT, delete_gate, delete_gate_as, forge_objections, host_on_old_disk,
+        isolate, passes, put_gate, revoked_at, rotate, tell, version,
     },
     world::*,
 };
@@ -72,7 +74,7 @@ fn a_host_that_missed_the_loss_of_a_group_carries_what_other_ports_may_after_a_r
         let until = version(&world);
         // The host has the loss that is named first.
         let ports = vec![(since, vms[0].id), (until, vms[loser].id)];
-        let lost = DeletedRules { since: Version::ZERO, until, rules: Vec::new(), ports };
+        let lost = DeletedRules { since: Version::ZERO, until, ports, ..DeletedRules::default() };
         let news = Revocations { deleted_rules: vec![(TENANT, lost)], ..revoked_at(until) };
         tell(&mut world, HOSTS..HOSTS + 2, &news);
         isolate(&mut world, &[0, 1]);
@@ -131,4 +133,89 @@ fn and_they_stop_the_host_no_longer_than_they_come() {
     (0..100).for_each(|_| forge_objections(&mut world, 0, 1));
     world.wait(1_000);
     assert!(passes(&mut world, local, "10.0.0.5:7"));
+}
+
+/// Host 1 reboots on an old disk too, and hears of the deletion from a gateway that host 0 does not reach.
+#[test]
+fn a_host_passes_on_what_a_witness_has_told_it() {
+    for is_named in [false, true] {
+        let mut world = World::new();
+        let (_, local, _) =
+            (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"), world.vm(1, "10.0.0.7"));
+        put_gate(&mut world, Direction::Ingress);
+        let old = [0, 1].map(|host| world.hosts[host].copy_disk());
+        let revoked =
+            if is_named { delete_gate_as(&mut world, GATE) } else { delete_gate(&mut world) };
+        tell(&mut world, HOSTS..HOSTS + 2, &revoked_at(revoked));
+        for (host, island) in [(1, &[1, HOSTS]), (0, &[0, 1])] {
+            isolate(&mut world, island);
+            world.hosts[host].is_cut = true;
+            world.hosts[host].reboot_on(old[host].clone(), world.now);
+            tell(&mut world, [host], &Revocations::default());
+            world.wait(1_000);
+        }
+        let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, local, to));
+        assert_eq!(passed, [false, is_named]);
+    }
+}
+
+/// Host 0 has the first two VMs, and a stale host the other two, of which one is on another network.
+/// Host 0 reboots without a change, which the gateways `name`.
+fn missed(
+    name: impl FnOnce(&mut World, [ObjectRef; 4], Version) -> DeletedRules,
+) -> (World, impl Fn(&mut World, usize, usize) -> bool, [ObjectRef; 4]) {
+    let addresses = ["10.0.0.5", "10.0.0.6", "10.0.0.7", "10.0.1.8"];
+    let mut world = World::new();
+    let vms = [0, 1, 2, 3].map(|at| world.vm(at / 2, addresses[at]));
+    world.edit(|cloud| cloud.float(vms[0], ADDRESS));
+    let (old, since) = (world.hosts[0].copy_disk(), version(&world));
+    (world.hosts[0].is_cut, world.hosts[1].is_cut) = (true, true);
+    let until = Version(since.0 + 1);
+    let lost = DeletedRules { since, until, ..name(&mut world, vms, until) };
+    assert_eq!(version(&world), until);
+    let news = Revocations { deleted_rules: vec![(TENANT, lost)], ..revoked_at(until) };
+    tell(&mut world, HOSTS..HOSTS + 2, &news);
+    tell(&mut world, [1], &revoked_at(Version::ZERO));
+    world.hosts[0].reboot_on(old, world.now);
+    tell(&mut world, [0], &Revocations::default());
+    let calls = move |world: &mut World, from: usize, to: usize| {
+        passes(world, vms[from], &format!("{}:7", addresses[to]))
+    };
+    (world, calls, vms)
+}
+
+#[test]
+fn a_host_that_missed_a_ports_going_down_carries_what_other_ports_may_after_a_reboot() {
+    for (down, other) in [(1, 2), (2, 1)] {
+        let (mut world, calls, _) = missed(|world, vms, until| {
+            world.edit(|cloud| cloud.port(vms[down]).up = false);
+            DeletedRules { closed: vec![(until, vms[down].id)], ..DeletedRules::default() }
+        });
+        for _ in 0..2 {
+            let passed = [(0, down), (down, 0), (0, other), (other, 0), (0, 3)]
+                .map(|(from, to)| calls(&mut world, from, to));
+            assert_eq!(passed, [false, false, true, true, true], "{down}");
+            isolate(&mut world, &[0, 1]);
+            world.hosts[0].restart_unconfirmed(world.now);
+            tell(&mut world, [0], &Revocations::default());
+        }
+    }
+}
+
+#[test]
+fn one_that_missed_the_loss_of_a_route_routes_all_else_and_switches_everything() {
+    for (lost, is_outside_left) in [("10.0.1.0/24", true), ("0.0.0.0/0", false)] {
+        let (mut world, calls, vms) = missed(|world, _, until| {
+            world.edit(|cloud| cloud.add_network(0, 9, 1_400));
+            DeletedRules { routes: vec![(until, net(lost))], ..DeletedRules::default() }
+        });
+        let passed =
+            [(0, 3), (3, 0), (0, 1), (0, 2), (2, 0)].map(|(from, to)| calls(&mut world, from, to));
+        assert_eq!(passed, [false, false, true, true, true], "{lost}");
+        assert_eq!(passes(&mut world, vms[0], SERVER), is_outside_left);
+        assert_eq!(passes(&mut world, Party::Outside, &format!("{ADDRESS}:7")), is_outside_left);
+        world.cut(0, false);
+        world.hosts[0].confirm_config();
+        assert!(calls(&mut world, 0, 3));
+    }
 }

@@ -429,7 +429,7 @@ fn the_last_gateway_goes_on_when_every_relay_and_most_hosts_are_dead() {
 pub fn delete_gate_as(world: &mut World, rule: Id) -> Version {
     let (since, until) = (version(world), delete_gate(world));
     let deleted_rules =
-        vec![(TENANT, DeletedRules { since, until, rules: vec![rule], ports: Vec::new() })];
+        vec![(TENANT, DeletedRules { since, until, rules: vec![rule], ..DeletedRules::default() })];
     tell(world, 1..HOSTS + 2, &Revocations { deleted_rules, ..Revocations::default() });
     until
 }
@@ -458,8 +458,9 @@ fn a_late_witness_stops_an_open_flow_by_its_rule_and_a_false_one_only_until_a_re
     }
 }
 
+/// Witnesses name no more than the last 16 losses, and none from before their relay started.
 #[test]
-fn a_host_that_missed_a_ports_going_down_carries_what_other_ports_may_after_a_reboot() {
+fn a_host_that_missed_a_loss_that_nobody_can_name_carries_what_is_left_after_a_reboot() {
     let (mut world, [_, remote]) = host_on_old_disk(&[0, 1], |world| {
         let other = world.vm(1, "10.0.0.8");
         world.edit(|cloud| cloud.port(other).up = false);

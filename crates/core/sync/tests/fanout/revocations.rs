@@ -38,13 +38,12 @@ fn hosts_and_gateways_keep_the_last_version_that_took_a_permission_away() {
 #[test]
 fn they_keep_the_last_deleted_rules_too_and_since_when_nothing_else_has_gone() {
     let mut rig = Rig::new(2);
-    rig.write(
-        TENANT,
-        1,
-        Some(Object::Port(Port { up: true, groups: [Id(5)][..].into(), ..port(1, 2) })),
-    );
+    let network =
+        |up| Some(Object::Network(Network { up, mtu: 1_400, unknown: Default::default() }));
+    rig.write(TENANT, 1, Some(Object::Port(port(1, 2))));
+    rig.write(TENANT, 2, network(true));
     (100..120).for_each(|id| rig.write(TENANT, id, Some(Object::Rule(Rule::default()))));
-    rig.write(TENANT, 1, Some(Object::Port(Port { up: false, ..port(1, 2) })));
+    rig.write(TENANT, 2, network(false));
     let mut versions = vec![rig.versions[&TENANT]];
     for id in 100..120 {
         rig.write(TENANT, id, None);
@@ -52,8 +51,12 @@ fn they_keep_the_last_deleted_rules_too_and_since_when_nothing_else_has_gone() {
         rig.pass(400);
         let first = (id + 1 - DeletedRules::MAX as u64).max(100);
         let (since, until) = (versions[first as usize - 100], rig.versions[&TENANT]);
-        let expected =
-            DeletedRules { since, until, rules: (first..=id).map(Id).collect(), ports: Vec::new() };
+        let expected = DeletedRules {
+            since,
+            until,
+            rules: (first..=id).map(Id).collect(),
+            ..DeletedRules::default()
+        };
         for agent in rig.agents.values() {
             assert_eq!(
                 agent.revocations_after_checkpoint().deleted_rules,
@@ -64,20 +67,47 @@ fn they_keep_the_last_deleted_rules_too_and_since_when_nothing_else_has_gone() {
 }
 
 #[test]
-fn and_the_ports_that_have_lost_nothing_but_a_group() {
+fn and_the_ports_that_have_lost_a_group_or_more() {
     let mut rig = Rig::new(2);
     let member =
         |up, groups: &[Id]| Some(Object::Port(Port { up, groups: groups.into(), ..port(1, 2) }));
     (1..=2).for_each(|id| rig.write(TENANT, id, member(true, &[Id(5)])));
-    let [since, until] = [(1, false), (2, true)].map(|(id, up)| {
+    let [down, until] = [(1, false), (2, true)].map(|(id, up)| {
         rig.write(TENANT, id, member(up, &[]));
         rig.versions[&TENANT]
     });
     rig.pass(400);
-    let expected = DeletedRules { since, until, rules: Vec::new(), ports: vec![(until, Id(2))] };
+    let (ports, closed) = (vec![(until, Id(2))], vec![(down, Id(1))]);
+    let expected = DeletedRules { until, ports, closed, ..DeletedRules::default() };
     for agent in rig.agents.values() {
         let kept = agent.revocations_after_checkpoint().deleted_rules;
         assert_eq!(kept, [(TENANT, expected.clone())]);
+    }
+}
+
+#[test]
+fn and_where_lost_routes_led() {
+    let mut rig = Rig::new(2);
+    let route =
+        |to: &str| Route { destination: to.parse().unwrap(), nexthop: [10, 0, 0, 9].into() };
+    let (kept, lost) = (route("10.8.0.0/16"), route("10.9.0.0/16"));
+    let router = |up, routes: &[Route]| {
+        Some(Object::Router(Router { up, routes: routes.into(), ..Router::default() }))
+    };
+    rig.write(TENANT, 1, Some(Object::Port(port(1, 2))));
+    rig.write(TENANT, 2, router(true, &[kept, lost]));
+    let [first, until] = [true, false].map(|up| {
+        rig.write(TENANT, 2, router(up, &[kept]));
+        rig.versions[&TENANT]
+    });
+    rig.pass(400);
+    let routes = vec![(first, lost.destination), (until, "0.0.0.0/0".parse().unwrap())];
+    let expected = DeletedRules { until, routes, ..DeletedRules::default() };
+    for agent in rig.agents.values() {
+        assert_eq!(
+            agent.revocations_after_checkpoint().deleted_rules,
+            [(TENANT, expected.clone())]
+        );
     }
 }
 

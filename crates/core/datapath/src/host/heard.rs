@@ -1,0 +1,116 @@
+//! The most that witnesses have said of one tenant, and what a host does without because of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+use meshgate_model::{DeletedRules, Id, TenantId, Version};
+
+use crate::{tables::Tenant, witness::TenantTestimony};
+
+/// Witnesses that name more of one tenant's rules, ports and routes than this stop the whole tenant.
+const MAX_NAMED: usize = 256;
+
+/// A host passes on no more than so many, so that its answer fits in one packet.
+const MAX_PASSED_ON: usize = DeletedRules::MAX;
+
+#[derive(Clone, Debug, Default)]
+pub struct Heard {
+    pub version: Version,
+    /// The last version that took something away.
+    pub revoked: Version,
+    /// The same from those that cannot say what it was.
+    pub unexplained: Version,
+    deleted_rules: BTreeSet<Id>,
+    /// As in [`DeletedRules`], each with the last version that it is named for.
+    ports: BTreeMap<Id, Version>,
+    closed: BTreeMap<Id, Version>,
+    routes: BTreeMap<IpNet, Version>,
+    /// The ports that a roll call has shown to be deleted.
+    pub absent: BTreeSet<Id>,
+}
+
+impl Heard {
+    pub fn add(&mut self, said: &TenantTestimony, held: Version) {
+        self.version = self.version.max(said.version);
+        self.revoked = self.revoked.max(said.revoked);
+        let has_room = self.named() < MAX_NAMED;
+        match said.deleted.as_ref().filter(|it| has_room && it.explain(held, said.revoked)) {
+            Some(deleted) => self.extend(deleted),
+            None => self.unexplained = self.unexplained.max(said.revoked),
+        }
+    }
+
+    fn named(&self) -> usize {
+        self.deleted_rules.len() + self.ports.len() + self.closed.len() + self.routes.len()
+    }
+
+    fn extend(&mut self, deleted: &DeletedRules) {
+        fn merge<T: Copy + Ord>(known: &mut BTreeMap<T, Version>, named: &[(Version, T)]) {
+            for &(version, what) in named {
+                let last = known.entry(what).or_default();
+                *last = version.max(*last);
+            }
+        }
+        self.deleted_rules.extend(&deleted.rules);
+        merge(&mut self.ports, &deleted.ports);
+        merge(&mut self.closed, &deleted.closed);
+        merge(&mut self.routes, &deleted.routes);
+    }
+
+    fn list(&self, since: Version) -> DeletedRules {
+        fn list<T: Copy>(known: &BTreeMap<T, Version>) -> Vec<(Version, T)> {
+            known.iter().map(|(&what, &version)| (version, what)).collect()
+        }
+        DeletedRules {
+            since,
+            until: self.revoked,
+            rules: self.deleted_rules.iter().copied().collect(),
+            ports: list(&self.ports),
+            closed: list(&self.closed),
+            routes: list(&self.routes),
+        }
+    }
+
+    /// What a host that lacks a revocation can say of it to another, together with its own losses.
+    pub fn passed_on(&self, tenant: &Tenant) -> DeletedRules {
+        let (mut all, own) = (self.clone(), &tenant.deleted_rules);
+        let since = if self.unexplained > tenant.version {
+            self.unexplained
+        } else if own.explain(own.since, tenant.revoked()) {
+            all.extend(own);
+            own.since
+        } else {
+            tenant.revoked()
+        };
+        if all.named() > MAX_PASSED_ON { DeletedRules::default() } else { all.list(since) }
+    }
+
+    /// Takes out of use what the tenant's tables still have. A roll call has shown every deletion up to `called`.
+    pub fn withhold(&self, tenant: &mut Tenant, called: Version) {
+        fn missed<T: Copy>(known: &BTreeMap<T, Version>, held: Version) -> impl Iterator<Item = T> {
+            known.iter().filter(move |(_, version)| **version > held).map(|(&what, _)| what)
+        }
+        let held = tenant.version;
+        self.deleted_rules.iter().for_each(|&rule| tenant.rules.suspend(rule));
+        missed(&self.ports, held).for_each(|port| tenant.ports.suspend(port));
+        tenant.ports.close(missed(&self.closed, held).chain(self.absent.iter().copied()).collect());
+        tenant.ports.may_have_deleted = self.version > held.max(called);
+        tenant.lost_routes = missed(&self.routes, held).collect();
+    }
+
+    pub fn note(&self, tenant: TenantId) -> TenantTestimony {
+        let (deleted, absent) =
+            (Some(self.list(self.unexplained)), self.absent.iter().copied().collect());
+        TenantTestimony { tenant, version: self.version, revoked: self.revoked, deleted, absent }
+    }
+
+    pub fn from_note(
+        TenantTestimony { version, revoked, deleted, absent, .. }: TenantTestimony,
+    ) -> Self {
+        let (deleted, absent) = (deleted.unwrap_or_default(), absent.into_iter().collect());
+        let mut heard =
+            Self { version, revoked, unexplained: deleted.since, absent, ..Self::default() };
+        heard.extend(&deleted);
+        heard
+    }
+}
