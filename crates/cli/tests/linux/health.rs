@@ -295,15 +295,14 @@ fn status_names_a_host_that_does_not_reach_another() {
     let [here, there] =
         [0, 1].map(|n| tenant.boot(&cloud, &format!("10.1.0.1{n}"), &format!("host-{n}")));
     block_tunnels(&cloud, &["host-1"]);
-    here.inside(|| {
-        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap();
-        for _ in 0..600 {
-            let _ = socket.send_to(&[0], (there.address(), 7));
-            sleep(PACKET_GAP);
-        }
-    });
-    let problems = problems(&cloud);
-    meshgate_testkit::expect_failure("Y15", || assert!(problems.contains("reaching no host")));
+    let socket = here.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
+    let is_named = || {
+        let _ = socket.send_to(&[0], (there.address(), 7));
+        problems(&cloud).contains("UDP: host-0 to host-1")
+    };
+    eventually("status names them", is_named);
+    cloud.fleet.run("nft delete table ip cut");
+    eventually("status forgets them", || !is_named());
 }
 
 /// Whether a health check is answered, if a crowd calls after it has sent so many bytes. Each stranger has an

@@ -88,6 +88,10 @@ impl Server {
         }
         let describe = |(id, host): (HostId, &meshgate_model::Host)| {
             let (relay, lag) = lags.get(&id).copied().unzip();
+            let mut warnings = lag.map(|lag| lag.warnings).unwrap_or_default();
+            warnings
+                .unreached_host
+                .take_if(|it| !lags.get(it).is_some_and(|it| it.1.answers_probes));
             Agent {
                 id,
                 name: host.name.clone(),
@@ -99,7 +103,7 @@ impl Server {
                 lag_ms: lag.map_or(0, |lag| lag.lag_ms),
                 tenants: lag.map_or(0, |lag| lag.tenants),
                 trouble: None,
-                warnings: lag.map(|lag| lag.warnings).unwrap_or_default(),
+                warnings,
             }
         };
         let mut agents: Vec<_> = view.hosts().map(describe).collect();

@@ -259,7 +259,16 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
              minutes after that start, or for the whole hold-down on an address that was not in use",
         ),
     ];
-    lines.into_iter().flatten()
+    let cuts = hosts.iter().filter_map(|from| {
+        let to = from.warnings.unreached_host?;
+        Some((&from.name, &hosts.iter().find(|it| it.id == to)?.name))
+    });
+    let cuts = Vec::from_iter(cuts.take(MAX_NAMES).map(|(from, to)| format!("{from} to {to}")));
+    let cuts = (!cuts.is_empty()).then(|| {
+        let advice = "check that the underlay passes the tunnels' UDP";
+        format!("reaching no host that their VMs send to; {advice}: {}", cuts.join(", "))
+    });
+    lines.into_iter().chain([cuts]).flatten()
 }
 
 fn name<'a>(agents: impl Iterator<Item = &'a Agent>, what: &str) -> Option<String> {
