@@ -22,7 +22,7 @@ Now a rebooted host that hears of a later version holds a *roll call*: it asks t
 Until a host has answered for that version, a port is in a group only by its own addresses and pairs. A current host applies the rules of a sender that lacks a deletion, to forwarded packets for the first address of one of the last 64 members that it has seen deleted.
 Counting each deletion as a revocation was rejected: every update would carry the list, and a host that was off while 17 VMs ended would go dark.
 
-Test: `deleted_ports::*`.
+Test: `deleted_ports::*`, and `a_host_on_an_old_disk_closes_a_deleted_port_and_carries_the_others` on real processes.
 
 Cost: two optional messages, and one more round trip after an unconfirmed start, with a packet for each 96 ports. While only a gateway is ahead of a rebooted host, remote groups there admit nothing by way of a router VM (promise 5).
 A gateway cannot name another host's port, so with no other witness a deleted port that still runs on a stale host is still heard ([Rb](Rb-old-host-disk.md)).

@@ -23,7 +23,7 @@ the address for its next tenant. Reports between gateways now say who still wait
 
 **Narrowed once more.** The argument below did not cover a gateway that reaches a host which has the restore. A host's word stopped no serving gateway, since a thief could give it. But each host's share of the keys has
 [the relays' signature](W2-forged-objection.md) of the epoch. A gateway with stale config now asks ten hosts a second, in turn, and stops on that signature. A current one asks nobody, and a host replies only after a restore.
-A cloud from 0.1.0 has no signer until its first rotation. Test: `stragglers::a_cut_off_gateway_stops_when_a_host_proves_a_restore`, `but_not_on_a_hosts_bare_word_*`.
+A cloud from 0.1.0 has no signer until its first rotation. Test: `stragglers::a_cut_off_gateway_stops_when_a_host_proves_a_restore`, `but_not_on_a_hosts_bare_word_*`, and `a_gateway_that_reaches_only_hosts_stops_after_a_restore` on real processes.
 
 **No fix is possible** for the rest. A gateway and most of the hosts reach only each other and the outside. In one history the control plane is dead, and in the other it has restored the store.
 They hold and hear the same. Promise 5 demands the later tenant's packets in the first, and promise 2 forbids them in the second. They go on, while no other gateway carries the address.

@@ -19,7 +19,7 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
-    recovery::flag,
+    recovery::{flag, store_tool},
     tenant::{OPEN_PORT, Tenant, id},
 };
 
@@ -132,6 +132,58 @@ fn a_hosts_veto_outlasts_its_agent_and_its_witnesses() {
     cloud.restart("store-0");
     eventually("the config is confirmed", || gauge(&cloud, "host-0", "config_confirmed") == 1);
     assert_eq!(gauge(&cloud, "host-0", "outdated_tenants"), 0);
+}
+
+#[test]
+fn a_host_on_an_old_disk_closes_a_deleted_port_and_carries_the_others() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let [kept, deleted] = ["10.1.0.10", "10.1.0.11"].map(|ip| tenant.boot(&cloud, ip, "host-0"));
+    let peer = tenant.boot(&cloud, "10.1.0.12", "host-1");
+    cloud.settle();
+    let old = fs::read(log_path(&cloud, "host-0")).unwrap();
+    cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&deleted.port))));
+    cloud.settle();
+    cloud.kill("store-0");
+    restart_relays(&mut cloud);
+    power_off(&mut cloud, "host-0", Log::Old(&old));
+    let [kept, deleted] = [kept, deleted].map(|guest| Guest::new(guest.port.clone()));
+    cloud.restart("host-0");
+    eventually("the host has config", || gauge(&cloud, "host-0", "healthy") == 1);
+    kept.plug_tap();
+    deleted.plug_tap();
+    kept.exchange(peer.address(), &peer);
+
+    let server = kept.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
+    server.set_nonblocking(true).unwrap();
+    let caller = deleted.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
+    eventually("its packets are dropped", || {
+        caller.send_to(b"deleted", (kept.address(), OPEN_PORT)).unwrap();
+        assert!(server.recv(&mut [0; 32]).is_err());
+        cloud.counters("host-0").is_some_and(|all| all["drops"]["outdated"].as_u64() > Some(10))
+    });
+}
+
+#[test]
+fn a_gateway_that_reaches_only_hosts_stops_after_a_restore() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let floating = tenant.floating_ip(&cloud, &guest);
+    cloud.settle();
+    store_tool(&cloud, &["backup"]);
+    cloud.kill("gateway-1");
+    ask(&cloud, "gateway-0", &json!({"query": "cut", "on": true})).unwrap();
+    cloud.internet.exchange(floating, &guest);
+    let refused =
+        || cloud.counters("gateway-0").and_then(|all| all["drops"]["out_of_service"].as_u64());
+    let before = refused();
+    store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
+    let caller = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
+    eventually("it stops", || {
+        caller.send_to(b"from the floating IP", (SERVER, OPEN_PORT)).unwrap();
+        refused() > before
+    });
 }
 
 fn echoes(mut stream: &TcpStream) {

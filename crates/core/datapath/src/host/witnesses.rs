@@ -169,6 +169,12 @@ impl Config {
             || Objection::are_credible(may_be_proved, objectors.len(), answered.len())
     }
 
+    /// Whether a port carries nothing because of what witnesses have said.
+    pub fn is_closed(&self, port: ObjectRef) -> bool {
+        self.is_vetoed(port.tenant)
+            || self.tenant(port.tenant).is_some_and(|it| it.ports.is_closed(port.id))
+    }
+
     /// The verdict on a port's packet, if the config may be too old to give one. `sender` is the agent that
     /// it came from, if another, with the version that it was sent under.
     #[inline]
@@ -181,8 +187,7 @@ impl Config {
         if !self.consults_witnesses() {
             return None;
         }
-        let is_closed = self.tenant(port.tenant).is_some_and(|it| it.ports.is_closed(port.id));
-        if is_closed || self.is_vetoed(port.tenant) {
+        if self.is_closed(port) {
             return Some(DropReason::Outdated.into());
         }
         let heard = self.witnesses.heard.get(&port.tenant).map(|heard| heard.version);
