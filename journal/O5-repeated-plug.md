@@ -22,4 +22,6 @@ The host keeps that in `devices.note`, so it outlasts the agent's restart. That 
 Test: `a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too`. See also [A44](A44-plug-after-a-call-off.md).
 
 **Still open:** if the agent loses that note, or was down for both the move and the start, nobody knows which came first, and a wrong plug does more harm than none.
+In one history the VM starts and then a move is prepared, and in the other a binding is left over and then the VM starts. The store, the device and the agent's folders end up the same, since the kernel keeps no time for a device.
+Only the server that prepared the move saw the difference. It could save the old host's device with the binding. That needs a new stored field and a list that is known to be current, and was not built.
 `a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_loses_its_note_too` is expected to fail.

@@ -11,6 +11,7 @@ A probe now also follows a host to a new tunnel address.
 **No fix is possible** for the rest. In one history every relay, a gateway and most hosts are dead. In the other they are cut off, and restore the store. The gateway hears the same.
 Promise 5 demands its packets in the first and promise 2 forbids them in the second, so it stops.
 The other gateways now keep the address from its next tenant meanwhile. That does not make it safe to go on: the API shows the address as that tenant's, whose packets would reach the other's VM for good.
+[Hosts' proof of a restore](R1-restore-misses-agents.md) does not help here: the hosts that it still reaches have no relay in either history.
 
 **Test.** `witnesses::hosts_that_are_switched_off_*` (three). `the_last_gateway_goes_on_when_every_relay_and_most_hosts_are_dead` is expected to fail.
 
