@@ -11,7 +11,7 @@ Still open: a peer that takes the session but loses all its data for over 2 s, a
 `nor_is_one_from_a_peer_that_has_lost_every_packet_since` is expected to fail, and the simulator counts it.
 The receiver alone cannot mend that. It sent a timestamp 5 s ago, and gets an echo that is 3 s old. In one history the peer took that timestamp, and the packet spent 3 s on the way. In the other the peer echoes the last boot's clock, which happens to fit.
 The bytes are the same, and delivering the first would be a wrong answer, where dropping the second costs a retry. The peer could forget its echo when a challenge shows a younger table,
-and the receiver could ignore echoes from before the answer. That was not built: the latter would deliver the late first packets of [C50](C50-late-first-reply.md) after each reboot.
+and the receiver could ignore echoes from before the answer. That was not built: the latter could deliver the late first packets of [C50](C50-late-first-reply.md) after each reboot.
 
 **Test.** `a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old` failed before. `so_is_one_that_comes_long_after_timestamps_which_the_peer_never_took` has the lost ones.
 The simulator's audit no longer gives a second try.

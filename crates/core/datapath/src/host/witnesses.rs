@@ -375,9 +375,7 @@ impl Config {
 fn ports_with_ranges(local: &LocalPorts, tenant: TenantId) -> Vec<Id> {
     let has_ranges = |port: &Port| port.detail.as_ref().is_some_and(|it| !it.ranges.is_empty());
     let own = local.iter().filter(|it| it.id().tenant == tenant);
-    own.filter(|it| it.config.as_ref().is_some_and(|it| has_ranges(it)))
-        .map(|it| it.id().id)
-        .collect()
+    own.filter(|it| it.config.as_ref().is_some_and(has_ranges)).map(|it| it.id().id).collect()
 }
 
 #[cfg(test)]
