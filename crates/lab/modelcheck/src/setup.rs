@@ -69,7 +69,7 @@ pub enum Rule {
     Consent,
     /// Assumed: a running guest never passes for one that has just booted
     TrueBoot,
-    /// Assumed: a guest does not outlast its host's memory of a freeze, and open TCP connections there or fall back to it
+    /// Assumed: a guest does not outlast its host's memory of a freeze, and go on running there
     KeptFreeze,
     /// Assumed: a guest that runs on while its port is bound elsewhere meets no reboot of a gateway together with another fault or move, nor 191 s after a rollback
     LeavesSoon,

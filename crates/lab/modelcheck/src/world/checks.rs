@@ -87,8 +87,8 @@ impl World {
         let cx = self.context(self.guest.host, setup);
         let has_thawed = self.guest.rank < self.yielded[usize::from(cx.me)];
         let may_serve = self.host(cx.me).bound(&cx).is_some() && self.is_attached();
-        // The datagrams of a guest that has yet to leave need no assumption.
-        let is_exposed = setup.is_tcp() || self.spent.moves > 0;
+        // The datagrams of a guest that has yet to leave need it only beside a second fault or a mishap.
+        let is_exposed = setup.is_tcp() || self.spent.moves > 0 || setup.faults + setup.mishaps > 1;
         has_thawed && may_serve && is_exposed && setup.has(Rule::KeptFreeze)
     }
 
