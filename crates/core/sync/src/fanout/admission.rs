@@ -131,10 +131,13 @@ impl Fanout {
         if self.catalog.revision < subscriber.floor || awaits_leader {
             return;
         }
-        if self.is_of_another_life(subscriber) {
-            if !self.is_confirmed_since_hello(subscriber) {
-                return;
-            }
+        let is_of_another_life = self.is_of_another_life(subscriber);
+        if !self.is_confirmed_since_hello(subscriber)
+            && (is_of_another_life || self.holds_unknown_tenant(subscriber))
+        {
+            return;
+        }
+        if is_of_another_life {
             let why = "holds config that this store never had; restore the store, run \
                        `meshgate new-epoch`, or empty the agent's --dir";
             return self.refuse(stream, why);

@@ -52,6 +52,13 @@ impl Fanout {
             || subscriber.held.iter().any(|(id, held)| known(id).is_some_and(|known| known < *held))
     }
 
+    /// Whether it holds a tenant that this relay has yet to hear of. Only a restore takes one out of the store.
+    pub(super) fn holds_unknown_tenant(&self, subscriber: &Subscriber) -> bool {
+        let Catalog { tenants, revision, .. } = &self.catalog;
+        let mut held = subscriber.held.iter();
+        held.any(|(id, held)| held.epoch() >= revision.epoch() && !tenants.contains_key(id))
+    }
+
     /// Until then this relay may only be behind. Even the agent's revision does not show that, if it has
     /// had only the first batches of a large change.
     pub(super) fn is_confirmed_since_hello(&self, subscriber: &Subscriber) -> bool {

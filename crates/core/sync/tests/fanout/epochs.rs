@@ -75,6 +75,30 @@ fn an_agent_that_has_part_of_a_large_change_is_not_ahead_of_a_relay_that_merely_
 }
 
 #[test]
+fn nor_does_such_a_relay_take_away_the_tenants_that_it_has_yet_to_hear_of() {
+    let (leading, lagging) = (&mut Rig::new(3), &mut Rig::new(3));
+    let options = vec![DhcpOption { code: 1, value: vec![0; 9 << 20] }];
+    let detail = Some(PortDetail { dhcp_options: options, ..PortDetail::default() }.into());
+    let large = Some(Object::Port(Port { detail, ..port(3, 3) }));
+    let write = |rig: &mut Rig| (1..=3).for_each(|id| rig.write(TenantId(id), 3, large.clone()));
+    leading.disconnect(3);
+    lagging.disconnect(3);
+    write(leading);
+    leading.connect(3);
+    lagging.agents.insert(3, leading.agents.remove(&3).unwrap());
+    let held = lagging.agents[&3].follower.held().clone();
+    assert_eq!(held.len(), 3, "the fleet, and two tenants of three");
+
+    lagging.has_no_leader = true;
+    lagging.connect(3);
+    lagging.pass(600);
+    assert_eq!(lagging.agents[&3].follower.held(), &held);
+    write(lagging);
+    lagging.pass(600);
+    assert_eq!((ahead(lagging), lagging.current(TenantId(3)).contains(&3)), (vec![], true));
+}
+
+#[test]
 fn agents_show_that_an_empty_store_was_wiped() {
     let rig = &mut Rig::new(2);
     (rig.store, rig.revision) = (Default::default(), Revision(2));
