@@ -265,6 +265,12 @@ fn a_path_of_known_length_does_not_make_the_link_forget_that_all_are_long() {
 }
 
 #[test]
+fn shedding_ends_on_a_long_path_whose_delay_steps_up_and_down() {
+    let shed = shed_over_time(1, |_, ms| (250 + 60 * u64::from(ms % 30_000 >= 15_000), false));
+    meshgate_testkit::expect_failure("N8", || assert_eq!(shed[18..], [0; 6]));
+}
+
+#[test]
 fn shedding_ends_on_a_long_path_whose_delay_wanders() {
     for idle in [110, 140, 250] {
         let dips = shed_over_time(1, |_, ms| (idle + 15 * u64::from(ms % 4_000 >= 200), false));
