@@ -5,7 +5,9 @@
 **Cause.** It knew only what relays see of agents, and what gateways say of themselves.
 
 **Fix.** A host whose probes of gateways have gone unanswered for 3 s says so among its warnings, until one is answered or it has sent none for 3 s. An idle host sends no probes, and says nothing.
+So with the last gateway retired, all was still well unless a VM sent every few seconds. `status` now fails whenever no gateway is enrolled and a bound port has a public address or a NAT range.
 
-**Test.** `status_names_a_host_that_reaches_no_gateway`, `gateways_count_as_out_of_reach_only_while_a_host_sends_in_vain`.
+**Test.** `status_names_a_host_that_reaches_no_gateway`, `gateways_count_as_out_of_reach_only_while_a_host_sends_in_vain`,
+`status_says_that_the_last_gateway_was_retired_although_no_vm_sends`.
 
 **Cost.** One optional field in an agent's warnings. `status` can go on failing for 5 s after such a fault.

@@ -69,6 +69,10 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || ports_without_nat(&view)));
+    if status.gateways.is_empty() && with_effort(Effort::Heavy, || needs_gateway(&view)) {
+        let text = "no gateway is enrolled, so VMs have no way in or out: enrol one, and start it";
+        status.problems.push(text.into());
+    }
     Json(status)
 }
 
@@ -116,6 +120,11 @@ fn ports_without_nat(view: &View) -> Option<String> {
                   public_address quota, or add a public subnet";
     let (count, ids) = (ports.len(), ids.join(", "));
     (count > 0).then(|| format!("running VMs have no NAT range ({count}, as {ids}): {advice}"))
+}
+
+fn needs_gateway(view: &View) -> bool {
+    let mut ports = view.tenants().flat_map(|tenant| tenant.all::<Port>());
+    ports.any(|(_, port)| port.object.binding.is_some() && port.object.is_public())
 }
 
 fn stuck_moves(view: &View) -> Vec<String> {
