@@ -257,6 +257,7 @@ impl Args {
             disk: self.config_disk(),
             role: self.role,
             sync: !self.no_config_sync,
+            waits_for_disk: self.role == HostRole::Host && self.has_real_devices(),
             runtime_dir: self.runtime_dir.clone(),
             apply_log: self.apply_log.clone(),
         }

@@ -1,14 +1,14 @@
 //! Keeps a copy of the config log on a disk that may be slow, full or broken.
 //!
 //! The log itself is in memory that outlives the process, and only the copy outlives a reboot.
-//! No change waits for the copy. [`LogCopy`] says what to write next, and how far the disk can be
-//! relied on. It holds no bytes, so a disk that stalls for a day costs no memory.
+//! Only a change that takes something away waits for the copy, and not for long. [`LogCopy`] says what to
+//! write next, and how far the disk can be relied on. It holds no bytes, so a stall costs no memory.
 
 use std::time::Duration;
 
 use meshgate_model::{HostRole, Revision};
 
-use crate::timing::Now;
+use crate::timing::{DISK_WAIT, Now};
 
 /// The pause after each sync, and so about how much of the log a power loss can take.
 const SYNC_PAUSE: Duration = Duration::from_millis(500);
@@ -33,6 +33,12 @@ pub struct LogEnd {
     pub bytes: usize,
     /// That of its last batch.
     pub revision: Revision,
+}
+
+impl LogEnd {
+    fn is_before(self, other: Self) -> bool {
+        (self.edition, self.bytes) < (other.edition, other.bytes)
+    }
 }
 
 /// What to do to the copy.
@@ -61,6 +67,10 @@ pub struct LogCopy {
     sync_at: Now,
     busy_since: Option<Now>,
     has_failed: bool,
+    /// The log up to here is synced without any pause, and since when that is wanted.
+    urgent: (LogEnd, Now),
+    /// Until when earlier waits shorten the next one.
+    waits_count_until: Now,
 }
 
 impl LogCopy {
@@ -76,6 +86,8 @@ impl LogCopy {
             sync_at: now,
             busy_since: None,
             has_failed: false,
+            urgent: (LogEnd::default(), now),
+            waits_count_until: now,
         }
     }
 
@@ -84,12 +96,36 @@ impl LogCopy {
         self.log = end;
     }
 
+    /// The log's last batch takes something away, which a power loss must not bring back.
+    pub fn hurry(&mut self, now: Now) {
+        self.urgent = (self.log, now);
+    }
+
+    fn is_hurried(&self) -> bool {
+        self.syncs && !self.has_failed && self.synced.is_before(self.urgent.0)
+    }
+
+    /// Whether that batch should still wait for the disk. A failed or stalled disk is not waited for, and
+    /// a slow one for half of the time at most, so that no backlog of changes grows.
+    pub fn holds_back(&self, now: Now) -> bool {
+        let since = self.urgent.1;
+        let ends = since + DISK_WAIT.saturating_sub(self.waits_count_until.saturating_sub(since));
+        self.is_hurried() && now < ends && self.busy_since.is_none_or(|at| now < at + DISK_WAIT)
+    }
+
+    /// That batch has waited until `now`.
+    pub fn end_wait(&mut self, now: Now) {
+        let since = self.urgent.1;
+        let waited = self.waits_count_until.saturating_sub(since) + now.saturating_sub(since);
+        self.waits_count_until = now + waited.min(DISK_WAIT);
+    }
+
     /// When [`begin`](Self::begin) next has a step. `None` while one is under way, or none is needed.
     pub fn deadline(&self) -> Option<Now> {
         self.next().map(|(at, _)| at)
     }
 
-    /// Nothing is written before this, so a copier that sleeps until then need not be woken.
+    /// Nothing but a [hurried](Self::hurry) batch is written before this, so a copier may sleep until then.
     pub fn pause_ends(&self) -> Now {
         self.write_at
     }
@@ -106,12 +142,19 @@ impl LogCopy {
         if self.busy_since.is_some() || self.log.revision == Revision::ZERO {
             return None;
         }
+        let (urgent, since) = self.urgent;
+        let due = |at: Now, helps| if helps && self.is_hurried() { at.min(since) } else { at };
         let Some(written) = self.written.filter(|it| it.edition == self.log.edition) else {
-            return Some((self.write_at, Step::Replace { to: self.log, sync: self.syncs }));
+            return Some((
+                due(self.write_at, true),
+                Step::Replace { to: self.log, sync: self.syncs },
+            ));
         };
-        let append = (self.write_at, Step::Append { from: written.bytes, to: self.log });
+        let lacks_urgent = written.is_before(urgent);
+        let append =
+            (due(self.write_at, lacks_urgent), Step::Append { from: written.bytes, to: self.log });
         let append = Some(append).filter(|_| written != self.log);
-        let sync = Some((self.sync_at, Step::Sync(written)));
+        let sync = Some((due(self.sync_at, !lacks_urgent), Step::Sync(written)));
         let sync = sync.filter(|_| self.syncs && self.synced != written);
         append.into_iter().chain(sync).min_by_key(|(at, _)| *at)
     }
@@ -209,6 +252,42 @@ mod tests {
         assert_eq!((copy.has_failed(), copy.durable(Revision(8))), (true, Revision(1)));
         assert_eq!(run(&mut copy, 2 * SECOND, true), [Step::Replace { to: end(6), sync: true }]);
         assert_eq!((copy.has_failed(), copy.durable(Revision(8))), (false, Revision(8)));
+    }
+
+    #[test]
+    fn a_revocation_is_synced_at_once_and_waits_for_that() {
+        let (mut copy, now) = (synced_at_1(HostRole::Host), Now::from_millis(1));
+        copy.hurry(now);
+        for step in [Step::Append { from: 100, to: end(6) }, Step::Sync(end(6))] {
+            assert!(copy.holds_back(now));
+            assert_eq!(copy.begin(now), Some(step));
+            copy.end(step, true, now);
+        }
+        assert!(!copy.holds_back(now));
+        copy.logged(end(7));
+        assert_eq!(copy.begin(now), None, "other changes keep their pauses");
+    }
+
+    #[test]
+    fn no_disk_holds_back_a_run_of_revocations_for_long() {
+        let (mut copy, mut now) = (synced_at_1(HostRole::Host), SECOND);
+        for revision in 7..100 {
+            copy.logged(end(revision));
+            copy.hurry(now);
+            while copy.holds_back(now) {
+                now += Now::from_millis(1);
+            }
+            copy.end_wait(now);
+        }
+        assert_eq!(now, SECOND + DISK_WAIT);
+        copy.hurry(2 * SECOND);
+        assert!(copy.holds_back(2 * SECOND), "after a rest it is waited for again");
+        let step = copy.begin(2 * SECOND).unwrap();
+        copy.hurry(3 * SECOND);
+        assert!(!copy.holds_back(3 * SECOND), "it is stalled");
+        copy.end(step, false, 3 * SECOND);
+        assert!(!copy.holds_back(3 * SECOND), "it has failed");
+        assert_eq!(copy.deadline(), Some(3 * SECOND + RETRY_PAUSE));
     }
 
     #[test]

@@ -90,6 +90,14 @@ impl Follower {
             || is_further
     }
 
+    /// Whether a batch may take away a permission that is held. Ask before [`advance`](Self::advance).
+    pub fn is_revocation(&self, batch: &Batch) -> bool {
+        revoked_in(batch).any(|(update, revoked)| {
+            let held = self.held.get(&update.tenant);
+            update.kind != UpdateKind::Leave && held.is_some_and(|held| *held < revoked)
+        })
+    }
+
     /// The batch that notes a relay's [`Erased`](meshgate_wire::stream::ToAgent::Erased), unless that is
     /// known already or nothing is held.
     pub fn note_of_erasure(&self, released: Revision) -> Option<Batch<'static>> {

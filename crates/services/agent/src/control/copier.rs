@@ -34,6 +34,9 @@ const ROOM_BYTES: usize = 320 << 10;
 /// How often it tries again for room that the disk has refused.
 const ROOM_PAUSE: Duration = Duration::from_secs(1);
 
+/// How often a change that waits for the disk looks whether it is there.
+const LOOK_PAUSE: Duration = Duration::from_micros(250);
+
 /// It is never locked during I/O.
 struct Shared {
     copy: LogCopy,
@@ -47,6 +50,7 @@ struct Shared {
 pub(super) struct Copier {
     shared: Arc<Mutex<Shared>>,
     thread: Thread,
+    waits: bool,
 }
 
 impl Copier {
@@ -63,7 +67,8 @@ impl Copier {
         let (disk, holds_room) =
             (options.disk.clone(), options.sync && options.role == HostRole::Host);
         let (writer, theirs) = (Writer { disk, holds_room, boot, file: None }, shared.clone());
-        Ok(Self { shared, thread: config_disk::spawn(move || writer.run(&theirs))? })
+        let thread = config_disk::spawn(move || writer.run(&theirs))?;
+        Ok(Self { shared, thread, waits: options.waits_for_disk })
     }
 
     /// Notes where the log ends now, and wakes the thread if it would otherwise be late.
@@ -77,6 +82,17 @@ impl Copier {
             drop(shared);
             self.thread.unpark();
         }
+    }
+
+    /// Has all of the log synced at once. A real host waits for that, as far as [`LogCopy`] allows.
+    pub fn hurry(&self, log: &LogFile) {
+        self.follow(log);
+        lock(&self.shared).copy.hurry(now());
+        self.follow(log);
+        while self.waits && self.look(|copy| copy.holds_back(now())) {
+            thread::sleep(LOOK_PAUSE);
+        }
+        lock(&self.shared).copy.end_wait(now());
     }
 
     /// Whether the disk is full, although the copy may still be current.

@@ -1,0 +1,17 @@
+# K10: a power cut of the site brought a deleted rule back
+
+**How it showed.** The episode `power_cut_after_a_deletion`. A host had applied a rule's deletion, and `/wait` was done. All lost power within half a second, and the agents came back first.
+The host was at the version before, and delivered 62 packets.
+
+**Cause.** The copy of the config log was synced twice a second, and no change waited for it. Every witness had lost the same half second.
+
+**Fix.** Every agent syncs at once after a batch that takes a permission away. A host with real devices waits for that before it uses or confirms the batch.
+Holding back only the confirmation would still let the rule end and then return.
+
+The wait ends after 250 ms, takes half of the host's time at most, and is skipped on a failed or stalled disk. A deleted rule that goes on passing while a disk hangs would be worse
+([config-disk](config-disk.md)). Such a disk is an [old one](R2-old-gateway-disks.md) after a power cut. Gateways do not wait, since every tenant's changes would. Nor do emulated hosts, whose packets would.
+
+**Test.** `a_revocation_is_not_used_before_it_is_on_the_disk` failed before. `a_revocation_is_synced_at_once_and_waits_for_that` and `no_disk_holds_back_a_run_of_revocations_for_long` guard the rule.
+
+**Cost.** One `fdatasync` for each revocation on each of the tenant's hosts and on each gateway. On a host it delays that change and those behind it, but no packet. Beside a relay of 0.1.0 every change counts as one.
+Other changes can still be lost in the last half second ([Rb](Rb-old-host-disk.md)).
