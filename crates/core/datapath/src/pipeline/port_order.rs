@@ -96,10 +96,16 @@ impl PortOrder {
     }
 
     /// The positions to try for a new connection, out of `total`.
-    pub fn candidates(&self, tuple: FlowKey, total: u32) -> impl Iterator<Item = u32> + Clone {
+    pub fn candidates(
+        &self,
+        tuple: FlowKey,
+        total: u32,
+        now: Time,
+    ) -> impl Iterator<Item = u32> + Clone {
         let (start, in_turn) = match self.cursor_of(tuple) {
             Some(cursor) => (self.cursors[cursor].next.into(), PROBES_IN_TURN),
-            None => (self.hasher.hash_one(self.draws) >> 32, 0),
+            // A failure leaves `draws` as it is, and the next try must look at other ports.
+            None => (self.hasher.hash_one((self.draws, tuple.source_port, now.0)) >> 32, 0),
         };
         let total = u64::from(total);
         let scattered = (0..total.min(MAX_PROBES - in_turn)).map(|probe| probe * PROBE_STEP);

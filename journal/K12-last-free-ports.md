@@ -1,0 +1,11 @@
+# K12: with the store down, a VM's UDP never found its last free ports
+
+**How it showed.** The episode `ports_run_out`: a VM stayed at 504 of its 512 ports, or at 466, while flows went on trying.
+
+**Cause.** A new flow tries 256 ports, from a random start that changed only when a port was taken. After one failure every try looked at the same ones.
+
+**Fix.** The start also depends on the socket and the time.
+
+**Test.** `sockets_that_try_again_find_the_last_free_ports` failed before.
+
+**Cost.** None.
