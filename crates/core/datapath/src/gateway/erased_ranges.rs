@@ -4,8 +4,14 @@
 //! have been cut off. A gateway's does: no range or address changes hands until every gateway has
 //! confirmed its release. It speaks only in the first half of the ports' rest, while no gateway carries the
 //! other VM's packets on them.
+//!
+//! It does not speak for an unused spare against a VM that the restore has brought back. An earlier restore
+//! may have removed that VM while its guest ran on, and its host then still has connections on those ports.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use meshgate_model::{
     Epoch, Generation, NAT_BLOCK_PORTS, ObjectRef, PortRun, RangeNeed, RangeRequest,
@@ -30,7 +36,10 @@ const REQUESTS_PER_STEP: usize = 16;
 #[derive(Debug, Default)]
 pub(super) struct ErasedRanges {
     /// The ranges from just before the restore, until their VMs are seen to have them again.
+    /// Only unused spares are marked as spares.
     held: VecDeque<(Claim, ObjectRef)>,
+    /// The VMs that had any.
+    holders: BTreeSet<ObjectRef>,
     epoch: Epoch,
     next_step: Time,
     until: Time,
@@ -40,7 +49,8 @@ impl ErasedRanges {
     pub fn new(mut held: Vec<(Claim, ObjectRef)>, epoch: Epoch, now: Time, until: Time) -> Self {
         held.retain(|(claim, _)| claim.kind == ClaimKind::Range);
         held.sort_unstable();
-        Self { held: held.into(), epoch, next_step: now + STEP, until }
+        let holders = held.iter().map(|&(_, port)| port).collect();
+        Self { held: held.into(), holders, epoch, next_step: now + STEP, until }
     }
 
     pub fn due(&self) -> Option<Duration> {
@@ -69,7 +79,7 @@ impl Gateway {
                 continue;
             }
             erased.held.push_back((claim, port));
-            if is_restored && self.is_out_of_hosts_reach(claim, port) {
+            if is_restored && self.needs_word(claim, port, &erased.holders) {
                 let Claim { address, first, last, router, .. } = claim;
                 sink.ask_ranges(RangeRequest {
                     port,
@@ -89,7 +99,7 @@ impl Gateway {
     }
 
     /// Whether another VM of the tenant has some of these ports, or no VM has any on their address.
-    fn is_out_of_hosts_reach(&self, claim: Claim, port: ObjectRef) -> bool {
+    fn needs_word(&self, claim: Claim, port: ObjectRef, holders: &BTreeSet<ObjectRef>) -> bool {
         let Some(address) = v4(claim.address) else { return false };
         let (claims, protocol) = (&self.config.claims, protocol::TCP);
         let mut owners = (claim.first..=claim.last)
@@ -98,7 +108,9 @@ impl Gateway {
         let is_neighbours = |(other, owner): (Claim, ObjectRef)| {
             other.kind == ClaimKind::Range && owner.tenant == port.tenant && owner != port
         };
+        let has_come_back = |it: (Claim, ObjectRef)| is_neighbours(it) && !holders.contains(&it.1);
         self.config.hold_down.check_claim(claim, port).is_ok()
+            && !(claim.is_spare && owners.clone().any(has_come_back))
             && (claims.first_on(address).is_none() || owners.any(is_neighbours))
     }
 }

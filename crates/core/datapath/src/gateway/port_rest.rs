@@ -62,6 +62,9 @@ pub(super) struct PortsNote {
     /// For each tenant in `forgotten`, how many of the highest ports it cannot have used in that way.
     #[schema(1003, must_understand)]
     unused_top_ports: Vec<u16>,
+    /// In order, where those `uses` begin that were spares without a connection through this gateway.
+    #[schema(1004, must_understand)]
+    unused_spares: Vec<(IpAddr, u16)>,
 }
 
 impl PortsNote {
@@ -106,11 +109,18 @@ impl PortsNote {
         Some(self.unused_top_ports.get(at).copied().unwrap_or(0))
     }
 
-    /// The uses that were NAT ranges.
+    /// Takes those of `held` that are marked as spares.
+    pub fn set_unused_spares(&mut self, held: &[(Claim, ObjectRef)]) {
+        let spares = held.iter().filter(|(claim, _)| claim.is_spare);
+        self.unused_spares = union(spares.map(|(claim, _)| (claim.address, claim.first)), &[]);
+    }
+
+    /// The uses that were NAT ranges. Only unused spares are marked as spares.
     pub fn as_ranges(&self) -> impl Iterator<Item = (Claim, ObjectRef)> {
         self.uses.iter().filter_map(|&PortUse { address, first, last, user, router }| {
             let (kind, router) = (ClaimKind::Range, router?);
-            Some((Claim { address, kind, first, last, is_spare: false, router }, user))
+            let is_spare = self.unused_spares.binary_search(&(address, first)).is_ok();
+            Some((Claim { address, kind, first, last, is_spare, router }, user))
         })
     }
 
@@ -248,6 +258,7 @@ impl PortRest {
             doubted: union(unseen.map(|(&id, _)| id), &earlier.doubted),
             epoch,
             forgotten,
+            unused_spares: Vec::new(),
             gateways: union(gateways, &earlier.gateways),
         }
     }

@@ -25,7 +25,7 @@ pub struct PortIds {
     pub newest: Id,
     /// The newest spare, which stands for those of all its routers.
     pub spare: Option<Id>,
-    oldest_spare: Id,
+    pub oldest_spare: Id,
 }
 
 impl PortIds {
