@@ -8,7 +8,8 @@ The second backup had them as that VM's, and yet its connections were cut.
 **Fix.** A gateway does not speak for a spare on which its record has no connection, if the ports now belong to a VM that the restore has brought back. Any gateway that has carried one still does.
 Against other VMs it speaks as before, because they would otherwise wait out the ports' rest for nothing.
 
-The connections still end if the ports went to another VM as an active range, or if the first backup had the VM with other ranges and its host could not ask for them. A gateway cannot see whether a host holds flows.
+**Still open.** The connections still end if the ports went to another VM as an active range, or if the first backup had the VM with other ranges and its host could not ask for them. A gateway cannot see whether a host holds flows.
+Test: `nor_does_an_unused_active_range`, which is expected to fail.
 
 **Test.** `an_unused_spare_takes_no_ports_from_a_vm_that_a_restore_brings_back` failed before.
 
