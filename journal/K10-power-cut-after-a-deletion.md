@@ -5,13 +5,14 @@ The host was at the version before, and delivered 62 packets.
 
 **Cause.** The copy of the config log was synced twice a second, and no change waited for it. Every witness had lost the same half second.
 
-**Fix.** Every agent syncs at once after a batch that takes a permission away. A host with real devices waits for that before it uses or confirms the batch.
+**Fix.** Every agent syncs at once after a batch that takes a permission away. A host with real devices does so for every change, and waits for that before it uses or confirms it.
+At first it waited only for revocations, and in the episode `power_cuts` a host's version still went back.
 Holding back only the confirmation would still let the rule end and then return.
 
-The wait ends after 250 ms, takes half of the host's time at most, and is skipped on a failed or stalled disk. A deleted rule that goes on passing while a disk hangs would be worse
+The wait ends after 125 ms, or 250 ms for a revocation, takes half of the host's time at most, and is skipped on a failed or stalled disk. A deleted rule that goes on passing while a disk hangs would be worse
 ([config-disk](config-disk.md)). Such a disk is an [old one](R2-old-gateway-disks.md) after a power cut. Gateways do not wait, since every tenant's changes would. Nor do emulated hosts, whose packets would.
 
-**Test.** `a_revocation_is_not_used_before_it_is_on_the_disk` failed before. `a_revocation_is_synced_at_once_and_waits_for_that` and `no_disk_holds_back_a_run_of_revocations_for_long` guard the rule.
+**Test.** `a_change_is_not_used_before_it_is_on_the_disk` failed before. `a_revocation_is_synced_at_once_and_waits_for_that` and `no_disk_holds_back_a_run_of_revocations_for_long` guard the rule.
 
-**Cost.** One `fdatasync` for each revocation on each of the tenant's hosts and on each gateway. On a host it delays that change and those behind it, but no packet. Beside a relay of 0.1.0 every change counts as one.
-Other changes can still be lost in the last half second ([Rb](Rb-old-host-disk.md)).
+**Cost.** One `fdatasync` for each batch of changes on a host, and for each revocation on a gateway. On a host it delays that change and those behind it, but no packet.
+The version of a gateway or an emulated host can still go back by half a second of other changes ([Rb](Rb-old-host-disk.md)).

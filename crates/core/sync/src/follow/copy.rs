@@ -1,7 +1,7 @@
 //! Keeps a copy of the config log on a disk that may be slow, full or broken.
 //!
 //! The log itself is in memory that outlives the process, and only the copy outlives a reboot.
-//! Only a change that takes something away waits for the copy, and not for long. [`LogCopy`] says what to
+//! A real host's changes wait for the copy, but never for long. [`LogCopy`] says what to
 //! write next, and how far the disk can be relied on. It holds no bytes, so a stall costs no memory.
 
 use std::time::Duration;
@@ -96,7 +96,7 @@ impl LogCopy {
         self.log = end;
     }
 
-    /// The log's last batch takes something away, which a power loss must not bring back.
+    /// The log's last batch is about to be used, and a power loss must not take it back.
     pub fn hurry(&mut self, now: Now) {
         self.urgent = (self.log, now);
     }
@@ -106,10 +106,11 @@ impl LogCopy {
     }
 
     /// Whether that batch should still wait for the disk. A failed or stalled disk is not waited for, and
-    /// a slow one for half of the time at most, so that no backlog of changes grows.
-    pub fn holds_back(&self, now: Now) -> bool {
-        let since = self.urgent.1;
-        let ends = since + DISK_WAIT.saturating_sub(self.waits_count_until.saturating_sub(since));
+    /// a slow one for half of the time at most, so that no backlog of changes grows. Other changes leave half of
+    /// that to revocations.
+    pub fn holds_back(&self, is_revocation: bool, now: Now) -> bool {
+        let (since, most) = (self.urgent.1, if is_revocation { DISK_WAIT } else { DISK_WAIT / 2 });
+        let ends = since + most.saturating_sub(self.waits_count_until.saturating_sub(since));
         self.is_hurried() && now < ends && self.busy_since.is_none_or(|at| now < at + DISK_WAIT)
     }
 
@@ -259,13 +260,13 @@ mod tests {
         let (mut copy, now) = (synced_at_1(HostRole::Host), Now::from_millis(1));
         copy.hurry(now);
         for step in [Step::Append { from: 100, to: end(6) }, Step::Sync(end(6))] {
-            assert!(copy.holds_back(now));
+            assert!(copy.holds_back(true, now));
             assert_eq!(copy.begin(now), Some(step));
             copy.end(step, true, now);
         }
-        assert!(!copy.holds_back(now));
+        assert!(!copy.holds_back(true, now));
         copy.logged(end(7));
-        assert_eq!(copy.begin(now), None, "other changes keep their pauses");
+        assert_eq!(copy.begin(now), None, "what is not hurried keeps its pauses");
     }
 
     #[test]
@@ -274,19 +275,19 @@ mod tests {
         for revision in 7..100 {
             copy.logged(end(revision));
             copy.hurry(now);
-            while copy.holds_back(now) {
+            while copy.holds_back(revision >= 50, now) {
                 now += Now::from_millis(1);
             }
             copy.end_wait(now);
+            assert_eq!(now, SECOND + if revision < 50 { DISK_WAIT / 2 } else { DISK_WAIT });
         }
-        assert_eq!(now, SECOND + DISK_WAIT);
         copy.hurry(2 * SECOND);
-        assert!(copy.holds_back(2 * SECOND), "after a rest it is waited for again");
+        assert!(copy.holds_back(true, 2 * SECOND), "after a rest it is waited for again");
         let step = copy.begin(2 * SECOND).unwrap();
         copy.hurry(3 * SECOND);
-        assert!(!copy.holds_back(3 * SECOND), "it is stalled");
+        assert!(!copy.holds_back(true, 3 * SECOND), "it is stalled");
         copy.end(step, false, 3 * SECOND);
-        assert!(!copy.holds_back(3 * SECOND), "it has failed");
+        assert!(!copy.holds_back(true, 3 * SECOND), "it has failed");
         assert_eq!(copy.deadline(), Some(3 * SECOND + RETRY_PAUSE));
     }
 

@@ -84,12 +84,16 @@ impl Copier {
         }
     }
 
-    /// Has all of the log synced at once. A real host waits for that, as far as [`LogCopy`] allows.
-    pub fn hurry(&self, log: &LogFile) {
+    /// Has a change synced at once. A real host waits for that, as far as [`LogCopy`] allows. Other agents
+    /// hurry only for a revocation.
+    pub fn hurry(&self, log: &LogFile, is_revocation: bool) {
+        if !self.waits && !is_revocation {
+            return;
+        }
         self.follow(log);
         lock(&self.shared).copy.hurry(now());
         self.follow(log);
-        while self.waits && self.look(|copy| copy.holds_back(now())) {
+        while self.waits && self.look(|copy| copy.holds_back(is_revocation, now())) {
             thread::sleep(LOOK_PAUSE);
         }
         lock(&self.shared).copy.end_wait(now());
