@@ -23,6 +23,12 @@ and on from an earlier process's word, which holds if its clock stands still. Th
 each peer's first packet after every restart, however much later that comes in a session.
 Tests: `a_table_that_is_rolled_back_in_place_takes_nothing_twice_*`, which failed before, and `a_restart_costs_no_later_packet_and_repeats_none`.
 
+**That cut off earlier builds,** whose handshake is a word shorter: nothing passed between such a host and a new one. Release 0.1.0 has no handshake, and was not affected. A short one is now understood,
+and after a restart only what follows it is taken. Test: `a_handshake_of_seven_words_is_understood_but_vouches_for_no_window`.
+
+On real processes, `dd` between a kill and a start doubled 40 of 40 datagrams before, and none now, also from a sender of 0.1.0 or one that is paused. `dd` into the table of an agent that runs still doubles them: that is its memory.
+A restart under 500 packets a second each way loses 10 to 45 in each stream, as before, and up to 6 more in all. A stream of 10 a second lost one more only from a sender of 0.1.0.
+
 The challenge was suspected of losing connections in the simulator. Of 10,000 ordinary seeds from 9,000,000, 11 lose one with it, and the same 11 and two more without it.
 
 **Cost.** Four small files. After a restart each peer's first packets wait one round trip. Those that were on their way as it started are lost. So are up to one round trip's of a steady stream, and a 0.1.0 sender's.

@@ -387,3 +387,23 @@ fn a_stolen_hosts_lanes_take_no_other_hosts_window() {
         |lane| Agent { peers: Peers::in_memory(4, 0).on_lane(lane), ..Agent::new(4, 1, 0, 0) };
     assert_eq!(sessions_lost_to((1..8).map(on_lane)), 0);
 }
+
+/// Such a sender leaves its floor where it was after the receiver's restart, as these first answers do.
+#[test]
+fn a_handshake_of_seven_words_is_understood_but_vouches_for_no_window() {
+    let (mut sender, mut receiver) = pair();
+    let (first, mut recorded) = (sender.data(&receiver), Vec::new());
+    for _ in 0..3 {
+        let challenge = receiver.offer(&sender.data(&receiver)).1.unwrap();
+        let mut answer = sender.offer(&challenge).1.unwrap();
+        answer.payload.truncate(56);
+        answer.payload[32..40].copy_from_slice(&(first.header.sequence - 1).to_be_bytes());
+        assert!(receiver.offer(&answer).0.is_ok());
+        assert!(recorded.iter().all(|packet| receiver.offer(packet).0.is_err()));
+        assert!(!recorded.is_empty() || receiver.offer(&first).0.is_ok());
+        let (copy, packet) = (receiver.peers.copy(), sender.data(&receiver));
+        assert!(receiver.offer(&packet).0.is_ok());
+        recorded.push(packet);
+        receiver.restart_on(copy);
+    }
+}
