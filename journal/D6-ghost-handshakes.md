@@ -21,5 +21,8 @@ the upgrade, until data next passes in it. Each inbound connection changes state
 
 **Broken a third time.** With a Linux guest and a table of 1 MiB, 9,558 such flows shut it out again. A FIN with an old number, or refused data and a repeated SYN-ACK,
 made the guest's next ACK look like one of data. Such a FIN now changes nothing, and a SYN-ACK undoes the data. The flows of one VM also used up
-the share of its neighbours, which had none of their own to replace. In a full table the VM with the most now loses them, but to another tenant only while they outnumber all of that tenant's flows.
+the share of its neighbours, which had none of their own to replace. In a full table the tenant's VM with the most now loses them.
 Tests: `segments_that_the_vm_refuses_do_not_make_its_acknowledgement_a_proof`, `handshakes_that_other_vms_never_finished_do_not_shut_a_vm_out`.
+
+At first they made room for other tenants too. A tenant that filled the table then ended 90 of another's 500 real, silent connections. Each tenant has its own share anyway, so that was taken out.
+Test: `a_tenant_that_fills_the_table_ends_no_connection_of_another`.

@@ -299,7 +299,8 @@ fn segments_that_the_vm_refuses_do_not_make_its_acknowledgement_a_proof() {
 
 #[test]
 fn handshakes_that_other_vms_never_finished_do_not_shut_a_vm_out() {
-    for tenants in [1, 2] {
+    // Another tenant has its own share.
+    for (tenants, calls) in [(1, 300), (2, 150)] {
         let mut world = World::with_table(64 << 10);
         let vm = world.vm(0, "10.0.0.5");
         world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
@@ -309,7 +310,7 @@ fn handshakes_that_other_vms_never_finished_do_not_shut_a_vm_out() {
         for _ in 0..2_000 {
             world.connect(Party::Outside, "198.19.0.2:80", TCP);
         }
-        assert!((0..300).all(|_| world.connect(vm, SERVER, TCP).is_some()), "{tenants}");
+        assert!((0..calls).all(|_| world.connect(vm, SERVER, TCP).is_some()), "{tenants}");
         assert!(world.works(&silent));
     }
 }
@@ -421,4 +422,18 @@ fn with_timestamps_it_takes_one_whose_last_connection_had_a_lower_timestamp() {
         behind += u32::from(last.insert(seen.from, stamp).is_some_and(is_behind) && number > 200);
     }
     assert!(behind < 10, "{behind} of 200");
+}
+
+#[test]
+fn a_tenant_that_fills_the_table_ends_no_connection_of_another() {
+    let mut world = World::with_table(64 << 10);
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    let greedy = world.edit(|cloud| cloud.boot(1, 0, "10.0.0.6"));
+    world.edit(|cloud| cloud.float(greedy, "198.19.0.2"));
+    // Real ones, in which nobody has spoken yet.
+    let silent = [0; 500].map(|_| world.connect(Party::Outside, FLOATING, TCP).unwrap());
+    let opened = (0..1_000).filter(|_| world.connect(greedy, SERVER, TCP).is_some()).count();
+    assert!((64..1_000).contains(&opened));
+    assert_eq!(silent.iter().filter(|it| !world.works(it)).count(), 0);
 }
