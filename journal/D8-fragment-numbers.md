@@ -16,6 +16,8 @@ After that many datagrams to one destination a number comes again. That does har
 underlay. So it drops the next datagrams with that number for a minute (`gateway/incomplete.rs`). If all numbers could rest so, a second of overload would stop a VM's fragments for a minute. So a sixteenth may, and beyond that the
 receiver's checksum has to tell. All may for a VM that sends fragmented UDP without one.
 
+One tenant could fill that memory, and then no other's numbers rested. Now each gets no more than it leaves free (`one_tenant_leaves_room_for_the_next`).
+
 **Still open:** that heavy loss, a gateway that has restarted or been left meanwhile, and a loss beyond the gateway. **No fix is possible** for the last. A VM has used all its numbers within a minute, and sends one more datagram.
 
 1. All fragments have arrived. This is ordinary use, such as NFS or a VPN, and the datagram must pass.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{ObjectRef, TenantId};
 use meshgate_wire::packet::{Ipv4, Transport};
 
 use super::identification::REASSEMBLY_TIME;
@@ -16,7 +16,7 @@ use crate::{
     time::Time,
 };
 
-/// Beyond this many, further ones are not remembered.
+/// Beyond this many, further ones are not remembered. A tenant gets no more than it leaves free.
 const MAX_DATAGRAMS: usize = 65_536;
 
 /// Nor beyond one part in this many of a VM's identifications, or a second of overload would stop its
@@ -27,6 +27,7 @@ const PARTS: usize = 16;
 pub(super) struct Incomplete {
     senders: BTreeMap<ObjectRef, Sender>,
     len: usize,
+    len_by_tenant: BTreeMap<TenantId, usize>,
     next_sweep: Time,
 }
 
@@ -66,12 +67,13 @@ impl Incomplete {
         if held.is_some_and(|it| it.own != own || now > it.last_at + LIFETIME) {
             return Err(DropReason::HoldDown);
         }
+        let tenant_len = self.len_by_tenant.entry(port.tenant).or_default();
         if held.is_none() {
             let limit = if now < sender.unchecked_until { count } else { count.div_ceil(PARTS) };
-            if sender.datagrams.len() >= limit || self.len >= MAX_DATAGRAMS {
+            if sender.datagrams.len() >= limit || self.len + *tenant_len >= MAX_DATAGRAMS {
                 return Ok(());
             }
-            self.len += 1;
+            (self.len, *tenant_len) = (self.len + 1, *tenant_len + 1);
         }
         let new = Progress { own, last_at: now, bytes: 0, length: None };
         let (progress, bytes) =
@@ -80,7 +82,7 @@ impl Incomplete {
         progress.length = progress.length.or((!fragment.more).then_some(fragment.offset + bytes));
         if progress.length == Some(progress.bytes) {
             sender.datagrams.remove(&key);
-            self.len -= 1;
+            (self.len, *tenant_len) = (self.len - 1, *tenant_len - 1);
         }
         Ok(())
     }
@@ -94,6 +96,38 @@ impl Incomplete {
             sender.datagrams.retain(|_, it| now < it.last_at + REASSEMBLY_TIME);
             !sender.datagrams.is_empty() || now < sender.unchecked_until
         });
-        self.len = self.senders.values().map(|sender| sender.datagrams.len()).sum();
+        self.len_by_tenant.clear();
+        for (port, sender) in &self.senders {
+            *self.len_by_tenant.entry(port.tenant).or_default() += sender.datagrams.len();
+        }
+        self.len = self.len_by_tenant.values().sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::Id;
+
+    use super::*;
+
+    /// Offers the first fragment of a datagram without a checksum.
+    fn offer(table: &mut Incomplete, (tenant, vm): (u64, u64), own: u16, number: u16) -> bool {
+        let mut bytes = [0; 28];
+        bytes[..10].copy_from_slice(&[0x45, 0, 0, 28, 0, 0, 0x20, 0, 64, 17]);
+        bytes[4..6].copy_from_slice(&number.to_be_bytes());
+        bytes[25] = 16;
+        let sum = 0x4500 + 28 + u32::from(number) + 0x2000 + 0x4011;
+        bytes[10..12].copy_from_slice(&(!(sum as u16)).to_be_bytes());
+        let port = ObjectRef { tenant: TenantId(tenant), id: Id(vm) };
+        table.admit((port, 4_096), (own, Ipv4::parse(&bytes[..]).unwrap()), Time::ZERO).is_ok()
+    }
+
+    #[test]
+    fn one_tenant_leaves_room_for_the_next() {
+        let mut table = Incomplete::default();
+        for vm in 0..20 {
+            assert!((0..4_096).all(|number| offer(&mut table, (1, vm), 0, number)));
+        }
+        assert!(offer(&mut table, (2, 0), 0, 7) && !offer(&mut table, (2, 0), 1, 7));
     }
 }
