@@ -20,3 +20,4 @@ clears the router's gateway. The address's next tenant then lost the packets for
 
 **That too is fixed.** A gateway sets an unbound port's range aside once another tenant, another router or a floating IP has its address. Ignoring all such ranges was rejected, since they would not rest after a restart and a restore.
 Test: `a_range_that_the_first_release_leaves_on_an_unbound_port_hides_no_other_tenants_address`, which failed before. It costs a gateway one more entry for each unbound port's range.
+That overlooked a floating IP of the same tenant that has only port forwards. Test: `nor_a_port_that_its_own_tenant_forwards`.
