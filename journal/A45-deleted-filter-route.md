@@ -1,4 +1,4 @@
-# A45: deleting a filter's route gave its datagrams a second translation
+# A45: deleting a filter's route gave its datagrams a second translation (partly open)
 
 **How it showed.** A VM went on sending through its filter after the route was deleted. The same UDP connection then left by the filter's own address and port. If the route came back, it got a third.
 
@@ -7,6 +7,10 @@
 **Fix.** Both hosts refuse such a datagram as `flow_cut` while its flow lives, as for any other config that is taken away. For that, a filter without port security keeps flows for the datagrams that it hands back.
 Never translating a neighbour's address would need no state, but would end one-way streams that work today.
 
-**Test.** `a_call_gets_no_other_translation_while_its_route_is_deleted`.
+Those flows saw no answers at first, and so lived 30 s where the translation lived 180. If the VM's host missed the deletion, the filter then translated. They see them now.
 
-**Cost.** Those flows. Such a connection is cut until its idle time has run out, or the route is back.
+**Still open:** the VM's host misses the deletion, and the filter's loses its state. The filter's host then knows nothing that tells this datagram from the first of a one-way stream, which it has to translate.
+
+**Test.** `a_call_gets_no_other_translation_while_its_route_is_deleted`. Expected to fail: `nor_if_the_vms_host_misses_that_and_the_filters_loses_its_state`.
+
+**Cost.** Those flows, and a lookup for each datagram to a port without port security. Such a connection is cut until its idle time has run out, or the route is back.

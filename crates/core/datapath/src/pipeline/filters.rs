@@ -15,6 +15,7 @@
 use std::net::IpAddr;
 
 use meshgate_model::Id;
+use meshgate_wire::packet::{PacketMeta, Transport};
 
 use super::{CtState, View, acl, conntrack::Peer, nat};
 use crate::{
@@ -72,6 +73,17 @@ pub fn check_route(view: &View, flow: &Flow, to: Destination) -> Result<(), Drop
         _ => false,
     };
     if is_cut { Err(DropReason::FlowCut) } else { Ok(()) }
+}
+
+/// For a packet from the port `source` to one without port security. That has flows only for the datagrams that it hands back.
+/// They must see the answers, to live as long as those that translate.
+#[inline]
+pub fn answer_to_handed_back(view: &View, source: Id, meta: &PacketMeta) -> CtState {
+    let is_datagram = matches!(meta.transport, Transport::Udp | Transport::Other);
+    let find = || view.flows.find(view.port_index, &meta.key.reversed(), view.now);
+    let found = is_datagram.then(find).flatten();
+    let found = found.filter(|it| it.flow.peer == source && it.flow.nat.is_none());
+    found.map_or(CtState::Untracked, CtState::Established)
 }
 
 /// The verdict on a packet between this port and another that has the tuple of `flow`, if that is a translated

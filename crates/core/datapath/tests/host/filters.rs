@@ -392,14 +392,16 @@ fn a_call_keeps_its_translation_through_any_two_losses_of_state() {
 
 #[test]
 fn a_call_gets_no_other_translation_while_its_route_is_deleted() {
-    for (is_server_stale, has_port_security) in [(false, true), (false, false), (true, true)] {
+    for (is_server_stale, has_port_security) in
+        [(false, true), (false, false), (true, true), (true, false)]
+    {
         for mut it in all() {
             let server = it.server;
             it.world.edit(|cloud| cloud.port(server).port_security = has_port_security);
             let (call, seen) = it.call_out();
             it.world.cut(1, is_server_stale);
             let routes = it.world.edit(|cloud| std::mem::take(&mut cloud.router(ROUTER).routes));
-            for _ in 0..if is_server_stale { 2 } else { 15 } {
+            for _ in 0..15 {
                 it.hand_to_filter(&call.bytes());
                 let passed =
                     it.world.arrival().and_then(|(_, call)| it.world.send(it.outer, &call));
@@ -411,4 +413,20 @@ fn a_call_gets_no_other_translation_while_its_route_is_deleted() {
             it.assert_keeps_its_translation(&(call, seen));
         }
     }
+}
+
+/// The filter's host then has neither the route nor a flow, and takes it for a call that it has to translate.
+#[test]
+fn nor_if_the_vms_host_misses_that_and_the_filters_loses_its_state() {
+    let mut it = all().next().unwrap();
+    let (call, seen) = it.call_out();
+    it.world.cut(1, true);
+    it.world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+    it.world.restart(2, Disk::Blank);
+    it.hand_to_filter(&call.bytes());
+    let (_, call) = it.world.arrival().unwrap();
+    let passed = it.world.send(it.outer, &call);
+    meshgate_testkit::expect_failure("A45", || {
+        assert!(passed.is_none_or(|it| it.1.from == seen.from));
+    });
 }
