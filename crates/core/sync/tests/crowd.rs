@@ -11,6 +11,10 @@ use meshgate_wire::stream::RelayProbe;
 /// For each stream that it opens in `millis` after the loss, whether its hello lists its objects.
 /// Every relay answers probes, and none has yet got round to it. It gets CPU every `step` ms.
 fn hellos(millis: u64, step: usize) -> Vec<bool> {
+    hellos_if(false, millis, step)
+}
+
+fn hellos_if(is_starved: bool, millis: u64, step: usize) -> Vec<bool> {
     let mut selector = RelaySelector::new(8, 1);
     let run = |selector: &mut RelaySelector, from: u64, millis, step| {
         let mut hellos = Vec::new();
@@ -24,7 +28,8 @@ fn hellos(millis: u64, step: usize) -> Vec<bool> {
                 }
             }
             for probe in replies {
-                selector.reply(RelayProbe { revision: Revision(1), stale_ms: 0, ..probe }, now);
+                let reply = RelayProbe { revision: Revision(1), stale_ms: 0, is_starved, ..probe };
+                selector.reply(reply, now);
             }
         }
         hellos
@@ -46,4 +51,10 @@ fn an_agent_tries_one_relay_with_a_short_hello_until_the_promise_needs_more() {
 #[test]
 fn an_agent_that_is_short_of_cpu_does_not_race() {
     assert!(hellos(12_000, 250).len() <= 4);
+}
+
+#[test]
+fn relays_that_are_all_starved_get_one_new_stream_at_a_time() {
+    let opened = hellos_if(true, 60_000, 10).len();
+    assert!((8..=16).contains(&opened), "{opened}");
 }

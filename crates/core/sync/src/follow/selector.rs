@@ -432,12 +432,14 @@ impl RelaySelector {
         let revision = if is_loading { revision.max(Revision(1)) } else { revision };
         let reason = if self.link.is_some() { Reason::Silent } else { Reason::NoRelay };
         let may_go_blind = self.link.is_some() || self.rounds >= ROUNDS_BEFORE_BLIND;
-        for _ in 0..self.tries_per_round(now) {
+        for nth in 0..self.tries_per_round(now) {
             // With nothing better, wait at a relay that is still reading the store. A whole fleet's
             // handshakes are then over by the time it has something to send.
             let loading = self.first(|it| it.revision == Revision::ZERO, now);
             let loading = loading.filter(|_| self.rounds > WIDE_ROUNDS && !is_loading);
             let best = self.fresh(now).or_else(|| self.fallback(revision, now)).or(loading);
+            // Starved relays do work off their streams, and a race would only give them more.
+            let best = best.filter(|_| nth == 0 || !is_crowded);
             let blind = self.first_mute(now).filter(|_| may_go_blind);
             let rank = |relay: &usize| self.attempts.disgraced(*relay, now);
             let Some(relay) = best.into_iter().chain(blind).min_by_key(rank) else { return };
