@@ -7,11 +7,12 @@
 //!
 //! A connection's first try goes before others' retries. Then most of those that get through are not
 //! delayed at all, and the backlog of retries does not prolong an overload that has ended.
+//! But on a starved agent a few old ones count as first tries again, or a short stall could end them for good.
 
 use std::{hash::BuildHasher, ops::Range, time::Duration};
 
 use foldhash::fast::FixedState;
-use meshgate_model::{ObjectRef, SplitMix};
+use meshgate_model::{ObjectRef, SplitMix, TokenBucket};
 use meshgate_wire::packet::{Ipv4, TcpFlags, Transport};
 
 use super::{controller::MAX_LEVEL, recent::Recent};
@@ -26,6 +27,10 @@ const BULK_COUNTERS: usize = 1_024;
 
 /// How long a connection that has been shed is known again, at least.
 const RETRY_MEMORY: Duration = Duration::from_secs(4);
+
+/// After this many milliseconds its tries count as first ones again: so many a second, and in a burst.
+const LONG_REFUSED_MS: u32 = 2_500;
+const SECOND_CHANCES: (usize, usize) = (10, 30);
 
 /// Segments are compared with earlier ones from this round trip on, in seconds, and for this long.
 /// No TCP sends one again sooner than 200 ms.
@@ -57,8 +62,9 @@ pub struct Offer<'a> {
 }
 
 pub struct Shedding {
-    /// The connections that have been shed.
+    /// The connections that have been shed, each with the millisecond of its first try.
     refused: Recent,
+    second_chances: Option<TokenBucket>,
     /// The millisecond in which each TCP segment was sent.
     sent: Recent,
     /// The bytes that flows have sent in this period, by a hash of their tuples.
@@ -73,6 +79,7 @@ impl Shedding {
     pub fn new(seed: u64) -> Self {
         Self {
             refused: Recent::new(RETRY_MEMORY, seed),
+            second_chances: None,
             sent: Recent::new(COPY_MEMORY, seed),
             flow_bytes: Vec::new(),
             flow_hasher: FixedState::default(),
@@ -80,6 +87,11 @@ impl Shedding {
             random: SplitMix::new(seed),
             first_tries_shed: 0,
         }
+    }
+
+    /// For an agent's own CPU. On a link, the second chances of all its agents would add up.
+    pub fn with_second_chances(seed: u64) -> Self {
+        Self { second_chances: Some(TokenBucket::default()), ..Self::new(seed) }
     }
 
     pub fn expire(&mut self, now: Duration) {
@@ -114,8 +126,12 @@ impl Shedding {
         if sent_ms.is_some_and(|sent_ms| (now_ms.wrapping_sub(sent_ms) as f32) < delay * 1e3) {
             return true;
         }
-        let is_retry = is_new && self.refused.get(flow).is_some();
-        let share = if is_retry {
+        let refused_ms = is_new.then(|| self.refused.get(flow)).flatten();
+        let (is_retry, (per_s, burst)) = (refused_ms.is_some(), SECOND_CHANCES);
+        let has_second_chance = refused_ms
+            .is_some_and(|ms| now_ms.wrapping_sub(ms) >= LONG_REFUSED_MS)
+            && self.second_chances.as_mut().is_some_and(|it| it.take(1, per_s, burst, now));
+        let share = if is_retry && !has_second_chance {
             (-low_level).exp()
         } else if is_new {
             (-high_level).exp()
@@ -130,7 +146,7 @@ impl Shedding {
         let is_shed = f32::from(self.random.next_u64() as u16) >= share.max(LEAST_SHARE) * 65_536.0;
         if is_new && is_shed {
             self.first_tries_shed += u64::from(!is_retry);
-            self.refused.set(flow, 0);
+            self.refused.set(flow, refused_ms.unwrap_or(now_ms));
         } else if is_retry {
             self.refused.remove(flow);
         }
@@ -153,5 +169,36 @@ impl Shedding {
         let bytes = &mut self.flow_bytes[hash as usize % BULK_COUNTERS];
         *bytes = bytes.saturating_add(packet.bytes().len() as u32);
         *bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_testkit::{Kind, Packet};
+
+    use super::*;
+
+    /// Of so many connections that a stall has had shed, how many are shed at every further try too.
+    fn lost(connections: u16) -> usize {
+        let mut shedding = Shedding::with_second_chances(1);
+        let stall = Pressure { low_level: 20.0, high_level: 20.0, delay: 0.0 };
+        let mut waiting = Vec::from_iter(1..=connections);
+        for ms in [0, 200, 600, 1_400, 3_000, 6_200] {
+            let pressure = if ms == 0 { stall } else { Pressure { high_level: 0.0, ..stall } };
+            waiting.retain(|&port| {
+                let from = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), port);
+                let bytes = Packet::new(from, "10.0.0.2:80".parse().unwrap(), Kind::Udp).bytes();
+                let packet = Ipv4::parse(&bytes[..]).unwrap();
+                let offer = Offer { port: ObjectRef::default(), packet, is_new: true };
+                shedding.sheds(pressure, offer, Duration::from_millis(ms))
+            });
+        }
+        waiting.len()
+    }
+
+    #[test]
+    fn the_connections_of_a_stall_get_in_with_new_ones_but_those_of_a_surge_do_not() {
+        assert_eq!(lost(50), 0);
+        assert!(lost(5_000) > 4_500);
     }
 }
