@@ -101,7 +101,7 @@ fn a_flow_has_one_renewal_under_way() {
     assert!(world.count("record_renewals_sent") <= 2);
 }
 
-/// Such handshakes are most of what makes 4,000 hosts too many for one machine.
+/// Agents with many peers are spared this. Their first contacts are not, and 4,000 hosts have many.
 #[test]
 fn an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other() {
     let mut world = World::new();

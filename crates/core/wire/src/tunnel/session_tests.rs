@@ -213,6 +213,25 @@ fn two_packets_prove_both_directions() {
 }
 
 #[test]
+fn among_many_peers_a_session_outlasts_a_pause_but_not_a_reboot_of_half_a_minute() {
+    let [mut client, mut server] = [1, 2].map(|id| Agent::new(id, 256, 0, 0));
+    for mut other in (3..100).map(|id| Agent::new(id, 4, 0, 0)) {
+        assert!(other.hears(&mut client) && other.hears(&mut server));
+    }
+    assert!(server.hears(&mut client) && client.hears(&mut server));
+    for _ in 0..5 {
+        (client.now, server.now) = (client.now + 29 * SECOND, server.now + 29 * SECOND);
+        let (request, response) = (client.data(&server), server.data(&client));
+        assert!(server.offer(&request).0.is_ok() && client.offer(&response).0.is_ok());
+    }
+    // What is sent to a peer that is down does not prolong it.
+    client.now += 25 * SECOND;
+    client.data(&server);
+    (client.now, server) = (client.now + 5 * SECOND, Agent::new(2, 4, 0, 1));
+    assert!(server.hears(&mut client));
+}
+
+#[test]
 fn an_offer_that_is_lost_costs_no_packet_and_one_that_was_recorded_opens_nothing() {
     let (mut client, mut server) = pair();
     let request = client.data(&server);
