@@ -164,6 +164,11 @@ impl Follower {
         &self.held
     }
 
+    /// How many objects it holds. That takes a while to count.
+    pub fn count_objects(&self) -> usize {
+        self.objects.values().map(HeldIds::len).sum()
+    }
+
     /// The message that opens a stream, for an agent that has been running for `uptime`.
     pub fn hello(&self, uptime: Duration) -> FromAgent {
         let (mut objects, mut room) = (Vec::new(), MAX_UP_BYTES / 2);

@@ -30,6 +30,10 @@ impl HeldIds {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.runs.values().map(Vec::len).sum()
+    }
+
     /// As a hello lists them.
     pub fn to_set(&self) -> IdSet {
         let mut set = IdSet::default();
