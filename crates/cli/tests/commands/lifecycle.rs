@@ -34,6 +34,17 @@ fn up_again_finds_its_data_and_may_grow() {
 }
 
 #[test]
+fn up_again_without_the_stores_data_founds_a_new_cloud() {
+    let cloud = Cloud::up("--hosts 1 --store-replicas 1");
+    let api = cloud.process("api-0")["addresses"]["listen"].as_str().unwrap().replace(':', "-");
+    let note = cloud.dir().join(format!("api-0/.meshgate-api-{api}/seen"));
+    eventually("the server has a note", || note.exists());
+    cloud.run("down").expect(0, &["Stopped"]);
+    std::fs::remove_dir_all(cloud.dir().join("store-0/data")).unwrap();
+    cloud.run("up --detach").expect(0, &["processes are up"]);
+}
+
+#[test]
 fn nothing_outlives_the_launcher() {
     for signal in [Signal::INT, Signal::KILL] {
         let cloud = Cloud::empty();

@@ -54,6 +54,7 @@ impl Cluster {
         let folders = Folders::create(&options)?;
         let group = Group::new(&folders.runtime)?;
         write_credentials(&options, &folders)?;
+        folders.forget_earlier_store(&options)?;
         let mut members = BTreeMap::new();
         for place in options.layout.on_machine(machine) {
             members.insert(place.id, Member::new(*place, Launch::new(place, &options, &folders)));

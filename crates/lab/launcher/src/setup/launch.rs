@@ -45,6 +45,21 @@ impl Folders {
         Ok(Self { dir, runtime })
     }
 
+    /// No agent's disk outlives a cluster. So one that starts without its store's is a new cloud, and what
+    /// the API servers have noted of an earlier store would only keep it shut.
+    pub fn forget_earlier_store(&self, options: &Options) -> std::io::Result<()> {
+        let homes = |role| options.layout.of_role(role).iter().map(|place| self.home(place.id));
+        if homes(Role::Store).any(|home| home.join("data/etcd").exists()) {
+            return Ok(());
+        }
+        for entry in homes(Role::Api).flat_map(fs::read_dir).flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with(".meshgate-api-") {
+                fs::remove_dir_all(entry.path())?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn ca_file(&self) -> PathBuf {
         self.dir.join("ca.pem")
     }
