@@ -274,6 +274,28 @@ async fn a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one
     writer.check().await;
 }
 
+/// It ends where a kill would hurt most: after it has decided to start etcd, and before that runs.
+#[tokio::test]
+async fn a_supervisor_that_ends_while_it_starts_etcd_restarts_beside_a_dead_member() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.kill(B);
+    let etcd = members.etcd.clone();
+    members.before_etcd("rm $0");
+    members.start(B);
+    members.says(B, "cannot start etcd").await;
+    members.kill(B);
+    members.clear_log(B);
+    members.etcd = etcd;
+    members.start(B);
+    eventually("B starts", async || {
+        assert!(!members.log(B).contains("may be old"));
+        members.log(B).contains("starting etcd")
+    })
+    .await;
+    writer.save(1).await;
+    writer.check().await;
+}
+
 /// B's disk and all that its machine remembered go back together, as with a snapshot of a running
 /// virtual machine. To B and C that is the same as if B had been paused.
 #[tokio::test]

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
+use tokio::process::ChildStderr;
 
 use super::data::{DataDir, Files, Stamp, ignore_missing, is_as_written, stamp};
 use super::log_writers::LogWriters;
@@ -69,7 +70,8 @@ pub(super) enum Proof {
 pub(super) struct RollbackGuard {
     path: PathBuf,
     boot_id: String,
-    writer: Option<tokio::process::Child>,
+    /// What the process that writes the guard complains of. It ends when that does.
+    writer: Option<ChildStderr>,
 }
 
 impl RollbackGuard {
@@ -111,31 +113,33 @@ impl RollbackGuard {
         serde_json::from_slice(&fs::read(&self.path).ok()?).ok()
     }
 
-    /// Starts the process that writes the guard when `etcd_output` ends.
+    /// Starts the process that writes the guard when `etcd_output` ends, and then empties the guard.
+    /// Call it before etcd starts.
     pub fn arm(
         &mut self,
         data: &DataDir,
         etcd_output: PipeReader,
         is_torn: bool,
     ) -> io::Result<()> {
-        File::create(&self.path)?;
+        let file = File::options().create(true).append(true).open(&self.path)?;
         // This very program, even if an upgrade has replaced its file.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("meshgate").arg("store-guard").arg(data.files.root()).arg(&self.path);
         command.args(is_torn.then_some("--torn"));
         command.stdin(etcd_output).stdout(data.share_lock()?).stderr(Stdio::piped());
         meshgate_sys::outlive_parent(meshgate_sys::remember_stops(&mut command));
-        self.writer = Some(tokio::process::Command::from(command).spawn()?);
-        Ok(())
+        let mut child = command.spawn()?;
+        self.writer = child.stderr.take().map(ChildStderr::from_std).transpose()?;
+        // It has only forked. Collecting it leaves etcd the supervisor's only child.
+        child.wait()?;
+        file.set_len(0)
     }
 
     /// Waits for that process. Call it once etcd has ended.
     pub async fn written(&mut self) {
         let Some(mut writer) = self.writer.take() else { return };
         let mut complaint = String::new();
-        if let Some(errors) = &mut writer.stderr {
-            let _ = errors.read_to_string(&mut complaint).await;
-        }
+        let _ = writer.read_to_string(&mut complaint).await;
         if !complaint.is_empty() {
             tracing::warn!("no rollback guard, so the next start is slow: {}", complaint.trim());
         }
@@ -170,6 +174,7 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
         writers.has_only_etcd_written(&log, was_frozen),
         "something other than etcd may have changed its log, or inotify or file leases are lacking"
     );
+    file.set_len(0)?;
     Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
 }
 

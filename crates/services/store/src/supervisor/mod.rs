@@ -176,15 +176,20 @@ impl EtcdRunner {
         epochs::note_start(supervisor, launch).context("cannot write to --dir")?;
         let orders = supervisor.take_orders();
         supervisor.metrics.starts.inc();
-        self.guard.forget().context("cannot write to --runtime-dir")?;
-        self.prepare(launch).context("cannot write to --dir")?;
+        // A proof stays until the next one's writer runs, so that being killed here does not cost it.
+        let is_proved = matches!(launch, Launch::Resume) && self.proof == Proof::Everything;
+        if !is_proved {
+            self.guard.forget().context("cannot write to --runtime-dir")?;
+        }
+        self.prepare(launch, is_proved).context("cannot write to --dir")?;
         let is_torn = supervisor.data.lock().wal.is_torn();
         let (output, input) = std::io::pipe()?;
-        let etcd = process::start(supervisor, launch, input);
-        let etcd = self.etcd.insert(etcd.context("cannot start etcd")?);
         if let Err(error) = self.guard.arm(&supervisor.data.lock(), output, is_torn) {
             tracing::warn!("cannot write the guard, so the next restart will be slow: {error}");
+            self.guard.forget().context("cannot write to --runtime-dir")?;
         }
+        let etcd = process::start(supervisor, launch, input);
+        let etcd = self.etcd.insert(etcd.context("cannot start etcd")?);
         orders.answer(launch);
         let mut forced = supervisor.forced.subscribe();
         let alone = async { drop(forced.wait_for(|it| *it == Some(ForceStart::Alone)).await) };
@@ -226,7 +231,7 @@ impl EtcdRunner {
         Ok(end)
     }
 
-    fn prepare(&self, launch: &Launch) -> std::io::Result<()> {
+    fn prepare(&self, launch: &Launch, is_proved: bool) -> std::io::Result<()> {
         let (config, mut data) = (&self.supervisor.config, self.supervisor.data.lock());
         match launch {
             Launch::Resume if self.proof < Proof::Everything && config.args.members.len() > 1 => {
@@ -241,7 +246,7 @@ impl EtcdRunner {
         let on_probation = data.trial() == Some(Trial::Probation);
         *self.supervisor.private_address.lock() =
             on_probation.then(|| process::private_address(config)).transpose()?;
-        data.reseal()
+        if is_proved { Ok(()) } else { data.reseal() }
     }
 
     async fn stop(&mut self) {
