@@ -19,7 +19,8 @@ A damaged leader also judged guards by what it had, and called a write refused t
 once a majority hold it alike and no member that answers differs. That names the key's revision, so either release may write over the key. It runs whenever 0.1.0 has written, which the epoch key's count of puts shows.
 Until then a snapshot needs a second member for such a key, and so does a write whose guard fails on one. A client that was given one address finds the others in the member list.
 
-What is left, in those seconds: a watch that catches up from a damaged database, and the live hosts that a restore keeps. Reading everything again at each such event would never end while 0.1.0 writes.
+So do a watch that catches up, which is served from a database, and the live hosts that a restore keeps. Such a feed reads everything again only if no two members confirm those keys.
+Sealing had [two bugs of its own](S13-sealing.md).
 
 etcd's own check at start was not enough: it passes when the others are down or have compacted, and stops a sound member beside a damaged one.
 
@@ -28,11 +29,11 @@ etcd's own check at start was not enough: it passes when the others are down or 
 `a_damaged_epoch_key_does_not_make_the_store_look_empty`, `a_reader_that_reaches_one_member_does_not_believe_a_damaged_record`.
 And `a_reader_that_reaches_one_member_does_not_believe_a_damaged_global_key`, `nor_does_it_miss_a_record_whose_key_is_damaged`, `a_write_that_a_damaged_leader_has_judged_is_not_called_refused`.
 For old keys: `a_reader_that_reaches_one_member_does_not_believe_a_damaged_key_of_the_first_release`, `nor_is_a_write_called_refused_for_such_a_key`,
-`what_the_first_release_writes_later_is_sealed_too_and_can_be_written_over`.
+`a_feed_that_catches_up_does_not_believe_a_damaged_key_of_the_first_release`, `nor_does_a_restore_keep_one`, `what_the_first_release_writes_later_is_sealed_too_and_can_be_written_over`.
 
 **Cost.** 8 bytes in each head and record. One more key for each global key, one more put in each transaction, and a read for each guard.
 With one client on a busy machine, that cost etcd about 4% more CPU for each write, and 80 bytes of history, or 190 with an idempotency key.
 Writes a second fell by a tenth at most: 323 to 299, and 317 to 280 with a key, though only the later server was a debug build. The peak rate was not measured.
-Each key of 0.1.0 gets a second, of about 80 bytes, which may stay until the next epoch. While an API server of 0.1.0 writes, the leader reads all keys again and again, for a tenth of its time at most.
+Each key of 0.1.0 gets a second, of about 130 bytes, which may stay until the next epoch. While an API server of 0.1.0 writes, the leader reads all keys again and again, for a tenth of its time at most.
 Until they are sealed, a reader that can reach only one member of several loads nothing. On an etcd of your own nobody seals them, short of `meshgate new-epoch`.
 A global key that 0.1.0 deletes leaves its companion until the next epoch. A snapshot moves twice the bytes. After a reboot etcd starts twice. A restart reads the database twice, up to 512 MiB. Each comparison holds up a member's writes while it hashes.

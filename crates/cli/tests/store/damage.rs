@@ -1,19 +1,23 @@
 //! Members whose database is damaged.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use meshgate_model::{Outcome, Snapshot, Transaction};
+use meshgate_model::{DecodeError, Outcome, Snapshot, TenantId, Transaction, Version};
 use meshgate_store::testing::{
-    count_unsealed, put_without_checksum, read_unchecked, write_as_first_release,
+    count_unsealed, put_without_checksum, read_kept, read_unchecked, write_as_first_release,
 };
-use meshgate_store::{Store, StoreArgs};
+use meshgate_store::{Feed, Store, StoreArgs};
 use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::time::timeout;
 
-use crate::members::{Members, eventually};
-use crate::writer::Writer;
+use crate::members::{Members, PATIENCE, eventually};
+use crate::writer::{TENANT, Writer};
 
 const REJOINED: &str = "comes back as a learner";
 const A: usize = 0;
@@ -265,6 +269,100 @@ async fn nor_is_a_write_called_refused_for_such_a_key() {
     })
     .await;
     assert_ne!(own.commit(&guarded(VALUE)).await, Outcome::Conflict);
+}
+
+/// It comes to a member again after its links were cut, and is served from that one's database.
+#[tokio::test]
+async fn a_feed_that_catches_up_does_not_believe_a_damaged_key_of_the_first_release() {
+    let members = Members::started(3).await;
+    let writer = Writer::new(&members).await;
+    freeze_supervisors(&members).await;
+    let (link, is_open) =
+        (TcpListener::bind((members.address(B).ip(), 0)).await.unwrap(), watch::Sender::new(true));
+    let args = StoreArgs { store: vec![link.local_addr().unwrap().to_string()], ..members.args() };
+    tokio::spawn(pass_on(link, members.address(B), is_open.subscribe()));
+    let mut feed = Store::connect(&args).await.unwrap().follow();
+    assert!(matches!(feed.recv().await, Some(Feed::Reset(_))));
+
+    is_open.send_replace(false);
+    write_as_first_release(&writer.store, 8).await.unwrap();
+    await_on_disk(&members, b"was 7.", "/second/").await;
+    let own = members.client_of(B).await;
+    eventually("B reads the damage", async || {
+        damage(&members, B, b"was 7.");
+        read_unchecked(&own, "old-7").await.is_ok_and(|it| it != b"was 7.")
+    })
+    .await;
+    is_open.send_replace(true);
+    let value = loop {
+        let globals = match timeout(PATIENCE, feed.recv()).await.unwrap().unwrap() {
+            Feed::Reset(all) => {
+                all.globals.into_iter().map(|(name, it)| (name, Some(it))).collect()
+            }
+            Feed::Commits(commits) => commits.into_iter().flat_map(|it| it.globals).collect(),
+            Feed::Fresh { .. } => Vec::new(),
+        };
+        if let Some((_, value)) = globals.into_iter().find(|(name, _)| name == "old-7") {
+            break value;
+        }
+    };
+    assert_eq!(value.unwrap(), b"was 7.");
+}
+
+async fn pass_on(link: TcpListener, to: SocketAddr, is_open: watch::Receiver<bool>) {
+    while let Ok((mut near, _)) = link.accept().await {
+        let mut is_open = is_open.clone();
+        tokio::spawn(async move {
+            let Ok(mut far) = TcpStream::connect(to).await else { return };
+            tokio::select! {
+                biased;
+                _ = is_open.wait_for(|it| !it) => {}
+                _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn nor_does_a_restore_keep_one() {
+    let (members, writer) = with_a_record().await;
+    freeze_supervisors(&members).await;
+    let mut write = writer.next();
+    write.changes[0].tenant = TenantId::FLEET;
+    write.changes[0].head.version = Version(1);
+    write.changes[0].records[0].1.as_mut().unwrap().meta = VALUE.into();
+    eventually("it is saved", async || {
+        matches!(writer.store.commit(&write).await, Outcome::Saved(_) | Outcome::Conflict)
+    })
+    .await;
+    write_as_first_release(&writer.store, 0).await.unwrap();
+    await_on_disk(&members, VALUE, "/second/").await;
+    let own = members.client_of(B).await;
+    eventually("a sound one is kept", async || read_kept(&own, TENANT).await.is_ok()).await;
+    eventually("the damage is noticed", async || {
+        damage(&members, B, VALUE);
+        match read_kept(&own, TENANT).await {
+            Ok(kept) => assert_eq!(kept[0].records[0].1.as_ref().unwrap().meta, VALUE),
+            Err(error) => return error.is::<DecodeError>(),
+        }
+        false
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn checksums_for_the_first_release_leave_room_for_writes_and_a_restore() {
+    let mut members = Members::new(1);
+    members.flags = vec!["--quota-mib=16".into()];
+    members.start_all().await;
+    let writer = Writer::new(&members).await;
+    // They take about a quarter of the quota, and their companions would take as much again.
+    write_as_first_release(&writer.store, 40_000).await.unwrap();
+    eventually("it is done, or gives up", async || {
+        ["too full", "now have checksums"].iter().any(|it| members.log(0).contains(it))
+    })
+    .await;
+    assert!(members.log(0).contains("too full"));
 }
 
 /// With a record and several pages of global keys that release 0.1.0 wrote, once they have checksums.

@@ -5,7 +5,9 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use meshgate_model::{Epoch, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, encode_stored};
+use meshgate_model::{
+    Change, Epoch, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, TenantId, encode_stored,
+};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
@@ -40,6 +42,11 @@ pub async fn write_as_first_release(store: &Store, count: usize) -> anyhow::Resu
     writes
         .extend((0..count).map(|n| Op::put(keys.global(&format!("old-{n}")), format!("was {n}."))));
     Ok(client.router.retry(Txn { guards: Vec::new(), writes }, deadline).await.map(drop)?)
+}
+
+/// What a restore would keep of the live store, beside a backup that has this tenant.
+pub async fn read_kept(store: &Store, tenant: TenantId) -> anyhow::Result<Vec<Change>> {
+    store.client.read_kept(Epoch(0), &[Change { tenant, ..Change::default() }]).await
 }
 
 /// A global key of epoch 0, as one member has it.

@@ -15,6 +15,8 @@ pub(super) enum Break {
     NewEpoch,
     #[error("the store compacted changes that were not read yet")]
     Compacted,
+    #[error("no second member confirms a change that release 0.1.0 wrote without a checksum")]
+    Unconfirmed,
     #[error("the watch missed a transaction")]
     Gap,
     #[error("the watch missed a version of tenant {0}")]

@@ -6,12 +6,12 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshgate_model::{Change, DecodeError, Epoch, Id, Snapshot, TenantId};
 use tokio::time::Instant;
 
-use super::checksum::{accompanied, read_both, verify, verify_companions, write_both};
+use super::checksum::{accompanied, read_both, unsealed, verify, verify_companions, write_both};
 use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head, decode_record};
 use super::line::Line;
 use super::second_opinion::SecondOpinion;
 use super::{Client, TIMEOUT, Unavailable};
-use crate::etcd::kv::{Compare, KeyValue, Range, Txn};
+use crate::etcd::kv::{Compare, KeyValue, Range, Ranged, Txn};
 
 const PAGE_KEYS: u64 = 10_000;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -79,16 +79,21 @@ impl Client {
         entries.iter().try_for_each(|entry| add(&mut fleet, &keys, entry))?;
         let keyring = async |tenant| {
             let read = read_both(keys.record(tenant, Id::SECRET));
-            let found = self.router.retry(read, Instant::now() + PAGE_TIMEOUT).await?.found;
+            let Ranged { found, header, .. } =
+                self.router.retry(read, Instant::now() + PAGE_TIMEOUT).await?;
             verify_companions(found.iter())?;
             let record = found.first().filter(|it| accompanied(&it.key).is_none());
             let record = record.map(decode_record).transpose()?;
             let records = record.map(|record| (Id::SECRET, Some(record))).into_iter().collect();
-            anyhow::Ok(Change { tenant, records, ..Change::default() })
+            let old = unsealed(&found).next().map(|it| (it.clone(), header.revision));
+            anyhow::Ok((Change { tenant, records, ..Change::default() }, old))
         };
         let ids = tenants.iter().map(|it| it.tenant).filter(|&id| id != TenantId::FLEET);
         let reads: Vec<_> = ids.map(keyring).collect();
-        let keyrings: Vec<_> = stream::iter(reads).buffered(PARALLEL_KEYS).try_collect().await?;
+        let (keyrings, old): (Vec<_>, Vec<_>) =
+            stream::iter(reads).buffered(PARALLEL_KEYS).try_collect().await?;
+        let old = old.iter().flatten().map(|(entry, at)| (entry, *at));
+        self.confirm(&Vec::from_iter(unsealed(&entries).map(|it| (it, at)).chain(old))).await?;
         Ok([fleet.tenants, keyrings].concat())
     }
 }

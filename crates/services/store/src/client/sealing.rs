@@ -10,6 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures_util::future::join_all;
+use meshgate_model::KEY_OVERHEAD_BYTES;
+use prost::Message;
 use tokio::time::{Instant, timeout};
 
 use super::Client;
@@ -19,18 +21,19 @@ use super::checksum::{
 use super::keys::{EpochKey, Span};
 use crate::etcd::Connection;
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
+use crate::etcd::membership::GetStatus;
 
 const PAGE_KEYS: u64 = 2000;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the rest are waited for, when a majority might do without them.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
-/// The API servers refuse members' writes at 70% of the quota.
-const MAX_PERCENT_USED: u64 = 60;
+/// A second epoch must still fit, and no project's writes may be refused for lack of room.
+const MAX_PERCENT_USED: u64 = 40;
 
 impl Client {
     /// Does nothing unless release 0.1.0 has written since the last call that succeeded.
     pub async fn seal_old_keys(&self) -> anyhow::Result<()> {
-        let found = self.read(read_both(self.keys.epoch_key())).await?.0;
+        let (found, began) = self.read(read_both(self.keys.epoch_key())).await?;
         let Some(tip) = found.first() else { return Ok(()) };
         let mut owed = tip.puts.wrapping_sub(found.get(1).map_or(0, |it| it.puts));
         let done = self.read(Range::key(self.keys.sealed())).await?.0;
@@ -39,8 +42,7 @@ impl Client {
         if is_done || epoch_key.closure.is_some() || epoch_key.is_blank() {
             return Ok(());
         }
-        let mut sealer =
-            Sealer::new(self, Compare::holds(tip.key.clone(), tip.value.clone())).await?;
+        let mut sealer = Sealer::new(self, tip, began).await?;
         sealer.seal(self.keys.epoch(epoch_key.revision.epoch()).everything()).await?;
         let Range { key, end, .. } = read_both(tip.key.clone());
         // That is one more put of the companion.
@@ -66,45 +68,64 @@ struct Sealer<'a> {
     /// Those that answer.
     members: Vec<Connection>,
     majority: usize,
+    /// What is written after this revision is left for the next call.
+    began: u64,
+    /// How many bytes it may add. It counts them itself, since the size that etcd reports lags.
+    room: u64,
 }
 
 impl<'a> Sealer<'a> {
-    async fn new(client: &'a Client, same_epoch: Compare) -> anyhow::Result<Self> {
+    async fn new(client: &'a Client, tip: &KeyValue, began: u64) -> anyhow::Result<Self> {
+        let status = client.router.retry(GetStatus {}, Instant::now() + CALL_TIMEOUT).await?;
+        let room = (status.quota_bytes / 100 * MAX_PERCENT_USED).saturating_sub(status.used_bytes);
+        let same_epoch = Compare::holds(tip.key.clone(), tip.value.clone());
         let (voters, tls) = (client.router.voters().await?, client.router.tls());
         let dials = voters.iter().map(|it| timeout(DIAL_TIMEOUT, Connection::open(it, tls)));
         let members = join_all(dials).await.into_iter().flatten().flatten().collect();
-        Ok(Self { client, same_epoch, members, majority: voters.len() / 2 + 1 })
+        Ok(Self { client, same_epoch, members, majority: voters.len() / 2 + 1, began, room })
     }
 
-    /// Returns how many companions it has put. It goes in key order and skips nothing, so one whose key is
-    /// deleted later never follows another key of the same revision.
+    /// Returns how many companions it has put.
     async fn seal(&mut self, (key, end): Span) -> anyhow::Result<u64> {
         let (mut page, mut count) = (Range { key, end, limit: PAGE_KEYS, revision: 0 }, 0);
         loop {
-            let (found, revision) = self.client.read(page.clone()).await?;
-            let next = (found.len() as u64 == PAGE_KEYS).then(|| next_page(&found));
-            let entries = &found[..next.unwrap_or(found.len())];
-            let (mut guards, mut writes) = (Vec::new(), Vec::new());
-            for entry in unsealed(entries) {
-                let (key, value) = late_companion(entry);
-                // A newer server may have written both since.
-                guards.push(Compare::written_before(key.clone(), revision + 1));
-                writes.push(Op::put(key, value));
-                count += 1;
-            }
-            for key in leftovers(entries) {
-                guards.push(Compare::written_before(key.clone(), revision + 1));
-                writes.push(Op::delete(key));
-            }
-            if !writes.is_empty() {
-                found.iter().try_for_each(verify)?;
-                verify_companions(found.iter())?;
-                self.confirm(Range { revision, ..page.clone() }, &found).await?;
-                self.write(guards, writes).await?;
-            }
+            let (put, next) = self.seal_page(&page).await?;
+            count += put;
             let Some(next) = next else { return Ok(count) };
-            page.key = found[next].key.clone();
+            page.key = next;
         }
+    }
+
+    /// The same, and where the next page begins.
+    ///
+    /// A companion whose key is deleted must never follow another key of the revision that it names, or
+    /// that would look damaged. So the keys of one revision are sealed in order, and none is passed over.
+    async fn seal_page(&mut self, page: &Range) -> anyhow::Result<(u64, Option<Bytes>)> {
+        let (found, revision) = self.client.read(page.clone()).await?;
+        let next = (found.len() as u64 == page.limit).then(|| next_page(&found));
+        let entries = &found[..next.unwrap_or(found.len())];
+        let (mut guards, mut writes) = (Vec::new(), Vec::new());
+        for entry in unsealed(entries).filter(|it| it.mod_revision <= self.began) {
+            let (key, value) = late_companion(entry);
+            // A newer server may have written both since.
+            guards.push(Compare::written_before(key.clone(), revision + 1));
+            writes.push(Op::put(key, value));
+        }
+        let count = writes.len() as u64;
+        let bytes = writes.iter().map(|it| (it.encoded_len() + KEY_OVERHEAD_BYTES) as u64).sum();
+        self.room =
+            self.room.checked_sub(bytes).context("the store is too full; raise --quota-mib")?;
+        for key in leftovers(entries) {
+            guards.push(Compare::written_before(key.clone(), revision + 1));
+            writes.push(Op::delete(key));
+        }
+        if !writes.is_empty() {
+            found.iter().try_for_each(verify)?;
+            verify_companions(found.iter())?;
+            self.confirm(Range { revision, ..page.clone() }, &found).await?;
+            self.write(guards, writes).await?;
+        }
+        Ok((count, next.map(|next| found[next].key.clone())))
     }
 
     /// Fails unless a majority have these entries, and no member that answers has others.
@@ -121,11 +142,6 @@ impl<'a> Sealer<'a> {
     }
 
     async fn write(&self, mut guards: Vec<Compare>, writes: Vec<Op>) -> anyhow::Result<()> {
-        let status = self.client.router.status().context("the store has no leader")?;
-        ensure!(
-            status.used_bytes * 100 < status.quota_bytes * MAX_PERCENT_USED,
-            "the store is too full; raise --quota-mib"
-        );
         guards.push(self.same_epoch.clone());
         let done = self.client.router.retry(Txn { guards, writes }, Instant::now() + CALL_TIMEOUT);
         ensure!(done.await?.succeeded, "they were written meanwhile");
@@ -149,4 +165,40 @@ fn leftovers(entries: &[KeyValue]) -> impl Iterator<Item = Bytes> {
     pairs
         .filter(|(it, before)| is_late(it) && accompanied(&it.key) != *before)
         .map(|it| it.0.key.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::Epoch;
+
+    use super::*;
+    use crate::Store;
+    use crate::testing::{Etcd, count_unsealed};
+
+    #[tokio::test]
+    async fn a_write_between_two_pages_and_a_deletion_do_not_look_like_damage() {
+        let etcd = Etcd::start().await.unwrap();
+        let store = Store::connect(&etcd.args()).await.unwrap();
+        let (client, keys) = (&*store.client, store.client.keys.epoch(Epoch(0)));
+        let as_first_release = async |mut writes: Vec<Op>| {
+            writes.push(Op::put(client.keys.epoch_key(), "0"));
+            let txn = Txn { guards: Vec::new(), writes };
+            client.router.retry(txn, Instant::now() + 6 * CALL_TIMEOUT).await.unwrap();
+        };
+        let put = |name| Op::put(keys.global(name), name);
+        as_first_release(vec![put("a"), put("c")]).await;
+
+        let (tip, began) = client.read(Range::key(client.keys.epoch_key())).await.unwrap();
+        let mut sealer = Sealer::new(client, &tip[0], began).await.unwrap();
+        let (key, end) = keys.everything();
+        let first = Range { key, end: end.clone(), limit: 2, revision: 0 };
+        let next = sealer.seal_page(&first).await.unwrap().1.unwrap();
+        as_first_release(vec![put("b"), put("c")]).await;
+        sealer.seal((next, end)).await.unwrap();
+        as_first_release(vec![Op::delete(keys.global("c"))]).await;
+
+        assert_eq!(store.snapshot().await.unwrap().globals.len(), 2);
+        client.seal_old_keys().await.unwrap();
+        assert_eq!(count_unsealed(&store).await.unwrap(), 0);
+    }
 }

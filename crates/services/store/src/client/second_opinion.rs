@@ -7,16 +7,84 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::pending;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use meshgate_model::DecodeError;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::checksum::{is_late, unsealed};
 use super::keys::Span;
 use super::line::Line;
 use super::read::read_span;
-use crate::etcd::kv::KeyValue;
+use super::router::{Route, Router};
+use super::{Client, TIMEOUT};
+use crate::etcd::kv::{KeyValue, Op, Range, Txn};
+
+pub(super) const NO_SECOND_MEMBER: &str = "a key of release 0.1.0 has no checksum yet, and only one \
+    of the store's members answers, which could be damaged; name a second in --store that can be reached";
+/// Within the default limits of an etcd that Meshgate does not run.
+const KEYS_AT_ONCE: usize = 120;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Client {
+    /// Fails unless two members, or the only one, hold each of these entries as of the revision beside it.
+    pub(super) async fn confirm(&self, entries: &[(&KeyValue, u64)]) -> anyhow::Result<()> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let mut verdict = do_two_hold(&self.router, entries).await;
+        if verdict != Some(true) {
+            let voters = self.router.voters().await?;
+            if voters.len() == 1 {
+                return Ok(());
+            }
+            let listed = Router::start(voters, self.router.tls().clone());
+            verdict = do_two_hold(&listed, entries).await.or(verdict);
+        }
+        match verdict {
+            Some(true) => Ok(()),
+            Some(false) => Err(DecodeError::Damaged.into()),
+            None => Err(anyhow::anyhow!(NO_SECOND_MEMBER)),
+        }
+    }
+}
+
+/// `None` if too few answer, and none of them differs.
+async fn do_two_hold(router: &Router, entries: &[(&KeyValue, u64)]) -> Option<bool> {
+    let first = timeout(TIMEOUT, router.route()).await.ok()?;
+    let others = router.others(&first).await;
+    let mut answers: FuturesUnordered<_> =
+        others.iter().chain([&first]).map(|route| holds(route, entries)).collect();
+    let (mut agreeing, mut verdict) = (0, None);
+    while let Some(answer) = answers.next().await {
+        match answer {
+            Some(true) if agreeing > 0 => return Some(true),
+            Some(true) => agreeing += 1,
+            Some(false) => verdict = Some(false),
+            None => {}
+        }
+    }
+    verdict
+}
+
+async fn holds(route: &Route, entries: &[(&KeyValue, u64)]) -> Option<bool> {
+    for some in entries.chunks(KEYS_AT_ONCE) {
+        let read = |&(entry, revision): &(&KeyValue, u64)| {
+            Op::read(Range { revision, ..Range::key(entry.key.clone()) })
+        };
+        let reads = Txn { guards: Vec::new(), writes: some.iter().map(read).collect() };
+        let done = timeout(ANSWER_TIMEOUT, route.connection.call(reads)).await.ok()?.ok()?;
+        let found = done.steps.iter().map(|step| step.read.as_ref()?.found.first());
+        if !found.eq(some.iter().map(|(entry, _)| Some(*entry))) {
+            return Some(false);
+        }
+    }
+    Some(true)
+}
 
 pub(super) struct SecondOpinion<'a> {
     line: Option<&'a Line<'a>>,

@@ -17,8 +17,8 @@ use super::history::{Break, verify_events};
 use super::keys::{EpochKey, EpochKeys, Key};
 use super::line::Line;
 use super::read::{TipRead, add, read_pages};
-use super::router::Router;
-use super::second_opinion::SecondOpinion;
+use super::router::{Router, Unavailable};
+use super::second_opinion::{NO_SECOND_MEMBER, SecondOpinion};
 use crate::etcd::kv::{Event, KeyValue, Range, Watch};
 
 impl Client {
@@ -32,12 +32,13 @@ impl Client {
         let read = if voters.len() == 1 {
             self.snapshot_by(&self.router, from, false).await?
         } else {
-            self.snapshot_by(&Router::start(voters, self.router.tls().clone()), from, true).await?
+            let listed = Router::start(voters, self.router.tls().clone());
+            match self.snapshot_by(&listed, from, true).await {
+                Err(error) if error.is::<Unavailable>() => None,
+                read => read?,
+            }
         };
-        read.context(
-            "only one of the store's members answers, and it could be damaged in a key of release \
-             0.1.0, which has no checksum yet; a second must be reachable",
-        )
+        read.context(NO_SECOND_MEMBER)
     }
 
     /// `None` if it `needs_proof`, and has only one member's word for a key without a checksum.

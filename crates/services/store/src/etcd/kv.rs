@@ -237,6 +237,8 @@ pub(super) struct WatchRequest {
 /// The events of whole revisions, in order.
 #[derive(Clone, Message)]
 pub(crate) struct Watched {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(bool, tag = "4")]
     pub canceled: bool,
     #[prost(uint64, tag = "5")]
