@@ -27,7 +27,7 @@ Any other is placed only on a host that has been connected since the server load
 0.1.0 makes during an upgrade. 
 **In a rollback** 0.1.0 could both make a namesake for a newer port and delete it, while a host stayed cut off and no newer server ran. But it counts its ids one by one, and leaves a new field of the head,
 `checked_id`, behind. A server that loads the store works out the names of the ids in between, and marks each that a newer port has. Only then does the field move on.
-Test: `a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_known`. Cost: up to 10 bytes in a head. If over 4 million ids are unchecked, every name counts as shared, and stays so.
+Test: `a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_known`. Cost: up to 10 bytes in a head. If over 4 million ids are unchecked, every name counts as shared, and stays so: no port is then bound to a host that has been away since the API server started. Builds between 0.1.0 and this field left random steps unchecked, so 130 of their ports are enough.
 
 **Broken again.** A server that started took a connected host for one that had the deletion. For a name that is known to have been shared, the host must now have applied all that the server loaded.
 Test: `a_host_that_is_connected_to_a_new_server_must_still_have_applied_the_deletion`. For other ports of 0.1.0 being connected is still enough, or each start would refuse their moves for seconds.
