@@ -71,13 +71,12 @@ async fn a_strangers_idle_connections_to_a_supervisor_are_closed_and_nobody_else
     let (supervisor, metrics) = (at(2381), at(9701));
     members.flags = vec![format!("--metrics-listen={metrics}")];
     members.start_all().await;
-    for port in [supervisor, metrics] {
+    for (port, first_bytes) in [(supervisor, ""), (metrics, "G"), (metrics, "")] {
         let connect = async |last| {
             let socket = TcpSocket::new_v4().unwrap();
             socket.bind(([127, 0, 0, last], 0).into()).unwrap();
             let mut stream = socket.connect(port).await.unwrap().into_std().unwrap();
-            // A metrics port takes silent connections a second later, and in any order.
-            stream.write_all(if port == metrics { b"G" } else { b"" }).unwrap();
+            stream.write_all(first_bytes.as_bytes()).unwrap();
             stream
         };
         let is_open = |it: &TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
@@ -85,7 +84,9 @@ async fn a_strangers_idle_connections_to_a_supervisor_are_closed_and_nobody_else
         for _ in 0..MAX_STRANGERS + 50 {
             held.push(connect(3).await);
         }
-        let is_closed = async || !held[..50].iter().any(is_open);
+        // A metrics port takes silent connections a second later, and in any order.
+        let oldest = if port == metrics && first_bytes.is_empty() { &held } else { &held[..50] };
+        let is_closed = async || oldest.iter().filter(|it| !is_open(it)).count() >= 50;
         eventually("the oldest are closed", is_closed).await;
         // A busy machine may take so long that every handshake has had its time.
         assert!(is_open(&bystander) || port == supervisor && began.elapsed().as_secs() >= 5);

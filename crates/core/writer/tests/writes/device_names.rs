@@ -196,6 +196,15 @@ fn a_host_that_is_connected_to_a_new_server_must_still_have_applied_the_deletion
 
 #[test]
 fn a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_known() {
+    knows_a_namesake_from_a_rollback(false);
+}
+
+#[test]
+fn so_is_one_in_a_tenant_from_before_the_rollback() {
+    knows_a_namesake_from_a_rollback(true);
+}
+
+fn knows_a_namesake_from_a_rollback(is_tenant_older: bool) {
     let mut rig = Rig::new("198.18.0.0/24");
     let mut elsewhere = Rig::new("198.18.0.0/24");
     let before = elsewhere.store.log.len();
@@ -204,10 +213,14 @@ fn a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_know
     });
     assert_eq!(elsewhere.run(0, bind(&other, "host-0")).response.status, 200);
     elsewhere.call("admin", "DELETE", &format!("ports/{other}"), json!(null));
-    for commit in &elsewhere.store.log[before..] {
+    let commits = &elsewhere.store.log[before..];
+    let mut changes = commits.iter().flat_map(|it| &it.changes);
+    let first = changes.find(|it| it.tenant != meshgate_model::TenantId::FLEET).unwrap().head.checked_id;
+    assert!(first.is_some());
+    for commit in commits {
         let (basis, mut changes) = (rig.store.revision, commit.changes.clone());
-        // That release does not know this field.
-        changes.iter_mut().for_each(|it| it.head.checked_id = None);
+        // That release does not know this field, and leaves it as it finds it.
+        changes.iter_mut().for_each(|it| it.head.checked_id = first.filter(|_| is_tenant_older));
         rig.store.commit(&Transaction { basis, changes, ..Transaction::default() });
     }
     // Writing the tenant, before or after the name's mark is saved, does not lose the trace.
