@@ -16,6 +16,7 @@
 | any that starts a bare etcd | etcd ended at once. By reading: its port of 127.0.0.1 had been found free, and was taken before etcd bound it. | Each has a loopback address of its own, and a port that the kernel gives to nobody. |
 | `control_processes_on_three_machines_...` | It waited for a leader and then asked again, and that second question has only 0.5 s. | It keeps the first answer. |
 | `guests_may_use_their_own_tuples_again` | By reading: a guest with 64 ports may have none free for a moment, which counted as a hang. | The call waits for a port, within the same 20 s, but only while the callers are over 100 ms behind their schedule. |
+| `a_wiped_store_is_not_followed_...` | It demanded `Conflict` at the first try. A slow store, just started, rightly gave `NoMajority` or `Unknown`. | The write is sent until it is judged. The store must then be empty. |
 
 A guest's DHCP script is now installed by another process, since a file cannot be run while a fork still has it open for writing.
 `commands::faults::` failed only when no cluster started in 60 s. That did not recur, and nothing was changed.

@@ -40,7 +40,7 @@ async fn a_restore_over_a_live_store_fences_writers_and_moves_feeds() {
     assert_eq!(after.tenants[0].records, before.tenants[0].records[..300]);
 
     writer.saved = 0;
-    assert_eq!(writer.store.commit(&writer.next()).await, Outcome::Conflict);
+    writer.meets_a_conflict().await;
     (writer.saved, writer.basis) = (1, after.revision);
     writer.save(1).await;
     assert!(!members.tool(&["restore", "--epoch=9", "--replace"]).await.status.success());
@@ -59,7 +59,8 @@ async fn a_wiped_store_is_not_followed_until_it_is_restored() {
     members.start_all().await;
 
     (writer.saved, writer.basis) = (0, before.revision);
-    assert_eq!(writer.store.commit(&writer.next()).await, Outcome::Conflict);
+    writer.meets_a_conflict().await;
+    assert!(Writer::new(&members).await.held().await.is_empty());
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     assert!(members.tool(&["restore", "--epoch=1"]).await.status.success());
     let after = next_reset(&mut feed).await;

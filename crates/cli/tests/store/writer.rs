@@ -1,6 +1,6 @@
 //! Writes one tenant's history, and checks later that all that was saved is there.
 
-use meshgate_model::{Change, Head, Id, Outcome, Record, TenantId, Transaction, Version};
+use meshgate_model::{Change, Head, Id, Outcome, Record, Refusal, TenantId, Transaction, Version};
 use meshgate_store::Store;
 
 use crate::members::{Members, eventually};
@@ -46,6 +46,16 @@ impl Writer {
             .await;
             self.saved += 1;
         }
+    }
+
+    /// A store that is slow to answer gives no verdict, so the write is sent until there is one.
+    pub async fn meets_a_conflict(&self) {
+        eventually("a write is judged", async || match self.store.commit(&self.next()).await {
+            Outcome::Conflict => true,
+            Outcome::Unknown | Outcome::Refused(Refusal::NoMajority) => false,
+            other => panic!("{other:?}"),
+        })
+        .await;
     }
 
     /// The records that the store has.

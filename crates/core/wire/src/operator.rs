@@ -9,7 +9,7 @@ use uuid::Uuid;
 use crate::stream::Warnings;
 
 /// `GET /status`. It is answered during an outage too, from what this server last knew.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     /// The last transaction that this server has seen.
     pub revision: Revision,

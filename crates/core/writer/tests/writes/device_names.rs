@@ -215,7 +215,8 @@ fn knows_a_namesake_from_a_rollback(is_tenant_older: bool) {
     elsewhere.call("admin", "DELETE", &format!("ports/{other}"), json!(null));
     let commits = &elsewhere.store.log[before..];
     let mut changes = commits.iter().flat_map(|it| &it.changes);
-    let first = changes.find(|it| it.tenant != meshgate_model::TenantId::FLEET).unwrap().head.checked_id;
+    let first =
+        changes.find(|it| it.tenant != meshgate_model::TenantId::FLEET).unwrap().head.checked_id;
     assert!(first.is_some());
     for commit in commits {
         let (basis, mut changes) = (rig.store.revision, commit.changes.clone());

@@ -77,8 +77,13 @@ async fn a_server_that_waits_for_agents_takes_requests_and_holds_them() {
     let flags = ["--relays", "127.0.0.1:1", "--metrics-listen", &free.to_string()];
     let api = site.listening_server(&flags).await;
     let client = reqwest::Client::builder().no_proxy().build().unwrap();
-    let health = client.get(format!("http://{free}/healthz")).send().await.unwrap();
-    assert_eq!(health.status(), 503, "it listened only once it had opened");
+    // If reading the store is slow, it listens even before that is done.
+    until(async || {
+        let health = client.get(format!("http://{free}/healthz")).send().await.unwrap();
+        assert_eq!(health.status(), 503, "it listened only once it had opened");
+        health.text().await.unwrap().contains("to hear from agents")
+    })
+    .await;
 
     let (write, status) = tokio::join!(
         api.post("a", "/v2.0/networks", json!({"network": {}})),

@@ -23,6 +23,7 @@ const MAX_NAMES: usize = 5;
 const MAX_LISTED_PORTS: usize = 100;
 /// How long a new VM may take to get its device. It is Nova's default `vif_plugging_timeout`.
 const BUILD_SECONDS: u64 = 300;
+const STARTING: &str = "this API server is starting; ask again";
 
 pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     let engine = &server.engine;
@@ -63,7 +64,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     };
     status.problems = problems(&status, &view, engine.why_unreadable());
     if !is_open && status.problems.is_empty() {
-        status.problems.push("this API server is starting; ask again".into());
+        status.problems.push(STARTING.into());
     }
     status.problems.extend(overdue);
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
@@ -160,6 +161,8 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
     let mut problems = Vec::new();
     if let Some(why) = unreadable {
         problems.push(why);
+    } else if status.stale_ms.is_none() && status.store.iter().any(|member| member.healthy) {
+        problems.push(STARTING.into());
     } else if status.stale_ms.is_none_or(|stale| stale > MAX_LAG_MS) {
         let text = "the store has no majority: writes are refused, and hosts keep forwarding";
         problems.push(text.to_owned());
@@ -288,5 +291,22 @@ fn name<'a>(agents: impl Iterator<Item = &'a Agent>, what: &str) -> Option<Strin
             Some(format!("{what}: {} and {} more", first.join(", "), rest.len()))
         }
         _ => Some(format!("{what}: {}", names.join(", "))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_wire::operator::MemberStatus;
+
+    use super::*;
+
+    #[test]
+    fn a_server_that_has_yet_to_read_a_sound_store_does_not_blame_it() {
+        for healthy in [true, false] {
+            let store = vec![MemberStatus { healthy, ..MemberStatus::default() }];
+            let found = problems(&Status { store, ..Status::default() }, &View::default(), None);
+            assert_eq!(found[0].contains("no majority"), !healthy);
+            assert_eq!(found[0] == STARTING, healthy);
+        }
     }
 }
