@@ -63,6 +63,7 @@ impl<'a> Mixer<'a> {
             sleep(GAP);
         }
         let (sent, mut missing) = (began..Instant::now(), bytes.to_vec());
+        println!("round {} was sent in {:?}", self.round, sent.end - sent.start);
         eventually("both arrive, unless they have met a stall", || {
             while let Some((data, _)) = next_datagram(socket) {
                 assert!(data == [data[0]; 2392], "it has both guests' bytes, or too few");
