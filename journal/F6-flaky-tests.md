@@ -17,6 +17,8 @@
 | `control_processes_on_three_machines_...` | It waited for a leader and then asked again, and that second question has only 0.5 s. | It keeps the first answer. |
 | `guests_may_use_their_own_tuples_again` | By reading: a guest with 64 ports may have none free for a moment, which counted as a hang. | The call waits for a port, within the same 20 s, but only while the callers are over 100 ms behind their schedule. |
 | `a_wiped_store_is_not_followed_...` | It demanded `Conflict` at the first try. A slow store, just started, rightly gave `NoMajority` or `Unknown`. | The write is sent until it is judged. The store must then be empty. |
+| `a_leader_whose_database_is_damaged_...` | A read failed as damaged, on a machine so busy that the sound members were slow. | It reads again, with the leader still damaged. Every answer must be right. |
+| `copied_damage_in_a_record_of_the_first_release_...` | **The product's, by the logs.** After one slow pass over the keys of 0.1.0, the next came up to 10 minutes later. | That rest is under a minute. |
 
 A guest's DHCP script is now installed by another process, since a file cannot be run while a fork still has it open for writing.
 `commands::faults::` failed only when no cluster started in 60 s. That did not recur, and nothing was changed.

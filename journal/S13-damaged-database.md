@@ -34,6 +34,6 @@ For old keys: `a_reader_that_reaches_one_member_does_not_believe_a_damaged_key_o
 **Cost.** 8 bytes in each head and record. One more key for each global key, one more put in each transaction, and a read for each guard.
 With one client on a busy machine, that cost etcd about 4% more CPU for each write, and 80 bytes of history, or 190 with an idempotency key.
 Writes a second fell by a tenth at most: 323 to 299, and 317 to 280 with a key, though only the later server was a debug build. The peak rate was not measured.
-Each key of 0.1.0 gets a second, of about 130 bytes, which may stay until the next epoch. While an API server of 0.1.0 writes, the leader reads all keys again and again, for a tenth of its time at most.
+Each key of 0.1.0 gets a second, of about 130 bytes, which may stay until the next epoch. While an API server of 0.1.0 writes, the leader reads all keys again and again, for a tenth of its time, but resting for under a minute.
 Until they are sealed, a reader that can reach only one member of several loads nothing. On an etcd of your own nobody seals them, short of `meshgate new-epoch`.
 A global key that 0.1.0 deletes leaves its companion until the next epoch. A snapshot moves twice the bytes. After a reboot etcd starts twice. A restart reads the database twice, up to 512 MiB. Each comparison holds up a member's writes while it hashes.

@@ -89,7 +89,12 @@ impl Namespace {
         let caller = self.inside(dial).unwrap_or_else(|error| panic!("calling {address}: {error}"));
         caller.set_read_timeout(Some(PATIENCE)).unwrap();
         caller.set_write_timeout(Some(PATIENCE)).unwrap();
-        let (accepted, seen) = listener.accept().unwrap();
+        let mut call = None;
+        listener.set_nonblocking(true).unwrap();
+        crate::eventually("the callee has the call", || {
+            listener.accept().map(|it| call = Some(it)).is_ok()
+        });
+        let (accepted, seen) = call.unwrap();
         thread::spawn(move || io::copy(&mut &accepted, &mut &accepted));
         (caller, seen)
     }

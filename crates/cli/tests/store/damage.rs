@@ -120,7 +120,8 @@ async fn a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found()
     let store = members.client().await;
     for _ in 0..20 {
         flip_a_byte(&members, leader);
-        let snapshot = store.snapshot().await.unwrap();
+        // It fails while the sound members are too slow. Nobody will mend the leader, so only they can help.
+        let snapshot = snapshot(&store).await;
         assert_eq!(snapshot.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]);
     }
 }

@@ -21,7 +21,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 /// times as long as it took.
 const SEALING_RESTS: u32 = 10;
 const SEALING_GAP: Duration = Duration::from_secs(2);
-const MAX_SEALING_TIME: Duration = Duration::from_secs(60);
+/// A longer pass has probably waited for a slow store. Keys must not go unchecked for many minutes after that.
+const MAX_SEALING_TIME: Duration = Duration::from_secs(5);
 
 /// Looks after the keys under one prefix.
 pub(crate) struct Tender {
