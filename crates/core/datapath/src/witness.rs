@@ -136,7 +136,7 @@ pub struct TenantTestimony {
     /// Set if the asker lacks no revocation but these.
     #[schema(4)]
     pub deleted: Option<DeletedRules>,
-    /// Only in a host's own note: the ports that a roll call has shown to be deleted.
+    /// Ports that a rebooted host still holds, and that a roll call has shown to be deleted.
     #[schema(5)]
     pub absent: Vec<Id>,
 }
@@ -168,14 +168,14 @@ impl WitnessMessage {
         Self::Absent(Absent { tenant, version, first, ports })
     }
 
-    /// `known` gives a tenant's version, the last that took a permission away, and its last deleted rules.
+    /// `known` gives a tenant's version, the last that took a permission away, its last losses, and absent ports.
     pub fn answer<'a>(
         released: Revision,
         (tenants, held): (&[TenantId], &[Version]),
-        known: impl Fn(TenantId) -> Option<(Version, Version, Cow<'a, DeletedRules>)>,
+        known: impl Fn(TenantId) -> Option<(Version, Version, Cow<'a, DeletedRules>, Vec<Id>)>,
     ) -> Self {
         let testify = |(at, &tenant): (usize, &TenantId)| {
-            let Some((version, revoked, deleted)) = known(tenant) else {
+            let Some((version, revoked, deleted, absent)) = known(tenant) else {
                 return TenantTestimony { tenant, ..TenantTestimony::default() };
             };
             let is_of_use = held.get(at).is_some_and(|&held| deleted.explain(held, revoked));
@@ -184,7 +184,7 @@ impl WitnessMessage {
                 version,
                 revoked,
                 deleted: is_of_use.then(|| deleted.into_owned()),
-                absent: Vec::new(),
+                absent,
             }
         };
         let mut bytes = 0;
@@ -268,9 +268,8 @@ pub struct RestoreWatch {
     pub next_round: Time,
     /// The last host that was asked.
     cursor: HostId,
-    /// Those of the last questions.
-    tags: VecDeque<u64>,
-    signatures_checked: u32,
+    /// Those of the last questions, each with the number of signatures checked. A thief uses up only its own.
+    tags: VecDeque<(u64, u32)>,
 }
 
 impl RestoreWatch {
@@ -279,7 +278,7 @@ impl RestoreWatch {
 
     /// Begins a round, and gives the host to ask.
     pub fn poll(&mut self, hosts: &BTreeMap<HostId, SocketAddr>, now: Time) -> Option<HostRef> {
-        (self.next_round, self.signatures_checked) = (now + Self::ROUND, 0);
+        self.next_round = now + Self::ROUND;
         let later = hosts.range((Bound::Excluded(self.cursor), Bound::Unbounded));
         let (&id, &tunnel) = later.chain(hosts).next()?;
         self.cursor = id;
@@ -289,15 +288,16 @@ impl RestoreWatch {
     /// Notes a question as it was sealed.
     pub fn note_sent(&mut self, datagram: &[u8]) {
         self.tags.truncate(Self::TAGS);
-        tag_of(datagram).into_iter().for_each(|tag| self.tags.push_front(tag));
+        tag_of(datagram).into_iter().for_each(|tag| self.tags.push_front((tag, 0)));
     }
 
     /// The epoch after `own` that a datagram proves.
     pub fn proof_in(&mut self, datagram: &[u8], keys: &PairKeys, own: Epoch) -> Option<Epoch> {
-        let objection = Objection::parse(datagram).filter(|it| self.tags.contains(&it.tag))?;
+        let objection = Objection::parse(datagram)?;
+        let (_, checked) = self.tags.iter_mut().find(|it| it.0 == objection.tag)?;
         let shown = objection.attestation.filter(|it| it.epoch > own)?;
-        self.signatures_checked = self.signatures_checked.saturating_add(1);
-        let is_true = self.signatures_checked <= SIGNATURES_PER_ROUND
+        *checked = checked.saturating_add(1);
+        let is_true = *checked <= SIGNATURES_PER_ROUND
             && Escrow::has_attested(keys.attestation.as_ref()?, &shown);
         is_true.then_some(shown.epoch)
     }

@@ -20,6 +20,10 @@ pub struct Heard {
     pub revoked: Version,
     /// The same from those that cannot say what it was.
     pub unexplained: Version,
+    /// The same from those that have only heard of it. Their lists were made for another disk, so they give way.
+    rumoured: Version,
+    /// The same from those that can.
+    explained: Version,
     deleted_rules: BTreeSet<Id>,
     /// As in [`DeletedRules`], each with the last version that it is named for.
     ports: BTreeMap<Id, Version>,
@@ -35,9 +39,19 @@ impl Heard {
         self.revoked = self.revoked.max(said.revoked);
         let has_room = self.named() < MAX_NAMED;
         match said.deleted.as_ref().filter(|it| has_room && it.explain(held, said.revoked)) {
-            Some(deleted) => self.extend(deleted),
+            Some(deleted) => {
+                self.explained = self.explained.max(said.revoked);
+                self.extend(deleted);
+            }
+            None if said.revoked > said.version => self.rumoured = self.rumoured.max(said.revoked),
             None => self.unexplained = self.unexplained.max(said.revoked),
         }
+    }
+
+    /// Older config than this lacks a loss that has not been named.
+    pub fn veto(&self) -> Version {
+        let rumoured = if self.rumoured > self.explained { self.rumoured } else { Version::ZERO };
+        self.unexplained.max(rumoured)
     }
 
     fn named(&self) -> usize {
@@ -71,18 +85,24 @@ impl Heard {
         }
     }
 
-    /// What a host that lacks a revocation can say of it to another, together with its own losses.
+    /// What a host that lacks a revocation can say of it to another, with its own losses if they fit.
     pub fn passed_on(&self, tenant: &Tenant) -> DeletedRules {
         let (mut all, own) = (self.clone(), &tenant.deleted_rules);
-        let since = if self.unexplained > tenant.version {
-            self.unexplained
-        } else if own.explain(own.since, tenant.revoked()) {
-            all.extend(own);
-            own.since
+        all.extend(own);
+        if self.named() > MAX_PASSED_ON {
+            DeletedRules::default()
+        } else if self.veto() > tenant.version {
+            self.list(self.veto())
+        } else if own.explain(own.since, tenant.revoked()) && all.named() <= MAX_PASSED_ON {
+            all.list(own.since)
         } else {
-            tenant.revoked()
-        };
-        if all.named() > MAX_PASSED_ON { DeletedRules::default() } else { all.list(since) }
+            self.list(tenant.revoked())
+        }
+    }
+
+    /// The newest of the deleted ports.
+    pub fn absent_passed_on(&self) -> Vec<Id> {
+        self.absent.iter().rev().take(MAX_PASSED_ON).copied().collect()
     }
 
     /// Takes out of use what the tenant's tables still have. A roll call has shown every deletion up to `called`.
@@ -100,7 +120,7 @@ impl Heard {
 
     pub fn note(&self, tenant: TenantId) -> TenantTestimony {
         let (deleted, absent) =
-            (Some(self.list(self.unexplained)), self.absent.iter().copied().collect());
+            (Some(self.list(self.veto())), self.absent.iter().copied().collect());
         TenantTestimony { tenant, version: self.version, revoked: self.revoked, deleted, absent }
     }
 
@@ -108,8 +128,9 @@ impl Heard {
         TenantTestimony { version, revoked, deleted, absent, .. }: TenantTestimony,
     ) -> Self {
         let (deleted, absent) = (deleted.unwrap_or_default(), absent.into_iter().collect());
+        let (unexplained, explained) = (deleted.since, revoked);
         let mut heard =
-            Self { version, revoked, unexplained: deleted.since, absent, ..Self::default() };
+            Self { version, revoked, unexplained, explained, absent, ..Self::default() };
         heard.extend(&deleted);
         heard
     }

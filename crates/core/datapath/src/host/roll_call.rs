@@ -19,7 +19,7 @@ const PORTS_PER_QUESTION: usize = 96;
 /// One round sends one witness so many. The later rounds send one.
 const QUESTIONS_PER_ROUND: usize = 32;
 
-/// So many hosts are asked for one version, and as many gateways, in case one dies.
+/// So many hosts are asked for one version, and as many gateways, in case one dies. If one fails, the others get their turn.
 const WITNESSES: usize = 2;
 
 #[derive(Debug)]
@@ -32,11 +32,23 @@ struct Call {
     open: BTreeMap<Id, Vec<Id>>,
     rounds: u32,
     next_round: Time,
+    /// Packets do not wait for one that replaces another.
+    is_awaited: bool,
+}
+
+impl Call {
+    fn has_failed(&self) -> bool {
+        !self.open.is_empty() && self.rounds > FIRST_ROUNDS
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct RollCalls {
     calls: BTreeMap<TenantId, Vec<Call>>,
+    /// The witnesses that were not called, since enough others were.
+    spares: BTreeMap<TenantId, BTreeMap<HostId, HostRef>>,
+    /// The tenants of which a call has ended in vain since the last poll.
+    failed: Vec<TenantId>,
     due: Option<Time>,
 }
 
@@ -51,13 +63,26 @@ impl RollCalls {
         let calls = self.calls.entry(tenant).or_default();
         let as_good =
             || calls.iter().filter(|it| it.is_gateway == is_gateway && it.version >= version);
-        if as_good().count() >= WITNESSES || as_good().any(|it| it.witness.id == witness.id) {
+        if as_good().any(|it| it.witness.id == witness.id) {
             return;
         }
+        if as_good().filter(|it| !it.has_failed()).count() >= WITNESSES {
+            self.spares.entry(tenant).or_default().insert(witness.id, witness);
+            return;
+        }
+        let is_awaited = !as_good().any(Call::has_failed);
         calls.retain(|it| it.witness.id != witness.id);
         let open = ports().chunks(PORTS_PER_QUESTION).map(|it| (it[0], it.to_vec())).collect();
-        calls.push(Call { witness, is_gateway, version, open, rounds: 0, next_round: Time::ZERO });
+        let (rounds, next_round) = (0, Time::ZERO);
+        calls.push(Call { witness, is_gateway, version, open, rounds, next_round, is_awaited });
         self.due = Some(Time::ZERO);
+    }
+
+    /// Whether a host that has this version could add to the calls.
+    pub fn wants(&self, tenant: TenantId, host: HostId, version: Version) -> bool {
+        let calls = self.calls.get(&tenant).into_iter().flatten();
+        let mut as_good = calls.filter(|it| !it.is_gateway && it.version >= version);
+        as_good.all(|it| it.has_failed() && it.witness.id != host)
     }
 
     /// Returns the ports that the answer shows to be deleted, if it is to an open question.
@@ -68,6 +93,8 @@ impl RollCalls {
         if said.version < calls[at].version {
             calls.remove(at);
             asked.clear();
+            self.failed.push(said.tenant);
+            self.due = Some(Time::ZERO);
         }
         asked.retain(|id| said.ports.contains(id));
         Some(asked)
@@ -83,22 +110,27 @@ impl RollCalls {
     /// Whether the tenant's packets should wait for an answer.
     pub fn awaits(&self, tenant: TenantId) -> bool {
         let mut calls = self.calls.get(&tenant).into_iter().flatten();
-        calls.any(|it| !it.open.is_empty() && it.rounds <= FIRST_ROUNDS)
+        calls.any(|it| it.is_awaited && !it.open.is_empty() && !it.has_failed())
     }
 
     pub fn due(&self) -> Time {
         self.due.unwrap_or(Time::NEVER)
     }
 
-    /// Appends the questions to send now.
-    pub fn poll(&mut self, now: Time, out: &mut Vec<(HostRef, WitnessMessage)>) {
+    /// Appends the questions to send now. Returns the spare witnesses, if they should be asked again.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        out: &mut Vec<(HostRef, WitnessMessage)>,
+    ) -> Vec<(HostRef, TenantId)> {
         if self.due.take_if(|due| *due <= now).is_none() {
-            return;
+            return Vec::new();
         }
         for (&tenant, calls) in &mut self.calls {
             for call in calls.iter_mut().filter(|it| !it.open.is_empty()) {
                 if call.next_round <= now {
                     let is_late = call.rounds >= FIRST_ROUNDS;
+                    self.failed.extend((call.rounds == FIRST_ROUNDS).then_some(tenant));
                     let (pause, most) =
                         if is_late { (LATE_ROUND, 1) } else { (ROUND, QUESTIONS_PER_ROUND) };
                     (call.rounds, call.next_round) = (call.rounds.saturating_add(1), now + pause);
@@ -109,5 +141,7 @@ impl RollCalls {
                 self.due = Some(self.due.map_or(call.next_round, |it| it.min(call.next_round)));
             }
         }
+        let spares = self.failed.drain(..).filter_map(|it| self.spares.remove_entry(&it));
+        spares.flat_map(|(tenant, all)| all.into_values().map(move |it| (it, tenant))).collect()
     }
 }

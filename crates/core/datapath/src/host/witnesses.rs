@@ -165,7 +165,7 @@ impl Config {
         let may_be_proved =
             *is_objection_proved || inquiry.as_ref().is_some_and(Inquiry::is_swamped);
         let heard = self.witnesses.heard.get(&id).zip(self.tenant(id));
-        heard.is_some_and(|(Heard { unexplained: revoked, .. }, tenant)| tenant.version < *revoked)
+        heard.is_some_and(|(heard, tenant)| tenant.version < heard.veto())
             || Objection::are_credible(may_be_proved, objectors.len(), answered.len())
     }
 
@@ -191,9 +191,16 @@ impl Config {
             return Some(DropReason::Outdated.into());
         }
         let heard = self.witnesses.heard.get(&port.tenant).map(|heard| heard.version);
-        let known = heard.max(self.tenant(port.tenant).map(|tenant| tenant.version));
-        let ahead = sender.filter(|(_, version)| Some(*version) > known);
-        effects.extend(ahead.map(|(witness, _)| SideEffect::AskWitness(witness, port.tenant)));
+        let held = self.tenant(port.tenant).map(|tenant| tenant.version);
+        let ahead = sender.filter(|(_, version)| Some(*version) > heard.max(held));
+        // Only a gateway may have given that version so far, and a host knows more of it.
+        let knows_ports = |&(from, version): &(HostRef, Version)| {
+            Some(version) > held
+                && !self.is_gateway(from.id)
+                && self.witnesses.roll_calls.wants(port.tenant, from.id, version)
+        };
+        let asked = ahead.or(sender.filter(knows_ports));
+        effects.extend(asked.map(|(witness, _)| SideEffect::AskWitness(witness, port.tenant)));
         let awaits =
             !self.has_heard_all_witnesses() || self.witnesses.roll_calls.awaits(port.tenant);
         (ahead.is_some() || awaits).then_some(Verdict::Defer(
@@ -201,6 +208,10 @@ impl Config {
             port,
             DropReason::Outdated,
         ))
+    }
+
+    fn is_gateway(&self, agent: HostId) -> bool {
+        agent.is_gateways() || self.fleet.gateways.contains_key(&agent)
     }
 
     pub fn has_heard_all_witnesses(&self) -> bool {
@@ -221,10 +232,13 @@ impl Config {
         WitnessMessage::answer(self.released().max(self.witnesses.hearsay), asked, |id| {
             let tenant = self.tenant(id)?;
             // The asker may not reach the witness that this host has heard.
-            Some(match self.witnesses.heard.get(&id).filter(|it| it.revoked > tenant.version) {
-                Some(heard) => (tenant.version, heard.revoked, Cow::Owned(heard.passed_on(tenant))),
-                None => (tenant.version, tenant.revoked(), Cow::Borrowed(&tenant.deleted_rules)),
-            })
+            let heard = self.witnesses.heard.get(&id);
+            let (revoked, lost) = match heard.filter(|it| it.revoked > tenant.version) {
+                Some(heard) => (heard.revoked, Cow::Owned(heard.passed_on(tenant))),
+                None => (tenant.revoked(), Cow::Borrowed(&tenant.deleted_rules)),
+            };
+            let absent = heard.map(Heard::absent_passed_on).unwrap_or_default();
+            Some((tenant.version, revoked, lost, absent))
         })
     }
 
@@ -277,6 +291,10 @@ impl Config {
             );
             *has_unsaved_note |= it.revoked > held || it.version > held.max(heard.version);
             heard.add(it, held);
+            let is_held = |id: &&Id| tenant.is_some_and(|it| it.ports.get(**id).is_some());
+            for &port in it.absent.iter().filter(is_held) {
+                *has_unsaved_note |= heard.absent.insert(port);
+            }
             is_news = true;
             if let Some(tenant) = tenant.filter(|_| it.version > held && heard.unexplained <= held)
             {
@@ -332,8 +350,10 @@ impl Config {
                 }
             }
             self.witnesses.has_heard_all |= inquiry.has_heard_all();
+            for (witness, tenant) in self.witnesses.roll_calls.poll(now, &mut messages) {
+                inquiry.add(witness, tenant);
+            }
             self.witnesses.inquiry = Some(inquiry);
-            self.witnesses.roll_calls.poll(now, &mut messages);
         }
         if self.witnesses.released.is_some() && self.telling_due() <= now {
             (self.witnesses.tell_at, self.witnesses.has_told) = (now + TELLING_GAP, true);

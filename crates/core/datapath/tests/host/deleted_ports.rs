@@ -106,6 +106,76 @@ fn a_deleted_port_carries_nothing_on_that_host_or_from_a_stale_one() {
     }
 }
 
+/// Each of these hosts has a VM, and host 0 one more. That is deleted, and `stale` hosts miss it.
+/// Host 0 reboots on a disk from before. Gives that port, and a VM of host 3, which the disk may not list.
+fn among(hosts: usize, stale: &[usize]) -> (World, ObjectRef, ObjectRef) {
+    let mut world = World::new();
+    let vms =
+        Vec::from_iter((0..hosts).map(|host| world.vm(host, &format!("10.0.0.{}", 5 + host))));
+    let deleted = world.vm(0, "10.0.0.19");
+    let port = world.cloud.read(deleted).clone();
+    stale.iter().for_each(|&host| world.hosts[host].is_cut = true);
+    world.edit(|cloud| cloud.delete(deleted.id));
+    let last = vms.get(3).copied().unwrap_or_else(|| world.vm(3, "10.0.0.8"));
+    world.cloud.tenants.get_mut(&deleted.tenant).unwrap().1.insert(deleted.id, Object::Port(port));
+    tell(&mut world, 0..HOSTS + 2, &revoked_at(Version::ZERO));
+    (world, deleted, last)
+}
+
+fn reboot(world: &mut World, host: usize) {
+    let disk = world.hosts[host].copy_disk();
+    world.hosts[host].reboot_on(disk, world.now);
+    tell(world, [host], &revoked_at(Version::ZERO));
+    world.wait(2_000);
+}
+
+/// Host 0 hears only the first answer of each agent but host 3.
+fn hear_once(world: &mut World) {
+    let mut has_answered = [false; HOSTS + 2];
+    world.network = Box::new(move |it| {
+        let is_answer = it.kind() == meshgate_wire::tunnel::Kind::Probe && it.to == 0;
+        let is_gone = is_answer && std::mem::replace(&mut has_answered[it.from], true);
+        (usize::from(!is_gone || it.from == 3), false)
+    });
+}
+
+#[test]
+fn a_third_host_is_asked_if_the_first_two_fall_silent() {
+    let (mut world, deleted, _) = among(4, &[0]);
+    hear_once(&mut world);
+    reboot(&mut world, 0);
+    assert!(!passes(&mut world, deleted, SERVER));
+}
+
+#[test]
+fn so_is_one_that_the_disk_does_not_list_although_a_gateway_has_given_its_version() {
+    let (mut world, deleted, newcomer) = among(1, &[0]);
+    hear_once(&mut world);
+    reboot(&mut world, 0);
+    assert!(passes(&mut world, deleted, SERVER));
+    passes(&mut world, newcomer, SERVER);
+    assert!(!passes(&mut world, deleted, SERVER));
+}
+
+#[test]
+fn a_rebooted_host_passes_on_which_ports_are_gone() {
+    let (mut world, deleted, _) = among(4, &[0, 1]);
+    for (host, island) in [(1, &[1, 2]), (0, &[0, 1])] {
+        isolate(&mut world, island);
+        reboot(&mut world, host);
+    }
+    assert!(!passes(&mut world, deleted, SERVER));
+}
+
+/// A gateway holds only ports with a way out, and a host knows only of its own ports whether they have one.
+#[test]
+fn a_deleted_port_is_not_heard_although_only_gateways_have_newer_config() {
+    let (mut world, cast) = rebooted(2, 0, &[0, 2, HOSTS, HOSTS + 1]);
+    assert!(passes(&mut world, cast.neighbour, SERVER));
+    let is_heard = passes(&mut world, cast.deleted, SERVER);
+    meshgate_testkit::expect_failure("Rb", || assert!(!is_heard));
+}
+
 #[test]
 fn a_stale_host_does_not_call_the_address_by_way_of_a_vm_that_forwards() {
     let mut world = World::new();

@@ -249,6 +249,39 @@ fn but_not_on_a_hosts_bare_word_or_a_false_signature() {
     assert!(serve(&mut world, 100).contains(&later));
 }
 
+/// Host 1 is stolen. Ahead of each true answer of host 2 it sends false ones to the questions that it was asked.
+#[test]
+fn a_thief_does_not_crowd_out_the_proof() {
+    for is_restored in [false, true] {
+        let (mut world, later) = cloud();
+        isolate(&mut world, &[0, HOSTS]);
+        serve(&mut world, 1_500);
+        if is_restored {
+            restore(&mut world, false);
+        }
+        let mut forged = Vec::new();
+        for _ in 0..10 {
+            world.capture.clear();
+            serve(&mut world, 100);
+            let is_question = |it: &&Datagram| it.from == HOSTS && it.bytes.len() > 88;
+            for question in Vec::from_iter(world.capture.iter().filter(is_question).cloned()) {
+                if question.to == 1 {
+                    forged.push([b"M\xc7W1", &question.bytes[80..88], &[0xff; 84][..]].concat());
+                } else if question.to == 2 && !forged.is_empty() {
+                    for bytes in (0..20).flat_map(|_| forged.clone()) {
+                        world.receive(Datagram { from: 1, to: HOSTS, bytes });
+                    }
+                    isolate(&mut world, &[0, 2, HOSTS]);
+                    world.receive(question);
+                    world.settle();
+                    isolate(&mut world, &[0, HOSTS]);
+                }
+            }
+        }
+        assert_eq!(serve(&mut world, 100).contains(&later), !is_restored);
+    }
+}
+
 /// Gateway 0 says that it has this revision on disk, and reboots on a log that ends at 10. No relay has yet
 /// said that anything was released.
 fn serves_after_claiming(on_disk: Revision) -> bool {

@@ -1,7 +1,7 @@
 //! What a rebooted host makes of witnesses that name what it has missed, and of forgers among them.
 
 use meshgate_model::{
-    DeletedRules, Direction, Object, ObjectRef, Remote, Revocations, Rule, Version,
+    DeletedRules, Direction, Id, Object, ObjectRef, Remote, Revocations, Rule, Version,
 };
 
 use crate::{
@@ -156,6 +156,45 @@ fn a_host_passes_on_what_a_witness_has_told_it() {
         }
         let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, local, to));
         assert_eq!(passed, [false, is_named]);
+    }
+}
+
+/// The tenant has deleted 16 rules before, so every list is full. Hosts 1 and 0 reboot in turn without the 17th.
+#[test]
+fn what_is_passed_on_does_not_stop_a_tenant_whose_loss_can_be_named() {
+    let cases: [(_, &[_]); 3] = [(false, &[0, 1, HOSTS]), (false, &[0, 1]), (true, &[0, 1, HOSTS])];
+    for (is_other_disk_old, island) in cases {
+        let mut world = World::new();
+        let (_, local, _) =
+            (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"), world.vm(1, "10.0.0.7"));
+        let (first, older) = (version(&world), world.hosts[1].copy_disk());
+        put_gate(&mut world, Direction::Ingress);
+        let (held, mut disks) = (version(&world), [0, 1].map(|host| world.hosts[host].copy_disk()));
+        let news = |since, until, rules| {
+            let lost = DeletedRules { since, until, rules, ..DeletedRules::default() };
+            Revocations { deleted_rules: vec![(TENANT, lost)], ..revoked_at(until) }
+        };
+        let mut logged = [(); 2].map(|()| news(first, held, (900..916).map(Id).collect()));
+        if is_other_disk_old {
+            (disks[1], logged[1]) = (older, revoked_at(Version::ZERO));
+        }
+        let rules = (901..916).map(Id).chain([GATE]).collect();
+        let last = news(Version(first.0 + 1), delete_gate(&mut world), rules);
+        tell(&mut world, HOSTS..HOSTS + 2, &last);
+        for (host, island) in [(1, &[1, HOSTS][..]), (0, island)] {
+            isolate(&mut world, island);
+            world.hosts[host].is_cut = true;
+            world.hosts[host].reboot_on(disks[host].clone(), world.now);
+            tell(&mut world, [host], &logged[host]);
+            world.wait(1_000);
+        }
+        for _ in 0..2 {
+            let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, local, to));
+            assert_eq!(passed, [false, true], "{is_other_disk_old} {island:?}");
+            isolate(&mut world, &[0, 1]);
+            world.hosts[0].restart_unconfirmed(world.now);
+            tell(&mut world, [0], &logged[0]);
+        }
     }
 }
 
