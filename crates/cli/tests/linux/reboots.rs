@@ -165,6 +165,41 @@ fn a_host_on_an_old_disk_closes_a_deleted_port_and_carries_the_others() {
 }
 
 #[test]
+fn two_hosts_that_missed_a_tenants_twentieth_deletion_carry_the_rest() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let (tenant, hosts) = (Tenant::new(&cloud, "a"), ["host-0", "host-1"]);
+    let ports = [0, 1].map(|n| tenant.port(&cloud, &format!("10.1.0.1{n}"), hosts[n]));
+    let mut old = None;
+    for port in 1..=20 {
+        let rule = json!({"security_group_rule": {
+            "security_group_id": ports[0]["security_groups"][0], "project_id": ports[0]["project_id"],
+            "direction": "ingress", "protocol": "udp", "port_range_min": port, "port_range_max": port,
+        }});
+        let rule = cloud.call(Request::post("/v2.0/security-group-rules", &rule));
+        if port == 20 {
+            cloud.settle();
+            old = Some(hosts.map(|host| fs::read(log_path(&cloud, host)).unwrap()));
+        }
+        let rule = id(&rule["security_group_rule"]);
+        cloud.call(Request::delete(format!("/v2.0/security-group-rules/{rule}")));
+    }
+    cloud.settle();
+    cloud.kill("store-0");
+    restart_relays(&mut cloud);
+    for (host, log) in hosts.into_iter().zip(old.unwrap()) {
+        power_off(&mut cloud, host, Log::Old(&log));
+    }
+    for host in hosts {
+        cloud.restart(host);
+        eventually("it has heard of it", || gauge(&cloud, host, "outdated_tenants") == 1);
+    }
+    let [first, second] = ports.map(Guest::new);
+    first.plug_tap();
+    second.plug_tap();
+    first.exchange(second.address(), &second);
+}
+
+#[test]
 fn a_gateway_that_reaches_only_hosts_stops_after_a_restore() {
     let Some(mut cloud) = Cloud::start() else { return };
     let tenant = Tenant::new(&cloud, "a");
