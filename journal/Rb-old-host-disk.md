@@ -16,6 +16,9 @@ A host that had been told of a revocation kept that to itself, so another that r
 and none can be reached. Promise 1 forbids version 8 in the first, and promise 5 demands it in the second. Peers could note each sender's version of each tenant, and so expose some old disks. That would cost
 every packet a write, and only turn a host that drops a new VM's packets into one that drops all. `a_host_on_an_old_disk_uses_no_version_below_one_that_it_has_had` is expected to fail.
 
+If only gateways are ahead, a deleted port is still heard unless it is the host's own and has a NAT range. A gateway holds only ports with a way out, and a host is not told which of the others have one.
+So a gateway's lack of a port proves nothing. Sending gateways every port, or keeping every deletion, was not built. `a_deleted_port_is_not_heard_although_only_gateways_have_newer_config` is expected to fail.
+
 **Test.** `witnesses::a_host_on_an_old_disk_*`, `a_host_that_the_old_disk_does_not_list_*`, `a_host_that_lacks_only_harmless_*`, `revocations::hosts_and_gateways_keep_*`.
 
 **Cost.** Packets wait one round trip after an unconfirmed start, or 0.4 s if a witness is dead. A host that lacks a revocation drops all of that tenant's packets until it hears a relay,

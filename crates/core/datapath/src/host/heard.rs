@@ -54,6 +54,11 @@ impl Heard {
         self.unexplained.max(rumoured)
     }
 
+    /// Whether a router may have lost its way out, and so its ports their NAT ranges.
+    pub fn has_lost_default_route(&self, held: Version) -> bool {
+        self.routes.get(&IpNet::default()).is_some_and(|version| *version > held)
+    }
+
     fn named(&self) -> usize {
         self.deleted_rules.len() + self.ports.len() + self.closed.len() + self.routes.len()
     }

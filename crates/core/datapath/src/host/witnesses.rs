@@ -300,6 +300,7 @@ impl Config {
             {
                 let is_gateway = is_gateway || witness.is_gateways();
                 let ports = || match is_gateway {
+                    true if heard.has_lost_default_route(held) => Vec::new(),
                     true => ports_with_ranges(local, it.tenant),
                     false => tenant.ports.iter().map(|port| port.id()).collect(),
                 };

@@ -241,6 +241,16 @@ fn a_host_that_missed_a_ports_going_down_carries_what_other_ports_may_after_a_re
     }
 }
 
+/// The gateways then lack a port that has not been deleted.
+#[test]
+fn one_that_missed_a_routers_loss_of_its_way_out_still_switches() {
+    let (mut world, calls, _) = missed(|world, vms, until| {
+        world.edit(|cloud| cloud.detail(vms[1]).ranges.clear());
+        DeletedRules { routes: vec![(until, net("0.0.0.0/0"))], ..DeletedRules::default() }
+    });
+    assert!(calls(&mut world, 1, 0));
+}
+
 #[test]
 fn one_that_missed_the_loss_of_a_route_routes_all_else_and_switches_everything() {
     for (lost, is_outside_left) in [("10.0.1.0/24", true), ("0.0.0.0/0", false)] {

@@ -163,3 +163,17 @@ fn a_tenant_of_over_192_mib_is_withheld_only_from_an_agent_that_could_not_take_i
     let has_it = [2, 3].map(|n| rig.current(TENANT).contains(&n));
     assert_eq!(has_it, [true, false]);
 }
+
+#[test]
+fn a_host_that_has_just_come_back_is_not_blamed_for_its_silence() {
+    let rig = &mut Rig::new(2);
+    let blamed = |rig: &Rig| rig.fanout.lags(rig.now).iter().filter(|it| it.answers_probes).count();
+    rig.pass(9_000);
+    let all = blamed(rig);
+    rig.disconnect(1);
+    rig.connect(1);
+    rig.pass(7_000);
+    assert_eq!(blamed(rig) + 1, all);
+    rig.pass(2_000);
+    assert_eq!(blamed(rig), all);
+}

@@ -150,7 +150,7 @@ pub struct HostLag {
     /// What it says an operator should mend.
     #[schema(5)]
     pub warnings: Warnings,
-    /// It answers other hosts' probes, as release 0.1.0 does not.
+    /// It answers other hosts' probes, as release 0.1.0 does not, and has run for as long as they remember.
     #[schema(6)]
     pub answers_probes: bool,
 }
