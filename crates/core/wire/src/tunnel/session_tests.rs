@@ -109,6 +109,31 @@ fn a_reboot_costs_a_packet_only_to_a_sender_that_has_just_spoken() {
     }
 }
 
+#[test]
+fn a_handshake_ends_the_echo_of_a_clock_from_before_a_reboot_and_of_no_other() {
+    for has_rebooted in [false, true] {
+        let (mut one, mut other) = pair();
+        (one.now, other.now) = (70 * SECOND, 70 * SECOND);
+        let timestamps = other.peers.timestamps(one.id, other.now);
+        let first =
+            Header { kind: Kind::Timestamp, sender: other.id, timestamps, ..<_>::default() };
+        one.peers.measure(&first, one.now);
+        let timestamps = one.peers.timestamps(other.id, one.now);
+        other.peers.measure(&Header { sender: one.id, timestamps, ..first }, other.now);
+        (one.now, other.now) = (75 * SECOND, 75 * SECOND);
+        if has_rebooted {
+            one = Agent::new(1, 4, 0, 1);
+        }
+        // Its first timestamp is lost, but a control packet gets through.
+        one.peers.timestamps(other.id, one.now);
+        assert!(other.hears(&mut one));
+        (one.now, other.now) = (one.now + 200 * SECOND, other.now + 200 * SECOND);
+        let timestamps = other.peers.timestamps(one.id, other.now);
+        let sample = one.peers.measure(&Header { timestamps, ..first }, one.now);
+        assert_eq!(sample.round_trip.is_none(), has_rebooted, "{sample:?}");
+    }
+}
+
 impl Agent {
     /// Starts again on `table`, and gives the one that it had.
     fn restart_on(&mut self, table: Peers) -> Peers {

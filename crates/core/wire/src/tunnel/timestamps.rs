@@ -144,6 +144,16 @@ impl PeerClock {
         self.may_be_known = 1;
     }
 
+    /// The peer has just shown that its table is of that `age`. A timestamp from before may be of another clock,
+    /// and an echo of it would make this agent's packets seem late.
+    pub fn forget_older_than(&mut self, age: Duration, now: Duration) {
+        let fraction = Duration::new(0, now.subsec_nanos());
+        let longest = self.silence_s(now).map(|it| Duration::from_secs(it.into()) + fraction);
+        if longest > Some(age) {
+            self.heard.set(0);
+        }
+    }
+
     /// Only the peer's newest packet is remembered. The echo of one that was late would make all that
     /// goes the other way seem late as well. So it never replaces one that is known to have been quick.
     pub fn measure(&mut self, stamps: Timestamps, is_newest: bool, came: Duration) -> PathSample {
