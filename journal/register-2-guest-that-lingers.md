@@ -17,19 +17,22 @@ such a flow alive for 191 s, and then trusted a wait that had not counted it.
 That left `kept-freeze` if B cannot reach the gateway, or that reboots. So a table that came before the guest is now provisional too. B does not thank A, which therefore keeps it, and walks again when the guest comes.
 If A has forgotten, that walk ends at a gap, and the gateways must report. Either one is enough, so an ordinary move beside a dead gateway waits for nothing. A later host inherits no wholeness from a provisional table.
 
-**Still open:** a flow that B has taken before the guest came, and whose socket or port A has used anew since. For UDP that is `leaves-soon`. For TCP the guest connects the same socket to the same server again, after A has forgotten.
+The TCP flows of a provisional table become [doubtful](C40-lost-in-a-restore.md) when the guest comes, or a later host takes them. The second walk clears those that A still has, and the guest's next segment any other that it continues.
+
+**Still open:** a UDP flow that B has taken before the guest came, and whose socket or port A has used anew since.
 B would have to drop what it has taken, and cannot tell these apart if A is silent:
 
 1. The guest has stayed paused or idle since the handover, and A has died. B has the only copy of its connections, and must keep them.
 2. The guest has run on at A, as above, and A has died since. B's copy is wrong.
 
-Holding every packet until A answers would mend the case in which it does, and TCP's sequence numbers could tell most others. Neither was built. The server refuses such a segment by those numbers.
+Holding every datagram until A answers would mend only the case in which it does, and stall each such move. It was not built.
 
 **Test.** `what_the_gateways_have_reported_before_a_guest_came_makes_no_table_whole` and `a_guest_that_runs_on_after_its_host_has_forgotten_a_handover_keeps_its_translation` failed before,
 and `it_keeps_its_translation_however_soon_or_late_that_is` with that wait.
 The model has the rule `early-reports`, and its searches with one fault and one move now let a gateway reboot at any time.
 `a_forgotten_handover_does_no_harm_although_the_new_host_reaches_no_gateway` and `and_if_the_port_is_bound_twice_or_the_gateways_forget_too` failed without the second walk, which is the model's `early-tables`.
-`a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways` guards its cost. `a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation` is expected to fail.
+`a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways` guards its cost. `a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation` failed before TCP was doubted.
+`so_does_a_udp_socket_that_it_uses_again` is expected to fail.
 
 **Cost.** One more query to each gateway for a guest that comes after its binding, or after its old host was given up for silent. In the second case its first datagrams
 wait for that round trip, and it opens no new ones while a gateway that has died since stays silent.

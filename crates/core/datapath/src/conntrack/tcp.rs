@@ -39,6 +39,9 @@ impl ProtoState {
     pub(super) fn vm_segment(&mut self, tcp: Tcp) {
         let (is_syn, end) = (tcp.flags.has(TcpFlags::SYN), end_of(tcp));
         let in_handshake = !self.has(PEER_ANSWERED);
+        if self.has(DOUBTFUL) && self.is_continued_by(Side::Vm, tcp) {
+            self.bits &= !RETRIED;
+        }
         if tcp.flags.has(TcpFlags::RST) {
             self.bits |= if self.is_own_reset(tcp) { RESET } else { CHALLENGED };
             return;
@@ -201,6 +204,21 @@ impl ProtoState {
         lag == 0
             || distance <= MAX_DISTANCE && may_acknowledge
             || self.has(MATURE) && lag <= MAX_LAG && distance <= MAX_IN_FLIGHT
+    }
+
+    /// Whether a segment covers or acknowledges exactly the point that the flow has got to, and its other number
+    /// is near. One of another connection does so about once in 2^32 times, or in 2^27 if it is of 64 KiB.
+    pub fn is_continued_by(self, side: Side, tcp: Tcp) -> bool {
+        let [own, other] = match side {
+            Side::Vm => [self.awaited, self.expected],
+            Side::Peer => [self.expected, self.awaited],
+        };
+        let apart = |a: u32, b: u32| a.wrapping_sub(b).cast_signed().unsigned_abs();
+        let covers = own.wrapping_sub(tcp.sequence) <= end_of(tcp).wrapping_sub(tcp.sequence);
+        tcp.flags.has(TcpFlags::ACK)
+            && !tcp.flags.has(TcpFlags::SYN)
+            && (covers || tcp.acknowledgement == other)
+            && apart(tcp.sequence, own).max(apart(tcp.acknowledgement, other)) <= MAX_DISTANCE
     }
 
     /// Looks for a sign that the VM has ended the handshake, in a segment that has led here from `before`. A bare

@@ -3,6 +3,7 @@
 use crate::{
     late_config::seen_as,
     patience::{resume, talking},
+    restored_moves::trusts,
     world::*,
 };
 
@@ -39,7 +40,7 @@ fn an_abandoned_move_that_has_served_the_guest_still_hides_earlier_tables() {
     world.network = Box::new(|_| (1, false));
     world.restart(2, Disk::Blank);
     resume(&mut world, vm, 3, 1);
-    assert!(!world.client_speaks(&all[0]));
+    assert!(!trusts(&mut world, &all[0]));
 }
 
 /// Its packets on host 3 leave the gateways unable to tell host 0 that the abandoned binding sent none.
@@ -79,7 +80,7 @@ fn a_connection_without_nat_needs_no_gateways_word_for_that() {
     world.restart(2, Disk::Blank);
     resume(&mut world, vm, 3, 1);
     assert!(world.server_speaks(&inside));
-    assert!(!world.client_speaks(&all[0]), "nobody can confirm its translation");
+    assert!(!trusts(&mut world, &all[0]), "nobody can confirm its translation");
 }
 
 /// The rollback gives the stay another generation.
@@ -91,8 +92,7 @@ fn nor_does_another_move_that_is_given_up_before_that_host_is_back() {
 #[test]
 fn not_even_after_millions_of_other_writes() {
     assert!(outlasts_another_rollback(2_000_000));
-    let works = outlasts_another_rollback(3_000_000);
-    meshgate_testkit::expect_failure("C33", || assert!(works));
+    assert!(outlasts_another_rollback(3_000_000));
 }
 
 fn outlasts_another_rollback(ids_between: u64) -> bool {
@@ -153,6 +153,6 @@ fn no_restart_or_later_rollback_makes_one_that_has_served_pass_for_unused() {
         }
         world.restart(2, Disk::Blank);
         world.wait(3_000);
-        assert!(!world.client_speaks(&all[0]), "{case}");
+        assert!(!trusts(&mut world, &all[0]), "{case}");
     }
 }

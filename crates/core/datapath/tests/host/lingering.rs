@@ -128,5 +128,19 @@ fn a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation() {
     heal(&mut world);
     resume(&mut world, vm, 1, 1);
     let seen = seen_as(&mut world, vm, &segment(Kind::tcp("A", 8, 1)));
+    assert!(seen.is_none_or(|it| it == live));
+}
+
+/// The gateways forget too. The guest reboots on its old host, and uses the socket again. Datagrams have no numbers that would tell.
+#[test]
+fn so_does_a_udp_socket_that_it_uses_again() {
+    let (mut world, vm, all) = talking();
+    linger(&mut world, vm, &[1], true);
+    world.boot(vm, 2);
+    world.wait(2_000);
+    let live = seen_as(&mut world, vm, &all[1].request).unwrap();
+    heal(&mut world);
+    resume(&mut world, vm, 1, 1);
+    let seen = seen_as(&mut world, vm, &all[1].request);
     meshgate_testkit::expect_failure("register-2", || assert!(seen.is_none_or(|it| it == live)));
 }
