@@ -215,10 +215,13 @@ impl ProtoState {
         };
         let apart = |a: u32, b: u32| a.wrapping_sub(b).cast_signed().unsigned_abs();
         let covers = own.wrapping_sub(tcp.sequence) <= end_of(tcp).wrapping_sub(tcp.sequence);
+        let distance = apart(tcp.sequence, own).max(apart(tcp.acknowledgement, other));
+        let is_near = distance <= MAX_DISTANCE;
+        // A pending FIN has taken the place of the VM's own.
+        let has_one_number = side == Side::Vm && self.has(PENDING_FIN);
         tcp.flags.has(TcpFlags::ACK)
             && !tcp.flags.has(TcpFlags::SYN)
-            && (covers || tcp.acknowledgement == other)
-            && apart(tcp.sequence, own).max(apart(tcp.acknowledgement, other)) <= MAX_DISTANCE
+            && (covers && is_near || tcp.acknowledgement == other && (is_near || has_one_number))
     }
 
     /// Looks for a sign that the VM has ended the handshake, in a segment that has led here from `before`. A bare

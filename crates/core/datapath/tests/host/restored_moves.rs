@@ -106,3 +106,18 @@ fn even_if_its_last_host_is_not_told_where_the_port_is() {
     resume(&mut world, vm, 0, 2);
     meshgate_testkit::expect_failure("C40", || assert!(world.works(&all[0])));
 }
+
+/// A FIN that is out of order takes the place of the VM's own number.
+#[test]
+fn a_forged_fin_does_not_keep_a_connection_from_proving_itself() {
+    let (mut world, vm, all) = talking();
+    let backup = world.cloud.clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    let fin = Packet { kind: Kind::tcp("AF", 1_049_070, 90), ..all[0].response.clone() };
+    assert!(world.send(Party::Outside, &fin).is_some());
+    restore(&mut world, &backup);
+    resume(&mut world, vm, 0, 2);
+    assert!(!trusts(&mut world, &all[0]));
+    assert!(world.client_speaks(&all[0]));
+}
