@@ -9,7 +9,7 @@
 waits 4 minutes. An address comes back if nobody holds it in the backup.
 
 Connections still end where promise 2 or the backup's config demands it: the backup has the address as another tenant's, or as a floating IP.
-They also end if no gateway can show whose the ports were, or all reboot before they have said so. A rebooted one cannot tell how much of the rest is over, and a late word could take ports that are in use.
+They also end if no gateway can show whose the ports were, or none may say so. A late word could take ports that are in use.
 
 At first a mere restart of the gateways just after the restore ended them too. A gateway now goes on asking from its `restore.note`, by the time that its saved record has for the restore.
 
@@ -24,5 +24,10 @@ So did `it_still_tells_the_store_after_a_restart_but_not_once_half_the_rest_is_o
 **Cost.** Up to 160 requests a second from each gateway, for 2 minutes at most. A stolen gateway can move ports within a tenant for 4 minutes after a restore.
 The address does not wait for the hold-down, and is not held against the quota.
 
-**Still open.** The reboot. Even a lone gateway cannot go by its note, since that may be older than the end of the rest. Others could tell it how much is left, but here all have rebooted.
-Test: `it_still_tells_the_store_after_a_reboot`, which is expected to fail. The fix for restarts caused [N51](N51-forward-taken-for-a-range.md).
+**After a reboot** it does not know how old the restore is. But its own rest begins again, and its note says whether any process has seen half of that pass. If none has, and every other
+gateway says the same of itself, the ports have rested everywhere since the restore and will for 2 minutes more. So it asks. `it_still_tells_the_store_after_a_reboot` failed before,
+and `a_rebooted_gateway_asks_only_while_the_rest_is_young_at_every_gateway` has the limits. That costs a field in the note and one in the gateways' reports.
+If every gateway's disk goes back to those first 2 minutes while the store still rests the ports, a word that had never arrived can come late, and end the other VM's connections on them.
+
+**Still open.** Every gateway reboots, and one stays silent. It may be serving the other VM. `and_also_if_another_never_comes_back` is expected to fail.
+The fix for restarts caused [N51](N51-forward-taken-for-a-range.md).

@@ -43,6 +43,8 @@ pub(super) struct ErasedRanges {
     epoch: Epoch,
     next_step: Time,
     until: Time,
+    /// It does not know how old the restore is. So every other gateway must say that its rest is young too.
+    pub needs_others: bool,
 }
 
 impl ErasedRanges {
@@ -50,7 +52,14 @@ impl ErasedRanges {
         held.retain(|(claim, _)| claim.kind == ClaimKind::Range);
         held.sort_unstable();
         let holders = held.iter().map(|&(_, port)| port).collect();
-        Self { held: held.into(), holders, epoch, next_step: now + STEP, until }
+        Self {
+            held: held.into(),
+            holders,
+            epoch,
+            next_step: now + STEP,
+            until,
+            needs_others: false,
+        }
     }
 
     pub fn due(&self) -> Option<Duration> {
@@ -60,7 +69,11 @@ impl ErasedRanges {
 
 impl Gateway {
     pub(super) fn ask_for_erased_ranges(&mut self, now: Duration, sink: &mut impl GatewaySink) {
-        let (mut erased, now) = (std::mem::take(&mut self.config.hold_down.erased), millis(now));
+        let mut erased = std::mem::take(&mut self.config.hold_down.erased);
+        let agreeing =
+            self.peering.reports(now).filter(|it| it.is_rest_early && it.restore.0 == erased.epoch);
+        let may_ask = !erased.needs_others || agreeing.count() + 1 >= self.config.gateways.len();
+        let now = millis(now);
         if now >= erased.until {
             return;
         }
@@ -79,7 +92,7 @@ impl Gateway {
                 continue;
             }
             erased.held.push_back((claim, port));
-            if is_restored && self.needs_word(claim, port, &erased.holders) {
+            if is_restored && may_ask && self.needs_word(claim, port, &erased.holders) {
                 let Claim { address, first, last, router, .. } = claim;
                 sink.ask_ranges(RangeRequest {
                     port,
