@@ -1,23 +1,31 @@
-# R23: with the fixes, 4,000 hosts no longer fit one machine at 20,000 connections a second (open)
+# R23: with the fixes, 4,000 hosts hardly fit one machine at 20,000 connections a second (narrowed)
 
-**How it showed.** `corvale-failover` passed one of four runs. In the others changes took effect late and packets were dropped, although every host had applied every change
+**How it showed.** `corvale-failover` failed nearly every run. Changes took effect late and packets were dropped, although every host had applied every change
 within 3 s. [The figures](../docs/performance.md#what-the-fixes-cost) are beside those of release 0.1.0.
 
-**Cause.** The hosts get 18 or 19 cores, of which release 0.1.0 uses 15 to 17. Beyond that they shed connections. In such a fleet most exchanges follow 2 s of silence between their two agents,
-so each needs a [handshake](T3-replay-after-reboot.md), and a gateway [probes](R30-late-hosts-probed-harder.md) the host besides. Each such packet wakes a cold process.
-Late hosts caused yet more packets (R30, [R31](R31-testimony-storm.md)). The extra memory was mostly the set of X5's scattered ids.
+**Cause.** The hosts get 18 or 19 cores, of which release 0.1.0 uses 13 to 17. Beyond that they shed connections. The fixes added work, each piece of which wakes a cold process:
 
-**Fix.** In part. R30 and R31 are fixed. A handshake takes two packets and not three, since a session's first packet serves as a challenge. A host keeps an id in six bytes.
-That leaves 10 million datagrams more than the 17 million of 0.1.0, and three of three runs still fail.
+- Most exchanges in such a fleet follow 2 s of silence between their two agents, so each needed a [handshake](T3-replay-after-reboot.md), and a gateway [probed](R30-late-hosts-probed-harder.md) the host besides.
+- Each host woke every 800 ms to ask for a confirmation.
+- A third or more of the hosts rewrote their config logs during a run, because those had doubled by loading new objects. Release 0.1.0 does that too.
+- Late hosts caused yet more packets (R30, [R31](R31-testimony-storm.md)), and what was shed [stayed shed](R51-shed-for-good.md).
 
-- Sessions of a busy agent were made to last 10 s after their peer was last heard, and gateways probed rare packets' hosts every 10 s. That saved 3 million datagrams and about one core.
-  Three of three runs still failed, if narrowly. It was not kept, since it loses a packet after a quick reboot, and finds a cut later. First contacts need a handshake whatever is done.
-- A sender could vouch for its first packets by its own clock. But if that has stood still, a recording is delivered twice.
+**Fix.** A handshake takes two packets. Among more than 64 peers a session lasts for 30 s after its peer was last heard. A gateway probes 80 hosts a second for single exchanges,
+and every host that is sent a second try. A host asks for its confirmation when a batch wakes it. New objects do not count towards a rewrite of the log.
+Five of five runs then passed, with 23 million datagrams against 27 before and 17 in 0.1.0.
 
-A quarter fewer connections hardly relieve the hosts, and two of three runs still failed, as did one of 0.1.0. In all three the first violations came 3 to 5 s after the killed relays
-had restarted. That is not traced, nor is the largest agent's memory, which has grown from about 50 MiB to 140.
+**What is left.** The hosts still use one to two cores more than in 0.1.0, so there is little slack.
 
-**Test.** `two_packets_prove_both_directions`, `scattered_ids_take_little_room_and_are_listed_as_they_were`. `an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other`
-is expected to fail. It shows the cause; the failure itself needs `corvale-failover` and 32 cores.
+- First contacts need a handshake. A sender could vouch for its first packets by its own clock, but if that has stood still, a recording is delivered twice.
+- A new VM's NAT waits for a confirmation, so a boot takes about 130 ms and not 12, and is probed for that long.
+- In the 2 to 5 s after killed relays restart, all that is not a host uses 12 to 14 cores, which is all that it has. The relays then read the store and take their agents back. Up to 18% of a second's first tries fail.
+- `corvale-faults` is invalid, as it is with 0.1.0: the generator runs over 2 s late. Its two runs had 2 and 17 connections that waited over 3 s, those that were listed just after the 200 busiest hosts
+  had restarted without a store. 0.1.0 had none. That is not traced.
+- The largest agent is a gateway, with 121 MiB against 48. Of that, 85 is its heap. What fills it is not traced.
 
-**Cost.** A handshake has a seventh word.
+**Test.** `two_packets_prove_both_directions`, `among_many_peers_a_session_outlasts_a_pause_but_not_a_reboot_of_half_a_minute`, `of_many_single_exchanges_few_cause_a_probe_but_every_second_try_does`,
+`a_host_that_batches_wake_needs_no_timer_to_ask`, `a_log_is_rewritten_for_what_has_been_replaced_and_not_for_new_objects`, `scattered_ids_take_little_room_and_are_listed_as_they_were`.
+`an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other` is expected to fail. It shows the handshake; the failure itself needs 32 cores.
+
+**Cost.** An agent that reboots within 30 s loses one round trip's packets from each busy peer. In a large fleet a gateway may find a cut only at a second try.
+A confirmation can be 250 ms older. `sessions.table` has eight more bytes for each peer, and a log may be 96 bytes longer for each object.
