@@ -1,4 +1,4 @@
-# A10: a remote group matched the next hop
+# A10: a remote group matched the next hop (partly open)
 
 **How it showed.** A VM whose only egress rule was "to group web" reached an outside address, because a member of web was the route's next hop.
 After the first fix the converse was left: a member's packets were refused if they came by way of a router VM.
@@ -25,4 +25,6 @@ Counting each deletion as a revocation was rejected: every update would carry th
 Test: `deleted_ports::*`, and `a_host_on_an_old_disk_closes_a_deleted_port_and_carries_the_others` on real processes.
 
 Cost: two optional messages, and one more round trip after an unconfirmed start, with a packet for each 96 ports. While only a gateway is ahead of a rebooted host, remote groups there admit nothing by way of a router VM (promise 5).
+The gateway says the same whether that change added a VM or deleted a member, and admitting would be a wrong answer in the second case. Only [sending it every port](Rb-old-host-disk.md) would tell.
+`a_member_is_admitted_by_way_of_a_router_vm_although_only_a_gateway_is_ahead` is expected to fail.
 A gateway cannot name another host's port, so with no other witness a deleted port that still runs on a stale host is still heard ([Rb](Rb-old-host-disk.md)).

@@ -60,8 +60,8 @@ const SIGNATURES_PER_ROUND: u32 = 8;
 /// So that an answer fits in one packet.
 const TENANTS_PER_QUESTION: usize = 32;
 
-/// An answer ends with the tenant that takes it past this. The rest are asked again.
-const ANSWER_BYTES: usize = 800;
+/// An answer ends before a further tenant takes it past this. The rest are asked again.
+const ANSWER_BYTES: usize = 1_200;
 
 /// The payload of a probe with the mark [`WITNESS`](Header::WITNESS).
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -189,9 +189,9 @@ impl WitnessMessage {
         };
         let mut bytes = 0;
         let fits = |it: &TenantTestimony| {
-            let had_room = bytes < ANSWER_BYTES;
+            let is_first = bytes == 0;
             bytes += it.encode().len();
-            had_room
+            is_first || bytes <= ANSWER_BYTES
         };
         let asked = tenants.iter().take(TENANTS_PER_QUESTION).enumerate();
         Self::Answer(Testimony { released, tenants: asked.map(testify).take_while(fits).collect() })

@@ -10,8 +10,9 @@ use crate::{tables::Tenant, witness::TenantTestimony};
 /// Witnesses that name more of one tenant's rules, ports and routes than this stop the whole tenant.
 const MAX_NAMED: usize = 256;
 
-/// A host passes on no more than so many, so that its answer fits in one packet.
-const MAX_PASSED_ON: usize = DeletedRules::MAX;
+/// A host passes on no more than so many, so that its answer fits in one packet. Lists of several versions
+/// can together name a full list of losses that it has missed, and one of those before.
+const MAX_PASSED_ON: usize = 2 * DeletedRules::MAX;
 
 #[derive(Clone, Debug, Default)]
 pub struct Heard {

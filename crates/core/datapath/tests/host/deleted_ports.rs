@@ -196,3 +196,43 @@ fn a_stale_host_does_not_call_the_address_by_way_of_a_vm_that_forwards() {
     tell(&mut world, 1..HOSTS + 2, &revoked_at(Version::ZERO));
     assert_eq!(calls(&mut world), [false, true]);
 }
+
+/// The change that the host has missed is a new VM, but a gateway cannot say that no member has gone.
+#[test]
+fn a_member_is_admitted_by_way_of_a_router_vm_although_only_a_gateway_is_ahead() {
+    let is_admitted = [false, true].map(|is_gateway_ahead| {
+        let mut world = World::new();
+        let (_, hop, member) =
+            (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.7"), world.vm(1, "10.0.0.9"));
+        world.edit(|cloud| {
+            (cloud.port(hop).port_security, cloud.port(hop).groups) = (false, Default::default());
+            let (direction, remote) = (Direction::Ingress, Remote::Group(GROUP));
+            let rule = Rule { group: GROUP, direction, remote, ..Rule::default() };
+            cloud.put(0, Cloud::INGRESS, Object::Rule(rule));
+        });
+        (world.hosts[0].is_cut, world.hosts[1].is_cut) = (true, true);
+        if is_gateway_ahead {
+            world.vm(2, "10.0.0.10");
+        }
+        tell(&mut world, 1..HOSTS + 2, &revoked_at(Version::ZERO));
+        isolate(&mut world, &[0, 1, HOSTS]);
+        reboot(&mut world, 0);
+        let packet = world.packet(member, SERVER, Kind::Udp);
+        world.send(hop, &packet).is_some()
+    });
+    assert!(is_admitted[0]);
+    meshgate_testkit::expect_failure("A10", || assert!(is_admitted[1]));
+}
+
+/// Host 0 reaches only host 1, which hears of the deletion from host 2 after host 0 has asked it.
+#[test]
+fn a_deleted_port_is_closed_although_the_only_witness_learns_of_it_later() {
+    let (mut world, deleted, _) = among(4, &[0, 1]);
+    isolate(&mut world, &[0, 1]);
+    reboot(&mut world, 0);
+    let is_linked = |it: &Datagram| [it.from, it.to].contains(&1);
+    world.network = Box::new(move |it| (usize::from(is_linked(it)), false));
+    reboot(&mut world, 1);
+    let is_heard = passes(&mut world, deleted, SERVER);
+    meshgate_testkit::expect_failure("W31", || assert!(!is_heard));
+}

@@ -268,3 +268,31 @@ fn one_that_missed_the_loss_of_a_route_routes_all_else_and_switches_everything()
         assert!(calls(&mut world, 0, 3));
     }
 }
+
+/// One gateway lacks the second of two deletions, so their full lists together name 17 rules.
+#[test]
+fn nor_does_it_if_the_first_host_has_heard_lists_of_two_versions() {
+    let mut world = World::new();
+    let (_, local, _) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"), world.vm(1, "10.0.0.7"));
+    put_gate(&mut world, Direction::Ingress);
+    let (since, disks) = (version(&world), [0, 1].map(|host| world.hosts[host].copy_disk()));
+    let news = |until, rules| {
+        let lost = DeletedRules { since, until, rules, ..DeletedRules::default() };
+        Revocations { deleted_rules: vec![(TENANT, lost)], ..revoked_at(until) }
+    };
+    world.vm(2, "10.0.0.8");
+    let first = news(version(&world), (900..916).map(Id).collect());
+    tell(&mut world, [HOSTS], &first);
+    world.gateways[0].is_cut = true;
+    let second = news(delete_gate(&mut world), (901..916).map(Id).chain([GATE]).collect());
+    tell(&mut world, [HOSTS + 1], &second);
+    for (host, island) in [(1, &[1, HOSTS, HOSTS + 1][..]), (0, &[0, 1])] {
+        isolate(&mut world, island);
+        world.hosts[host].is_cut = true;
+        world.hosts[host].reboot_on(disks[host].clone(), world.now);
+        tell(&mut world, [host], &Revocations::default());
+        world.wait(1_000);
+    }
+    let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, local, to));
+    assert_eq!(passed, [false, true]);
+}
