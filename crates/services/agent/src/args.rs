@@ -257,9 +257,28 @@ impl Args {
             disk: self.config_disk(),
             role: self.role,
             sync: !self.no_config_sync,
-            waits_for_disk: self.role == HostRole::Host && self.has_real_devices(),
+            waits_for_disk: self.has_real_devices(),
             runtime_dir: self.runtime_dir.clone(),
             apply_log: self.apply_log.clone(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_agent_with_real_devices_waits_for_its_disk() {
+        let common = "agent --name a --dir d --runtime-dir r --credentials c \
+            --tunnel 10.0.0.1:1 --relays 10.0.0.2:1";
+        for (flags, waits) in [
+            ("--role host --taps=link", true),
+            ("--role gateway --outside-tun tun0", true),
+            ("--role host --vm-listen 127.0.0.1:1", false),
+        ] {
+            let args = Args::parse_from(format!("{common} {flags}").split_whitespace());
+            assert_eq!(args.control().waits_for_disk, waits, "{flags}");
         }
     }
 }

@@ -1,12 +1,12 @@
 //! Keeps a copy of the config log on a disk that may be slow, full or broken.
 //!
 //! The log itself is in memory that outlives the process, and only the copy outlives a reboot.
-//! A real host's changes wait for the copy, but never for long. [`LogCopy`] says what to
+//! A real agent's changes wait for the copy, but never for long. [`LogCopy`] says what to
 //! write next, and how far the disk can be relied on. It holds no bytes, so a stall costs no memory.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{HostRole, Revision};
+use meshgate_model::{HostRole, Revision, TenantId};
 
 use crate::timing::{DISK_WAIT, Now};
 
@@ -20,6 +20,9 @@ const WRITE_PAUSE: Duration = Duration::from_millis(10);
 const UNSYNCED_WRITE_PAUSE: Duration = Duration::from_secs(5);
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// A tenant whose revocations have outrun the disk counts as churning until it makes none for this long.
+const CHURN_PAUSE: Duration = Duration::from_secs(1);
 
 /// A disk that takes this long over one step is reported.
 const STALL: Duration = Duration::from_secs(3);
@@ -71,6 +74,8 @@ pub struct LogCopy {
     urgent: (LogEnd, Now),
     /// Until when earlier waits shorten the next one.
     waits_count_until: Now,
+    /// Until when each of these tenants counts as churning.
+    churning: BTreeMap<TenantId, Now>,
 }
 
 impl LogCopy {
@@ -88,6 +93,7 @@ impl LogCopy {
             has_failed: false,
             urgent: (LogEnd::default(), now),
             waits_count_until: now,
+            churning: BTreeMap::new(),
         }
     }
 
@@ -106,16 +112,24 @@ impl LogCopy {
     }
 
     /// Whether that batch should still wait for the disk. A failed or stalled disk is not waited for, and
-    /// a slow one for half of the time at most, so that no backlog of changes grows. Other changes leave half of
-    /// that to revocations.
-    pub fn holds_back(&self, is_revocation: bool, now: Now) -> bool {
-        let (since, most) = (self.urgent.1, if is_revocation { DISK_WAIT } else { DISK_WAIT / 2 });
+    /// a slow one for half of the time at most, so that no backlog of changes grows. Half of that is reserved for
+    /// revocations by tenants that are not churning. `revokers` are those with one in this batch.
+    pub fn holds_back(&self, revokers: &[TenantId], now: Now) -> bool {
+        let is_quiet = |tenant| self.churning.get(tenant).is_none_or(|until| *until <= now);
+        let most = if revokers.iter().any(is_quiet) { DISK_WAIT } else { DISK_WAIT / 2 };
+        let since = self.urgent.1;
         let ends = since + most.saturating_sub(self.waits_count_until.saturating_sub(since));
         self.is_hurried() && now < ends && self.busy_since.is_none_or(|at| now < at + DISK_WAIT)
     }
 
     /// That batch has waited until `now`.
-    pub fn end_wait(&mut self, now: Now) {
+    pub fn end_wait(&mut self, revokers: &[TenantId], now: Now) {
+        self.churning.retain(|_, until| now < *until);
+        for &tenant in revokers {
+            if self.is_hurried() || self.churning.contains_key(&tenant) {
+                self.churning.insert(tenant, now + CHURN_PAUSE);
+            }
+        }
         let since = self.urgent.1;
         let waited = self.waits_count_until.saturating_sub(since) + now.saturating_sub(since);
         self.waits_count_until = now + waited.min(DISK_WAIT);
@@ -203,6 +217,8 @@ mod tests {
     use super::*;
 
     const SECOND: Now = Now::from_secs(1);
+    const RED: &[TenantId] = &[TenantId(1)];
+    const GREEN: &[TenantId] = &[TenantId(2)];
 
     fn end(revision: u64) -> LogEnd {
         LogEnd { edition: 1, bytes: 100 * revision as usize, revision: Revision(revision) }
@@ -260,11 +276,11 @@ mod tests {
         let (mut copy, now) = (synced_at_1(HostRole::Host), Now::from_millis(1));
         copy.hurry(now);
         for step in [Step::Append { from: 100, to: end(6) }, Step::Sync(end(6))] {
-            assert!(copy.holds_back(true, now));
+            assert!(copy.holds_back(RED, now));
             assert_eq!(copy.begin(now), Some(step));
             copy.end(step, true, now);
         }
-        assert!(!copy.holds_back(true, now));
+        assert!(!copy.holds_back(RED, now));
         copy.logged(end(7));
         assert_eq!(copy.begin(now), None, "what is not hurried keeps its pauses");
     }
@@ -275,20 +291,61 @@ mod tests {
         for revision in 7..100 {
             copy.logged(end(revision));
             copy.hurry(now);
-            while copy.holds_back(revision >= 50, now) {
+            let revokers = &[TenantId(revision)][..usize::from(revision >= 50)];
+            while copy.holds_back(revokers, now) {
                 now += Now::from_millis(1);
             }
-            copy.end_wait(now);
+            copy.end_wait(revokers, now);
             assert_eq!(now, SECOND + if revision < 50 { DISK_WAIT / 2 } else { DISK_WAIT });
         }
         copy.hurry(2 * SECOND);
-        assert!(copy.holds_back(true, 2 * SECOND), "after a rest it is waited for again");
+        assert!(copy.holds_back(RED, 2 * SECOND), "after a rest it is waited for again");
         let step = copy.begin(2 * SECOND).unwrap();
         copy.hurry(3 * SECOND);
-        assert!(!copy.holds_back(true, 3 * SECOND), "it is stalled");
+        assert!(!copy.holds_back(RED, 3 * SECOND), "it is stalled");
         copy.end(step, false, 3 * SECOND);
-        assert!(!copy.holds_back(true, 3 * SECOND), "it has failed");
+        assert!(!copy.holds_back(RED, 3 * SECOND), "it has failed");
         assert_eq!(copy.deadline(), Some(3 * SECOND + RETRY_PAUSE));
+    }
+
+    /// GREEN revokes every 10 ms for 3 s, on a disk that takes 30 ms to sync. Then `last` revoke too.
+    /// Returns whether that was synced when it came into use.
+    fn is_synced_amid_churn(last: &[TenantId]) -> bool {
+        let (mut copy, mut now, mut busy) = (synced_at_1(HostRole::Host), SECOND, None);
+        for revision in 7..=300 {
+            let (comes, mut is_logged) = (SECOND + Now::from_millis(10 * revision), false);
+            let revokers = if revision == 300 { last } else { GREEN };
+            loop {
+                if !is_logged && comes <= now {
+                    is_logged = true;
+                    copy.logged(end(revision));
+                    copy.hurry(now);
+                }
+                if let Some((step, _)) = busy.take_if(|(_, ends)| *ends <= now) {
+                    copy.end(step, true, now);
+                }
+                let time = |step| Now::from_millis(if let Step::Sync(_) = step { 30 } else { 0 });
+                busy = busy.or_else(|| copy.begin(now).map(|step| (step, now + time(step))));
+                if is_logged && !copy.holds_back(revokers, now) {
+                    break;
+                }
+                now += Now::from_millis(1);
+            }
+            copy.end_wait(revokers, now);
+            assert!(now < comes + 3 * DISK_WAIT, "a backlog grows");
+        }
+        copy.synced == end(300)
+    }
+
+    #[test]
+    fn one_tenants_churn_does_not_use_up_anothers_wait() {
+        assert!(is_synced_amid_churn(RED));
+    }
+
+    #[test]
+    fn revocations_that_outrun_the_disk_are_synced_before_they_are_used() {
+        let is_synced = is_synced_amid_churn(GREEN);
+        meshgate_testkit::expect_failure("K10", || assert!(is_synced));
     }
 
     #[test]

@@ -90,12 +90,13 @@ impl Follower {
             || is_further
     }
 
-    /// Whether a batch may take away a permission that is held. Ask before [`advance`](Self::advance).
-    pub fn is_revocation(&self, batch: &Batch) -> bool {
-        revoked_in(batch).any(|(update, revoked)| {
+    /// The tenants of which a batch may take away a permission that is held. Ask before [`advance`](Self::advance).
+    pub fn revokers(&self, batch: &Batch) -> Vec<TenantId> {
+        let revoking = revoked_in(batch).filter(|&(update, revoked)| {
             let held = self.held.get(&update.tenant);
             update.kind != UpdateKind::Leave && held.is_some_and(|held| *held < revoked)
-        })
+        });
+        revoking.map(|(update, _)| update.tenant).collect()
     }
 
     /// The batch that notes a relay's [`Erased`](meshgate_wire::stream::ToAgent::Erased), unless that is

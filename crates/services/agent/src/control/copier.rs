@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::HostRole;
+use meshgate_model::{HostRole, TenantId};
 use meshgate_sync::follow::{LogCopy, LogEnd, Step};
 use rustix::{
     fs::{CWD, FallocateFlags, RenameFlags, fallocate, renameat_with},
@@ -84,19 +84,19 @@ impl Copier {
         }
     }
 
-    /// Has a change synced at once. A real host waits for that, as far as [`LogCopy`] allows. Other agents
+    /// Has a change synced at once. A real agent waits for that, as far as [`LogCopy`] allows. Emulated ones
     /// hurry only for a revocation.
-    pub fn hurry(&self, log: &LogFile, is_revocation: bool) {
-        if !self.waits && !is_revocation {
+    pub fn hurry(&self, log: &LogFile, revokers: &[TenantId]) {
+        if !self.waits && revokers.is_empty() {
             return;
         }
         self.follow(log);
         lock(&self.shared).copy.hurry(now());
         self.follow(log);
-        while self.waits && self.look(|copy| copy.holds_back(is_revocation, now())) {
+        while self.waits && self.look(|copy| copy.holds_back(revokers, now())) {
             thread::sleep(LOOK_PAUSE);
         }
-        lock(&self.shared).copy.end_wait(now());
+        lock(&self.shared).copy.end_wait(revokers, now());
     }
 
     /// Whether the disk is full, although the copy may still be current.
