@@ -16,7 +16,8 @@ The same copies mend most losses without a restore, where the walk met a gap or 
 
 **Test.** `a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections` and `so_does_one_that_goes_to_any_host_and_on_from_there` failed before.
 `an_offered_flow_carries_no_other_connection_and_keeps_none_from_its_socket` guards the fix.
-A forged FIN hides the VM's own number, so its exact acknowledgement is then enough: `a_forged_fin_does_not_keep_a_connection_from_proving_itself`. Of 64 seeds that had lost a connection, 15 still did after this and [C31](C31-echo-of-an-old-clock.md)'s second fix.
+A forged FIN hides the VM's own number, so its exact acknowledgement is then enough: `a_forged_fin_does_not_keep_a_connection_from_proving_itself`.
+Of 49,500 seeds, 72 lost a connection before, 19 of them in a restore. Of as many others, 44 and 14 did after this and [C31](C31-echo-of-an-old-clock.md)'s second fix.
 
 **Still open.** A host that is not told where the port is cannot offer: it hears no relay, or has no port of the tenant left. One that was frozen before the restore has given up its stay.
 A connection that has carried data both ways since the copy fits no more. `even_if_its_last_host_is_not_told_where_the_port_is` is expected to fail.
