@@ -237,13 +237,89 @@ fn two_packets_prove_both_directions() {
     }
 }
 
-#[test]
-fn among_many_peers_a_session_outlasts_a_pause_but_not_a_reboot_of_half_a_minute() {
+/// Two agents that have each met many others, and have just exchanged a packet.
+fn pair_among_many() -> (Agent, Agent) {
     let [mut client, mut server] = [1, 2].map(|id| Agent::new(id, 256, 0, 0));
+    [&mut client, &mut server].into_iter().for_each(Agent::restart);
     for mut other in (3..100).map(|id| Agent::new(id, 4, 0, 0)) {
         assert!(other.hears(&mut client) && other.hears(&mut server));
     }
     assert!(server.hears(&mut client) && client.hears(&mut server));
+    (client, server)
+}
+
+impl Agent {
+    /// Whether a timestamp that `sender` sends now is too old after `delay`.
+    fn finds_late(&mut self, sender: &mut Self, delay: Duration) -> bool {
+        let timestamps = sender.peers.timestamps(self.id, sender.now);
+        let header =
+            Header { kind: Kind::Timestamp, sender: sender.id, timestamps, ..<_>::default() };
+        (self.now, sender.now) = (self.now + delay, sender.now + delay);
+        self.peers.measure(&header, self.now).is_too_old()
+    }
+
+    /// Each of the two gets a quick timestamp from the other.
+    fn compare_clocks(&mut self, other: &mut Self) {
+        for _ in 0..2 {
+            self.finds_late(other, Duration::ZERO);
+            other.finds_late(self, Duration::ZERO);
+        }
+    }
+}
+
+/// One packet and its answer leave the server without a timestamp that it could echo for long.
+#[test]
+fn among_many_peers_a_packet_after_a_pause_is_not_taken_seconds_late() {
+    for has_compared in [false, true] {
+        let (mut client, mut server) = pair_among_many();
+        server.finds_late(&mut client, Duration::ZERO);
+        client.finds_late(&mut server, Duration::ZERO);
+        if has_compared {
+            client.compare_clocks(&mut server);
+        }
+        (client.now, server.now) = (client.now + 5 * SECOND, server.now + 5 * SECOND);
+        let packet = server.data(&client);
+        let is_too_old = client.finds_late(&mut server, 10 * SECOND);
+        assert!(is_too_old || !client.takes(&packet, &mut server), "{has_compared}");
+    }
+}
+
+/// A sender notes its bursts in 32 bits of microseconds.
+#[test]
+fn a_session_that_its_peer_has_kept_alive_for_71_minutes_lets_no_recording_in() {
+    let (mut sender, mut receiver) = pair_among_many();
+    let copy = receiver.peers.copy();
+    (sender.now, receiver.now) = (sender.now + SECOND, receiver.now + SECOND);
+    let recorded = sender.data(&receiver);
+    assert!(receiver.takes(&recorded, &mut sender));
+    for _ in 0..2_147 {
+        (sender.now, receiver.now) = (sender.now + 2 * SECOND, receiver.now + 2 * SECOND);
+        sender.compare_clocks(&mut receiver);
+        assert!(sender.hears(&mut receiver));
+    }
+    receiver.restart_on(copy);
+    receiver.now += 2 * SECOND;
+    sender.now = receiver.now;
+    assert!(!receiver.takes(&recorded, &mut sender) && receiver.hears(&mut sender));
+}
+
+#[test]
+fn among_many_peers_one_that_reboots_within_half_a_minute_loses_one_packet_of_a_one_way_stream() {
+    for (down_s, floor) in (0..30).flat_map(|it| [(it, 0), (it, 1 << 50)]) {
+        let (mut sender, mut receiver) = pair_among_many();
+        sender.compare_clocks(&mut receiver);
+        let recorded = sender.data(&receiver);
+        assert!(receiver.takes(&recorded, &mut sender));
+        (sender.now, receiver) = (sender.now + down_s * SECOND, Agent::new(2, 4, floor, 1));
+        receiver.hears(&mut sender);
+        assert!(receiver.hears(&mut sender) && !receiver.takes(&recorded, &mut sender));
+    }
+}
+
+#[test]
+fn among_many_peers_a_session_outlasts_a_pause_but_not_a_reboot_of_half_a_minute() {
+    let (mut client, mut server) = pair_among_many();
+    client.compare_clocks(&mut server);
     for _ in 0..5 {
         (client.now, server.now) = (client.now + 29 * SECOND, server.now + 29 * SECOND);
         let (request, response) = (client.data(&server), server.data(&client));

@@ -181,6 +181,11 @@ impl PeerClock {
         PathSample { round_trip, is_recent: stamps.is_echo_recent, is_first_this_second }
     }
 
+    /// Whether a packet that leaves now has an echo.
+    pub fn is_known(&self, now: Duration) -> bool {
+        self.silence_s(now).is_some()
+    }
+
     /// `None` if the peer has not been heard for so long that its clock is unknown.
     fn silence_s(&self, now: Duration) -> Option<u16> {
         let heard = self.heard.get();
