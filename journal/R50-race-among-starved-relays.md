@@ -11,4 +11,4 @@ Relays that answer no probe are tried as before.
 **Test.** `relays_that_are_all_starved_get_one_new_stream_at_a_time`. The storm itself was not seen again: with 600 hosts and relays that ran for moments only, changes were
 4 s late at worst, before the fix too.
 
-**Cost.** If all relays are starved and some of them serve nothing, each of those takes 4 s.
+**Cost.** If all relays are starved and some of them serve nothing, each of those takes 4 s. That is open: see [R54](R54-hidden-by-starved-relays.md).

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use meshgate_model::{Revision, SplitMix};
 use meshgate_sync::follow::{Action, Offer, Reason, RelaySelector, Rivals};
-use meshgate_sync::timing::{HEARTBEAT, PROMISE};
+use meshgate_sync::timing::{HEARTBEAT, JOIN_TIMEOUT, PROMISE};
 use meshgate_wire::stream::RelayProbe;
 
 const FAULT_AT: u64 = 20_000;
@@ -24,11 +24,12 @@ enum Serves {
 struct Relay {
     serves: Serves,
     answers: bool,
+    is_starved: bool,
     /// Of all that comes from it, in ms.
     delay: u64,
 }
 
-const WELL: Relay = Relay { serves: Serves::Well, answers: true, delay: 10 };
+const WELL: Relay = Relay { serves: Serves::Well, answers: true, is_starved: false, delay: 10 };
 
 struct Stream {
     relay: usize,
@@ -109,7 +110,8 @@ fn run_with_pause(
             match action {
                 Action::Ask(relay, asked) if state(relay).answers => {
                     let stale_ms = if state(relay).serves == Serves::Stale { 2000 } else { 100 };
-                    let reply = RelayProbe { revision: Revision(2), stale_ms, ..asked };
+                    let is_starved = state(relay).is_starved;
+                    let reply = RelayProbe { revision: Revision(2), stale_ms, is_starved, ..asked };
                     replies.push((ms + state(relay).delay, reply));
                 }
                 Action::Connect(relay, reason) => {
@@ -314,4 +316,34 @@ fn an_outage_of_the_store_opens_no_stream_whenever_it_ends() {
     for seed in 0..80 {
         assert_eq!(opened(seed, 1_000 + seed * 50), 1, "seed {seed}");
     }
+}
+
+/// The slowest change once one relay has become `mended`. The others say that they are starved, and serve nothing.
+fn slowest_among_starved(relays: usize, mended: Relay) -> Duration {
+    let slowest_of = |seed: u64| {
+        let mended_at = FAULT_AT + seed * 500;
+        let (taken, _) = run(relays, seed, |relay, home, ms| match relay == (home + 1) % relays {
+            _ if ms < FAULT_AT => WELL,
+            true if ms >= mended_at => mended,
+            true => Relay { serves: Serves::Nothing, answers: false, ..WELL },
+            false => Relay { serves: Serves::Nothing, is_starved: true, ..WELL },
+        });
+        slowest(&taken, mended_at)
+    };
+    (0..40).map(slowest_of).max().unwrap_or_default()
+}
+
+#[test]
+fn starved_relays_do_not_hide_one_that_is_well() {
+    for (relays, answers) in [2, 4, 8].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let took = slowest_among_starved(relays, Relay { answers, ..WELL });
+        assert!(took < PROMISE, "{took:?}: {relays} relays, {answers}");
+    }
+}
+
+#[test]
+fn a_starved_relay_that_alone_serves_is_found_in_time() {
+    let took = slowest_among_starved(8, Relay { is_starved: true, ..WELL });
+    assert!(took < JOIN_TIMEOUT * 10, "{took:?}: each must have its turn");
+    meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
 }

@@ -366,9 +366,12 @@ impl RelaySelector {
     }
 
     fn ask(&mut self, called: Option<Revision>, now: Now) {
+        let own = self.relay().and_then(|it| self.probes.reply_of(it));
         let count = match self.rounds {
             0 => self.order.len() / 2 + 1,
             1..WIDE_ROUNDS => self.order.len(),
+            // Its rounds are few then, and those that open a stream might always miss the same relays.
+            _ if own.is_some_and(|own| own.is_starved) => self.order.len(),
             _ => PROBES_PER_ROUND,
         };
         let skip = self.rounds as usize * PROBES_PER_ROUND % self.order.len().max(1);
@@ -418,7 +421,9 @@ impl RelaySelector {
             && now < link.opened + JOIN_TIMEOUT
         {
             link.silent_at = (now + SILENCE).min(link.opened + JOIN_TIMEOUT);
-            return;
+            // One that answers no probe has not said that it is starved.
+            let mute = self.first_mute(now).filter(|_| !self.lateness.is_short_of_cpu(now));
+            return mute.into_iter().for_each(|relay| self.connect(relay, Reason::Scouting, now));
         }
         if let Some(link) = self.link.filter(|link| link.is_heard) {
             self.attempts.ended(link.relay, now);
