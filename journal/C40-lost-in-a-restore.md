@@ -24,4 +24,4 @@ A connection that has carried data both ways since the copy fits no more. `even_
 The simulator's other losses are mostly UDP that two gateways dispute after a boot, and guests that move dozens of times during a cut.
 
 **Cost.** Two new messages, which 0.1.0 ignores, and one datagram a second for each such table, for two hours at most. A dead connection's copy can keep its NAT port from one server until it expires.
-A later connection passes for the copy about once in 2^32 segments, if both ends choose their first numbers as RFC 6528 says. A host of 0.1.0 that is handed a doubtful flow trusts it.
+A later connection passes for the copy about once in 2^32 segments, if both ends choose their first numbers as RFC 6528 says. [C41](C41-offers-and-doubts.md) has what an attack on this fix found.

@@ -1,9 +1,9 @@
 //! Tables of stays whose bindings a restore has erased. No walk meets them, so their hosts offer them.
 //!
 //! Nothing shows that such a table is the latest. So only what needs no proof is taken: the flows that belong to
-//! no stay, and [doubted](Flow::doubted) copies of TCP's. No host is frozen, and nothing waits.
+//! no stay, and [doubtful](Flow::salvaged) copies of TCP's. No host is frozen, and nothing waits.
 
-use meshgate_model::{Generation, HostId, HostRef};
+use meshgate_model::{Generation, HostId, HostRef, Version};
 
 use super::{
     Chunk, Message,
@@ -64,7 +64,12 @@ impl Offers {
         self.repeat_at = Time::NEVER;
     }
 
-    pub fn on_offer(&mut self, host: HostRef, now: Time) {
+    pub fn on_offer(&mut self, host: HostRef, cx: &Context) {
+        // No restore has erased a binding of a port that was made since the last.
+        if Version(cx.ownership().port().id.0).epoch() >= cx.epoch() {
+            return;
+        }
+        let now = cx.host.now;
         if let Some(known) = self.heard.iter_mut().find(|it| it.source.host.id == host.id) {
             known.heard_at = now;
         } else if self.heard.len() < MAX_OFFERS {
@@ -85,8 +90,7 @@ impl Offers {
         let is_erased = chunk.holding.stay.is_some_and(|it| it.generation == Generation::NONE);
         let is_wanted = is_erased && is_settled(cx);
         if is_wanted {
-            let copy = |it: Flow| if it.belongs_to_stay() { it.doubted() } else { Some(it) };
-            insert_unproved(source.flows().iter().filter_map(copy), cx);
+            source.flows().iter().for_each(|flow| take(flow, cx));
             cx.emit(Effect::Send(source.host, Message::Taken));
         }
         is_wanted
@@ -104,6 +108,19 @@ impl Offers {
             }
             cx.emit(Effect::WakeAt(source.pull_at));
         }
+    }
+}
+
+/// Any host of the tenant can make an offer, and at any time. So a flow gets no more than a new one would: free
+/// tuples, the VM's quota, and the verdict of the present rules.
+fn take(flow: Flow, cx: &mut Context) {
+    let copy = if flow.belongs_to_stay() { flow.salvaged() } else { Some(flow) };
+    let Some(mut flow) = copy else { return };
+    let before_restore = Version(Version::new(cx.epoch(), 0).0.saturating_sub(1));
+    flow.validated = flow.validated.min(before_restore);
+    let flows = &cx.host.flows;
+    if flows.is_free_for(&flow, cx.host.now) && flows.check_quota(cx.index, flow.opener).is_ok() {
+        insert_unproved([flow], cx);
     }
 }
 

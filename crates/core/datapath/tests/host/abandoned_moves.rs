@@ -2,7 +2,7 @@
 
 use crate::{
     late_config::seen_as,
-    patience::{resume, talking},
+    patience::{RANDOM, resume, talking, talking_from},
     restored_moves::trusts,
     world::*,
 };
@@ -40,6 +40,7 @@ fn an_abandoned_move_that_has_served_the_guest_still_hides_earlier_tables() {
     world.network = Box::new(|_| (1, false));
     world.restart(2, Disk::Blank);
     resume(&mut world, vm, 3, 1);
+    assert!(!world.client_speaks(&all[0]));
     assert!(!trusts(&mut world, &all[0]));
 }
 
@@ -80,23 +81,24 @@ fn a_connection_without_nat_needs_no_gateways_word_for_that() {
     world.restart(2, Disk::Blank);
     resume(&mut world, vm, 3, 1);
     assert!(world.server_speaks(&inside));
-    assert!(!trusts(&mut world, &all[0]), "nobody can confirm its translation");
+    assert!(!world.client_speaks(&all[0]), "nobody can confirm its translation");
+    assert!(!trusts(&mut world, &all[0]));
 }
 
 /// The rollback gives the stay another generation.
 #[test]
 fn nor_does_another_move_that_is_given_up_before_that_host_is_back() {
-    assert!(outlasts_another_rollback(20));
+    assert!(outlasts_another_rollback(20, 0));
 }
 
 #[test]
 fn not_even_after_millions_of_other_writes() {
-    assert!(outlasts_another_rollback(2_000_000));
-    assert!(outlasts_another_rollback(3_000_000));
+    assert!(outlasts_another_rollback(2_000_000, 0));
+    assert!(outlasts_another_rollback(3_000_000, RANDOM));
 }
 
-fn outlasts_another_rollback(ids_between: u64) -> bool {
-    let (mut world, vm, all) = talking();
+fn outlasts_another_rollback(ids_between: u64, first_number: u32) -> bool {
+    let (mut world, vm, all) = talking_from(first_number);
     world.cut(1, true);
     world.hosts[2].kill();
     world.edit(|cloud| cloud.bind(vm, 1));
@@ -153,6 +155,46 @@ fn no_restart_or_later_rollback_makes_one_that_has_served_pass_for_unused() {
         }
         world.restart(2, Disk::Blank);
         world.wait(3_000);
+        assert!(!world.client_speaks(&all[0]), "{case}");
         assert!(!trusts(&mut world, &all[0]), "{case}");
     }
+}
+
+/// The guest connects its socket anew on host 2, with the same first number, and host 2 loses its table.
+/// The server's new first number is `apart` from its last.
+fn keeps_translation_with_fixed_number(first_number: u32, apart: u32) -> bool {
+    let (mut world, vm, all) = talking_from(first_number);
+    world.network = Box::new(|it| (usize::from(it.from != 0 && it.to != 0), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    resume(&mut world, vm, 2, 1);
+    let segment = |flags, at, acknowledgement| Packet {
+        kind: Kind::tcp(flags, first_number + at, acknowledgement),
+        ..all[0].request.clone()
+    };
+    let live = seen_as(&mut world, vm, &Packet { data: vec![], ..segment("S", 99, 0) }).unwrap();
+    assert_ne!(live, all[0].response.to);
+    let accept = Kind::tcp("SA", 499 + apart, first_number + 100);
+    world.send(Party::Outside, &Packet::new(all[0].response.from, live, accept)).unwrap();
+    assert_eq!(seen_as(&mut world, vm, &segment("A", 100, 500 + apart)), Some(live));
+    world.hosts[2].kill();
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.edit(|cloud| cloud.bind(vm, 3));
+    world.network = Box::new(|_| (1, false));
+    world.restart(2, Disk::Blank);
+    resume(&mut world, vm, 3, 1);
+    seen_as(&mut world, vm, &segment("A", 110, 500 + apart)).is_none_or(|it| it == live)
+}
+
+#[test]
+fn a_guest_that_counts_from_a_small_number_gets_no_earlier_connections_translation() {
+    for (first_number, apart) in [(0, 0), (6_510, 900_000), (1_000_000, 0), (RANDOM, 2_000_000)] {
+        assert!(keeps_translation_with_fixed_number(first_number, apart), "{first_number}");
+    }
+}
+
+#[test]
+fn nor_does_one_that_repeats_a_large_number_to_a_server_that_nearly_does() {
+    let is_kept = keeps_translation_with_fixed_number(RANDOM, 900_000);
+    meshgate_testkit::expect_failure("C41", || assert!(is_kept));
 }

@@ -131,6 +131,23 @@ fn a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation() {
     assert!(seen.is_none_or(|it| it == live));
 }
 
+/// The same, but the earlier connection was closing when the new host took it.
+#[test]
+fn so_does_one_whose_earlier_connection_was_closing() {
+    let (mut world, vm, all) = talking();
+    let Connection { request, response, .. } = &all[0];
+    let bare = |packet: &Packet, kind| Packet::new(packet.from, packet.to, kind);
+    world.send(vm, &bare(request, Kind::tcp("AF", 110, 500))).unwrap();
+    world.send(Party::Outside, &bare(response, Kind::tcp("AF", 500, 111))).unwrap();
+    linger(&mut world, vm, &[1], false);
+    let live = seen_as(&mut world, vm, &bare(request, Kind::tcp("S", 7, 0))).unwrap();
+    assert_ne!(live, response.to);
+    heal(&mut world);
+    resume(&mut world, vm, 1, 1);
+    let seen = seen_as(&mut world, vm, &bare(request, Kind::tcp("A", 8, 1)));
+    assert!(seen.is_none_or(|it| it == live));
+}
+
 /// The gateways forget too. The guest reboots on its old host, and uses the socket again. Datagrams have no numbers that would tell.
 #[test]
 fn so_does_a_udp_socket_that_it_uses_again() {

@@ -9,7 +9,16 @@ use crate::{
 
 /// A guest on device 1 of host 0, with a connection of each kind.
 pub fn talking() -> (World, ObjectRef, Vec<Connection>) {
+    talking_from(0)
+}
+
+/// A first sequence number such as RFC 6528 gives.
+pub const RANDOM: u32 = 0x5eed_0000;
+
+/// The same, for a guest whose sequence numbers begin there.
+pub fn talking_from(first_number: u32) -> (World, ObjectRef, Vec<Connection>) {
     let mut world = World::new();
+    world.first_number = first_number;
     let vm = world.vm(0, "10.0.0.5");
     world.boot(vm, 1);
     world.wait(2_000);

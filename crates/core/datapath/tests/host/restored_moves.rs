@@ -4,7 +4,7 @@ use meshgate_model::ObjectRef;
 
 use crate::{
     late_config::{last_source, seen_as},
-    patience::{restore, resume, talking},
+    patience::{RANDOM, restore, resume, talking, talking_from},
     world::*,
 };
 
@@ -41,7 +41,7 @@ fn what_it_sends_just_after_the_restore_gets_no_translation_from_the_backups_hos
 
 #[test]
 fn a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections() {
-    let (mut world, vm, all) = talking();
+    let (mut world, vm, all) = talking_from(RANDOM);
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
     resume(&mut world, vm, 1, 1);
@@ -52,8 +52,8 @@ fn a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections() {
 }
 
 /// A guest that has moved from host 0 to host 1, and a restore that takes that back.
-fn moved_and_restored() -> (World, ObjectRef, Vec<Connection>) {
-    let (mut world, vm, mut all) = talking();
+pub fn moved_and_restored() -> (World, ObjectRef, Vec<Connection>) {
+    let (mut world, vm, mut all) = talking_from(RANDOM);
     world.vm(1, "10.0.0.6");
     world.edit(|cloud| cloud.delete(Cloud::INGRESS));
     let backup = world.cloud.clone();
@@ -97,7 +97,7 @@ fn an_offered_flow_carries_no_other_connection_and_keeps_none_from_its_socket() 
 /// Host 2 hears no relay. It learns as little if it has no port of the tenant left.
 #[test]
 fn even_if_its_last_host_is_not_told_where_the_port_is() {
-    let (mut world, vm, all) = talking();
+    let (mut world, vm, all) = talking_from(RANDOM);
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 2));
     resume(&mut world, vm, 2, 1);

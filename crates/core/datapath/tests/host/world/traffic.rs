@@ -144,18 +144,18 @@ impl World {
         to: &str,
         protocol: Protocol,
     ) -> Option<Connection> {
-        let client = client.into();
+        let (client, base) = (client.into(), self.first_number);
         let kind = |flags, sequence, acknowledgement| match protocol {
             Protocol::Tcp => Kind::tcp(flags, sequence, acknowledgement),
             Protocol::Udp => Kind::Udp,
         };
-        let first = self.packet(client, to, kind("S", 99, 0));
+        let first = self.packet(client, to, kind("S", base + 99, 0));
         let (server, seen) =
             self.send(client, &first).filter(|(_, seen)| seen.kind == first.kind)?;
         let data = vec![1; 10];
-        let request = Packet { kind: kind("A", 100, 500), data: data.clone(), ..first };
-        let response = Packet { data, ..seen.reply(kind("A", 500, 100)) };
-        let accepted = self.send(server, &seen.reply(kind("SA", 499, 100)))?;
+        let request = Packet { kind: kind("A", base + 100, 500), data: data.clone(), ..first };
+        let response = Packet { data, ..seen.reply(kind("A", 500, base + 100)) };
+        let accepted = self.send(server, &seen.reply(kind("SA", 499, base + 100)))?;
         assert_eq!(accepted.0, client);
         let connection = Connection { client, server, request, response };
         self.client_speaks(&connection).then_some(connection)
