@@ -6,6 +6,8 @@
 
 **Fix.** It counts once that host has been connected for 8 s.
 
+**Broken again.** A paused agent stays connected for a while, and `status` blamed the underlay for that too. It is right to fail, so it now names both causes. `status_names_a_host_that_does_not_reach_another` checks the line.
+
 **Test.** `a_host_that_has_just_come_back_is_not_blamed_for_its_silence`.
 
 **Cost.** A real cut is not named in the 8 s after the host has connected to a relay.

@@ -309,7 +309,8 @@ fn status_names_a_host_that_does_not_reach_another() {
     let socket = here.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
     let is_named = || {
         let _ = socket.send_to(&[0], (there.address(), 7));
-        problems(&cloud).contains("UDP: host-0 to host-1")
+        problems(&cloud)
+            .contains("paused, and that the underlay passes the tunnels' UDP: host-0 to host-1")
     };
     eventually("status names them", is_named);
     cloud.fleet.run("nft delete table ip cut");

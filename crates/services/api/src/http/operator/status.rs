@@ -277,7 +277,8 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
     });
     let cuts = Vec::from_iter(cuts.take(MAX_NAMES).map(|(from, to)| format!("{from} to {to}")));
     let cuts = (!cuts.is_empty()).then(|| {
-        let advice = "check that the underlay passes the tunnels' UDP";
+        let advice =
+            "check that the second is not paused, and that the underlay passes the tunnels' UDP";
         format!("reaching no host that their VMs send to; {advice}: {}", cuts.join(", "))
     });
     lines.into_iter().chain([cuts]).flatten()
