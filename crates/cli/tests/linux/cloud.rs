@@ -203,6 +203,10 @@ impl Cloud {
             let mut drops = self.counters(agent).unwrap_or_default()["drops"].take();
             drops.as_object_mut().into_iter().for_each(|drops| drops.retain(|_, count| count != 0));
             eprintln!("{agent} dropped {drops}");
+            let log = fs::read_to_string(self.dir.path().join(format!("logs/{agent}.log")));
+            let log = log.unwrap_or_default();
+            let lines = Vec::from_iter(log.lines().filter(|line| line.contains("device")));
+            lines[lines.len().saturating_sub(6)..].iter().for_each(|line| eprintln!("  {line}"));
         }
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use crate::client::checksum::{read_both, unsealed};
 use crate::client::keys::{Key, decode_record};
 use crate::etcd::Connection;
-use crate::etcd::kv::{Compact, Op, Range, Txn};
+use crate::etcd::kv::{Compact, Compare, Op, Range, Txn};
 use crate::etcd::membership::GetStatus;
 use crate::{Store, StoreArgs};
 
@@ -33,15 +33,18 @@ pub async fn put_without_checksum(store: &Store, name: &str, value: &[u8]) -> an
 pub async fn write_as_first_release(store: &Store, count: usize) -> anyhow::Result<()> {
     let (client, keys) = (&store.client, store.client.keys.epoch(Epoch(0)));
     let ((key, end), deadline) = (keys.everything(), Instant::now() + START_TIMEOUT);
-    let found = client.router.retry(Range { key, end, ..Range::default() }, deadline).await?.found;
-    let records = found.iter().filter(|it| matches!(keys.parse(&it.key), Some(Key::Record(..))));
+    let read = client.router.retry(Range { key, end, ..Range::default() }, deadline).await?;
+    // A slow store is sent it again, and must not apply it twice.
+    let guards = vec![Compare::written_before(keys.global("old-0"), read.header.revision + 1)];
+    let records =
+        read.found.iter().filter(|it| matches!(keys.parse(&it.key), Some(Key::Record(..))));
     let mut writes = vec![Op::put(client.keys.epoch_key(), "0")];
     for entry in records {
         writes.push(Op::put(entry.key.clone(), encode_stored(&decode_record(entry)?)));
     }
     writes
         .extend((0..count).map(|n| Op::put(keys.global(&format!("old-{n}")), format!("was {n}."))));
-    Ok(client.router.retry(Txn { guards: Vec::new(), writes }, deadline).await.map(drop)?)
+    Ok(client.router.retry(Txn { guards, writes }, deadline).await.map(drop)?)
 }
 
 /// What a restore would keep of the live store, beside a backup that has this tenant.
