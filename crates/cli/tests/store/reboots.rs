@@ -296,6 +296,59 @@ async fn a_supervisor_that_ends_while_it_starts_etcd_restarts_beside_a_dead_memb
     writer.check().await;
 }
 
+/// Its guard proves only its log, like that of release 0.1.0.
+#[tokio::test]
+async fn so_does_one_that_ends_while_it_begins_a_probation() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.kill(B);
+    let guard = members.path("runtime-1/store-m1.guard");
+    let text = std::fs::read_to_string(&guard).unwrap();
+    std::fs::write(guard, text.replace("database", "unknown")).unwrap();
+    let obstacle = members.path("data-1/draft");
+    std::fs::create_dir(&obstacle).unwrap();
+    members.start(B);
+    members.says(B, "cannot write to --dir").await;
+    members.kill(B);
+    members.clear_log(B);
+    std::fs::remove_dir(obstacle).unwrap();
+    members.start(B);
+    eventually("B starts", async || {
+        assert!(!members.log(B).contains("may be old"));
+        members.log(B).contains("starting etcd")
+    })
+    .await;
+    writer.save(1).await;
+    writer.check().await;
+}
+
+/// The one close of the log that the guard's writer expects from etcd is then the copying tool's.
+#[tokio::test]
+async fn a_rollback_before_etcd_has_opened_its_log_does_not_start() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.copy_disk(B);
+    writer.save(3).await;
+    members.kill_all();
+    let (etcd, held) = (members.etcd.clone(), members.path("is-held"));
+    members.before_etcd(&format!("[ $1 = --version ] || exec sleep 600 2>{}", held.display()));
+    members.start(B);
+    eventually("etcd is about to start, and its log is watched", async || {
+        let threads = || format!("/proc/{}/task", members.guard_writer(B).as_raw_pid());
+        held.exists() && std::fs::read_dir(threads()).unwrap().count() > 1
+    })
+    .await;
+    members.roll_log_back_unseen(B);
+    let databases = ["copy-1", "data-1"].map(|it| members.path(it).join("etcd/member/snap/db"));
+    std::fs::copy(&databases[0], &databases[1]).unwrap();
+    members.kill(B);
+    members.clear_log(B);
+    members.etcd = etcd;
+    members.start(B);
+    members.start(C);
+    is_held_back(&members, B, &writer).await;
+    members.start_all().await;
+    writer.check().await;
+}
+
 /// B's disk and all that its machine remembered go back together, as with a snapshot of a running
 /// virtual machine. To B and C that is the same as if B had been paused.
 #[tokio::test]

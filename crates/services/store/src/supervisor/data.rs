@@ -9,7 +9,7 @@
 //! learner              there while the member catches up, and serves no client; see `Trial`
 //! promoting            there while it may or may not have a vote
 //! token                names the store that this member is founding
-//! seal                 rewritten at each start; see the rollback guard
+//! seal                 rewritten at each start without a proof; see the rollback guard
 //! seal.stamp           shows, after a reboot too, whether the seal is a copy
 //! lock                 held by the supervisor, its etcd, and the process that writes the guard
 //! ```
@@ -155,10 +155,15 @@ impl DataDir {
         self.lock.try_clone()
     }
 
-    /// Claims the data for this member, and gives the seal a stamp that no earlier copy has.
+    /// Gives the seal a stamp that no earlier copy has, and claims the data.
     pub fn reseal(&self) -> io::Result<()> {
-        self.files.set(OWNER, Some(&self.name))?;
         File::create(self.files.seal())?.sync_all()?;
+        self.claim()
+    }
+
+    /// Notes that the data is this member's, and the seal the original.
+    pub fn claim(&self) -> io::Result<()> {
+        self.files.set(OWNER, Some(&self.name))?;
         self.files.set("seal.stamp", Some(&format!("{:?}", stamp(&self.files.seal())?)))
     }
 

@@ -25,6 +25,7 @@ use tokio::process::ChildStderr;
 
 use super::data::{DataDir, Files, Stamp, ignore_missing, is_as_written, stamp};
 use super::log_writers::LogWriters;
+use super::process::Launch;
 use super::wal::{Mark, Wal};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -45,6 +46,12 @@ pub struct GuardArgs {
     /// The log ended in part of a record when etcd was started
     #[arg(long)]
     torn: bool,
+    /// The log's last segment when etcd was started
+    #[arg(long, default_value = "")]
+    segment: String,
+    /// Where the log ended in that
+    #[arg(long, default_value_t = 0)]
+    offset: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,6 +125,7 @@ impl RollbackGuard {
     pub fn arm(
         &mut self,
         data: &DataDir,
+        launch: &Launch,
         etcd_output: PipeReader,
         is_torn: bool,
     ) -> io::Result<()> {
@@ -126,6 +134,10 @@ impl RollbackGuard {
         let mut command = Command::new("/proc/self/exe");
         command.arg0("meshgate").arg("store-guard").arg(data.files.root()).arg(&self.path);
         command.args(is_torn.then_some("--torn"));
+        if matches!(launch, Launch::Resume) {
+            let Mark { segment, offset } = data.wal.mark();
+            command.args([format!("--segment={segment}"), format!("--offset={offset}")]);
+        }
         command.stdin(etcd_output).stdout(data.share_lock()?).stderr(Stdio::piped());
         meshgate_sys::outlive_parent(meshgate_sys::remember_stops(&mut command));
         let mut child = command.spawn()?;
@@ -166,6 +178,9 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
         let _ = wal.catch_up();
     }
     let evidence = evidence(&files, seal, &mut wal)?;
+    // If etcd ended before it opened its log, the close that passes for its own may be another writer's.
+    let began = Mark { segment: args.segment.clone(), offset: args.offset };
+    ensure!(evidence.mark >= began, "etcd's log is shorter than when it was started");
     // This process may have been frozen, and so not have seen the log any longer than it is now.
     ensure!(stamp(&files.owner())? == owner, "etcd's files were replaced");
     let log = wal.path(wal.mark());

@@ -177,14 +177,14 @@ impl EtcdRunner {
         let orders = supervisor.take_orders();
         supervisor.metrics.starts.inc();
         // A proof stays until the next one's writer runs, so that being killed here does not cost it.
-        let is_proved = matches!(launch, Launch::Resume) && self.proof == Proof::Everything;
+        let is_proved = matches!(launch, Launch::Resume) && self.proof > Proof::Nothing;
         if !is_proved {
             self.guard.forget().context("cannot write to --runtime-dir")?;
         }
         self.prepare(launch, is_proved).context("cannot write to --dir")?;
         let is_torn = supervisor.data.lock().wal.is_torn();
         let (output, input) = std::io::pipe()?;
-        if let Err(error) = self.guard.arm(&supervisor.data.lock(), output, is_torn) {
+        if let Err(error) = self.guard.arm(&supervisor.data.lock(), launch, output, is_torn) {
             tracing::warn!("cannot write the guard, so the next restart will be slow: {error}");
             self.guard.forget().context("cannot write to --runtime-dir")?;
         }
@@ -246,7 +246,7 @@ impl EtcdRunner {
         let on_probation = data.trial() == Some(Trial::Probation);
         *self.supervisor.private_address.lock() =
             on_probation.then(|| process::private_address(config)).transpose()?;
-        if is_proved { Ok(()) } else { data.reseal() }
+        if is_proved { data.claim() } else { data.reseal() }
     }
 
     async fn stop(&mut self) {
