@@ -40,7 +40,15 @@ fn up_again_without_the_stores_data_founds_a_new_cloud() {
     let note = cloud.dir().join(format!("api-0/.meshgate-api-{api}/seen"));
     eventually("the server has a note", || note.exists());
     cloud.run("down").expect(0, &["Stopped"]);
-    std::fs::remove_dir_all(cloud.dir().join("store-0/data")).unwrap();
+    let (data, noted) = (cloud.dir().join("store-0/data"), std::fs::read(&note).unwrap());
+    std::fs::remove_dir_all(&data).unwrap();
+
+    // A disk that is only not mounted is not gone.
+    std::os::unix::fs::symlink("unmounted/data", &data).unwrap();
+    cloud.run("up --detach").expect(4, &[]);
+    assert_eq!(std::fs::read(&note).unwrap(), noted);
+
+    std::fs::remove_file(data).unwrap();
     cloud.run("up --detach").expect(0, &["processes are up"]);
 }
 

@@ -49,7 +49,7 @@ impl Folders {
     /// the API servers have noted of an earlier store would only keep it shut.
     pub fn forget_earlier_store(&self, options: &Options) -> std::io::Result<()> {
         let homes = |role| options.layout.of_role(role).iter().map(|place| self.home(place.id));
-        if homes(Role::Store).any(|home| home.join("data/etcd").exists()) {
+        if !homes(Role::Store).all(|home| holds_no_store(&home.join("data"))) {
             return Ok(());
         }
         for entry in homes(Role::Api).flat_map(fs::read_dir).flatten().flatten() {
@@ -87,6 +87,18 @@ impl Folders {
 
     fn in_runtime(&self, id: ProcessId) -> PathBuf {
         self.runtime.join(id.to_string())
+    }
+}
+
+/// Not if it cannot be read, is a link to a disk that is not mounted, or has data that was set aside.
+fn holds_no_store(data: &Path) -> bool {
+    let is_other = |it: fs::DirEntry| !it.file_name().to_string_lossy().starts_with("etcd");
+    match fs::read_dir(data) {
+        Ok(mut entries) => entries.all(|entry| entry.is_ok_and(is_other)),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {
+            !data.ancestors().any(|path| path.is_symlink() && !path.exists())
+        }
+        Err(_) => false,
     }
 }
 
