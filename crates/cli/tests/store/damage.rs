@@ -118,12 +118,16 @@ async fn a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found()
     members.signal_supervisor(leader, Signal::STOP);
     // A new client asks whoever answers first, and the leader from then on.
     let store = members.client().await;
+    let mut failures = 0;
     for _ in 0..20 {
         flip_a_byte(&members, leader);
         // It fails while the sound members are too slow. Nobody will mend the leader, so only they can help.
-        let snapshot = snapshot(&store).await;
+        let first = store.snapshot().await;
+        failures += u32::from(first.is_err());
+        let snapshot = if let Ok(first) = first { first } else { snapshot(&store).await };
         assert_eq!(snapshot.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]);
     }
+    assert!(failures < 10, "the damage itself makes reads fail");
 }
 
 /// Keeps every supervisor from finding the damage, or writing anything.

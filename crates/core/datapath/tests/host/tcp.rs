@@ -299,8 +299,8 @@ fn segments_that_the_vm_refuses_do_not_make_its_acknowledgement_a_proof() {
 
 #[test]
 fn handshakes_that_other_vms_never_finished_do_not_shut_a_vm_out() {
-    // Another tenant has its own share.
-    for (tenants, calls) in [(1, 300), (2, 150)] {
+    // Another tenant has the whole of its own share: two thirds of the third of 896 flows that is left.
+    for (tenants, calls) in [(1, 300), (2, 198)] {
         let mut world = World::with_table(64 << 10);
         let vm = world.vm(0, "10.0.0.5");
         world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
