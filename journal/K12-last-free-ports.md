@@ -4,8 +4,8 @@
 
 **Cause.** A new flow tries 256 ports, from a random start that changed only when a port was taken. After one failure every try looked at the same ones.
 
-**Fix.** The start also depends on the socket and the time.
+**Fix.** The start also depends on the socket and the time. At first that was so only for UDP, and TCP never found a closed connection's port among busy ones. Its scattered tries now start in the same way.
 
-**Test.** `sockets_that_try_again_find_the_last_free_ports` failed before.
+**Test.** `sockets_that_try_again_find_the_last_free_ports` and `so_do_tcp_connections` failed before.
 
 **Cost.** None.

@@ -102,14 +102,16 @@ impl PortOrder {
         total: u32,
         now: Time,
     ) -> impl Iterator<Item = u32> + Clone {
+        // A failure leaves `draws` and the cursor as they are, and the next try must look at other ports.
+        let random = self.hasher.hash_one((self.draws, tuple.source_port, now.0)) >> 32;
         let (start, in_turn) = match self.cursor_of(tuple) {
             Some(cursor) => (self.cursors[cursor].next.into(), PROBES_IN_TURN),
-            // A failure leaves `draws` as it is, and the next try must look at other ports.
-            None => (self.hasher.hash_one((self.draws, tuple.source_port, now.0)) >> 32, 0),
+            None => (0, 0),
         };
         let total = u64::from(total);
-        let scattered = (0..total.min(MAX_PROBES - in_turn)).map(|probe| probe * PROBE_STEP);
-        (0..total.min(in_turn)).chain(scattered).map(move |step| ((start + step) % total) as u32)
+        let scattered =
+            (0..total.min(MAX_PROBES - in_turn)).map(move |probe| random + probe * PROBE_STEP);
+        (start..start + total.min(in_turn)).chain(scattered).map(move |at| (at % total) as u32)
     }
 
     /// A new connection has taken a port. `position` is called only if it matters which.
