@@ -14,7 +14,6 @@ Having A refuse its consent was rejected, since a host of 0.1.0 serves on any an
 The simulator no longer excuses the loss. `one_that_has_not_costs_nothing_although_the_guest_moves_on_before_its_host_is_back` is its seed 125, which a first fix still lost.
 The model has the rule as `unused-abandoned`. A rollback used to lose the gateways' word ([C51](C51-word-lost-in-a-rollback.md)).
 
-The word reaches back 2,097,151 generations, since a stay's record has no room for more. Beyond that, and where a gateway cannot tell, TCP now proves itself by its numbers ([C40](C40-lost-in-a-restore.md)).
-`not_even_after_millions_of_other_writes` failed before that.
+**Still open.** The word reaches back 2,097,151 generations, since a stay's record has no room for more. Beyond that the connection is dropped, never mistranslated. `not_even_after_millions_of_other_writes` is expected to fail.
 
 **Cost.** One more field in a stay, which 0.1.0 skips.

@@ -17,9 +17,9 @@ such a flow alive for 191 s, and then trusted a wait that had not counted it.
 That left `kept-freeze` if B cannot reach the gateway, or that reboots. So a table that came before the guest is now provisional too. B does not thank A, which therefore keeps it, and walks again when the guest comes.
 If A has forgotten, that walk ends at a gap, and the gateways must report. Either one is enough, so an ordinary move beside a dead gateway waits for nothing. A later host inherits no wholeness from a provisional table.
 
-The TCP flows of a provisional table become [doubtful](C40-lost-in-a-restore.md) when the guest comes, or a later host takes them. The second walk clears those that A still has, and the guest's next segment any other that it continues.
+The TCP flows of a provisional table become *doubtful* when the guest comes, or a later host takes them: they pass only a segment that has one number exactly right and the other within 1 MiB. The second walk clears those that A still has, and the guest's next segment any other that it continues.
 
-**Still open:** a UDP flow that B has taken before the guest came, and whose socket or port A has used anew since.
+**Still open:** a UDP flow, or TCP whose [numbers repeat](C41-offers-and-doubts.md), that B has taken before the guest came, and whose socket or port A has used anew since.
 B would have to drop what it has taken, and cannot tell these apart if A is silent:
 
 1. The guest has stayed paused or idle since the handover, and A has died. B has the only copy of its connections, and must keep them.

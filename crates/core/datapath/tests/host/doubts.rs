@@ -1,0 +1,119 @@
+//! TCP flows that a host has taken before their guest came (register-2, C41).
+
+use std::ops::Range;
+
+use meshgate_model::{HostRef, ObjectRef};
+use meshgate_schema::{Message, Schema};
+use meshgate_wire::tunnel::{self, End, Header};
+
+use crate::{
+    late_config::seen_as,
+    patience::{resume, talking},
+    world::*,
+};
+
+/// The tests speak in this host's name.
+const OTHER: usize = 3;
+
+/// As much of `docs/schema.proto` as they need. The pull is that of 0.1.0.
+#[derive(Schema)]
+#[schema(skip_unknown)]
+enum Word {
+    #[schema(1)]
+    Pull(Pull),
+    #[schema(2)]
+    Chunk(Chunk),
+}
+
+#[derive(Schema)]
+#[schema(skip_unknown, reserved(3, 5))]
+struct Pull {
+    #[schema(1)]
+    asker: HostRef,
+    #[schema(2)]
+    before: u32,
+    #[schema(4)]
+    round: u64,
+    #[schema(6)]
+    slots: Vec<Range<u32>>,
+}
+
+#[derive(Schema)]
+#[schema(skip_unknown, reserved(2, 3))]
+struct Chunk {
+    #[schema(1)]
+    round: u64,
+    #[schema(4)]
+    slots: Range<u32>,
+    #[schema(5)]
+    runs: Vec<(u32, Run)>,
+}
+
+#[derive(Clone, Copy, Schema)]
+#[schema(skip_unknown, reserved(1))]
+enum Run {
+    #[schema(2)]
+    Changed {
+        #[schema(1)]
+        line: [u8; 64],
+    },
+}
+
+/// Says that to host 1, and returns what that says back.
+fn tell(world: &mut World, vm: ObjectRef, word: Word) -> Vec<Word> {
+    let header = Header {
+        kind: tunnel::Kind::State,
+        tenant: vm.tenant,
+        destination: End { port: vm.id, ..End::default() },
+        version: world.cloud.tenants[&vm.tenant].0,
+        sequence: 1 << 50 | world.capture.len() as u64,
+        ..Header::default()
+    };
+    let start = world.capture.len();
+    world.forge((OTHER, 1), header, &word.encode());
+    world.settle();
+    let back = world.capture[start..].iter().filter(|it| (it.from, it.to) == (1, OTHER));
+    let said = back.filter(|it| it.kind() == tunnel::Kind::State);
+    said.filter_map(|it| Word::decode(&it.open().1).ok()).collect()
+}
+
+fn pull(world: &mut World, vm: ObjectRef) -> Vec<[u8; 64]> {
+    let slots = Vec::from_iter(std::iter::once(0..u32::MAX));
+    let pull = Pull { asker: host_ref(OTHER), before: u32::MAX, round: 1, slots };
+    let runs = tell(world, vm, Word::Pull(pull)).into_iter().flat_map(|word| match word {
+        Word::Chunk(chunk) => chunk.runs,
+        _ => Vec::new(),
+    });
+    runs.map(|(_, Run::Changed { line })| line).collect()
+}
+
+/// Host 1 takes the table, host 0 dies, and only then does the guest come.
+fn late_guest() -> (World, ObjectRef, Vec<Connection>) {
+    let (mut world, vm, all) = talking();
+    world.vm(OTHER, "10.0.0.7");
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(2_000);
+    world.hosts[0].kill();
+    resume(&mut world, vm, 1, 1);
+    (world, vm, all)
+}
+
+/// It would trust one.
+#[test]
+fn a_host_of_the_first_release_is_given_no_doubtful_flow() {
+    let (mut world, vm, all) = late_guest();
+    let tcp = |world: &mut World| pull(world, vm).iter().filter(|line| line[1] == 6).count();
+    assert_eq!(tcp(&mut world), 0);
+    assert!(world.works(&all[0]));
+    assert_eq!(tcp(&mut world), 1);
+}
+
+#[test]
+fn either_ends_keepalive_passes_a_doubtful_flow() {
+    let (mut world, vm, all) = late_guest();
+    let (Connection { request, response, .. }, sent) = (&all[0], world.first_number + 110);
+    let probe = Packet::new(response.from, response.to, Kind::tcp("A", 499, sent));
+    assert!(world.send(Party::Outside, &probe).is_some());
+    let probe = Packet::new(request.from, request.to, Kind::tcp("A", sent - 1, 500));
+    assert_eq!(seen_as(&mut world, vm, &probe), Some(response.to));
+}
