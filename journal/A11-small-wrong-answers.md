@@ -20,3 +20,4 @@ Ids are now logged in their usual form, and each line is ASCII. Tests: the first
 
 The id of what was made was read from the reply, so `?fields=name`, a bulk request or 16 KiB of tags kept it out of the log. It now comes from the write itself, and an enrolment's line names its hosts.
 Test: `the_audit_log_names_what_was_made_however_it_was_asked_for`.
+At first `created` became a list for a bulk request, which broke a reader of the log (the episode `odd_callers`). The list has a field of its own now.

@@ -52,13 +52,6 @@ pub enum Event {
 }
 
 #[derive(Serialize)]
-#[serde(untagged)]
-enum Created {
-    One(Uuid),
-    Many(Vec<Uuid>),
-}
-
-#[derive(Serialize)]
 pub struct Entry {
     time: Timestamp,
     event: Event,
@@ -75,7 +68,10 @@ pub struct Entry {
     #[serde(skip_serializing_if = "Option::is_none")]
     revision: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    created: Option<Created>,
+    created: Option<Uuid>,
+    /// A field of its own, since readers of the log take `created` for one id.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    created_in_bulk: Vec<Uuid>,
     #[serde(skip_serializing_if = "Option::is_none")]
     query: Option<Value>,
     /// It is a wrong password for a user who exists.
@@ -96,6 +92,7 @@ impl Entry {
             status: None,
             revision: None,
             created: None,
+            created_in_bulk: Vec::new(),
             query: None,
             is_guess: false,
         }
@@ -125,13 +122,13 @@ impl Entry {
         let (status, body) = (answer.response.status, &answer.response.body);
         let made = (answer.replayed && status == 201 && body.len() <= MAX_SEARCHED_BYTES)
             .then(|| serde_json::from_slice::<std::collections::BTreeMap<&str, Resource>>(body));
-        let created = match answer.response.created[..] {
-            [] => made.and_then(|made| Some(Created::One(made.ok()?.pop_first()?.1.id))),
-            [id] => Some(Created::One(id)),
-            ref ids => Some(Created::Many(ids.to_vec())),
+        let (created, created_in_bulk) = match answer.response.created[..] {
+            [] => (made.and_then(|made| Some(made.ok()?.pop_first()?.1.id)), Vec::new()),
+            [id] => (Some(id), Vec::new()),
+            ref ids => (None, ids.to_vec()),
         };
         let revision = answer.position.map(|position| position.revision.0);
-        Self { status: Some(status), revision, created, ..self }
+        Self { status: Some(status), revision, created, created_in_bulk, ..self }
     }
 
     /// Whether nothing came of it.

@@ -156,6 +156,7 @@ async fn the_audit_log_names_what_was_made_however_it_was_asked_for() {
     let ids = made.body["networks"].as_array().unwrap().iter().filter_map(|it| it["id"].as_str());
     assert_eq!(ids.filter(|id| log.contains(id)).count(), 4, "{log}");
     assert!(log.contains("newcomer"), "{log}");
+    assert!(!log.contains(r#""created":["#), "that field has always held one id: {log}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
