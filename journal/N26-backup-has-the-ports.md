@@ -27,7 +27,14 @@ The address does not wait for the hold-down, and is not held against the quota.
 **After a reboot** it does not know how old the restore is. But its own rest begins again, and its note says whether any process has seen half of that pass. If none has, and every other
 gateway says the same of itself, the ports have rested everywhere since the restore and will for 2 minutes more. So it asks. `it_still_tells_the_store_after_a_reboot` failed before,
 and `a_rebooted_gateway_asks_only_while_the_rest_is_young_at_every_gateway` has the limits. That costs a field in the note and one in the gateways' reports.
-If every gateway's disk goes back to those first 2 minutes while the store still rests the ports, a word that had never arrived can come late, and end the other VM's connections on them.
+
+At first that let a word come late in three ways. Now it stays silent in each, as it did before:
+
+- The gateway that had served the other VM was deleted, and so was not asked: `a_gateway_that_has_been_deleted_meanwhile_counts_as_silent`.
+- It had lost its disk, and took the restore for new: `a_gateway_that_has_lost_its_disk_does_not_say_that_its_rest_is_young`.
+- The note had inherited a holder from an earlier restore: `after_a_reboot_it_does_not_speak_for_who_had_ports_two_restores_ago`.
 
 **Still open.** Every gateway reboots, and one stays silent. It may be serving the other VM. `and_also_if_another_never_comes_back` is expected to fail.
+If every gateway's disk goes back to those first 2 minutes while the store still rests the ports, a word that had never arrived can come late, and end the other VM's connections on them.
+A gateway cannot tell that from a reboot. The store would have to record that the ports have rested. `a_gateway_whose_disk_has_gone_back_takes_no_ports_that_it_has_served` is expected to fail.
 The fix for restarts caused [N51](N51-forward-taken-for-a-range.md).

@@ -70,9 +70,7 @@ impl ErasedRanges {
 impl Gateway {
     pub(super) fn ask_for_erased_ranges(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         let mut erased = std::mem::take(&mut self.config.hold_down.erased);
-        let agreeing =
-            self.peering.reports(now).filter(|it| it.is_rest_early && it.restore.0 == erased.epoch);
-        let may_ask = !erased.needs_others || agreeing.count() + 1 >= self.config.gateways.len();
+        let may_ask = !erased.needs_others || self.is_rest_early_elsewhere(erased.epoch, now);
         let now = millis(now);
         if now >= erased.until {
             return;
@@ -109,6 +107,15 @@ impl Gateway {
             }
         }
         self.config.hold_down.erased = erased;
+    }
+
+    /// A gateway that has since been deleted cannot say so, and may have served the other VM.
+    fn is_rest_early_elsewhere(&self, epoch: Epoch, now: Duration) -> bool {
+        let all = self.config.gateways.keys().chain(self.config.hold_down.earlier_gateways());
+        all.filter(|&&id| Some(id) != self.id()).all(|&id| {
+            let report = self.peering.report_of(id, now);
+            report.is_some_and(|it| it.is_rest_early && it.restore.0 == epoch)
+        })
     }
 
     /// Whether another VM of the tenant has some of these ports, or no VM has any on their address.
