@@ -37,4 +37,5 @@ At first that let a word come late in three ways. Now it stays silent in each, a
 **Still open.** Every gateway reboots, and one stays silent. It may be serving the other VM. `and_also_if_another_never_comes_back` is expected to fail.
 If every gateway's disk goes back to those first 2 minutes while the store still rests the ports, a word that had never arrived can come late, and end the other VM's connections on them.
 A gateway cannot tell that from a reboot. The store would have to record that the ports have rested. `a_gateway_whose_disk_has_gone_back_takes_no_ports_that_it_has_served` is expected to fail.
+So is `nor_after_a_restart`: the note does not say which holders it has inherited from an earlier restore, and a restarted gateway speaks for them too.
 The fix for restarts caused [N51](N51-forward-taken-for-a-range.md).
