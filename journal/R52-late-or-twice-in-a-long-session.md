@@ -8,6 +8,9 @@ And a session went on for as long as its peer was heard, used or not. The times 
 
 **Fix.** A session outlasts 2 s only while its packets have an echo, and never 30 s without a packet.
 
+**Still open.** Within any session, a packet without an echo is taken however late, and so is one whose delay has wrapped at 131 s. No fix has been tried.
+Test: `nor_is_one_of_a_one_way_stream_or_one_that_is_minutes_late`, which is expected to fail.
+
 **Test.** `among_many_peers_a_packet_after_a_pause_is_not_taken_seconds_late`, `a_session_that_its_peer_has_kept_alive_for_71_minutes_lets_no_recording_in`.
 
 **Cost.** One-way traffic, and a gateway's probes of a host that has sent it no data, need a handshake after 2 s again. That was not measured at 4,000 hosts.

@@ -284,6 +284,22 @@ fn among_many_peers_a_packet_after_a_pause_is_not_taken_seconds_late() {
     }
 }
 
+/// The first has no echo, and the second's has wrapped.
+#[test]
+fn nor_is_one_of_a_one_way_stream_or_one_that_is_minutes_late() {
+    for (has_compared, delay) in [(false, 10 * SECOND), (true, 132 * SECOND)] {
+        let (mut client, mut server) = pair_among_many();
+        if has_compared {
+            client.compare_clocks(&mut server);
+        }
+        let packet = server.data(&client);
+        let is_too_old = client.finds_late(&mut server, delay);
+        let is_taken = !is_too_old && client.takes(&packet, &mut server);
+        assert!(!client.takes(&packet, &mut server), "never twice");
+        meshgate_testkit::expect_failure("R52", || assert!(!is_taken));
+    }
+}
+
 /// A sender notes its bursts in 32 bits of microseconds.
 #[test]
 fn a_session_that_its_peer_has_kept_alive_for_71_minutes_lets_no_recording_in() {
