@@ -7,6 +7,9 @@ One of eight that was starved too, but served, was never found. Both failed befo
 
 **Fix.** During that wait it probes every relay, and tries one that does not answer in each round.
 
+A well relay whose replies took over 60 ms was still never found, since the starved one had been given more time by then. Such a reply now ends that wait.
+Test: `nor_one_whose_replies_come_after_theirs`.
+
 Still open, as R50: if the one that serves is starved too, each of the others takes 4 s. Without R50's fix four relays took 4.5 s and not 8.5, but that is the storm.
 A stream to a starved relay that will serve looks the same as one to a relay that will not.
 

@@ -342,6 +342,14 @@ fn starved_relays_do_not_hide_one_that_is_well() {
 }
 
 #[test]
+fn nor_one_whose_replies_come_after_theirs() {
+    for relays in [2, 3, 8] {
+        let took = slowest_among_starved(relays, Relay { delay: 100, ..WELL });
+        assert!(took < PROMISE, "{took:?}: {relays} relays");
+    }
+}
+
+#[test]
 fn a_starved_relay_that_alone_serves_is_found_in_time() {
     let took = slowest_among_starved(8, Relay { is_starved: true, ..WELL });
     assert!(took < JOIN_TIMEOUT * 10, "{took:?}: each must have its turn");

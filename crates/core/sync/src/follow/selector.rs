@@ -394,7 +394,8 @@ impl RelaySelector {
         let choice = match self.link {
             _ if called.is_some() => called,
             Some(link) if self.is_healthy(now) => {
-                self.check_in(link, now).zip(Some(Reason::Returning))
+                let well = self.replace_starved(link, now).zip(Some(Reason::Silent));
+                well.or_else(|| self.check_in(link, now).zip(Some(Reason::Returning)))
             }
             Some(link) if now < link.silent_at => {
                 let fresher = self.replace_stale(link, revision, now).zip(Some(Reason::Stale));
@@ -409,6 +410,13 @@ impl RelaySelector {
             self.relay().into_iter().for_each(|own| self.attempts.keep(own, true, now));
             self.connect(relay, reason, now);
         }
+    }
+
+    /// A well relay whose reply came after a starved one had been given more time.
+    fn replace_starved(&self, link: Link, now: Now) -> Option<usize> {
+        let is_starved = self.probes.reply_of(link.relay).is_some_and(|own| own.is_starved);
+        let is_waiting = is_starved && !link.is_heard && !self.lateness.is_short_of_cpu(now);
+        self.first(is_well, now).filter(|_| is_waiting)
     }
 
     /// For an agent that no relay speaks to.
