@@ -1,4 +1,4 @@
-# C33: a move that never began ended a guest's TCP through NAT
+# C33: a move that never began ended a guest's TCP through NAT (partly open)
 
 **How it showed.** An ordinary seed of the simulator lost a connection, although no host on which the guest had sent anything lost its state.
 

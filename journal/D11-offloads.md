@@ -1,4 +1,4 @@
-# D11: two offloads were dropped
+# D11: two offloads were dropped (partly open)
 
 **How it showed.** TCP in a guest's own VXLAN ran at 0.2 Mbit/s. UDP that an old guest left to its device to fragment (UFO) never arrived.
 

@@ -1,4 +1,4 @@
-# K10: a power cut of the site brought a deleted rule back
+# K10: a power cut of the site brought a deleted rule back (partly open)
 
 **How it showed.** The episode `power_cut_after_a_deletion`. A host had applied a rule's deletion, and `/wait` was done. All lost power within half a second, and the agents came back first.
 The host was at the version before, and delivered 62 packets.

@@ -1,4 +1,4 @@
-# K11: an unused spare took the ports of a guest that had outlasted two restores
+# K11: an unused spare took the ports of a guest that had outlasted two restores (partly open)
 
 **How it showed.** The episodes `wrong_backup_first` and `spare_granted_between_restores`. The first backup lacked a VM, whose guest ran on ([K1](K1-two-restores.md)). Once its ports had rested, others got them as spares.
 The second backup had them as that VM's, and yet its connections were cut.

@@ -1,4 +1,4 @@
-# N26: a restore ended connections whose ports the backup gives to another VM
+# N26: a restore ended connections whose ports the backup gives to another VM (partly open)
 
 **How it showed.** What [F1](F1-restore-regrants-ranges.md) left. The packets were dropped. So were those on a further address that the backup lacks.
 

@@ -1,4 +1,4 @@
-# N40: after gateways had restarted, a restore left new VMs without NAT for 4 minutes
+# N40: after gateways had restarted, a restore left new VMs without NAT for 4 minutes (partly open)
 
 **How it showed.** With one, two or three gateways: restart or reboot them all, restore, boot a VM and call out. Nothing passed, into a live store or a
 wiped one, while `status` exited with 0. Before [N24](N24-unseen-vm.md)'s fix it worked. A restore often follows a power cut.

@@ -1,4 +1,4 @@
-# N8: on an idle link of over 40 ms, shedding never ended
+# N8: on an idle link of over 40 ms, shedding never ended (partly open)
 
 **How it showed.** A minute after a stall of 3 s, a path of 95 ms carried half of a stream. One of 110 ms did so with no fault.
 

@@ -1,4 +1,4 @@
-# O2: an empty store told Nova that its VMs had no ports
+# O2: an empty store told Nova that its VMs had no ports (partly open)
 
 **How it showed.** A VM that was rebooted between the loss of the store and its restore lost its NIC for good.
 

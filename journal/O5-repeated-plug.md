@@ -1,4 +1,4 @@
-# O5: a repeated event made Nova move a VM to a host without an agent
+# O5: a repeated event made Nova move a VM to a host without an agent (partly open)
 
 **How it showed.** Nova waited for the destination's `network-vif-plugged`. An API server restarted, and within two seconds Nova migrated the VM, which went dark.
 

@@ -1,4 +1,4 @@
-# R1: after a restore, one address led to two tenants
+# R1: after a restore, one address led to two tenants (partly open)
 
 **How it showed.** A gateway and a host that were enrolled after the backup, or cut off, kept an address for its later tenant, whose VM got a quarter of the datagrams. `status` exited with 0.
 

@@ -1,4 +1,4 @@
-# R23: with the fixes, 4,000 hosts hardly fit one machine at 20,000 connections a second (narrowed)
+# R23: with the fixes, 4,000 hosts hardly fit one machine at 20,000 connections a second (partly open)
 
 **How it showed.** `corvale-failover` failed nearly every run. Changes took effect late and packets were dropped, although every host had applied every change
 within 3 s. [The figures](../docs/performance.md#what-the-fixes-cost) are beside those of release 0.1.0.

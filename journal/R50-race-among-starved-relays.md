@@ -1,4 +1,4 @@
-# R50: agents raced relays that were all starved
+# R50: agents raced relays that were all starved (partly open)
 
 **How it showed.** In the run of [register 6](register-6-overloaded-benchmarks.md), 4,000 agents opened 664,000 streams, about two a second each, and changes came over 76 s late.
 

@@ -1,4 +1,4 @@
-# R52: a session that outlasts a pause let in late packets, and a recording
+# R52: a session that outlasts a pause let in late packets, and a recording (partly open)
 
 **How it showed.** In tests against the longer sessions of [R23](R23-host-cpu.md). After a pause of 5 s, a packet that spent 10 s on the way was taken.
 And a recorded packet was taken again, 71 minutes later, by an agent that had restarted on an older copy of its table.

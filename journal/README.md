@@ -118,7 +118,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [Rd](Rd-missed-restore.md): a host that missed a restore opened no new UDP through NAT.
 - [P8](P8-restore-erases-a-move.md): a restore cost a guest that had not left its device its connections.
 - [C21](C21-orphan-after-a-fallback.md): a table that outlasted a restore lacked the flows of a move that fell back.
-- [S13](S13-damaged-database.md): a damaged database was believed (partly open).
+- [S13](S13-damaged-database.md): a damaged database was believed.
 - [S21](S21-copied-damage-wins.md): damage that had been copied outvoted the sound member (partly open).
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
@@ -132,12 +132,19 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N51](N51-forward-taken-for-a-range.md): a gateway that restarted after a restore asked for forwarded ports as a NAT range.
 - [S30](S30-guard-after-a-new-segment.md): a member that ended just after its log began a segment had no guard.
 - [S41](S41-force-start-obeyed-late.md): `force-start` was obeyed although the others had a majority.
+- [K11](K11-spare-between-two-restores.md): an unused spare took the ports of a guest that had outlasted two restores (partly open).
+- [N61](N61-floating-ip-becomes-a-nat-address.md): a deleted floating IP's ports became another VM's NAT range at once.
+- [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
+- [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.
+- [S5](S5-killed-while-starting.md): a supervisor that was killed while it started etcd lost its rollback guard.
+- [Z30](Z30-old-heartbeats-after-a-pause.md): a paused gateway took old heartbeats for new, and rested nothing after a restore.
+- [W32](W32-thief-hides-a-restore.md): a stolen host could hide a restore from a cut-off gateway.
 
 **Across tenants, and ways in**
 
 - [A1, D1, R3](A1-shared-device-name.md): a VM is joined to another tenant's port.
-- [X5](X5-names-made-to-collide.md): device names can be made to collide (partly open).
-- [R2 = P1](R2-old-gateway-disks.md): gateways on old disks served a former owner (partly open).
+- [X5](X5-names-made-to-collide.md): device names can be made to collide.
+- [R2 = P1](R2-old-gateway-disks.md): gateways on old disks served a former owner.
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.
@@ -155,12 +162,13 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [T41](T41-host-forgets-a-veto.md): a host on an old disk forgot a veto when its agent restarted.
 - [W10](W10-release-not-yet-announced.md): a gateway on an old disk served a range that had a new owner, although another gateway had seen its newer disk (partly open).
 - [W21](W21-signatures-crowd-out-a-veto.md): someone without a key could cancel a witness's veto.
+- [W31](W31-deleted-port-known-to-another.md): a rebooted host carried a deleted port, although a host in reach knew better (partly open).
 
 **Wrong translations, verdicts and duplicates**
 
 - [C1](C1-crash-loop.md): a crash loop gave every UDP flow a second translation.
 - [C2](C2-late-batch.md): a late batch passed for current config.
-- [C3](C3-bound-again.md): binding a running guest's port again gave it a second translation (partly open).
+- [C3](C3-bound-again.md): binding a running guest's port again gave it a second translation.
 - [C4](C4-old-boot-note.md): an old config disk made running guests look newly booted.
 - [C5](C5-late-stay.md): a stay for a finished binding hid a later table from the walk.
 - [C6](C6-emulated-vms.md): emulated VMs were not protected (partly open).
@@ -168,9 +176,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C8](C8-fell-back.md): a guest that fell back was translated again after a lost run folder.
 - [C9](C9-late-announcement.md): a late RARP, an early DISCOVER or an old copy gave a wrong translation (partly open).
 - [T3, P3](T3-replay-after-reboot.md): after a reboot, a recorded packet was delivered again.
-- [T20](T20-runtime-folder-from-a-copy.md): with an old copy of the runtime folder, recorded packets were delivered again (partly open).
+- [T20](T20-runtime-folder-from-a-copy.md): with an old copy of the runtime folder, recorded packets were delivered again.
 - [X8](X8-table-across-upgrade.md): after an upgrade, a displaced peer's replay was accepted.
-- [Rb = P2](Rb-old-host-disk.md): a host on an old disk applied a deleted rule (partly open).
+- [Rb = P2](Rb-old-host-disk.md): a host on an old disk applied a deleted rule.
 - [D14 (P4)](D14-dns-port-taken.md): a DNS socket lost its public port to another socket.
 - [N2](N2-two-routers-lost-state.md): behind two routers, new connections took the ports of lost ones.
 - [N7](N7-gap-skipped.md): a jump of the wall clock let a gateway skip its gap.
@@ -183,7 +191,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [O5](O5-repeated-plug.md): a repeated event made Nova move a VM to a host without an agent (partly open).
 - [A20](A20-unclaimed-binding.md): deleting a binding bound the port to a host where its VM does not run.
 - [D7](D7-skipped-filter.md): packets skipped a VM that should filter them.
-- [A10](A10-remote-group.md): a remote group matched the next hop.
+- [A10](A10-remote-group.md): a remote group matched the next hop (partly open).
 - [D13](D13-icmp-answers.md): a ping admitted any ICMP.
 - [P5](P5-stale-sender.md): a stale sender's packets passed a deleted egress rule.
 - [D8](D8-fragment-numbers.md): fragments of different datagrams got one identification (partly open).
@@ -197,6 +205,10 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [register-2](register-2-guest-that-lingers.md): a guest that ran on after its port was bound elsewhere got a second translation (partly open).
 - [Register item 3](register-3-address-in-a-pair.md): a port inside another's address pair read `ACTIVE` too early.
 - [Register 6 and 7](register-6-overloaded-benchmarks.md): wrongly allowed and mistranslated packets in overloaded benchmarks (not shown to be gone).
+- [A45](A45-deleted-filter-route.md): deleting a filter's route gave its datagrams a second translation (partly open).
+- [C41](C41-offers-and-doubts.md): a fix for C40 gave second translations.
+- [K10](K10-power-cut-after-a-deletion.md): a power cut of the site brought a deleted rule back (partly open).
+- [R52](R52-late-or-twice-in-a-long-session.md): a session that outlasts a pause let in late packets, and a recording (partly open).
 
 **Down for good, or for no good reason**
 
@@ -207,7 +219,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [R20](R20-healed-for-streams-alone.md): after a partition, an agent could take 32 s to reconnect.
 - [R22](R22-failover-storm.md): at 4,000 hosts, this round's own fixes made a failover swamp the relays.
 - [R21](R21-many-different-faults.md): with many different faults at once, a change could take over 3 s.
-- [R23](R23-host-cpu.md): with the fixes, 4,000 hosts no longer fit one machine at 20,000 connections a second (open).
+- [R23](R23-host-cpu.md): with the fixes, 4,000 hosts no longer fit one machine at 20,000 connections a second (partly open).
 - [O23](O23-api-starts-late.md): an API server that started while agents were away refused connections for 4 s.
 - [Z4](Z4-forgotten-and-brought-back.md): a host that a second restore brought back stayed shut out for a while.
 - [Z3](Z3-one-late-timer.md): one late timer kept an agent at a relay that served nothing.
@@ -255,7 +267,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [A9](A9-stranded-ports.md): VMs stay cut off, and `status` says that all is well.
 - [O7](O7-dead-api-server.md): the upgrade's safety check cannot see API servers.
 - [C10](C10-false-alarms.md): false break-in alarms.
-- [N8](N8-long-paths.md): on an idle link of over 40 ms, shedding never ended.
+- [N8](N8-long-paths.md): on an idle link of over 40 ms, shedding never ended (partly open).
 - [D9](D9-forward-speaks-first.md): a forwarded UDP port stayed shut to its client.
 - [D10 (A10)](D10-distant-router.md): source NAT by a router behind static routes carried nothing.
 - [D11](D11-offloads.md): two offloads were dropped (partly open).
@@ -264,7 +276,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [A44](A44-plug-after-a-call-off.md): the old host's plug was repeated after a move had been called off.
 - [C30](C30-called-to-a-stale-relay.md): an agent that was called to a stale relay stayed there for 4 s.
 - [C31](C31-echo-of-an-old-clock.md): a rebooted agent dropped a peer's packets for one round trip (partly open).
-- [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT.
+- [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT (partly open).
 - [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
 - [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
 - [F10](F10-overtaken-datagram.md): a healthy new guest lost a datagram to its own host's query.
@@ -274,17 +286,31 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [L1](L1-success-ends-in-a-panic.md): a command that had succeeded ended in a panic.
 - [N40](N40-dark-after-a-restart-and-a-restore.md): after gateways had restarted, a restore left new VMs without NAT for 4 minutes (partly open).
 - [R30](R30-late-hosts-probed-harder.md): gateways probed a slow fleet harder, and did not recover.
-- [R31](R31-testimony-storm.md): without current config, 4,000 hosts sent the gateways 256,000 packets a second (partly open).
+- [R31](R31-testimony-storm.md): without current config, 4,000 hosts sent the gateways 256,000 packets a second.
 - [R32](R32-one-answer-ends-the-search.md): a relay that answered one probe ended the search.
 - [S42](S42-api-waits-for-its-note.md): an API server did not start without its `--dir`.
 - [T40](T40-offer-after-a-restart.md): an agent that had restarted lost what it sent in the first round trip.
 - [W22](W22-rolled-back-before-its-answer.md): an agent that was rolled back to 0.1.0 could lose most of its packets to a peer for good.
 - [Y14](Y14-all-is-well-without-a-way-out.md): `status` said that all was well while VMs had no way out.
-- [Y15](Y15-cut-between-hosts.md): `status` does not see a cut between two hosts (open).
+- [Y15](Y15-cut-between-hosts.md): `status` does not see a cut between two hosts.
 - [Z21](Z21-all-is-well-without-a-nat-range.md): `status` did not name a VM that got no NAT range.
 - [Register 10](register-10-paused-agent.md): twice, a paused agent never went on (not reproduced).
 - [Register 11](register-11-unexplained-losses.md): a stream that stalled, and two first packets that were lost (not reproduced).
-- [Register 13](register-13-slow-return.md): a wiped member's return can take 6 s (open).
+- [Register 13](register-13-slow-return.md): a wiped member's return can take 6 s.
+- [F11](F11-fragments-give-up-before-their-first.md): later fragments gave up while their first still waited.
+- [F6](F6-starting-server-blames-the-store.md): a starting API server said that a sound store had no majority.
+- [K12](K12-last-free-ports.md): with the store down, a VM's UDP never found its last free ports.
+- [N60](N60-binding-refused-just-after-a-restore.md): just after a restore, a port of 0.1.0 could not be bound to a healthy host.
+- [N63](N63-status-silent-while-an-address-rests.md): `status` passed while a NAT address still rested after a restore.
+- [N64](N64-first-range-late-after-a-restore.md): a VM that booted just after a restore could wait 3.1 s for NAT.
+- [R50](R50-race-among-starved-relays.md): agents raced relays that were all starved (partly open).
+- [R51](R51-shed-for-good.md): a connection that a stall had shed never got in.
+- [R53](R53-cut-from-a-quiet-host.md): a busy gateway did not find its cut from a quiet host.
+- [R54](R54-hidden-by-starved-relays.md): starved relays that served nothing hid one that worked.
+- [W30](W30-hearsay-stops-a-tenant.md): what one rebooted host passed on stopped a whole tenant on another.
+- [W33](W33-status-blames-a-host-that-was-down.md): `status` blamed the underlay after a host's reboot.
+- [Z31](Z31-lagging-relay-takes-a-tenant.md): a relay that lagged took away the tenants that it had yet to hear of.
+- [Z32](Z32-detours-lapse.md): a gateway that was cut off from over 600 hosts kept detours for only 600.
 
 **One caller against all**
 
@@ -304,7 +330,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [Y11](Y11-routed-from-every-interface.md): one packet from a stale host took a gateway 0.4 s.
 - [Y12](Y12-strangers-at-the-side-ports.md): idle connections to a metrics or supervisor port used up a process's descriptors.
 - [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port keep new clients out (open).
-- [Z20](Z20-many-strangers-cut-supervisors-off.md): strangers at over 128 addresses closed the handshakes of store members.
+- [Z20](Z20-many-strangers-cut-supervisors-off.md): strangers at over 128 addresses closed the handshakes of store members (partly open).
 
 **Checks that failed or hid something**
 

@@ -1,4 +1,4 @@
-# S16: servers answered from a history that the store had lost
+# S16: servers answered from a history that the store had lost (partly open)
 
 **How it showed.** After the store had gone back, a server that "ignored" it answered 200 without newer writes. One that restarted forgot, and served the older store as the truth.
 

@@ -1,4 +1,4 @@
-# S21: damage that had been copied outvoted the sound member
+# S21: damage that had been copied outvoted the sound member (partly open)
 
 **How it showed.** With the same byte changed on two members, the third gave up its database as damaged. One bad disk is enough for that: etcd sends
 the leader's database to a member that lags or is replaced.

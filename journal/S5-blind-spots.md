@@ -1,4 +1,4 @@
-# S5: the three blind spots of the supervisor
+# S5: the three blind spots of the supervisor (partly open)
 
 **How it showed.** Writes were lost to a block snapshot beside a dead member, and to a rollback in place by as long as the supervisor had been frozen.
 A machine that is rolled back with its memory loses them too.

@@ -1,4 +1,4 @@
-# T4: a restore let a stolen host back in
+# T4: a restore let a stolen host back in (partly open)
 
 **How it showed.** One that was enrolled after the backup got its key back, and could not be retired. One whose name had been retired before kept a valid certificate after its next retirement.
 

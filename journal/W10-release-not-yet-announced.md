@@ -1,4 +1,4 @@
-# W10: a gateway on an old disk served a range that had a new owner, although another gateway had seen its newer disk
+# W10: a gateway on an old disk served a range that had a new owner, although another gateway had seen its newer disk (partly open)
 
 **How it showed.** In the simulator. Two gateways lagged behind the store, and one rebooted on an old disk. It waited while the other was ahead, and went into service when that lost its power.
 

@@ -1,4 +1,4 @@
-# Y2: a stranger who kept connecting stopped all of a relay's handshakes
+# Y2: a stranger who kept connecting stopped all of a relay's handshakes (partly open)
 
 **How it showed.** Three processes with no certificate opened and reset connections from one address. Another address's handshake got no answer until they stopped, 7 s later.
 

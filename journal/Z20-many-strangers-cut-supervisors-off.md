@@ -1,4 +1,4 @@
-# Z20: strangers at over 128 addresses closed the handshakes of store members
+# Z20: strangers at over 128 addresses closed the handshakes of store members (partly open)
 
 **How it showed.** With one idle connection from each of 178 addresses at a supervisor's port, the handshakes from a member's address were closed. Kept up, that cuts supervisors off from each other.
 
