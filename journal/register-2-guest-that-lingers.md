@@ -17,7 +17,7 @@ such a flow alive for 191 s, and then trusted a wait that had not counted it.
 That left `kept-freeze` if B cannot reach the gateway, or that reboots. So a table that came before the guest is now provisional too. B does not thank A, which therefore keeps it, and walks again when the guest comes.
 If A has forgotten, that walk ends at a gap, and the gateways must report. Either one is enough, so an ordinary move beside a dead gateway waits for nothing. A later host inherits no wholeness from a provisional table.
 
-The TCP flows of a provisional table become *doubtful* when the guest comes, or a later host takes them: they pass only a segment that has one number exactly right and the other within 1 MiB. The second walk clears those that A still has, and the guest's next segment any other that it continues.
+The TCP flows of a provisional table become *doubtful* when the guest comes, or a later host takes them: they pass only a segment that has one number exactly right and the other at most 1 MiB ahead or 16 MiB behind. The second walk clears those that A still has, and the guest's next segment any other that it continues.
 
 **Still open:** a UDP flow, or TCP whose [numbers repeat](C41-offers-and-doubts.md), that B has taken before the guest came, and whose socket or port A has used anew since.
 B would have to drop what it has taken, and cannot tell these apart if A is silent:
@@ -32,6 +32,7 @@ and `it_keeps_its_translation_however_soon_or_late_that_is` with that wait.
 The model has the rule `early-reports`, and its searches with one fault and one move now let a gateway reboot at any time.
 `a_forgotten_handover_does_no_harm_although_the_new_host_reaches_no_gateway` and `and_if_the_port_is_bound_twice_or_the_gateways_forget_too` failed without the second walk, which is the model's `early-tables`.
 `a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways` guards its cost. `a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation` failed before TCP was doubted.
+`a_bulk_transfer_goes_on_although_the_old_host_has_died_since_it_handed_over` failed while a number could lag only 1 MiB: every retransmission was dropped.
 `so_does_a_udp_socket_that_it_uses_again` is expected to fail.
 
 **Cost.** One more query to each gateway for a guest that comes after its binding, or after its old host was given up for silent. In the second case its first datagrams

@@ -207,16 +207,17 @@ impl ProtoState {
     }
 
     /// Whether a segment covers or acknowledges exactly the point that the flow has got to, and its other number
-    /// is near. One of another connection does so about once in 2^32 times, or in 2^27 if it is of 64 KiB.
+    /// is near or lags by a window. One of another connection does so at most once in 2^32 times, or in 2^24 if it is of 64 KiB.
     pub fn is_continued_by(self, side: Side, tcp: Tcp) -> bool {
         let [own, other] = match side {
             Side::Vm => [self.awaited, self.expected],
             Side::Peer => [self.expected, self.awaited],
         };
-        let apart = |a: u32, b: u32| a.wrapping_sub(b).cast_signed().unsigned_abs();
+        let near = |number: u32, point: u32| {
+            number.wrapping_sub(point) <= MAX_DISTANCE || point.wrapping_sub(number) <= MAX_LAG
+        };
         let covers = own.wrapping_sub(tcp.sequence) <= end_of(tcp).wrapping_sub(tcp.sequence);
-        let distance = apart(tcp.sequence, own).max(apart(tcp.acknowledgement, other));
-        let is_near = distance <= MAX_DISTANCE;
+        let is_near = near(tcp.sequence, own) && near(tcp.acknowledgement, other);
         // A pending FIN has taken the place of the VM's own.
         let has_one_number = side == Side::Vm && self.has(PENDING_FIN);
         tcp.flags.has(TcpFlags::ACK)

@@ -117,3 +117,30 @@ fn either_ends_keepalive_passes_a_doubtful_flow() {
     let probe = Packet::new(request.from, request.to, Kind::tcp("A", sent - 1, 500));
     assert_eq!(seen_as(&mut world, vm, &probe), Some(response.to));
 }
+
+/// Each end repeats its oldest unacknowledged segment, and that is 4 MB behind what the flow has seen.
+#[test]
+fn a_bulk_transfer_goes_on_although_the_old_host_has_died_since_it_handed_over() {
+    for is_upload in [true, false] {
+        let (mut world, vm, all) = talking();
+        let Connection { request, response, .. } = &all[0];
+        let full = |packet: &Packet, sequence, acknowledgement| Packet {
+            kind: Kind::tcp("A", sequence, acknowledgement),
+            data: vec![1; 1_000],
+            ..packet.clone()
+        };
+        let window = || (0..4_000_000).step_by(1_000);
+        for at in window().filter(|_| is_upload) {
+            world.send(vm, &full(request, 110 + at, 500)).unwrap();
+        }
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(2_000);
+        for at in window().filter(|_| !is_upload) {
+            world.send(Party::Outside, &full(response, 500 + at, 110));
+        }
+        world.hosts[0].kill();
+        resume(&mut world, vm, 1, 1);
+        assert!(is_upload || world.send(Party::Outside, &full(response, 500, 110)).is_some());
+        assert_eq!(seen_as(&mut world, vm, &full(request, 110, 500)), Some(response.to));
+    }
+}
