@@ -1,7 +1,16 @@
 # R23: with the fixes, 4,000 hosts hardly fit one machine at 20,000 connections a second (partly open)
 
 **How it showed.** `corvale-failover` failed nearly every run. Changes took effect late and packets were dropped, although every host had applied every change
-within 3 s. [The figures](../docs/performance.md#what-the-fixes-cost) are beside those of release 0.1.0.
+within 3 s. The runs, on one machine and in the units of [the later ones](../docs/performance.md#what-the-fixes-cost):
+
+| build | time to effect, p50 and p99 | slowest apply | µs per connection | hosts' cores | PSS, MiB, median and largest | result |
+|---|---|---|---|---|---|---|
+| a608fe2 | 29, 365 | 627 | 1,251 | 15.9 | 3.2, 48 | passed |
+| before R23's last fixes | 153, 1,480 | 1,976 | 1,420 | 18.4 | 4.1, 141 | **failed:** 5 dropped, first try 97.5% |
+| a608fe2, under `perf` | 25, 845 | 1,482 | 1,193 | 15.2 | 3.6, 49 | passed |
+| before, under `perf` | 137, 3,156 | 613 | 1,394 | 18.2 | 4.9, 149 | **failed:** 76 late, 38 broken, 1,434 dropped |
+| a608fe2 | 12, 314 | 636 | 1,069 | 13.4 | 3.1, 48 | passed |
+| before | 65, 428 | 556 | 1,301 | 16.9 | 4.3, 141 | passed |
 
 **Cause.** The hosts get 18 or 19 cores, of which release 0.1.0 uses 13 to 17. Beyond that they shed connections. The fixes added work, each piece of which wakes a cold process:
 
@@ -14,7 +23,17 @@ within 3 s. [The figures](../docs/performance.md#what-the-fixes-cost) are beside
 and every host that is sent a second try. A host asks for its confirmation when a batch wakes it. New objects do not count towards a rewrite of the log.
 Five of five runs then passed, with 23 million datagrams against 27 before and 17 in 0.1.0.
 
-**What is left.** The hosts still use one to two cores more than in 0.1.0, so there is little slack.
+**What is left.** The hosts still use one to two cores more than in 0.1.0, so there is little slack. At ce59862, with R52 and R53, one of three runs passed, against two of three of 0.1.0.
+They ran in this order on one machine. The three that lost the fewest cores passed, but six runs cannot tell the hypervisor's share from the build's.
+
+| build | cores lost to the hypervisor | first try | late changes | broken | dropped | logs contradicted | result |
+|---|---|---|---|---|---|---|---|
+| a608fe2 | 3.4 | 92.02% | 39 | 203 | 11,633 | 1 | invalid |
+| ce59862 | 1.9 | 94.62% | 0 | 3 | 30 | 0 | failed |
+| a608fe2 | 0.4 | 99.95% | 0 | 0 | 0 | 0 | passed |
+| ce59862 | 0.3 | 99.78% | 0 | 0 | 0 | 0 | passed |
+| a608fe2 | 0.4 | 99.79% | 0 | 0 | 0 | 0 | passed |
+| ce59862 | 4.4 | 73.26% | 1,124 | 881 | 57,744 | 5 | invalid |
 
 - First contacts need a handshake. A sender could vouch for its first packets by its own clock, but if that has stood still, a recording is delivered twice.
 - A new VM's NAT waits for a confirmation, so a boot takes about 130 ms and not 12, and is probed for that long.

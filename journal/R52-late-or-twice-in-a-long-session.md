@@ -13,4 +13,4 @@ Test: `nor_is_one_of_a_one_way_stream_or_one_that_is_minutes_late`, which is exp
 
 **Test.** `among_many_peers_a_packet_after_a_pause_is_not_taken_seconds_late`, `a_session_that_its_peer_has_kept_alive_for_71_minutes_lets_no_recording_in`.
 
-**Cost.** One-way traffic, and a gateway's probes of a host that has sent it no data, need a handshake after 2 s again. That was not measured at 4,000 hosts.
+**Cost.** One-way traffic, and a gateway's probes of a host that has sent it no data, need a handshake after 2 s again. That was not measured alone. At 4,000 hosts [all the fixes together](../docs/performance.md#what-the-fixes-cost) take 7% more CPU per connection than release 0.1.0.
