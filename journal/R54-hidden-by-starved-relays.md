@@ -12,6 +12,9 @@ Test: `nor_one_whose_replies_come_after_theirs`.
 
 Still open, as R50: if the one that serves is starved too, each of the others takes 4 s. Without R50's fix four relays took 4.5 s and not 8.5, but that is the storm.
 A stream to a starved relay that will serve looks the same as one to a relay that will not.
+Two more are open, and were before this fix. A well relay whose replies take 300 to 500 ms is found after up to 9.6 s: `so_is_a_well_one_whose_replies_take_400_ms`.
+A starved one whose replies take 200 ms was not found in 70 s, beside seven that answer as if well and reset every stream: `so_is_a_slow_starved_one_beside_seven_that_reset_every_stream`.
+Both are expected to fail. No fix was tried.
 
 **Test.** `starved_relays_do_not_hide_one_that_is_well`. `a_starved_relay_that_alone_serves_is_found_in_time` checks that it is found, and is expected to fail for the time.
 

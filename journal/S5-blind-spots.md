@@ -31,6 +31,10 @@ In the first B and C hold every write, and must serve, since only a minority has
 - A witness outside the store. An API server that saw the lost writes does refuse the store, with a `--dir` also after a restart. But it may be down, and cannot bring them back.
   For B to wait for one would make it a fourth member, whose crash stops the store.
 
+**Also open.** The supervisor checks the disk, and etcd opens its log a moment later. If the disk goes back while either is paused in between, etcd votes on the old log, and writes are lost beside a member that lacks them.
+Any check from outside etcd leaves such a moment. Keeping it from its peers until it has shown what it has read might mend that, and was not tried.
+`a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing` is expected to fail.
+
 **Test.** `a_rollback_to_when_the_supervisor_froze_does_not_start`, `a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start`,
 `nor_does_a_rollback_of_the_log_alone`, `nor_does_one_while_etcd_is_frozen_too`, `nor_does_one_that_replaces_the_files`,
 `nor_does_one_by_a_tool_that_keeps_the_log_open`, `nothing_is_sure_without_a_count_or_while_the_log_is_open`, `what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback`,

@@ -349,6 +349,28 @@ async fn a_rollback_before_etcd_has_opened_its_log_does_not_start() {
     writer.check().await;
 }
 
+/// The same, but etcd was only paused, and then opens the old log.
+#[tokio::test]
+async fn a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.kill(B);
+    crate::members::copy(members.path("data-1"), members.path("copy-1"));
+    members.start(B);
+    writer.save(3).await;
+    members.kill_all();
+    members.clear_log(B);
+    let gate = members.hold_new_etcds();
+    members.start(B);
+    let guard = members.path("runtime-1/store-m1.guard");
+    eventually("etcd is about to start", async || std::fs::read(&guard).unwrap().is_empty()).await;
+    members.roll_etcd_back(B);
+    drop(gate);
+    members.start(C);
+    members.serving(&[B, C]).await;
+    let held = writer.held().await;
+    expect_failure("S5", || assert_eq!(held.len() as u64, writer.saved));
+}
+
 /// B's disk and all that its machine remembered go back together, as with a snapshot of a running
 /// virtual machine. To B and C that is the same as if B had been paused.
 #[tokio::test]

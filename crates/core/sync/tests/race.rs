@@ -355,3 +355,25 @@ fn a_starved_relay_that_alone_serves_is_found_in_time() {
     assert!(took < JOIN_TIMEOUT * 10, "{took:?}: each must have its turn");
     meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
 }
+
+#[test]
+fn so_is_a_well_one_whose_replies_take_400_ms() {
+    let took = slowest_among_starved(3, Relay { delay: 400, ..WELL });
+    assert!(took < JOIN_TIMEOUT * 10, "{took:?}");
+    meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
+}
+
+/// They answer probes as if they were well.
+#[test]
+fn so_is_a_slow_starved_one_beside_seven_that_reset_every_stream() {
+    let slowest_of = |seed| {
+        let (taken, _) = run(8, seed, |relay, home, ms| match relay == (home + 1) % 8 {
+            _ if ms < FAULT_AT => WELL,
+            true => Relay { is_starved: true, delay: 200, ..WELL },
+            false => Relay { serves: Serves::Resets, ..WELL },
+        });
+        slowest(&taken, 0)
+    };
+    let took = (0..30).map(slowest_of).max().unwrap();
+    meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
+}
