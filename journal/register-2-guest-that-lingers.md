@@ -19,6 +19,9 @@ If A has forgotten, that walk ends at a gap, and the gateways must report. Eithe
 
 The TCP flows of a provisional table become *doubtful* when the guest comes, or a later host takes them: they pass only a segment that has one number exactly right and the other at most 1 MiB ahead or 16 MiB behind. The second walk clears those that A still has, and the guest's next segment any other that it continues.
 
+At first a flow in its handshake was not doubted. The guest repeated its SYN on A and connected by another port, the server's late answer to the first completed B's flow, and the connection left B by the wrong port.
+Now a flow is doubted once the server has answered, and one that has only its SYN takes no answer until the guest repeats that. Leaving those out was tried, and gave their ports to other sockets too soon.
+
 **Still open:** a UDP flow, or TCP whose [numbers repeat](C41-offers-and-doubts.md), that B has taken before the guest came, and whose socket or port A has used anew since.
 B would have to drop what it has taken, and cannot tell these apart if A is silent:
 
@@ -27,15 +30,19 @@ B would have to drop what it has taken, and cannot tell these apart if A is sile
 
 Holding every datagram until A answers would mend only the case in which it does, and stall each such move. It was not built.
 
+If A is silent, the doubt can also end a good connection, whose repeats are all dropped: one that has lost over 16 MiB, or two segments each way, so that no number is exactly right.
+A looser rule would pass more wrong ones. As it is, a guest that repeats its own numbers gets the earlier translation about once in 240 times, if the server's are random.
+
 **Test.** `what_the_gateways_have_reported_before_a_guest_came_makes_no_table_whole` and `a_guest_that_runs_on_after_its_host_has_forgotten_a_handover_keeps_its_translation` failed before,
 and `it_keeps_its_translation_however_soon_or_late_that_is` with that wait.
 The model has the rule `early-reports`, and its searches with one fault and one move now let a gateway reboot at any time.
 `a_forgotten_handover_does_no_harm_although_the_new_host_reaches_no_gateway` and `and_if_the_port_is_bound_twice_or_the_gateways_forget_too` failed without the second walk, which is the model's `early-tables`.
 `a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways` guards its cost. `a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation` failed before TCP was doubted.
 `a_bulk_transfer_goes_on_although_the_old_host_has_died_since_it_handed_over` failed while a number could lag only 1 MiB: every retransmission was dropped.
-`so_does_a_udp_socket_that_it_uses_again` is expected to fail.
+`a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation` failed while handshakes were trusted. `a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn` guards that fix.
+`so_does_a_udp_socket_that_it_uses_again`, `so_does_one_that_has_lost_over_16_mib` and `so_does_one_that_has_lost_two_segments_each_way` are expected to fail.
 
 **Cost.** One more query to each gateway for a guest that comes after its binding, or after its old host was given up for silent. In the second case its first datagrams
 wait for that round trip, and it opens no new ones while a gateway that has died since stays silent.
-What the old host had sent, and that query overtakes in a gateway's queue, is dropped.
+What the old host had sent, and that query overtakes in a gateway's queue, is dropped. A handshake that is under way when a late guest comes may need one more SYN.
 The table of a guest that comes after its binding is copied twice, and its old host keeps it until then, for two hours at most. Its first new datagrams wait for that or for the gateways, and for 191 s if both fail.

@@ -144,3 +144,62 @@ fn a_bulk_transfer_goes_on_although_the_old_host_has_died_since_it_handed_over()
         assert_eq!(seen_as(&mut world, vm, &full(request, 110, 500)), Some(response.to));
     }
 }
+
+/// The VM and the server have each sent so many bytes that never arrived. Each then repeats its oldest segment.
+/// Returns whether the VM's passes.
+fn goes_on_after_a_loss_of([upload, download]: [u32; 2]) -> bool {
+    let (mut world, vm, all) = talking();
+    let Connection { request, response, .. } = &all[0];
+    let full = |packet: &Packet, sequence, acknowledgement| Packet {
+        kind: Kind::tcp("A", sequence, acknowledgement),
+        data: vec![1; 1_000],
+        ..packet.clone()
+    };
+    for at in (0..upload).step_by(1_000) {
+        world.send(vm, &full(request, 110 + at, 500)).unwrap();
+    }
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(2_000);
+    for at in (0..download).step_by(1_000) {
+        world.send(Party::Outside, &full(response, 500 + at, 110));
+    }
+    world.hosts[0].kill();
+    resume(&mut world, vm, 1, 1);
+    let is_heard = download == 0 || world.send(Party::Outside, &full(response, 500, 110)).is_some();
+    is_heard && seen_as(&mut world, vm, &full(request, 110, 500)) == Some(response.to)
+}
+
+#[test]
+fn so_does_one_that_has_lost_over_16_mib() {
+    let goes_on = [[17_000_000, 0], [0, 17_000_000]].map(goes_on_after_a_loss_of);
+    meshgate_testkit::expect_failure("register-2", || assert!(goes_on.contains(&true)));
+}
+
+/// Neither end's repeat has a number that is exactly right.
+#[test]
+fn so_does_one_that_has_lost_two_segments_each_way() {
+    assert!(goes_on_after_a_loss_of([1_000, 1_000]));
+    let goes_on = goes_on_after_a_loss_of([2_000, 2_000]);
+    meshgate_testkit::expect_failure("register-2", || assert!(goes_on));
+}
+
+#[test]
+fn a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn() {
+    for (is_answered, has_heard) in [(false, false), (true, false), (true, true)] {
+        let (mut world, vm, _) = talking();
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        let (_, seen) = world.send(vm, &syn).unwrap();
+        let answer = seen.reply(Kind::tcp("SA", 499, 100));
+        assert!(!is_answered || world.send(Party::Outside, &answer).is_some());
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(2_000);
+        world.hosts[0].kill();
+        resume(&mut world, vm, 1, 1);
+        if !has_heard {
+            assert_eq!(seen_as(&mut world, vm, &syn), Some(seen.from), "{is_answered}");
+            assert!(world.send(Party::Outside, &answer).is_some());
+        }
+        let request = Packet { kind: Kind::tcp("A", 100, 500), ..syn };
+        assert_eq!(seen_as(&mut world, vm, &request), Some(seen.from));
+    }
+}

@@ -4,7 +4,7 @@ use meshgate_model::ObjectRef;
 
 use crate::{
     late_config::seen_as,
-    patience::{resume, talking},
+    patience::{RANDOM, resume, talking},
     world::*,
 };
 
@@ -160,4 +160,38 @@ fn so_does_a_udp_socket_that_it_uses_again() {
     resume(&mut world, vm, 1, 1);
     let seen = seen_as(&mut world, vm, &all[1].request);
     meshgate_testkit::expect_failure("register-2", || assert!(seen.is_none_or(|it| it == live)));
+}
+
+/// The new host takes a flow that has only its SYN. The guest repeats that on the old host, and connects by another port.
+/// The server goes on answering the first, until the guest has come or just after.
+#[test]
+fn a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation() {
+    let mut broken = Vec::new();
+    for (hosts, is_answer_early) in
+        [(&[1][..], true), (&[1], false), (&[1, 2], true), (&[1, 2], false)]
+    {
+        let (mut world, vm, _) = talking();
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", RANDOM, 0));
+        let (_, first) = world.send(vm, &syn).unwrap();
+        linger(&mut world, vm, hosts, false);
+        let live = seen_as(&mut world, vm, &syn).unwrap();
+        assert_ne!(live, first.from);
+        let answer = |to, number| Packet::new(syn.to, to, Kind::tcp("SA", number, RANDOM + 1));
+        let request = Packet { kind: Kind::tcp("A", RANDOM + 1, 0x7000_0001), ..syn.clone() };
+        world.send(Party::Outside, &answer(live, 0x7000_0000)).unwrap();
+        assert_eq!(seen_as(&mut world, vm, &request), Some(live));
+
+        world.hosts[0].kill();
+        heal(&mut world);
+        world.wait(1_000);
+        if is_answer_early {
+            world.send(Party::Outside, &answer(first.from, 499));
+        }
+        resume(&mut world, vm, hosts[hosts.len() - 1], 1);
+        world.send(Party::Outside, &answer(first.from, 499));
+        if seen_as(&mut world, vm, &request).is_some_and(|it| it != live) {
+            broken.push((hosts, is_answer_early));
+        }
+    }
+    assert_eq!(broken, []);
 }
