@@ -150,6 +150,7 @@ fn verdict(status: &Status) -> String {
         status.problems.iter().flat_map(|problem| ["PROBLEM: ", problem, "\n"]).collect();
     let problems = match status.devices_missing {
         _ if !problems.is_empty() => problems,
+        0 if status.gateway_missing => "No way in or out until a gateway is enrolled.".to_owned(),
         0 => "All is well.".to_owned(),
         new => format!("DOWN until a VM is attached: {} with no device.", count(new, "port")),
     };

@@ -9,6 +9,18 @@ use crate::{
 };
 
 #[test]
+fn status_says_that_the_first_gateway_is_missing_and_does_not_fail() {
+    let cloud = Cloud::up("--hosts 2 --gateways 0 --store-replicas 1");
+    build_network(&cloud);
+    cloud.attach("client", "host-0");
+    cloud.attach("web", "host-1");
+    eventually("status says so", || {
+        let status = cloud.run("status");
+        status.code == Some(0) && status.out.contains("until a gateway is enrolled")
+    });
+}
+
+#[test]
 fn status_fails_for_a_dead_api_server_even_if_nobody_reads_it() {
     let cloud = Cloud::up("--hosts 1 --store-replicas 1");
     eventually("all is well", || cloud.run("status").code == Some(0));

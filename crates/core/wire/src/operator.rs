@@ -37,6 +37,9 @@ pub struct Status {
     /// Up to a hundred of them, the overdue ones first.
     #[serde(default)]
     pub ports_without_device: Vec<PortWithoutDevice>,
+    /// VMs need a gateway, and none is enrolled. That is normal while a cloud is being built.
+    #[serde(default)]
+    pub gateway_missing: bool,
     /// Set while processes of two formats run. That is no problem by itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upgrade: Option<Upgrade>,

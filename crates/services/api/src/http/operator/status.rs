@@ -44,6 +44,8 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     let mut missing = with_effort(Effort::Heavy, || ports_without_device(&view));
     let (devices_missing, overdue) = (missing.len(), overdue_devices(&missing));
     missing.truncate(MAX_LISTED_PORTS);
+    let gateway_missing =
+        gateways.is_empty() && with_effort(Effort::Heavy, || needs_gateway(&view));
     let mut status = Status {
         revision: view.revision(),
         live_revision: view.live_revision(),
@@ -57,6 +59,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
         hosts,
         devices_missing,
         ports_without_device: missing,
+        gateway_missing,
         upgrade: view
             .upgrade()
             .map(|(format, names)| Upgrade { format: format.0, waits_for: names.into() }),
@@ -70,7 +73,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || ports_without_nat(&view)));
-    if status.gateways.is_empty() && with_effort(Effort::Heavy, || needs_gateway(&view)) {
+    if gateway_missing && view.has_retired_an_agent() {
         let text = "no gateway is enrolled, so VMs have no way in or out: enrol one, and start it";
         status.problems.push(text.into());
     }
