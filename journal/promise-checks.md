@@ -251,6 +251,18 @@ These are **open**. The first three are [known gaps](../docs/promises.md#known-g
   afterwards. The documents excuse it only if the gateways' record has a gap. A second translation still fails them.
 - The benchmark calls a workload with no traffic and no changes valid, even if it has faults.
 
+A later reader, who wrote none of them, went through every changed line of tests and checkers from `c97d469` to `ce59862`. The simulator and the contract
+gained no excuse, and the model assumes less. These follow a changed rule: a restart may lose what was on its way (T20), a binding waits and gets 503 (N60),
+silent strangers are closed in any order (Z20), a tenant has only its own share (D6), few single exchanges are probed (R23), and only whole datagrams free an identification (D8).
+Four were weaker, and are **mended**:
+
+- Nine of twenty reads beside a damaged leader could fail for no reason. Now each failure needs a slow member.
+- A revocation had to wait for the disk only half as long as is documented.
+- A packet for a VM that was bound twice was no longer sent before its guest had come.
+- Undoing C40's fix also removed three tests of doubtful flows, which still exist. They are back.
+
+One is left: the model switches `early-tables` off with either of two older rules, so it no longer shows that those are needed beside it.
+
 ## A new checker, at 7250d35
 
 Someone who had read only the documents wrote another checker, with Linux guests on TAP devices: 5 hosts, 15 guests and a steady stream of

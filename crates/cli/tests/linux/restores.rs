@@ -49,21 +49,29 @@ fn restart_the_control_plane(cloud: &mut Cloud, damage: impl FnOnce(&str)) {
     restart_all(cloud, &["store", "relay", "api"], damage);
 }
 
+/// The folder of an API server's note. No answer waits for that, so a slow disk may not have it yet.
+fn await_note(cloud: &Cloud, api: &str) -> PathBuf {
+    let home = PathBuf::from(flag(cloud, api, "--audit-log")).with_file_name("");
+    let find = || {
+        let mut files = fs::read_dir(&home).unwrap().map(|it| it.unwrap().path());
+        files.find(|it| it.join("seen").exists())
+    };
+    eventually("the server keeps a note", || find().is_some());
+    find().unwrap()
+}
+
 fn restart_all(cloud: &mut Cloud, roles: &[&str], damage: impl FnOnce(&str)) {
     let processes = cloud.manifest["processes"].as_array().unwrap().iter();
     let names = processes.map(|it| it["name"].as_str().unwrap().to_owned());
     let control: Vec<_> =
         names.filter(|it| roles.iter().any(|role| it.starts_with(role))).collect();
+    let apis = control.iter().filter(|name| name.starts_with("api"));
+    let notes = Vec::from_iter(apis.map(|api| await_note(cloud, api)));
     control.iter().for_each(|name| cloud.kill(name));
     let data = flag(cloud, "store-0", "--dir");
     fs::File::open(format!("{data}/lock")).unwrap().lock().unwrap();
     damage(&data);
-    for api in control.iter().filter(|name| name.starts_with("api")) {
-        let home = PathBuf::from(flag(cloud, api, "--audit-log")).with_file_name("");
-        let mut files = fs::read_dir(home).unwrap().map(|it| it.unwrap().path());
-        let note = files.find(|it| it.join("seen").exists()).expect("the server keeps a note");
-        fs::remove_dir_all(note).unwrap();
-    }
+    notes.iter().for_each(|note| fs::remove_dir_all(note).unwrap());
     fs::remove_dir_all(flag(cloud, "store-0", "--runtime-dir")).unwrap();
     control.iter().for_each(|name| cloud.restart(name));
 }

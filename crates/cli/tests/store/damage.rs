@@ -4,17 +4,19 @@ use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use meshgate_model::{DecodeError, Outcome, Snapshot, TenantId, Transaction, Version};
 use meshgate_store::testing::{
-    count_unsealed, put_without_checksum, read_kept, read_unchecked, write_as_first_release,
+    count_unsealed, members_in_reach, put_without_checksum, read_kept, read_unchecked,
+    write_as_first_release,
 };
 use meshgate_store::{Feed, Store, StoreArgs};
 use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::members::{Members, PATIENCE, eventually};
 use crate::writer::{TENANT, Writer};
@@ -118,16 +120,31 @@ async fn a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found()
     members.signal_supervisor(leader, Signal::STOP);
     // A new client asks whoever answers first, and the leader from then on.
     let store = members.client().await;
-    let mut failures = 0;
     for _ in 0..20 {
-        flip_a_byte(&members, leader);
-        // It fails while the sound members are too slow. Nobody will mend the leader, so only they can help.
-        let first = store.snapshot().await;
-        failures += u32::from(first.is_err());
-        let snapshot = if let Ok(first) = first { first } else { snapshot(&store).await };
-        assert_eq!(snapshot.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]);
+        eventually("it is read", async || {
+            flip_a_byte(&members, leader);
+            let (began, mut fewest) = (Instant::now(), members_in_reach(&store));
+            let count = async {
+                loop {
+                    fewest = fewest.min(members_in_reach(&store));
+                    sleep(Duration::from_millis(2)).await;
+                }
+            };
+            let read = tokio::select! {
+                never = count => never,
+                read = store.snapshot() => read,
+            };
+            // Only the sound members can help. A client leaves one out that has taken 400 ms or more.
+            let is_slow =
+                fewest.min(members_in_reach(&store)) < 3 || began.elapsed().as_millis() >= 400;
+            match &read {
+                Ok(all) => assert_eq!(all.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]),
+                Err(error) => assert!(is_slow, "the damage itself makes a read fail: {error:#}"),
+            }
+            read.is_ok()
+        })
+        .await;
     }
-    assert!(failures < 10, "the damage itself makes reads fail");
 }
 
 /// Keeps every supervisor from finding the damage, or writing anything.

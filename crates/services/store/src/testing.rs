@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures_util::FutureExt;
 use meshgate_model::{
     Change, Epoch, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, TenantId, encode_stored,
 };
@@ -57,6 +58,13 @@ pub async fn read_unchecked(store: &Store, name: &str) -> anyhow::Result<Vec<u8>
     let read = Range::key(store.client.keys.epoch(Epoch(0)).global(name));
     let found = store.client.router.retry(read, Instant::now() + START_TIMEOUT).await?.found;
     Ok(found.first().context("there is no such key")?.value.to_vec())
+}
+
+/// How many members the client would read from just now.
+pub fn members_in_reach(store: &Store) -> usize {
+    let router = &store.client.router;
+    let count = async { 1 + router.others(&router.route().await).await.len() };
+    count.now_or_never().unwrap_or(0)
 }
 
 /// How many keys of epoch 0 have no checksum, the epoch key included.

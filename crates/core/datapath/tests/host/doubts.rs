@@ -203,3 +203,45 @@ fn a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn()
         assert_eq!(seen_as(&mut world, vm, &request), Some(seen.from));
     }
 }
+
+/// Whether a segment of a later connection from the same socket gets this one's translation.
+fn trusts(world: &mut World, connection: &Connection) -> bool {
+    let segment = Packet { kind: Kind::tcp("A", 8, 1), ..connection.request.clone() };
+    world.send(connection.client, &segment).is_some()
+}
+
+#[test]
+fn a_doubt_outlasts_a_restart_and_another_move_and_ends_with_the_guests_proof() {
+    let (mut world, vm, all) = late_guest();
+    world.restart(1, Disk::Kept);
+    assert!(world.server_speaks(&all[0]));
+    assert!(!trusts(&mut world, &all[0]));
+    world.edit(|cloud| cloud.bind(vm, 2));
+    resume(&mut world, vm, 2, 2);
+    assert!(!trusts(&mut world, &all[0]));
+    assert!(world.works(&all[0]));
+    assert!(trusts(&mut world, &all[0]));
+}
+
+#[test]
+fn a_doubtful_flow_carries_no_other_connection_and_keeps_none_from_its_socket() {
+    let (mut world, vm, all) = late_guest();
+    let stray = Packet { kind: Kind::tcp("A", 9_000, 9_000), ..all[0].response.clone() };
+    assert!(world.send(Party::Outside, &stray).is_none());
+    let syn = Packet { kind: Kind::tcp("S", 99, 0), ..all[0].request.clone() };
+    assert_ne!(seen_as(&mut world, vm, &syn).unwrap(), all[0].response.to);
+}
+
+/// A FIN that is out of order takes the place of the VM's own number.
+#[test]
+fn a_forged_fin_does_not_keep_a_connection_from_proving_itself() {
+    let (mut world, vm, all) = talking();
+    let fin = Packet { kind: Kind::tcp("AF", 1_049_070, 90), ..all[0].response.clone() };
+    assert!(world.send(Party::Outside, &fin).is_some());
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(2_000);
+    world.hosts[0].kill();
+    resume(&mut world, vm, 1, 1);
+    assert!(!trusts(&mut world, &all[0]));
+    assert!(world.client_speaks(&all[0]));
+}

@@ -96,15 +96,24 @@ fn a_deleted_vm_on_a_stale_host_reaches_nobody() {
 
 #[test]
 fn a_packet_is_passed_on_once_at_most() {
+    [true, false].into_iter().for_each(is_passed_on_once);
+}
+
+fn is_passed_on_once(has_guest_come: bool) {
     let mut world = World::new();
     let (client, vm) = (world.vm(3, "10.0.0.5"), world.vm(0, "10.0.0.6"));
     world.cut(3, true);
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.send_rarp(vm);
+    if has_guest_come {
+        world.send_rarp(vm);
+    }
     world.cut(0, true);
     world.edit(|cloud| cloud.bind(vm, 2));
-    assert!(world.connect(client, "10.0.0.6:53", UDP).is_none());
-    assert_eq!((world.count("redirected"), world.drops(DropReason::AlreadyForwarded)), (1, 1));
+    // If the guest never came to host 1, host 2 has asked host 0 for its table, and so told it the way.
+    let call = world.packet(client, "10.0.0.6:53", Kind::Udp);
+    assert_eq!(world.send(client, &call).is_none(), has_guest_come);
+    let drops = world.drops(DropReason::AlreadyForwarded);
+    assert_eq!((world.count("redirected"), drops), (1, has_guest_come.into()));
 }
 
 #[test]
