@@ -162,7 +162,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [T41](T41-host-forgets-a-veto.md): a host on an old disk forgot a veto when its agent restarted.
 - [W10](W10-release-not-yet-announced.md): a gateway on an old disk served a range that had a new owner, although another gateway had seen its newer disk (partly open).
 - [W21](W21-signatures-crowd-out-a-veto.md): someone without a key could cancel a witness's veto.
-- [W31](W31-deleted-port-known-to-another.md): a rebooted host carried a deleted port, although a host in reach knew better (partly open).
+- [W31](W31-deleted-port-known-to-another.md): a rebooted host carried a deleted port, although a host in reach knew better.
 
 **Wrong translations, verdicts and duplicates**
 

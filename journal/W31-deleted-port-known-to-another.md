@@ -1,4 +1,4 @@
-# W31: a rebooted host carried a deleted port, although a host in reach knew better (partly open)
+# W31: a rebooted host carried a deleted port, although a host in reach knew better
 
 **How it showed.** In three tests of [A10](A10-remote-group.md)'s roll call. The first two witnesses fell silent, and a third was never asked. A host that the disk did not list sent packets, and was not asked since a gateway had given its version.
 The only witness had rebooted too, and kept the result of its own roll call to itself.
@@ -11,5 +11,16 @@ The only witness had rebooted too, and kept the result of its own roll call to i
 
 **Cost.** One more round of questions when a witness dies during a roll call. Packets do not wait for that.
 
-**Still open.** Beyond those 32, a witness that has only heard of a deletion counts as stale. So does one that hears of it after it was asked, since its own version does not rise.
-Asking every witness again throughout an outage was not built. `a_deleted_port_is_closed_although_the_only_witness_learns_of_it_later` is expected to fail.
+**Broken again.** Each witness was asked once. One that learnt of a deletion later was not heard, and nor were its ports beyond those 32.
+
+Now a host with unconfirmed config asks again each host that has answered: one host about one tenant every 0.5 s, in turn. After a full list it asks for the 32 ports before those.
+It closes the ports that an answer names. The rest counts only if it is news: a later loss, or a version that the witness has risen to and no host has been called for.
+Putting the repeats among the open questions was rejected. Each answer could then begin a roll call that packets wait for, and each question could draw a forged objection.
+
+Test: `a_deleted_port_is_closed_although_the_only_witness_learns_of_it_later`, `so_it_is_if_that_witness_gets_newer_config_later`, `a_rebooted_host_passes_on_more_deleted_ports_than_one_answer_names`,
+`a_host_passes_on_what_a_witness_has_told_it`, `a_repeat_with_no_news_holds_no_packet_and_there_are_two_a_second`.
+
+Cost: two questions a second from each such host, so 8,000 in a fleet of 4,000, with an answer and at most one handshake each. They have one more optional field. A witness that ignores it names the newest 32 again.
+Late news, and each further 32 ports, takes one turn: 0.5 s for each pair of witness and tenant, so 8 minutes with 1,000 pairs. Until then the host is like any that is cut off.
+A rebooted host that reaches its peers but no relay now follows their losses without a packet from them, so a tenant that loses over 16 things between two answers stops there.
+Gateways are not asked again. They name no ports, and one that is ahead [costs packets](A10-remote-group.md).

@@ -74,6 +74,9 @@ pub enum WitnessMessage {
         /// The asker's version of each, if it can do without single rules.
         #[schema(2)]
         held: Vec<Version>,
+        /// The asker has been told of the deleted ports from this one on, and wants older ones.
+        #[schema(3)]
+        before: Option<Id>,
     },
     #[schema(2)]
     Answer(Testimony),
@@ -153,7 +156,7 @@ impl WitnessMessage {
     }
 
     pub fn question(tenants: Vec<TenantId>) -> Self {
-        Self::Question { tenants, held: Vec::new() }
+        Self::Question { tenants, held: Vec::new(), before: None }
     }
 
     /// The reply to a roll call, from a witness that holds this version.

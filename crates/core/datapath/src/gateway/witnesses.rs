@@ -263,7 +263,7 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         match Message::decode(payload).map_err(|_| DropReason::MalformedTunnel)? {
-            WitnessMessage::Question { tenants, held } => {
+            WitnessMessage::Question { tenants, held, .. } => {
                 self.testify(sender, (&tenants, &held), sink)
             }
             WitnessMessage::Answer(testimony) => {

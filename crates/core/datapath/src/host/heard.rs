@@ -12,7 +12,7 @@ const MAX_NAMED: usize = 256;
 
 /// A host passes on no more than so many, so that its answer fits in one packet. Lists of several versions
 /// can together name a full list of losses that it has missed, and one of those before.
-const MAX_PASSED_ON: usize = 2 * DeletedRules::MAX;
+pub const MAX_PASSED_ON: usize = 2 * DeletedRules::MAX;
 
 #[derive(Clone, Debug, Default)]
 pub struct Heard {
@@ -106,9 +106,10 @@ impl Heard {
         }
     }
 
-    /// The newest of the deleted ports.
-    pub fn absent_passed_on(&self) -> Vec<Id> {
-        self.absent.iter().rev().take(MAX_PASSED_ON).copied().collect()
+    /// The newest of the deleted ports, or of those `before` one.
+    pub fn absent_passed_on(&self, before: Option<Id>) -> Vec<Id> {
+        let older = before.map_or(self.absent.range(..), |id| self.absent.range(..id));
+        older.rev().take(MAX_PASSED_ON).copied().collect()
     }
 
     /// Takes out of use what the tenant's tables still have. A roll call has shown every deletion up to `called`.

@@ -15,6 +15,7 @@ use super::{
     config::Config,
     heard::Heard,
     queue::Wait,
+    repeats::Repeats,
     roll_call::RollCalls,
     verdict::{SideEffect, Verdict},
 };
@@ -39,6 +40,7 @@ pub struct Witnesses {
     inquiry: Option<Inquiry>,
     heard: BTreeMap<TenantId, Heard>,
     roll_calls: RollCalls,
+    repeats: Repeats,
     has_unsaved_note: bool,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
@@ -124,6 +126,7 @@ impl Config {
         self.witnesses.has_unsaved_note |= !self.witnesses.heard.is_empty();
         (self.witnesses.inquiry, self.witnesses.heard, self.witnesses.roll_calls) =
             Default::default();
+        self.witnesses.repeats = Repeats::default();
         self.witnesses.forget_objections();
         for (_, tenant) in self.tenants.iter_mut() {
             tenant.rules.resume_all();
@@ -223,12 +226,12 @@ impl Config {
         self.witnesses.inquiry.iter_mut().for_each(|inquiry| inquiry.add(witness, tenant));
     }
 
-    pub fn question(&self, tenants: Vec<TenantId>) -> WitnessMessage {
+    pub fn question(&self, tenants: Vec<TenantId>, before: Option<Id>) -> WitnessMessage {
         let held = |id: &TenantId| self.tenant(*id).map(|it| it.version).unwrap_or_default();
-        WitnessMessage::Question { held: tenants.iter().map(held).collect(), tenants }
+        WitnessMessage::Question { held: tenants.iter().map(held).collect(), tenants, before }
     }
 
-    pub fn testify(&self, asked: (&[TenantId], &[Version])) -> WitnessMessage {
+    pub fn testify(&self, asked: (&[TenantId], &[Version]), before: Option<Id>) -> WitnessMessage {
         WitnessMessage::answer(self.released().max(self.witnesses.hearsay), asked, |id| {
             let tenant = self.tenant(id)?;
             // The asker may not reach the witness that this host has heard.
@@ -237,7 +240,7 @@ impl Config {
                 Some(heard) => (heard.revoked, Cow::Owned(heard.passed_on(tenant))),
                 None => (tenant.revoked(), Cow::Borrowed(&tenant.deleted_rules)),
             };
-            let absent = heard.map(Heard::absent_passed_on).unwrap_or_default();
+            let absent = heard.map(|it| it.absent_passed_on(before)).unwrap_or_default();
             Some((tenant.version, revoked, lost, absent))
         })
     }
@@ -277,28 +280,42 @@ impl Config {
             has_heard_all,
             has_unsaved_note,
             roll_calls,
+            repeats,
             ..
         } = &mut self.witnesses
         else {
             return false;
         };
         let mut is_news = false;
-        for it in testimony.tenants.iter().filter(|it| inquiry.close(witness, it.tenant)) {
+        let is_gateway = is_gateway || witness.is_gateways();
+        for it in &testimony.tenants {
+            let was_open = inquiry.close(witness, it.tenant);
+            if was_open && !is_gateway {
+                repeats.add(from, it.tenant);
+            }
+            let Some(has_risen) = repeats.hear(witness, it).or(was_open.then_some(false)) else {
+                continue;
+            };
             let tenant = self.tenants.get(&it.tenant);
             let (held, heard) = (
                 tenant.map_or(Version::ZERO, |it| it.version),
                 heard.entry(it.tenant).or_default(),
             );
-            *has_unsaved_note |= it.revoked > held || it.version > held.max(heard.version);
-            heard.add(it, held);
             let is_held = |id: &&Id| tenant.is_some_and(|it| it.ports.get(**id).is_some());
             for &port in it.absent.iter().filter(is_held) {
                 *has_unsaved_note |= heard.absent.insert(port);
             }
+            // A repeat with no other news must begin no roll call, and bring no veto.
+            let knows_ports =
+                has_risen && it.version > held && roll_calls.wants(it.tenant, witness, it.version);
+            if !(was_open || knows_ports || it.revoked > held.max(heard.revoked)) {
+                continue;
+            }
+            *has_unsaved_note |= it.revoked > held || it.version > held.max(heard.version);
+            heard.add(it, held);
             is_news = true;
             if let Some(tenant) = tenant.filter(|_| it.version > held && heard.unexplained <= held)
             {
-                let is_gateway = is_gateway || witness.is_gateways();
                 let ports = || match is_gateway {
                     true if heard.has_lost_default_route(held) => Vec::new(),
                     true => ports_with_ranges(local, it.tenant),
@@ -322,7 +339,8 @@ impl Config {
             true => inquiry
                 .as_ref()
                 .map_or(Time::ZERO, Inquiry::due)
-                .min(self.witnesses.roll_calls.due()),
+                .min(self.witnesses.roll_calls.due())
+                .min(self.witnesses.repeats.due()),
             false => Time::NEVER,
         };
         if self.witnesses.released.is_some() { asks.min(self.telling_due()) } else { asks }
@@ -347,7 +365,7 @@ impl Config {
             messages = inquiry.poll(now);
             for (_, message) in &mut messages {
                 if let WitnessMessage::Question { tenants, .. } = message {
-                    *message = self.question(std::mem::take(tenants));
+                    *message = self.question(std::mem::take(tenants), None);
                 }
             }
             self.witnesses.has_heard_all |= inquiry.has_heard_all();
@@ -355,10 +373,15 @@ impl Config {
                 inquiry.add(witness, tenant);
             }
             self.witnesses.inquiry = Some(inquiry);
+            let repeat = self.id().and_then(|me| self.witnesses.repeats.poll(me, now));
+            if let Some((witness, tenant, before)) = repeat {
+                messages.push((witness, self.question(vec![tenant], before)));
+            }
         }
         if self.witnesses.released.is_some() && self.telling_due() <= now {
             (self.witnesses.tell_at, self.witnesses.has_told) = (now + TELLING_GAP, true);
-            messages.extend(self.gateways().map(|gateway| (gateway, self.testify((&[], &[])))));
+            messages
+                .extend(self.gateways().map(|gateway| (gateway, self.testify((&[], &[]), None))));
         }
         messages
     }

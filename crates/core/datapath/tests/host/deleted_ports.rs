@@ -233,6 +233,62 @@ fn a_deleted_port_is_closed_although_the_only_witness_learns_of_it_later() {
     let is_linked = |it: &Datagram| [it.from, it.to].contains(&1);
     world.network = Box::new(move |it| (usize::from(is_linked(it)), false));
     reboot(&mut world, 1);
-    let is_heard = passes(&mut world, deleted, SERVER);
-    meshgate_testkit::expect_failure("W31", || assert!(!is_heard));
+    assert!(!passes(&mut world, deleted, SERVER));
+}
+
+#[test]
+fn so_it_is_if_that_witness_gets_newer_config_later() {
+    let (mut world, deleted, _) = among(4, &[0, 1]);
+    isolate(&mut world, &[0, 1]);
+    reboot(&mut world, 0);
+    assert!(passes(&mut world, deleted, SERVER));
+    let port = world.cloud.tenants.get_mut(&deleted.tenant).unwrap().1.remove(&deleted.id).unwrap();
+    world.cut(1, false);
+    world.cloud.tenants.get_mut(&deleted.tenant).unwrap().1.insert(deleted.id, port);
+    world.wait(1_000);
+    assert!(!passes(&mut world, deleted, SERVER));
+}
+
+#[test]
+fn a_rebooted_host_passes_on_more_deleted_ports_than_one_answer_names() {
+    let mut world = World::new();
+    let [.., kept] =
+        [(0, 5), (1, 6), (2, 7), (0, 8)].map(|(host, n)| world.vm(host, &format!("10.0.0.{n}")));
+    let gone = Vec::from_iter((100..200).map(|n| world.vm(0, &format!("10.0.0.{n}"))));
+    let before = world.cloud.tenants[&kept.tenant].1.clone();
+    (world.hosts[0].is_cut, world.hosts[1].is_cut) = (true, true);
+    world.edit(|cloud| gone.iter().for_each(|port| cloud.delete(port.id)));
+    world.cloud.tenants.get_mut(&kept.tenant).unwrap().1 = before;
+    tell(&mut world, 0..HOSTS + 2, &revoked_at(Version::ZERO));
+    for (host, island) in [(1, &[1, 2]), (0, &[0, 1])] {
+        isolate(&mut world, island);
+        reboot(&mut world, host);
+    }
+    assert!(gone.iter().all(|&port| !passes(&mut world, port, SERVER)));
+    assert!(passes(&mut world, kept, SERVER));
+}
+
+/// Host 1 answers for a while, and then falls silent. The last seconds are with confirmed config.
+#[test]
+fn a_repeat_with_no_news_holds_no_packet_and_there_are_two_a_second() {
+    let (mut world, cast) = rebooted(1, 0, &[0, 1]);
+    world.wait(2_000);
+    world.hosts[0].host.as_mut().unwrap().take_unsaved_testimony();
+    let phases: [(&[_], _); 3] = [(&[0, 1], 10), (&[0], 10), (&[0, 1], 0)];
+    for (island, expected) in phases {
+        isolate(&mut world, island);
+        if expected == 0 {
+            assert_eq!(world.hosts[0].host.as_mut().unwrap().take_unsaved_testimony(), None);
+            world.hosts[0].confirm_config();
+        }
+        world.capture.clear();
+        for _ in 0..100 {
+            world.wait(50);
+            let packet = world.packet(cast.neighbour, SERVER, Kind::Udp);
+            world.arrived.clear();
+            world.inject(cast.neighbour, &packet.bytes());
+            assert!(world.arrival().is_some());
+        }
+        assert_eq!(world.capture.iter().filter(|it| (it.from, it.to) == (0, 1)).count(), expected);
+    }
 }

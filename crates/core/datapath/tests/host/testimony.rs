@@ -136,9 +136,10 @@ fn and_they_stop_the_host_no_longer_than_they_come() {
 }
 
 /// Host 1 reboots on an old disk too, and hears of the deletion from a gateway that host 0 does not reach.
+/// It may hear of it only after host 0 has asked it.
 #[test]
 fn a_host_passes_on_what_a_witness_has_told_it() {
-    for is_named in [false, true] {
+    for (is_named, is_late) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut world = World::new();
         let (_, local, _) =
             (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"), world.vm(1, "10.0.0.7"));
@@ -147,11 +148,16 @@ fn a_host_passes_on_what_a_witness_has_told_it() {
         let revoked =
             if is_named { delete_gate_as(&mut world, GATE) } else { delete_gate(&mut world) };
         tell(&mut world, HOSTS..HOSTS + 2, &revoked_at(revoked));
-        for (host, island) in [(1, &[1, HOSTS]), (0, &[0, 1])] {
+        let first: &[_] = if is_late { &[1] } else { &[1, HOSTS] };
+        for (host, island) in [(1, first), (0, &[0, 1])] {
             isolate(&mut world, island);
             world.hosts[host].is_cut = true;
             world.hosts[host].reboot_on(old[host].clone(), world.now);
             tell(&mut world, [host], &Revocations::default());
+            world.wait(1_000);
+        }
+        if is_late {
+            world.network = Box::new(|it| (usize::from([it.from, it.to].contains(&1)), false));
             world.wait(1_000);
         }
         let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, local, to));
