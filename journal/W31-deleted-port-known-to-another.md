@@ -14,13 +14,16 @@ The only witness had rebooted too, and kept the result of its own roll call to i
 **Broken again.** Each witness was asked once. One that learnt of a deletion later was not heard, and nor were its ports beyond those 32.
 
 Now a host with unconfirmed config asks again each host that has answered: one host about one tenant every 0.5 s, in turn. After a full list it asks for the 32 ports before those.
-It closes the ports that an answer names. The rest counts only if it is news: a later loss, or a version that the witness has risen to and no host has been called for.
+It closes the ports that an answer names. The rest counts only if it is news: a later loss, the name of one that was only heard of, or a version that the witness has risen to and no host has been called for.
+That version stays news until it has counted, since another host's roll call may yet fail.
 Putting the repeats among the open questions was rejected. Each answer could then begin a roll call that packets wait for, and each question could draw a forged objection.
 
 Test: `a_deleted_port_is_closed_although_the_only_witness_learns_of_it_later`, `so_it_is_if_that_witness_gets_newer_config_later`, `a_rebooted_host_passes_on_more_deleted_ports_than_one_answer_names`,
-`a_host_passes_on_what_a_witness_has_told_it`, `a_repeat_with_no_news_holds_no_packet_and_there_are_two_a_second`.
+`a_host_passes_on_what_a_witness_has_told_it`, `a_repeat_with_no_news_holds_no_packet_and_there_are_two_a_second`, `a_witness_that_rises_during_the_roll_call_of_another_is_called_if_that_fails`,
+`so_is_one_that_goes_back_to_an_old_disk_during_its_own_and_catches_up_again`, `a_late_rumour_gives_way_to_a_witness_that_names_the_loss_later_still`.
 
 Cost: two questions a second from each such host, so 8,000 in a fleet of 4,000, with an answer and at most one handshake each. They have one more optional field. A witness that ignores it names the newest 32 again.
 Late news, and each further 32 ports, takes one turn: 0.5 s for each pair of witness and tenant, so 8 minutes with 1,000 pairs. Until then the host is like any that is cut off.
-A rebooted host that reaches its peers but no relay now follows their losses without a packet from them, so a tenant that loses over 16 things between two answers stops there.
+A rebooted host that reaches its peers but no relay now follows their losses without a packet from them, so a tenant stops there once it has lost over 16 things since that host's version.
+Each rise of a witness's version can begin a roll call, and the tenant's packets wait for it: a round trip, or 0.4 s if the witness dies.
 Gateways are not asked again. They name no ports, and one that is ahead [costs packets](A10-remote-group.md).

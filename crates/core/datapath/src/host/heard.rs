@@ -38,8 +38,7 @@ impl Heard {
     pub fn add(&mut self, said: &TenantTestimony, held: Version) {
         self.version = self.version.max(said.version);
         self.revoked = self.revoked.max(said.revoked);
-        let has_room = self.named() < MAX_NAMED;
-        match said.deleted.as_ref().filter(|it| has_room && it.explain(held, said.revoked)) {
+        match self.usable_list(said, held) {
             Some(deleted) => {
                 self.explained = self.explained.max(said.revoked);
                 self.extend(deleted);
@@ -47,6 +46,22 @@ impl Heard {
             None if said.revoked > said.version => self.rumoured = self.rumoured.max(said.revoked),
             None => self.unexplained = self.unexplained.max(said.revoked),
         }
+    }
+
+    fn usable_list<'a>(
+        &self,
+        said: &'a TenantTestimony,
+        held: Version,
+    ) -> Option<&'a DeletedRules> {
+        said.deleted
+            .as_ref()
+            .filter(|it| self.named() < MAX_NAMED && it.explain(held, said.revoked))
+    }
+
+    /// Whether a witness knows of a later loss, or can name one that has only been heard of.
+    pub fn lacks_loss_in(&self, said: &TenantTestimony, held: Version) -> bool {
+        said.revoked > held.max(self.revoked)
+            || said.revoked > self.explained && self.usable_list(said, held).is_some()
     }
 
     /// Older config than this lacks a loss that has not been named.

@@ -20,6 +20,7 @@ const GAP: Millis = Millis(500);
 #[derive(Debug)]
 struct Answered {
     tunnel: SocketAddr,
+    /// That of its last answer that counted, or a lower one that it has gone back to.
     version: Version,
     /// The oldest deleted port that it last named, if its list was full.
     before: Option<Id>,
@@ -42,9 +43,14 @@ impl Repeats {
     pub fn hear(&mut self, witness: HostId, said: &TenantTestimony) -> Option<bool> {
         let last = self.answered.get_mut(&(witness, said.tenant))?;
         let has_risen = said.version > last.version;
-        last.version = last.version.max(said.version);
+        last.version = last.version.min(said.version);
         last.before = said.absent.get(MAX_PASSED_ON - 1).copied();
         Some(has_risen)
+    }
+
+    /// The answer has counted. Until then its version stays news, since another's roll call may yet fail.
+    pub fn count(&mut self, witness: HostId, said: &TenantTestimony) {
+        self.answered.entry((witness, said.tenant)).and_modify(|it| it.version = said.version);
     }
 
     pub fn due(&self) -> Time {

@@ -308,9 +308,10 @@ impl Config {
             // A repeat with no other news must begin no roll call, and bring no veto.
             let knows_ports =
                 has_risen && it.version > held && roll_calls.wants(it.tenant, witness, it.version);
-            if !(was_open || knows_ports || it.revoked > held.max(heard.revoked)) {
+            if !(was_open || knows_ports || heard.lacks_loss_in(it, held)) {
                 continue;
             }
+            repeats.count(witness, it);
             *has_unsaved_note |= it.revoked > held || it.version > held.max(heard.version);
             heard.add(it, held);
             is_news = true;

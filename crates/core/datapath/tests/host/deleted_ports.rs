@@ -292,3 +292,52 @@ fn a_repeat_with_no_news_holds_no_packet_and_there_are_two_a_second() {
         assert_eq!(world.capture.iter().filter(|it| (it.from, it.to) == (0, 1)).count(), expected);
     }
 }
+
+/// Joins a host to the control plane, which has no such port.
+fn catch_up(world: &mut World, host: usize, deleted: ObjectRef) {
+    let port = world.cloud.tenants.get_mut(&deleted.tenant).unwrap().1.remove(&deleted.id).unwrap();
+    world.cut(host, false);
+    world.cloud.tenants.get_mut(&deleted.tenant).unwrap().1.insert(deleted.id, port);
+}
+
+/// Host 0 reaches hosts 1 and 3, but does not get the answers of `host` to a roll call.
+fn lose_roll_calls_of(world: &mut World, host: usize) {
+    const ABSENT: u8 = 5 << 3 | 2;
+    world.network = Box::new(move |it| {
+        let is_probe = it.kind() == meshgate_wire::tunnel::Kind::Probe;
+        let is_lost = is_probe && it.from == host && it.open().1.first() == Some(&ABSENT);
+        (usize::from(!is_lost && [it.from, it.to].iter().all(|it| [0, 1, 3].contains(it))), false)
+    });
+}
+
+/// Hosts 1 and 3 get newer config. Host 3 sends a packet, at any time between two repeats, and is called in vain.
+#[test]
+fn a_witness_that_rises_during_the_roll_call_of_another_is_called_if_that_fails() {
+    for phase in (0..1_000).step_by(250) {
+        let (mut world, deleted, sender) = among(4, &[0, 1, 3]);
+        lose_roll_calls_of(&mut world, 3);
+        reboot(&mut world, 0);
+        world.wait(phase);
+        [1, 3].into_iter().for_each(|host| catch_up(&mut world, host, deleted));
+        passes(&mut world, sender, SERVER);
+        world.wait(2_000);
+        assert!(!passes(&mut world, deleted, SERVER), "{phase}");
+    }
+}
+
+#[test]
+fn so_is_one_that_goes_back_to_an_old_disk_during_its_own_and_catches_up_again() {
+    let (mut world, deleted, _) = among(4, &[0, 1, 3]);
+    let old = world.hosts[1].copy_disk();
+    lose_roll_calls_of(&mut world, 1);
+    reboot(&mut world, 0);
+    catch_up(&mut world, 1, deleted);
+    world.wait(2_000);
+    world.hosts[1].is_cut = true;
+    world.hosts[1].reboot_on(old, world.now);
+    isolate(&mut world, &[0, 1]);
+    world.wait(2_000);
+    catch_up(&mut world, 1, deleted);
+    world.wait(2_000);
+    assert!(!passes(&mut world, deleted, SERVER));
+}

@@ -302,3 +302,36 @@ fn nor_does_it_if_the_first_host_has_heard_lists_of_two_versions() {
     let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, local, to));
     assert_eq!(passed, [false, true]);
 }
+
+/// Three hosts reboot on old disks. Then host 1 hears that something was lost, and after it host 2 hears what.
+#[test]
+fn a_late_rumour_gives_way_to_a_witness_that_names_the_loss_later_still() {
+    let mut world = World::new();
+    let [_, local, ..] =
+        [(0, 5), (0, 6), (1, 7), (2, 8)].map(|(host, n)| world.vm(host, &format!("10.0.0.{n}")));
+    put_gate(&mut world, Direction::Ingress);
+    world.hosts.iter_mut().for_each(|host| host.is_cut = true);
+    let revoked = delete_gate_as(&mut world, GATE);
+    tell(&mut world, HOSTS..HOSTS + 2, &revoked_at(revoked));
+    let deleted_rules = vec![(TENANT, DeletedRules::default())];
+    tell(&mut world, [HOSTS], &Revocations { deleted_rules, ..revoked_at(revoked) });
+    isolate(&mut world, &[0, 1, 2]);
+    for host in 0..3 {
+        let disk = world.hosts[host].copy_disk();
+        world.hosts[host].reboot_on(disk, world.now);
+        tell(&mut world, [host], &Revocations::default());
+    }
+    world.wait(1_000);
+    let phases: [(&[_], _); 2] = [
+        (&[(0, 1), (1, HOSTS)], [false, false]),
+        (&[(0, 1), (0, 2), (2, HOSTS + 1)], [false, true]),
+    ];
+    for (links, expected) in phases {
+        world.network = Box::new(|it| {
+            (usize::from(links.contains(&(it.from.min(it.to), it.from.max(it.to)))), false)
+        });
+        world.wait(2_000);
+        let passed = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| passes(&mut world, local, to));
+        assert_eq!(passed, expected);
+    }
+}
