@@ -322,6 +322,7 @@ fn a_witness_that_rises_during_the_roll_call_of_another_is_called_if_that_fails(
         passes(&mut world, sender, SERVER);
         world.wait(2_000);
         assert!(!passes(&mut world, deleted, SERVER), "{phase}");
+        assert!(passes(&mut world, sender, SERVER), "{phase}");
     }
 }
 
@@ -335,8 +336,10 @@ fn so_is_one_that_goes_back_to_an_old_disk_during_its_own_and_catches_up_again()
     world.wait(2_000);
     world.hosts[1].is_cut = true;
     world.hosts[1].reboot_on(old, world.now);
+    tell(&mut world, [1], &revoked_at(Version::ZERO));
     isolate(&mut world, &[0, 1]);
     world.wait(2_000);
+    assert!(passes(&mut world, deleted, SERVER));
     catch_up(&mut world, 1, deleted);
     world.wait(2_000);
     assert!(!passes(&mut world, deleted, SERVER));
