@@ -27,3 +27,4 @@ Late news, and each further 32 ports, takes one turn: 0.5 s for each pair of wit
 A rebooted host that reaches its peers but no relay now follows their losses without a packet from them, so a tenant stops there once it has lost over 16 things since that host's version.
 Each rise of a witness's version can begin a roll call, and the tenant's packets wait for it: a round trip, or 0.4 s if the witness dies.
 Gateways are not asked again. They name no ports, and one that is ahead [costs packets](A10-remote-group.md).
+By reading: a witness that falls back and catches up again between two of its turns, and whose roll call is lost, is not called until its version next rises.
