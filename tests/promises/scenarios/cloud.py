@@ -147,13 +147,14 @@ class Border:
         self._outside.sysctl("ipv4/fib_multipath_hash_policy", 1)
 
     def connect(self, gateway):
-        link = self._links[gateway] = f"172.31.{len(self._links)}"
+        link = f"172.31.{len(self._links)}"
         self._outside.ip(
             f"link add {gateway.name} up type veth peer name uplink netns {gateway.name}",
             f"address add {link}.1/30 dev {gateway.name}",
         )
         gateway.sysctl("ipv4/ip_forward", 1)
         gateway.ip(f"address add {link}.2/30 dev uplink", "tuntap add meshgate0 mode tun")
+        self._links[gateway] = link  # Only now: another gateway's watcher may route over it at once.
         self.mend(gateway)
         threading.Thread(target=self._watch, args=(gateway,), daemon=True).start()
 
