@@ -51,7 +51,7 @@ class Life:
         self.run, self.api, self.cloud, self.guests, self.traffic, self.dice = run, run.api, run.cloud, run.guests, run.traffic, run.random
         self.enrolled = [name for name in self.cloud.agents if name not in self.cloud.later]
         self.retired, self.cast, self.series, self.gates, self.open_gates = [], [], {}, [], []
-        self.epoch, self.owner = 1000, None
+        self.epoch, self.owner, self.refused = 1000, None, {}
         self.changes = [self.add_host, self.retire_host, self.grow, self.pass_address, self.add_guest, self.remove_guest, self.open_gate, self.close_gate]
         self.changes += [self.move] * 3 + [self.add_gateway, self.retire_gateway] * gateways_change
         run.recovery = RECOVERY_WITH_GAP
@@ -160,7 +160,11 @@ class Life:
         faults = [dice.choice((lambda name: cloud.cut(name, cloud.control), lambda name: cloud.cut(name, cloud.control), cloud.cut, cloud.pause, cloud.kill))(name)
                   for name in away]
         unknown = [name for name in self.enrolled if name not in backup.agents] * wiped
-        faults += [Fault(cloud, "cut", name, lambda: None, others=cloud.control, way="by being unknown") for name in unknown]
+        strangers = {name: Fault(cloud, "cut", name, lambda: None, others=cloud.control, way="by being unknown") for name in unknown}
+        if repair:
+            faults += strangers.values()
+        else:  # the relays refuse them until a later repair enrols them
+            self.refused |= strangers
         event = run.record.add("restore", backup=backup.span, end=None)
         say(f"restore of {backup.file}" + " into a wiped store" * wiped)
         if wiped:
@@ -188,6 +192,8 @@ class Life:
             cloud.command(f"retire {name} --force")
         for name in set(self.enrolled) - listed:
             cloud.enrol(name)
+        while self.refused:
+            self.refused.popitem()[1].end()
         erased = [guest for guest in self.cast if guest not in backup.guests]
         for guest in erased:  # they run on, without a port
             traffic.stop(*self.series[guest])
