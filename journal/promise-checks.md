@@ -61,6 +61,28 @@ Ten more episodes close gaps in rows 43, 50, 68, 76, 77, 85, 86, 87 and 97, and 
 - `ports_run_out`: without the store, UDP stopped at 466 to 504 of a VM's 512 ports. After a failure it tried the same 256 each time.
 - The late scenario: a new VM's host asked for a range 1.5 s and then 3.1 s after its boot, and the store began to grant at about the first of those.
 
+### The last check, at `ce598623`
+
+Someone who wrote none of the code ran the release build, on 18 cores of a busy machine. The previous release was `a608fe2`. Every run is listed; none was starved or incomplete.
+
+| what | seed | result |
+|---|---|---|
+| `tests/contract`, all 89 episodes | 64 | **100 kept, 56 broken.** |
+| the same | 63, 65 | **98 kept; 3, 23 and 56 broken** in each. 3 and 23 are the first false alarm below. |
+| its first version, 28 episodes | 66 | 88 kept, none broken, 13 not checked. |
+| `tests/promises`, the episodes | 72, 73, 74 | Passed. |
+| its 54 scenarios | 72 | 53 passed. `gateway_withdraws` was `DEAD`: the second false alarm. |
+| the same | 73, 74 | Passed. |
+| `rolling_upgrade` from `a608fe2` | 1 | Passed. |
+
+Both alarms were faults of the checkers, which were mended afterwards. No limit, seed or timing was changed.
+
+- `wrong_backup_first` restores into a wiped store and repairs nothing. The relays then refuse a host that joined after the backup until it is enrolled again, as
+  [the guide](../docs/operations.md) says, but the episode counted it as connected. It followed a relay within 1.2 s of its enrolment. It now counts as cut off until then,
+  as in the other restores. The mended episode passed on seeds 63 and 65.
+- The scenarios' border router could route over the second gateway's link before that was there. That ended the thread that watched the first gateway's health, so the router later used
+  a gateway that had withdrawn. It also happened in `rolling_upgrade` on seed 74, which passed. With a pause planted at that point, the old rig fails in the same way and the mended one passes.
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
