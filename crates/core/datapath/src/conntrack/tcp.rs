@@ -33,6 +33,9 @@ const MAX_LAG: u32 = 1 << 24;
 const RESET_AHEAD: u32 = 1 << 17;
 const RESET_LAG: u32 = 1 << 16;
 
+/// The bit of `awaited` that is flipped in a [doubted](super::Flow::doubted) flow that has only its SYN.
+pub(super) const AWAITS_SYN: u32 = 1 << 31;
+
 const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
 
 impl ProtoState {
@@ -56,8 +59,9 @@ impl ProtoState {
         }
         if in_handshake {
             // A SYN is repeated without its early data, which the peer may have all the same.
-            let is_repeat = self.has(EARLY_DATA) && self.awaited.wrapping_sub(end) < MAX_EARLY_DATA;
-            self.awaited = if is_repeat { self.awaited } else { end };
+            let early = self.awaited.wrapping_sub(end) & !AWAITS_SYN;
+            let is_repeat = self.has(EARLY_DATA) && early < MAX_EARLY_DATA;
+            self.awaited = if is_repeat { end.wrapping_add(early) } else { end };
             self.bits |= if tcp.payload_len > 0 { EARLY_DATA } else { 0 };
             if is_syn && self.has(CHALLENGED) && !self.has(RETRIED) {
                 self.bits = self.bits & !CHALLENGED | RETRIED;
@@ -69,6 +73,13 @@ impl ProtoState {
             self.bits |= if self.has(VM_FIN_ACKED) { LOSSY | VM_FIN } else { VM_FIN };
             self.bits &= !PENDING_FIN;
             self.awaited = end;
+        }
+    }
+
+    /// For the flow of a repeated SYN: the peer may have the data that went with the `first`.
+    pub fn keep_early_data(&mut self, first: Self) {
+        if (1..MAX_EARLY_DATA).contains(&first.awaited.wrapping_sub(self.awaited)) {
+            (self.bits, self.awaited) = (self.bits | EARLY_DATA, first.awaited);
         }
     }
 
@@ -217,7 +228,12 @@ impl ProtoState {
             number.wrapping_sub(point) <= MAX_DISTANCE || point.wrapping_sub(number) <= MAX_LAG
         };
         let covers = own.wrapping_sub(tcp.sequence) <= end_of(tcp).wrapping_sub(tcp.sequence);
-        let is_near = near(tcp.sequence, own) && near(tcp.acknowledgement, other);
+        // One SYN may have led to two connections, which only the peer's number tells apart.
+        let may_be_twin = side == Side::Vm
+            && !self.has(VM_ANSWERED)
+            && tcp.acknowledgement.wrapping_sub(other).cast_signed().unsigned_abs()
+                > MAX_FIRST_WINDOW;
+        let is_near = near(tcp.sequence, own) && near(tcp.acknowledgement, other) && !may_be_twin;
         // A pending FIN has taken the place of the VM's own.
         let has_one_number = side == Side::Vm && self.has(PENDING_FIN);
         tcp.flags.has(TcpFlags::ACK)

@@ -204,6 +204,33 @@ fn a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn()
     }
 }
 
+/// TCP Fast Open. The SYN is repeated without its data, which the server has taken and acknowledges.
+#[test]
+fn so_does_one_whose_syn_had_data() {
+    let mut stuck = Vec::new();
+    for (is_answered, last) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let (mut world, vm, _) = talking();
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        let (_, seen) = world.send(vm, &Packet { data: vec![1; 50], ..syn.clone() }).unwrap();
+        let answer = seen.reply(Kind::tcp("SA", 499, 150));
+        assert!(!is_answered || world.send(Party::Outside, &answer).is_some());
+        for host in 1..=last {
+            world.edit(|cloud| cloud.bind(vm, host));
+            world.wait(2_000);
+        }
+        world.hosts[0].kill();
+        resume(&mut world, vm, last, 1);
+        let syn = Packet { data: Vec::new(), ..syn };
+        assert_eq!(seen_as(&mut world, vm, &syn), Some(seen.from));
+        let is_heard = world.send(Party::Outside, &answer).is_some();
+        let request = Packet { kind: Kind::tcp("A", 150, 500), ..syn };
+        if !is_heard || seen_as(&mut world, vm, &request) != Some(seen.from) {
+            stuck.push((is_answered, last));
+        }
+    }
+    assert_eq!(stuck, []);
+}
+
 /// Whether a segment of a later connection from the same socket gets this one's translation.
 fn trusts(world: &mut World, connection: &Connection) -> bool {
     let segment = Packet { kind: Kind::tcp("A", 8, 1), ..connection.request.clone() };

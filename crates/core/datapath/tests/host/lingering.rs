@@ -163,35 +163,54 @@ fn so_does_a_udp_socket_that_it_uses_again() {
 }
 
 /// The new host takes a flow that has only its SYN. The guest repeats that on the old host, and connects by another port.
-/// The server goes on answering the first, until the guest has come or just after.
+/// The server goes on answering the first, with that number, until the guest has come or just after.
+fn keeps_second_port(hosts: &[usize], is_answer_early: bool, number: u32, restarts: bool) -> bool {
+    let (mut world, vm, _) = talking();
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", RANDOM, 0));
+    let (_, first) = world.send(vm, &syn).unwrap();
+    linger(&mut world, vm, hosts, false);
+    let live = seen_as(&mut world, vm, &syn).unwrap();
+    assert_ne!(live, first.from);
+    let answer = |to, number| Packet::new(syn.to, to, Kind::tcp("SA", number, RANDOM + 1));
+    let request = Packet { kind: Kind::tcp("A", RANDOM + 1, 0x7000_0001), ..syn.clone() };
+    world.send(Party::Outside, &answer(live, 0x7000_0000)).unwrap();
+    assert_eq!(seen_as(&mut world, vm, &request), Some(live));
+
+    world.hosts[0].kill();
+    heal(&mut world);
+    world.wait(1_000);
+    if is_answer_early {
+        world.send(Party::Outside, &answer(first.from, number));
+    }
+    let last = hosts[hosts.len() - 1];
+    resume(&mut world, vm, last, 1);
+    if restarts {
+        world.restart(last, Disk::Kept);
+        world.wait(2_000);
+    }
+    world.send(Party::Outside, &answer(first.from, number));
+    seen_as(&mut world, vm, &request).is_none_or(|it| it == live)
+}
+
 #[test]
 fn a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation() {
     let mut broken = Vec::new();
     for (hosts, is_answer_early) in
         [(&[1][..], true), (&[1], false), (&[1, 2], true), (&[1, 2], false)]
     {
-        let (mut world, vm, _) = talking();
-        let syn = world.packet(vm, SERVER, Kind::tcp("S", RANDOM, 0));
-        let (_, first) = world.send(vm, &syn).unwrap();
-        linger(&mut world, vm, hosts, false);
-        let live = seen_as(&mut world, vm, &syn).unwrap();
-        assert_ne!(live, first.from);
-        let answer = |to, number| Packet::new(syn.to, to, Kind::tcp("SA", number, RANDOM + 1));
-        let request = Packet { kind: Kind::tcp("A", RANDOM + 1, 0x7000_0001), ..syn.clone() };
-        world.send(Party::Outside, &answer(live, 0x7000_0000)).unwrap();
-        assert_eq!(seen_as(&mut world, vm, &request), Some(live));
-
-        world.hosts[0].kill();
-        heal(&mut world);
-        world.wait(1_000);
-        if is_answer_early {
-            world.send(Party::Outside, &answer(first.from, 499));
-        }
-        resume(&mut world, vm, hosts[hosts.len() - 1], 1);
-        world.send(Party::Outside, &answer(first.from, 499));
-        if seen_as(&mut world, vm, &request).is_some_and(|it| it != live) {
-            broken.push((hosts, is_answer_early));
+        for (number, restarts) in
+            [(499, false), (499, true), (0x7080_0000, false), (0x6ffe_0000, false)]
+        {
+            if !keeps_second_port(hosts, is_answer_early, number, restarts) {
+                broken.push((hosts, is_answer_early, number, restarts));
+            }
         }
     }
     assert_eq!(broken, []);
+}
+
+#[test]
+fn so_it_does_if_both_answers_have_nearly_the_same_number() {
+    let keeps = keeps_second_port(&[1], true, 0x7000_1000, false);
+    meshgate_testkit::expect_failure("register-2", || assert!(keeps));
 }
