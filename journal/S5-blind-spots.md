@@ -18,6 +18,11 @@ and a lease shows that nobody has the log open for writing. At first it demanded
 Checking that the log holds what was last seen is not enough: a write and its rollback can both fall between two looks.
 It died of the SIGTERM that systemd sends to a whole unit, unless the unit said `KillMode=process`, which in turn left a frozen one holding the lock for good. It now ignores that signal.
 
+The supervisor checks the disk, and etcd opens its log a moment later. If the disk went back while either was paused in between, etcd voted on the old log.
+etcd reads the file of its peers' authority twice between reading its log and its first word to a peer. So an etcd that resumes is given a named pipe for that file, the *gate*.
+The supervisor answers each reading only if the log still holds the record that it ended with when it was checked. If not, it kills etcd, and the disk is unverified.
+A member that founds a store, joins as a learner or is forced to start alone has no gate: no proof of its log is relied on.
+
 **No fix is possible** for the third. In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
 
 1. B is paused at time t, and later goes on.
@@ -31,16 +36,14 @@ In the first B and C hold every write, and must serve, since only a minority has
 - A witness outside the store. An API server that saw the lost writes does refuse the store, with a `--dir` also after a restart. But it may be down, and cannot bring them back.
   For B to wait for one would make it a fourth member, whose crash stops the store.
 
-**Also open.** The supervisor checks the disk, and etcd opens its log a moment later. If the disk goes back while either is paused in between, etcd votes on the old log, and writes are lost beside a member that lacks them.
-Any check from outside etcd leaves such a moment. Keeping it from its peers until it has shown what it has read might mend that, and was not tried.
-`a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing` is expected to fail.
-
 **Test.** `a_rollback_to_when_the_supervisor_froze_does_not_start`, `a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start`,
 `nor_does_a_rollback_of_the_log_alone`, `nor_does_one_while_etcd_is_frozen_too`, `nor_does_one_that_replaces_the_files`,
 `nor_does_one_by_a_tool_that_keeps_the_log_open`, `nothing_is_sure_without_a_count_or_while_the_log_is_open`, `what_etcd_does_to_its_own_log_is_not_taken_for_a_rollback`,
 `a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one`. `a_member_that_was_only_paused_restarts_beside_a_dead_one` shows that a pause alone holds nobody back.
 `a_tool_that_keeps_the_log_open_is_noticed_after_a_freeze_that_left_no_sign`, `a_member_whose_log_another_process_holds_open_does_not_start_unasked`.
+`a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing`, `nor_does_one_just_before_etcd_opens_its_log`, which also shows that an etcd still reads that file after its log.
 `a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
 
 **Cost.** One more process and one inotify instance for each member. Without an instance, or on a file system without leases such as NFS, every restart counts as a reboot: it is slower, and waits beside a dead member.
+An etcd that is starting waits while its supervisor is frozen. If the pipe cannot be made, the supervisor warns and starts etcd without it.
 The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.

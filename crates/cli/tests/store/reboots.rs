@@ -1,6 +1,6 @@
 //! Members that reboot, or are rolled back, while another has failed.
 
-use meshgate_testkit::expect_failure;
+use meshgate_testkit::{children, expect_failure};
 use rustix::process::{Signal, kill_process};
 
 use crate::members::{Members, eventually};
@@ -354,7 +354,7 @@ async fn a_rollback_before_etcd_has_opened_its_log_does_not_start() {
 async fn a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing() {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     members.kill(B);
-    crate::members::copy(members.path("data-1"), members.path("copy-1"));
+    members.copy_stopped_disk(B);
     members.start(B);
     writer.save(3).await;
     members.kill_all();
@@ -366,9 +366,48 @@ async fn a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing() {
     members.roll_etcd_back(B);
     drop(gate);
     members.start(C);
-    members.serving(&[B, C]).await;
-    let held = writer.held().await;
-    expect_failure("S5", || assert_eq!(held.len() as u64, writer.saved));
+    old_log_is_refused(members, writer).await;
+}
+
+async fn old_log_is_refused(mut members: Members, mut writer: Writer) {
+    let advice = format!("meshgate force-start --member {}", members.address(B));
+    eventually("B finds that its disk may be old", async || {
+        assert!(writer.store.revision().await.is_err(), "B and C serve without the saved writes");
+        let log = members.log(B);
+        log.split_once("its log went back").is_some_and(|(_, later)| later.contains(&advice))
+    })
+    .await;
+    assert!(writer.store.revision().await.is_err());
+    members.start_all().await;
+    writer.save(1).await;
+    writer.check().await;
+}
+
+/// By then etcd has been let past the gate once, on the good log, but has not yet opened that.
+#[tokio::test]
+async fn nor_does_one_just_before_etcd_opens_its_log() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.copy_disk(B);
+    writer.save(3).await;
+    members.kill_all();
+    members.clear_log(B);
+    // etcd opens its database just before its log, and waits for this lock.
+    let path = members.path("data-1/etcd/member/snap/db").canonicalize().unwrap();
+    let database = std::fs::File::open(&path).unwrap();
+    database.lock().unwrap();
+    members.start(B);
+    eventually("etcd waits for its database", async || {
+        let mut etcds = members.supervisor_pids().flat_map(|it| children(it.cast_signed()));
+        etcds.any(|pid| {
+            let mut files = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten();
+            files.any(|it| it.and_then(|it| it.path().read_link()).is_ok_and(|it| it == path))
+        })
+    })
+    .await;
+    members.roll_etcd_back(B);
+    drop(database);
+    members.start(C);
+    old_log_is_refused(members, writer).await;
 }
 
 /// B's disk and all that its machine remembered go back together, as with a snapshot of a running

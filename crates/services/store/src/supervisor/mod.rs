@@ -1,7 +1,8 @@
 //! The supervisor: runs one etcd member, and never on a disk that may be old or empty.
 //!
 //! A disk that the [`guard`] proves current starts at once. Any other waits in [`admission`]
-//! until [`decision`] lets it start or has it [`rejoin`]. While etcd runs, [`monitor`] and
+//! until [`decision`] lets it start or has it [`rejoin`]. The [`gate`] checks the log again once etcd has read it.
+//! While etcd runs, [`monitor`] and
 //! [`maintenance`] look after it, [`election`] replaces a leader that has failed, [`check`] compares
 //! its database with the others', and [`standing`] ends it if it is of no use.
 
@@ -15,6 +16,7 @@ mod decision;
 mod election;
 mod epochs;
 mod force_start;
+mod gate;
 mod guard;
 mod log_writers;
 mod maintenance;
@@ -42,6 +44,7 @@ use self::config::{Config, supervisor_address};
 use self::data::{DataDir, Trial};
 use self::decision::{Disk, Stage};
 pub use self::force_start::{ForceStartArgs, force_start};
+use self::gate::{Gate, WentBack};
 pub use self::guard::{GuardArgs, write_guard};
 use self::guard::{Proof, RollbackGuard};
 use self::process::Launch;
@@ -95,6 +98,7 @@ struct EtcdRunner {
     /// Of the disk as it is while etcd does not run.
     proof: Proof,
     etcd: Option<Child>,
+    gate: Option<Gate>,
 }
 
 impl EtcdRunner {
@@ -120,7 +124,7 @@ impl EtcdRunner {
             .await?;
         tokio::spawn(peers::serve(listener, supervisor.clone()));
         tokio::spawn(epochs::tend(supervisor.clone()));
-        Ok(Self { supervisor, guard, proof, etcd: None })
+        Ok(Self { supervisor, guard, proof, etcd: None, gate: None })
     }
 
     async fn supervise(&mut self) -> anyhow::Result<Infallible> {
@@ -188,16 +192,26 @@ impl EtcdRunner {
             tracing::warn!("cannot write the guard, so the next restart will be slow: {error}");
             self.guard.forget().context("cannot write to --runtime-dir")?;
         }
-        let etcd = process::start(supervisor, launch, input);
+        self.gate = self.new_gate(launch);
+        let etcd = process::start(supervisor, launch, input, self.gate.as_ref());
         let etcd = self.etcd.insert(etcd.context("cannot start etcd")?);
         orders.answer(launch);
         let mut forced = supervisor.forced.subscribe();
         let alone = async { drop(forced.wait_for(|it| *it == Some(ForceStart::Alone)).await) };
+        let gate = async {
+            let Some(gate) = &mut self.gate else { return std::future::pending().await };
+            gate.keep().await
+        };
         let end = tokio::select! {
             exit = etcd.wait() => {
                 let exit = exit?;
                 tracing::warn!("etcd ended ({exit})");
                 if exit.code().is_some() { End::GaveUp } else { End::Restart }
+            }
+            Err(error) = gate => {
+                tracing::warn!("ending etcd before it reaches its peers: {error:#}");
+                etcd.start_kill()?;
+                if error.is::<WentBack>() { End::Unproved } else { End::Restart }
             }
             () = alone => End::Restart,
             () = supervisor.stand_back.notified() => End::StandBack,
@@ -229,6 +243,16 @@ impl EtcdRunner {
         }
         self.stop().await;
         Ok(end)
+    }
+
+    fn new_gate(&self, launch: &Launch) -> Option<Gate> {
+        let Launch::Resume = launch else { return None };
+        let args = &self.supervisor.config.args;
+        let path = args.runtime_dir.join(format!("store-{}.gate", args.name));
+        let checked = self.supervisor.data.lock().wal.last_record();
+        Gate::new(path, args.credentials.join(meshgate_pki::CA_FILE), checked)
+            .inspect_err(|error| tracing::warn!("cannot check the log that etcd reads: {error}"))
+            .ok()
     }
 
     fn prepare(&self, launch: &Launch, is_proved: bool) -> std::io::Result<()> {

@@ -81,9 +81,29 @@ pub(super) struct Mark {
     pub offset: u64,
 }
 
+/// The last whole record of a log. Its checksum continues those of all the earlier ones.
+#[derive(Clone)]
+pub(super) struct LastRecord {
+    segment: PathBuf,
+    end: u64,
+    bytes: Bytes,
+}
+
+impl LastRecord {
+    /// Whether the log still reaches this far. It may have grown.
+    pub fn is_on_disk(&self) -> bool {
+        let mut found = vec![0; self.bytes.len()];
+        let start = self.end - found.len() as u64;
+        let read = File::open(&self.segment).and_then(|it| it.read_exact_at(&mut found, start));
+        read.is_ok() && found == self.bytes
+    }
+}
+
 pub(super) struct Wal {
     dir: PathBuf,
     mark: Mark,
+    /// The record that ends at the mark, with its padding.
+    last: Bytes,
     crc: u32,
     log: Log,
     vote: u64,
@@ -93,11 +113,18 @@ pub(super) struct Wal {
 
 impl Wal {
     pub fn new(dir: PathBuf) -> Self {
-        Self { dir, mark: Mark::default(), crc: 0, log: Log::default(), vote: 0, snapshot: None }
+        let (mark, last) = (Mark::default(), Bytes::new());
+        Self { dir, mark, last, crc: 0, log: Log::default(), vote: 0, snapshot: None }
     }
 
     pub fn mark(&self) -> &Mark {
         &self.mark
+    }
+
+    /// As it was read, whatever the disk holds now.
+    pub fn last_record(&self) -> LastRecord {
+        let (segment, end) = (self.path(&self.mark), self.mark.offset);
+        LastRecord { segment, end, bytes: self.last.clone() }
     }
 
     /// What has been read so far.
@@ -154,7 +181,7 @@ impl Wal {
         let exists = !segments.is_empty();
         for segment in segments {
             if segment != self.mark.segment {
-                self.mark = Mark { segment, offset: 0 };
+                (self.mark, self.last) = (Mark { segment, offset: 0 }, Bytes::new());
             }
             let mut file = File::open(self.path(&self.mark))?;
             file.seek(SeekFrom::Start(self.mark.offset))?;
@@ -188,13 +215,14 @@ impl Wal {
         }
         let mut body = vec![0; (length + padding) as usize];
         frames.read_exact(&mut body).ok()?;
-        let record = Record::decode(Bytes::from(body).slice(..length as usize)).ok()?;
+        let body = Bytes::from(body);
+        let record = Record::decode(body.slice(..length as usize)).ok()?;
         let whole = match record.kind {
             CRC => self.mark.offset == 0,
             _ => record.crc == crc32c::crc32c_append(self.crc, &record.data),
         };
         whole.then(|| self.apply(&record).ok())??;
-        self.crc = record.crc;
+        (self.crc, self.last) = (record.crc, body);
         Some(8 + length + padding)
     }
 
@@ -268,6 +296,19 @@ pub(super) mod tests {
             assert_eq!(last_index(&mut wal, &whole[..cut]), 2);
         }
         assert_eq!(last_index(&mut wal, &whole), 3);
+    }
+
+    #[test]
+    fn the_last_record_stays_while_the_log_grows_and_not_if_it_goes_back_or_is_another() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut wal = Wal::new(dir.path().into());
+        last_index(&mut wal, &segment([1, 2]));
+        for (log, stays) in
+            [(&[1, 2][..], true), (&[1, 2, 3], true), (&[1], false), (&[3, 2], false)]
+        {
+            last_index(&mut Wal::new(dir.path().into()), &segment(log.iter().copied()));
+            assert_eq!(wal.last_record().is_on_disk(), stays, "{log:?}");
+        }
     }
 
     #[test]
