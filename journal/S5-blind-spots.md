@@ -21,7 +21,7 @@ It died of the SIGTERM that systemd sends to a whole unit, unless the unit said 
 The supervisor checks the disk, and etcd opens its log a moment later. If the disk went back while either was paused in between, etcd voted on the old log.
 etcd reads the file of its peers' authority twice between reading its log and its first word to a peer. So an etcd that resumes is given a named pipe for that file, the *gate*.
 The supervisor answers each reading only if the log still holds the record that it ended with when it was checked. If not, it kills etcd, and the disk is unverified.
-A member that founds a store, joins as a learner or is forced to start alone has no gate: no proof of its log is relied on.
+A member that founds a store, joins as a learner or is forced to start alone has no gate. The first two start on an empty folder, and the third on an operator's word.
 
 **No fix is possible** for the third. In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
 
