@@ -174,6 +174,8 @@ class Life:
         cloud.command(f"restore {WORK}/{backup.file} {'' if wiped else '--replace'} --epoch {self.epoch} {cloud.store_flags()}")
         event["end"] = now()
         run.store_recovers([17, 59], "After a restore")
+        for name in set(self.refused) & set(backup.agents):  # this backup knows them
+            self.refused.pop(name).end()
         run.fact([59], "how the restored config differs from that at the backup", sorted(set(self.config()) ^ set(backup.config)), [])
         for name in unknown * repair:
             cloud.enrol(name)
