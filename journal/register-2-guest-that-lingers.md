@@ -22,6 +22,7 @@ The TCP flows of a provisional table become *doubtful* when the guest comes, or 
 At first a flow in its handshake was not doubted. The guest repeated its SYN on A and connected by another port, the server's late answer to the first completed B's flow, and the connection left B by the wrong port.
 Now a flow is doubted once the server has answered, and one that has only its SYN takes no answer until the guest repeats that. Leaving those out was tried, and gave their ports to other sockets too soon.
 That fix at first forgot the data of a Fast Open SYN, so no answer ever fitted. It also took the guest's ACK of the other answer once in 240 times. That must now be within 64 KiB, which leaves once in 32,768.
+And it dropped the server's repeated answer, so a guest whose ACK was lost waited for a greeting forever. That answer now passes, and proves nothing.
 
 **Still open:** a UDP flow, or TCP whose [numbers repeat](C41-offers-and-doubts.md), that B has taken before the guest came, and whose socket or port A has used anew since.
 B would have to drop what it has taken, and cannot tell these apart if A is silent:
@@ -40,7 +41,7 @@ The model has the rule `early-reports`, and its searches with one fault and one 
 `a_forgotten_handover_does_no_harm_although_the_new_host_reaches_no_gateway` and `and_if_the_port_is_bound_twice_or_the_gateways_forget_too` failed without the second walk, which is the model's `early-tables`.
 `a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways` guards its cost. `a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation` failed before TCP was doubted.
 `a_bulk_transfer_goes_on_although_the_old_host_has_died_since_it_handed_over` failed while a number could lag only 1 MiB: every retransmission was dropped.
-`a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation` failed while handshakes were trusted. `a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn` and `so_does_one_whose_syn_had_data` guard that fix.
+`a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation` failed while handshakes were trusted. `a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn`, `so_does_one_whose_syn_had_data` and `a_guest_that_waits_for_a_greeting_hears_the_servers_repeated_answer` guard that fix.
 `so_does_a_udp_socket_that_it_uses_again`, `so_it_does_if_both_answers_have_nearly_the_same_number`, `so_does_one_that_has_lost_over_16_mib` and `so_does_one_that_has_lost_two_segments_each_way` are expected to fail.
 
 **Cost.** One more query to each gateway for a guest that comes after its binding, or after its old host was given up for silent. In the second case its first datagrams

@@ -236,8 +236,12 @@ impl ProtoState {
         let is_near = near(tcp.sequence, own) && near(tcp.acknowledgement, other) && !may_be_twin;
         // A pending FIN has taken the place of the VM's own.
         let has_one_number = side == Side::Vm && self.has(PENDING_FIN);
+        // The peer repeats its SYN-ACK if the VM's ACK was lost, and the VM may have nothing else to say.
+        let repeats_answer = side == Side::Peer
+            && tcp.acknowledgement == other
+            && own.wrapping_sub(end_of(tcp)) <= MAX_FIRST_WINDOW;
         tcp.flags.has(TcpFlags::ACK)
-            && !tcp.flags.has(TcpFlags::SYN)
+            && (!tcp.flags.has(TcpFlags::SYN) || repeats_answer)
             && (covers && is_near || tcp.acknowledgement == other && (is_near || has_one_number))
     }
 

@@ -231,6 +231,108 @@ fn so_does_one_whose_syn_had_data() {
     assert_eq!(stuck, []);
 }
 
+/// The guest's ACK was lost in the move. It waits for a greeting, so only the server's repeated answer can mend that.
+#[test]
+fn a_guest_that_waits_for_a_greeting_hears_the_servers_repeated_answer() {
+    let mut stuck = Vec::new();
+    for (dies, is_ack_seen) in [(false, false), (true, false), (true, true)] {
+        let (mut world, vm, _) = talking();
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        let (_, seen) = world.send(vm, &syn).unwrap();
+        let answer = seen.reply(Kind::tcp("SA", 499, 100));
+        world.send(Party::Outside, &answer).unwrap();
+        let ack = Packet { kind: Kind::tcp("A", 100, 500), ..syn };
+        assert!(!is_ack_seen || world.send(vm, &ack).is_some());
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(2_000);
+        if dies {
+            world.hosts[0].kill();
+        }
+        resume(&mut world, vm, 1, 1);
+        let is_heard = world.send(Party::Outside, &answer).is_some();
+        if !is_heard || seen_as(&mut world, vm, &ack) != Some(seen.from) {
+            stuck.push((dies, is_ack_seen));
+        }
+    }
+    assert_eq!(stuck, []);
+}
+
+/// Only the answer that the flow has carried passes, and it proves nothing.
+#[test]
+fn no_other_answer_passes_a_doubtful_handshake() {
+    let (mut world, vm, _) = talking();
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let (_, seen) = world.send(vm, &syn).unwrap();
+    world.send(Party::Outside, &seen.reply(Kind::tcp("SA", 499_999, 100))).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(2_000);
+    world.hosts[0].kill();
+    resume(&mut world, vm, 1, 1);
+    for (number, acknowledged) in [(500_000, 100), (400_000, 100), (499_999, 101), (499_999, 99)] {
+        let other = seen.reply(Kind::tcp("SA", number, acknowledged));
+        assert!(world.send(Party::Outside, &other).is_none(), "{number} {acknowledged}");
+    }
+    world.send(Party::Outside, &seen.reply(Kind::tcp("SA", 499_999, 100))).unwrap();
+    assert!(world.send(vm, &Packet { kind: Kind::tcp("A", 100, 400_000), ..syn }).is_none());
+}
+
+/// The server takes all of the SYN's data or none, and the guest's numbers wrap or cross the flipped bit.
+#[test]
+fn a_handshake_ends_on_its_port_whatever_its_numbers() {
+    let mut stuck = Vec::new();
+    for first in [0x7fff_fff0_u32, 0xffff_fff0, u32::MAX] {
+        for (sent, taken) in [(0, 0), (50, 0), (50, 50)] {
+            for (is_answered, last) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+                let (mut world, vm, _) = talking();
+                let syn = world.packet(vm, SERVER, Kind::tcp("S", first, 0));
+                let (_, seen) =
+                    world.send(vm, &Packet { data: vec![1; sent], ..syn.clone() }).unwrap();
+                let next = first.wrapping_add(1 + taken);
+                let answer = seen.reply(Kind::tcp("SA", u32::MAX, next));
+                assert!(!is_answered || world.send(Party::Outside, &answer).is_some());
+                world.edit(|cloud| cloud.bind(vm, 1));
+                world.wait(2_000);
+                world.hosts[0].kill();
+                resume(&mut world, vm, 1, 1);
+                if last == 1 {
+                    world.restart(1, Disk::Kept);
+                } else {
+                    world.edit(|cloud| cloud.bind(vm, 2));
+                    world.wait(2_000);
+                    resume(&mut world, vm, 2, 2);
+                }
+                let syn = Packet { data: Vec::new(), ..syn };
+                let keeps = (0..2).all(|_| seen_as(&mut world, vm, &syn) == Some(seen.from));
+                let is_heard = world.send(Party::Outside, &answer).is_some();
+                let request = Packet { kind: Kind::tcp("A", next, 0), ..syn };
+                if !keeps || !is_heard || seen_as(&mut world, vm, &request) != Some(seen.from) {
+                    stuck.push((first, sent, taken, is_answered, last));
+                }
+            }
+        }
+    }
+    assert_eq!(stuck, []);
+}
+
+/// A Fast Open server fills the SYN's whole window while the guest is away. The guest has heard only the answer.
+#[test]
+fn a_first_ack_may_lag_by_a_whole_first_window() {
+    let (mut world, vm, _) = talking();
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let (_, seen) = world.send(vm, &Packet { data: vec![1; 50], ..syn.clone() }).unwrap();
+    world.send(Party::Outside, &seen.reply(Kind::tcp("SA", 499, 150))).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(2_000);
+    world.hosts[0].kill();
+    resume(&mut world, vm, 1, 1);
+    for at in (0..65_535).step_by(1_285) {
+        let data = Packet { data: vec![1; 1_285], ..seen.reply(Kind::tcp("A", 500 + at, 150)) };
+        assert!(world.send(Party::Outside, &data).is_some());
+    }
+    let ack = Packet { kind: Kind::tcp("A", 150, 500), ..syn };
+    assert_eq!(seen_as(&mut world, vm, &ack), Some(seen.from));
+}
+
 /// Whether a segment of a later connection from the same socket gets this one's translation.
 fn trusts(world: &mut World, connection: &Connection) -> bool {
     let segment = Packet { kind: Kind::tcp("A", 8, 1), ..connection.request.clone() };
