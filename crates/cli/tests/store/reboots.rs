@@ -3,7 +3,7 @@
 use meshgate_testkit::{children, expect_failure};
 use rustix::process::{Signal, kill_process};
 
-use crate::members::{Members, eventually};
+use crate::members::{Members, PATIENCE, eventually};
 use crate::writer::Writer;
 
 const A: usize = 0;
@@ -408,6 +408,52 @@ async fn nor_does_one_just_before_etcd_opens_its_log() {
     drop(database);
     members.start(C);
     old_log_is_refused(members, writer).await;
+}
+
+/// Probation ends with a restart, which goes ahead without a guard, as some members can never write one.
+#[tokio::test]
+async fn nor_does_one_at_the_end_of_probation() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.copy_disk(B);
+    writer.save(3).await;
+    members.power_off(B);
+    let held = members.hold_new_etcds();
+    members.start(B);
+    members.says(B, "meshgate force-start").await;
+    assert!(members.vouch(B, &[]).await.status.success());
+    members.says(B, "etcd is starting").await;
+    let guard_writer = members.guard_writer(B);
+    let threads = format!("/proc/{}/task", guard_writer.as_raw_pid());
+    eventually("the log is watched", async || std::fs::read_dir(&threads).unwrap().count() > 1)
+        .await;
+    crate::members::send(guard_writer, Signal::STOP);
+    drop(held);
+    members.says(B, "another member has the same database").await;
+    members.kill(A);
+    let has_no_child = |it: u32| children(it.cast_signed()).is_empty();
+    eventually("etcd has ended", async || members.supervisor_pids().all(has_no_child)).await;
+    members.roll_etcd_back(B);
+    kill_process(guard_writer, Signal::CONT).unwrap();
+    members.start(C);
+    old_log_is_refused(members, writer).await;
+}
+
+/// etcd deletes old segments, so in time the record that the gate looks for is gone from a good disk.
+#[tokio::test]
+async fn reading_the_gate_of_a_member_that_serves_does_not_end_it() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.kill(B);
+    members.clear_log(B);
+    members.start(B);
+    members.says(B, "m2 is unreachable").await;
+    let segment = members.path("data-1/etcd/member/wal/0000000000000000-0000000000000000.wal");
+    std::fs::remove_file(segment).unwrap();
+    let mut cat = tokio::process::Command::new("cat");
+    let read = cat.arg(members.path("runtime-1/store-m1.gate")).kill_on_drop(true).output();
+    let read = tokio::time::timeout(PATIENCE, read).await.expect("the gate gives no answer");
+    assert_eq!(read.unwrap().stdout, std::fs::read(members.path("credentials/ca.pem")).unwrap());
+    writer.save(1).await;
+    assert!(!members.log(B).contains("ending etcd"));
 }
 
 /// B's disk and all that its machine remembered go back together, as with a snapshot of a running

@@ -45,15 +45,17 @@ impl Gate {
     }
 
     /// Answers etcd. If this returns, etcd waits and must be killed.
-    pub async fn keep(&mut self) -> anyhow::Result<Infallible> {
+    /// Once it `has_worked` nothing is checked: it deletes old segments, and anybody may read the pipe.
+    pub async fn keep(&mut self, has_worked: impl Fn() -> bool) -> anyhow::Result<Infallible> {
         loop {
             let answer = self.reader().await?;
             let mut answer = self.answer.insert(answer).try_clone()?;
             // Each reading has a pipe of its own, so that none gets the answer to an earlier one.
             self.pipe = new_pipe(&self.path).context("cannot write to --runtime-dir")?;
             let (checked, authority) = (self.checked.clone(), self.authority.clone());
+            let has_worked = has_worked();
             spawn_blocking(move || {
-                anyhow::ensure!(checked.is_on_disk(), WentBack);
+                anyhow::ensure!(has_worked || checked.is_on_disk(), WentBack);
                 let authority = fs::read(authority).context("cannot read --credentials")?;
                 // This fails only if etcd has ended, which is noticed elsewhere.
                 let _ = answer.write_all(&authority);

@@ -152,8 +152,13 @@ impl EtcdRunner {
 
     fn proof_after(&self, end: End, failing: bool) -> std::io::Result<Proof> {
         let mut data = self.supervisor.data.lock();
+        let seen = data.wal.last_record();
         let proof = proof(&self.guard, &mut data);
         Ok(match end {
+            End::Checked if proof == Proof::Nothing && !seen.is_on_disk() => {
+                tracing::warn!("etcd stays stopped: {WentBack}");
+                Proof::Nothing
+            }
             // A member whose guard cannot be written must still get out of probation.
             End::Checked if proof > Proof::Nothing || self.guard.is_missing() => {
                 data.set_trial(None)?;
@@ -200,7 +205,7 @@ impl EtcdRunner {
         let alone = async { drop(forced.wait_for(|it| *it == Some(ForceStart::Alone)).await) };
         let gate = async {
             let Some(gate) = &mut self.gate else { return std::future::pending().await };
-            gate.keep().await
+            gate.keep(|| supervisor.worked_at.lock().is_some()).await
         };
         let end = tokio::select! {
             exit = etcd.wait() => {
@@ -281,6 +286,10 @@ impl EtcdRunner {
         *self.supervisor.worked_at.lock() = None;
         *self.supervisor.is_disputed.lock() = false;
         process::stop(&mut etcd).await;
+        if self.supervisor.is_on_probation() {
+            // It may start again without a guard, and then only on a log that reaches this far.
+            let _ = self.supervisor.data.lock().wal.catch_up();
+        }
         self.guard.written().await;
     }
 }
