@@ -23,6 +23,7 @@ etcd reads the file of its peers' authority twice between reading its log and it
 The supervisor answers each reading only if the log still holds the record that it ended with when it was checked. If not, it kills etcd, and the disk is unverified.
 Once etcd has answered a read, the gate checks no more. At first a stray reader of the pipe ended a sound member whose etcd had since deleted that segment.
 Probation ends with a restart that needs no guard, as some members can never write one. That took an old log too, when the guard's writer had refused it. Now the log must reach as far as the supervisor saw it when etcd ended.
+That misses what etcd wrote on probation while its supervisor was frozen, if the disk goes back before the supervisor looks again. Such a member is not stopped.
 A member that founds a store, joins as a learner or is forced to start alone has no gate. The first two start on an empty folder, and the third on an operator's word.
 
 **No fix is possible** for the third. In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
