@@ -92,6 +92,14 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
     }
 }
 
+/// Each has given one. A connection whose translation cannot be confirmed may be lost.
+#[test]
+fn nor_do_those_that_once_did() {
+    const C42: u64 = 3_500_043_064_509;
+    let violation = meshgate_sim::run(C42, false).err();
+    assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
+}
+
 #[test]
 fn nor_do_those_with_two_routers_on_a_subnet() {
     sweep(Kind::TwoRouters, 200);

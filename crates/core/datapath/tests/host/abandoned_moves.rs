@@ -195,3 +195,64 @@ fn nor_does_one_that_repeats_a_large_number_to_a_server_that_nearly_does() {
     assert!(keeps_translation_with_fixed_number(RANDOM, 900_000));
     assert!(keeps_translation_with_fixed_number(RANDOM, 0));
 }
+
+/// The guest boots on host 1, and migrates to host 0. That and the gateways have missed both bindings, so host 1 is
+/// not asked. The guest connects a socket anew that host 1 has a flow for, and the move is rolled back. Returns whether
+/// that connection gets no second translation once the guest has been bound to each of the `hosts`.
+fn outlasts_a_host_that_missed_the_move(is_from_before_boot: bool, hosts: &[usize]) -> bool {
+    let (mut world, vm, mut all) = talking();
+    for (host, device) in [(1, 1), (0, 2)] {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.plug(vm, device, true);
+        world.send_rarp(vm);
+        world.wait(100);
+    }
+    let isolate = |world: &mut World, host| {
+        world.network = Box::new(move |it| (usize::from(it.from != host && it.to != host), false));
+    };
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    isolate(&mut world, if is_from_before_boot { 1 } else { 0 });
+    world.ignore_queries();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm, 2);
+    world.wait(1_000);
+    if !is_from_before_boot {
+        all[0] = world.connect(vm, SERVER, TCP).unwrap();
+    }
+
+    isolate(&mut world, 1);
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    resume(&mut world, vm, 0, 3);
+    let segment = |kind| Packet { kind, ..all[0].request.clone() };
+    let live = seen_as(&mut world, vm, &segment(Kind::tcp("S", RANDOM, 0)));
+    assert_eq!(live.is_some(), is_from_before_boot);
+    let Some(live) = live else { return true };
+    assert_ne!(live, all[0].response.to);
+
+    isolate(&mut world, 0);
+    world.edit(|cloud| cloud.roll_back(vm));
+    for &host in hosts {
+        if host != 1 {
+            world.edit(|cloud| cloud.bind(vm, host));
+        }
+        resume(&mut world, vm, host, 3);
+    }
+    let seen = seen_as(&mut world, vm, &segment(Kind::tcp("A", RANDOM + 1, 77_000_000)));
+    seen.is_none_or(|it| it == live)
+}
+
+/// Simulator seed 3500043064509 (C42).
+#[test]
+fn a_flow_from_before_a_boot_translates_no_connection_from_a_host_that_missed_a_move() {
+    for hosts in [&[1][..], &[2], &[1, 2]] {
+        assert!(outlasts_a_host_that_missed_the_move(true, hosts), "{hosts:?}");
+    }
+}
+
+/// Its packets have shown a gateway the later binding, so host 0 opens nothing.
+#[test]
+fn nor_does_a_flow_from_after_the_boot() {
+    assert!(outlasts_a_host_that_missed_the_move(false, &[1]));
+}
