@@ -23,7 +23,10 @@ etcd reads the file of its peers' authority twice between reading its log and it
 The supervisor answers each reading only if the log still holds the record that it ended with when it was checked. If not, it kills etcd, and the disk is unverified.
 Once etcd has answered a read, the gate checks no more. At first a stray reader of the pipe ended a sound member whose etcd had since deleted that segment.
 Probation ends with a restart that needs no guard, as some members can never write one. That took an old log too, when the guard's writer had refused it. Now the log must reach as far as the supervisor saw it when etcd ended.
-That misses what etcd wrote on probation while its supervisor was frozen, if the disk goes back before the supervisor looks again. Such a member is not stopped.
+That missed what etcd wrote on probation while its supervisor was frozen, if the log went back before the supervisor looked again: a test lost three saved writes.
+The guard's writer now says whether it saw a sign of a rollback, or only could not vouch. After a sign the disk is unverified.
+It stays open where the writer saw nothing either: it was killed, was frozen before it began to watch, has no inotify instance, or the tool still has the log open.
+Doubting every missing guard would close that, but a member on a good disk that can never write one would never leave probation.
 A member that founds a store, joins as a learner or is forced to start alone has no gate. The first two start on an empty folder, and the third on an operator's word.
 
 **No fix is possible** for the third. In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
@@ -45,9 +48,11 @@ In the first B and C hold every write, and must serve, since only a minority has
 `a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one`. `a_member_that_was_only_paused_restarts_beside_a_dead_one` shows that a pause alone holds nobody back.
 `a_tool_that_keeps_the_log_open_is_noticed_after_a_freeze_that_left_no_sign`, `a_member_whose_log_another_process_holds_open_does_not_start_unasked`.
 `a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing`, `nor_does_one_just_before_etcd_opens_its_log`, which also shows that an etcd still reads that file after its log.
-`nor_does_one_at_the_end_of_probation`, `reading_the_gate_of_a_member_that_serves_does_not_end_it`.
-`a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
+`nor_does_one_at_the_end_of_probation`, `nor_does_one_on_probation_that_only_the_writer_of_the_guard_notices`, `a_member_that_can_never_write_a_guard_gets_out_of_probation`,
+`reading_the_gate_of_a_member_that_serves_does_not_end_it`.
+`a_machine_that_is_rolled_back_with_its_memory_loses_nothing` and `a_rollback_on_probation_that_no_process_sees_loses_nothing` are expected to fail.
 
 **Cost.** One more process and one inotify instance for each member. Without an instance, or on a file system without leases such as NFS, every restart counts as a reboot: it is slower, and waits beside a dead member.
+If another program opens the log for writing and closes it during probation, the member goes through admission again, and waits beside a dead member.
 An etcd that is starting waits while its supervisor is frozen. If the pipe cannot be made, the supervisor warns and starts etcd without it.
 The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.

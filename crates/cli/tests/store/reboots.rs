@@ -438,6 +438,73 @@ async fn nor_does_one_at_the_end_of_probation() {
     old_log_is_refused(members, writer).await;
 }
 
+/// B's etcd saves writes on probation, and its log goes back, all while its supervisor is frozen. Probation then
+/// ends, and the rest of the disk goes back. The guard's writer, frozen until then, is sent `signal`.
+async fn rollback_on_probation_under_a_frozen_supervisor(signal: Signal) -> (Members, Writer) {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.power_off(B);
+    // Without A probation cannot end.
+    members.signal(A, Signal::STOP);
+    members.env = vec![("ETCD_LOG_LEVEL", "info")];
+    members.start(B);
+    members.says(B, "meshgate force-start").await;
+    assert!(members.vouch(B, &[]).await.status.success());
+    // etcd is past the gate.
+    members.says(B, "started remote peer").await;
+    let guard_writer = members.guard_writer(B);
+    let threads = format!("/proc/{}/task", guard_writer.as_raw_pid());
+    eventually("the log is watched", async || std::fs::read_dir(&threads).unwrap().count() > 1)
+        .await;
+    crate::members::send(guard_writer, Signal::STOP);
+    members.copy_disk(B);
+    members.signal_supervisor(B, Signal::STOP);
+    members.signal(A, Signal::CONT);
+    writer.save(3).await;
+    members.signal(B, Signal::STOP);
+    members.roll_log_back_unseen(B);
+    members.signal(B, Signal::CONT);
+    members.says(B, "another member has the same database").await;
+    members.kill(A);
+    let has_no_child = |it: u32| children(it.cast_signed()).is_empty();
+    eventually("etcd has ended", async || members.supervisor_pids().all(has_no_child)).await;
+    let databases = ["copy-1", "data-1"].map(|it| members.path(it).join("etcd/member/snap/db"));
+    std::fs::copy(&databases[0], &databases[1]).unwrap();
+    kill_process(guard_writer, signal).unwrap();
+    members.start(C);
+    (members, writer)
+}
+
+#[tokio::test]
+async fn nor_does_one_on_probation_that_only_the_writer_of_the_guard_notices() {
+    let (members, writer) = rollback_on_probation_under_a_frozen_supervisor(Signal::CONT).await;
+    old_log_is_refused(members, writer).await;
+}
+
+/// The same holds where that process has no inotify instance.
+#[tokio::test]
+async fn a_rollback_on_probation_that_no_process_sees_loses_nothing() {
+    let (members, writer) = rollback_on_probation_under_a_frozen_supervisor(Signal::KILL).await;
+    members.serving(&[B, C]).await;
+    let held = writer.held().await;
+    expect_failure("S5", || assert_eq!(held.len() as u64, writer.saved));
+}
+
+/// While its log is held open it gets no lease, as on a file system that has none.
+#[tokio::test]
+async fn a_member_that_can_never_write_a_guard_gets_out_of_probation() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    let first = "data-1/etcd/member/wal/0000000000000000-0000000000000000.wal";
+    members.power_off(B);
+    let _log = std::fs::File::options().write(true).open(members.path(first)).unwrap();
+    members.start(B);
+    members.says(B, "meshgate force-start").await;
+    assert!(members.vouch(B, &[]).await.status.success());
+    members.serving(&[A, B]).await;
+    assert!(members.log(B).contains("no rollback guard"));
+    writer.save(1).await;
+    writer.check().await;
+}
+
 /// etcd deletes old segments, so in time the record that the gate looks for is gone from a good disk.
 #[tokio::test]
 async fn reading_the_gate_of_a_member_that_serves_does_not_end_it() {

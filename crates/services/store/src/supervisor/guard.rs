@@ -18,7 +18,7 @@ use std::process::{Command, Stdio};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::process::ChildStderr;
@@ -35,6 +35,8 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_GAP: Duration = Duration::from_secs(5);
 /// A larger database would hold up a restart. It is compared with the others' instead.
 const MAX_CHECKSUMMED_BYTES: u64 = 512 << 20;
+/// Begins the complaint of a writer that has seen a sign of a rollback, rather than been unable to look.
+const CHANGED: &str = "something other than etcd has changed its files";
 
 /// Writes a member's rollback guard once its standard input ends. The supervisor runs it.
 #[derive(Clone, Debug, clap::Args)]
@@ -79,6 +81,7 @@ pub(super) struct RollbackGuard {
     boot_id: String,
     /// What the process that writes the guard complains of. It ends when that does.
     writer: Option<ChildStderr>,
+    was_refused: bool,
 }
 
 impl RollbackGuard {
@@ -90,7 +93,7 @@ impl RollbackGuard {
             "--runtime-dir must be outside --dir, for example under /run"
         );
         let path = dir.join(format!("store-{name}.guard"));
-        Ok(Self { path, boot_id: boot_id()?, writer: None })
+        Ok(Self { path, boot_id: boot_id()?, writer: None, was_refused: false })
     }
 
     /// Compares `data`, freshly inspected, with what etcd left.
@@ -114,6 +117,11 @@ impl RollbackGuard {
 
     pub fn is_missing(&self) -> bool {
         self.read().is_none()
+    }
+
+    /// Whether the last writer saw a sign of a rollback.
+    pub fn was_refused(&self) -> bool {
+        self.was_refused
     }
 
     fn read(&self) -> Option<Evidence> {
@@ -149,9 +157,11 @@ impl RollbackGuard {
 
     /// Waits for that process. Call it once etcd has ended.
     pub async fn written(&mut self) {
+        self.was_refused = false;
         let Some(mut writer) = self.writer.take() else { return };
         let mut complaint = String::new();
         let _ = writer.read_to_string(&mut complaint).await;
+        self.was_refused = complaint.contains(CHANGED);
         if !complaint.is_empty() {
             tracing::warn!("no rollback guard, so the next start is slow: {}", complaint.trim());
         }
@@ -180,15 +190,15 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     let evidence = evidence(&files, seal, &mut wal)?;
     // If etcd ended before it opened its log, the close that passes for its own may be another writer's.
     let began = Mark { segment: args.segment.clone(), offset: args.offset };
-    ensure!(evidence.mark >= began, "etcd's log is shorter than when it was started");
+    ensure!(evidence.mark >= began, "{CHANGED}: the log is shorter than when it was started");
     // This process may have been frozen, and so not have seen the log any longer than it is now.
-    ensure!(stamp(&files.owner())? == owner, "etcd's files were replaced");
+    ensure!(stamp(&files.owner())? == owner, "{CHANGED}: they were replaced");
     let log = wal.path(wal.mark());
     let was_frozen = had_gap || looked_at.elapsed() > MAX_GAP || meshgate_sys::has_been_stopped();
-    ensure!(
-        writers.has_only_etcd_written(&log, was_frozen),
-        "something other than etcd may have changed its log, or inotify or file leases are lacking"
-    );
+    if !writers.has_only_etcd_written(&log, was_frozen) {
+        ensure!(!writers.has_seen_another(&log), "{CHANGED}: the log had another writer");
+        bail!("something else has etcd's log open, or inotify or file leases are lacking");
+    }
     file.set_len(0)?;
     Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
 }

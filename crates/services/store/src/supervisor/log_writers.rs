@@ -63,7 +63,7 @@ impl LogWriters {
 
     /// Call it once etcd has ended. A freeze may leave no sign, so this needs a count, and the kernel's word
     /// that no writer has yet to close the file.
-    pub fn has_only_etcd_written(self, segment: &Path, was_frozen: bool) -> bool {
+    pub fn has_only_etcd_written(&mut self, segment: &Path, was_frozen: bool) -> bool {
         let is_closed = |_| {
             let is_closed = meshgate_sys::has_no_writer(segment);
             sleep(if is_closed { Duration::ZERO } else { CLOSING_TIME / CLOSING_LOOKS });
@@ -76,8 +76,13 @@ impl LogWriters {
             && self.has_another_written(segment).map_or_else(has_just_begun, |it| !it)
     }
 
+    /// Whether the count speaks against the log. Where no count can be made, it does not.
+    pub fn has_seen_another(&mut self, segment: &Path) -> bool {
+        self.watch(segment).is_some() && self.has_another_written(segment) == Some(true)
+    }
+
     /// `None` if there was never anything to watch.
-    fn has_another_written(mut self, segment: &Path) -> Option<bool> {
+    fn has_another_written(&mut self, segment: &Path) -> Option<bool> {
         self.count();
         let is_etcds = |watch| self.closes.get(&watch).is_some_and(|&it| it <= 1);
         let watch = self.watch(segment);
@@ -126,7 +131,7 @@ mod tests {
                 let folder = tempfile::tempdir().unwrap();
                 let [next, segment] = ["0.tmp", "1.wal"].map(|name| folder.path().join(name));
                 fs::write(if is_next { &next } else { &segment }, []).unwrap();
-                let writers = LogWriters::new(folder.path().into(), is_torn);
+                let mut writers = LogWriters::new(folder.path().into(), is_torn);
                 assert_eq!(fs::rename(next, &segment).is_ok(), is_next);
                 (0..closes).for_each(|_| fs::write(&segment, []).unwrap());
                 assert_eq!(writers.has_another_written(&segment), Some(closes > own));
@@ -142,8 +147,9 @@ mod tests {
         let writers = || LogWriters::new(folder.path().into(), false);
         assert!(!writers().has_only_etcd_written(&segment, false));
         drop(open);
-        let blind = LogWriters { events: None, closes: BTreeMap::new(), ..writers() };
+        let mut blind = LogWriters { events: None, closes: BTreeMap::new(), ..writers() };
         assert!(!blind.has_only_etcd_written(&segment, false));
+        assert!(!blind.has_seen_another(&segment));
         assert!(writers().has_only_etcd_written(&segment, false));
     }
 
@@ -152,7 +158,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let segment = folder.path().join("1.wal");
         let etcds = fs::File::create(&segment).unwrap();
-        let writers = LogWriters::new(folder.path().into(), false);
+        let mut writers = LogWriters::new(folder.path().into(), false);
         let tools = fs::File::create(&segment).unwrap();
         drop(etcds);
         assert!(!writers.has_only_etcd_written(&segment, false));

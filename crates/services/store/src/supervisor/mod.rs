@@ -159,6 +159,10 @@ impl EtcdRunner {
                 tracing::warn!("etcd stays stopped: {WentBack}");
                 Proof::Nothing
             }
+            End::Checked if self.guard.was_refused() => {
+                tracing::warn!("etcd stays stopped: it looks as if its log went back");
+                Proof::Nothing
+            }
             // A member whose guard cannot be written must still get out of probation.
             End::Checked if proof > Proof::Nothing || self.guard.is_missing() => {
                 data.set_trial(None)?;
