@@ -48,11 +48,12 @@ In the first B and C hold every write, and must serve, since only a minority has
 `a_member_whose_processes_are_all_told_to_end_restarts_beside_a_dead_one`. `a_member_that_was_only_paused_restarts_beside_a_dead_one` shows that a pause alone holds nobody back.
 `a_tool_that_keeps_the_log_open_is_noticed_after_a_freeze_that_left_no_sign`, `a_member_whose_log_another_process_holds_open_does_not_start_unasked`.
 `a_rollback_under_an_etcd_that_is_paused_as_it_starts_loses_nothing`, `nor_does_one_just_before_etcd_opens_its_log`, which also shows that an etcd still reads that file after its log.
-`nor_does_one_at_the_end_of_probation`, `nor_does_one_on_probation_that_only_the_writer_of_the_guard_notices`, `a_member_that_can_never_write_a_guard_gets_out_of_probation`,
+`nor_does_one_at_the_end_of_probation`, `nor_does_one_at_the_end_of_probation_that_only_the_supervisor_notices`,
+`nor_does_one_on_probation_that_only_the_writer_of_the_guard_notices`, `a_member_that_can_never_write_a_guard_gets_out_of_probation`,
 `reading_the_gate_of_a_member_that_serves_does_not_end_it`.
 `a_machine_that_is_rolled_back_with_its_memory_loses_nothing` and `a_rollback_on_probation_that_no_process_sees_loses_nothing` are expected to fail.
 
 **Cost.** One more process and one inotify instance for each member. Without an instance, or on a file system without leases such as NFS, every restart counts as a reboot: it is slower, and waits beside a dead member.
-If another program opens the log for writing and closes it during probation, the member goes through admission again, and waits beside a dead member.
+If another program opens the log for writing and closes it during probation, or etcd begins a segment from a spare that the writer has not yet seen, the member goes through admission again, and waits beside a dead member.
 An etcd that is starting waits while its supervisor is frozen. If the pipe cannot be made, the supervisor warns and starts etcd without it.
 The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.

@@ -411,8 +411,7 @@ async fn nor_does_one_just_before_etcd_opens_its_log() {
 }
 
 /// Probation ends with a restart, which goes ahead without a guard, as some members can never write one.
-#[tokio::test]
-async fn nor_does_one_at_the_end_of_probation() {
+async fn rollback_at_the_end_of_probation(to_guard_writer: Signal) {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     members.copy_disk(B);
     writer.save(3).await;
@@ -433,9 +432,19 @@ async fn nor_does_one_at_the_end_of_probation() {
     let has_no_child = |it: u32| children(it.cast_signed()).is_empty();
     eventually("etcd has ended", async || members.supervisor_pids().all(has_no_child)).await;
     members.roll_etcd_back(B);
-    kill_process(guard_writer, Signal::CONT).unwrap();
+    kill_process(guard_writer, to_guard_writer).unwrap();
     members.start(C);
     old_log_is_refused(members, writer).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_at_the_end_of_probation() {
+    rollback_at_the_end_of_probation(Signal::CONT).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_at_the_end_of_probation_that_only_the_supervisor_notices() {
+    rollback_at_the_end_of_probation(Signal::KILL).await;
 }
 
 /// B's etcd saves writes on probation, and its log goes back, all while its supervisor is frozen. Probation then
