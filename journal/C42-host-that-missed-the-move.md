@@ -1,4 +1,4 @@
-# C42: a guest that had run on a host that missed its move got a second translation
+# C42: a guest that had run on a host that missed its move got a second translation (partly open)
 
 **How it showed.** Simulator seed 3500043064509. A TCP connection's data left by the public port of an earlier connection of the same socket.
 
@@ -15,7 +15,9 @@ A flow that A opens after the boot needs no doubt: its packets show a gateway th
 Doubting every table from before a change of device beside an abandoned move was built first, and taken out. It lost 109 connections in 21,000 seeds instead of 33, and missed a guest that went on to a third host.
 
 `expected-move` is still assumed. Sequence numbers that [repeat](C41-offers-and-doubts.md) pass the doubt, and UDP cannot be doubted, though B opens none for a resumed guest in its first 191 s.
+`nor_does_a_flow_from_before_the_boot_whose_numbers_repeat` and `nor_does_a_udp_socket_get_a_second_translation` show both, and are expected to fail.
 
 **Test.** `a_flow_from_before_a_boot_translates_no_connection_from_a_host_that_missed_a_move` failed before, and so did the seed in `nor_do_those_that_once_did`. `nor_does_a_flow_from_after_the_boot` guards the other case.
 
-**Cost.** If a running guest passes for one that has booted, its TCP through NAT must prove itself, at [register-2](register-2-guest-that-lingers.md)'s price. Those 21,000 seeds lose no more connections. No format changes.
+**Cost.** If a running guest passes for one that has booted, its TCP through NAT must prove itself, at [register-2](register-2-guest-that-lingers.md)'s price. One that has gone on both ways on another host waits until that host answers. So does a booted guest's reset of a connection from before its boot.
+Those 21,000 seeds lose no more connections. No format changes.

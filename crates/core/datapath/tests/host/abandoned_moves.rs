@@ -1,5 +1,7 @@
 //! A prepared move that was given up, and whose target has lost its state since (C33).
 
+use meshgate_model::ObjectRef;
+
 use crate::{
     late_config::seen_as,
     patience::{RANDOM, resume, talking, talking_from},
@@ -207,9 +209,6 @@ fn outlasts_a_host_that_missed_the_move(is_from_before_boot: bool, hosts: &[usiz
         world.send_rarp(vm);
         world.wait(100);
     }
-    let isolate = |world: &mut World, host| {
-        world.network = Box::new(move |it| (usize::from(it.from != host && it.to != host), false));
-    };
     world.cut(0, true);
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     isolate(&mut world, if is_from_before_boot { 1 } else { 0 });
@@ -255,4 +254,120 @@ fn a_flow_from_before_a_boot_translates_no_connection_from_a_host_that_missed_a_
 #[test]
 fn nor_does_a_flow_from_after_the_boot() {
     assert!(outlasts_a_host_that_missed_the_move(false, &[1]));
+}
+
+/// The guest has been on hosts 0, 1 and 0, with its connections. Now it is bound to host 1, which reaches no agent.
+fn back_on_a_lonely_host() -> (World, ObjectRef, Vec<Connection>) {
+    let (mut world, vm, all) = talking();
+    for (host, device) in [(1, 1), (0, 2)] {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.plug(vm, device, true);
+        world.send_rarp(vm);
+        world.wait(100);
+    }
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    isolate(&mut world, 1);
+    world.ignore_queries();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    (world, vm, all)
+}
+
+fn isolate(world: &mut World, host: usize) {
+    world.network = Box::new(move |it| (usize::from(it.from != host && it.to != host), false));
+}
+
+/// C42's history, for the socket of one of [`talking`]'s connections. The guest sends `first` once it has been on host 0
+/// for that long, and `next` after the rollback. Returns whether they get no two translations.
+fn keeps_translation(socket: usize, millis: u64, [first, next]: [Kind; 2]) -> bool {
+    let (mut world, vm, all) = back_on_a_lonely_host();
+    world.boot(vm, 2);
+    world.wait(1_000);
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    resume(&mut world, vm, 0, 3);
+    world.wait(millis);
+    let packet = |kind| Packet { kind, ..all[socket].request.clone() };
+    let live = seen_as(&mut world, vm, &packet(first));
+    isolate(&mut world, 0);
+    world.edit(|cloud| cloud.roll_back(vm));
+    resume(&mut world, vm, 1, 3);
+    let seen = seen_as(&mut world, vm, &packet(next));
+    live.zip(seen).is_none_or(|(live, seen)| live == seen)
+}
+
+/// Host 0 opens no flow of datagrams until those that it may lack have expired.
+#[test]
+fn nor_does_a_udp_socket_get_a_second_translation() {
+    let is_kept = |seconds: u64| keeps_translation(1, seconds * 1_000, [Kind::Udp, Kind::Udp]);
+    assert!([0, 40, 180].into_iter().all(is_kept));
+    let is_kept = is_kept(200);
+    meshgate_testkit::expect_failure("C42", || assert!(is_kept));
+}
+
+#[test]
+fn nor_does_a_flow_from_before_the_boot_whose_numbers_repeat() {
+    let from = |first| [Kind::tcp("S", first, 0), Kind::tcp("A", first + 1, 500)];
+    assert!(keeps_translation(0, 0, from(RANDOM)));
+    let is_kept = keeps_translation(0, 0, from(99));
+    meshgate_testkit::expect_failure("C42", || assert!(is_kept));
+}
+
+/// The gateways are back, but host 1 still cannot ask host 0.
+fn passes_for_booted(world: &mut World, vm: ObjectRef) {
+    world.gateways.iter_mut().for_each(|it| (it.is_cut, it.ignores_queries) = (false, false));
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.publish();
+    world.boot(vm, 2);
+    world.wait(3_000);
+}
+
+#[test]
+fn a_guest_that_has_booted_connects_its_old_socket_whatever_its_number() {
+    for (first, restarts) in [(99, false), (99, true), (RANDOM, false), (RANDOM, true)] {
+        let (mut world, vm, all) = back_on_a_lonely_host();
+        passes_for_booted(&mut world, vm);
+        if restarts {
+            world.restart(1, Disk::Kept);
+        }
+        let segment = |kind| Packet { kind, ..all[0].request.clone() };
+        let public = seen_as(&mut world, vm, &segment(Kind::tcp("S", first, 0))).unwrap();
+        let answer =
+            Packet::new(all[0].response.from, public, Kind::tcp("SA", 7_000_000, first + 1));
+        assert!(world.send(Party::Outside, &answer).is_some(), "{first} {restarts}");
+        let data = segment(Kind::tcp("A", first + 1, 7_000_001));
+        assert_eq!(seen_as(&mut world, vm, &data), Some(public), "{first} {restarts}");
+    }
+}
+
+#[test]
+fn one_that_only_passes_for_booted_keeps_its_connections() {
+    for restarts in [false, true] {
+        let (mut world, vm, all) = back_on_a_lonely_host();
+        passes_for_booted(&mut world, vm);
+        if restarts {
+            world.restart(1, Disk::Kept);
+        }
+        for Connection { request, response, .. } in &all {
+            assert_eq!(seen_as(&mut world, vm, request), Some(response.to), "{restarts}");
+        }
+        assert!(all.iter().all(|it| world.works(it)), "{restarts}");
+    }
+}
+
+/// Host 1's numbers are out of date, so only host 0 can vouch for the flow.
+#[test]
+fn one_that_has_gone_on_elsewhere_keeps_them_once_its_last_host_answers() {
+    for restarts in [false, true] {
+        let (mut world, vm, all) = back_on_a_lonely_host();
+        passes_for_booted(&mut world, vm);
+        if restarts {
+            world.restart(1, Disk::Kept);
+        }
+        let later = Packet { kind: Kind::tcp("A", 5_000, 9_000), ..all[0].request.clone() };
+        world.network = Box::new(|_| (1, false));
+        world.cut(0, false);
+        world.wait(10_000);
+        assert_eq!(seen_as(&mut world, vm, &later), Some(all[0].response.to), "{restarts}");
+    }
 }
