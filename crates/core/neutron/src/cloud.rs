@@ -126,8 +126,8 @@ pub trait Claims {
         self.claim(subnet, None, owner, limits)
     }
 
-    /// Takes an address that a gateway has seen this tenant use until a restore, unless somebody holds it.
-    /// It needs no rest. Returns whether it did.
+    /// Takes an address that a gateway has seen this tenant use until a restore, unless somebody holds it,
+    /// or another tenant has held it since. It needs no rest. Returns whether it did.
     fn claim_back(&mut self, _address: Ipv4Addr, _owner: ObjectRef) -> bool {
         false
     }

@@ -96,8 +96,11 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
 #[test]
 fn nor_do_those_that_once_did() {
     const C42: u64 = 3_500_043_064_509;
-    let violation = meshgate_sim::run(C42, false).err();
-    assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
+    const N65: u64 = 45_027_524;
+    for seed in [C42, N65] {
+        let violation = meshgate_sim::run(seed, false).err();
+        assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
+    }
 }
 
 #[test]

@@ -219,7 +219,13 @@ impl Claims for Addresses<'_> {
     }
 
     fn claim_back(&mut self, address: Ipv4Addr, owner: ObjectRef) -> bool {
-        let is_free = !matches!(self.pool.get(address), Some(Claim::Held(_)));
+        let is_free = match self.pool.get(address) {
+            Some(Claim::Held(_)) => false,
+            Some(&Claim::Released(by, at)) => {
+                by == self.tenant || at.epoch() < self.version.epoch()
+            }
+            _ => true,
+        };
         if is_free {
             self.set(address, Claim::Held(owner));
         }

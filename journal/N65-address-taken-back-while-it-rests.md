@@ -1,0 +1,12 @@
+# N65: after a restore, an address went to another tenant without its rest
+
+**How it showed.** Simulator seed 45027524. A restore gave an address back to its tenant in the backup, which then cleared its router's gateway. 28 ms later the store gave the address to the tenant
+that had it just before the restore. No packet was seen to reach the wrong tenant.
+
+**Cause.** A gateway's word gives a VM its ports back, with their address unless somebody holds that. The check took every released address for one that was released before the backup, and so had rested.
+
+**Fix.** An address that another tenant has released since the restore is not taken back.
+
+**Test.** `nor_if_another_tenant_has_released_it_since_the_restore`, and the seed in `nor_do_those_that_once_did`.
+
+**Cost.** The VM's connections on that address end, as they do if the other tenant keeps it.
