@@ -83,6 +83,11 @@ Both alarms were faults of the checkers, which were mended afterwards. No limit,
 - The scenarios' border router could route over the second gateway's link before that was there. That ended the thread that watched the first gateway's health, so the router later used
   a gateway that had withdrawn. It also happened in `rolling_upgrade` on seed 74, which passed. With a pause planted at that point, the old rig fails in the same way and the mended one passes.
 
+Someone else reviewed both changes. The first excused a host that the second backup knows for up to 11 s too long, which is mended.
+
+After the last fixes to the store and the datapath, at `97a59a0`, seed 67 of `tests/contract` gave **100 kept, 56 broken.** Seed 75 of `tests/promises` passed the episodes, the upgrade and 53 scenarios.
+`storm_of_hosts` was invalid, as its recorder was behind for 34 s at a load average of 200. It showed no wrong answer, and passed in one more run on a quieter machine.
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
