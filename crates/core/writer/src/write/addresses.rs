@@ -222,7 +222,9 @@ impl Claims for Addresses<'_> {
         let is_free = match self.pool.get(address) {
             Some(Claim::Held(_)) => false,
             Some(&Claim::Released(by, at)) => {
-                by == self.tenant || at.epoch() < self.version.epoch()
+                // The gateway may have missed an epoch that has not rested.
+                let was_seen = at.epoch() <= self.context.view.rested_epoch;
+                by == self.tenant || at.epoch() < self.version.epoch() && was_seen
             }
             _ => true,
         };
