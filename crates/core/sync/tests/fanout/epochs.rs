@@ -110,6 +110,27 @@ fn agents_show_that_an_empty_store_was_wiped() {
     assert_eq!(ahead(rig), [("2".into(), Epoch(0))]);
 }
 
+/// An API server would close the restored store on that word.
+#[test]
+fn the_first_news_after_a_restore_names_nobody_who_was_ahead_of_the_wiped_store() {
+    let (rig, known) = (&mut Rig::new(2), &mut Presence::default());
+    let backup = std::mem::take(&mut rig.store);
+    rig.revision = Revision(2);
+    rig.restart_relay();
+    rig.connect(2);
+    rig.pass(400);
+    let last = rig.fanout.progress(known, rig.now);
+    assert_eq!(last.ahead, [("2".into(), Epoch(0))]);
+
+    (rig.store, rig.revision) = (backup, Revision::new(Epoch(7), 1));
+    rig.versions.values_mut().for_each(|version| *version = Version::new(Epoch(7), 1));
+    rig.reload();
+    rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), Default::default());
+    let news = rig.fanout.take_news().unwrap();
+    let report = rig.fanout.amend(&last, &news, known, rig.now);
+    assert_eq!((report.revision.epoch(), report.ahead), (Epoch(7), vec![]));
+}
+
 #[test]
 fn an_agent_keeps_its_keys_until_a_restored_store_has_taken_them_back() {
     for (relay_restarts, is_genuine) in [(false, true), (true, true), (true, false)] {
