@@ -10,3 +10,5 @@ that had it just before the restore. No packet was seen to reach the wrong tenan
 **Test.** `nor_if_another_tenant_has_released_it_since_the_restore`, `nor_if_it_did_so_in_an_epoch_that_the_gateway_may_have_missed`, and the seed in `nor_do_those_that_once_did`.
 
 **Cost.** The VM's connections on that address end, as they do if the other tenant keeps it. So they do if the release and the backup both came within a hold-down of an earlier restore.
+
+**Read, not reproduced.** A second restore may use a backup that has no record of the other tenant's time with the address. The store then cannot see it, and only the gateways that saw that time keep the two apart.
