@@ -304,6 +304,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [K12](K12-last-free-ports.md): with the store down, a VM's UDP never found its last free ports.
 - [N60](N60-binding-refused-just-after-a-restore.md): just after a restore, a port of 0.1.0 could not be bound to a healthy host.
 - [N66](N66-restored-store-closed-again.md): a store that had just been restored was closed as if it had lost changes.
+- [N67](N67-one-agent-closes-a-sound-store.md): a starting API server closed a sound store on one agent's word.
 - [N63](N63-status-silent-while-an-address-rests.md): `status` passed while a NAT address still rested after a restore.
 - [N64](N64-first-range-late-after-a-restore.md): a VM that booted just after a restore could wait 3.1 s for NAT.
 - [R50](R50-race-among-starved-relays.md): agents raced relays that were all starved (partly open).

@@ -22,7 +22,11 @@ impl Witnesses {
         self.loaded_at.get_or_insert(now);
     }
 
-    pub fn on_progress(&mut self, view: &View, relay: usize, held: Revision, now: Duration) {
+    pub fn on_progress(&mut self, view: &mut View, relay: usize, held: Revision, now: Duration) {
+        // Until the store has been read there are no hosts to set against them, so one would be believed.
+        if self.loaded_at.is_none() {
+            view.ahead.clear();
+        }
         self.beyond.retain(|_, (held, _)| *held > view.revision);
         if held > view.revision {
             self.beyond.entry(relay).or_insert((held, now));

@@ -85,6 +85,14 @@ fn agents_whose_enrolment_is_lost_too_show_that_the_store_has_gone_back() {
     assert_eq!(old.view().lost_epoch(), Some(Epoch(0)));
 }
 
+/// It knows of no hosts yet, so one agent would outnumber them, and it would close a sound store.
+#[test]
+fn a_server_that_has_yet_to_read_the_store_believes_no_agent() {
+    let cache = &mut StoreCache::new(&Default::default());
+    name_as_ahead(cache, &["host-0"]);
+    assert_eq!(cache.view().lost_epoch(), None);
+}
+
 /// A new cloud has the same store and hears the same, and must open.
 #[test]
 fn a_wiped_store_stays_shut_after_an_enrolment_although_no_earlier_agent_can_be_heard() {
