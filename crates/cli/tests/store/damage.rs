@@ -120,7 +120,9 @@ async fn a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found()
     members.signal_supervisor(leader, Signal::STOP);
     // A new client asks whoever answers first, and the leader from then on.
     let store = members.client().await;
+    let mut failures = 0;
     for _ in 0..20 {
+        let mut has_failed = false;
         eventually("it is read", async || {
             flip_a_byte(&members, leader);
             let (began, mut fewest) = (Instant::now(), members_in_reach(&store));
@@ -141,10 +143,13 @@ async fn a_leader_whose_database_is_damaged_is_not_believed_before_it_is_found()
                 Ok(all) => assert_eq!(all.tenants[0].records[0].1.as_ref().unwrap().meta, [1; 500]),
                 Err(error) => assert!(is_slow, "the damage itself makes a read fail: {error:#}"),
             }
+            has_failed |= read.is_err();
             read.is_ok()
         })
         .await;
+        failures += u32::from(has_failed);
     }
+    assert!(failures < 10, "the damage itself makes reads fail");
 }
 
 /// Keeps every supervisor from finding the damage, or writing anything.

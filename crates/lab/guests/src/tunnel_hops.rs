@@ -97,7 +97,12 @@ fn is_loop(tunnel_hops: &[TunnelHop], plan: &Plan) -> bool {
         (Party::Vm(_), Party::Vm(_), Some(out)) => {
             let way_in = [&tunnel_hops[..out], &tunnel_hops[out + 1..]].concat();
             let turns_at = tunnel_hops[out].to;
+            let detour = way_in.iter().find(|it| it.to.is_some_and(is_gateway));
+            let strays = |detour: &TunnelHop| {
+                way_in.iter().any(|it| it.from != detour.from && Some(it.from) != detour.to)
+            };
             is_gateway(tunnel_hops[out].from)
+                || detour.is_some_and(strays)
                 || way_in
                     .iter()
                     .any(|it| it.to.is_some_and(is_gateway) && Some(it.from) != turns_at)
@@ -197,6 +202,8 @@ mod tests {
         assert!(!is_loop(vm, &[(0, first), (first, second), (second, 1)]), "a detour");
         assert!(!is_loop(vm, &[(0, second), (first, 0), (second, first)]));
         assert!(is_loop(vm, &[(0, first), (first, first)]));
+        assert!(is_loop(vm, &[(0, first), (first, second), (third, 1)]));
+        assert!(is_loop(vm, &[(0, first), (first, second), (1, 2)]));
         assert!(is_loop(vm, &[(0, first), (first, second), (second, first)]));
         assert!(is_loop(vm, &[(0, first), (first, second), (second, third)]));
         assert!(is_loop(vm, &[(0, first), (first, second), (first, 1)]));

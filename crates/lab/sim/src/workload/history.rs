@@ -58,6 +58,8 @@ pub struct History {
     states: BTreeMap<TenantId, Vec<State>>,
     /// Tenants that have asked to remove their router's gateway. No other may lose its NAT ranges.
     pub range_removals: BTreeSet<TenantId>,
+    /// Ports with a binding that a client has asked to delete.
+    pub unbindings: BTreeSet<ObjectRef>,
 }
 
 impl History {
@@ -83,6 +85,12 @@ impl History {
     pub fn since(&self, tenant: TenantId, version: Version) -> &[State] {
         let states = self.states.get(&tenant).map_or(&[][..], Vec::as_slice);
         &states[states.partition_point(|state| state.version < version)..]
+    }
+
+    /// Whether a client's request or a restore can have left a port without its binding.
+    pub fn may_unbind(&self, port: ObjectRef) -> bool {
+        let is_restored = |state: &State| state.version.epoch() > Version::ZERO.epoch();
+        self.unbindings.contains(&port) || self.latest(port.tenant).is_some_and(is_restored)
     }
 
     pub fn at(&self, tenant: TenantId, version: Version) -> Option<&State> {
