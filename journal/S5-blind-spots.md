@@ -27,6 +27,7 @@ That missed what etcd wrote on probation while its supervisor was frozen, if the
 The guard's writer now says whether it saw a sign of a rollback, or only could not vouch. After a sign the disk is unverified.
 It stays open where the writer saw nothing either: it was killed, was frozen before it began to watch, has no inotify instance, or the tool still has the log open.
 Doubting every missing guard would close that, but a member on a good disk that can never write one would never leave probation.
+A segment that went away under the guard's writer was not counted as a sign of a rollback, and now is: `a_segment_that_goes_away_is_a_sign_of_a_rollback_but_no_log_at_all_is_not`. A false sign costs one more admission.
 A member that founds a store, joins as a learner or is forced to start alone has no gate. The first two start on an empty folder, and the third on an operator's word.
 
 **No fix is possible** for the third. In both of these histories C lags, A dies, and B and C are in the same state to the last bit:

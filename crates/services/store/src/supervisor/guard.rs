@@ -204,7 +204,11 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
 }
 
 fn evidence(files: &Files, seal: Stamp, wal: &mut Wal) -> anyhow::Result<Evidence> {
-    wal.catch_up()?.context("etcd left no log")?;
+    let had_log = !wal.mark().segment.is_empty();
+    if wal.catch_up()?.is_none() {
+        ensure!(!had_log, "{CHANGED}: the log's last segment is gone");
+        bail!("etcd left no log");
+    }
     let (mark, path) = (wal.mark().clone(), wal.path(wal.mark()));
     let segment = stamp(&path)?;
     Ok(Evidence {
@@ -239,6 +243,23 @@ fn checksum(path: &Path) -> Option<u32> {
 mod tests {
     use super::*;
     use crate::supervisor::wal::tests::segment;
+
+    #[tokio::test]
+    async fn a_segment_that_goes_away_is_a_sign_of_a_rollback_but_no_log_at_all_is_not() {
+        let root = tempfile::tempdir().unwrap();
+        let mut data = DataDir::open(root.path(), "a").await.unwrap();
+        let (files, seal) = (Files::new(root.path()), Default::default());
+        let is_sign = |wal: &mut Wal| {
+            evidence(&files, seal, wal).err().unwrap().to_string().contains(CHANGED)
+        };
+        fs::create_dir_all(files.wal()).unwrap();
+        assert!(!is_sign(&mut data.wal));
+        let log = files.wal().join("0.wal");
+        fs::write(&log, segment([1, 2])).unwrap();
+        data.wal.catch_up().unwrap();
+        fs::remove_file(log).unwrap();
+        assert!(is_sign(&mut data.wal));
+    }
 
     /// Guards a log of two entries, lets `tamper` at the log and the rest, and asks for proof.
     async fn proof_after(tamper: impl Fn(&Path, &Files, &mut RollbackGuard)) -> Proof {
