@@ -27,4 +27,6 @@ Late news, and each further 32 ports, takes one turn: 0.5 s for each pair of wit
 A rebooted host that reaches its peers but no relay now follows their losses without a packet from them, so a tenant stops there once it has lost over 16 things since that host's version.
 Each rise of a witness's version can begin a roll call, and the tenant's packets wait for it: a round trip, or 0.4 s if the witness dies.
 Gateways are not asked again. They name no ports, and one that is ahead [costs packets](A10-remote-group.md).
-By reading: a witness that falls back and catches up again between two of its turns, and whose roll call is lost, is not called until its version next rises.
+
+**And again.** A witness that fell back during its roll call, and caught up between two of its turns, was not called again. Now its answer to the roll call shows the fall too. That costs nothing.
+Test: `so_is_one_that_is_behind_for_less_than_a_turn`, `so_is_one_that_is_behind_between_two_turns_and_whose_answers_to_repeats_are_lost`.

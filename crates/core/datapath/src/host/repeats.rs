@@ -48,6 +48,11 @@ impl Repeats {
         Some(has_risen)
     }
 
+    /// The witness has shown this version in a roll call. If it has gone back, its next rise is news.
+    pub fn lower(&mut self, witness: HostId, tenant: TenantId, to: Version) {
+        self.answered.entry((witness, tenant)).and_modify(|it| it.version = it.version.min(to));
+    }
+
     /// The answer has counted. Until then its version stays news, since another's roll call may yet fail.
     pub fn count(&mut self, witness: HostId, said: &TenantTestimony) {
         self.answered.entry((witness, said.tenant)).and_modify(|it| it.version = said.version);

@@ -344,3 +344,52 @@ fn so_is_one_that_goes_back_to_an_old_disk_during_its_own_and_catches_up_again()
     world.wait(2_000);
     assert!(!passes(&mut world, deleted, SERVER));
 }
+
+#[test]
+fn so_is_one_that_is_behind_between_two_turns_and_whose_answers_to_repeats_are_lost() {
+    let (mut world, deleted, _) = among(4, &[0, 1, 3]);
+    let old = world.hosts[1].copy_disk();
+    lose_roll_calls_of(&mut world, 1);
+    reboot(&mut world, 0);
+    catch_up(&mut world, 1, deleted);
+    world.wait(2_000);
+    world.hosts[1].is_cut = true;
+    world.hosts[1].reboot_on(old, world.now);
+    tell(&mut world, [1], &revoked_at(Version::ZERO));
+    world.network = Box::new(move |it| {
+        let is_probe = it.kind() == meshgate_wire::tunnel::Kind::Probe;
+        let is_lost = is_probe && it.from == 1 && it.open().1.first() != Some(&(5 << 3 | 2));
+        (usize::from(!is_lost && it.from < 2 && it.to < 2), false)
+    });
+    world.wait(2_000);
+    catch_up(&mut world, 1, deleted);
+    isolate(&mut world, &[0, 1]);
+    world.wait(20_000);
+    assert!(!passes(&mut world, deleted, SERVER));
+}
+
+#[test]
+fn so_is_one_that_is_behind_for_less_than_a_turn() {
+    let mut bad = Vec::new();
+    for phase in (0..1000).step_by(100) {
+        for stay in [300, 600, 900, 2000] {
+            let (mut world, deleted, _) = among(4, &[0, 1, 3]);
+            let old = world.hosts[1].copy_disk();
+            lose_roll_calls_of(&mut world, 1);
+            reboot(&mut world, 0);
+            catch_up(&mut world, 1, deleted);
+            world.wait(2_000 + phase);
+            world.hosts[1].is_cut = true;
+            world.hosts[1].reboot_on(old, world.now);
+            tell(&mut world, [1], &revoked_at(Version::ZERO));
+            isolate(&mut world, &[0, 1, 3]);
+            world.wait(stay);
+            catch_up(&mut world, 1, deleted);
+            world.wait(20_000);
+            if passes(&mut world, deleted, SERVER) {
+                bad.push((phase, stay));
+            }
+        }
+    }
+    assert_eq!(bad, []);
+}
