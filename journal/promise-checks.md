@@ -290,6 +290,17 @@ Four were weaker, and are **mended**:
 
 One is left: the model switches `early-tables` off with either of two older rules, so it no longer shows that those are needed beside it.
 
+Two more readers then compared the simulator's checks, the benchmark's oracle and `tests/promises` with `a608fe2`. No review of those changes was on record. Five were weaker, and are **mended**:
+
+- A guest without a binding could lose its connections, whoever had unbound it. That now takes a client's request or a restore.
+- A restore excused every later loss of the same NAT ports. Now it must be the last to have taken them.
+- The answer to a call to an address that is gone could have any source. Now its VM must have had that address and port.
+- A detour's last hop need not leave the second gateway. And the mend above had dropped the bound of nine failed reads.
+
+36,000 seeds gave no wrong answer with those checks. These follow a changed rule, and let more pass than at `a608fe2`: writes stop after a reboot beside a dead member (S4),
+a range that is born resting or is ceded after a restore needs no rest (F1, N26), and a packet may go from gateway to gateway (Rc).
+Three gaps are **left**: a reply to a former floating IP on such a range is not judged, the simulator allows a second detour, and a seed that a restore breaks skips its later checks.
+
 ## A new checker, at 7250d35
 
 Someone who had read only the documents wrote another checker, with Linux guests on TAP devices: 5 hosts, 15 guests and a steady stream of
