@@ -28,5 +28,6 @@ A rebooted host that reaches its peers but no relay now follows their losses wit
 Each rise of a witness's version can begin a roll call, and the tenant's packets wait for it: a round trip, or 0.4 s if the witness dies.
 Gateways are not asked again. They name no ports, and one that is ahead [costs packets](A10-remote-group.md).
 
-**And again.** A witness that fell back during its roll call, and caught up between two of its turns, was not called again. Now its answer to the roll call shows the fall too. That costs nothing.
-Test: `so_is_one_that_is_behind_for_less_than_a_turn`, `so_is_one_that_is_behind_between_two_turns_and_whose_answers_to_repeats_are_lost`.
+**And again.** A witness that fell back during its roll call, and caught up between two of its turns, was not called again. Now its answer to the roll call shows the fall too.
+At first an answer without a version counted as a fall too, so a witness that could not read its config was called for ever. By reading, one that gives such an answer and is back at the same version by its next turn is still not called again.
+Test: `so_is_one_that_is_behind_for_less_than_a_turn`, `so_is_one_that_is_behind_between_two_turns_and_whose_answers_to_repeats_are_lost`, `a_witness_that_cannot_read_its_config_is_not_called_again_and_again`.

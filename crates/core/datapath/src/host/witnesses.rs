@@ -254,7 +254,10 @@ impl Config {
     /// Returns whether packets may now pass.
     pub fn hear_roll_call(&mut self, witness: HostId, said: &Absent) -> bool {
         let Witnesses { roll_calls, heard, has_unsaved_note, repeats, .. } = &mut self.witnesses;
-        repeats.lower(witness, said.tenant, said.version);
+        // No version means that it cannot say, not that it has gone back.
+        if said.version > Version::ZERO {
+            repeats.lower(witness, said.tenant, said.version);
+        }
         let Some(absent) = roll_calls.hear(witness, said) else { return false };
         *has_unsaved_note |= !absent.is_empty();
         heard.entry(said.tenant).or_default().absent.extend(absent);

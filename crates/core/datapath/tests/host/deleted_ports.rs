@@ -393,3 +393,23 @@ fn so_is_one_that_is_behind_for_less_than_a_turn() {
     }
     assert_eq!(bad, []);
 }
+
+/// Such a witness gives its version in a repeat, and none in a roll call.
+#[test]
+fn a_witness_that_cannot_read_its_config_is_not_called_again_and_again() {
+    use meshgate_schema::Value;
+    use meshgate_wire::stream::{Update, UpdateKind};
+    let (mut world, cast) = rebooted(1, 0, &[0, 1]);
+    let (mut object, mut entries) = (Vec::new(), Vec::new());
+    "from a newer release".put(1099, &mut object);
+    (meshgate_model::Id(999), object).put(1, &mut entries);
+    let node = &mut world.hosts[1];
+    let host = node.host.as_mut().unwrap();
+    let (tenant, version) = host.versions().find(|it| it.0 == cast.server.tenant).unwrap();
+    let update = Update { tenant, kind: UpdateKind::Delta(version), version, entries: &entries };
+    host.apply(&update, world.now, &mut node.outputs).unwrap();
+    world.wait(2_000);
+    world.capture.clear();
+    world.wait(5_000);
+    assert_eq!(world.capture.iter().filter(|it| (it.from, it.to) == (0, 1)).count(), 10);
+}
