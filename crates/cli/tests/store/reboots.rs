@@ -449,7 +449,7 @@ async fn nor_does_one_at_the_end_of_probation_that_only_the_supervisor_notices()
 
 /// B's etcd saves writes on probation, and its log goes back, all while its supervisor is frozen. Probation then
 /// ends, and the rest of the disk goes back. The guard's writer, frozen until then, is sent `signal`.
-async fn rollback_on_probation_under_a_frozen_supervisor(signal: Signal) -> (Members, Writer) {
+async fn rollback_on_probation_under_a_frozen_supervisor(signal: Signal, roll_back: fn(&Members)) {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     members.power_off(B);
     // Without A probation cannot end.
@@ -470,7 +470,7 @@ async fn rollback_on_probation_under_a_frozen_supervisor(signal: Signal) -> (Mem
     members.signal(A, Signal::CONT);
     writer.save(3).await;
     members.signal(B, Signal::STOP);
-    members.roll_log_back_unseen(B);
+    roll_back(&members);
     members.signal(B, Signal::CONT);
     members.says(B, "another member has the same database").await;
     members.kill(A);
@@ -480,22 +480,44 @@ async fn rollback_on_probation_under_a_frozen_supervisor(signal: Signal) -> (Mem
     std::fs::copy(&databases[0], &databases[1]).unwrap();
     kill_process(guard_writer, signal).unwrap();
     members.start(C);
-    (members, writer)
+    old_log_is_refused(members, writer).await;
 }
 
 #[tokio::test]
 async fn nor_does_one_on_probation_that_only_the_writer_of_the_guard_notices() {
-    let (members, writer) = rollback_on_probation_under_a_frozen_supervisor(Signal::CONT).await;
-    old_log_is_refused(members, writer).await;
+    rollback_on_probation_under_a_frozen_supervisor(Signal::CONT, |it| it.roll_log_back_unseen(B))
+        .await;
 }
 
-/// The same holds where that process has no inotify instance.
+/// That process says nothing, as when it has no inotify instance or never saw a segment.
 #[tokio::test]
 async fn a_rollback_on_probation_that_no_process_sees_loses_nothing() {
-    let (members, writer) = rollback_on_probation_under_a_frozen_supervisor(Signal::KILL).await;
-    members.serving(&[B, C]).await;
-    let held = writer.held().await;
-    expect_failure("S5", || assert_eq!(held.len() as u64, writer.saved));
+    rollback_on_probation_under_a_frozen_supervisor(Signal::KILL, |it| it.roll_log_back_unseen(B))
+        .await;
+}
+
+/// The segment that etcd writes has then lost its name.
+#[tokio::test]
+async fn nor_does_an_unseen_one_that_replaces_the_files() {
+    rollback_on_probation_under_a_frozen_supervisor(Signal::KILL, |members| {
+        members.replace_log_and_database(B)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_whose_guard_has_no_writer_gets_out_of_probation_beside_a_dead_one() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.power_off(B);
+    let held = members.hold_new_etcds();
+    members.start(B);
+    members.says(B, "meshgate force-start").await;
+    assert!(members.vouch(B, &[]).await.status.success());
+    kill_process(members.guard_writer(B), Signal::KILL).unwrap();
+    drop(held);
+    members.serving(&[A, B]).await;
+    writer.save(1).await;
+    writer.check().await;
 }
 
 /// While its log is held open it gets no lease, as on a file system that has none.

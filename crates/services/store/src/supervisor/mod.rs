@@ -49,6 +49,7 @@ pub use self::guard::{GuardArgs, write_guard};
 use self::guard::{Proof, RollbackGuard};
 use self::process::Launch;
 use self::state::{ForceStart, Supervisor};
+use self::wal::Mark;
 
 /// This many short runs in a row make the disk count as unverified.
 const MAX_SHORT_RUNS: u32 = 2;
@@ -99,6 +100,8 @@ struct EtcdRunner {
     proof: Proof,
     etcd: Option<Child>,
     gate: Option<Gate>,
+    /// How far etcd had written its log when its probation ended, if that is known.
+    written: Option<Mark>,
 }
 
 impl EtcdRunner {
@@ -124,7 +127,7 @@ impl EtcdRunner {
             .await?;
         tokio::spawn(peers::serve(listener, supervisor.clone()));
         tokio::spawn(epochs::tend(supervisor.clone()));
-        Ok(Self { supervisor, guard, proof, etcd: None, gate: None })
+        Ok(Self { supervisor, guard, proof, etcd: None, gate: None, written: None })
     }
 
     async fn supervise(&mut self) -> anyhow::Result<Infallible> {
@@ -154,8 +157,9 @@ impl EtcdRunner {
         let mut data = self.supervisor.data.lock();
         let seen = data.wal.last_record();
         let proof = proof(&self.guard, &mut data);
+        let is_whole = self.written.as_ref().map(|it| data.wal.reaches(it) && seen.is_on_disk());
         Ok(match end {
-            End::Checked if proof == Proof::Nothing && !seen.is_on_disk() => {
+            End::Checked if is_whole == Some(false) => {
                 tracing::warn!("etcd stays stopped: {WentBack}");
                 Proof::Nothing
             }
@@ -164,7 +168,9 @@ impl EtcdRunner {
                 Proof::Nothing
             }
             // A member whose guard cannot be written must still get out of probation.
-            End::Checked if proof > Proof::Nothing || self.guard.is_missing() => {
+            End::Checked
+                if proof > Proof::Nothing || is_whole.is_some() && self.guard.is_missing() =>
+            {
                 data.set_trial(None)?;
                 Proof::Everything
             }
@@ -247,7 +253,10 @@ impl EtcdRunner {
             }
             End::Useless(reason) => tracing::warn!("giving up on this disk: {reason}"),
             End::StandBack => tracing::info!("stopping etcd while another member joins"),
-            End::Checked => tracing::info!("another member has the same database"),
+            End::Checked => {
+                tracing::info!("another member has the same database");
+                self.written = process::kill_at_known_mark(etcd).await;
+            }
             End::GaveUp | End::Restart | End::Unproved => {}
         }
         self.stop().await;
