@@ -23,8 +23,8 @@ product: bin/etcd ## Build what real machines run into bin/product/, with nothin
 	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent --no-default-features -- $(AGENT_FLAGS)
 	install -D -t bin/product $(TARGET)/release/meshgate $(TARGET)/agent/meshgate-agent bin/etcd
 
-bin/etcd: etcd/go.mod etcd/go.sum
-	cd etcd && CGO_ENABLED=0 go build -o ../bin/etcd go.etcd.io/etcd/server/v3
+bin/etcd: etcd/go.mod etcd/go.sum $(wildcard etcd/*.go)
+	cd etcd && CGO_ENABLED=0 go build -buildvcs=false -o ../bin/etcd .
 	@touch $@
 
 guest: bin/guest/initrd ## Build the small Linux that the QEMU tests boot, from Debian's packages

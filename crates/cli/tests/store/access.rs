@@ -120,6 +120,31 @@ async fn a_strangers_idle_connections_to_etcd_keep_no_client_out() {
     members.before_etcd("ulimit -n 200");
     members.start_all().await;
     let _held = [(); 100].map(|()| TcpStream::connect(members.address(0)).unwrap());
-    let read = members.client().await.revision().await;
-    meshgate_testkit::expect_failure("Y13", || assert!(read.is_ok()));
+    members.client().await.revision().await.unwrap();
+}
+
+/// They are more than etcd has descriptors, come from many addresses, and have begun to speak.
+#[tokio::test]
+async fn nor_do_they_keep_a_peer_out() {
+    let mut members = Members::new(3);
+    members.before_etcd("ulimit -n 200");
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(1).await;
+    members.kill(1);
+    members.kill(2);
+    let (at, mut held) = (members.address(0), Vec::new());
+    for (last, port) in (2..=250).flat_map(|it| [(it, at.port()), (it, at.port() + 1)]) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, last], 0).into()).unwrap();
+        let stream = socket.connect((at.ip(), port).into()).await.unwrap();
+        let mut stream = stream.into_std().unwrap();
+        let _ = stream.write(&[22, 3, 1]);
+        held.push(stream);
+    }
+    members.start(1);
+    members.serving(&[0, 1]).await;
+    writer.save(1).await;
+    members.client_of(0).await.revision().await.unwrap();
+    assert_eq!(members.log(0).matches("starting etcd").count(), 1);
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use meshgate_model::{Id, Outcome, Refusal};
 use meshgate_store::{Feed, Store};
-use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
@@ -231,6 +230,6 @@ async fn a_member_that_misses_its_own_announcement_serves_as_soon_as_it_has_caug
     members.signal(late, Signal::CONT);
     members.says(late, "state: serving").await;
     let has_timed_out = members.log(late).contains("failed to publish local member");
-    expect_failure("register-13", || assert!(!has_timed_out));
+    assert!(!has_timed_out);
     writer.check().await;
 }

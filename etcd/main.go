@@ -1,0 +1,142 @@
+// Stock etcd. Under a supervisor, its two ports are opened here and not by etcd, so that strangers
+// cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
+package main
+
+import (
+	"context"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/pkg/v3/osutil"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdmain"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// As long as etcd gives a peer.
+	handshakeTimeout = 10 * time.Second
+	readInterval     = 500 * time.Millisecond
+)
+
+func main() {
+	if os.Getenv("MESHGATE_SUPERVISED") == "" {
+		etcdmain.Main(os.Args)
+	} else if err := run(); err != nil {
+		log.Fatalf("etcd: %v", err)
+	}
+}
+
+func run() error {
+	grpc.EnableTracing = false
+	cfg, err := parse(os.Args[1:])
+	if err != nil {
+		return err
+	}
+	cfg.SetupGlobalLoggers()
+	peerLobby, err := listen(cfg.ListenPeerUrls[0].Host, rafthttp.ConnReadTimeout, rafthttp.ConnWriteTimeout)
+	if err != nil {
+		return err
+	}
+	peers, err := transport.NewTLSListener(peerLobby, limitTLS(cfg, cfg.PeerTLSInfo))
+	if err != nil {
+		return err
+	}
+	clients, err := listen(cfg.ListenClientUrls[0].Host, 0, 0)
+	if err != nil {
+		return err
+	}
+	cfg.ListenPeerUrls, cfg.ListenClientUrls, cfg.ListenClientHttpUrls = nil, nil, nil
+	etcd, err := embed.StartEtcd(cfg)
+	if err != nil {
+		return err
+	}
+	failed := make(chan error, 2)
+	raft := http.Server{
+		Handler:     etcdhttp.NewPeerHandler(cfg.GetLogger(), etcd.Server),
+		ReadTimeout: 5 * time.Minute,
+		ErrorLog:    log.New(io.Discard, "", 0),
+	}
+	go func() { failed <- raft.Serve(admittedPeers{peers}) }()
+
+	select {
+	case <-etcd.Server.ReadyNotify():
+	case <-caughtUp(etcd.Server):
+	case <-etcd.Server.StopNotify():
+		return nil
+	}
+	server, err := clientServer(cfg, etcd.Server)
+	if err != nil {
+		return err
+	}
+	go func() {
+		if err := server.Serve(clients); err != nil {
+			failed <- err
+		}
+	}()
+	osutil.RegisterInterruptHandler(func() {
+		time.AfterFunc(etcd.Server.Cfg.ReqTimeout(), server.Stop)
+		server.GracefulStop()
+		etcd.Close()
+	})
+	osutil.HandleInterrupts(cfg.GetLogger())
+	select {
+	case err = <-failed:
+	case err = <-etcd.Err():
+	case <-etcd.Server.StopNotify():
+	}
+	if err == nil {
+		// This waits for the handler of a signal, which then ends the process.
+		osutil.Exit(0)
+	}
+	return err
+}
+
+// etcd is ready once it has applied its own announcement. If that is lost, or comes inside a snapshot,
+// it waits over 5 s to repeat it. A linearizable read shows just as well that it has caught up.
+func caughtUp(server *etcdserver.EtcdServer) <-chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for {
+			select {
+			case <-server.ReadyNotify():
+				return
+			case <-time.After(readInterval):
+			}
+			if server.Leader() != 0 && server.LinearizableReadNotify(context.Background()) == nil {
+				return
+			}
+		}
+	}()
+	return done
+}
+
+func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server, error) {
+	tls, err := limitTLS(cfg, cfg.ClientTLSInfo).ServerConfig()
+	if err != nil {
+		return nil, err
+	}
+	cfg.ClientTLSInfo.ConfigureCRLVerification(tls)
+	options := []grpc.ServerOption{
+		grpc.Creds(admittedClients{credentials.NewTLS(tls)}),
+		grpc.ConnectionTimeout(handshakeTimeout),
+	}
+	if least := cfg.GRPCKeepAliveMinTime; least > 0 {
+		options = append(options, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: least}))
+	}
+	if every, timeout := cfg.GRPCKeepAliveInterval, cfg.GRPCKeepAliveTimeout; every > 0 && timeout > 0 {
+		options = append(options, grpc.KeepaliveParams(keepalive.ServerParameters{Time: every, Timeout: timeout}))
+	}
+	return v3rpc.Server(etcd, nil, nil, options...), nil
+}
