@@ -458,10 +458,26 @@ async fn nor_does_copied_damage_in_a_global_key() {
     is_outvoted_by_the_sound_member(&with_a_claim().await, VALUE).await;
 }
 
-/// It comes before the key is sealed. B sees the same if its own is the only damaged database, and must then give way.
+/// It comes before the key is sealed, but the logs still hold its write.
 #[tokio::test]
 async fn copied_damage_in_a_key_of_the_first_release_does_not_win() {
+    is_outvoted_by_the_sound_member(&with_a_claim_of_the_first_release().await, VALUE).await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_alone_with_such_damage_gives_way() {
     let members = with_a_claim_of_the_first_release().await;
+    damage(&members, B, VALUE);
+    members.signal_supervisor(B, Signal::CONT);
+    members.says(B, "so it is damaged").await;
+}
+
+/// etcd deletes old segments. B then sees the same if its own is the only damaged database, and must give way.
+#[tokio::test]
+async fn copied_damage_does_not_win_although_the_log_has_lost_that_key() {
+    let members = with_a_claim_of_the_first_release().await;
+    let segment = "data-1/etcd/member/wal/0000000000000000-0000000000000000.wal";
+    fs::remove_file(members.path(segment)).unwrap();
     let is_given_up = b_gives_way_to_damage(&members, VALUE).await;
     expect_failure("S21", || assert!(!is_given_up));
 }

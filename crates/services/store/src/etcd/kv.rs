@@ -57,11 +57,11 @@ impl Call for Range {
 }
 
 #[derive(Clone, Message)]
-struct Put {
+pub(crate) struct Put {
     #[prost(bytes = "bytes", tag = "1")]
-    key: Bytes,
+    pub key: Bytes,
     #[prost(bytes = "bytes", tag = "2")]
-    value: Bytes,
+    pub value: Bytes,
 }
 
 #[derive(Clone, Message)]

@@ -6,7 +6,7 @@
 //! A member that serves is compared from time to time.
 //!
 //! Damage is copied to a member that is sent its leader's database, so the larger group may be wrong. When
-//! hashes differ, the checksums of the keys are heard first.
+//! hashes differ, the checksums of the keys are heard first, and then the [log](super::arbiter).
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::End;
+use super::arbiter::{Wrong, who_is_wrong};
 use super::decision::{Report, Stage, majority};
 use super::peers::Ask;
 use super::rejoin::count_voters;
@@ -147,16 +148,28 @@ async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
     if others.iter().all(|&(_, answer)| answer == own) {
         return Ok(judge(own, &Vec::from_iter(others.iter().map(|&(_, answer)| answer))));
     }
+    // Before the search, which finds out who has failed meanwhile, and so has no say.
+    let ask_log = async |&(member, answer): &(usize, Answer)| {
+        if answer == own {
+            return None;
+        }
+        let (ours, theirs) = (connect(supervisor, me).await?, connect(supervisor, member).await?);
+        who_is_wrong(&supervisor.files.wal(), [&ours, &theirs], at.revision).await
+    };
+    let wrong = join_all(others.iter().map(|it| timeout(SEARCH_TIMEOUT, ask_log(it)))).await;
+    let wrong: Vec<_> = wrong.into_iter().map(|it| it.ok().flatten()).collect();
     // `None` if the member fails meanwhile. One that is only slow is judged by its hash.
     let is_flawed = async |member| {
         let search = async { has_flaw(&connect(supervisor, member).await?).await.ok() };
         timeout(SEARCH_TIMEOUT, search).await.unwrap_or(Some(false))
     };
-    let searches =
-        others.iter().map(async |&(member, it)| (!is_flawed(member).await?).then_some(it));
+    let searches = others.iter().zip(&wrong).map(async |(&(member, it), &wrong)| {
+        (wrong != Some(Wrong::Other) && !is_flawed(member).await?).then_some(it)
+    });
     let (has_own_flaw, others) = tokio::join!(is_flawed(me), join_all(searches));
     let others: Vec<_> = others.into_iter().flatten().collect();
-    Ok(match (has_own_flaw == Some(true), others.iter().any(|&answer| answer != own)) {
+    let has_own_flaw = has_own_flaw == Some(true) || wrong.contains(&Some(Wrong::Own));
+    Ok(match (has_own_flaw, others.iter().any(|&answer| answer != own)) {
         (true, true) => Verdict::Damaged,
         (true, false) => Verdict::Disputed,
         (false, differs) => {

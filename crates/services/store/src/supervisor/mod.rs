@@ -9,6 +9,7 @@
 mod access;
 mod admission;
 mod advice;
+mod arbiter;
 mod check;
 mod config;
 mod data;
