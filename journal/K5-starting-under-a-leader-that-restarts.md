@@ -8,7 +8,7 @@ The third member starts the moment that the other two have a leader, which is al
 **Fix.** Probation ends only once no other member waits or is starting, or after 1.5 s. That first try was still slow in one of 24 power cuts: a member had stopped at once, and
 started again under a leader that took a second to stop. So it also waits until the others that are on probation have stopped.
 And it stays 150 ms more, so that all can compare and restart together. Without that, the last one typically came a second later than before.
-A leader that dies at that moment still costs the starting member 6 s, which is register-13 among the known issues.
+A leader that dies at that moment still cost the starting member 6 s, until [register 13](register-13-slow-return.md) was fixed.
 
 **Test.** `probation_does_not_end_under_a_member_that_is_starting`, and that rehearsal.
 

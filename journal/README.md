@@ -298,7 +298,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [Z21](Z21-all-is-well-without-a-nat-range.md): `status` did not name a VM that got no NAT range.
 - [Register 10](register-10-paused-agent.md): twice, a paused agent never went on (not reproduced).
 - [Register 11](register-11-unexplained-losses.md): a stream that stalled, and two first packets that were lost (not reproduced).
-- [Register 13](register-13-slow-return.md): a wiped member's return can take 6 s.
+- [Register 13](register-13-slow-return.md): a wiped member's return could take 6 s.
 - [F11](F11-fragments-give-up-before-their-first.md): later fragments gave up while their first still waited.
 - [F6](F6-starting-server-blames-the-store.md): a starting API server said that a sound store had no majority.
 - [K12](K12-last-free-ports.md): with the store down, a VM's UDP never found its last free ports.
@@ -333,7 +333,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [Y10](Y10-one-packet-builds-an-index.md): one forwarded packet stopped a host for 7 s.
 - [Y11](Y11-routed-from-every-interface.md): one packet from a stale host took a gateway 0.4 s.
 - [Y12](Y12-strangers-at-the-side-ports.md): idle connections to a metrics or supervisor port used up a process's descriptors.
-- [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port keep new clients out (open).
+- [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port kept new clients out.
 - [Z20](Z20-many-strangers-cut-supervisors-off.md): strangers at over 128 addresses closed the handshakes of store members (partly open).
 
 **Checks that failed or hid something**

@@ -25,8 +25,10 @@ Once etcd has answered a read, the gate checks no more. At first a stray reader 
 Probation ends with a restart that needs no guard, as some members can never write one. That took an old log too, when the guard's writer had refused it. Now the log must reach as far as the supervisor saw it when etcd ended.
 That missed what etcd wrote on probation while its supervisor was frozen, if the log went back before the supervisor looked again: a test lost three saved writes.
 The guard's writer now says whether it saw a sign of a rollback, or only could not vouch. After a sign the disk is unverified.
-It stays open where the writer saw nothing either: it was killed, was frozen before it began to watch, has no inotify instance, or the tool still has the log open.
-Doubting every missing guard would close that, but a member on a good disk that can never write one would never leave probation.
+That left every case in which the writer saw nothing: it was killed, had no inotify instance, never saw a segment, or the tool still had the log open.
+Doubting every missing guard would keep a member that can never write one on probation for good. So the proof now comes from etcd itself.
+The supervisor freezes it, reads from `/proc` where it stands in its open log, and kills it. No rollback moves that place, and the log must hold every whole record before it.
+If the place cannot be read, only a guard will do. The writer's silence proves nothing any more.
 A segment that went away under the guard's writer was not counted as a sign of a rollback, and now is: `a_segment_that_goes_away_is_a_sign_of_a_rollback_but_no_log_at_all_is_not`. A false sign costs one more admission.
 A member that founds a store, joins as a learner or is forced to start alone has no gate. The first two start on an empty folder, and the third on an operator's word.
 
@@ -52,9 +54,12 @@ In the first B and C hold every write, and must serve, since only a minority has
 `nor_does_one_at_the_end_of_probation`, `nor_does_one_at_the_end_of_probation_that_only_the_supervisor_notices`,
 `nor_does_one_on_probation_that_only_the_writer_of_the_guard_notices`, `a_member_that_can_never_write_a_guard_gets_out_of_probation`,
 `reading_the_gate_of_a_member_that_serves_does_not_end_it`.
-`a_machine_that_is_rolled_back_with_its_memory_loses_nothing` and `a_rollback_on_probation_that_no_process_sees_loses_nothing` are expected to fail.
+`a_rollback_on_probation_that_no_process_sees_loses_nothing`, `nor_does_an_unseen_one_that_replaces_the_files`, `a_log_reaches_as_far_as_its_writer_if_it_lacks_no_whole_record`,
+`a_member_whose_guard_has_no_writer_gets_out_of_probation_beside_a_dead_one`.
+`a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
 
 **Cost.** One more process and one inotify instance for each member. Without an instance, or on a file system without leases such as NFS, every restart counts as a reboot: it is slower, and waits beside a dead member.
 If another program opens the log for writing and closes it during probation, or etcd begins a segment from a spare that the writer has not yet seen, the member goes through admission again, and waits beside a dead member.
+A leader whose probation ends is killed, so it hands nothing over, and the others elect. A member that has neither a guard nor a readable `/proc` never leaves probation.
 An etcd that is starting waits while its supervisor is frozen. If the pipe cannot be made, the supervisor warns and starts etcd without it.
 The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.

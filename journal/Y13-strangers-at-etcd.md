@@ -1,12 +1,15 @@
-# Y13: idle connections to etcd's client port keep new clients out (open)
+# Y13: idle connections to etcd's client port kept new clients out
 
 **How it showed.** A stranger held as many connections to port 2379 as etcd may have files, and said nothing. `meshgate backup` found no store, while `/healthz` said "ok". Open connections went on.
+The same at Raft's port kept peers out.
 
-**Cause.** etcd takes a fixed number of connections, and gives a TLS handshake no deadline. It has no setting for one.
+**Cause.** etcd takes a fixed number of clients, and gives each handshake two minutes. It takes any number of peers, and accepts none again once it has run out of descriptors.
 
-**Fix.** None. Two ways were weighed and not built. A proxy in the supervisor would end the store's service whenever the supervisor pauses, and a patched etcd would not be the one that is tested upstream.
-Only control machines need that port, so a firewall can keep strangers from it.
+**Fix.** `etcd/` now has a `main` that opens both ports itself, and hands them to the unchanged etcd. Each holds at most 1,024 connections that have shown no certificate, for 10 s at most.
+At that limit the address with the most loses its oldest, or the oldest of all goes if none has over 16. It does so only under a supervisor, which sets `MESHGATE_SUPERVISED`. Otherwise it is stock etcd.
+A deadline alone would not do, as the stranger can call again. A proxy in the supervisor would end the store's service whenever the supervisor pauses.
 
-**Test.** `a_strangers_idle_connections_to_etcd_keep_no_client_out` is expected to fail.
+**Test.** `a_strangers_idle_connections_to_etcd_keep_no_client_out`, `nor_do_they_keep_a_peer_out`.
 
-**Cost.** None.
+**Cost.** 400 lines of Go, of which `flags.go` must be compared with etcd's at each upgrade. Each port takes half of the descriptors at most. The supervised etcd has no lock or election service, and no HTTP port.
+A supervisor still runs a stock etcd, and the bug is then back. Strangers at many addresses who make 1,024 connections during one handshake close it, and a flood can fill the kernel's backlog, as in [Y2](Y2-connections-without-end.md).
