@@ -27,7 +27,7 @@ That missed what etcd wrote on probation while its supervisor was frozen, if the
 The guard's writer now says whether it saw a sign of a rollback, or only could not vouch. After a sign the disk is unverified.
 That left every case in which the writer saw nothing: it was killed, had no inotify instance, never saw a segment, or the tool still had the log open.
 Doubting every missing guard would keep a member that can never write one on probation for good. So the proof now comes from etcd itself.
-The supervisor freezes it, reads from `/proc` where it stands in its open log, and kills it. No rollback moves that place, and the log must hold every whole record before it.
+The supervisor freezes it, forbids it to write, reads from `/proc` where it stands in its open log, and kills it. No rollback moves that place, and the log must hold every whole record before it.
 If the place cannot be read, only a guard will do. The writer's silence proves nothing any more.
 A segment that went away under the guard's writer was not counted as a sign of a rollback, and now is: `a_segment_that_goes_away_is_a_sign_of_a_rollback_but_no_log_at_all_is_not`. A false sign costs one more admission.
 A member that founds a store, joins as a learner or is forced to start alone has no gate. The first two start on an empty folder, and the third on an operator's word.
