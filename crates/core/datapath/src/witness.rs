@@ -142,6 +142,9 @@ pub struct TenantTestimony {
     /// Ports that a rebooted host still holds, and that a roll call has shown to be deleted.
     #[schema(5)]
     pub absent: Vec<Id>,
+    /// It would answer a roll call without a version, so one is of no use yet.
+    #[schema(6)]
+    pub lacks_ports: bool,
 }
 
 impl WitnessMessage {
@@ -171,14 +174,15 @@ impl WitnessMessage {
         Self::Absent(Absent { tenant, version, first, ports })
     }
 
-    /// `known` gives a tenant's version, the last that took a permission away, its last losses, and absent ports.
+    /// `known` gives a tenant's version, the last that took a permission away, its last losses, absent ports,
+    /// and whether it cannot answer a roll call.
     pub fn answer<'a>(
         released: Revision,
         (tenants, held): (&[TenantId], &[Version]),
-        known: impl Fn(TenantId) -> Option<(Version, Version, Cow<'a, DeletedRules>, Vec<Id>)>,
+        known: impl Fn(TenantId) -> Option<(Version, Version, Cow<'a, DeletedRules>, Vec<Id>, bool)>,
     ) -> Self {
         let testify = |(at, &tenant): (usize, &TenantId)| {
-            let Some((version, revoked, deleted, absent)) = known(tenant) else {
+            let Some((version, revoked, deleted, absent, lacks_ports)) = known(tenant) else {
                 return TenantTestimony { tenant, ..TenantTestimony::default() };
             };
             let is_of_use = held.get(at).is_some_and(|&held| deleted.explain(held, revoked));
@@ -188,6 +192,7 @@ impl WitnessMessage {
                 revoked,
                 deleted: is_of_use.then(|| deleted.into_owned()),
                 absent,
+                lacks_ports,
             }
         };
         let mut bytes = 0;

@@ -311,7 +311,7 @@ impl Gateway {
     ) {
         let known = |tenant| {
             let (version, revoked, deleted) = self.config.revocations(tenant)?;
-            Some((version, revoked, Cow::Borrowed(deleted), Vec::new()))
+            Some((version, revoked, Cow::Borrowed(deleted), Vec::new(), false))
         };
         let Witnesses { released, on_every_disk, .. } = self.witnesses;
         let is_gateway = self.config.gateways.contains_key(&to.id);

@@ -143,7 +143,8 @@ impl Heard {
     pub fn note(&self, tenant: TenantId) -> TenantTestimony {
         let (deleted, absent) =
             (Some(self.list(self.veto())), self.absent.iter().copied().collect());
-        TenantTestimony { tenant, version: self.version, revoked: self.revoked, deleted, absent }
+        let Self { version, revoked, .. } = *self;
+        TenantTestimony { tenant, version, revoked, deleted, absent, lacks_ports: false }
     }
 
     pub fn from_note(

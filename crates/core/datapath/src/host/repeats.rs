@@ -40,15 +40,16 @@ impl Repeats {
     }
 
     /// Returns whether the witness's version has risen, if it is one of those that are asked about that tenant.
+    /// A rise is kept for when the witness can answer a roll call.
     pub fn hear(&mut self, witness: HostId, said: &TenantTestimony) -> Option<bool> {
         let last = self.answered.get_mut(&(witness, said.tenant))?;
-        let has_risen = said.version > last.version;
+        let has_risen = said.version > last.version && !said.lacks_ports;
         last.version = last.version.min(said.version);
         last.before = said.absent.get(MAX_PASSED_ON - 1).copied();
         Some(has_risen)
     }
 
-    /// The witness has shown this version in a roll call. If it has gone back, its next rise is news.
+    /// The witness has shown this version in a roll call. If it has gone back or has shown none, its next rise is news.
     pub fn lower(&mut self, witness: HostId, tenant: TenantId, to: Version) {
         self.answered.entry((witness, tenant)).and_modify(|it| it.version = it.version.min(to));
     }

@@ -22,6 +22,7 @@ use super::{
 use crate::{
     DropReason,
     ports::LocalPorts,
+    tables::Tenant,
     time::{Millis, Time},
     witness::{Absent, Inquiry, Objection, TELLING_GAP, Testimony, WitnessMessage, telling_delay},
 };
@@ -241,12 +242,12 @@ impl Config {
                 None => (tenant.revoked(), Cow::Borrowed(&tenant.deleted_rules)),
             };
             let absent = heard.map(|it| it.absent_passed_on(before)).unwrap_or_default();
-            Some((tenant.version, revoked, lost, absent))
+            Some((tenant.version, revoked, lost, absent, !knows_all_ports(tenant)))
         })
     }
 
     pub fn answer_roll_call(&self, id: TenantId, ports: &[Id]) -> WitnessMessage {
-        let tenant = self.tenant(id).filter(|it| !it.left && it.unreadable.is_empty());
+        let tenant = self.tenant(id).filter(|it| knows_all_ports(it));
         let has = |port| tenant.is_none_or(|it| it.ports.get(port).is_some());
         WitnessMessage::absent(id, tenant.map_or(Version::ZERO, |it| it.version), ports, has)
     }
@@ -254,10 +255,7 @@ impl Config {
     /// Returns whether packets may now pass.
     pub fn hear_roll_call(&mut self, witness: HostId, said: &Absent) -> bool {
         let Witnesses { roll_calls, heard, has_unsaved_note, repeats, .. } = &mut self.witnesses;
-        // No version means that it cannot say, not that it has gone back.
-        if said.version > Version::ZERO {
-            repeats.lower(witness, said.tenant, said.version);
-        }
+        repeats.lower(witness, said.tenant, said.version);
         let Some(absent) = roll_calls.hear(witness, said) else { return false };
         *has_unsaved_note |= !absent.is_empty();
         heard.entry(said.tenant).or_default().absent.extend(absent);
@@ -418,6 +416,10 @@ impl Config {
                 .get(&header.tenant)
                 .is_some_and(|it| header.version < it.revoked)
     }
+}
+
+fn knows_all_ports(tenant: &Tenant) -> bool {
+    !tenant.left && tenant.unreadable.is_empty()
 }
 
 /// The tenant's ports on this host that a gateway holds for as long as they are in use.

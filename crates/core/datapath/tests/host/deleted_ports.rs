@@ -397,19 +397,43 @@ fn so_is_one_that_is_behind_for_less_than_a_turn() {
 /// Such a witness gives its version in a repeat, and none in a roll call.
 #[test]
 fn a_witness_that_cannot_read_its_config_is_not_called_again_and_again() {
-    use meshgate_schema::Value;
-    use meshgate_wire::stream::{Update, UpdateKind};
     let (mut world, cast) = rebooted(1, 0, &[0, 1]);
-    let (mut object, mut entries) = (Vec::new(), Vec::new());
-    "from a newer release".put(1099, &mut object);
-    (meshgate_model::Id(999), object).put(1, &mut entries);
-    let node = &mut world.hosts[1];
-    let host = node.host.as_mut().unwrap();
-    let (tenant, version) = host.versions().find(|it| it.0 == cast.server.tenant).unwrap();
-    let update = Update { tenant, kind: UpdateKind::Delta(version), version, entries: &entries };
-    host.apply(&update, world.now, &mut node.outputs).unwrap();
+    set_unreadable(&mut world, 1, cast.server, true);
     world.wait(2_000);
     world.capture.clear();
     world.wait(5_000);
     assert_eq!(world.capture.iter().filter(|it| (it.from, it.to) == (0, 1)).count(), 10);
+}
+
+/// Gives a host an object from a newer release, or takes that away, and leaves its version as it is.
+fn set_unreadable(world: &mut World, host: usize, port: ObjectRef, is_unreadable: bool) {
+    use meshgate_schema::Value;
+    use meshgate_wire::stream::{Update, UpdateKind, put_entry};
+    let (id, mut object, mut entries) = (meshgate_model::Id(999), Vec::new(), Vec::new());
+    if is_unreadable {
+        "from a newer release".put(1099, &mut object);
+        (id, object).put(1, &mut entries);
+    } else {
+        put_entry(&mut entries, id, None);
+    }
+    let node = &mut world.hosts[host];
+    let host = node.host.as_mut().unwrap();
+    let (tenant, version) = host.versions().find(|it| it.0 == port.tenant).unwrap();
+    let update = Update { tenant, kind: UpdateKind::Delta(version), version, entries: &entries };
+    host.apply(&update, world.now, &mut node.outputs).unwrap();
+}
+
+/// As when its agent is upgraded, at any time between two repeats.
+#[test]
+fn but_it_is_called_again_once_it_can_although_its_version_is_the_same() {
+    for stay in [0, 100, 600, 5_000] {
+        let (mut world, deleted, _) = among(4, &[0]);
+        isolate(&mut world, &[0, 1]);
+        set_unreadable(&mut world, 1, deleted, true);
+        reboot(&mut world, 0);
+        world.wait(stay);
+        set_unreadable(&mut world, 1, deleted, false);
+        world.wait(2_000);
+        assert!(!passes(&mut world, deleted, SERVER), "{stay}");
+    }
 }
