@@ -219,7 +219,9 @@ impl Claims for Addresses<'_> {
     }
 
     fn claim_back(&mut self, address: Ipv4Addr, owner: ObjectRef) -> bool {
+        let erased = self.context.view.forgotten_tenants.get(&address);
         let is_free = match self.pool.get(address) {
+            _ if erased.is_some_and(|&by| by != self.tenant) => false,
             Some(Claim::Held(_)) => false,
             Some(&Claim::Released(by, at)) => {
                 // The gateway may have missed an epoch that has not rested.
