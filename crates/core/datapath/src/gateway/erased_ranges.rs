@@ -5,6 +5,9 @@
 //! confirmed its release. It speaks only in the first half of the ports' rest, while no gateway carries the
 //! other VM's packets on them.
 //!
+//! It asks for an address only once every other gateway has shown that it knows of no epoch in between. Another
+//! tenant may have had the address in one, and the restored store would not know.
+//!
 //! It does not speak for an unused spare against a VM that the restore has brought back. An earlier restore
 //! may have removed that VM while its guest ran on, and its host then still has connections on those ports.
 
@@ -14,13 +17,14 @@ use std::{
 };
 
 use meshgate_model::{
-    Epoch, Generation, NAT_BLOCK_PORTS, ObjectRef, PortRun, RangeNeed, RangeRequest,
+    Epoch, Generation, NAT_BLOCK_PORTS, ObjectRef, PortRun, RangeNeed, RangeRequest, Trust,
 };
 use meshgate_wire::packet::protocol;
 
 use super::{
     Gateway, GatewaySink,
     claims::{Claim, ClaimKind, Endpoint},
+    peering::PeerReport,
     recovery::millis,
 };
 use crate::{
@@ -43,8 +47,6 @@ pub(super) struct ErasedRanges {
     epoch: Epoch,
     next_step: Time,
     until: Time,
-    /// It does not know how old the restore is. So every other gateway must say that its rest is young too.
-    pub needs_others: bool,
 }
 
 impl ErasedRanges {
@@ -52,14 +54,7 @@ impl ErasedRanges {
         held.retain(|(claim, _)| claim.kind == ClaimKind::Range);
         held.sort_unstable();
         let holders = held.iter().map(|&(_, port)| port).collect();
-        Self {
-            held: held.into(),
-            holders,
-            epoch,
-            next_step: now + STEP,
-            until,
-            needs_others: false,
-        }
+        Self { held: held.into(), holders, epoch, next_step: now + STEP, until }
     }
 
     pub fn due(&self) -> Option<Duration> {
@@ -70,7 +65,13 @@ impl ErasedRanges {
 impl Gateway {
     pub(super) fn ask_for_erased_ranges(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         let mut erased = std::mem::take(&mut self.config.hold_down.erased);
-        let may_ask = !erased.needs_others || self.is_rest_early_elsewhere(erased.epoch, now);
+        let may_ask =
+            !self.config.hold_down.is_undated() || self.all_others_say(now, |it| it.is_rest_early);
+        let (_, before) = self.config.hold_down.restore();
+        let has_missed_no_epoch =
+            self.all_others_say(now, |&PeerReport { restore: (_, it), .. }| {
+                it.trust > Trust::Empty && it.position.epoch <= before.position.epoch
+            });
         let now = millis(now);
         if now >= erased.until {
             return;
@@ -90,7 +91,10 @@ impl Gateway {
                 continue;
             }
             erased.held.push_back((claim, port));
-            if is_restored && may_ask && self.needs_word(claim, port, &erased.holders) {
+            if is_restored
+                && may_ask
+                && self.needs_word(claim, port, &erased.holders, has_missed_no_epoch)
+            {
                 let Claim { address, first, last, router, .. } = claim;
                 sink.ask_ranges(RangeRequest {
                     port,
@@ -109,17 +113,25 @@ impl Gateway {
         self.config.hold_down.erased = erased;
     }
 
-    /// A gateway that has since been deleted cannot say so, and may have served the other VM.
-    fn is_rest_early_elsewhere(&self, epoch: Epoch, now: Duration) -> bool {
+    /// Whether each has the same restore, and says so. One that has since been deleted cannot, and may have
+    /// served the other VM.
+    fn all_others_say(&self, now: Duration, says: impl Fn(&PeerReport) -> bool) -> bool {
+        let (epoch, _) = self.config.hold_down.restore();
         let all = self.config.gateways.keys().chain(self.config.hold_down.earlier_gateways());
         all.filter(|&&id| Some(id) != self.id()).all(|&id| {
             let report = self.peering.report_of(id, now);
-            report.is_some_and(|it| it.is_rest_early && it.restore.0 == epoch)
+            report.is_some_and(|it| it.restore.0 == epoch && says(it))
         })
     }
 
-    /// Whether another VM of the tenant has some of these ports, or no VM has any on their address.
-    fn needs_word(&self, claim: Claim, port: ObjectRef, holders: &BTreeSet<ObjectRef>) -> bool {
+    /// Whether another VM of the tenant has some of these ports, or no VM has any on their address and it may ask for that.
+    fn needs_word(
+        &self,
+        claim: Claim,
+        port: ObjectRef,
+        holders: &BTreeSet<ObjectRef>,
+        may_take_address: bool,
+    ) -> bool {
         let Some(address) = v4(claim.address) else { return false };
         let (claims, protocol) = (&self.config.claims, protocol::TCP);
         let mut owners = (claim.first..=claim.last)
@@ -131,6 +143,6 @@ impl Gateway {
         let has_come_back = |it: (Claim, ObjectRef)| is_neighbours(it) && !holders.contains(&it.1);
         self.config.hold_down.check_claim(claim, port).is_ok()
             && !(claim.is_spare && owners.clone().any(has_come_back))
-            && (claims.first_on(address).is_none() || owners.any(is_neighbours))
+            && (may_take_address && claims.first_on(address).is_none() || owners.any(is_neighbours))
     }
 }

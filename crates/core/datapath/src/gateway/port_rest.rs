@@ -11,6 +11,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::IpAddr,
+    time::Duration,
 };
 
 use meshgate_model::{Epoch, HostId, Id, ObjectRef, RANGE_REST, TenantId};
@@ -65,6 +66,16 @@ pub(super) struct PortsNote {
     /// In order, where those `uses` begin that were spares without a connection through this gateway.
     #[schema(1004, must_understand)]
     unused_spares: Vec<(IpAddr, u16)>,
+    /// The same for the NAT ranges that it may [ask for](super::erased_ranges). The other `uses` had ended, or are
+    /// from before an earlier restore, and another gateway may have served another VM on them since.
+    #[schema(1005, must_understand)]
+    held: Vec<(IpAddr, u16)>,
+    /// It does not know how old the restore is.
+    #[schema(1006, must_understand)]
+    pub is_undated: bool,
+    /// The time of day when it first had the restore.
+    #[schema(1007, must_understand)]
+    pub seen_at: Option<Duration>,
 }
 
 impl PortsNote {
@@ -109,16 +120,20 @@ impl PortsNote {
         Some(self.unused_top_ports.get(at).copied().unwrap_or(0))
     }
 
-    /// Takes those of `held` that are marked as spares.
-    pub fn set_unused_spares(&mut self, held: &[(Claim, ObjectRef)]) {
+    /// Takes what VMs had just before the restore. Only unused spares are marked as spares.
+    pub fn set_held(&mut self, held: &[(Claim, ObjectRef)]) {
+        let ranges = held.iter().filter_map(|&it| use_of(it)).filter(|it| it.router.is_some());
+        let ranges = ranges.filter(|it| self.uses.binary_search(it).is_ok());
+        self.held = union(ranges.map(|it| (it.address, it.first)), &[]);
         let spares = held.iter().filter(|(claim, _)| claim.is_spare);
         self.unused_spares = union(spares.map(|(claim, _)| (claim.address, claim.first)), &[]);
     }
 
-    /// The uses that were NAT ranges. Only unused spares are marked as spares.
+    /// The NAT ranges among those.
     pub fn as_ranges(&self) -> impl Iterator<Item = (Claim, ObjectRef)> {
         self.uses.iter().filter_map(|&PortUse { address, first, last, user, router }| {
             let (kind, router) = (ClaimKind::Range, router?);
+            self.held.binary_search(&(address, first)).ok()?;
             let is_spare = self.unused_spares.binary_search(&(address, first)).is_ok();
             Some((Claim { address, kind, first, last, is_spare, router }, user))
         })
@@ -214,6 +229,14 @@ impl PortRest {
         self.time / 2
     }
 
+    /// Whether this gateway cannot have ended the note's rest by that time of day, if it has a clock.
+    pub fn is_young(&self, note: &PortsNote, time_of_day: Option<Duration>) -> bool {
+        let is_young = |(now, then): (Duration, _)| {
+            now.checked_sub(then).is_some_and(|age| age < self.time.into())
+        };
+        time_of_day.zip(note.seen_at).is_none_or(is_young)
+    }
+
     /// In order, all that it has heard of.
     pub fn tenants(&self) -> Vec<TenantId> {
         self.first_seen.keys().copied().collect()
@@ -258,8 +281,8 @@ impl PortRest {
             doubted: union(unseen.map(|(&id, _)| id), &earlier.doubted),
             epoch,
             forgotten,
-            unused_spares: Vec::new(),
             gateways: union(gateways, &earlier.gateways),
+            ..PortsNote::default()
         }
     }
 

@@ -1,0 +1,156 @@
+//! When a gateway may not tell the store that HIGH had some ports, since they may have been another's since.
+
+use meshgate_model::RANGE_REST;
+
+use super::*;
+use crate::gateway::{health::Health, peering::PeerReport};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// HIGH has lost its ports in this epoch, and LOW has these.
+fn restore(bench: &mut Bench, epoch: u32, lows: PortDetail) {
+    let version = Version::new(Epoch(epoch), 1).0;
+    bench.write(HIGH, version, port(1, PortDetail::default()));
+    bench.write(LOW, version, port(1, lows));
+}
+
+fn add_peer(bench: &mut Bench) {
+    let peer = binding(101).host;
+    bench.gateway.config.gateways.insert(peer.id, peer.tunnel);
+}
+
+/// The other gateway has the same restore, and says what it had just before.
+fn hear_peer(bench: &mut Bench, (trust, epoch): (Trust, u32), is_rest_early: bool) {
+    let Bench { gateway, now, .. } = bench;
+    let mut restore = gateway.config.hold_down.restore();
+    (restore.1.trust, restore.1.position.epoch) = (trust, Epoch(epoch));
+    let agents = (&gateway.config.gateways, &Default::default());
+    let report = PeerReport {
+        request: gateway.peering.begin_round(GATEWAY, agents, true, *now).0,
+        standing: gateway.standing(),
+        on_disk: Default::default(),
+        restore,
+        health: Health::default().report(true, Default::default(), Default::default(), *now),
+        load: Default::default(),
+        awaits_forgotten: false,
+        veto: Default::default(),
+        agreed: None,
+        is_rest_early,
+    };
+    assert!(gateway.peering.take_report(binding(101).host.id, report, *now));
+}
+
+fn asks(bench: &mut Bench) -> bool {
+    let mut outputs = Vec::<Output>::new();
+    bench.gateway.ask_for_erased_ranges(bench.now, &mut outputs);
+    outputs.contains(&Output::Ask(HIGH, Some(1100)))
+}
+
+/// It goes from epoch 0 to 9, and cannot tell whether there was another. That may have given the address to
+/// another tenant.
+#[test]
+fn it_asks_for_an_address_only_if_every_other_gateway_shows_that_it_has_missed_no_epoch() {
+    for (other, expected) in [
+        (Some((Trust::Confirmed, 0)), true),
+        (Some((Trust::Saved, 0)), true),
+        (Some((Trust::Confirmed, 5)), false),
+        (Some((Trust::Empty, 0)), false),
+        (None, false),
+    ] {
+        // Ports on an address that the tenant has in the backup need no such proof.
+        for (lows, expected) in [(PortDetail::default(), expected), (range(1100), true)] {
+            let mut bench = Bench::new();
+            add_peer(&mut bench);
+            restore(&mut bench, 9, lows);
+            other.into_iter().for_each(|before| hear_peer(&mut bench, before, true));
+            assert_eq!(asks(&mut bench), expected, "{other:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_for_a_tenant_that_the_last_epoch_had_yet_to_reach() {
+    let mut bench = Bench::new();
+    bench.write(FLOATING, Version::new(Epoch(5), 1).0, None);
+    restore(&mut bench, 9, PortDetail::default());
+    assert!(!asks(&mut bench));
+}
+
+/// The other gateway has rested the ports, and serves LOW on them.
+#[test]
+fn one_whose_disk_has_gone_back_to_before_the_restore_does_not_take_it_for_new() {
+    for (is_rest_early, is_restarted) in [(true, false), (false, false), (false, true)] {
+        let mut bench = Bench::new();
+        add_peer(&mut bench);
+        bench.gateway.set_trust(Trust::Vouched);
+        restore(&mut bench, 1, range(1100));
+        bench.gateway.set_trust(Trust::Confirmed);
+        if is_restarted {
+            bench.gateway.config.hold_down.resume_asking(recovery::millis(bench.now));
+        }
+        hear_peer(&mut bench, (Trust::Confirmed, 0), is_rest_early);
+        assert_eq!(asks(&mut bench), is_rest_early, "{is_restarted}");
+    }
+}
+
+/// It reboots on a disk from just after the restore, at this time of day. The restore came at `NOON`.
+fn rebooted_at(time_of_day: Duration) -> Bench {
+    let mut first = Bench::new();
+    first.gateway.set_time_of_day(NOON);
+    restore(&mut first, 1, range(1100));
+    let mut next = Bench::rebooted(first.gateway.take_unsaved_note().unwrap());
+    next.gateway.set_time_of_day(time_of_day);
+    restore(&mut next, 1, range(1100));
+    next.gateway.set_trust(Trust::Confirmed);
+    next.now += SECOND;
+    next
+}
+
+const NOON: Duration = Duration::from_secs(43_200);
+
+#[test]
+fn after_a_reboot_it_speaks_only_if_no_rest_can_have_ended_by_the_time_of_day() {
+    for (time_of_day, expected) in [
+        (NOON + SECOND, true),
+        (NOON + RANGE_REST * 3 / 4, true),
+        (NOON + RANGE_REST, false),
+        (NOON - SECOND, false),
+    ] {
+        let mut bench = rebooted_at(time_of_day);
+        assert_eq!(asks(&mut bench), expected, "{time_of_day:?}");
+        let is_early = bench.gateway.config.hold_down.is_early(recovery::millis(bench.now));
+        assert_eq!(is_early, expected, "{time_of_day:?}");
+    }
+}
+
+/// The first process after the reboot has noted the restore in the saved record as if it were new.
+#[test]
+fn nor_does_a_restart_after_that_reboot_make_it_speak() {
+    for (age, has_peer, expected) in
+        [(SECOND, false, true), (SECOND, true, false), (RANGE_REST, false, false)]
+    {
+        let mut next =
+            Bench::rebooted(rebooted_at(NOON + age).gateway.take_unsaved_note().unwrap());
+        next.gateway.config.hold_down.resume_asking(Time::ZERO);
+        restore(&mut next, 1, range(1100));
+        next.gateway.set_trust(Trust::Confirmed);
+        if has_peer {
+            add_peer(&mut next);
+        }
+        assert_eq!(asks(&mut next), expected, "{age:?} {has_peer}");
+    }
+}
+
+/// No gateway is left that knows how old the restore is.
+#[test]
+fn nor_do_gateways_whose_disks_have_all_gone_back_to_before_the_restore() {
+    let mut bench = Bench::new();
+    bench.gateway.set_time_of_day(NOON + 2 * RANGE_REST);
+    bench.gateway.set_trust(Trust::Vouched);
+    add_peer(&mut bench);
+    restore(&mut bench, 1, range(1100));
+    bench.gateway.set_trust(Trust::Confirmed);
+    hear_peer(&mut bench, (Trust::Vouched, 0), true);
+    let asks = asks(&mut bench);
+    meshgate_testkit::expect_failure("N26", || assert!(!asks));
+}
