@@ -100,8 +100,12 @@ async fn seal_and_rest(store: Store, said: String) -> String {
     if !error.is_empty() && error != said {
         tracing::info!("cannot see to the checksums of release 0.1.0's keys yet: {error}");
     }
-    sleep(SEALING_GAP + began.elapsed().min(MAX_SEALING_TIME) * SEALING_RESTS).await;
+    sleep(rest_after(began.elapsed())).await;
     error
+}
+
+fn rest_after(pass: Duration) -> Duration {
+    SEALING_GAP + pass.min(MAX_SEALING_TIME) * SEALING_RESTS
 }
 
 /// Every `--store-prefix` that is in use. It reads a few keys of each, and skips the epochs.
@@ -124,5 +128,17 @@ pub(crate) async fn prefixes(store: &Store) -> anyhow::Result<Vec<String>> {
             }
         };
         from = from.max([&entry.key[..], &[0]].concat());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sealing_takes_a_tenth_of_the_time_but_a_slow_pass_delays_the_next_by_under_a_minute() {
+        let rest = |seconds| rest_after(Duration::from_secs(seconds)).as_secs();
+        assert!((1..=5).all(|pass| rest(pass) >= 10 * pass));
+        assert!([6, 60, 3_600].into_iter().all(|pass| rest(pass) < 60));
     }
 }

@@ -1,0 +1,97 @@
+//! The loop around a made-up role with one device.
+
+use std::{fs::File, io, net::SocketAddr, os::fd::OwnedFd};
+
+use clap::Parser;
+use meshgate_datapath::{Arrival, overload::Authenticated};
+use meshgate_model::{HostId, ObjectRef, Revocations, TenantId, Trust, Version};
+use meshgate_wire::{
+    admin::{Counters, Trace, TraceQuery},
+    digest::Digests,
+    offload::Framing,
+    stream::Update,
+};
+
+use super::*;
+use crate::{
+    lab::Rings,
+    net::{Device, Losses, Tunnel},
+    role::{Inspect, Origin, Uplink},
+    worker::Freshness,
+};
+
+/// Its first reads stand for those that find nothing, just before Linux has deleted a TAP.
+struct Dying {
+    device: Device,
+    reads: u32,
+    losses: Losses,
+}
+
+#[rustfmt::skip]
+impl Role for Dying {
+    const HAS_VMS: bool = false;
+
+    fn edge(&mut self, _: Source, _: Duration) -> Option<Edge> { Some(Edge::Device(0, self.device.clone())) }
+    fn on_device_failure(&mut self, _: usize, _: &io::Error, _: Duration) { self.reads += 1 }
+    fn failure(&self) -> Option<&'static str> { (self.reads > 3).then_some("it is gone") }
+    fn read_losses(&mut self) -> &mut Losses { &mut self.losses }
+
+    fn apply(&mut self, _: &Update<'_>, _: Duration, _: &mut Uplink) {}
+    fn set_trust(&mut self, _: Trust) {}
+    fn heard_relay(&mut self, _: Freshness, _: Duration) {}
+    fn rings(&mut self) -> Option<&mut Rings> { None }
+    fn owner(&self, _: &Origin, _: &[u8]) -> Option<ObjectRef> { None }
+    fn authenticate(&mut self, _: SocketAddr, _: &mut [u8], _: Arrival, _: &mut Uplink) -> Option<Authenticated> { None }
+    fn receive(&mut self, _: Origin, _: &mut [u8], _: Arrival, _: &mut Uplink) {}
+    fn outputs(&self) -> u64 { 0 }
+    fn note_lag(&mut self, _: Arrival) {}
+    fn next_deadline(&self) -> Option<Duration> { None }
+    fn on_timer(&mut self, _: Duration, _: &mut Uplink) {}
+    fn flush(&mut self) {}
+}
+
+#[rustfmt::skip]
+impl Inspect for Dying {
+    fn id(&self) -> Option<HostId> { None }
+    fn why_out_of_service(&self) -> Option<&'static str> { None }
+    fn learn_revocations(&mut self, _: &Revocations) {}
+    fn versions(&self) -> Vec<(TenantId, Version)> { Vec::new() }
+    fn has_unreadable_config(&self) -> bool { false }
+    fn digests(&self) -> Vec<(TenantId, Digests)> { Vec::new() }
+    fn counters(&mut self, _: Duration) -> Counters { unreachable!() }
+    fn trace(&mut self, _: &TraceQuery, _: Duration) -> Trace { unreachable!() }
+}
+
+/// Ends the loop after so many turns, none of which sleeps.
+struct Turns(u32);
+
+impl ControlSide for Turns {
+    fn mark_ready(&mut self, _: Source) {}
+
+    fn before_packets<R: Role>(&mut self, _: &mut Worker<R>) -> anyhow::Result<()> {
+        self.0 = self.0.checked_sub(1).context("it was not read again")?;
+        Ok(())
+    }
+
+    fn end_turn<R: Role>(&mut self, _: &mut Worker<R>) {}
+
+    fn timeout(&self) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+}
+
+#[test]
+fn a_device_that_signals_an_error_once_is_read_until_it_has_failed() {
+    let flags = "agent --role host --name a --dir d --runtime-dir r --credentials c \
+        --tunnel 127.0.0.1:0 --relays 127.0.0.1:1 --vm-listen 127.0.0.1:0";
+    let (args, poll) = (Args::parse_from(flags.split_whitespace()), Poll::new().unwrap());
+    // A pipe without a reader signals an error once, as such a TAP does.
+    let (reader, writer) = io::pipe().unwrap();
+    drop(reader);
+    let device = Device::new(File::from(OwnedFd::from(writer)), Framing::Ethernet);
+    Source::Device(0).watch(&*device.file, poll.registry()).unwrap();
+    let uplink = Uplink::new(Tunnel::open(&args, poll.registry()).unwrap());
+    let worker = Worker { role: Dying { device, reads: 0, losses: Losses::default() }, uplink };
+    let Err(error) = PacketLoop::new(&args, poll, worker, Turns(100)).run();
+    assert_eq!(error.to_string(), "it is gone");
+}
