@@ -18,9 +18,9 @@
 | `guests_may_use_their_own_tuples_again` | By reading: a guest with 64 ports may have none free for a moment, which counted as a hang. | The call waits for a port, within the same 20 s, but only while the callers are over 100 ms behind their schedule. |
 | `a_wiped_store_is_not_followed_...` | It demanded `Conflict` at the first try. A slow store, just started, rightly gave `NoMajority` or `Unknown`. | The write is sent until it is judged. The store must then be empty. |
 | `a_leader_whose_database_is_damaged_...` | A read failed as damaged, on a machine so busy that the sound members were slow. | A read may fail only if the client had left a member out, or the read took 400 ms. Twenty must succeed, and every answer must be right. |
-| `copied_damage_in_a_record_of_the_first_release_...` | **The product's, by the logs.** After one slow pass over the keys of 0.1.0, the next came up to 10 minutes later. | That rest is under a minute. |
+| `copied_damage_in_a_record_of_the_first_release_...` | **The product's, by the logs.** After one slow pass over the keys of 0.1.0, the next came up to 10 minutes later. | That rest is under a minute: `sealing_takes_a_tenth_of_the_time_...`. |
 | `checksums_for_the_first_release_leave_room_...` | By the logs: a slow store was sent the test's one large write again, and applied it until it was full. | That write has a guard. |
-| `a_device_may_come_first_be_replaced_and_be_a_veth` | Once, a host never read the device that replaced a deleted TAP. **Not proved.** By reading: Linux wakes a TAP's reader just before its reads begin to fail, and never again. 1,000 deletions did not show that. | A device that signals an error is watched afresh until a read fails. A failed test prints what the agents logged of devices. |
+| `a_device_may_come_first_be_replaced_and_be_a_veth` | Once, a host never read the device that replaced a deleted TAP. **Not proved.** By reading: Linux wakes a TAP's reader just before its reads begin to fail, and never again. 1,000 deletions did not show that. | A device that signals an error is watched afresh until a read fails: `a_device_that_signals_an_error_once_...`, with a pipe for the TAP. A failed test prints what the agents logged of devices. |
 
 A guest's DHCP script is now installed by another process, since a file cannot be run while a fork still has it open for writing.
 `commands::faults::` failed only when no cluster started in 60 s. That did not recur, and nothing was changed.

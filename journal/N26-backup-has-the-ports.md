@@ -34,8 +34,19 @@ At first that let a word come late in three ways. Now it stays silent in each, a
 - It had lost its disk, and took the restore for new: `a_gateway_that_has_lost_its_disk_does_not_say_that_its_rest_is_young`.
 - The note had inherited a holder from an earlier restore: `after_a_reboot_it_does_not_speak_for_who_had_ports_two_restores_ago`.
 
+**Late words again.** Four more ways are closed:
+
+- After a restart it spoke for holders that its note had inherited from an earlier restore. The note now lists the ranges that it may ask for: `nor_after_a_restart`.
+- The disks went back to the first 2 minutes. The note now has the time of day of the restore, and a rebooted gateway is silent unless its clock shows that less than a rest has passed:
+  `a_gateway_whose_disk_has_gone_back_takes_no_ports_that_it_has_served`, `after_a_reboot_it_speaks_only_if_no_rest_can_have_ended_by_the_time_of_day`. A wrong clock never makes it speak where it did not before.
+  A record in the store was weighed instead. But a word is late mostly because no API server ran, and then none would have written that record.
+- One disk went back to before the restore, so that gateway took it for new. One whose config was not confirmed before the restore now needs the others' word too: `one_whose_disk_has_gone_back_to_before_the_restore_does_not_take_it_for_new`.
+- A restart after a reboot could forget that reboot. The note keeps it: `nor_does_a_restart_after_that_reboot_make_it_speak`.
+
+That costs three fields in the note, about 10 bytes for each range. Connections now end if no word has arrived and the gateways stay down until 4 minutes after the restore, or their clocks jump as they reboot.
+So they do if one is silent, and the others had rebooted and not been confirmed before the restore.
+
 **Still open.** Every gateway reboots, and one stays silent. It may be serving the other VM. `and_also_if_another_never_comes_back` is expected to fail.
-If every gateway's disk goes back to those first 2 minutes while the store still rests the ports, a word that had never arrived can come late, and end the other VM's connections on them.
-A gateway cannot tell that from a reboot. The store would have to record that the ports have rested. `a_gateway_whose_disk_has_gone_back_takes_no_ports_that_it_has_served` is expected to fail.
-So is `nor_after_a_restart`: the note does not say which holders it has inherited from an earlier restore, and a restarted gateway speaks for them too.
+While the store still rests the ports, a word that had never arrived can come late, and end the other VM's connections on them. Every gateway's disk must go back, to before the restore or together with its clock.
+No gateway can tell that from a first sight of the restore, or from a quick reboot. `nor_do_gateways_whose_disks_have_all_gone_back_to_before_the_restore` and `nor_if_its_clock_has_gone_back_with_it` are expected to fail.
 The fix for restarts caused [N51](N51-forward-taken-for-a-range.md).

@@ -29,5 +29,9 @@ Each rise of a witness's version can begin a roll call, and the tenant's packets
 Gateways are not asked again. They name no ports, and one that is ahead [costs packets](A10-remote-group.md).
 
 **And again.** A witness that fell back during its roll call, and caught up between two of its turns, was not called again. Now its answer to the roll call shows the fall too.
-At first an answer without a version counted as a fall too, so a witness that could not read its config was called for ever. By reading, one that gives such an answer and is back at the same version by its next turn is still not called again.
+At first an answer without a version counted as a fall too, so a witness that could not read its config was called for ever.
 Test: `so_is_one_that_is_behind_for_less_than_a_turn`, `so_is_one_that_is_behind_between_two_turns_and_whose_answers_to_repeats_are_lost`, `a_witness_that_cannot_read_its_config_is_not_called_again_and_again`.
+
+**And once more.** Ignoring such an answer left a witness uncalled that could read its config again at the same version, as after an upgrade. The deleted port stayed open.
+Now that answer counts as a fall again, and a witness says in each repeat whether it could answer a roll call. Its rise is news only once it can.
+Test: `but_it_is_called_again_once_it_can_although_its_version_is_the_same`. Cost: one optional field in an answer, `lacks_ports`.
