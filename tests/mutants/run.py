@@ -85,10 +85,11 @@ def first_match(pattern, *command):
 def simulate(seeds):
     build("build", "-p", "meshgate-sim")
     # As in the tests, there are five times as many focused seeds, and those may lose a connection.
-    sweeps = [("ordinary", seeds, 1, ""), ("focused", 5 * seeds, 50, "(?!broken]|unreachable])")]
-    for kind, count, limit, unless in sweeps:
-        options = [f"--kind={kind}", f"--seeds={count}", f"--failures={limit}"]
-        pattern = rf"seed (\d+): \[{unless}(.+?)\]"
+    # Any seed may lose one in a restore, so that catches no mutant.
+    sweeps = [("ordinary", seeds, ""), ("focused", 5 * seeds, "(?!broken]|unreachable])")]
+    for kind, count, unless in sweeps:
+        options = [f"--kind={kind}", f"--seeds={count}", "--failures=50"]
+        pattern = rf"seed (\d+): \[(?!broken-by-restore]){unless}(.+?)\]"
         if failure := first_match(pattern, TARGET / "debug/meshgate-sim", *options):
             return f"simulator: {failure[2]}, seed {failure[1]}"
     return None
