@@ -111,7 +111,9 @@ impl Gateway {
         }
         let present = (report.on_disk, report.standing.position);
         for (revision, position) in report.agreed.into_iter().chain([present]) {
-            if position.epoch == self.config.position.epoch && position <= self.config.position {
+            // A stolen gateway must not pass a restore off as a revision that changed nothing.
+            let is_of_epoch = [position.epoch, revision.epoch()] == [self.config.position.epoch; 2];
+            if is_of_epoch && position <= self.config.position {
                 self.witnesses.level = self.witnesses.level.max(revision);
             }
         }

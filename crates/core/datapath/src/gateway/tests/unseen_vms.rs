@@ -194,6 +194,48 @@ fn nor_an_address_that_may_have_been_a_floating_ip() {
     assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.3:65000")), RESTS);
 }
 
+/// Its note shows ranges on the address only because the first restore has brought them back, where they rest.
+#[test]
+fn nor_does_a_second_restore_make_a_routers_word_cover_a_former_floating_ip() {
+    let to = "198.18.0.3:65000";
+    for (detail, restarts) in
+        [(forward((65_000, 65_000)), false), (range(65_000), false), (range(65_000), true)]
+    {
+        let mut detail = detail;
+        detail.ranges.iter_mut().for_each(|it| it.address = public(3).public);
+        let mut bench = Bench::new();
+        add_router(&mut bench);
+        bench.write(HIGH, 4, port(1, forward((53, 53))));
+        bench.write(HIGH, RESTORED, None);
+        bench.write(NEW, RESTORED, port(1, detail.clone()));
+        if restarts {
+            bench = Bench::rebooted(bench.gateway.take_unsaved_note().unwrap());
+            let router = Router { unused_top_ports: 4_096, ..Router::default() };
+            bench.write(ROUTER, RESTORED, Some(Object::Router(router)));
+            bench.write(NEW, RESTORED, port(1, detail.clone()));
+            bench.gateway.set_trust(Trust::Confirmed);
+        }
+        assert_eq!(bench.inbound(&udp(SERVER, to)), RESTS);
+        bench.write(NEW, Version::new(Epoch(2), 1).0, port(1, detail));
+        assert_eq!(bench.inbound(&udp(SERVER, to)), RESTS, "{restarts}");
+    }
+}
+
+/// Before the restart a VM had all of the address. It was a floating IP, on which another now forwards a port.
+#[test]
+fn nor_does_a_range_that_the_first_release_has_left_on_it() {
+    let mut bench = Bench::new();
+    add_router(&mut bench);
+    let (mut left, mut granted) = (range(1_024), range(65_000));
+    (left.ranges[0].address, granted.ranges[0].address) = (public(3).public, public(3).public);
+    let unbound = Port { up: true, detail: Some(left.into()), ..Port::default() };
+    bench.write(GONE, 4, Some(Object::Port(unbound)));
+    bench.write(HIGH, 5, port(1, forward((2_000, 2_000))));
+    bench.write(HIGH, RESTORED, None);
+    bench.write(NEW, RESTORED, port(1, granted));
+    assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.3:65000")), RESTS);
+}
+
 #[test]
 fn a_new_vm_behind_a_router_of_the_first_release_does_not_wait_for_a_restarted_gateway() {
     let mut bench = Bench::new();
