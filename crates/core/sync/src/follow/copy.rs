@@ -74,8 +74,10 @@ pub struct LogCopy {
     urgent: (LogEnd, Now),
     /// Until when earlier waits shorten the next one.
     waits_count_until: Now,
-    /// Until when each of these tenants counts as churning.
-    churning: BTreeMap<TenantId, Now>,
+    /// The same for the waits of revocations that were their tenant's first after a pause.
+    first_waits_count_until: Now,
+    /// When each tenant that has lately revoked will have paused, and whether it counts as churning until then.
+    revokers: BTreeMap<TenantId, (Now, bool)>,
 }
 
 impl LogCopy {
@@ -93,7 +95,8 @@ impl LogCopy {
             has_failed: false,
             urgent: (LogEnd::default(), now),
             waits_count_until: now,
-            churning: BTreeMap::new(),
+            first_waits_count_until: now,
+            revokers: BTreeMap::new(),
         }
     }
 
@@ -113,26 +116,43 @@ impl LogCopy {
 
     /// Whether that batch should still wait for the disk. A failed or stalled disk is not waited for, and
     /// a slow one for half of the time at most, so that no backlog of changes grows. Half of that is reserved for
-    /// revocations by tenants that are not churning. `revokers` are those with one in this batch.
+    /// revocations by tenants that are not churning. `revokers` are those with one in this batch. A churn uses
+    /// that up before it shows, so a tenant's first revocation after a pause has a reserve of its own.
     pub fn holds_back(&self, revokers: &[TenantId], now: Now) -> bool {
-        let is_quiet = |tenant| self.churning.get(tenant).is_none_or(|until| *until <= now);
+        let is_quiet = |tenant| self.is_churning(tenant) != Some(true);
         let most = if revokers.iter().any(is_quiet) { DISK_WAIT } else { DISK_WAIT / 2 };
         let since = self.urgent.1;
-        let ends = since + most.saturating_sub(self.waits_count_until.saturating_sub(since));
+        let left = |most: Now, until: Now| most.saturating_sub(until.saturating_sub(since));
+        let reserve = if self.has_first(revokers) { DISK_WAIT / 2 } else { Now::ZERO };
+        let ends = since
+            + left(most, self.waits_count_until).max(left(reserve, self.first_waits_count_until));
         self.is_hurried() && now < ends && self.busy_since.is_none_or(|at| now < at + DISK_WAIT)
+    }
+
+    /// `None` if the tenant had paused when the batch came.
+    fn is_churning(&self, tenant: &TenantId) -> Option<bool> {
+        self.revokers.get(tenant).filter(|(until, _)| self.urgent.1 < *until).map(|it| it.1)
+    }
+
+    fn has_first(&self, revokers: &[TenantId]) -> bool {
+        revokers.iter().any(|tenant| self.is_churning(tenant).is_none())
     }
 
     /// That batch has waited until `now`.
     pub fn end_wait(&mut self, revokers: &[TenantId], now: Now) {
-        self.churning.retain(|_, until| now < *until);
-        for &tenant in revokers {
-            if self.is_hurried() || self.churning.contains_key(&tenant) {
-                self.churning.insert(tenant, now + CHURN_PAUSE);
-            }
-        }
         let since = self.urgent.1;
-        let waited = self.waits_count_until.saturating_sub(since) + now.saturating_sub(since);
-        self.waits_count_until = now + waited.min(DISK_WAIT);
+        let count = |until: Now| {
+            now + (until.saturating_sub(since) + now.saturating_sub(since)).min(DISK_WAIT)
+        };
+        self.waits_count_until = count(self.waits_count_until);
+        if self.has_first(revokers) {
+            self.first_waits_count_until = count(self.first_waits_count_until);
+        }
+        for tenant in revokers {
+            let is_churning = self.is_hurried() || self.is_churning(tenant) == Some(true);
+            self.revokers.insert(*tenant, (now + CHURN_PAUSE, is_churning));
+        }
+        self.revokers.retain(|_, (until, _)| now < *until);
     }
 
     /// When [`begin`](Self::begin) next has a step. `None` while one is under way, or none is needed.
@@ -311,10 +331,15 @@ mod tests {
     /// GREEN revokes every 10 ms for 3 s, on a disk that takes 30 ms to sync. Then `last` revoke too.
     /// Returns whether that was synced when it came into use.
     fn is_synced_amid_churn(last: &[TenantId]) -> bool {
+        is_synced_after(300, |_| GREEN.to_vec(), last)
+    }
+
+    /// The same with any revokers, up to the revision `count`.
+    fn is_synced_after(count: u64, churn: fn(u64) -> Vec<TenantId>, last: &[TenantId]) -> bool {
         let (mut copy, mut now, mut busy) = (synced_at_1(HostRole::Host), SECOND, None);
-        for revision in 7..=300 {
+        for revision in 7..=count {
             let (comes, mut is_logged) = (SECOND + Now::from_millis(10 * revision), false);
-            let revokers = if revision == 300 { last } else { GREEN };
+            let revokers = &if revision == count { last.to_vec() } else { churn(revision) };
             loop {
                 if !is_logged && comes <= now {
                     is_logged = true;
@@ -334,7 +359,7 @@ mod tests {
             copy.end_wait(revokers, now);
             assert!(now < comes + 3 * DISK_WAIT, "a backlog grows");
         }
-        copy.synced == end(300)
+        copy.synced == end(count)
     }
 
     #[test]
@@ -346,6 +371,21 @@ mod tests {
     fn revocations_that_outrun_the_disk_are_synced_before_they_are_used() {
         let is_synced = is_synced_amid_churn(GREEN);
         meshgate_testkit::expect_failure("K10", || assert!(is_synced));
+    }
+
+    #[test]
+    fn nor_does_a_churn_that_has_just_begun_use_up_anothers_wait() {
+        let lost = (7..300).filter(|&count| !is_synced_after(count, |_| GREEN.to_vec(), RED));
+        assert_eq!(Vec::from_iter(lost), []);
+    }
+
+    /// As on a gateway, which has every tenant.
+    #[test]
+    fn no_backlog_grows_however_many_tenants_revoke_in_turn() {
+        let lost = (7..300).filter(|&count| !is_synced_after(count, |_| Vec::new(), RED));
+        assert_eq!(Vec::from_iter(lost), []);
+        is_synced_after(3_000, |revision| vec![TenantId(revision)], RED);
+        is_synced_after(3_000, |revision| vec![TenantId(revision % 101), GREEN[0]], RED);
     }
 
     #[test]
