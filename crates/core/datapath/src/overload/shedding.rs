@@ -32,6 +32,9 @@ const RETRY_MEMORY: Duration = Duration::from_secs(4);
 const LONG_REFUSED_MS: u32 = 2_500;
 const SECOND_CHANCES: (usize, usize) = (10, 30);
 
+/// That is for each of so many groups of tenants. Together they get twice that, so one's surge leaves the rest theirs.
+const TENANT_GROUPS: usize = 61;
+
 /// Segments are compared with earlier ones from this round trip on, in seconds, and for this long.
 /// No TCP sends one again sooner than 200 ms.
 const COPIES_FROM_DELAY: f32 = 0.15;
@@ -64,7 +67,8 @@ pub struct Offer<'a> {
 pub struct Shedding {
     /// The connections that have been shed, each with the millisecond of its first try.
     refused: Recent,
-    second_chances: Option<TokenBucket>,
+    /// Those of all tenants, and of each group.
+    second_chances: Option<(TokenBucket, Vec<TokenBucket>)>,
     /// The millisecond in which each TCP segment was sent.
     sent: Recent,
     /// The bytes that flows have sent in this period, by a hash of their tuples.
@@ -91,7 +95,8 @@ impl Shedding {
 
     /// For an agent's own CPU. On a link, the second chances of all its agents would add up.
     pub fn with_second_chances(seed: u64) -> Self {
-        Self { second_chances: Some(TokenBucket::default()), ..Self::new(seed) }
+        let groups = (0..TENANT_GROUPS).map(|_| TokenBucket::default()).collect();
+        Self { second_chances: Some((TokenBucket::default(), groups)), ..Self::new(seed) }
     }
 
     pub fn expire(&mut self, now: Duration) {
@@ -130,7 +135,10 @@ impl Shedding {
         let (is_retry, (per_s, burst)) = (refused_ms.is_some(), SECOND_CHANCES);
         let has_second_chance = refused_ms
             .is_some_and(|ms| now_ms.wrapping_sub(ms) >= LONG_REFUSED_MS)
-            && self.second_chances.as_mut().is_some_and(|it| it.take(1, per_s, burst, now));
+            && self.second_chances.as_mut().is_some_and(|(all, groups)| {
+                groups[port.tenant.0 as usize % TENANT_GROUPS].take(1, per_s, burst, now)
+                    && all.take(1, 2 * per_s, 2 * burst, now)
+            });
         let share = if is_retry && !has_second_chance {
             (-low_level).exp()
         } else if is_new {
@@ -200,5 +208,28 @@ mod tests {
     fn the_connections_of_a_stall_get_in_with_new_ones_but_those_of_a_surge_do_not() {
         assert_eq!(lost(50), 0);
         assert!(lost(5_000) > 4_500);
+    }
+
+    /// Tenant 2 has a few connections shed in the same stall as thousands of tenant 1, whose tries go on.
+    #[test]
+    fn one_tenants_surge_leaves_another_its_second_chances() {
+        let mut shedding = Shedding::with_second_chances(1);
+        let stall = Pressure { low_level: 20.0, high_level: 20.0, delay: 0.0 };
+        let tenant_of = |n: u16| 1 + u64::from(n % 500 == 250);
+        let mut waiting = Vec::from_iter(1..=5_000_u16);
+        for ms in [0, 1_000, 3_000, 7_000] {
+            let pressure = if ms == 0 { stall } else { Pressure { high_level: 0.0, ..stall } };
+            waiting.retain(|&n| {
+                let from = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), n);
+                let bytes = Packet::new(from, "10.0.0.2:80".parse().unwrap(), Kind::Udp).bytes();
+                let tenant = meshgate_model::TenantId(tenant_of(n));
+                let (port, packet) =
+                    (ObjectRef { tenant, ..Default::default() }, Ipv4::parse(&bytes[..]).unwrap());
+                let now = Duration::from_millis(ms + u64::from(n) / 5);
+                shedding.sheds(pressure, Offer { port, packet, is_new: true }, now)
+            });
+        }
+        assert!(waiting.len() > 4_500);
+        assert_eq!(waiting.iter().filter(|&&n| tenant_of(n) == 2).count(), 0);
     }
 }

@@ -1,0 +1,11 @@
+# B4: one tenant's surge took the second chances of all others
+
+**How it showed.** In a test of [R51](R51-shed-for-good.md)'s fix. A stall shed 4,990 connections of one tenant and ten of another. Nine of the ten never got in, while every new connection did.
+
+**Cause.** All tenants shared ten second chances a second.
+
+**Fix.** Tenants fall into 61 groups by their ids. Each has ten a second, and all together twenty. Two surges at once, or one in the same group, still leave few.
+
+**Test.** `one_tenants_surge_leaves_another_its_second_chances` failed before.
+
+**Cost.** An overloaded agent may take on twenty more connections a second, and not ten. It needs 1 KB more once it has shed any.
