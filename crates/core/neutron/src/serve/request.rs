@@ -93,6 +93,16 @@ impl Request {
         places && self.is_write() && self.caller.is_admin()
     }
 
+    /// Whether it is a move that sets no more of the port than Nova does with one.
+    pub(crate) fn is_only_move(&self) -> bool {
+        let is_novas = |field: &String| {
+            field.starts_with("binding:")
+                || ["device_id", "device_owner", "dns_name", "mac_address"].contains(&&**field)
+        };
+        let fields = self.body.get("port").and_then(|port| port.as_object());
+        self.is_move() && fields.is_none_or(|it| it.keys().all(is_novas))
+    }
+
     /// Whether it joins a router to a subnet or to the outside, or parts them. That touches every
     /// port behind the router. So may deleting what many others belong to.
     pub fn is_far_reaching(&self) -> bool {

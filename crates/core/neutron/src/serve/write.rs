@@ -34,7 +34,7 @@ impl Request {
         let response = self.dispatch(edit)?;
         // A deletion can add a little, such as the record of NAT ranges that must rest.
         // No limit refuses a move, or a full project could keep its hosts from being emptied.
-        if !self.is_delete() && !self.is_move() {
+        if !self.is_delete() && !self.is_only_move() {
             quotas::enforce(&self.caller, before, edit)?;
         }
         Ok(response)

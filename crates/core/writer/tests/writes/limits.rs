@@ -70,6 +70,32 @@ fn not_even_an_admin_makes_a_project_too_large_for_the_relays() {
 }
 
 #[test]
+fn nor_does_an_update_that_also_names_a_host() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    let vm = format!("ports/{}", rig.vm(&network));
+    let network = json!({"project_id": "a", "tags": tags()});
+    let least = json!({"network": {"project_id": "a"}});
+    for body in [json!({"networks": vec![&network; 50]}), json!({"network": network}), least] {
+        let create = |_| rig.run(0, write("admin", "POST", "networks", body.clone(), None));
+        (0..1_000).map(create).find(|it| it.position.is_none()).unwrap();
+    }
+    let mut status =
+        |port| rig.run(0, write("admin", "PUT", &vm, json!({"port": port}), None)).response.status;
+    let pairs = Vec::from_iter((1..10).map(|n| json!({"ip_address": format!("10.9.0.{n}")})));
+    let options = json!([{"opt_name": "bootfile-name", "opt_value": "x".repeat(250)}]);
+    let mut grown = json!({"allowed_address_pairs": pairs, "extra_dhcp_opts": options});
+    assert_eq!(status(grown.clone()), 409);
+    grown["binding:host_id"] = json!("host-0");
+    assert_eq!(status(grown), 409);
+    // This is all that Nova sends with a move.
+    let profile = json!({"notes": "x".repeat(1000)});
+    let moved = json!({"binding:host_id": "host-1", "binding:profile": profile, "device_owner": "compute:another-zone"});
+    assert_eq!(status(moved), 200);
+    assert_eq!(status(json!({"admin_state_up": false, "security_groups": []})), 200);
+}
+
+#[test]
 fn a_filling_store_stops_large_tenants_then_members_then_admins_but_never_a_move_or_a_deletion() {
     let mut rig = Rig::new("198.18.0.0/24");
     let (network, _) = rig.routed_network("small");
