@@ -9,3 +9,5 @@
 **Test.** `a_draining_range_serves_a_call_that_is_handed_back`. Its model, `a_draining_range_serves_the_first_connection_that_needs_it`, no longer drained anything, since that needs the store. Now it does.
 
 **Cost.** None.
+
+**Attacked.** TCP and UDP passed once each, wherever the filter was: `a_draining_range_serves_it_wherever_the_filter_is_and_only_once`.

@@ -23,3 +23,5 @@ The wait ends after 125 ms, or 250 ms for a revocation, takes half of the host's
 
 **Cost.** One `fdatasync` for each batch of changes on a host or gateway. It delays that change and those behind it, but no packet.
 The version of an emulated agent can still go back by half a second of other changes ([Rb](Rb-old-host-disk.md)).
+
+**Attacked.** Thousands of tenants that revoke in turn built no backlog. A churn that had just begun did take another's wait: [B3](B3-churn-that-has-just-begun.md).

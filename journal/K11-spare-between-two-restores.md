@@ -17,3 +17,5 @@ Test: `nor_does_an_unused_active_range`, which is expected to fail.
 
 **Cost.** The VM that has come back keeps ports that rest, so its NAT packets are dropped for up to 4 minutes. Before, it lost its connections and got new ports at once.
 `restore.note` has a new field, of about 12 bytes for each VM, during that rest.
+
+**Attacked.** At a first restore it still speaks for the spare after two reboots: `nor_does_it_after_the_gateway_has_rebooted`.

@@ -9,3 +9,5 @@
 **Test.** `sockets_that_try_again_find_the_last_free_ports` and `so_do_tcp_connections` failed before.
 
 **Cost.** None.
+
+**Attacked.** A repeated SYN found the one free port among 64 to 1,024, kept it, and ended no other connection: `a_repeated_syn_finds_the_only_free_port_*`.

@@ -10,3 +10,5 @@ They carried the port at once, so replies for the second VM reached the first. S
 **Test.** `a_routers_word_covers_no_forwarded_port` and `nor_an_address_that_may_have_been_a_floating_ip` failed before.
 
 **Cost.** Those ports rest until 4 minutes after the gateways' start. A field in `restore.note` and in the gateways' questions.
+
+**Attacked.** A second restore and a reboot between the two did no harm (`nor_does_a_second_restore_make_*`). A range that 0.1.0 had left did: [B1](B1-leftover-range-hides-a-tenant.md).

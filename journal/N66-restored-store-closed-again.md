@@ -11,3 +11,5 @@ repeated those names under the new epoch, and an API server that looked just the
 **Test.** `the_first_news_after_a_restore_names_nobody_who_was_ahead_of_the_wiped_store`.
 
 **Cost.** None.
+
+**Attacked.** Every order of reports, reloads and calling agents around one or two restores held: `no_report_after_a_restore_names_anybody_*`, `a_restored_store_is_not_closed_on_what_relays_said_*`.

@@ -14,3 +14,5 @@ No real agent was run with such a tenant.
 **Cost.** A `store_mib` above 160 has no effect. One optional field in a hello.
 
 **Broken again.** The first try refused moves too, so a full project could keep its hosts from being emptied. The test now moves a VM.
+
+**Attacked.** A full project can still take a port down and remove its groups. An update that also named a host escaped the limit: [B5](B5-any-update-passed-for-a-move.md).

@@ -46,5 +46,7 @@ They ran in this order on one machine. The three that lost the fewest cores pass
 `a_host_that_batches_wake_needs_no_timer_to_ask`, `a_log_is_rewritten_for_what_has_been_replaced_and_not_for_new_objects`, `scattered_ids_take_little_room_and_are_listed_as_they_were`.
 `an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other` is expected to fail. It shows the handshake; the failure itself needs 32 cores.
 
+**Attacked.** No pace of batches put a question off for over 1,050 ms, or 250 ms while a port waited: `no_run_of_batches_puts_a_question_off_*`.
+
 **Cost.** An agent that reboots within 30 s loses one round trip's packets from each busy peer. In a large fleet a gateway may find a cut only at a second try.
 A confirmation can be 250 ms older. `sessions.table` has eight more bytes for each peer, and a log may be 96 bytes longer for each object.

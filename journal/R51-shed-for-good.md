@@ -11,3 +11,5 @@ A full link gets no such rule: it was tried, and made its queue longer.
 **Test.** `the_connections_of_a_stall_get_in_with_new_ones_but_those_of_a_surge_do_not`.
 
 **Cost.** An overloaded agent may take on ten more connections a second. One that has shed hundreds in a stall still loses most.
+
+**Attacked.** One tenant's surge took the others' second chances: [B4](B4-surge-takes-all-second-chances.md).

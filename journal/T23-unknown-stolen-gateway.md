@@ -16,3 +16,5 @@ A relay sends it the fleet again after its upgrade, which ends the first.
 
 **Cost.** An epoch has ids for 8 million enrolments, and not 16. Release 0.1.0 takes the new ids as they are.
 At those times, which include each rotation in a cloud that was ever restored, a VM that moves unprepared to a host without public VMs waits for the gateway to have that change.
+
+**Attacked.** Data, detours and queries from a forgotten gateway were refused through a rotation and a restart: `a_forgotten_gateway_speaks_for_no_vm_*`.

@@ -9,3 +9,5 @@
 **Test.** `a_thief_does_not_crowd_out_the_proof`.
 
 **Cost.** None.
+
+**Attacked.** A long flood with old tags did no harm (`nor_does_one_that_floods_for_long_*`). A stolen gateway's report did: [B2](B2-stolen-gateway-lifts-a-veto.md).

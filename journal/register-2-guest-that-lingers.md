@@ -44,6 +44,8 @@ The model has the rule `early-reports`, and its searches with one fault and one 
 `a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation` failed while handshakes were trusted. `a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn`, `so_does_one_whose_syn_had_data` and `a_guest_that_waits_for_a_greeting_hears_the_servers_repeated_answer` guard that fix.
 `so_does_a_udp_socket_that_it_uses_again`, `so_it_does_if_both_answers_have_nearly_the_same_number`, `so_does_one_that_has_lost_over_16_mib` and `so_does_one_that_has_lost_two_segments_each_way` are expected to fail.
 
+**Attacked.** The repeated answer passed after a restart, a second move, Fast Open data and wrapping numbers, and ended no doubt: `a_repeated_answer_passes_after_any_further_fault_*`.
+
 **Cost.** One more query to each gateway for a guest that comes after its binding, or after its old host was given up for silent. In the second case its first datagrams
 wait for that round trip, and it opens no new ones while a gateway that has died since stays silent.
 What the old host had sent, and that query overtakes in a gateway's queue, is dropped. A handshake that is under way when a late guest comes may need one more SYN.

@@ -374,3 +374,44 @@ fn a_forged_fin_does_not_keep_a_connection_from_proving_itself() {
     assert!(!trusts(&mut world, &all[0]));
     assert!(world.client_speaks(&all[0]));
 }
+
+/// The guest's ACK is lost in the move, and the server repeats its answer before each further fault.
+#[test]
+fn a_repeated_answer_passes_after_any_further_fault_and_ends_no_doubt() {
+    let mut stuck = Vec::new();
+    for (first, own) in [(99_u32, 499_u32), (u32::MAX, u32::MAX), (0x7fff_ffff, 0x7fff_ffff)] {
+        for (sent, greeting) in [(0, 0), (50, 0), (50, 1_000)] {
+            for last in [1, 2] {
+                let (mut world, vm, _) = talking();
+                let syn = world.packet(vm, SERVER, Kind::tcp("S", first, 0));
+                let data = vec![1; sent as usize];
+                let (_, seen) = world.send(vm, &Packet { data, ..syn.clone() }).unwrap();
+                let (next, owns_next) = (first.wrapping_add(1 + sent), own.wrapping_add(1));
+                let answer = seen.reply(Kind::tcp("SA", own, next));
+                world.send(Party::Outside, &answer).unwrap();
+                let early = seen.reply(Kind::tcp("A", owns_next, next));
+                world.send(Party::Outside, &Packet { data: vec![1; greeting], ..early }).unwrap();
+                world.edit(|cloud| cloud.bind(vm, 1));
+                world.wait(2_000);
+                world.hosts[0].kill();
+                resume(&mut world, vm, 1, 1);
+                let mut is_heard = world.send(Party::Outside, &answer).is_some();
+                if last == 1 {
+                    world.restart(1, Disk::Kept);
+                } else {
+                    world.edit(|cloud| cloud.bind(vm, 2));
+                    world.wait(2_000);
+                    resume(&mut world, vm, 2, 2);
+                }
+                is_heard &= world.send(Party::Outside, &answer).is_some();
+                let ack = |number| Packet { kind: Kind::tcp("A", next, number), ..syn.clone() };
+                let takes_twin = seen_as(&mut world, vm, &ack(own ^ 1 << 20)).is_some();
+                let goes_on = seen_as(&mut world, vm, &ack(owns_next)) == Some(seen.from);
+                if !is_heard || takes_twin || !goes_on {
+                    stuck.push((first, sent, greeting, last, is_heard, takes_twin));
+                }
+            }
+        }
+    }
+    assert_eq!(stuck, []);
+}

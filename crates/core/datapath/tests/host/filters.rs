@@ -430,3 +430,30 @@ fn nor_if_the_vms_host_misses_that_and_the_filters_loses_its_state() {
         assert!(passed.is_none_or(|it| it.1.from == seen.from));
     });
 }
+
+#[test]
+fn a_draining_range_serves_it_wherever_the_filter_is_and_only_once() {
+    for protocol in [TCP, UDP] {
+        for mut it in all() {
+            let server = it.server;
+            it.world.edit(|cloud| cloud.detail(server).floating.clear());
+            it.world.store_down = true;
+            let [syn, syn_ack, ..] = kinds(protocol == TCP);
+            let fill = |it: &mut Filtered| it.world.connect(server, SERVER, TCP).is_some();
+            assert!((0..64).all(|_| fill(&mut it)));
+            it.world.edit(|cloud| cloud.detail(server).ranges[1].state = RangeState::Active);
+            assert!(fill(&mut it));
+            it.world.restart(1, Disk::Kept);
+            it.world.store_down = false;
+            (0..11).for_each(|_| it.world.wait(1_000));
+            it.world.store_down = true;
+            let mut ports = std::collections::BTreeSet::new();
+            for _ in 0..if protocol == TCP { 3 } else { 70 } {
+                let call = it.world.packet(server, SERVER, syn.clone());
+                let seen = it.outward(&call, true).unwrap();
+                assert!(it.world.arrived.is_empty() && ports.insert(seen.from));
+                assert_eq!(it.inward(&seen.reply(syn_ack.clone())).unwrap().to, call.from);
+            }
+        }
+    }
+}

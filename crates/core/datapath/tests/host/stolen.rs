@@ -318,3 +318,50 @@ fn nobody_obeys_a_retired_host_or_sends_it_anything() {
     tell(&mut world, 0, client, version, freeze(HUGE));
     assert!(all_works(&mut world, vms));
 }
+
+/// The thief is of 0.1.0, and the backup lacks it. Its key lasts until the last step of the rotation.
+#[test]
+fn a_forgotten_gateway_speaks_for_no_vm_at_any_step_of_the_rotation_or_after_a_restart() {
+    use meshgate_model::Epoch;
+    let (mut world, vms @ [_, server]) = cloud();
+    let keyring = |world: &mut World, change: &dyn Fn(&mut meshgate_model::Keyring)| {
+        world.edit(|cloud| match cloud.objects(TenantId::FLEET).get_mut(&Id::SECRET) {
+            Some(Object::Keyring(keyring)) => change(keyring),
+            _ => unreachable!(),
+        });
+    };
+    world.cloud.tenants.values_mut().for_each(|(it, _)| *it = Version::new(Epoch(1), 1));
+    keyring(&mut world, &|it| it.set_restored(Version::ZERO));
+    for step in 0..2 {
+        if step == 1 {
+            keyring(&mut world, &|it| {
+                it.restored = None;
+                it.keys.push(meshgate_model::Key { number: 9, ..it.keys[0].clone() });
+            });
+        }
+        for restarts in [false, true] {
+            let now = world.now;
+            world
+                .gateways
+                .iter_mut()
+                .filter(|_| restarts)
+                .for_each(|it| it.restart_with_record(now));
+            world.wait(100);
+            for to in GATEWAYS {
+                assert!(!speaks_for(&mut world, [2, to], server), "{step} {restarts}");
+                let destination = End { port: server.id, ..End::default() };
+                let (kind, tenant, version) = (tunnel::Kind::State, server.tenant, version(&world));
+                let header = Header { kind, tenant, destination, version, ..Header::default() };
+                send(&mut world, (2, to), header, &Lie::Query { generation: HUGE }.encode());
+                for marks in [Header::DETOUR, Header::HANDED_BACK] {
+                    let packet = world.packet(Party::Outside, "198.19.0.1:80", Kind::Udp).bytes();
+                    let frame = ethernet_frame(Default::default(), Default::default(), &packet);
+                    let header = Header { kind: tunnel::Kind::Data, marks, ..header };
+                    send(&mut world, (2, to), header, &frame);
+                    assert!(world.arrival().is_none());
+                }
+            }
+            assert!(all_works(&mut world, vms), "{step} {restarts}");
+        }
+    }
+}

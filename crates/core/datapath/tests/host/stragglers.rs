@@ -282,6 +282,29 @@ fn a_thief_does_not_crowd_out_the_proof() {
     }
 }
 
+/// Again and again the thief answers every question that it has ever been asked.
+#[test]
+fn nor_does_one_that_floods_for_long_and_repeats_its_old_tags() {
+    let (mut world, later) = cloud();
+    isolate(&mut world, &[0, 1, 2, HOSTS]);
+    world.hosts[1].is_cut = true;
+    let mut forged = Vec::new();
+    for round in 0..45 {
+        if round == 35 {
+            restore(&mut world, false);
+        }
+        world.capture.clear();
+        assert!(serve(&mut world, 100).contains(&later) || round >= 35);
+        let asked = world.capture.iter().filter(|it| (it.from, it.to) == (HOSTS, 1));
+        let tags = asked.filter_map(|it| it.bytes.get(80..88));
+        forged.extend(tags.map(|tag| [b"M\xc7W1", tag, &[0xff; 84][..]].concat()));
+        for bytes in (0..10).flat_map(|_| forged.clone()) {
+            world.receive(Datagram { from: 1, to: HOSTS, bytes });
+        }
+    }
+    assert!(!forged.is_empty() && !serve(&mut world, 100).contains(&later));
+}
+
 /// Gateway 0 says that it has this revision on disk, and reboots on a log that ends at 10. No relay has yet
 /// said that anything was released.
 fn serves_after_claiming(on_disk: Revision) -> bool {

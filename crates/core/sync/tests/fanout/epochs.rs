@@ -191,3 +191,35 @@ fn a_relay_that_lives_on_shuts_a_retired_agent_out_and_hands_that_back_although_
     rig.pass(600);
     assert_eq!(rig.fanout.take_receipts(rig.now), []);
 }
+
+/// An API server was last told at any of three moments, and agents knock at any of them.
+#[test]
+fn no_report_after_a_restore_names_anybody_whatever_the_order() {
+    for order in 0..64 {
+        let (rig, known) = (&mut Rig::new(3), &mut Presence::default());
+        let (backup, versions) = (std::mem::take(&mut rig.store), rig.versions.clone());
+        rig.revision = Revision(2);
+        rig.restart_relay();
+        rig.connect(2);
+        rig.pass(400);
+        let mut last = rig.fanout.progress(known, rig.now);
+        (rig.store, rig.versions) = (backup, versions);
+        for step in 0..3 {
+            let epoch = Epoch(7 + step / 2);
+            if step != 1 {
+                rig.revision = Revision::new(epoch, 1);
+                rig.versions.values_mut().for_each(|version| *version = Version::new(epoch, 1));
+                rig.reload();
+            }
+            if order >> step & 1 == 1 {
+                rig.connect(u64::from(step) + 1);
+                rig.pass(400);
+            }
+            let report = rig.fanout.amend(&last, &Default::default(), known, rig.now);
+            assert_eq!((report.revision.epoch(), &report.ahead), (epoch, &vec![]), "{order}");
+            if order >> step & 8 == 8 {
+                last = report;
+            }
+        }
+    }
+}

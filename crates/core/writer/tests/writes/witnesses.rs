@@ -93,6 +93,29 @@ fn a_server_that_has_yet_to_read_the_store_believes_no_agent() {
     assert_eq!(cache.view().lost_epoch(), None);
 }
 
+/// One relay named agents before the restore, and repeats that. Another is the first to have the new epoch.
+#[test]
+fn a_restored_store_is_not_closed_on_what_relays_said_of_the_wiped_one() {
+    let rig = Rig::new("198.18.0.0/24");
+    let (held, restored) = (rig.store.revision, rig.store.clone().restored().snapshot());
+    let ahead = Vec::from_iter(["host-0", "host-1", "host-2"].map(|it| (it.into(), Epoch(0))));
+    let reports = [(Revision(1), ahead), (held, Vec::new()), (restored.revision, Vec::new())]
+        .map(|(revision, ahead)| Progress { revision, ahead, ..Progress::default() });
+    for order in 0..64 {
+        let cache = &mut founded_again();
+        let hear = |cache: &mut StoreCache, chosen: u32, at| {
+            let chosen = reports.iter().enumerate().filter(|(relay, _)| chosen >> relay & 1 == 1);
+            chosen.for_each(|(relay, report)| cache.on_progress(relay, report, ms(at)));
+        };
+        hear(cache, order, 10);
+        cache.reset(&restored, ms(20)).unwrap();
+        assert_eq!(cache.view().lost_epoch(), None, "{order}");
+        hear(cache, order >> 3, 30);
+        cache.on_confirmed(ms(40));
+        assert_eq!(cache.view().lost_epoch(), None, "{order}");
+    }
+}
+
 /// A new cloud has the same store and hears the same, and must open.
 #[test]
 fn a_wiped_store_stays_shut_after_an_enrolment_although_no_earlier_agent_can_be_heard() {
