@@ -15,4 +15,4 @@ No real agent was run with such a tenant.
 
 **Broken again.** The first try refused moves too, so a full project could keep its hosts from being emptied. The test now moves a VM.
 
-**Attacked.** A full project can still take a port down and remove its groups. An update that also named a host escaped the limit: [B5](B5-any-update-passed-for-a-move.md).
+**Attacked.** In one trial an agent's log took a batch of 300 MiB through a checkpoint, a restart and a reboot. A full project can still take a port down and remove its groups. An update that also named a host escaped the limit: [B5](B5-any-update-passed-for-a-move.md).
