@@ -50,3 +50,5 @@ So they do if one is silent, and the others had rebooted and not been confirmed 
 While the store still rests the ports, a word that had never arrived can come late, and end the other VM's connections on them. Every gateway's disk must go back, to before the restore or together with its clock.
 No gateway can tell that from a first sight of the restore, or from a quick reboot. `nor_do_gateways_whose_disks_have_all_gone_back_to_before_the_restore` and `nor_if_its_clock_has_gone_back_with_it` are expected to fail.
 The fix for restarts caused [N51](N51-forward-taken-for-a-range.md).
+
+**Attacked.** One gateway on a disk from before the restore asked late, although another said that its rest was old. It now waits for the others: `a_gateway_on_a_disk_from_before_the_restore_takes_no_ports_*`.

@@ -10,3 +10,5 @@ as a range. That would make the address a further one of the VM's router, so tha
 **Test.** `after_a_restart_it_does_not_take_forwarded_ports_for_a_range` failed before.
 
 **Cost.** None beyond [N50](N50-forwarded-port-after-a-restart.md)'s field.
+
+**Attacked.** A restarted gateway also asked for a range that had been given up before the restore, which would have brought its address back. The note now lists what was held: `after_a_restart_it_does_not_speak_for_a_range_that_was_given_up_*`.

@@ -63,3 +63,5 @@ If another program opens the log for writing and closes it during probation, or 
 A leader whose probation ends is killed, so it hands nothing over, and the others elect. A member that has neither a guard nor a readable `/proc` never leaves probation.
 An etcd that is starting waits while its supervisor is frozen. If the pipe cannot be made, the supervisor warns and starts etcd without it.
 The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.
+
+**Attacked.** While only the writer's complaint counted, a rollback that had yet to copy one file lost three saved writes. Knowing where etcd's log ended closes that: `nor_does_one_that_is_not_finished_when_probation_ends`.

@@ -35,3 +35,5 @@ Test: `so_is_one_that_is_behind_for_less_than_a_turn`, `so_is_one_that_is_behind
 **And once more.** Ignoring such an answer left a witness uncalled that could read its config again at the same version, as after an upgrade. The deleted port stayed open.
 Now that answer counts as a fall again, and a witness says in each repeat whether it could answer a roll call. Its rise is news only once it can.
 Test: `but_it_is_called_again_once_it_can_although_its_version_is_the_same`. Cost: one optional field in an answer, `lacks_ports`.
+
+**Attacked.** A witness that had left the tenant or could not read it, and was mended at the same version, was not called again until `lacks_ports` was added: `a_witness_that_could_not_say_is_called_again_once_it_can`.

@@ -505,6 +505,16 @@ async fn nor_does_an_unseen_one_that_replaces_the_files() {
     .await;
 }
 
+/// The tool has yet to copy one file, so the guard's writer fails before it looks at who has written the log.
+#[tokio::test]
+async fn nor_does_one_that_is_not_finished_when_probation_ends() {
+    rollback_on_probation_under_a_frozen_supervisor(Signal::CONT, |members| {
+        members.roll_log_back_unseen(B);
+        std::fs::remove_file(members.path("data-1/etcd/member/owner")).unwrap();
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_member_whose_guard_has_no_writer_gets_out_of_probation_beside_a_dead_one() {
     let (mut members, mut writer) = degraded(3, &[C]).await;

@@ -437,3 +437,43 @@ fn but_it_is_called_again_once_it_can_although_its_version_is_the_same() {
         assert!(!passes(&mut world, deleted, SERVER), "{stay}");
     }
 }
+
+/// When its roll call gets through it has left the tenant, or has an object of a newer release. Later it is mended.
+#[test]
+fn a_witness_that_could_not_say_is_called_again_once_it_can() {
+    use meshgate_schema::Value;
+    use meshgate_wire::stream::{Update, UpdateKind};
+    let mut bad = Vec::new();
+    for is_unreadable in [false, true] {
+        for phase in (0..1_000).step_by(100) {
+            for stay in [300, 600, 2_000] {
+                let (mut world, deleted, _) = among(4, &[0, 1, 3]);
+                lose_roll_calls_of(&mut world, 1);
+                reboot(&mut world, 0);
+                catch_up(&mut world, 1, deleted);
+                world.wait(2_000 + phase);
+                world.hosts[1].is_cut = true;
+                let (node, tenant) = (&mut world.hosts[1], deleted.tenant);
+                let (disk, host) = (node.copy_disk(), node.host.as_mut().unwrap());
+                let (_, version) = host.versions().find(|it| it.0 == tenant).unwrap();
+                let (mut object, mut entries) = (Vec::new(), Vec::new());
+                "from a newer release".put(1099, &mut object);
+                (meshgate_model::Id(999), object).put(1, &mut entries);
+                let kind =
+                    if is_unreadable { UpdateKind::Delta(version) } else { UpdateKind::Leave };
+                let entries = if is_unreadable { &entries[..] } else { &[] };
+                let update = Update { tenant, kind, version, entries };
+                host.apply(&update, world.now, &mut node.outputs).unwrap();
+                isolate(&mut world, &[0, 1, 3]);
+                world.wait(stay);
+                world.hosts[1].restart(disk, world.now);
+                tell(&mut world, [1], &revoked_at(Version::ZERO));
+                world.wait(20_000);
+                if passes(&mut world, deleted, SERVER) {
+                    bad.push((is_unreadable, phase, stay));
+                }
+            }
+        }
+    }
+    assert_eq!(bad, []);
+}
