@@ -54,6 +54,9 @@ impl ProtoState {
             self.bits &= !RESET;
         }
         if tcp.flags.has(TcpFlags::ACK) {
+            if !in_handshake && !self.has(VM_ANSWERED) {
+                self.bits &= !EARLY_DATA;
+            }
             self.bits |= VM_ANSWERED;
             self.vm_acknowledges(tcp.acknowledgement, end);
         }
@@ -132,6 +135,9 @@ impl ProtoState {
     }
 
     fn peer_goes_on(&mut self, tcp: Tcp) {
+        if !self.has(VM_ANSWERED) && tcp.payload_len > 0 {
+            self.bits |= EARLY_DATA;
+        }
         if !tcp.flags.has(TcpFlags::ACK) || tcp.flags.has(TcpFlags::SYN) {
             return;
         }
@@ -229,10 +235,10 @@ impl ProtoState {
         };
         let covers = own.wrapping_sub(tcp.sequence) <= end_of(tcp).wrapping_sub(tcp.sequence);
         // One SYN may have led to two connections, which only the peer's number tells apart.
+        let first_data = if self.has(EARLY_DATA) { MAX_FIRST_WINDOW } else { 0 };
         let may_be_twin = side == Side::Vm
             && !self.has(VM_ANSWERED)
-            && tcp.acknowledgement.wrapping_sub(other).cast_signed().unsigned_abs()
-                > MAX_FIRST_WINDOW;
+            && other.wrapping_sub(tcp.acknowledgement) > first_data;
         let is_near = near(tcp.sequence, own) && near(tcp.acknowledgement, other) && !may_be_twin;
         // A pending FIN has taken the place of the VM's own.
         let has_one_number = side == Side::Vm && self.has(PENDING_FIN);

@@ -159,7 +159,7 @@ fn so_does_a_udp_socket_that_it_uses_again() {
     heal(&mut world);
     resume(&mut world, vm, 1, 1);
     let seen = seen_as(&mut world, vm, &all[1].request);
-    meshgate_testkit::expect_failure("register-2", || assert!(seen.is_none_or(|it| it == live)));
+    assert!(seen.is_none_or(|it| it == live));
 }
 
 /// The new host takes a flow that has only its SYN. The guest repeats that on the old host, and connects by another port.
@@ -211,6 +211,87 @@ fn a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation() {
 
 #[test]
 fn so_it_does_if_both_answers_have_nearly_the_same_number() {
-    let keeps = keeps_second_port(&[1], true, 0x7000_1000, false);
-    meshgate_testkit::expect_failure("register-2", || assert!(keeps));
+    for number in [0x7000_1000, 0x7000_0001, 0x6fff_ffff] {
+        assert!(keeps_second_port(&[1], true, number, false), "{number}");
+    }
+}
+
+/// What is left of the host that the guest has lingered on, when the guest comes to the last of `hosts`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum OldHost {
+    Alive,
+    Dead,
+    /// It has lost its state once more, and so have the gateways.
+    Blank,
+}
+
+/// The guest boots on its old host, and uses its socket again. Another socket takes the port that the first had.
+fn keeps_datagrams_apart(hosts: &[usize], old: OldHost, restarts: bool) -> bool {
+    let (mut world, vm, all) = talking();
+    linger(&mut world, vm, hosts, true);
+    world.boot(vm, 2);
+    world.wait(2_000);
+    let other = world.packet(vm, SERVER, Kind::Udp);
+    let requests = [other, all[1].request.clone()];
+    let live = requests.each_ref().map(|it| seen_as(&mut world, vm, it).unwrap());
+    assert_ne!(live[1], all[1].response.to);
+    match old {
+        OldHost::Alive => {}
+        OldHost::Dead => world.hosts[0].kill(),
+        OldHost::Blank => {
+            world.restart(0, Disk::Blank);
+            world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
+        }
+    }
+    heal(&mut world);
+    let last = hosts[hosts.len() - 1];
+    world.cloud.runs_on.insert(vm, last);
+    world.plug(vm, 1, true);
+    world.send_rarp(vm);
+    let mut is_kept = true;
+    for pause in [0, 100, 2_000, 20_000] {
+        world.wait(pause);
+        if restarts {
+            world.restart(last, Disk::Kept);
+        }
+        for (request, live) in requests.iter().zip(live) {
+            is_kept &= seen_as(&mut world, vm, request).is_none_or(|it| it == live);
+            let answer = Packet::new(request.to, live, Kind::Udp);
+            is_kept &= world.send(Party::Outside, &answer).is_none_or(|it| it.1.to == request.from);
+        }
+    }
+    world.wait(200_000);
+    is_kept && seen_as(&mut world, vm, &requests[1]).is_some()
+}
+
+#[test]
+fn whatever_has_become_of_its_old_host() {
+    let mut broken = Vec::new();
+    for old in [OldHost::Alive, OldHost::Dead, OldHost::Blank] {
+        for (hosts, restarts) in [(&[1][..], false), (&[1], true), (&[1, 2], false)] {
+            if !keeps_datagrams_apart(hosts, old, restarts) {
+                broken.push((old, hosts, restarts));
+            }
+        }
+    }
+    assert_eq!(broken, []);
+}
+
+#[test]
+fn a_late_guests_first_datagram_is_held_until_its_flow_is_confirmed() {
+    for is_host_dead in [false, true] {
+        let (mut world, vm, all) = talking();
+        world.network = Box::new(move |it| (usize::from(is_host_dead || it.to != HOSTS), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.plug(vm, 1, true);
+        world.wait(2_000);
+        if is_host_dead {
+            world.hosts[0].kill();
+        }
+        world.arrived.clear();
+        world.inject(vm, &all[1].request.bytes());
+        world.wait(100);
+        let seen = world.arrival().map(|(_, it)| it.from);
+        assert_eq!(seen, Some(all[1].response.to), "{is_host_dead}");
+    }
 }
