@@ -66,6 +66,11 @@ pub struct Stay {
     /// Every gateway has said, since the guest came, that so many generations below this stay's had sent nothing.
     #[schema(19)]
     pub unused_before: u32,
+    /// The host of an earlier binding may still be able to serve the guest under it. Nothing has shown, to
+    /// a whole table, that each such host is frozen or that every gateway refuses it. The rollback guard has
+    /// no room for it beside a `latest_binding`, so the walk takes any unplaced stay for unfenced.
+    #[schema(20)]
+    pub is_unfenced: bool,
 }
 
 /// Whether a stay has met its guest.
@@ -154,6 +159,16 @@ impl Stay {
         let is_here = self.guest == Guest::Seen && (self.is_meeting_timed || self.device.is_none());
         let own = is_here.then_some(self.began);
         own.into_iter().chain(self.earlier_flows_since).min()
+    }
+
+    /// No earlier binding can open a flow any more. A table that is not whole may lack some that it has opened.
+    pub fn note_fenced(&mut self) {
+        self.is_unfenced &= !self.knowledge.is_whole();
+    }
+
+    /// The guest may have opened flows on another host, unknown to this one.
+    pub fn note_bypassed(&mut self) {
+        (self.knowledge.datagrams, self.earlier_flows_since) = (Datagrams::Unknown, None);
     }
 
     /// Notes the first later binding that is given its table.

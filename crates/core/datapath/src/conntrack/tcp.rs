@@ -247,6 +247,7 @@ impl ProtoState {
             && tcp.acknowledgement == other
             && own.wrapping_sub(end_of(tcp)) <= MAX_FIRST_WINDOW;
         tcp.flags.has(TcpFlags::ACK)
+            && !self.has(BARRED)
             && (!tcp.flags.has(TcpFlags::SYN) || repeats_answer)
             && (covers && is_near || tcp.acknowledgement == other && (is_near || has_one_number))
     }

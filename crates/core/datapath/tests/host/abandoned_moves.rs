@@ -1,5 +1,7 @@
 //! A prepared move that was given up, and whose target has lost its state since (C33).
 
+use std::net::SocketAddrV4;
+
 use meshgate_model::ObjectRef;
 
 use crate::{
@@ -277,40 +279,167 @@ fn isolate(world: &mut World, host: usize) {
     world.network = Box::new(move |it| (usize::from(it.from != host && it.to != host), false));
 }
 
+/// How the guest gets away from host 0.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Return {
+    /// To a new device on that host, after the rollback.
+    Resumes(usize),
+    /// To its paused copy on host 1, at once or minutes after the rollback.
+    FallsBack(u64),
+    /// The same, and no rollback is written.
+    FallsBackFirst,
+    /// The same, and host 1 has heard no relay since before the move.
+    FallsBackUnheard,
+}
+
+const RETURNS: [Return; 6] = [
+    Return::Resumes(1),
+    Return::Resumes(2),
+    Return::Resumes(3),
+    Return::FallsBack(0),
+    Return::FallsBack(400_000),
+    Return::FallsBackFirst,
+];
+
 /// C42's history, for the socket of one of [`talking`]'s connections. The guest sends `first` once it has been on host 0
-/// for that long, and `next` after the rollback. Returns whether they get no two translations.
-fn keeps_translation(socket: usize, millis: u64, [first, next]: [Kind; 2]) -> bool {
+/// for that long, and `next` when it has left. Returns the public ends of those that get out.
+fn translations(
+    (socket, millis): (usize, u64),
+    [first, next]: [Kind; 2],
+    way: Return,
+    upset: fn(&mut World),
+) -> [Option<SocketAddrV4>; 2] {
     let (mut world, vm, all) = back_on_a_lonely_host();
     world.boot(vm, 2);
     world.wait(1_000);
     world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.cut(1, way == Return::FallsBackUnheard);
     world.edit(|cloud| cloud.prepare(vm, 0));
     resume(&mut world, vm, 0, 3);
     world.wait(millis);
     let packet = |kind| Packet { kind, ..all[socket].request.clone() };
-    let live = seen_as(&mut world, vm, &packet(first));
+    let mut live = seen_as(&mut world, vm, &packet(first.clone()));
+    if !matches!(way, Return::FallsBackFirst | Return::FallsBackUnheard) {
+        world.edit(|cloud| cloud.roll_back(vm));
+    }
+    if let Return::FallsBack(after) = way {
+        for _ in 0..after / 20_000 {
+            world.wait(20_000);
+            live = seen_as(&mut world, vm, &packet(first.clone()));
+        }
+    }
     isolate(&mut world, 0);
-    world.edit(|cloud| cloud.roll_back(vm));
-    resume(&mut world, vm, 1, 3);
-    let seen = seen_as(&mut world, vm, &packet(next));
+    upset(&mut world);
+    if let Return::Resumes(host) = way {
+        if host != 1 {
+            world.edit(|cloud| cloud.bind(vm, host));
+        }
+        resume(&mut world, vm, host, 3);
+    } else {
+        world.cloud.runs_on.insert(vm, 1);
+    }
+    let mut seen = (0..3).map(|_| {
+        let seen = seen_as(&mut world, vm, &packet(next.clone()));
+        world.wait(2_000);
+        seen
+    });
+    [live, seen.find_map(|it| it)]
+}
+
+fn are_one([live, seen]: [Option<SocketAddrV4>; 2]) -> bool {
     live.zip(seen).is_none_or(|(live, seen)| live == seen)
 }
+
+const UPSETS: [fn(&mut World); 4] = [
+    |_| (),
+    |world| world.restart(1, Disk::Kept),
+    |world| world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now)),
+    |world| world.ignore_queries(),
+];
 
 /// Host 0 opens no flow of datagrams until those that it may lack have expired.
 #[test]
 fn nor_does_a_udp_socket_get_a_second_translation() {
-    let is_kept = |seconds: u64| keeps_translation(1, seconds * 1_000, [Kind::Udp, Kind::Udp]);
-    assert!([0, 40, 180].into_iter().all(is_kept));
-    let is_kept = is_kept(200);
-    meshgate_testkit::expect_failure("C42", || assert!(is_kept));
+    let mut broken = Vec::new();
+    for (way, upset) in RETURNS.into_iter().flat_map(|way| (0..4).map(move |it| (way, it))) {
+        for seconds in [0, 40, 180, 200] {
+            let both =
+                translations((1, seconds * 1_000), [Kind::Udp, Kind::Udp], way, UPSETS[upset]);
+            assert!(seconds < 200 || both[0].is_some());
+            if !are_one(both) {
+                broken.push((way, upset, seconds));
+            }
+        }
+    }
+    assert_eq!(broken, []);
+}
+
+#[test]
+fn and_the_gateways_give_its_translation_back() {
+    for way in RETURNS {
+        let [live, seen] = translations((1, 200_000), [Kind::Udp, Kind::Udp], way, |_| ());
+        assert_eq!(seen, live, "{way:?}");
+    }
+}
+
+fn counting_from(first: u32) -> [Kind; 2] {
+    [Kind::tcp("S", first, 0), Kind::tcp("A", first + 1, 500)]
 }
 
 #[test]
 fn nor_does_a_flow_from_before_the_boot_whose_numbers_repeat() {
-    let from = |first| [Kind::tcp("S", first, 0), Kind::tcp("A", first + 1, 500)];
-    assert!(keeps_translation(0, 0, from(RANDOM)));
-    let is_kept = keeps_translation(0, 0, from(99));
-    meshgate_testkit::expect_failure("C42", || assert!(is_kept));
+    let mut broken = Vec::new();
+    for (way, upset) in RETURNS.into_iter().flat_map(|way| (0..4).map(move |it| (way, it))) {
+        for first in [RANDOM, 99] {
+            let both = translations((0, 0), counting_from(first), way, UPSETS[upset]);
+            assert!(both[0].is_some());
+            if !are_one(both) {
+                broken.push((way, upset, first));
+            }
+        }
+    }
+    assert_eq!(broken, []);
+}
+
+/// Host 1 sees what it would of a guest that is idle for a while, in an outage of the store.
+#[test]
+fn not_even_if_neither_host_hears_of_the_move() {
+    for (socket, kinds) in [((1, 200_000), [Kind::Udp, Kind::Udp]), ((0, 0), counting_from(99))] {
+        let both = translations(socket, kinds, Return::FallsBackUnheard, |_| ());
+        meshgate_testkit::expect_failure("C42", || assert!(are_one(both)));
+    }
+}
+
+/// The guest has left host 0 by a move, or host 0 has died under it. One machine is dead when a move back is given up.
+#[test]
+fn a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing() {
+    for (is_evacuated, is_host_dead) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let (mut world, vm, _) = talking();
+        let fail = |world: &mut World| match is_host_dead {
+            true => isolate(world, 0),
+            false => world.gateways[1].ignores_queries = true,
+        };
+        if is_evacuated {
+            fail(&mut world);
+        }
+        world.edit(|cloud| cloud.bind(vm, 1));
+        if is_evacuated {
+            world.boot(vm, 1);
+            world.wait(2_000);
+        } else {
+            resume(&mut world, vm, 1, 1);
+        }
+        fail(&mut world);
+        world.wait(5_000);
+        let all = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
+        for is_prepared in [true, false] {
+            world
+                .edit(|cloud| if is_prepared { cloud.prepare(vm, 0) } else { cloud.roll_back(vm) });
+            assert!(all.iter().all(|it| world.works(it)), "{is_evacuated} {is_host_dead}");
+            assert!(world.connect(vm, SERVER, UDP).is_some(), "{is_evacuated} {is_host_dead}");
+        }
+    }
 }
 
 /// The gateways are back, but host 1 still cannot ask host 0.
