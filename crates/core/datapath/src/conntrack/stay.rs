@@ -34,7 +34,7 @@ pub struct Stay {
     /// Packets have been let through. Until then no other stay needs its table.
     #[schema(8)]
     pub has_served: bool,
-    /// It has had a translated flow, so losing the flow table would be a loss of state.
+    /// It has had a translated flow, or handed one back as a filter. So losing the flow table would be a loss of state.
     #[schema(9)]
     pub has_translated: bool,
     /// No earlier table may be taken any more, by this stay or by a later one.

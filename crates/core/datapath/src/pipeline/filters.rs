@@ -15,7 +15,7 @@
 use std::net::IpAddr;
 
 use meshgate_model::Id;
-use meshgate_wire::packet::{PacketMeta, Transport};
+use meshgate_wire::packet::{FlowKey, PacketMeta, Transport, protocol};
 
 use super::{CtState, View, acl, conntrack::Peer, nat};
 use crate::{
@@ -73,6 +73,18 @@ pub fn check_route(view: &View, flow: &Flow, to: Destination) -> Result<(), Drop
         _ => false,
     };
     if is_cut { Err(DropReason::FlowCut) } else { Ok(()) }
+}
+
+/// Refuses to translate a datagram from a neighbour's address, while this port may have lost the flow that
+/// [`check_route`] would refuse it by.
+#[inline]
+pub fn check_never_handed_back(view: &View, key: &FlowKey, router: Id) -> Result<(), DropReason> {
+    let is_neighbour = |vm: PortEntry| vm.id() != view.id;
+    let may_have_been = key.protocol != protocol::TCP
+        && view.now < view.knows_handed_back_from
+        && view.port.fixed_ips.iter().all(|ip| ip.address != key.source)
+        && view.tenant.connected_port(router, key.source).is_some_and(is_neighbour);
+    if may_have_been { Err(DropReason::FlowCut) } else { Ok(()) }
 }
 
 /// For a packet from the port `source` to one without port security. That has flows only for the datagrams that it hands back.

@@ -415,20 +415,47 @@ fn a_call_gets_no_other_translation_while_its_route_is_deleted() {
     }
 }
 
-/// The filter's host then has neither the route nor a flow, and takes it for a call that it has to translate.
+/// The filter's host then has neither the route nor a flow.
 #[test]
 fn nor_if_the_vms_host_misses_that_and_the_filters_loses_its_state() {
-    let mut it = all().next().unwrap();
-    let (call, seen) = it.call_out();
-    it.world.cut(1, true);
-    it.world.edit(|cloud| cloud.router(ROUTER).routes.clear());
-    it.world.restart(2, Disk::Blank);
-    it.hand_to_filter(&call.bytes());
-    let (_, call) = it.world.arrival().unwrap();
-    let passed = it.world.send(it.outer, &call);
-    meshgate_testkit::expect_failure("A45", || {
-        assert!(passed.is_none_or(|it| it.1.from == seen.from));
-    });
+    type Loss = fn(&mut World, ObjectRef);
+    let losses: [Loss; 5] = [
+        |world, _| world.restart(2, Disk::Blank),
+        |world, _| world.restart(2, Disk::Empty),
+        |world, filter| {
+            world.restart(2, Disk::Empty);
+            world.restart(2, Disk::Kept);
+            world.boot(filter, 7);
+        },
+        |world, _| [1, 2].into_iter().for_each(|host| world.restart(host, Disk::Blank)),
+        |world, filter| {
+            world.hosts[2].kill();
+            world.edit(|cloud| cloud.bind(filter, 3));
+            world.boot(filter, 7);
+        },
+    ];
+    let mut broken = Vec::new();
+    for (case, lose) in losses.into_iter().enumerate() {
+        for mut it in all().take(2) {
+            let (call, seen) = it.call_out();
+            it.world.cut(1, true);
+            it.world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+            lose(&mut it.world, it.outer);
+            let mut passes = |millis| {
+                it.world.wait(millis);
+                it.world.send(it.outer, &call).map(|it| it.1.from)
+            };
+            let pauses = [0, 2_000, 60_000, 110_000];
+            if pauses.into_iter().filter_map(&mut passes).any(|from| from != seen.from) {
+                broken.push(case);
+            }
+            assert!(
+                passes(30_000).is_some(),
+                "{case}: that connection is over, so this is a new one"
+            );
+        }
+    }
+    assert_eq!(broken, []);
 }
 
 #[test]
