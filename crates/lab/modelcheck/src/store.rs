@@ -87,6 +87,11 @@ impl Config {
         self.bindings[0]
     }
 
+    /// Whether the host of that prepared binding has had an earlier one.
+    pub fn may_bypass(&self, to: Binding) -> bool {
+        self.bindings.iter().any(|it| it.host == to.host && it.generation < to.generation)
+    }
+
     /// The prepared binding, unless it is from before a restore.
     pub fn pending(&self) -> Option<Binding> {
         self.prepared.filter(|to| to.generation.epoch() >= self.epoch)

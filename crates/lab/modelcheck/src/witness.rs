@@ -85,7 +85,7 @@ impl Rule {
             Self::EarlyTables => "--writes 1 --moves 1 --faults 1 --only reboot",
             Self::TimelyForget => "--writes 1 --moves 2 --faults 1",
             Self::EarlyReports => "--writes 1 --moves 1 --faults 1 --only gateway",
-            Self::LeavesSoon => "--writes 1 --moves 1 --faults 2",
+            Self::LeavesSoon => "--protocol tcp --writes 1 --moves 1 --faults 2",
             Self::OneTry => {
                 "--protocol tcp --writes 4 --moves 3 --faults 2 --mishaps 1 --connections 3"
             }
@@ -165,7 +165,7 @@ impl Rule {
                 resume_on(0),
                 vec![Host(0, Frame), Store(Rotate), Step::FallBack],
             ],
-            Self::LeavesSoon => vec![write(Bind(1), 1, 1), on(0, &[send(0)])],
+            Self::LeavesSoon => vec![write(Bind(1), 1, 1), on(0, &[Reboot(0), Attach, Frame])],
             Self::ExpectedMove => vec![boot_away, on(1, &[send(0)])],
             _ => Vec::new(),
         }

@@ -1,9 +1,6 @@
 //! What a host learns from the port's device, after `ports/guest.rs`.
 
-use super::{
-    Context, DeviceId, Guest, Host, Silence, Stay,
-    stay::{Datagrams, Knowledge},
-};
+use super::{Context, DeviceId, Guest, Host, Silence, Stay, stay::Knowledge};
 use crate::{Rule, store::Generation};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -141,8 +138,7 @@ impl Host {
         }
         if guest == Guest::Seen && self.own.stay?.is_provisional(cx) {
             self.restart_walk();
-            let stay = self.own.stay.as_mut()?;
-            (stay.knowledge.datagrams, stay.has_earlier_wait) = (Datagrams::Unknown, false);
+            self.own.stay.as_mut()?.doubt(cx);
         }
         let stay = self.own.stay.as_mut()?;
         let has_arrived = stay.guest != Guest::Seen && guest == Guest::Seen;

@@ -250,7 +250,17 @@ impl Host {
         }
         if self.own.holds() != generation {
             match self.own.stay.filter(|_| self.has_never_left(cx)) {
-                Some(stay) => {
+                Some(mut stay) => {
+                    let mut moves = cx.config.bindings.iter().filter(|it| it.host != cx.me);
+                    let may_have_run =
+                        |&to: &Binding| to.generation > stay.generation && cx.config.may_bypass(to);
+                    if stay.is_unfenced && moves.any(may_have_run) {
+                        stay.doubt(cx);
+                        if stay.guest == Guest::Seen {
+                            (stay.guest, stay.is_meeting_timed) = (Guest::Awaited, false);
+                        }
+                        self.restart_walk();
+                    }
                     (self.own.stay, self.disputed) = (Some(stay.renumbered(generation)), None)
                 }
                 None => self.begin_stay(generation, cx),
@@ -260,6 +270,14 @@ impl Host {
         self.distrust_spare(cx);
         self.attachment.check_boot(self.own.stay.unwrap_or_default(), cx);
         self.poll_import(silence, cx);
+        match &mut self.own.stay {
+            Some(stay) if stay.may_be_bypassed(cx) && stay.knowledge.is_whole() => {
+                stay.doubt(cx);
+                self.disputed = None;
+            }
+            Some(stay) if stay.knowledge.is_whole() => stay.doubtful = Flows::NONE,
+            _ => {}
+        }
     }
 
     /// Takes what the stay may take, and lets it serve once the wait is over.

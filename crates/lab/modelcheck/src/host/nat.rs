@@ -14,7 +14,7 @@ impl Stay {
     /// Whether it has waited out every flow from before it.
     pub fn has_outwaited(&self, cx: &Context) -> bool {
         let has_guest = self.is_waiting() || !cx.setup.has(Rule::WaitFromArrival);
-        self.is_old && has_guest && !self.knowledge.is_whole()
+        self.is_old && has_guest && !self.knowledge.is_whole() && !self.may_be_bypassed(cx)
     }
 
     /// Whether its guest may still be running on an earlier host.
@@ -24,7 +24,15 @@ impl Stay {
         self.guest != Guest::Seen && !self.is_complete && rules.iter().all(|&it| cx.setup.has(it))
     }
 
+    /// Whether the host of the pending move may serve the guest without asking this one.
+    pub fn may_be_bypassed(&self, cx: &Context) -> bool {
+        let pending = cx.config.pending().filter(|to| to.host != cx.me);
+        self.is_unfenced && pending.is_some_and(|to| cx.config.may_bypass(to))
+    }
+
     fn resume(&mut self, flows: Flows) {
+        self.table = self.table.filter(|it| !(self.doubtful.contains(it) && flows.involves(it)));
+        self.doubtful = self.doubtful.filter(|it| self.table.contains(it));
         self.has_opened |= !flows.is_empty();
         self.import(flows);
     }
@@ -52,7 +60,7 @@ impl Host {
         let lacks_none = stay.knowledge.is_whole()
             || self.disputed.is_some_and(|disputed| !disputed.involves(flow))
             || !cx.setup.has(Rule::WholeTable);
-        stay.table.contains(flow) || lacks_none && is_active_port && !stay.table.involves(flow)
+        stay.trusted().contains(flow) || lacks_none && is_active_port && !stay.table.involves(flow)
     }
 
     pub fn send(&mut self, flow: Flow) {
@@ -85,6 +93,12 @@ impl Host {
 
     /// Returns the flows that the gateways are to forget.
     pub fn on_reports(&mut self, gateways: &Gateways, cx: &Context) -> Flows {
+        let ended = self.take_reports(gateways, cx);
+        self.own.stay.iter_mut().for_each(Stay::note_fenced);
+        ended
+    }
+
+    fn take_reports(&mut self, gateways: &Gateways, cx: &Context) -> Flows {
         let Some(stay) = &mut self.own.stay else { return Flows::NONE };
         let Gateways { record, has_gap, used, .. } = *gateways;
         if cx.setup.is_tcp() {

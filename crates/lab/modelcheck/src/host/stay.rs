@@ -50,7 +50,11 @@ pub struct Stay {
     pub has_kept_device: bool,
     /// The gateways have said, since the guest came, that so many generations below this one had sent nothing.
     pub unused_before: u8,
+    /// Only a search of UDP sets it.
+    pub is_unfenced: bool,
     pub table: Flows,
+    /// The datagram flows in it that pass nothing until they are confirmed.
+    pub doubtful: Flows,
     /// The flows that the gateways have carried for other hosts since it began, and since a relay last
     /// confirmed the config. In the datapath, their age shows that.
     pub later: Flows,
@@ -156,6 +160,7 @@ impl Ownership {
         self.stay = Some(Stay {
             number,
             epoch: cx.config.epoch,
+            is_unfenced: !cx.setup.is_tcp(),
             has_translated: old.is_some_and(|old| old.has_translated),
             knowledge: Knowledge {
                 ranges: Ranges { are_known: false, spare },
@@ -210,6 +215,7 @@ impl Ownership {
             let latest = latest.max(fallen_back.filter(|_| stay.has_kept_device).unwrap_or(latest));
             stay.is_unplaced = latest > stay.generation;
             stay.latest_binding = stay.is_unplaced.then_some(latest);
+            stay.is_unfenced &= !stay.is_unplaced;
         }
     }
 
@@ -265,6 +271,21 @@ impl Stay {
         self.table.import(flows);
     }
 
+    /// The flows that pass packets.
+    pub fn trusted(&self) -> Flows {
+        self.table.filter(|flow| !self.doubtful.contains(flow))
+    }
+
+    /// The guest may have opened flows on another host, unknown to this one.
+    pub fn doubt(&mut self, cx: &Context) {
+        (self.knowledge.datagrams, self.has_earlier_wait) = (Datagrams::Unknown, false);
+        self.doubtful = if cx.setup.is_tcp() { Flows::NONE } else { self.table };
+    }
+
+    pub fn note_fenced(&mut self) {
+        self.is_unfenced &= !self.knowledge.is_whole();
+    }
+
     /// Whether the flows that it lacks are timing out.
     pub fn is_waiting(&self) -> bool {
         self.guest == Guest::Seen && self.is_meeting_timed || self.has_earlier_wait
@@ -280,7 +301,7 @@ impl Stay {
     }
 
     pub fn lose_table(&mut self) {
-        self.has_earlier_wait = false;
+        (self.has_earlier_wait, self.doubtful) = (false, Flows::NONE);
         (self.table, self.later, self.is_old) = (Flows::NONE, Flows::NONE, false);
         (self.knowledge.datagrams, self.knowledge.ranges.are_known) = (Datagrams::Unknown, false);
     }

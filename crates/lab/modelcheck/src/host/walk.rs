@@ -30,6 +30,8 @@ pub struct Walk {
     pub has_heard_traffic: bool,
     /// What the gateways told the stays that it has taken.
     unused: Vec<Range<Generation>>,
+    /// The hosts of skipped bindings that may have served the guest under earlier ones, and have yet to answer.
+    bypassing: [bool; HOSTS as usize],
 }
 
 /// One host, as the walk sees it.
@@ -54,6 +56,10 @@ struct Held {
 impl Held {
     fn flows(&self) -> Flows {
         self.tables.iter().fold(Flows::NONE, |all, (_, stay)| all | stay.table)
+    }
+
+    fn trusted(&self) -> Flows {
+        self.tables.iter().fold(Flows::NONE, |all, (_, stay)| all | stay.trusted())
     }
 
     fn has_gap(&self) -> bool {
@@ -113,7 +119,7 @@ impl Walk {
             }
             if let Some(held) = self.held.take_if(|it| binding.generation <= it.generation) {
                 self.dispute(held.flows());
-                self.accept(held.flows(), held.knowledge, own);
+                self.accept((held.flows(), held.trusted()), held.knowledge, own);
                 self.is_past_gap |= held.has_gap();
             }
             match self.account_for(binding, bindings.get(at + 1), own, cx) {
@@ -129,13 +135,14 @@ impl Walk {
         let knowledge = Knowledge { datagrams: Datagrams::All, ranges };
         let generation = self.reached.unwrap_or(Generation::MAX);
         self.take_placed((HOSTS, Stay { generation, knowledge, ..Stay::default() }), own, cx);
+        own.stay.iter_mut().for_each(Stay::note_fenced);
         Stop::End
     }
 
     /// Takes every table of the stays under one binding, and makes sure that there was no other.
     fn account_for(
         &mut self,
-        Binding { host, generation, is_abandoned }: Binding,
+        binding @ Binding { host, generation, is_abandoned }: Binding,
         before: Option<&Binding>,
         own: &mut Ownership,
         cx: &Context,
@@ -149,11 +156,14 @@ impl Walk {
         let is_restored = generation.epoch() < cx.config.epoch && cx.setup.has(Rule::Restore);
         let is_abandoned = is_abandoned && !is_restored;
         if is_abandoned && may_have_run(self, own) == Some(false) {
+            self.bypassing[usize::from(host)] |=
+                cx.config.may_bypass(binding) && !cx.setup.is_tcp();
             return Ok(());
         }
         let forgotten = loop {
             let Holding { stay, forgotten, .. } =
                 self.answer(host, own, cx).ok_or(Stop::NoAnswer)?;
+            self.bypassing[usize::from(host)] = false;
             let Some(earlier) = stay.filter(|stay| stay.may_reach(generation)) else {
                 break forgotten;
             };
@@ -227,6 +237,11 @@ impl Walk {
     ) -> Result<(), Stop> {
         self.unused.extend(Some(earlier.unused()).filter(|it| !it.is_empty()));
         let is_placed = earlier.generation >= generation || !cx.setup.has(Rule::UnplacedIsHeld);
+        let is_unfenced = earlier.is_unfenced || earlier.is_unplaced;
+        let is_bypassed = is_unfenced && self.bypassing.contains(&true);
+        if is_bypassed || earlier.is_provisional(cx) && is_placed {
+            earlier.doubt(cx);
+        }
         let is_restored = earlier.epoch < cx.config.epoch && cx.setup.has(Rule::Restore);
         if is_restored {
             if earlier.is_blank() {
@@ -240,15 +255,13 @@ impl Walk {
             self.is_past_gap |= held.order((host, &mut earlier), has_gap) && !is_blank;
         }
         if is_placed {
-            let is_provisional = earlier.is_provisional(cx);
-            if is_provisional {
-                earlier.knowledge.datagrams = Datagrams::Unknown;
-            }
+            let is_doubted = earlier.is_provisional(cx) || is_bypassed;
             self.take_placed((host, earlier), own, cx);
+            own.stay.iter_mut().filter(|_| !is_unfenced).for_each(Stay::note_fenced);
             let has_every_table =
                 !self.is_past_gap && self.disputed.is_empty() && self.held.is_none();
             let may_inherit =
-                has_every_table && earlier.is_waiting() && !is_restored && !is_provisional;
+                has_every_table && earlier.is_waiting() && !is_restored && !is_doubted;
             if let Some(stay) =
                 own.stay.as_mut().filter(|it| may_inherit && !it.knowledge.is_whole())
             {
@@ -267,7 +280,10 @@ impl Walk {
     /// need then wait no longer. Nor need those of a table that is later than it.
     fn take_placed(&mut self, (host, next): (HostId, Stay), own: &mut Ownership, cx: &Context) {
         let (flows, placed) = (next.table, next.knowledge);
-        let Some(mut held) = self.held.take() else { return self.accept(flows, placed, own) };
+        let Some(mut held) = self.held.take() else {
+            return self.accept((flows, next.trusted()), placed, own);
+        };
+        let trusted = next.trusted() | held.trusted();
         self.dispute(flows | held.flows());
         let has_all_tcp = placed.ranges == Ranges::ALL;
         let is_covered = if cx.setup.is_tcp() { has_all_tcp } else { placed.is_whole() };
@@ -283,7 +299,7 @@ impl Walk {
         let ranges = if has_all_tcp { held.knowledge.ranges } else { Ranges::default() };
         let datagrams = if placed.is_whole() { held.knowledge.datagrams } else { placed.datagrams };
         self.held = Some(held);
-        self.accept(flows | released, Knowledge { datagrams, ranges }, own);
+        self.accept((flows | released, trusted), Knowledge { datagrams, ranges }, own);
     }
 
     fn dispute(&mut self, flows: Flows) {
@@ -292,11 +308,21 @@ impl Walk {
     }
 
     /// The stay knows what an earlier one knew, once it has taken every table since.
-    fn accept(&mut self, flows: Flows, knowledge: Knowledge, own: &mut Ownership) {
+    fn accept(
+        &mut self,
+        (flows, trusted): (Flows, Flows),
+        knowledge: Knowledge,
+        own: &mut Ownership,
+    ) {
         let Some(stay) = own.stay.as_mut().filter(|_| !self.is_past_gap) else { return };
+        let is_rival =
+            |flow| !self.displaced.involves(flow) && stay.doubtful.rival_of(flow).is_some();
+        self.disputed = self.disputed | flows.filter(is_rival);
         let flows = flows.filter(|flow| !(self.disputed | self.displaced).involves(flow));
         self.displaced = self.displaced | flows.filter(|flow| stay.table.rival_of(flow).is_some());
+        let known = stay.trusted() | flows.filter(|flow| trusted.contains(flow));
         stay.import(flows);
+        stay.doubtful = stay.table.filter(|flow| !known.contains(flow));
         if self.disputed.is_empty() {
             stay.knowledge = stay.knowledge.with(knowledge);
         }

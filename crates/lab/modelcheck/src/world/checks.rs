@@ -36,7 +36,7 @@ impl World {
         let Some(stay) = self.serving(setup) else { return Ok(()) };
         let is_reached = !self.is_fenced(self.rank(&self.context(self.guest.host, setup)), setup);
         for live in self.live.iter() {
-            for flow in stay.table.iter().filter(|&flow| flow != live) {
+            for flow in stay.trusted().iter().filter(|&flow| flow != live) {
                 if flow.port == live.port && is_reached {
                     return Err(Harm::WrongSocket);
                 } else if flow.socket == live.socket && setup.is_tcp() {
@@ -97,7 +97,7 @@ impl World {
         let Some(stay) = self.serving(setup) else { return Flows::NONE };
         let rank = self.rank(&self.context(self.guest.host, setup));
         let is_passed = setup.is_tcp() || !self.is_fenced(rank, setup);
-        self.live.filter(|flow| is_passed && stay.table.contains(flow))
+        self.live.filter(|flow| is_passed && stay.trusted().contains(flow))
     }
 
     /// The stay that passes the guest's packets.

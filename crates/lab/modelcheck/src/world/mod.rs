@@ -12,7 +12,7 @@ use crate::{
     Rule, Setup,
     flows::{Flow, Flows},
     gateways::Gateways,
-    host::{Context, DeviceId, Host, Silence},
+    host::{Context, DeviceId, Host, Silence, Stay},
     store::{Generation, HOSTS, HostId, Rank, Store, Write},
 };
 
@@ -75,6 +75,7 @@ impl World {
             _ = world.handle(0, event, setup);
         }
         world.hosts[0].become_whole();
+        world.hosts[0].own.stay.iter_mut().for_each(Stay::note_fenced);
         world
     }
 
@@ -227,6 +228,7 @@ impl World {
     fn expire(&mut self, is_over: impl Fn(Flow) -> bool) {
         if let Some(stay) = &mut self.hosts[usize::from(self.guest.host)].own.stay {
             stay.table = stay.table.filter(|flow| !is_over(flow));
+            stay.doubtful = stay.doubtful.filter(|flow| !is_over(flow));
         }
     }
 
