@@ -442,6 +442,27 @@ fn a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing() {
     }
 }
 
+/// Nobody can end that move while the store is down, and no gateway answers (promise 5).
+#[test]
+fn a_guest_that_boots_after_a_power_cut_in_a_move_back_opens_flows() {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.wait(1_000);
+    world.store_down = true;
+    world.ignore_queries();
+    world.hosts[0].kill();
+    let disk = world.hosts[1].copy_disk();
+    world.hosts[1].reboot_on(disk, world.now);
+    world.boot(vm, 2);
+    for _ in 0..2 {
+        world.wait(5_000);
+        assert!(world.connect(vm, SERVER, UDP).is_some());
+        world.restart(1, Disk::Kept);
+    }
+}
+
 /// The gateways are back, but host 1 still cannot ask host 0.
 fn passes_for_booted(world: &mut World, vm: ObjectRef) {
     world.gateways.iter_mut().for_each(|it| (it.is_cut, it.ignores_queries) = (false, false));
