@@ -87,9 +87,14 @@ impl Config {
         self.bindings[0]
     }
 
-    /// Whether the host of that prepared binding has had an earlier one.
-    pub fn may_bypass(&self, to: Binding) -> bool {
-        self.bindings.iter().any(|it| it.host == to.host && it.generation < to.generation)
+    /// The moves since that generation, pending or given up, to a host that has had an earlier binding.
+    pub fn bypasses(&self, since: Generation, me: HostId) -> impl Iterator<Item = Binding> {
+        let given_up =
+            self.bindings.iter().filter(move |it| it.is_abandoned && it.generation > since);
+        let pending = self.pending().filter(|to| to.host != me);
+        pending.into_iter().chain(given_up.copied()).filter(|to| {
+            self.bindings.iter().any(|it| it.host == to.host && it.generation < to.generation)
+        })
     }
 
     /// The prepared binding, unless it is from before a restore.

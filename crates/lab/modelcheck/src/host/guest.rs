@@ -74,6 +74,8 @@ impl Host {
             self.attachment.boot_under = here.filter(|&it| it >= self.own.fence());
         }
         if let Some(stay) = self.meet_guest(Guest::Seen, cx) {
+            let has_bypass = cx.config.bypasses(Generation::NONE, cx.me).next().is_some();
+            stay.is_old &= stay.is_meeting_timed || !(stay.is_unfenced && has_bypass);
             (stay.epoch, stay.is_meeting_timed) = (cx.config.epoch, true);
         }
     }

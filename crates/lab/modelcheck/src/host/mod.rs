@@ -39,6 +39,8 @@ pub struct Host {
     walk: Walk,
     /// Once the gateways have reported without a gap, the flows on which they disagree.
     disputed: Option<Flows>,
+    /// A pending move that may bypass a stay, and the number of the stay that had its guest then.
+    bypass: Option<(Generation, Option<u8>)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -251,15 +253,10 @@ impl Host {
         if self.own.holds() != generation {
             match self.own.stay.filter(|_| self.has_never_left(cx)) {
                 Some(mut stay) => {
-                    let mut moves = cx.config.bindings.iter().filter(|it| it.host != cx.me);
-                    let may_have_run =
-                        |&to: &Binding| to.generation > stay.generation && cx.config.may_bypass(to);
-                    if stay.is_unfenced && moves.any(may_have_run) {
+                    let mut moves = cx.config.bypasses(stay.generation, cx.me);
+                    if stay.is_unfenced && moves.any(|to| to.is_abandoned) {
                         stay.doubt(cx);
-                        if stay.guest == Guest::Seen {
-                            (stay.guest, stay.is_meeting_timed) = (Guest::Awaited, false);
-                        }
-                        self.restart_walk();
+                        (stay.is_old, stay.is_meeting_timed) = (false, false);
                     }
                     (self.own.stay, self.disputed) = (Some(stay.renumbered(generation)), None)
                 }
@@ -270,14 +267,32 @@ impl Host {
         self.distrust_spare(cx);
         self.attachment.check_boot(self.own.stay.unwrap_or_default(), cx);
         self.poll_import(silence, cx);
-        match &mut self.own.stay {
-            Some(stay) if stay.may_be_bypassed(cx) && stay.knowledge.is_whole() => {
-                stay.doubt(cx);
-                self.disputed = None;
-            }
-            Some(stay) if stay.knowledge.is_whole() => stay.doubtful = Flows::NONE,
-            _ => {}
+        self.watch_pending_move(cx);
+        if let Some(stay) = self.own.stay.as_mut().filter(|it| it.knowledge.is_whole()) {
+            stay.doubtful = Flows::NONE;
         }
+    }
+
+    fn watch_pending_move(&mut self, cx: &Context) {
+        let Some(stay) = self.own.stay else { return };
+        let mut moves = cx.config.bypasses(stay.generation, cx.me);
+        let pending =
+            moves.find(|to| !to.is_abandoned && !cx.setup.is_tcp()).map(|to| to.generation);
+        let is_new = pending != self.bypass.map(|(to, _)| to);
+        if is_new {
+            let number = (stay.guest == Guest::Seen && stay.is_unfenced).then_some(stay.number);
+            self.bypass = pending.map(|to| (to, number));
+        }
+        if self.may_be_away() && (is_new || stay.knowledge.is_whole()) {
+            self.own.stay.iter_mut().for_each(|stay| stay.doubt(cx));
+            self.disputed = None;
+        }
+    }
+
+    /// Whether the guest may be on a host that has missed the pending move, so that no wait counts.
+    pub fn may_be_away(&self) -> bool {
+        let number = self.bypass.and_then(|(_, number)| number);
+        self.own.stay.is_some_and(|stay| stay.is_unfenced && Some(stay.number) == number)
     }
 
     /// Takes what the stay may take, and lets it serve once the wait is over.

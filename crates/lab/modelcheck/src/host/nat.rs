@@ -14,7 +14,7 @@ impl Stay {
     /// Whether it has waited out every flow from before it.
     pub fn has_outwaited(&self, cx: &Context) -> bool {
         let has_guest = self.is_waiting() || !cx.setup.has(Rule::WaitFromArrival);
-        self.is_old && has_guest && !self.knowledge.is_whole() && !self.may_be_bypassed(cx)
+        self.is_old && has_guest && !self.knowledge.is_whole()
     }
 
     /// Whether its guest may still be running on an earlier host.
@@ -22,12 +22,6 @@ impl Stay {
         // It does the work of the other two as well, so it goes with either.
         let rules = [Rule::EarlyTables, Rule::EarlyReports, Rule::WaitFromArrival];
         self.guest != Guest::Seen && !self.is_complete && rules.iter().all(|&it| cx.setup.has(it))
-    }
-
-    /// Whether the host of the pending move may serve the guest without asking this one.
-    pub fn may_be_bypassed(&self, cx: &Context) -> bool {
-        let pending = cx.config.pending().filter(|to| to.host != cx.me);
-        self.is_unfenced && pending.is_some_and(|to| cx.config.may_bypass(to))
     }
 
     fn resume(&mut self, flows: Flows) {

@@ -30,8 +30,8 @@ pub struct Walk {
     pub has_heard_traffic: bool,
     /// What the gateways told the stays that it has taken.
     unused: Vec<Range<Generation>>,
-    /// The hosts of skipped bindings that may have served the guest under earlier ones, and have yet to answer.
-    bypassing: [bool; HOSTS as usize],
+    /// The hosts whose tables it has come to, if any move may bypass a stay.
+    visited: [bool; HOSTS as usize],
 }
 
 /// One host, as the walk sees it.
@@ -142,7 +142,7 @@ impl Walk {
     /// Takes every table of the stays under one binding, and makes sure that there was no other.
     fn account_for(
         &mut self,
-        binding @ Binding { host, generation, is_abandoned }: Binding,
+        Binding { host, generation, is_abandoned }: Binding,
         before: Option<&Binding>,
         own: &mut Ownership,
         cx: &Context,
@@ -156,14 +156,13 @@ impl Walk {
         let is_restored = generation.epoch() < cx.config.epoch && cx.setup.has(Rule::Restore);
         let is_abandoned = is_abandoned && !is_restored;
         if is_abandoned && may_have_run(self, own) == Some(false) {
-            self.bypassing[usize::from(host)] |=
-                cx.config.may_bypass(binding) && !cx.setup.is_tcp();
             return Ok(());
         }
         let forgotten = loop {
             let Holding { stay, forgotten, .. } =
                 self.answer(host, own, cx).ok_or(Stop::NoAnswer)?;
-            self.bypassing[usize::from(host)] = false;
+            self.visited[usize::from(host)] =
+                cx.config.bypasses(Generation::NONE, cx.me).next().is_some();
             let Some(earlier) = stay.filter(|stay| stay.may_reach(generation)) else {
                 break forgotten;
             };
@@ -238,7 +237,10 @@ impl Walk {
         self.unused.extend(Some(earlier.unused()).filter(|it| !it.is_empty()));
         let is_placed = earlier.generation >= generation || !cx.setup.has(Rule::UnplacedIsHeld);
         let is_unfenced = earlier.is_unfenced || earlier.is_unplaced;
-        let is_bypassed = is_unfenced && self.bypassing.contains(&true);
+        let mut moves = cx.config.bypasses(earlier.generation, cx.me);
+        let is_bypassed = is_unfenced
+            && !cx.setup.is_tcp()
+            && moves.any(|to| !self.visited[usize::from(to.host)]);
         if is_bypassed || earlier.is_provisional(cx) && is_placed {
             earlier.doubt(cx);
         }

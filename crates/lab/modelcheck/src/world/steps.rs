@@ -201,7 +201,10 @@ impl World {
         let asks = host.needs_reports(cx) || host.is_in_doubt(cx) || host.asks_for_traffic(cx);
         offer(asks, Event::AskGateways);
         offer(cx.setup.is_tcp() && host.has_new_spare(cx), Event::TurnToSpare);
-        offer(active.is_some_and(|stay| stay.has_outwaited(cx)), Event::Outwait);
+        offer(
+            active.is_some_and(|stay| stay.has_outwaited(cx)) && !host.may_be_away(),
+            Event::Outwait,
+        );
 
         offer(true, Event::Restart);
         offer(host.may_release(cx), Event::Release);
