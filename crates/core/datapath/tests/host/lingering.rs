@@ -295,3 +295,39 @@ fn a_late_guests_first_datagram_is_held_until_its_flow_is_confirmed() {
         assert_eq!(seen, Some(all[1].response.to), "{is_host_dead}");
     }
 }
+
+/// The guest connects its socket anew on its old host, and both ends count as they did before.
+fn keeps_translation_with_the_same_numbers(hosts: &[usize], old_host_dies: bool) -> bool {
+    let (mut world, vm, all) = talking();
+    linger(&mut world, vm, hosts, false);
+    let segment = |kind| Packet { kind, ..all[0].request.clone() };
+    let syn = Packet { data: Vec::new(), ..segment(Kind::tcp("S", 99, 0)) };
+    let live = seen_as(&mut world, vm, &syn).unwrap();
+    assert_ne!(live, all[0].response.to);
+    if old_host_dies {
+        world.hosts[0].kill();
+    }
+    heal(&mut world);
+    world.cut(0, false);
+    world.cloud.runs_on.insert(vm, hosts[hosts.len() - 1]);
+    world.plug(vm, 1, true);
+    world.wait(100);
+    [0, 2_000].into_iter().all(|pause| {
+        world.wait(pause);
+        seen_as(&mut world, vm, &segment(Kind::tcp("A", 100, 500))).is_none_or(|it| it == live)
+    })
+}
+
+#[test]
+fn so_does_a_connection_whose_numbers_repeat() {
+    for hosts in [&[1][..], &[1, 2]] {
+        assert!(keeps_translation_with_the_same_numbers(hosts, false), "{hosts:?}");
+    }
+}
+
+/// The new host sees what it would of a guest that has been paused since the handover.
+#[test]
+fn even_if_its_old_host_is_silent() {
+    let keeps = keeps_translation_with_the_same_numbers(&[1], true);
+    meshgate_testkit::expect_failure("register-2", || assert!(keeps));
+}
