@@ -209,7 +209,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [register-2](register-2-guest-that-lingers.md): a guest that ran on after its port was bound elsewhere got a second translation (partly open).
 - [Register item 3](register-3-address-in-a-pair.md): a port inside another's address pair read `ACTIVE` too early.
 - [Register 6 and 7](register-6-overloaded-benchmarks.md): wrongly allowed and mistranslated packets in overloaded benchmarks (not shown to be gone).
-- [A45](A45-deleted-filter-route.md): deleting a filter's route gave its datagrams a second translation (partly open).
+- [A45](A45-deleted-filter-route.md): deleting a filter's route gave its datagrams a second translation.
 - [C41](C41-offers-and-doubts.md): a fix for C40 gave second translations.
 - [C42](C42-host-that-missed-the-move.md): a guest that had run on a host that missed its move got a second translation (partly open).
 - [K10](K10-power-cut-after-a-deletion.md): a power cut of the site brought a deleted rule back (partly open).

@@ -10,7 +10,7 @@
 //! The VM may also answer its router directly. Its table has one flow for the connection, which is the
 //! translated one. The leg between the filter and the VM has the same tuple, and passes by that flow
 //! without changing it. The filter's host needs no state to hand a packet back, only to refuse it
-//! once the route is gone.
+//! once the route is gone. While it may have lost that state, it translates no neighbour's new datagrams.
 
 use std::net::IpAddr;
 
