@@ -21,6 +21,7 @@ The wait of 191 s does not run while the move is pending, and begins with the gu
 
 A first version lost two and a half times as many connections as before. It barred every doubtful TCP flow, and took a boot's wholeness away in a power cut during a move, which broke promise 5.
 So a stay that begins while the move is pending takes no wholeness from an earlier table, but may earn its own. Restarting the queries of a table that was not whole lost TCP too, since they clear the doubt about a reboot.
+And seed 214 lost a new guest's UDP to a gap in the reports. If every gateway answers in a guest's first 180 s, B has had no time to open any, so the table is whole again.
 
 **Still open:** the guest falls back to A while A has not heard of the move, or before the rollback if it had started on A after the move was prepared. A cannot tell these apart:
 
@@ -32,7 +33,7 @@ Nor can B tell its side from a guest that is resumed from a saved image in an ou
 
 **Test.** `a_flow_from_before_a_boot_translates_no_connection_from_a_host_that_missed_a_move` failed before, and so did the seed in `nor_do_those_that_once_did`. `nor_does_a_flow_from_after_the_boot` guards the other case.
 `nor_does_a_udp_socket_get_a_second_translation`, `and_the_gateways_give_its_translation_back` and `nor_does_a_flow_from_before_the_boot_whose_numbers_repeat` failed before the second fix, on six ways back.
-`a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing` and `a_guest_that_boots_after_a_power_cut_in_a_move_back_opens_flows` guard its cost.
+`a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing`, `a_guest_that_has_just_booted_needs_only_an_answer_from_the_gateways` and `a_guest_that_boots_after_a_power_cut_in_a_move_back_opens_flows` guard its cost.
 
 **Cost.** If a running guest passes for one that has booted, its TCP through NAT must prove itself, at [register-2](register-2-guest-that-lingers.md)'s price. One that has gone on both ways on another host waits until that host answers. So does a booted guest's reset of a connection from before its boot.
 Those 21,000 seeds lose no more connections.

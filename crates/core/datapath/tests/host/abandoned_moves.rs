@@ -442,6 +442,25 @@ fn a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing() {
     }
 }
 
+/// Simulator seed 214. Their reports have a gap, but they fence host 0 off before it could have opened a flow.
+#[test]
+fn a_guest_that_has_just_booted_needs_only_an_answer_from_the_gateways() {
+    let (mut world, vm, _) = back_on_a_lonely_host();
+    world.boot(vm, 2);
+    world.wait(1_000);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    world.send(vm, &request);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    for gateway in &mut world.gateways {
+        (gateway.is_cut, gateway.ignores_queries) = (false, false);
+        gateway.reboot(world.now);
+    }
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.publish();
+    world.wait(5_000);
+    assert!(world.connect(vm, SERVER, UDP).is_some());
+}
+
 /// Nobody can end that move while the store is down, and no gateway answers (promise 5).
 #[test]
 fn a_guest_that_boots_after_a_power_cut_in_a_move_back_opens_flows() {
