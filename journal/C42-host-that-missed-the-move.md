@@ -37,5 +37,5 @@ Nor can B tell its side from a guest that is resumed from a saved image in an ou
 
 **Cost.** If a running guest passes for one that has booted, its TCP through NAT must prove itself, at [register-2](register-2-guest-that-lingers.md)'s price. One that has gone on both ways on another host waits until that host answers. So does a booted guest's reset of a connection from before its boot.
 Those 21,000 seeds lose no more connections.
-With the second fix, a guest has no UDP through NAT from when a move to a silent former host is prepared, if a gateway has been silent or has had a gap since its table was made. SIMRESULT
+With the second fix, a guest has no UDP through NAT from when a move to a silent former host is prepared, if a gateway has been silent or has had a gap since its table was made. In 27,000 seeds 33 lose a connection, where 36 did before this and the last fixes of register-2. Seven of the 33 are new.
 `Stay` has one more field, which 0.1.0 skips. Its records count as fenced.
