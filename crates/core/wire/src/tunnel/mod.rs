@@ -27,7 +27,9 @@
 //! | `peers` | the table of sessions |
 //! | `session` | nonces for sending, replay windows for receiving, and the challenge that opens those |
 //! | `timestamps` | a packet's age |
+//! | `arrivals` | the same, where timestamps are missing or have wrapped |
 
+mod arrivals;
 mod cipher;
 mod dealer;
 mod endpoint;

@@ -36,7 +36,8 @@ impl Agent {
     }
 
     fn data(&mut self, to: &Self) -> Packet {
-        self.seal(to.id, Header::default().into())
+        let timestamps = self.peers.timestamps(to.id, self.now);
+        self.seal(to.id, Header { timestamps, ..Header::default() }.into())
     }
 
     fn offer(&mut self, packet: &Packet) -> (Result<(), Refusal>, Option<Packet>) {
@@ -296,7 +297,7 @@ fn nor_is_one_of_a_one_way_stream_or_one_that_is_minutes_late() {
         let is_too_old = client.finds_late(&mut server, delay);
         let is_taken = !is_too_old && client.takes(&packet, &mut server);
         assert!(!client.takes(&packet, &mut server), "never twice");
-        meshgate_testkit::expect_failure("R52", || assert!(!is_taken));
+        assert!(!is_taken, "{has_compared}");
     }
 }
 

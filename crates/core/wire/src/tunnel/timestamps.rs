@@ -14,7 +14,7 @@ use zerocopy::{
 
 /// A packet that may have been on the network for longer is too old to deliver. By then its sender
 /// has tried again, and a socket that has closed may have left its port to another.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 const TICK_MS: u32 = 4;
 
@@ -57,6 +57,10 @@ impl Timestamps {
         }
     }
 
+    pub(super) fn has_echo(self) -> bool {
+        self.echo != NO_ECHO
+    }
+
     /// In the low 31 bits.
     pub fn to_bits(self) -> u32 {
         let high = u32::from(self.is_echo_recent) << TICK_BITS | u32::from(self.sent);
@@ -82,12 +86,16 @@ pub struct PathSample {
     pub is_recent: bool,
     /// No other packet of that sender's has come in this second.
     pub is_first_this_second: bool,
+    /// A later packet came seconds ago, whatever its round trip says.
+    pub is_overtaken: bool,
+    /// Its sender has gone on for a while without a timestamp to echo, and should be sent one.
+    pub is_one_way: bool,
 }
 
 impl PathSample {
     /// Whether the packet may have been on the network for seconds.
     pub fn is_too_old(&self) -> bool {
-        self.round_trip > Some(MAX_ROUND_TRIP)
+        self.is_overtaken || self.round_trip > Some(MAX_ROUND_TRIP)
     }
 }
 
@@ -158,7 +166,7 @@ impl PeerClock {
     /// goes the other way seem late as well. So it never replaces one that is known to have been quick.
     pub fn measure(&mut self, stamps: Timestamps, is_newest: bool, came: Duration) -> PathSample {
         let (has_sent, clock) = (self.offset.get() & HAS_SENT, ticks(came));
-        let round_trip = (has_sent != 0 && stamps.echo != NO_ECHO).then(|| {
+        let round_trip = (has_sent != 0 && stamps.has_echo()).then(|| {
             let shifted = (clock + MAX_DRIFT_TICKS).wrapping_sub(stamps.echo) & TICK_MASK;
             let ticks = shifted.saturating_sub(MAX_DRIFT_TICKS);
             Duration::from_millis((u32::from(ticks) * TICK_MS).into())
@@ -178,7 +186,8 @@ impl PeerClock {
             }
             self.heard.set(second(came) | if is_kept || is_quick { WAS_QUICK } else { 0 });
         }
-        PathSample { round_trip, is_recent: stamps.is_echo_recent, is_first_this_second }
+        let is_recent = stamps.is_echo_recent;
+        PathSample { round_trip, is_recent, is_first_this_second, ..PathSample::default() }
     }
 
     /// Whether a packet that leaves now has an echo.
