@@ -173,6 +173,8 @@ impl LastUses {
 pub(super) struct PortRest {
     time: Millis,
     releases: LastUses,
+    /// When those that have rested are next forgotten.
+    sweep_at: Time,
     /// When this process first heard of each tenant.
     first_seen: BTreeMap<TenantId, Time>,
     /// Of those, the ones that it heard of before its config was first current. An earlier process may have served them.
@@ -194,6 +196,7 @@ impl PortRest {
         Self {
             time,
             releases: LastUses::default(),
+            sweep_at: Time::ZERO,
             first_seen: BTreeMap::new(),
             inherited: BTreeMap::new(),
             has_been_current: false,
@@ -243,9 +246,17 @@ impl PortRest {
     }
 
     pub fn release(&mut self, claim: Claim, owner: ObjectRef, now: Time) {
+        if now >= self.sweep_at {
+            self.forget_rested(now);
+        }
         if let Some(released) = use_of((claim, owner)) {
             self.releases.note(released, now);
         }
+    }
+
+    fn forget_rested(&mut self, now: Time) {
+        self.releases.0.retain(|_, (_, at)| now < *at + self.time);
+        self.sweep_at = now + self.time;
     }
 
     /// What to remember of the config that the restore of `epoch` is about to replace. `earlier` is from the restore
@@ -260,7 +271,7 @@ impl PortRest {
         gateways: Vec<HostId>,
         now: Time,
     ) -> PortsNote {
-        self.releases.0.retain(|_, (_, at)| now < *at + self.time);
+        self.forget_rested(now);
         let mut all = self.releases.clone();
         // A VM has not used what an earlier restore still keeps from it.
         let used = claims.filter(|&(claim, owner)| self.permits(earlier, claim, owner));
