@@ -267,7 +267,39 @@ fn a_path_of_known_length_does_not_make_the_link_forget_that_all_are_long() {
 #[test]
 fn shedding_ends_on_a_long_path_whose_delay_steps_up_and_down() {
     let shed = shed_over_time(1, |_, ms| (250 + 60 * u64::from(ms % 30_000 >= 15_000), false));
-    meshgate_testkit::expect_failure("N8", || assert_eq!(shed[18..], [0; 6]));
+    assert_eq!(shed[18..], [0; 6]);
+}
+
+/// The steps on paths of these lengths with which shedding goes on for minutes.
+fn steps_that_keep_it_shedding(lengths: &[u64]) -> Vec<(u64, u64, u64, u64)> {
+    let mut lasting = Vec::new();
+    for &idle in lengths {
+        for step in [30, 45, 60, 80] {
+            for (period_s, phase) in
+                [3, 7, 11, 15, 20, 40].into_iter().flat_map(|s| [(s, 0), (s, 1)])
+            {
+                let is_up = |ms: u64| ms / 1_000 / period_s % 2 == phase;
+                let shed = shed_over_time(1, |_, ms| (idle + step * u64::from(is_up(ms)), false));
+                if shed[15..] != [0; 9] {
+                    lasting.push((idle, step, period_s, phase));
+                }
+            }
+        }
+    }
+    lasting
+}
+
+#[test]
+fn so_it_does_whatever_the_steps_on_a_path_of_over_150_ms() {
+    assert_eq!(steps_that_keep_it_shedding(&[155, 180, 250, 600]), []);
+}
+
+#[test]
+fn so_it_does_on_a_shorter_path() {
+    for length in [60, 140] {
+        let lasting = steps_that_keep_it_shedding(&[length]);
+        meshgate_testkit::expect_failure("N8", || assert_eq!(lasting, []));
+    }
 }
 
 #[test]
