@@ -16,6 +16,7 @@ use std::{
 /// How long a start waits for the disk to read, and to write. Together they fit in promise 1.
 const READ_WAIT: Duration = Duration::from_secs(2);
 const WRITE_WAIT: Duration = Duration::from_millis(500);
+const SHORT_WAIT: Duration = Duration::from_millis(100);
 
 /// A copy that cannot be read is tried so often, for an hour.
 const READ_PAUSE: Duration = Duration::from_secs(1);
@@ -74,6 +75,11 @@ impl ConfigDisk {
     /// Another file of that folder.
     pub fn read_file_in_time(&self, name: &'static str) -> Option<Vec<u8>> {
         self.within(READ_WAIT, move |disk| fs::read(disk.dir.join(name)).ok())?
+    }
+
+    /// The same for one that the start can well do without.
+    pub fn read_file_if_quick(&self, name: &'static str) -> Option<Vec<u8>> {
+        self.within(SHORT_WAIT, move |disk| fs::read(disk.dir.join(name)).ok())?
     }
 
     /// Returns whether the note is known to have been written.

@@ -1,0 +1,94 @@
+//! Keeps what [`Starts`] remembers: in the runtime folder, and on the config disk in case that is lost.
+//!
+//! An old note only knows less, so no change waits for the disk. Another host's would be wrong, since both
+//! hosts of a move have the port under one placement. So the copy names its host.
+
+use std::{
+    fs, io,
+    path::PathBuf,
+    sync::mpsc::{self, SyncSender},
+};
+
+use meshgate_wire::stream::Starts;
+
+use super::restore_note::copy_to_disk;
+use crate::config_disk::{self, ConfigDisk, overwrite};
+
+pub const NAME: &str = "devices.note";
+
+/// While the disk is stalled, further notes are dropped.
+const MAX_WAITING: usize = 16;
+
+pub struct DevicesNote {
+    in_memory: PathBuf,
+    /// With the host's name.
+    to_disk: Option<(SyncSender<Vec<u8>>, String)>,
+}
+
+impl DevicesNote {
+    /// Also gives what was last saved. `disk` comes with the host's name.
+    pub fn open(
+        in_memory: PathBuf,
+        disk: Option<(&ConfigDisk, &str)>,
+    ) -> io::Result<(Self, Starts)> {
+        let (mut saved, mut to_disk) = (fs::read(&in_memory).ok(), None);
+        if let Some((disk, host)) = disk {
+            saved = saved.or_else(|| {
+                let bytes = disk.read_file_if_quick(NAME)?;
+                let (note, noted) = bytes.split_last_chunk()?;
+                (checksum(host, note) == *noted).then(|| note.to_vec())
+            });
+            let (path, (sender, notes)) = (disk.dir.join(NAME), mpsc::sync_channel(MAX_WAITING));
+            config_disk::spawn(move || copy_to_disk(&notes, &path, false))?;
+            to_disk = Some((sender, host.to_owned()));
+        }
+        Ok((Self { in_memory, to_disk }, Starts::from_note(&saved.unwrap_or_default())))
+    }
+
+    /// If that fails, the next agent only knows less.
+    pub fn save(&self, starts: &Starts) {
+        let note = starts.note();
+        let _ = overwrite(&self.in_memory, &note);
+        if let Some((sender, host)) = &self.to_disk {
+            let _ = sender.try_send([&note[..], &checksum(host, &note)].concat());
+        }
+    }
+}
+
+fn checksum(host: &str, note: &[u8]) -> [u8; 4] {
+    crc32c::crc32c_append(crc32c::crc32c(host.as_bytes()), note).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use meshgate_model::{ObjectRef, Version};
+    use meshgate_wire::stream::Device;
+
+    use super::*;
+
+    #[test]
+    fn a_host_that_loses_its_runtime_folder_still_knows_which_devices_are_new() {
+        let [data, run] = [0; 2].map(|_| tempfile::tempdir().unwrap());
+        let disk = ConfigDisk { dir: data.path().into() };
+        let open = |host| DevicesNote::open(run.path().join(NAME), Some((&disk, host))).unwrap();
+        let (port, (note, mut starts)) = (ObjectRef::default(), open("one"));
+        starts.list([(port, Version(7), None)]);
+        note.save(&starts);
+        fs::remove_file(run.path().join(NAME)).unwrap();
+
+        let tap = Device { port, ifindex: 1, carrier: true, ..Device::default() };
+        let is_new = |host, placement| {
+            let devices = open(host).1.list([(port, Version(placement), Some(tap))]);
+            devices.get(port).unwrap().has_started_anew
+        };
+        // Nothing waits for long on the disk, and a busy machine can be slower.
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !is_new("one", 7) {
+            assert!(Instant::now() < deadline);
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        assert!(!is_new("another", 7) && !is_new("one", 8));
+    }
+}
