@@ -17,8 +17,11 @@ And a path of known length made the link's controller forget the length that all
 so it shed for those that are seldom heard. The link now has a controller for each view, and is full only if both say so.
 A long path whose delay wandered by 15 ms still shed 97 connections in 100 for good. Once shedding is at its limit and under 2% is lost, the least delay of 10 s now counts, steady or not.
 
-**Still open.** If the delay steps by 30 to 60 ms every 15 s, half of all connections are shed for good. Each step up makes it measure afresh, before shedding has ended.
-Adding the step to the distance instead would also add a queue that the shedding holds steady, again and again. `shedding_ends_on_a_long_path_whose_delay_steps_up_and_down` is expected to fail.
+If the delay stepped up by 45 ms before the shedding had ebbed, the path was measured afresh, again and again. Shedding now ends at once when a length of over 150 ms is learnt.
+Tests: `shedding_ends_on_a_long_path_whose_delay_steps_up_and_down`, `so_it_does_whatever_the_steps_on_a_path_of_over_150_ms`.
+
+**Still open.** On a path of 60 to 150 ms, steps of 30 to 80 ms every 3 to 20 s can keep it shedding. Shedding can itself hold a queue there. Ending it at once when it is at its limit mended none of those cases,
+and adding the step to the distance would add such a queue again and again. `so_it_does_on_a_shorter_path` is expected to fail.
 
 **Test.** `shedding_ends_on_a_long_path_that_has_no_queue_and_begins_again_with_one`, `shedding_ends_on_a_path_of_any_length_and_after_its_route_has_grown`,
 `long_paths_beside_a_short_one_do_not_pass_for_a_full_link`, `a_queue_that_others_keep_full_does_not_pass_for_distance`,

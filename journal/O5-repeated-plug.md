@@ -21,7 +21,10 @@ Test: `a_server_that_starts_repeats_the_plug_of_a_vm_that_was_started_beside_a_l
 The host keeps that in `devices.note`, so it outlasts the agent's restart. That costs one write to the runtime folder for each list.
 Test: `a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too`. See also [A44](A44-plug-after-a-call-off.md).
 
-**Still open:** if the agent loses that note, or was down for both the move and the start, nobody knows which came first, and a wrong plug does more harm than none.
+A host with `--taps` keeps a copy on its config disk, so the note outlasts the runtime folder and a reboot. An old copy only knows less, and another host's is refused.
+That costs a thread, a write without a sync for each list, and up to 100 ms at a start without the runtime folder. Test: `a_host_that_loses_its_runtime_folder_still_knows_which_devices_are_new`.
+
+**Still open:** if the agent loses both copies, or was down for both the move and the start, nobody knows which came first, and a wrong plug does more harm than none.
 In one history the VM starts and then a move is prepared, and in the other a binding is left over and then the VM starts. The store, the device and the agent's folders end up the same, since the kernel keeps no time for a device.
-Only the server that prepared the move saw the difference. It could save the old host's device with the binding. That needs a new stored field and a list that is known to be current, and was not built.
+Only the server that prepared the move saw the difference. It could save the old host's device with the binding. But its list of devices may be from before the start, and it would then cause the wrong plug.
 `a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_loses_its_note_too` is expected to fail.

@@ -289,6 +289,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [K2](K2-no-store-no-answer.md): an API server that found no store refused connections for 3 s.
 - [K5](K5-starting-under-a-leader-that-restarts.md): after a power cut, one store member took 10 s to serve.
 - [K6](K6-slow-to-listen.md): a starting API server refused connections for over a second.
+- [M1](M1-memory-after-a-checkpoint.md): a host kept the memory that rewriting its config log had taken.
+- [M2](M2-released-ports-pile-up.md): a gateway remembered every NAT range that had been given up.
 - [L1](L1-success-ends-in-a-panic.md): a command that had succeeded ended in a panic.
 - [N40](N40-dark-after-a-restart-and-a-restore.md): after gateways had restarted, a restore left new VMs without NAT for 4 minutes (partly open).
 - [R30](R30-late-hosts-probed-harder.md): gateways probed a slow fleet harder, and did not recover.

@@ -1,0 +1,21 @@
+# M1: a host kept the memory that rewriting its config log had taken
+
+**How it showed.** In a soak of 30 minutes a host's agent grew from 1.2 to 2.0 MiB. Most of that came in one step, at about 20 minutes.
+With more churn the step came after 2 minutes, and another after 4.
+
+**Cause.** A log is rewritten once it has grown by its first size and 256 KiB. Merging it takes several times its size for a moment, and glibc kept that in the heap.
+This was bounded by the largest rewrite.
+
+**Fix.** The agent gives free pages back after a rewrite, as it did after a large batch.
+
+**Test.** `rewriting_the_log_leaves_no_memory_behind`. Four rewrites left 1,716 KiB, and now leave 36.
+
+**Cost.** One `malloc_trim` for each rewrite.
+
+**What else grows.** `no_agent_grows_with_the_vms_that_it_has_seen` counts the heap of real hosts and gateways, while each minute a VM is replaced and another moves.
+The hosts held the same number of bytes after 4, 24 and 96 hours. The gateways did not: see [M2](M2-released-ports-pile-up.md). That test has one tenant, and leaves out the agent's I/O.
+
+SOAK
+
+Some things grow slowly by design. A project that has ever written keeps its head and keyring in the store, and so an entry in every API server, relay and gateway.
+A gateway remembers the last tenant of each public address, so the pool bounds that.
