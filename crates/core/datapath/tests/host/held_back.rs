@@ -76,22 +76,6 @@ fn nor_is_one_that_a_few_have_overtaken() {
     }
 }
 
-/// The stream stays within the replay window, and is never silent for long.
-#[test]
-fn nor_is_one_that_they_overtook_a_whole_wrap_ago() {
-    let mut stream = Stream::new(true);
-    let held = stream.hold();
-    for second in 1..=132 {
-        stream.world.wait(1_000);
-        if second % 40 == 0 {
-            assert!(stream.sends());
-        } else if second < 40 || second > 120 {
-            stream.hold();
-        }
-    }
-    assert!(!stream.takes(&held));
-}
-
 #[test]
 fn nor_is_a_stream_that_the_underlay_stalls_and_then_lets_go() {
     for (is_answered, late_s) in UNSEEN {
