@@ -12,4 +12,5 @@ only if the gateway has missed nothing for a hold-down, and was current or level
 `an_unbound_ports_own_range_does_not_rest_after_a_restore` guards the cost.
 
 **Cost.** If a gateway has restarted or lagged just before a restore, an address that only unbound ports had rests for a hold-down, as one that nobody had does.
-By reading, a gateway that has restarted since the tenant's own floating IP was deleted still believes the range. That is within N40's limit for an API server that was rolled back.
+
+**Attacked.** A restart alone did no harm, whoever had the address before it. An edit or the deletion of the unbound port did: [B40](B40-edit-of-a-port-with-a-leftover-range.md).

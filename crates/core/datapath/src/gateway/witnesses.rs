@@ -29,6 +29,8 @@ pub(super) struct Witnesses {
     revision: Option<Revision>,
     /// The same by another gateway that holds no more. A log of the first format lacks the revisions that changed nothing.
     level: Revision,
+    /// What each other gateway has shown of that, and how far its own config has got.
+    levels: BTreeMap<HostId, (Revision, Position)>,
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
     heard: Revision,
@@ -102,7 +104,7 @@ impl Gateway {
     }
 
     /// Takes what another gateway's report shows of this one's disk.
-    pub(super) fn hear_report(&mut self, report: &PeerReport) {
+    pub(super) fn hear_report(&mut self, from: HostId, report: &PeerReport) {
         if self.trust < Trust::Confirmed {
             self.witnesses.heard = self.witnesses.heard.max(report.veto);
         }
@@ -110,13 +112,19 @@ impl Gateway {
             return;
         }
         let present = (report.on_disk, report.standing.position);
+        let (level, reported) = self.witnesses.levels.entry(from).or_default();
+        *reported = report.standing.position.max(*reported);
         for (revision, position) in report.agreed.into_iter().chain([present]) {
             // A stolen gateway must not pass a restore off as a revision that changed nothing.
             let is_of_epoch = [position.epoch, revision.epoch()] == [self.config.position.epoch; 2];
             if is_of_epoch && position <= self.config.position {
-                self.witnesses.level = self.witnesses.level.max(revision);
+                *level = revision.max(*level);
             }
         }
+        // What a gateway that is ahead holds may be a release, whatever a stolen one says.
+        let all = self.witnesses.levels.values();
+        let of_those_ahead = all.clone().filter(|it| it.1 > self.config.position).min();
+        self.witnesses.level = of_those_ahead.or(all.max()).map_or(Revision::ZERO, |it| it.0);
     }
 
     pub(super) fn restore_watch_due(&self) -> Option<Duration> {
