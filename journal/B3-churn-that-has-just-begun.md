@@ -9,3 +9,5 @@
 **Test.** `nor_does_a_churn_that_has_just_begun_use_up_anothers_wait` failed before. `no_backlog_grows_however_many_tenants_revoke_in_turn` guards the cost.
 
 **Cost.** A run of changes can be 125 ms later. No single one waits longer than before.
+
+**Attacked.** The fix let a backlog grow, and missed a tenant's second revocation: [B41](B41-waits-for-the-disk-outgrew-their-half.md).

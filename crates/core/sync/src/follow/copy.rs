@@ -24,6 +24,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A tenant whose revocations have outrun the disk counts as churning until it makes none for this long.
 const CHURN_PAUSE: Duration = Duration::from_secs(1);
 
+/// So many of a tenant's revocations after such a pause may use a reserve that no churn can.
+const FIRST_REVOCATIONS: u32 = 3;
+
 /// A disk that takes this long over one step is reported.
 const STALL: Duration = Duration::from_secs(3);
 
@@ -74,10 +77,16 @@ pub struct LogCopy {
     urgent: (LogEnd, Now),
     /// Until when earlier waits shorten the next one.
     waits_count_until: Now,
-    /// The same for the waits of revocations that were their tenant's first after a pause.
-    first_waits_count_until: Now,
-    /// When each tenant that has lately revoked will have paused, and whether it counts as churning until then.
-    revokers: BTreeMap<TenantId, (Now, bool)>,
+    /// The tenants that have lately revoked.
+    revokers: BTreeMap<TenantId, Revoker>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Revoker {
+    /// When it will have paused. The rest holds until then.
+    until: Now,
+    revocations: u32,
+    is_churning: bool,
 }
 
 impl LogCopy {
@@ -95,7 +104,6 @@ impl LogCopy {
             has_failed: false,
             urgent: (LogEnd::default(), now),
             waits_count_until: now,
-            first_waits_count_until: now,
             revokers: BTreeMap::new(),
         }
     }
@@ -117,42 +125,49 @@ impl LogCopy {
     /// Whether that batch should still wait for the disk. A failed or stalled disk is not waited for, and
     /// a slow one for half of the time at most, so that no backlog of changes grows. Half of that is reserved for
     /// revocations by tenants that are not churning. `revokers` are those with one in this batch. A churn uses
-    /// that up before it shows, so a tenant's first revocation after a pause has a reserve of its own.
+    /// that up before it shows, so a tenant's first revocations after a pause have a further reserve.
     pub fn holds_back(&self, revokers: &[TenantId], now: Now) -> bool {
-        let is_quiet = |tenant| self.is_churning(tenant) != Some(true);
+        let is_quiet = |tenant| !self.revoker(tenant).is_churning;
         let most = if revokers.iter().any(is_quiet) { DISK_WAIT } else { DISK_WAIT / 2 };
-        let since = self.urgent.1;
-        let left = |most: Now, until: Now| most.saturating_sub(until.saturating_sub(since));
-        let reserve = if self.has_first(revokers) { DISK_WAIT / 2 } else { Now::ZERO };
-        let ends = since
-            + left(most, self.waits_count_until).max(left(reserve, self.first_waits_count_until));
+        let (since, reserve) = (self.urgent.1, self.reserve(revokers));
+        let left = |most: Now| most.saturating_sub(self.waits_count_until.saturating_sub(since));
+        let ends = since + left(most).max(left(most + reserve).min(reserve));
         self.is_hurried() && now < ends && self.busy_since.is_none_or(|at| now < at + DISK_WAIT)
     }
 
-    /// `None` if the tenant had paused when the batch came.
-    fn is_churning(&self, tenant: &TenantId) -> Option<bool> {
-        self.revokers.get(tenant).filter(|(until, _)| self.urgent.1 < *until).map(|it| it.1)
+    /// As it was when the batch came.
+    fn revoker(&self, tenant: &TenantId) -> Revoker {
+        self.revokers.get(tenant).filter(|it| self.urgent.1 < it.until).copied().unwrap_or_default()
     }
 
-    fn has_first(&self, revokers: &[TenantId]) -> bool {
-        revokers.iter().any(|tenant| self.is_churning(tenant).is_none())
+    /// Only the very first may use all of it, since the next ones may be the start of a churn.
+    fn reserve(&self, revokers: &[TenantId]) -> Now {
+        let reserve = |tenant| match self.revoker(tenant) {
+            Revoker { revocations: 0, .. } => DISK_WAIT / 2,
+            Revoker { revocations: ..FIRST_REVOCATIONS, is_churning: false, .. } => DISK_WAIT / 4,
+            _ => Now::ZERO,
+        };
+        revokers.iter().map(reserve).max().unwrap_or_default()
     }
 
     /// That batch has waited until `now`.
     pub fn end_wait(&mut self, revokers: &[TenantId], now: Now) {
-        let since = self.urgent.1;
-        let count = |until: Now| {
-            now + (until.saturating_sub(since) + now.saturating_sub(since)).min(DISK_WAIT)
-        };
-        self.waits_count_until = count(self.waits_count_until);
-        if self.has_first(revokers) {
-            self.first_waits_count_until = count(self.first_waits_count_until);
-        }
+        let (since, all) = (self.urgent.1, DISK_WAIT + DISK_WAIT / 2);
+        let waited = now.saturating_sub(since);
+        // The reserve is of no use on a disk that is slower than it is long.
+        let is_in_vain = self.is_hurried() && self.reserve(revokers).min(waited) >= DISK_WAIT / 2;
+        let counted = self.waits_count_until.saturating_sub(since) + waited;
+        self.waits_count_until = now + if is_in_vain { all } else { counted.min(all) };
         for tenant in revokers {
-            let is_churning = self.is_hurried() || self.is_churning(tenant) == Some(true);
-            self.revokers.insert(*tenant, (now + CHURN_PAUSE, is_churning));
+            let Revoker { revocations, is_churning, .. } = self.revoker(tenant);
+            let revoker = Revoker {
+                until: now + CHURN_PAUSE,
+                revocations: revocations.saturating_add(1),
+                is_churning: is_churning || self.is_hurried(),
+            };
+            self.revokers.insert(*tenant, revoker);
         }
-        self.revokers.retain(|_, (until, _)| now < *until);
+        self.revokers.retain(|_, it| now < it.until);
     }
 
     /// When [`begin`](Self::begin) next has a step. `None` while one is under way, or none is needed.
@@ -335,7 +350,21 @@ mod tests {
     }
 
     /// The same with any revokers, up to the revision `count`.
-    fn is_synced_after(count: u64, churn: fn(u64) -> Vec<TenantId>, last: &[TenantId]) -> bool {
+    fn is_synced_after(
+        count: u64,
+        churn: impl Fn(u64) -> Vec<TenantId>,
+        last: &[TenantId],
+    ) -> bool {
+        is_synced_with((0, 30), count, churn, last)
+    }
+
+    /// The same if the agent works for so many milliseconds on each batch, and its disk on each sync.
+    fn is_synced_with(
+        (work_ms, sync_ms): (u64, u64),
+        count: u64,
+        churn: impl Fn(u64) -> Vec<TenantId>,
+        last: &[TenantId],
+    ) -> bool {
         let (mut copy, mut now, mut busy) = (synced_at_1(HostRole::Host), SECOND, None);
         for revision in 7..=count {
             let (comes, mut is_logged) = (SECOND + Now::from_millis(10 * revision), false);
@@ -349,7 +378,8 @@ mod tests {
                 if let Some((step, _)) = busy.take_if(|(_, ends)| *ends <= now) {
                     copy.end(step, true, now);
                 }
-                let time = |step| Now::from_millis(if let Step::Sync(_) = step { 30 } else { 0 });
+                let time =
+                    |step| Now::from_millis(if let Step::Sync(_) = step { sync_ms } else { 0 });
                 busy = busy.or_else(|| copy.begin(now).map(|step| (step, now + time(step))));
                 if is_logged && !copy.holds_back(revokers, now) {
                     break;
@@ -358,6 +388,7 @@ mod tests {
             }
             copy.end_wait(revokers, now);
             assert!(now < comes + 3 * DISK_WAIT, "a backlog grows");
+            now += Now::from_millis(work_ms);
         }
         copy.synced == end(count)
     }
@@ -377,6 +408,46 @@ mod tests {
     fn nor_does_a_churn_that_has_just_begun_use_up_anothers_wait() {
         let lost = (7..300).filter(|&count| !is_synced_after(count, |_| GREEN.to_vec(), RED));
         assert_eq!(Vec::from_iter(lost), []);
+    }
+
+    /// The revisions at which a revocation of RED's is used before it is synced. RED may have made `earlier` ones.
+    fn lost_after(earlier: u64, churn: impl Fn(u64) -> Vec<TenantId>) -> Vec<u64> {
+        let all = &|it| if it < 7 + earlier { RED.to_vec() } else { churn(it) };
+        Vec::from_iter((7 + earlier..150).filter(|&count| !is_synced_after(count, all, RED)))
+    }
+
+    #[test]
+    fn nor_the_wait_of_a_tenant_that_has_just_revoked_something_else() {
+        assert_eq!([1, 2].map(|earlier| lost_after(earlier, |_| GREEN.to_vec())), [[]; 2]);
+    }
+
+    #[test]
+    fn nor_do_churns_that_begin_together() {
+        assert_eq!(lost_after(0, |it| vec![TenantId(100 + it % 2)]), []);
+    }
+
+    #[test]
+    fn nor_does_one_that_begins_amid_another() {
+        for start in 7..100 {
+            let churn = |it| vec![TenantId(100 + u64::from(it >= start))];
+            assert_eq!(lost_after(0, churn), [], "{start}");
+        }
+    }
+
+    #[test]
+    fn nor_that_of_a_tenant_that_revokes_many_things() {
+        let lost = lost_after(3, |_| GREEN.to_vec());
+        meshgate_testkit::expect_failure("K10", || assert_eq!(lost, []));
+    }
+
+    /// The agent needs under half of its time for the changes themselves, so its waits must leave it that.
+    #[test]
+    fn no_backlog_grows_on_a_busy_agent() {
+        for times in (1..5).flat_map(|work_ms| (1..40).map(move |sync_ms| (work_ms, sync_ms))) {
+            is_synced_with(times, 1_000, |revision| vec![TenantId(revision)], RED);
+            is_synced_with(times, 1_000, |revision| vec![TenantId(revision / 2)], RED);
+            is_synced_with(times, 1_000, |revision| vec![TenantId(revision / 5)], RED);
+        }
     }
 
     /// As on a gateway, which has every tenant.
