@@ -4,8 +4,10 @@
 
 **Cause.** All tenants shared ten second chances a second.
 
-**Fix.** Tenants fall into 61 groups by their ids. Each has ten a second, and all together twenty. Two surges at once, or one in the same group, still leave few.
+**Fix.** Tenants fall into 61 groups by their ids. Each has ten a second, and all together twenty.
+That left few beside two surges at once, or one in the same group. So all tenants that have had over 100 connections shed, beyond ten a second, now form one further group.
 
-**Test.** `one_tenants_surge_leaves_another_its_second_chances` failed before.
+**Test.** `one_tenants_surge_leaves_another_its_second_chances` and `so_do_several_surges_and_one_in_its_own_group` failed before.
 
-**Cost.** An overloaded agent may take on twenty more connections a second, and not ten. It needs 1 KB more once it has shed any.
+**Cost.** An overloaded agent may take on twenty more connections a second, and not ten. It needs 1 KB more once it has shed any, and an entry for each tenant while it sheds.
+Tenants that surge at the same time share their ten.

@@ -35,6 +35,11 @@ const SECOND_CHANCES: (usize, usize) = (10, 30);
 /// That is for each of so many groups of tenants. Together they get twice that, so one's surge leaves the rest theirs.
 const TENANT_GROUPS: usize = 61;
 
+/// Each connection that is shed is worth this long of its tenant's second chances. A tenant surges while it is owed
+/// more than the range's start. All that surge form one further group.
+const SECOND_CHANCE_MS: u32 = 1_000 / SECOND_CHANCES.0 as u32;
+const SURGE_MS: Range<u32> = 10_000..30_000;
+
 /// Segments are compared with earlier ones from this round trip on, in seconds, and for this long.
 /// No TCP sends one again sooner than 200 ms.
 const COPIES_FROM_DELAY: f32 = 0.15;
@@ -69,6 +74,8 @@ pub struct Shedding {
     refused: Recent,
     /// Those of all tenants, and of each group.
     second_chances: Option<(TokenBucket, Vec<TokenBucket>)>,
+    /// The millisecond by which those would have made up for what each tenant has had shed.
+    owed_until: Recent,
     /// The millisecond in which each TCP segment was sent.
     sent: Recent,
     /// The bytes that flows have sent in this period, by a hash of their tuples.
@@ -84,6 +91,7 @@ impl Shedding {
         Self {
             refused: Recent::new(RETRY_MEMORY, seed),
             second_chances: None,
+            owed_until: Recent::new(RETRY_MEMORY, seed),
             sent: Recent::new(COPY_MEMORY, seed),
             flow_bytes: Vec::new(),
             flow_hasher: FixedState::default(),
@@ -95,12 +103,13 @@ impl Shedding {
 
     /// For an agent's own CPU. On a link, the second chances of all its agents would add up.
     pub fn with_second_chances(seed: u64) -> Self {
-        let groups = (0..TENANT_GROUPS).map(|_| TokenBucket::default()).collect();
+        let groups = (0..=TENANT_GROUPS).map(|_| TokenBucket::default()).collect();
         Self { second_chances: Some((TokenBucket::default(), groups)), ..Self::new(seed) }
     }
 
     pub fn expire(&mut self, now: Duration) {
         self.refused.expire(now);
+        self.owed_until.expire(now);
         self.sent.expire(now);
     }
 
@@ -133,10 +142,15 @@ impl Shedding {
         }
         let refused_ms = is_new.then(|| self.refused.get(flow)).flatten();
         let (is_retry, (per_s, burst)) = (refused_ms.is_some(), SECOND_CHANCES);
+        let counts = is_new && self.second_chances.is_some();
+        let until = counts.then(|| self.owed_until.get(port.tenant)).flatten();
+        let owed_ms = until.map_or(0, |ms| (ms.wrapping_sub(now_ms) as i32).max(0) as u32);
         let has_second_chance = refused_ms
             .is_some_and(|ms| now_ms.wrapping_sub(ms) >= LONG_REFUSED_MS)
             && self.second_chances.as_mut().is_some_and(|(all, groups)| {
-                groups[port.tenant.0 as usize % TENANT_GROUPS].take(1, per_s, burst, now)
+                let own = port.tenant.0 as usize % TENANT_GROUPS;
+                groups[if owed_ms > SURGE_MS.start { TENANT_GROUPS } else { own }]
+                    .take(1, per_s, burst, now)
                     && all.take(1, 2 * per_s, 2 * burst, now)
             });
         let share = if is_retry && !has_second_chance {
@@ -155,6 +169,10 @@ impl Shedding {
         if is_new && is_shed {
             self.first_tries_shed += u64::from(!is_retry);
             self.refused.set(flow, refused_ms.unwrap_or(now_ms));
+            if counts {
+                let owed_ms = (owed_ms + SECOND_CHANCE_MS * u32::from(!is_retry)).min(SURGE_MS.end);
+                self.owed_until.set(port.tenant, now_ms.wrapping_add(owed_ms));
+            }
         } else if is_retry {
             self.refused.remove(flow);
         }
@@ -210,12 +228,13 @@ mod tests {
         assert!(lost(5_000) > 4_500);
     }
 
-    /// Tenant 2 has a few connections shed in the same stall as thousands of tenant 1, whose tries go on.
-    #[test]
-    fn one_tenants_surge_leaves_another_its_second_chances() {
+    /// Tenant 2 has ten connections shed in the same stall as thousands of `surging`, whose tries go on.
+    /// Returns how many of the ten never get in.
+    fn lost_beside(surging: &[u64], every: u16) -> usize {
         let mut shedding = Shedding::with_second_chances(1);
         let stall = Pressure { low_level: 20.0, high_level: 20.0, delay: 0.0 };
-        let tenant_of = |n: u16| 1 + u64::from(n % 500 == 250);
+        let tenant_of =
+            |n: u16| if n % every == 250 { 2 } else { surging[usize::from(n) % surging.len()] };
         let mut waiting = Vec::from_iter(1..=5_000_u16);
         for ms in [0, 1_000, 3_000, 7_000] {
             let pressure = if ms == 0 { stall } else { Pressure { high_level: 0.0, ..stall } };
@@ -230,6 +249,18 @@ mod tests {
             });
         }
         assert!(waiting.len() > 4_500);
-        assert_eq!(waiting.iter().filter(|&&n| tenant_of(n) == 2).count(), 0);
+        waiting.iter().filter(|&&n| tenant_of(n) == 2).count()
+    }
+
+    #[test]
+    fn one_tenants_surge_leaves_another_its_second_chances() {
+        assert_eq!(lost_beside(&[1], 500), 0);
+    }
+
+    #[test]
+    fn so_do_several_surges_and_one_in_its_own_group() {
+        let cases = [vec![2 + TENANT_GROUPS as u64], vec![3, 4], vec![3, 4, 5], (3..23).collect()];
+        let lost = |it: Vec<u64>| (490..510).map(|every| lost_beside(&it, every)).sum::<usize>();
+        assert_eq!(cases.map(lost), [0; 4]);
     }
 }
