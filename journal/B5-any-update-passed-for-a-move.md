@@ -10,3 +10,5 @@ Hosts are sent those, so a project could outgrow what an agent of 0.1.0 takes.
 **Test.** `nor_does_an_update_that_also_names_a_host` failed before.
 
 **Cost.** None.
+
+**Attacked.** The same update got into a full store, and one of Nova's was refused: [B42](B42-limits-refused-a-live-migration.md).

@@ -85,16 +85,17 @@ impl Request {
     pub fn is_move(&self) -> bool {
         let places = match &self.route {
             Route::Part(_, Part::Bindings | Part::Binding(_) | Part::Activate(_)) => true,
-            Route::Item(..) => {
-                self.body.get("port").is_some_and(|port| port.get("binding:host_id").is_some())
-            }
+            Route::Item(..) => self.body.get("port").is_some_and(|port| {
+                let next = port.get("binding:profile").and_then(|it| it.get("migrating_to"));
+                port.get("binding:host_id").or(next).is_some()
+            }),
             _ => false,
         };
         places && self.is_write() && self.caller.is_admin()
     }
 
     /// Whether it is a move that sets no more of the port than Nova does with one.
-    pub(crate) fn is_only_move(&self) -> bool {
+    pub fn is_only_move(&self) -> bool {
         let is_novas = |field: &String| {
             field.starts_with("binding:")
                 || ["device_id", "device_owner", "dns_name", "mac_address"].contains(&&**field)

@@ -119,7 +119,7 @@ impl<'a> Batch<'a> {
         }
         let frees =
             changes && (write.work.is_delete() || self.draft.tenant().stored_bytes() < bytes);
-        let cannot_wait = write.work.is_move() || matches!(write.work, Work::TakeBack(..));
+        let cannot_wait = write.work.is_only_move() || matches!(write.work, Work::TakeBack(..));
         let needs_room = (changes || write.key.is_some()) && !frees && !cannot_wait;
         if needs_room && let Err(refusal) = self.check_room(write) {
             self.draft.roll_back(savepoint);

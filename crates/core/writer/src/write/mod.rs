@@ -78,9 +78,15 @@ impl Work {
         }
     }
 
-    /// Whether a VM waits for it. Moves go before all other writes, and no limit refuses them.
+    /// Whether a VM waits for it. Moves go before all other writes.
     pub fn is_move(&self) -> bool {
         matches!(self, Self::Request(request) if request.is_move())
+            || matches!(self, Self::EndMove(..))
+    }
+
+    /// Whether it is a move and no more. No limit refuses those.
+    fn is_only_move(&self) -> bool {
+        matches!(self, Self::Request(request) if request.is_only_move())
             || matches!(self, Self::EndMove(..))
     }
 

@@ -88,6 +88,8 @@ fn nor_does_an_update_that_also_names_a_host() {
     assert_eq!(status(grown.clone()), 409);
     grown["binding:host_id"] = json!("host-0");
     assert_eq!(status(grown), 409);
+    // Nova begins a live migration with this, and gives up if it is refused.
+    assert_eq!(status(json!({"binding:profile": {"migrating_to": "host-1".repeat(40)}})), 200);
     // This is all that Nova sends with a move.
     let profile = json!({"notes": "x".repeat(1000)});
     let moved = json!({"binding:host_id": "host-1", "binding:profile": profile, "device_owner": "compute:another-zone"});
@@ -129,6 +131,26 @@ fn a_filling_store_stops_large_tenants_then_members_then_admins_but_never_a_move
         status(&mut rig, "large", "PUT", &format!("{tagged}/tags"), json!({"tags": []})),
         200
     );
+}
+
+/// The status of an admin's update of a VM's port while the store is full.
+fn in_a_full_store(port: Value) -> u16 {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    let vm = format!("ports/{}", rig.vm(&network));
+    report_size(&mut rig, 10 * MIB - 1);
+    rig.run(0, write("admin", "PUT", &vm, json!({"port": port}), None)).response.status
+}
+
+#[test]
+fn a_full_store_takes_the_note_with_which_nova_begins_a_live_migration() {
+    assert_eq!(in_a_full_store(json!({"binding:profile": {"migrating_to": "host-1"}})), 200);
+}
+
+#[test]
+fn but_no_other_update_that_names_a_host() {
+    assert_eq!(in_a_full_store(json!({"binding:host_id": "host-1"})), 200);
+    assert_eq!(in_a_full_store(json!({"binding:host_id": "host-0", "name": "longer"})), 503);
 }
 
 #[test]
