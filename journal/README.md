@@ -130,6 +130,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [K1](K1-two-restores.md): two restores in a row cost a guest that never left its device its TCP connections.
 - [N50](N50-forwarded-port-after-a-restart.md): after a restart and a restore, a late reply reached a forwarded port's earlier VM.
 - [B1](B1-leftover-range-hides-a-tenant.md): after a restore, a range that 0.1.0 had left gave one tenant another's packets.
+- [B40](B40-edit-of-a-port-with-a-leftover-range.md): an edit of an unbound port made a gateway believe its leftover range again.
 - [N51](N51-forward-taken-for-a-range.md): a gateway that restarted after a restore asked for forwarded ports as a NAT range.
 - [S30](S30-guard-after-a-new-segment.md): a member that ended just after its log began a segment had no guard.
 - [S41](S41-force-start-obeyed-late.md): `force-start` was obeyed although the others had a majority.
@@ -156,7 +157,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [T5](T5-stolen-gateway.md): a stolen gateway could speak for any VM, and draw its traffic.
 - [T5b](T5b-stolen-gateways-word.md): a stolen gateway's word on the gateways' disks outlasted its retirement.
 - [T23](T23-unknown-stolen-gateway.md): a stolen gateway could speak for a VM to a gateway that had not heard of it.
-- [B2](B2-stolen-gateway-lifts-a-veto.md): a stolen gateway could talk another out of a restore that a host had proved.
+- [B2](B2-stolen-gateway-lifts-a-veto.md): a stolen gateway could talk another out of a restore that a host had proved (partly open).
 - [D12](D12-gateway-kernel.md): a VM reached a gateway's own kernel.
 - [F3](F3-device-without-filter.md): a device could get no filter.
 - [T9](T9-emergency-procedures.md): both emergency procedures for certificates failed as written.
@@ -173,6 +174,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C2](C2-late-batch.md): a late batch passed for current config.
 - [C3](C3-bound-again.md): binding a running guest's port again gave it a second translation.
 - [B3](B3-churn-that-has-just-begun.md): a churn that had just begun used up another tenant's wait for the disk.
+- [B41](B41-waits-for-the-disk-outgrew-their-half.md): waits for the disk could take more than half of an agent's time.
 - [C4](C4-old-boot-note.md): an old config disk made running guests look newly booted.
 - [C5](C5-late-stay.md): a stay for a finished binding hid a later table from the walk.
 - [C6](C6-emulated-vms.md): emulated VMs were not protected (partly open).
@@ -265,6 +267,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [R11](R11-long-hello.md): a gateway's hello could exceed what a relay reads.
 - [R12](R12-tenant-too-large.md): a tenant of over 192 MiB was withdrawn from its hosts in silence.
 - [B5](B5-any-update-passed-for-a-move.md): an admin's update that named a host escaped a project's limit of 160 MiB.
+- [B42](B42-limits-refused-a-live-migration.md): a full project or store refused the first step of a live migration.
 - [P6](P6-bound-to-a-rebooting-host.md): a guest that was bound to a rebooting host lost its TCP connections.
 - [P7](P7-silent-old-host.md): an old host that was silent for five minutes lost its guest's TCP connections.
 - [Y1](Y1-chown-loses-connections.md): a restart after `chown -R` lost every connection.
