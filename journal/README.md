@@ -120,6 +120,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C21](C21-orphan-after-a-fallback.md): a table that outlasted a restore lacked the flows of a move that fell back.
 - [S13](S13-damaged-database.md): a damaged database was believed.
 - [S21](S21-copied-damage-wins.md): damage that had been copied outvoted the sound member (partly open).
+- [B20](B20-log-vouched-for-damage.md): a log vouched for damage, and sound members gave way to it.
+- [B21](B21-each-heard-only-its-own-log.md): a member that was sent a damaged database never gave way.
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).

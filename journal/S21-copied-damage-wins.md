@@ -10,14 +10,14 @@ differs from one that has none. Global keys and the epoch key have one now too.
 
 Keys that 0.1.0 wrote get one within seconds of the upgrade, from what a majority holds.
 
-Until then each member asks its own log, which is not copied with a database. Where two members remember one put differently, and the log holds
+Until then the logs are asked, which are not copied with a database. Where two members remember one put differently, and their logs hold
 the bytes of only one, the other has a flaw.
 
 **No fix is possible** once the log has lost that put too, and numbers settle it. A and C hold x, and B holds y. Either x was written and B is damaged, or y was written
-and A's damage was copied to C. B sees the same in both. The log is not asked either if the two differ in which puts there were, or in over 64 keys: it may lack a later put that came in a snapshot.
+and A's damage was copied to C. B sees the same in both. The log is not asked either if the two differ in which puts there were, or in over 64 keys: it may lack a later put that came in a snapshot. Nor is it if a name differs ([B20](B20-log-vouched-for-damage.md)).
 
 **Test.** `damage_that_was_copied_does_not_outvote_the_sound_member`, `nor_does_copied_damage_in_a_global_key`,
 `copied_damage_in_a_record_of_the_first_release_does_not_win_once_it_is_sealed`. `copied_damage_in_a_key_of_the_first_release_does_not_win`,
 `a_member_that_is_alone_with_such_damage_gives_way`. Expected to fail: `copied_damage_does_not_win_although_the_log_has_lost_that_key`.
 
-**Cost.** A dispute reads each database up to three times, and the log. A member with a flaw now stops even if the store then has no majority.
+**Cost.** A dispute reads each database up to five times, and the log. A member with a flaw now stops even if the store then has no majority.

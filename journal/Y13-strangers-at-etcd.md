@@ -5,11 +5,12 @@ The same at Raft's port kept peers out.
 
 **Cause.** etcd takes a fixed number of clients, and gives each handshake two minutes. It takes any number of peers, and accepts none again once it has run out of descriptors.
 
-**Fix.** `etcd/` now has a `main` that opens both ports itself, and hands them to the unchanged etcd. Each holds at most 1,024 connections that have shown no certificate, for 10 s at most.
+**Fix.** `etcd/` now has a `main` that opens both ports itself, and hands them to the unchanged etcd. Each holds at most 1,024 connections that have shown no certificate. A client gets 10 s for that, and a peer 5 s for each read.
 At that limit the address with the most loses its oldest, or the oldest of all goes if none has over 16. It does so only under a supervisor, which sets `MESHGATE_SUPERVISED`. Otherwise it is stock etcd.
 A deadline alone would not do, as the stranger can call again. A proxy in the supervisor would end the store's service whenever the supervisor pauses.
 
 **Test.** `a_strangers_idle_connections_to_etcd_keep_no_client_out`, `nor_do_they_keep_a_peer_out`.
 
 **Cost.** 370 lines of Go, of which `flags.go` must be compared with etcd's at each upgrade. Each port takes half of the descriptors at most. The supervised etcd has no lock or election service, and no HTTP port.
+Of over 1,024 clients whose handshakes overlap, the oldest are closed and must call again.
 A supervisor still runs a stock etcd, and the bug is then back. Strangers at many addresses who make 1,024 connections during one handshake close it, and a flood can fill the kernel's backlog, as in [Y2](Y2-connections-without-end.md).

@@ -58,9 +58,12 @@ fn places(database: &Path, bytes: &[u8]) -> Vec<usize> {
 
 /// Changes the last byte of `bytes`, wherever the member's database has them.
 fn damage(members: &Members, member: usize, bytes: &[u8]) {
-    let path = database(members, member);
-    let (file, last) = (fs::File::options().write(true).open(&path).unwrap(), bytes.len() - 1);
-    for at in places(&path, bytes) {
+    damage_file(&database(members, member), bytes);
+}
+
+fn damage_file(path: &Path, bytes: &[u8]) {
+    let (file, last) = (fs::File::options().write(true).open(path).unwrap(), bytes.len() - 1);
+    for at in places(path, bytes) {
         file.write_all_at(&[bytes[last] ^ 1], (at + last) as u64).unwrap();
     }
 }
@@ -476,10 +479,80 @@ async fn a_member_that_is_alone_with_such_damage_gives_way() {
 #[tokio::test]
 async fn copied_damage_does_not_win_although_the_log_has_lost_that_key() {
     let members = with_a_claim_of_the_first_release().await;
-    let segment = "data-1/etcd/member/wal/0000000000000000-0000000000000000.wal";
-    fs::remove_file(members.path(segment)).unwrap();
+    fs::remove_file(first_segment(&members, B)).unwrap();
     let is_given_up = b_gives_way_to_damage(&members, VALUE).await;
     expect_failure("S21", || assert!(!is_given_up));
+}
+
+fn first_segment(members: &Members, member: usize) -> PathBuf {
+    members.path(&format!("data-{member}/etcd/member/wal/0000000000000000-0000000000000000.wal"))
+}
+
+/// A member that was sent a database was not sent the writes in it.
+#[tokio::test]
+async fn a_member_whose_log_lacks_the_damaged_key_gives_way_to_one_whose_log_has_it() {
+    let members = with_a_claim_of_the_first_release().await;
+    fs::remove_file(first_segment(&members, A)).unwrap();
+    is_outvoted_by_the_sound_member(&members, VALUE).await;
+}
+
+/// As if the write had been damaged in B's memory, before it was saved.
+#[tokio::test]
+async fn a_member_whose_log_has_the_damage_too_is_outvoted() {
+    let members = with_a_claim_of_the_first_release().await;
+    damage(&members, B, VALUE);
+    damage_file(&first_segment(&members, B), VALUE);
+    [A, C, B].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
+    members.says(B, "so it is damaged").await;
+    assert!([A, C].iter().all(|&it| !members.log(it).contains("so it is damaged")));
+}
+
+/// Has B's log go on in a new segment, and deletes the old one, as etcd does in time.
+async fn age_log_of_b(members: &Members) {
+    // Its guard fails, so it takes room in the log and none in the database.
+    let global_guards = vec![("absent".into(), Some(vec![1; 4 << 20]))];
+    let refused = Transaction { global_guards, ..Transaction::default() };
+    let (store, first) = (members.client().await, first_segment(members, B));
+    eventually("there is a second segment", async || {
+        store.commit(&refused).await;
+        let mut files = fs::read_dir(first.parent().unwrap()).unwrap().flatten();
+        files.any(|it| it.file_name().to_string_lossy().starts_with("0000000000000001-"))
+    })
+    .await;
+    fs::remove_file(first).unwrap();
+}
+
+async fn b_outvotes_a(members: &Members) {
+    members.signal_supervisor(B, Signal::CONT);
+    eventually("B has compared", async || members.log(B).contains("differs")).await;
+    assert!(!members.log(B).contains("so it is damaged"), "a sound database was given up");
+    members.signal_supervisor(A, Signal::CONT);
+    members.says(A, "so it is damaged").await;
+}
+
+/// One bit makes the value a field that etcd does not know, and the key then reads as empty.
+#[tokio::test]
+async fn a_log_that_only_names_a_key_does_not_vouch_for_its_empty_value() {
+    let members = with_a_claim_of_the_first_release().await;
+    age_log_of_b(&members).await;
+    let refused = Transaction { global_guards: claim(b"another"), ..Transaction::default() };
+    let store = members.client_of(B).await;
+    eventually("it is refused", async || store.commit(&refused).await == Outcome::Conflict).await;
+    let (path, field) = (database(&members, A), [&[0x2a, VALUE.len() as u8], VALUE].concat());
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    places(&path, &field).into_iter().for_each(|at| file.write_all_at(&[0x3a], at as u64).unwrap());
+    b_outvotes_a(&members).await;
+}
+
+/// One bit gives a key the name of a later one, which has the same value.
+#[tokio::test]
+async fn nor_does_the_put_of_a_neighbour_vouch_for_a_damaged_name() {
+    let members = with_a_claim_of_the_first_release().await;
+    age_log_of_b(&members).await;
+    put_without_checksum(&members.client().await, "a clail", VALUE).await.unwrap();
+    await_on_disk(&members, b"a clail", "/third/").await;
+    damage(&members, A, CLAIM.as_bytes());
+    b_outvotes_a(&members).await;
 }
 
 async fn b_gives_way_to_damage(members: &Members, bytes: &[u8]) -> bool {

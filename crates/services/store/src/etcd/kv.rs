@@ -57,11 +57,11 @@ impl Call for Range {
 }
 
 #[derive(Clone, Message)]
-pub(crate) struct Put {
+struct Put {
     #[prost(bytes = "bytes", tag = "1")]
-    pub key: Bytes,
+    key: Bytes,
     #[prost(bytes = "bytes", tag = "2")]
-    pub value: Bytes,
+    value: Bytes,
 }
 
 #[derive(Clone, Message)]

@@ -6,7 +6,7 @@
 //! A member that serves is compared from time to time.
 //!
 //! Damage is copied to a member that is sent its leader's database, so the larger group may be wrong. When
-//! hashes differ, the checksums of the keys are heard first, and then the [log](super::arbiter).
+//! hashes differ, the checksums of the keys are heard first, and then the [logs](super::arbiter).
 
 use std::time::Duration;
 
@@ -153,8 +153,7 @@ async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
         if answer == own {
             return None;
         }
-        let (ours, theirs) = (connect(supervisor, me).await?, connect(supervisor, member).await?);
-        who_is_wrong(&supervisor.files.wal(), [&ours, &theirs], at.revision).await
+        who_is_wrong(supervisor, member, at.revision).await
     };
     let wrong = join_all(others.iter().map(|it| timeout(SEARCH_TIMEOUT, ask_log(it)))).await;
     let wrong: Vec<_> = wrong.into_iter().map(|it| it.ok().flatten()).collect();
@@ -173,10 +172,13 @@ async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
         (true, true) => Verdict::Damaged,
         (true, false) => Verdict::Disputed,
         (false, differs) => {
+            let verdict = judge(own, &others);
             if !differs {
                 tracing::warn!("another member differs, and is damaged or has failed");
+            } else if verdict == Verdict::Sound {
+                tracing::warn!("another member differs, and is outvoted");
             }
-            judge(own, &others)
+            verdict
         }
     })
 }

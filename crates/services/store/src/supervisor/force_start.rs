@@ -30,7 +30,7 @@ pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
     let word = Ask::ForceStart(if args.alone { ForceStart::Alone } else { ForceStart::Current });
     let answer: Outcome =
-        Link::of_operator(args.member, &credentials).ask(&word).await.context("if the order has arrived, it may still be obeyed; read that member's log before you force another")?;
+        Link::patient(args.member, &credentials).ask(&word).await.context("if the order has arrived, it may still be obeyed; read that member's log before you force another")?;
     answer.map_err(|reason| anyhow!("not starting {}: {reason}", args.member))?;
     tell!("{} is starting on its disk.", args.member);
     tell!(

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::client::TlsStream;
 
+use super::arbiter::search_log;
 use super::config::supervisor_address;
 use super::decision::{Report, Stage};
 use super::state::{ForceStart, Supervisor};
@@ -29,7 +30,8 @@ const MAX_LINE_BYTES: u64 = 4096;
 /// Supervisors ask each other again and again, so they can give up soon.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// An operator asks once, and a member in trouble may be slow. An order that is given up may still be obeyed.
-const OPERATOR_TIMEOUT: Duration = Duration::from_secs(30);
+/// A search of the log gets as long.
+const LONG_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a supervisor waits for an asker at each step.
 const ASKER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Ends one whose asker has vanished.
@@ -47,6 +49,8 @@ pub(super) enum Ask {
     StandBack,
     /// Answered by `()`. From then on the connection leads to the member's etcd.
     Tunnel,
+    /// Look in the log for the puts on which this member and the asker differ. Answered by an `Option<Logged>`.
+    SearchLog { asker: SocketAddr, revision: u64 },
 }
 
 /// The members' addresses, and those that have shown a certificate. Strangers cannot crowd them out.
@@ -82,7 +86,8 @@ async fn converse(
 ) -> anyhow::Result<()> {
     loop {
         let ask = timeout(ASKER_TIMEOUT, receive(&mut stream)).await??;
-        let patience = if let Ask::ForceStart(_) = ask { OPERATOR_TIMEOUT } else { ASKER_TIMEOUT };
+        let is_slow = matches!(ask, Ask::ForceStart(_) | Ask::SearchLog { .. });
+        let patience = if is_slow { LONG_TIMEOUT } else { ASKER_TIMEOUT };
         timeout(patience, answer(&ask, &mut stream, &supervisor)).await??;
         if let Ask::Tunnel = ask {
             let mut etcd = TcpStream::connect(supervisor.own_address()).await?;
@@ -116,6 +121,11 @@ async fn answer(
             send(stream, &is_leaderless).await
         }
         Ask::Tunnel => send(stream, &()).await,
+        Ask::SearchLog { asker, revision } => {
+            let mut members = supervisor.config.args.members.iter();
+            let asker = members.position(|it| it.address == *asker).context("not a member")?;
+            send(stream, &search_log(supervisor, asker, *revision).await).await
+        }
     }
 }
 
@@ -136,9 +146,9 @@ impl Link {
         Self { address, tls, idle: Mutex::default(), patience: EXCHANGE_TIMEOUT }
     }
 
-    /// The same for an operator's command.
-    pub fn of_operator(member: SocketAddr, credentials: &Credentials) -> Self {
-        Self { patience: OPERATOR_TIMEOUT, ..Self::new(member, credentials) }
+    /// The same for an operator's command, or a search.
+    pub fn patient(member: SocketAddr, credentials: &Credentials) -> Self {
+        Self { patience: LONG_TIMEOUT, ..Self::new(member, credentials) }
     }
 
     /// A stream to the member's etcd, wherever that listens.
