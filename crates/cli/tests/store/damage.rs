@@ -479,7 +479,7 @@ async fn a_member_that_is_alone_with_such_damage_gives_way() {
 #[tokio::test]
 async fn copied_damage_does_not_win_although_the_log_has_lost_that_key() {
     let members = with_a_claim_of_the_first_release().await;
-    fs::remove_file(first_segment(&members, B)).unwrap();
+    (0..3).for_each(|member| fs::remove_file(first_segment(&members, member)).unwrap());
     let is_given_up = b_gives_way_to_damage(&members, VALUE).await;
     expect_failure("S21", || assert!(!is_given_up));
 }
