@@ -1,4 +1,4 @@
-// Stock etcd. Under a supervisor, its two ports are opened here and not by etcd, so that strangers
+// Stock etcd. Under a supervisor, its ports are opened here and not by etcd, so that strangers
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
 package main
 
@@ -27,6 +27,7 @@ const (
 	// As long as etcd gives a peer.
 	handshakeTimeout = 10 * time.Second
 	readInterval     = 500 * time.Millisecond
+	maxHeadBytes     = 32 << 10
 )
 
 func main() {
@@ -56,18 +57,33 @@ func run() error {
 	if err != nil {
 		return err
 	}
+	var metrics *lobby
+	if urls := cfg.ListenMetricsUrls; len(urls) == 1 && urls[0].Scheme == "http" {
+		if metrics, err = listen(urls[0].Host, 0, 0); err != nil {
+			return err
+		}
+		cfg.ListenMetricsUrls = nil
+	}
 	cfg.ListenPeerUrls, cfg.ListenClientUrls, cfg.ListenClientHttpUrls = nil, nil, nil
 	etcd, err := embed.StartEtcd(cfg)
 	if err != nil {
 		return err
 	}
-	failed := make(chan error, 2)
+	failed := make(chan error, 3)
 	raft := http.Server{
 		Handler:     etcdhttp.NewPeerHandler(cfg.GetLogger(), etcd.Server),
 		ReadTimeout: 5 * time.Minute,
 		ErrorLog:    log.New(io.Discard, "", 0),
 	}
 	go func() { failed <- raft.Serve(admittedPeers{peers}) }()
+	if metrics != nil {
+		pages := http.NewServeMux()
+		etcdhttp.HandleMetrics(pages)
+		etcdhttp.HandleHealth(cfg.GetLogger(), pages, etcd.Server)
+		// Nobody shows a certificate here, so nobody leaves the lobby.
+		web := http.Server{Handler: pages, MaxHeaderBytes: maxHeadBytes}
+		go func() { failed <- web.Serve(metrics) }()
+	}
 
 	select {
 	case <-etcd.Server.ReadyNotify():

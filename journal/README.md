@@ -346,6 +346,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [Y11](Y11-routed-from-every-interface.md): one packet from a stale host took a gateway 0.4 s.
 - [Y12](Y12-strangers-at-the-side-ports.md): idle connections to a metrics or supervisor port used up a process's descriptors.
 - [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port kept new clients out.
+- [B22](B22-strangers-at-etcds-metrics-port.md): idle connections to etcd's metrics port used up its descriptors.
 - [Z20](Z20-many-strangers-cut-supervisors-off.md): strangers at over 128 addresses closed the handshakes of store members (partly open).
 
 **Checks that failed or hid something**

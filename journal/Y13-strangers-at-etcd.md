@@ -11,6 +11,6 @@ A deadline alone would not do, as the stranger can call again. A proxy in the su
 
 **Test.** `a_strangers_idle_connections_to_etcd_keep_no_client_out`, `nor_do_they_keep_a_peer_out`.
 
-**Cost.** 370 lines of Go, of which `flags.go` must be compared with etcd's at each upgrade. Each port takes half of the descriptors at most. The supervised etcd has no lock or election service, and no HTTP port.
+**Cost.** 380 lines of Go, of which `flags.go` must be compared with etcd's at each upgrade. Each port takes half of the descriptors at most. The supervised etcd has no lock or election service, and no HTTP port but that for metrics.
 Of over 1,024 clients whose handshakes overlap, the oldest are closed and must call again.
 A supervisor still runs a stock etcd, and the bug is then back. Strangers at many addresses who make 1,024 connections during one handshake close it, and a flood can fill the kernel's backlog, as in [Y2](Y2-connections-without-end.md).

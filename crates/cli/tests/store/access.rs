@@ -1,6 +1,6 @@
 //! What a relay's certificate is good for, and what a stranger can do.
 
-use std::io::{ErrorKind::WouldBlock, Write};
+use std::io::{ErrorKind::WouldBlock, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use std::time::Instant;
@@ -11,7 +11,7 @@ use meshgate_store::{Feed, Store, StoreArgs};
 use meshgate_telemetry::MAX_STRANGERS;
 use tokio::net::TcpSocket;
 
-use crate::members::{Members, eventually};
+use crate::members::{Members, PATIENCE, eventually};
 use crate::writer::Writer;
 
 #[tokio::test]
@@ -147,4 +147,21 @@ async fn nor_do_they_keep_a_peer_out() {
     writer.save(1).await;
     members.client_of(0).await.revision().await.unwrap();
     assert_eq!(members.log(0).matches("starting etcd").count(), 1);
+}
+
+#[tokio::test]
+async fn nor_do_those_to_its_metrics_port_keep_anybody_out() {
+    let mut members = Members::new(1);
+    let metrics = SocketAddr::new(members.address(0).ip(), members.address(0).port() + 5);
+    members.flags = vec![format!("--etcd-metrics-listen={metrics}")];
+    members.before_etcd("ulimit -n 200");
+    members.start_all().await;
+    let _held = [(); 250].map(|()| TcpStream::connect(metrics).unwrap());
+    // It is taken after all of those.
+    let (mut scrape, mut answer) = (TcpStream::connect(metrics).unwrap(), String::new());
+    scrape.set_read_timeout(Some(PATIENCE)).unwrap();
+    scrape.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let scraped = scrape.read_to_string(&mut answer);
+    members.client().await.revision().await.unwrap();
+    assert!(scraped.is_ok() && answer.contains("etcd_server_has_leader 1"));
 }
