@@ -17,7 +17,7 @@ use crate::{
     Coverage,
     nodes::HOLD_DOWN,
     scenario::Fleet,
-    workload::{Connection, History, Party, Sent, Side, State, is_public},
+    workload::{History, Side, State, is_public},
 };
 
 /// The time for which a tenant owns an address. It ends when another tenant is granted that
@@ -29,11 +29,11 @@ struct Ownership {
 
 /// A floating IP, or a NAT range with the id of its grant.
 #[derive(Clone, Debug)]
-struct Claim {
-    address: IpAddr,
-    ports: RangeInclusive<u16>,
-    range: Option<Id>,
-    holder: Id,
+pub(super) struct Claim {
+    pub address: IpAddr,
+    pub ports: RangeInclusive<u16>,
+    pub range: Option<Id>,
+    pub holder: Id,
     /// A range that takes no new connections.
     is_resting: bool,
 }
@@ -77,8 +77,9 @@ impl Isolation {
                 self.note_cession(tenant, &claim, now);
                 let is_rival = |other, old: &Claim| self.are_rivals((tenant, &claim), (other, old));
                 // A range that is born resting is no grant: it keeps what a host had before a restore.
-                // The store cannot know who else had it then, so gateways must keep the two apart.
-                let erased_at = self.restored_at.filter(|_| claim.is_resting);
+                // The store cannot know who else had it then, so gateways must keep the two apart: see `rests`.
+                let is_given_back = claim.is_resting && self.has_had_range(tenant, &claim, now);
+                let erased_at = self.restored_at.filter(|_| is_given_back);
                 let recent = self.released.iter().filter(|(.., at)| now < *at + HOLD_DOWN);
                 let mut recent = recent.filter(|(.., at)| Some(*at) > erased_at);
                 let rival = recent.find(|(other, old, _)| is_rival(*other, old));
@@ -152,6 +153,14 @@ impl Isolation {
         }
     }
 
+    /// Whether its VM has had a NAT range with some of these ports, and has lost it to a restore or in this very write.
+    fn has_had_range(&self, tenant: TenantId, claim: &Claim, now: Now) -> bool {
+        let is_its =
+            |it: &Claim| it.holder == claim.holder && it.range.is_some() && it.overlaps(claim);
+        self.former.iter().any(|(it, epoch)| *epoch < self.epoch && is_its(it))
+            || self.released.iter().any(|(of, it, at)| (*of, *at) == (tenant, now) && is_its(it))
+    }
+
     /// Whether its VM had some of these ports in an earlier epoch, and no other got them later in that epoch.
     fn had_last(&self, claim: &Claim) -> bool {
         let earlier = self.former.iter().filter(|(it, at)| *at < self.epoch && it.overlaps(claim));
@@ -204,41 +213,6 @@ impl Isolation {
         let is_own =
             sender.is_none_or(|vm| !is_public(source) || self.has_had(source, vm.tenant, sent.at));
         require!(is_own, "leak", "{sender:?} spoke from another's address: {packet:?}");
-        Ok(())
-    }
-
-    /// A reply reaches another VM by the same public port only once its caller has lost that port, and it has rested.
-    pub fn answered(
-        &self,
-        party: Party,
-        (sent, connection): (Sent, &Connection),
-        now: Now,
-    ) -> Verdict {
-        let Some((caller, callee)) = connection.client.zip(connection.callee) else {
-            return Ok(());
-        };
-        if sent.side == Side::Client || party == Some(caller) || connection.is_private() {
-            return Ok(());
-        }
-        let is_its_range = |tenant: TenantId, claim: &Claim| {
-            (tenant, claim.holder) == (caller.tenant, caller.id)
-                && claim.range.is_some()
-                && claim.address == *callee.from.ip()
-                && claim.ports.contains(&callee.from.port())
-        };
-        let mut released = self.released.iter().filter(|(tenant, it, _)| is_its_range(*tenant, it));
-        let is_rested =
-            |(.., at): &(_, _, Now)| connection.opened_at > *at || now >= *at + HOLD_DOWN;
-        // A restore may give the ports back on paper, to a VM whose connection has long been dead.
-        let was_dead =
-            released.clone().any(|(.., at)| connection.passed_at < *at && now >= *at + HOLD_DOWN);
-        let has_lost_it = was_dead || released.clone().next().is_some() && released.all(is_rested);
-        let is_floating = callee.from.port() == connection.from.port();
-        require!(
-            is_floating || has_lost_it,
-            "early-reply",
-            "{party:?} got {sent:?} of {connection:?}"
-        );
         Ok(())
     }
 
@@ -295,8 +269,9 @@ impl PartialEq for Claim {
 }
 
 impl Claim {
+    /// The other may be a floating IP, whose ports rest too before they are a range.
     fn is_another_range_than(&self, other: &Self) -> bool {
-        self.range.zip(other.range).is_some_and(|(own, other)| own != other)
+        self.range.is_some() && self.range != other.range
     }
 
     fn overlaps(&self, other: &Self) -> bool {
@@ -306,7 +281,7 @@ impl Claim {
     }
 }
 
-fn claims_of(state: &State) -> Vec<Claim> {
+pub(super) fn claims_of(state: &State) -> Vec<Claim> {
     let mut claims = Vec::new();
     for (holder, detail) in state.ports().filter_map(|(id, it)| Some((id, it.detail.as_deref()?))) {
         for floating in &detail.floating {

@@ -1,5 +1,6 @@
 //! A packet arrives at most once. It crosses at most two tunnels on a trip, and never returns to
 //! where that began. A call to a public address turns round at a gateway, which is a second trip.
+//! That gateway may send it to one other, and after that it goes to no gateway.
 
 use meshgate_wire::packet::ETHERNET_BYTES;
 
@@ -14,7 +15,8 @@ struct Hops {
     origin: usize,
     tunnels: u8,
     has_passed_gateway: bool,
-    is_on_detour: bool,
+    /// The second gateway, until it has sent the packet on.
+    detour: Option<usize>,
     has_arrived: bool,
 }
 
@@ -35,12 +37,18 @@ impl Trips {
             return Ok(());
         };
         let trip = self.trip(packet.mark);
+        let is_back = trip.has_passed_gateway && fleet.is_gateway(to);
+        require!(!is_back, "loop", "agent {from} sent {packet:?} to one more gateway, agent {to}");
         // A gateway that cannot reach the host may send it by another. That takes both of its tunnels.
-        let is_on_detour = std::mem::replace(
-            &mut trip.is_on_detour,
-            fleet.is_gateway(from) && fleet.is_gateway(to),
-        );
-        if fleet.is_gateway(from) && !is_on_detour {
+        if let Some(second) = trip.detour.take() {
+            require!(
+                from == second,
+                "loop",
+                "agent {from} sent {packet:?}, which agent {second} has"
+            );
+            coverage.count("packet on a detour");
+        } else if fleet.is_gateway(from) {
+            trip.detour = fleet.is_gateway(to).then_some(to);
             require!(!trip.has_passed_gateway, "loop", "{packet:?} met gateways twice");
             (trip.has_passed_gateway, trip.tunnels) = (true, 0);
         }

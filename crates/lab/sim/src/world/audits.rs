@@ -4,6 +4,7 @@ use meshgate_sync::timing::Now;
 
 use super::World;
 use crate::{
+    Harm, Violation,
     checks::{Verdict, audit::Audit, require, status},
     scenario::{Damage, Fault, Node, Scenario},
     workload::{Guests, History},
@@ -96,5 +97,16 @@ impl World {
         let state = (&mut self.guests, &self.history);
         self.checks.audit = Audit::begin(state, held, excuses, may_be_cut_short, &mut self.io);
         Ok(())
+    }
+
+    /// A loss is reported when the run ends. One that has met a restore hides no other.
+    pub(super) fn end_audit(&mut self) {
+        let audit = std::mem::take(&mut self.checks.audit);
+        let Err(loss) = audit.end(&self.guests, &self.history, &mut self.coverage) else { return };
+        let is_worse =
+            |old: &Violation| old.harm() == Harm::LostInRestore && loss.harm() != old.harm();
+        if self.checks.loss.as_ref().is_none_or(is_worse) {
+            self.checks.loss = Some(Violation { at: self.io.now, ..loss });
+        }
     }
 }

@@ -21,6 +21,7 @@ use crate::{
         isolation::Isolation,
         nonces::Nonces,
         order::Order,
+        rests::Rests,
         status::{self, ActivePorts},
         trips::Trips,
         writes::Writes,
@@ -34,10 +35,13 @@ pub struct Checks {
     pub writes: Writes,
     pub order: Order,
     isolation: Isolation,
+    rests: Rests,
     connections: Connections,
     pub trips: Trips,
     pub nonces: Nonces,
     pub audit: Audit,
+    /// The worst that an audit has found. The run goes on, since a wrong answer may follow.
+    pub loss: Option<Violation>,
     /// The store's, now and once the storm has ended.
     pub revision: Revision,
     pub settled: Revision,
@@ -57,10 +61,12 @@ impl Checks {
             writes: Writes::default(),
             order: Order::new(fleet),
             isolation: Isolation::default(),
+            rests: Rests::default(),
             connections: Connections::default(),
             trips: Trips::default(),
             nonces: Nonces::default(),
             audit: Audit::default(),
+            loss: None,
             revision: Revision::ZERO,
             settled: Revision::ZERO,
             reached: vec![Default::default(); fleet.apis],
@@ -140,6 +146,7 @@ impl World {
 
     fn take_in(&mut self, change: &Change, is_whole: bool) {
         self.history.push(change, is_whole);
+        self.checks.rests.take_in(change.tenant, &self.history, self.io.now);
         self.guests.follow(change.tenant, &self.history, &mut self.io);
         let due = Event::Deadline(change.tenant, change.head.version);
         self.plan(self.io.now + deadline::LIMIT, due);
@@ -165,23 +172,20 @@ impl World {
         }
     }
 
-    /// A reply counts as given to the VM that a gateway sends it to. That VM has a flow for it only by rare chance.
+    /// A packet counts as given to the VM that a gateway sends it to.
     pub(super) fn passed_by_gateway(&mut self, datagram: &[u8], clear: &[u8]) -> Verdict {
         let header = Sealed::parse(datagram).map(|sealed| *sealed.claimed());
         let Some(header) = header.ok().filter(|it| it.kind == Kind::Data) else { return Ok(()) };
         let packet = clear.get(ETHERNET_BYTES..).and_then(|inner| Packet::parse(inner).ok()?);
-        let Some(&sent) = packet.and_then(|it| self.guests.sent.get(it.mark)) else {
+        let Some((mark, &sent)) =
+            packet.and_then(|it| Some((it.mark, self.guests.sent.get(it.mark)?)))
+        else {
             return Ok(());
         };
         let vm = ObjectRef { tenant: header.tenant, id: header.destination.port };
-        let connection = &self.guests.connections[sent.connection];
-        // A tenant may turn its own address into a floating IP at once, or back. That takes all that comes for it.
-        let port = self.history.at(vm.tenant, header.version).and_then(|state| state.port(vm.id));
-        let mut floating = port.iter().flat_map(|it| &it.detail).flat_map(|it| &it.floating);
-        if floating.any(|it| connection.callee.is_some_and(|to| it.public == *to.from.ip())) {
-            return Ok(());
-        }
-        self.checks.isolation.answered(Some(vm), (sent, connection), self.io.now)
+        let packet = (mark, sent, &self.guests.connections[sent.connection]);
+        let cloud = (&self.history, self.io.now);
+        self.checks.rests.passed((vm, header.version), packet, cloud, &mut self.coverage)
     }
 
     fn delivered(
@@ -217,7 +221,7 @@ impl World {
         let connection = &all[sent.connection];
         let arrival = Arrival { party, packet, version, sent, connection, is_unread };
         checks.isolation.arrived(&arrival)?;
-        checks.isolation.answered(party, (sent, connection), now)?;
+        checks.rests.arrived(party, (packet.mark, sent, connection))?;
         let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
         self.coverage.count("packet delivered");
         let is_there = party.is_none_or(|vm| self.guests.host_of(vm, now) == Some(agent));

@@ -1,0 +1,158 @@
+//! Servers go on answering whoever had an address. So a connection's packets reach another VM only once its own VM
+//! has been without that public port for a whole rest, and another tenant's only once its tenant has been without
+//! the address. It makes no difference how either came by it: by a grant, a restore, or a word after a restore.
+//!
+//! A floating IP that a tenant gives to another of its own VMs is the one exception.
+
+use std::{collections::BTreeSet, net::SocketAddrV4};
+
+use meshgate_model::{Epoch, ObjectRef, TenantId, Version};
+use meshgate_sync::timing::Now;
+
+use super::{
+    Verdict,
+    isolation::{Claim, claims_of},
+    require,
+};
+use crate::{
+    Coverage,
+    nodes::HOLD_DOWN,
+    workload::{Connection, History, Party, Sent, Side},
+};
+
+/// The time for which the store has one VM on a claim, within one epoch.
+struct Tenure {
+    vm: ObjectRef,
+    claim: Claim,
+    epoch: Epoch,
+    from: Now,
+    until: Option<Now>,
+}
+
+#[derive(Default)]
+pub struct Rests {
+    /// In the order of their beginnings.
+    tenures: Vec<Tenure>,
+    /// The marks of packets that a gateway has sent to a VM, with that VM.
+    passed: BTreeSet<(usize, ObjectRef)>,
+}
+
+impl Rests {
+    /// Notes a tenant's latest version.
+    pub fn take_in(&mut self, tenant: TenantId, history: &History, now: Now) {
+        let Some(state) = history.latest(tenant) else { return };
+        let (mut claims, epoch) = (claims_of(state), state.version.epoch());
+        let open = self.tenures.iter_mut().filter(|it| it.vm.tenant == tenant);
+        for tenure in open.filter(|it| it.until.is_none()) {
+            let is_same = |it: &Claim| *it == tenure.claim && it.holder == tenure.vm.id;
+            match claims.iter().position(is_same).filter(|_| tenure.epoch == epoch) {
+                Some(at) => _ = claims.remove(at),
+                None => tenure.until = Some(now),
+            }
+        }
+        self.tenures.extend(claims.into_iter().map(|claim| {
+            let vm = ObjectRef { tenant, id: claim.holder };
+            Tenure { vm, claim, epoch, from: now, until: None }
+        }));
+    }
+
+    /// A gateway that holds `version` of a VM's tenant sends that VM a packet. It has a flow for it only by rare chance.
+    pub fn passed(
+        &mut self,
+        (vm, version): (ObjectRef, Version),
+        (mark, sent, connection): (usize, Sent, &Connection),
+        (history, now): (&History, Now),
+        coverage: &mut Coverage,
+    ) -> Verdict {
+        self.passed.insert((mark, vm));
+        let Some(end) = End::of(sent, connection).filter(|end| end.vm != vm) else { return Ok(()) };
+        let claims = history.at(vm.tenant, version).map(claims_of).unwrap_or_default();
+        let is_floating = claims.iter().any(|it| it.holder == vm.id && end.is_floating(it));
+        let is_lawful = if vm.tenant != end.vm.tenant {
+            coverage.count("packet for an address's next tenant");
+            let has_address =
+                |it: &Tenure| it.vm.tenant == end.vm.tenant && it.claim.address == *end.public.ip();
+            self.has_rested(has_address, connection.passed_at, now)
+        } else {
+            coverage.count("packet for a port's next VM");
+            is_floating && self.is_tenants_doing(end, vm, version.epoch())
+                || self.has_rested(|it| end.is_held_in(it), connection.passed_at, now)
+        };
+        require!(is_lawful, "early-reply", "{vm:?} at {version} got {sent:?} of {connection:?}");
+        Ok(())
+    }
+
+    /// A host gives it to no third VM.
+    pub fn arrived(
+        &self,
+        party: Party,
+        (mark, sent, connection): (usize, Sent, &Connection),
+    ) -> Verdict {
+        let Some(end) = End::of(sent, connection) else { return Ok(()) };
+        let is_lawful = party.is_some_and(|vm| vm == end.vm || self.passed.contains(&(mark, vm)));
+        require!(is_lawful, "early-reply", "{party:?} got {sent:?} of {connection:?}");
+        Ok(())
+    }
+
+    /// Whether a whole rest without such a tenure has passed since the connection was last carried.
+    fn has_rested(&self, is_its: impl Fn(&Tenure) -> bool, carried_at: Now, now: Now) -> bool {
+        let mut free_from = carried_at;
+        for tenure in self.tenures.iter().filter(|it| is_its(it)) {
+            if tenure.from >= free_from + HOLD_DOWN {
+                return true;
+            }
+            free_from = free_from.max(tenure.until.unwrap_or(now));
+        }
+        now >= free_from + HOLD_DOWN
+    }
+
+    /// Whether the tenant's writes, and not a restore, have made the address a floating IP of `other` for a gateway in
+    /// that epoch. Both VMs must have had it in one epoch, and a restore must have left it with the later of them.
+    fn is_tenants_doing(&self, end: End, other: ObjectRef, gateways: Epoch) -> bool {
+        let is_others = |it: &Tenure| it.vm == other && end.is_floating(&it.claim);
+        self.tenures.iter().filter(|it| is_others(it)).any(|&Tenure { epoch, .. }| {
+            let last = |is_its: &dyn Fn(&Tenure) -> bool| {
+                self.tenures.iter().rposition(|it| it.epoch == epoch && is_its(it))
+            };
+            let (own, others) = (last(&|it| end.is_held_in(it)), last(&is_others));
+            let is_in_order = match own < others {
+                true => end.opened_in <= epoch && epoch <= gateways,
+                false => epoch == gateways,
+            };
+            own.is_some() && is_in_order
+        })
+    }
+}
+
+/// The VM that a packet of a connection is for, and the public port by which that connection has reached it.
+#[derive(Clone, Copy)]
+struct End {
+    vm: ObjectRef,
+    public: SocketAddrV4,
+    /// A floating IP changes no port.
+    has_own_port: bool,
+    opened_in: Epoch,
+}
+
+impl End {
+    fn of(sent: Sent, connection: &Connection) -> Option<Self> {
+        let callee = connection.callee.filter(|_| !connection.is_private())?;
+        let (party, public, own, since) = match sent.side {
+            Side::Server => (connection.client, callee.from, connection.from, connection.since[0]),
+            Side::Client => (callee.party, connection.to, callee.to, connection.since[1]),
+        };
+        let has_own_port = public.port() == own.port();
+        Some(Self { vm: party?, public, has_own_port, opened_in: since.epoch() })
+    }
+
+    fn is_floating(self, claim: &Claim) -> bool {
+        claim.range.is_none() && claim.address == *self.public.ip()
+    }
+
+    fn is_held_in(self, Tenure { vm, claim, .. }: &Tenure) -> bool {
+        *vm == self.vm
+            && claim.address == *self.public.ip()
+            && claim.ports.contains(&self.public.port())
+            && (claim.range.is_some() || self.has_own_port)
+    }
+}
