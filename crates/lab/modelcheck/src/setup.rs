@@ -134,6 +134,9 @@ pub struct Setup {
     /// Clocks show the order of stays wherever they can. Without this they never do
     #[arg(long)]
     pub clocks: bool,
+    /// Take the assumption `leaves-soon` away too
+    #[arg(long)]
+    pub lingers: bool,
     /// Stop after about this many states, which are those that the fewest steps reach
     #[arg(long, default_value_t = usize::MAX, hide_default_value = true)]
     pub states: usize,
@@ -144,7 +147,7 @@ pub struct Setup {
 
 impl Setup {
     pub(crate) fn has(&self, rule: Rule) -> bool {
-        self.without != Some(rule)
+        self.without != Some(rule) && !(self.lingers && rule == Rule::LeavesSoon)
     }
 
     pub(crate) fn is_tcp(&self) -> bool {

@@ -6,7 +6,7 @@ use crate::{
     Failure, Outcome, Rule, Setup,
     flows::Flow,
     search::{play, search_after},
-    store::Write::{Bind, Prepare, Restore, Rotate},
+    store::Write::{Bind, Prepare, Restore, RollBack, Rotate},
     world::{
         Event::{self, Attach, Frame, Learn, LoseTables, ProveBoot, Pull, Reboot},
         Step::{self, BootOn, Host, ResumeOn, Store},
@@ -70,7 +70,7 @@ impl Rule {
             Self::TrueBoot => "--moves 1 --faults 1",
             Self::NoGap => "--faults 2",
             Self::Disputes => "--moves 1 --faults 2",
-            Self::WaitFromArrival => "--writes 1 --moves 1 --faults 1 --only wait",
+            Self::WaitFromArrival => "--writes 3 --moves 1 --faults 2 --connections 1",
             Self::KnownRanges | Self::UnusedSpare => "--protocol tcp --moves 2",
             Self::DistrustSpare => {
                 "--protocol tcp --writes 3 --moves 1 --faults 1 --mishaps 1 --connections 3"
@@ -84,7 +84,7 @@ impl Rule {
             Self::KeptFreeze => "--protocol tcp --writes 1 --moves 1 --faults 1 --only reboot",
             Self::EarlyTables => "--writes 1 --moves 1 --faults 1 --only reboot",
             Self::TimelyForget => "--writes 1 --moves 2 --faults 1",
-            Self::EarlyReports => "--writes 1 --moves 1 --faults 1 --only gateway",
+            Self::EarlyReports => "--writes 3 --moves 1 --faults 2 --connections 1 --lingers",
             Self::LeavesSoon => "--protocol tcp --writes 1 --moves 1 --faults 2",
             Self::OneTry => {
                 "--protocol tcp --writes 4 --moves 3 --faults 2 --mishaps 1 --connections 3"
@@ -164,6 +164,15 @@ impl Rule {
                 on(0, &[Reboot(2)]),
                 resume_on(0),
                 vec![Host(0, Frame), Store(Rotate), Step::FallBack],
+            ],
+            // A rebooted host's walk is over before any guest comes, so `EarlyTables` does not cover it.
+            Self::EarlyReports | Self::WaitFromArrival => vec![
+                write(Prepare(1), 1, 1),
+                resume_on(1),
+                on(1, &[Frame, Pull(0)]),
+                on(0, &[Reboot(0)]),
+                vec![Store(RollBack)],
+                write(Prepare(1), 0, 3),
             ],
             Self::LeavesSoon => vec![write(Bind(1), 1, 1), on(0, &[Reboot(0), Attach, Frame])],
             Self::ExpectedMove => vec![boot_away, on(1, &[send(0)])],

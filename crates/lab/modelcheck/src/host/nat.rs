@@ -19,9 +19,7 @@ impl Stay {
 
     /// Whether its guest may still be running on an earlier host.
     pub fn is_provisional(&self, cx: &Context) -> bool {
-        // It does the work of the other two as well, so it goes with either.
-        let rules = [Rule::EarlyTables, Rule::EarlyReports, Rule::WaitFromArrival];
-        self.guest != Guest::Seen && !self.is_complete && rules.iter().all(|&it| cx.setup.has(it))
+        self.guest != Guest::Seen && !self.is_complete && cx.setup.has(Rule::EarlyTables)
     }
 
     fn resume(&mut self, flows: Flows) {
