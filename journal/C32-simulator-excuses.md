@@ -14,11 +14,12 @@ No wrong answer is counted for:
 |---|---|
 | A second translation of a connection that is closed, or idle for its time | Its next datagram is a new connection. |
 | A reply that reaches a port's next user after the rest, or a second connection with the same tuple at the same server | The rest is 0.5 s here. [The real one](replies-to-next-user.md) outlasts every flow of datagrams; for TCP this is N25. |
-| A reply to an address that its tenant has made a floating IP, or has moved as one | The tenant has asked for that, and the new VM's rules judge the packet. |
-| A datagram that reaches whoever now has the address, and a first answer once the called address is gone | Each opens a connection, and its verdict is checked. |
+| A packet for an address that its tenant has made a floating IP of another of its own VMs | The tenant has asked for that, and the new VM's rules judge the packet. A restore that does so is no excuse. |
+| A client's datagram that reaches whoever now has the address | It opens a connection, and the receiver's rules must allow it. |
+| A server's first answer once the called address is gone | It opens a connection to the outside. Its receiver is checked, and its VM must have had its source. No verdict is, since egress rules are not simulated. |
 | A reply on a device that the guest has left | No guest can read it. Leaks and duplicates are still checked. |
 | An earlier connection on a range that is gone, if a new one shares its port | The range was lawfully taken away. The new connection has no excuse. |
-| An address that a restore has handed back, and a range that is born resting | The store cannot know who had them. The packets are checked. |
+| The write that hands an address back in a restore, or gives a VM its earlier ports as a resting range | The store cannot know who had them since. Their packets have no excuse (`checks/rests.rs`). |
 | A call to a public address that leaves for the outside | A gateway that knows no owner must send it on. |
 | A verdict that a later version allows | A flow may have been judged on another host, which had that version. |
 | An older version after a lost rollback guard, or a tenant with no VM on that host | The agent has nothing to compare with. R2 and Rb have the witnesses' tests. |

@@ -21,6 +21,9 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
     for case in [
         "public address passed to another tenant",
         "NAT range granted again",
+        "packet for a port's next VM",
+        "packet for an address's next tenant",
+        "packet on a detour",
         "packet passed on by an old host",
         "fault: agent killed, disk lost",
         "fault: config disk full, read-only or stalled",

@@ -73,3 +73,36 @@ impl Trips {
         &mut self.0[mark]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    use super::*;
+    use crate::{
+        scenario::Scenario,
+        workload::{Protocol, Step},
+    };
+
+    /// Agents 0 to 2 are hosts, and 3 to 5 are gateways.
+    fn is_lawful(hops: &[(usize, usize)]) -> bool {
+        let fleet = Scenario::draw(0, &[], &mut SmallRng::seed_from_u64(0)).fleet;
+        let fleet = Fleet { hosts: 3, gateways: 3, ..fleet };
+        let end = std::net::SocketAddrV4::new([198, 18, 0, 2].into(), 80);
+        let packet = Packet { protocol: Protocol::Udp, from: end, to: end, mark: 0 };
+        let frame = [vec![0; ETHERNET_BYTES], packet.build(Step::Data, [0; 2])].concat();
+        let (mut trips, mut coverage) = (Trips::default(), Coverage::default());
+        hops.iter()
+            .all(|&hop| trips.tunnelled(hop, (&[0; 2], &frame), fleet, &mut coverage).is_ok())
+    }
+
+    #[test]
+    fn a_packet_takes_one_detour_and_nobody_passes_it_on_after_that() {
+        assert!(is_lawful(&[(0, 3), (3, 4), (4, 1)]) && is_lawful(&[(3, 0), (0, 1)]));
+        for hops in
+            [&[(3, 4), (4, 5)][..], &[(3, 4), (3, 0)], &[(3, 4), (4, 0), (0, 1)], &[(3, 0), (0, 4)]]
+        {
+            assert!(!is_lawful(hops), "{hops:?}");
+        }
+    }
+}
