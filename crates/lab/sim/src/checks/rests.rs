@@ -4,7 +4,10 @@
 //!
 //! A floating IP that a tenant gives to another of its own VMs is the one exception.
 
-use std::{collections::BTreeSet, net::SocketAddrV4};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddrV4,
+};
 
 use meshgate_model::{Epoch, ObjectRef, TenantId, Version};
 use meshgate_sync::timing::Now;
@@ -35,6 +38,8 @@ pub struct Rests {
     tenures: Vec<Tenure>,
     /// The marks of packets that a gateway has sent to a VM, with that VM.
     passed: BTreeSet<(usize, ObjectRef)>,
+    /// For each connection, the latest epoch in which a gateway has carried it for its own VMs.
+    carried_in: BTreeMap<usize, Epoch>,
 }
 
 impl Rests {
@@ -56,6 +61,12 @@ impl Rests {
         }));
     }
 
+    /// A gateway that holds `version` of the tenant has carried a packet to or from its connection's own VM.
+    pub fn carried(&mut self, sent: Sent, version: Version) {
+        let epoch = self.carried_in.entry(sent.connection).or_default();
+        *epoch = version.epoch().max(*epoch);
+    }
+
     /// A gateway that holds `version` of a VM's tenant sends that VM a packet. It has a flow for it only by rare chance.
     pub fn passed(
         &mut self,
@@ -65,7 +76,11 @@ impl Rests {
         coverage: &mut Coverage,
     ) -> Verdict {
         self.passed.insert((mark, vm));
-        let Some(end) = End::of(sent, connection).filter(|end| end.vm != vm) else { return Ok(()) };
+        let Some(end) = End::of(sent, connection).filter(|end| end.vm != vm) else {
+            self.carried(sent, version);
+            return Ok(());
+        };
+        let carried_in = self.carried_in.get(&sent.connection).copied().unwrap_or_default();
         let claims = history.at(vm.tenant, version).map(claims_of).unwrap_or_default();
         let is_floating = claims.iter().any(|it| it.holder == vm.id && end.is_floating(it));
         let is_lawful = if vm.tenant != end.vm.tenant {
@@ -75,7 +90,7 @@ impl Rests {
             self.has_rested(has_address, connection.passed_at, now)
         } else {
             coverage.count("packet for a port's next VM");
-            is_floating && self.is_tenants_doing(end, vm, version.epoch())
+            is_floating && self.is_tenants_doing((end, carried_in), (vm, version.epoch()))
                 || self.has_rested(|it| end.is_held_in(it), connection.passed_at, now)
         };
         require!(is_lawful, "early-reply", "{vm:?} at {version} got {sent:?} of {connection:?}");
@@ -108,7 +123,11 @@ impl Rests {
 
     /// Whether the tenant's writes, and not a restore, have made the address a floating IP of `other` for a gateway in
     /// that epoch. Both VMs must have had it in one epoch, and a restore must have left it with the later of them.
-    fn is_tenants_doing(&self, end: End, other: ObjectRef, gateways: Epoch) -> bool {
+    fn is_tenants_doing(
+        &self,
+        (end, carried_in): (End, Epoch),
+        (other, gateways): (ObjectRef, Epoch),
+    ) -> bool {
         let is_others = |it: &Tenure| it.vm == other && end.is_floating(&it.claim);
         self.tenures.iter().filter(|it| is_others(it)).any(|&Tenure { epoch, .. }| {
             let last = |is_its: &dyn Fn(&Tenure) -> bool| {
@@ -116,7 +135,7 @@ impl Rests {
             };
             let (own, others) = (last(&|it| end.is_held_in(it)), last(&is_others));
             let is_in_order = match own < others {
-                true => end.opened_in <= epoch && epoch <= gateways,
+                true => carried_in <= epoch && epoch <= gateways,
                 false => epoch == gateways,
             };
             own.is_some() && is_in_order
@@ -131,18 +150,17 @@ struct End {
     public: SocketAddrV4,
     /// A floating IP changes no port.
     has_own_port: bool,
-    opened_in: Epoch,
 }
 
 impl End {
     fn of(sent: Sent, connection: &Connection) -> Option<Self> {
         let callee = connection.callee.filter(|_| !connection.is_private())?;
-        let (party, public, own, since) = match sent.side {
-            Side::Server => (connection.client, callee.from, connection.from, connection.since[0]),
-            Side::Client => (callee.party, connection.to, callee.to, connection.since[1]),
+        let (party, public, own) = match sent.side {
+            Side::Server => (connection.client, callee.from, connection.from),
+            Side::Client => (callee.party, connection.to, callee.to),
         };
         let has_own_port = public.port() == own.port();
-        Some(Self { vm: party?, public, has_own_port, opened_in: since.epoch() })
+        Some(Self { vm: party?, public, has_own_port })
     }
 
     fn is_floating(self, claim: &Claim) -> bool {

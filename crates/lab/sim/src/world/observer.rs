@@ -208,6 +208,12 @@ impl World {
         let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;
         let (checks, now) = (&mut self.checks, self.io.now);
         checks.trips.arrived(packet)?;
+        let connection = &self.guests.connections[sent.connection];
+        let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
+        let sender = ends[sent.side as usize].filter(|_| party.is_none());
+        if let Some(version) = sender.and_then(|vm| checks.order.held(agent, vm.tenant)) {
+            checks.rests.carried(sent, version);
+        }
         // A gateway sends out a call to a public address that it knows no owner of.
         if party.is_none() && is_public(*packet.to.ip()) {
             return Ok(());
@@ -218,7 +224,6 @@ impl World {
             self.guests.has_left(vm, agent, &self.history, now)
                 || device.is_some_and(|device| self.guests.has_closed(vm, agent, device))
         });
-        let connection = &all[sent.connection];
         let arrival = Arrival { party, packet, version, sent, connection, is_unread };
         checks.isolation.arrived(&arrival)?;
         checks.rests.arrived(party, (packet.mark, sent, connection))?;
