@@ -100,7 +100,8 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
 fn nor_do_those_that_once_did() {
     const C42: u64 = 3_500_043_064_509;
     const N65: u64 = 45_027_524;
-    for seed in [C42, N65] {
+    const N70: u64 = 5_000_052_065_838;
+    for seed in [C42, N65, N70] {
         let violation = meshgate_sim::run(seed, false).err();
         assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
     }

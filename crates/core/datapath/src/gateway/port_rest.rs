@@ -245,22 +245,23 @@ impl PortRest {
         self.first_seen.keys().copied().collect()
     }
 
-    pub fn release(&mut self, claim: Claim, owner: ObjectRef, now: Time) {
+    pub fn release(&mut self, claim: Claim, owner: ObjectRef, lag: Millis, now: Time) {
         if now >= self.sweep_at {
-            self.forget_rested(now);
+            self.forget_rested(lag, now);
         }
         if let Some(released) = use_of((claim, owner)) {
             self.releases.note(released, now);
         }
     }
 
-    fn forget_rested(&mut self, now: Time) {
-        self.releases.0.retain(|_, (_, at)| now < *at + self.time);
+    fn forget_rested(&mut self, lag: Millis, now: Time) {
+        self.releases.0.retain(|_, (_, at)| now < *at + self.time + lag);
         self.sweep_at = now + self.time;
     }
 
     /// What to remember of the config that the restore of `epoch` is about to replace. `earlier` is from the restore
-    /// before. At `caught_up_at` the gateway may have missed a short use of some ports.
+    /// before. At `caught_up_at` the gateway may have missed a short use of some ports. Another gateway that is `lag`
+    /// behind has served each VM for that much longer.
     pub fn note(
         &mut self,
         (claims, unused_top_ports): (
@@ -268,10 +269,11 @@ impl PortRest {
             impl Fn(TenantId) -> u16,
         ),
         (epoch, earlier, caught_up_at): (Epoch, &PortsNote, Option<Time>),
-        gateways: Vec<HostId>,
+        (gateways, lag): (Vec<HostId>, Millis),
         now: Time,
     ) -> PortsNote {
-        self.forget_rested(now);
+        let memory = self.time + lag;
+        self.forget_rested(lag, now);
         let mut all = self.releases.clone();
         // A VM has not used what an earlier restore still keeps from it.
         let used = claims.filter(|&(claim, owner)| self.permits(earlier, claim, owner));
@@ -279,7 +281,7 @@ impl PortRest {
         used.sort_unstable_by_key(|it| (it.address, it.first, it.user));
         earlier.uses.iter().chain(&used).for_each(|&it| all.note(it, now));
 
-        let gap = caught_up_at.filter(|&at| now < at + self.time);
+        let gap = caught_up_at.filter(|&at| now < at + memory);
         let unseen = self.first_seen.iter().filter(|&(_, &since)| Some(since) <= gap);
         let recent = self.inherited.iter().filter(|&(_, &since)| now < since + self.time);
         let forgotten = union(recent.map(|(&id, _)| id), &earlier.forgotten);
