@@ -38,8 +38,8 @@ pub struct Rests {
     tenures: Vec<Tenure>,
     /// The marks of packets that a gateway has sent to a VM, with that VM.
     passed: BTreeSet<(usize, ObjectRef)>,
-    /// For each connection, the latest epoch in which a gateway has carried it for its own VMs.
-    carried_in: BTreeMap<usize, Epoch>,
+    /// For each connection and VM, the latest epoch in which a gateway has taken the VM for its end.
+    carried_in: BTreeMap<(usize, ObjectRef), Epoch>,
 }
 
 impl Rests {
@@ -62,8 +62,8 @@ impl Rests {
     }
 
     /// A gateway that holds `version` of the tenant has carried a packet to or from its connection's own VM.
-    pub fn carried(&mut self, sent: Sent, version: Version) {
-        let epoch = self.carried_in.entry(sent.connection).or_default();
+    pub fn carried(&mut self, sent: Sent, vm: ObjectRef, version: Version) {
+        let epoch = self.carried_in.entry((sent.connection, vm)).or_default();
         *epoch = version.epoch().max(*epoch);
     }
 
@@ -77,10 +77,11 @@ impl Rests {
     ) -> Verdict {
         self.passed.insert((mark, vm));
         let Some(end) = End::of(sent, connection).filter(|end| end.vm != vm) else {
-            self.carried(sent, version);
+            self.carried(sent, vm, version);
             return Ok(());
         };
-        let carried_in = self.carried_in.get(&sent.connection).copied().unwrap_or_default();
+        let carried_in =
+            self.carried_in.get(&(sent.connection, end.vm)).copied().unwrap_or_default();
         let claims = history.at(vm.tenant, version).map(claims_of).unwrap_or_default();
         let is_floating = claims.iter().any(|it| it.holder == vm.id && end.is_floating(it));
         let is_lawful = if vm.tenant != end.vm.tenant {

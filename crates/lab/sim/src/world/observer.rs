@@ -211,8 +211,10 @@ impl World {
         let connection = &self.guests.connections[sent.connection];
         let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
         let sender = ends[sent.side as usize].filter(|_| party.is_none());
-        if let Some(version) = sender.and_then(|vm| checks.order.held(agent, vm.tenant)) {
-            checks.rests.carried(sent, version);
+        if let Some(vm) = sender
+            && let Some(version) = checks.order.held(agent, vm.tenant)
+        {
+            checks.rests.carried(sent, vm, version);
         }
         // A gateway sends out a call to a public address that it knows no owner of.
         if party.is_none() && is_public(*packet.to.ip()) {
