@@ -106,6 +106,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [F1 (N3)](F1-restore-regrants-ranges.md): a restore cut a VM's connections, and gave its replies to another VM.
 - [N20](N20-rest-ends-early.md): ports stopped resting while a gateway still lacked the restore.
 - [N70](N70-ports-that-a-lagging-gateway-still-serves.md): after a restore, two gateways led the same ports to two VMs.
+- [N71](N71-rest-that-ended-elsewhere.md): after a second restore, a gateway gave ports back that another had carried for the next VM.
+- [N72](N72-missed-move-of-a-floating-ip.md): a gateway that had missed a floating IP's move did not rest it after a restore (partly open).
 - [N21](N21-forwards-do-not-rest.md): after a restore, replies reached another VM by a port forward.
 - [N24](N24-unseen-vm.md): a reply could reach a new VM after a restore, if nobody saw the last.
 - [N26](N26-backup-has-the-ports.md): a restore ends connections whose ports the backup gives to another VM (partly open).

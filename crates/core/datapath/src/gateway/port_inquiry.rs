@@ -109,6 +109,11 @@ impl PortInquiry {
         self.answers.get(&ports).is_some_and(|it| it.is_taken)
     }
 
+    /// Whether all have answered, and none knows of another VM. One that has missed a move too says `Own`.
+    pub fn is_cleared(&self, ports: PortUse) -> bool {
+        self.answers.get(&ports).is_some_and(|it| !it.is_taken && it.awaited.is_empty())
+    }
+
     pub fn awaits(&self, ports: &PortUse, gateway: HostId) -> bool {
         self.answers.get(ports).is_some_and(|it| it.awaited.contains(&gateway))
     }

@@ -24,6 +24,9 @@ use super::{
 };
 use crate::time::{Millis, Time};
 
+/// A longer wait would let one dead gateway stop every floating IP.
+const ANSWER_TIME: Millis = Millis(1_000);
+
 /// A run of ports, and the VM that had it last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
 #[schema(closed)]
@@ -76,19 +79,26 @@ pub(super) struct PortsNote {
     /// The time of day when it first had the restore.
     #[schema(1007, must_understand)]
     pub seen_at: Option<Duration>,
+    /// Like `uses`: ports that an earlier restore still kept from a VM here. Another gateway's rest may have been over.
+    #[schema(1008, must_understand)]
+    withheld: Vec<PortUse>,
+}
+
+/// Those of `uses`, which are in order, that share a port with `claim`.
+fn overlapping(uses: &[PortUse], claim: PortUse) -> impl Iterator<Item = &PortUse> {
+    let start = uses.partition_point(|it| (it.address, it.last) < (claim.address, claim.first));
+    uses[start..].iter().take_while(move |it| it.address == claim.address && it.first <= claim.last)
 }
 
 impl PortsNote {
     /// What it shows of ports that a VM has now.
     pub fn finding(&self, claim: PortUse) -> Finding {
         let owner = claim.user;
-        let start =
-            self.uses.partition_point(|it| (it.address, it.last) < (claim.address, claim.first));
-        let overlaps = |it: &&PortUse| it.address == claim.address && it.first <= claim.last;
+        // Another tenant's use is a matter of the whole address.
+        let is_rival = |it: &PortUse| it.user != owner && it.user.tenant == owner.tenant;
         let mut unknown = u32::from(claim.last.saturating_sub(claim.first)) + 1;
-        for earlier in self.uses[start..].iter().take_while(overlaps) {
-            // Another tenant's use is a matter of the whole address.
-            if earlier.user != owner && earlier.user.tenant == owner.tenant {
+        for earlier in overlapping(&self.uses, claim) {
+            if is_rival(earlier) {
                 return Finding::Taken;
             }
             let shared =
@@ -101,12 +111,20 @@ impl PortsNote {
                 || claim.router.is_none()
                 || !self.had_ranges(claim.address)
         };
+        let is_doubted = || self.doubted.binary_search(&owner.tenant).is_ok();
+        let is_unsure = || self.unforgotten_ports(owner.tenant).is_some_and(is_forgotten);
         match () {
+            () if unknown > 0 && is_doubted() && is_unsure() => Finding::Unsure,
+            () if overlapping(&self.withheld, claim).next().is_some() => Finding::Unseen,
             () if unknown == 0 => Finding::Own,
-            () if self.doubted.binary_search(&owner.tenant).is_err() => Finding::Free,
-            () if self.unforgotten_ports(owner.tenant).is_some_and(is_forgotten) => Finding::Unsure,
+            () if !is_doubted() => Finding::Free,
             () => Finding::Unseen,
         }
+    }
+
+    /// A floating IP or a forward changes VMs without a rest, so a gateway that was behind may have missed that.
+    pub fn may_have_moved(&self, claim: PortUse) -> bool {
+        claim.router.is_none() && self.doubted.binary_search(&claim.user.tenant).is_ok()
     }
 
     fn had_ranges(&self, address: IpAddr) -> bool {
@@ -183,6 +201,8 @@ pub(super) struct PortRest {
     /// When all that earlier processes carried has rested.
     inheritance_ends: Time,
     pub inquiry: PortInquiry,
+    /// Until then, what [may have moved](PortsNote::may_have_moved) waits for the other gateways' answers.
+    answers_due: Option<Time>,
     /// While a rest lasts, its earliest end.
     ends: Option<Time>,
     /// When the ports have rested at every gateway.
@@ -202,6 +222,7 @@ impl PortRest {
             has_been_current: false,
             inheritance_ends: Time::NEVER,
             inquiry: PortInquiry::default(),
+            answers_due: None,
             ends: None,
             rested_at: Time::NEVER,
         }
@@ -218,7 +239,12 @@ impl PortRest {
 
     /// Whether a VM may use these ports, for all that is known of other VMs.
     pub fn permits(&self, note: &PortsNote, claim: Claim, owner: ObjectRef) -> bool {
-        use_of((claim, owner)).is_none_or(|it| self.inquiry.permits(it, note.finding(it)))
+        use_of((claim, owner)).is_none_or(|it| match note.finding(it) {
+            Finding::Own if self.answers_due.is_some() && note.may_have_moved(it) => {
+                self.inquiry.is_cleared(it)
+            }
+            finding => self.inquiry.permits(it, finding),
+        })
     }
 
     /// Whether it may not, although no gateway knows of another VM there.
@@ -275,10 +301,19 @@ impl PortRest {
         let memory = self.time + lag;
         self.forget_rested(lag, now);
         let mut all = self.releases.clone();
-        // A VM has not used what an earlier restore still keeps from it.
-        let used = claims.filter(|&(claim, owner)| self.permits(earlier, claim, owner));
-        let mut used = Vec::from_iter(used.filter_map(use_of));
+        // Through this gateway, a VM has not used what an earlier restore still keeps from it.
+        let (mut used, kept): (Vec<_>, Vec<_>) = claims
+            .filter_map(use_of)
+            .partition(|&it| self.inquiry.permits(it, earlier.finding(it)));
+        let released = self.releases.0.values().map(|(it, _)| it);
+        let released = released.filter(|&&it| earlier.finding(it) == Finding::Taken);
         used.sort_unstable_by_key(|it| (it.address, it.first, it.user));
+        let mut withheld = LastUses::default();
+        earlier.withheld.iter().chain(released).chain(&kept).for_each(|&it| withheld.note(it, now));
+        for &ports in &used {
+            withheld.note(ports, now);
+            withheld.0.remove(&(ports.address, ports.first));
+        }
         earlier.uses.iter().chain(&used).for_each(|&it| all.note(it, now));
 
         let gap = caught_up_at.filter(|&at| now < at + memory);
@@ -294,6 +329,7 @@ impl PortRest {
             doubted: union(unseen.map(|(&id, _)| id), &earlier.doubted),
             epoch,
             forgotten,
+            withheld: withheld.0.into_values().map(|(it, _)| it).collect(),
             gateways: union(gateways, &earlier.gateways),
             ..PortsNote::default()
         }
@@ -301,7 +337,7 @@ impl PortRest {
 
     pub fn begin(&mut self, now: Time) {
         (self.ends, self.rested_at) = (Some(now + self.time), Time::NEVER);
-        self.inquiry = PortInquiry::default();
+        (self.inquiry, self.answers_due) = (PortInquiry::default(), Some(now + ANSWER_TIME));
     }
 
     pub fn all_have_restored(&mut self, now: Time) {
@@ -310,6 +346,7 @@ impl PortRest {
 
     /// Empties the note once the rest is over. Returns whether that has changed it.
     pub fn expire(&mut self, note: &mut PortsNote, now: Time) -> bool {
+        self.answers_due.take_if(|due| *due <= now);
         if self.ends.take_if(|ends| (*ends).max(self.rested_at) <= now).is_none() {
             let recalls_all = self.inheritance_ends <= now && !note.forgotten.is_empty();
             if recalls_all {

@@ -48,6 +48,11 @@ impl Lag {
         let present = self.mark.map(|(_, since)| now - since).filter(|lag| *lag > USUAL_LAG);
         present.max((now < self.ended.1).then_some(self.ended.0)).unwrap_or(Millis::ZERO)
     }
+
+    /// The same, but beside other gateways it allows for a lag that is too short to be noticed.
+    pub fn at_most(&self, now: Time) -> Millis {
+        self.longest(now).max(self.mark.map_or(Millis::ZERO, |_| USUAL_LAG))
+    }
 }
 
 /// The names in the fleet.

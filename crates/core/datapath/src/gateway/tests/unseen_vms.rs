@@ -104,6 +104,73 @@ fn a_gateway_in_doubt_carries_ports_once_the_others_show_that_nobody_used_them()
     }
 }
 
+/// A restore gives HIGH's ports to NEW, and a second gives them back.
+#[test]
+fn ports_that_still_rested_here_may_have_been_carried_by_another_gateway() {
+    for (was_carried, is_deleted) in [(true, false), (true, true), (false, false)] {
+        let mut both = pair([Past::Current; 2]);
+        for bench in &mut both {
+            bench.write(HIGH, RESTORED, None);
+            grant(bench, 1100);
+        }
+        if was_carried {
+            both[1].gateway.set_rested_epoch(Epoch(1));
+        }
+        for (bench, carries) in both.iter_mut().zip([false, was_carried]) {
+            bench.now += RANGE_REST;
+            bench.gateway.heard_relay(Duration::ZERO, bench.now);
+            assert_eq!(reply(bench, 1100), if carries { reaches(NEW, 1) } else { RESTS });
+            if is_deleted {
+                bench.write(NEW, RESTORED + 1, None);
+            }
+            let again = Version::new(Epoch(2), 1).0;
+            bench.write(NEW, again, None);
+            bench.write(HIGH, again, port(1, range(1100)));
+        }
+        assert_eq!(reply(&mut both[0], 1100), RESTS, "{was_carried} {is_deleted}");
+        converse(&mut both);
+        let expected = if was_carried { RESTS } else { reaches(HIGH, 1) };
+        assert_eq!(reply(&mut both[0], 1100), expected, "{was_carried} {is_deleted}");
+    }
+}
+
+/// The first gateway hears no relay until the restore. If `is_moved`, the floating IP was another VM's meanwhile.
+fn restore_floating_ip(is_moved: bool) -> [Bench; 2] {
+    let mut both = pair([Past::Current; 2]);
+    if is_moved {
+        both[1].write(FLOATING, 3, None);
+        both[1].write(ObjectRef { id: Id(15), ..FLOATING }, 4, port(1, floating()));
+    }
+    both[0].now += Duration::from_secs(60);
+    both[1].write(ObjectRef { id: Id(15), ..FLOATING }, RESTORED, None);
+    both.iter_mut().for_each(|bench| _ = bench.write(FLOATING, RESTORED, port(1, floating())));
+    both
+}
+
+#[test]
+fn a_gateway_that_has_missed_a_floating_ips_move_asks_the_others_first() {
+    for is_moved in [true, false] {
+        let mut both = restore_floating_ip(is_moved);
+        let reply = udp(SERVER, "198.18.0.2:5000");
+        assert_eq!(both[0].inbound(&reply), RESTS);
+        converse(&mut both);
+        assert_eq!(both[0].inbound(&reply).is_err(), is_moved);
+        both[0].now += Duration::from_secs(1);
+        assert_eq!(both[0].inbound(&reply), if is_moved { RESTS } else { reaches(FLOATING, 1) });
+    }
+}
+
+#[test]
+fn a_floating_ip_whose_move_a_gateway_has_missed_rests_although_no_other_answers() {
+    let [moved, unmoved] = [true, false].map(|is_moved| {
+        let [mut bench, _] = restore_floating_ip(is_moved);
+        bench.now += Duration::from_secs(1);
+        bench.inbound(&udp(SERVER, "198.18.0.2:5000"))
+    });
+    assert_eq!(unmoved, reaches(FLOATING, 1));
+    meshgate_testkit::expect_failure("N72", || assert_eq!(moved, RESTS));
+}
+
 #[test]
 fn a_lone_gateway_that_was_only_behind_has_seen_all_that_it_carried() {
     let mut bench = Bench::new();
