@@ -288,7 +288,7 @@ Four were weaker, and are **mended**:
 - A packet for a VM that was bound twice was no longer sent before its guest had come.
 - Undoing C40's fix also removed three tests of doubtful flows, which still exist. They are back.
 
-One is left: the model switches `early-tables` off with either of two older rules, so it no longer shows that those are needed beside it.
+One more, in the model, is [mended since](#the-last-gaps).
 
 Two more readers then compared the simulator's checks, the benchmark's oracle and `tests/promises` with `a608fe2`. No review of those changes was on record. Five were weaker, and are **mended**:
 
@@ -298,8 +298,35 @@ Two more readers then compared the simulator's checks, the benchmark's oracle an
 - A detour's last hop need not leave the second gateway. And the mend above had dropped the bound of nine failed reads.
 
 36,000 seeds gave no wrong answer with those checks. These follow a changed rule, and let more pass than at `a608fe2`: writes stop after a reboot beside a dead member (S4),
-a range that is born resting or is ceded after a restore needs no rest (F1, N26), and a packet may go from gateway to gateway (Rc).
-Three gaps are **left**: a reply to a former floating IP on such a range is not judged, the simulator allows a second detour, and a seed that a restore breaks skips its later checks.
+the write of a range that is born resting or is ceded after a restore needs no rest (F1, N26), and a packet may go from gateway to gateway (Rc).
+
+### The last gaps
+
+These were left then, and are **mended**. No workload, timing or seed changed. Each fault was planted in a scratch copy, and run under the checks of 66c9bbc8 and the new ones.
+
+| check | planted fault | caught before | now |
+|---|---|---|---|
+| `early-reply` judges every packet that a gateway sends to another VM than its connection's, for a floating IP too, and on any kind of range | After a restore, a floating IP's ports are another VM's at once | 0 of 449 seeds with a restore | 8 |
+| Between tenants it demands the rest of the whole address | After a restore, a floating IP is another tenant's at once | none of the seeds that now show it | 3 of about 2,500 |
+| A floating IP's ports rest before they are a range, and a resting range is spared that only for a VM that had it | N61 undone | 0 of 300 seeds | 5 |
+| A packet that has passed a gateway goes to at most one more | The second gateway sends it to a third, which drops it | 0 of 200 | 19 |
+| A seed runs on after any lost connection, and a wrong answer comes first | A duplicate in the outage, in seeds that a restore breaks | 0 of 3 | 3 |
+| `a_packet_is_passed_on_once_at_most` checks the receiver and the packet | Delivery to another port | passed | fails |
+
+The model takes each rule away alone again. `wait-from-arrival` is needed beside `early-tables`. So is `early-reports`, but the run that shows it needs a guest that lingers beyond the assumption `leaves-soon`.
+[C32](C32-simulator-excuses.md) no longer says that a server's first answer has its verdict checked: egress rules are not simulated.
+
+The sweeps were of seeds from 52,000,000: 30,000 ordinary and mixed ones, and then only those with a restore, about 39,000 of these kinds and 24,000 of the others.
+
+| seeds, less their kind's first | cause |
+|---|---|
+| 52065838, 52180473 (mixed), 52077275 | [N70](N70-ports-that-a-lagging-gateway-still-serves.md), fixed. |
+| 52081034 (mixed) | [N71](N71-rest-that-ended-elsewhere.md), fixed. |
+| 52194160 (mixed) | [N72](N72-missed-move-of-a-floating-ip.md), partly open. |
+| 52014836 (mixed) | `early-reuse`, under the old checks too. A lone gateway on an old disk reached one host, which had the release but had not heard that it was on every disk. That is [R2](R2-old-gateway-disks.md). It is not excused, and still fails. |
+| 52000002, 52054139, 52036619 (mixed) | Mistakes in drafts of the check, each about a floating IP that its tenant had moved. It judged a packet from before its connection had an end, went by the host's epoch for the gateway's, and took one VM's epoch for another's. |
+
+With those fixes, 18,856 fresh ordinary and mixed seeds with a restore gave no wrong answer. 7 in 1,000 of them lost a connection in the restore, as before.
 
 ## A new checker, at 7250d35
 
