@@ -46,8 +46,12 @@ impl ProtoState {
             self.bits &= !RETRIED;
         }
         if tcp.flags.has(TcpFlags::RST) {
-            self.bits |= if self.is_own_reset(tcp) { RESET } else { CHALLENGED };
+            let challenged = if in_handshake { CHALLENGED } else { 0 };
+            self.bits |= if self.is_own_reset(tcp) { RESET } else { challenged };
             return;
+        }
+        if self.has(SUSPECT) && !self.has(DOUBTFUL) && !is_syn {
+            self.bits &= !CHALLENGED;
         }
         // If the VM goes on, the reset did not end its connection. A bare ACK may only have crossed it.
         if end != tcp.sequence {
@@ -221,6 +225,16 @@ impl ProtoState {
         lag == 0
             || distance <= MAX_DISTANCE && may_acknowledge
             || self.has(MATURE) && lag <= MAX_LAG && distance <= MAX_IN_FLIGHT
+    }
+
+    /// Whether the VM's segment has one number within 1 MiB of the flow's, and the other within 16 MiB. Random
+    /// numbers do once in 130,000 times. A bare reset has only one, and so has a flow with a pending FIN.
+    pub(super) fn is_near(self, tcp: Tcp) -> bool {
+        let apart = |a: u32, b: u32| a.wrapping_sub(b).cast_signed().unsigned_abs();
+        let own = (!self.has(PENDING_FIN)).then(|| apart(tcp.sequence, self.awaited));
+        let other = tcp.flags.has(TcpFlags::ACK).then(|| apart(tcp.acknowledgement, self.expected));
+        let known = [own, other].into_iter().flatten();
+        known.clone().any(|it| it <= MAX_DISTANCE) && known.max() <= Some(MAX_LAG)
     }
 
     /// Whether a segment covers or acknowledges exactly the point that the flow has got to, and its other number

@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use meshgate_model::ObjectRef;
 
 use crate::{
-    late_config::seen_as,
+    late_config::{maroon, seen_as},
     patience::{RANDOM, resume, talking, talking_from},
     world::*,
 };
@@ -539,4 +539,83 @@ fn one_that_has_gone_on_elsewhere_keeps_them_once_its_last_host_answers() {
         world.wait(10_000);
         assert_eq!(seen_as(&mut world, vm, &later), Some(all[0].response.to), "{restarts}");
     }
+}
+
+/// Host 0 and one gateway have missed the guest's boot on host 1, and the end of its floating IP. The guest has a
+/// connection through the other gateway, and a move back is prepared.
+fn beside_an_island() -> (World, ObjectRef, Connection) {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    maroon(&mut world);
+    world.edit(|cloud| cloud.detail(vm).floating.clear());
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm, 1);
+    world.wait(3_000);
+    let connection = connect_beside_island(&mut world, vm);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    (world, vm, connection)
+}
+
+/// The first tries may go to the island's gateway.
+fn connect_beside_island(world: &mut World, vm: ObjectRef) -> Connection {
+    let connection = (0..8).find_map(|_| {
+        world.wait(300);
+        world.connect(vm, SERVER, TCP)
+    });
+    connection.unwrap()
+}
+
+/// Simulator seed 3500046060372 (C60). The guest connects the socket anew on the island, and comes back.
+#[test]
+fn a_connection_from_an_island_gets_no_translation_of_its_sockets_last_one() {
+    let mut broken = Vec::new();
+    for (way, case) in RETURNS.into_iter().flat_map(|way| (0..8).map(move |it| (way, it))) {
+        let [is_opened_late, restarts, is_fenced] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (mut world, vm, mut old) = beside_an_island();
+        if is_opened_late {
+            old = connect_beside_island(&mut world, vm);
+        }
+        assert!(world.client_speaks(&old));
+        resume(&mut world, vm, 0, 2);
+        let [syn, data] = counting_from(RANDOM).map(|kind| Packet { kind, ..old.request.clone() });
+        let live = seen_as(&mut world, vm, &syn).unwrap();
+        assert_ne!(live, old.response.to);
+        if restarts {
+            world.restart(1, Disk::Kept);
+        }
+        if is_fenced {
+            isolate(&mut world, 0);
+            world.gateways[0].is_cut = false;
+            world.publish();
+            world.wait(5_000);
+        }
+        if way != Return::FallsBackFirst {
+            world.edit(|cloud| cloud.roll_back(vm));
+        }
+        match way {
+            Return::Resumes(host) => {
+                if host != 1 {
+                    world.edit(|cloud| cloud.bind(vm, host));
+                }
+                resume(&mut world, vm, host, 3);
+            }
+            Return::FallsBack(after) => world.wait(after),
+            _ => {}
+        }
+        if !matches!(way, Return::Resumes(_)) {
+            world.cloud.runs_on.insert(vm, 1);
+        }
+        if !are_one([Some(live), seen_as(&mut world, vm, &data)]) {
+            broken.push((way, case));
+        }
+    }
+    assert_eq!(broken, []);
+}
+
+#[test]
+fn a_guest_that_never_leaves_for_the_island_keeps_its_connection() {
+    let (mut world, vm, connection) = beside_an_island();
+    assert!(world.works(&connection) && world.works(&connection));
+    world.edit(|cloud| cloud.roll_back(vm));
+    assert!(world.works(&connection) && world.works(&connection));
 }
