@@ -619,3 +619,23 @@ fn a_guest_that_never_leaves_for_the_island_keeps_its_connection() {
     world.edit(|cloud| cloud.roll_back(vm));
     assert!(world.works(&connection) && world.works(&connection));
 }
+
+/// Host 1 cannot tell that the guest was away, or the two connections have the same numbers.
+#[test]
+fn nor_does_one_whose_move_nobody_hears_of_or_whose_numbers_repeat() {
+    for (bug, first) in [("C42", RANDOM), ("C60", 99)] {
+        let (mut world, vm, old) = beside_an_island();
+        if bug == "C42" {
+            world.edit(|cloud| cloud.roll_back(vm));
+            assert!(world.works(&old));
+            world.cut(1, true);
+            world.edit(|cloud| cloud.prepare(vm, 0));
+        }
+        resume(&mut world, vm, 0, 2);
+        let [syn, data] = counting_from(first).map(|kind| Packet { kind, ..old.request.clone() });
+        let live = seen_as(&mut world, vm, &syn);
+        world.cloud.runs_on.insert(vm, 1);
+        let seen = seen_as(&mut world, vm, &data);
+        meshgate_testkit::expect_failure(bug, || assert!(are_one([live, seen])));
+    }
+}
