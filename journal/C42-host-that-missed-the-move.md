@@ -10,7 +10,7 @@ Nova keeps that by waiting for `network-vif-plugged`. The simulator does not wai
 3. The move is rolled back. A was never asked, so it holds that the move never ran (rule 8). Its table is taken without a word from B.
 
 **Fix.** TCP flows that are kept over a boot are doubtful (rule 10). The seed's connection is now dropped, because the doubtful flow has its socket.
-A flow that A opens after the boot needs no doubt: its packets show a gateway the later binding, and B then opens nothing.
+A flow that A opens after the boot seemed to need no doubt, since its packets show a gateway the later binding. But B may use another: see [C60](C60-socket-connected-on-an-island.md).
 
 Doubting every table from before a change of device beside an abandoned move was built first, and taken out. It lost 109 connections in 21,000 seeds instead of 33, and missed a guest that went on to a third host.
 

@@ -293,6 +293,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT (partly open).
 - [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
 - [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
+- [C60](C60-socket-connected-on-an-island.md): a connection from a host that missed the move took its socket's last translation (partly open).
 - [F10](F10-overtaken-datagram.md): a healthy new guest lost a datagram to its own host's query.
 - [K2](K2-no-store-no-answer.md): an API server that found no store refused connections for 3 s.
 - [K5](K5-starting-under-a-leader-that-restarts.md): after a power cut, one store member took 10 s to serve.
