@@ -24,5 +24,6 @@ Checking every segment of every flow would close that, but a copy that was made 
 `a_guest_that_never_leaves_for_the_island_keeps_its_connection` guards the cost.
 
 **Cost.** Beside such a move a handshake may need one more SYN. A connection ends if the flow's numbers are that far out of date, as when it was busy during the move before and has been idle since.
-SIMRESULT
+Of 6,000 seeds from 55,000,000 none gave a wrong answer, and 13 lost a connection, where 9 did before this and C42's second fix. Two of the four fail with that fix alone.
+In 3500055000875 a held segment of the socket's last connection had spoilt the flow's numbers. 3500055000358 was not traced.
 The mark is a bit that only handshakes used, so no format changes. Release 0.1.0 ignores it.
