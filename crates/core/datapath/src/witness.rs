@@ -142,9 +142,9 @@ pub struct TenantTestimony {
     /// Ports that a rebooted host still holds, and that a roll call has shown to be deleted.
     #[schema(5)]
     pub absent: Vec<Id>,
-    /// It would answer a roll call without a version, so one is of no use yet.
+    /// It is a host, and would give a version in a roll call.
     #[schema(6)]
-    pub lacks_ports: bool,
+    pub knows_ports: bool,
 }
 
 impl WitnessMessage {
@@ -175,14 +175,14 @@ impl WitnessMessage {
     }
 
     /// `known` gives a tenant's version, the last that took a permission away, its last losses, absent ports,
-    /// and whether it cannot answer a roll call.
+    /// and whether it can answer a roll call.
     pub fn answer<'a>(
         released: Revision,
         (tenants, held): (&[TenantId], &[Version]),
         known: impl Fn(TenantId) -> Option<(Version, Version, Cow<'a, DeletedRules>, Vec<Id>, bool)>,
     ) -> Self {
         let testify = |(at, &tenant): (usize, &TenantId)| {
-            let Some((version, revoked, deleted, absent, lacks_ports)) = known(tenant) else {
+            let Some((version, revoked, deleted, absent, knows_ports)) = known(tenant) else {
                 return TenantTestimony { tenant, ..TenantTestimony::default() };
             };
             let is_of_use = held.get(at).is_some_and(|&held| deleted.explain(held, revoked));
@@ -192,7 +192,7 @@ impl WitnessMessage {
                 revoked,
                 deleted: is_of_use.then(|| deleted.into_owned()),
                 absent,
-                lacks_ports,
+                knows_ports,
             }
         };
         let mut bytes = 0;

@@ -144,7 +144,7 @@ impl Heard {
         let (deleted, absent) =
             (Some(self.list(self.veto())), self.absent.iter().copied().collect());
         let Self { version, revoked, .. } = *self;
-        TenantTestimony { tenant, version, revoked, deleted, absent, lacks_ports: false }
+        TenantTestimony { tenant, version, revoked, deleted, absent, knows_ports: false }
     }
 
     pub fn from_note(

@@ -22,6 +22,8 @@ struct Answered {
     tunnel: SocketAddr,
     /// That of its last answer that counted, or a lower one that it has gone back to.
     version: Version,
+    /// It has since answered a roll call without a version.
+    owes_answer: bool,
     /// The oldest deleted port that it last named, if its list was full.
     before: Option<Id>,
 }
@@ -35,28 +37,34 @@ pub struct Repeats {
 
 impl Repeats {
     pub fn add(&mut self, witness: HostRef, tenant: TenantId) {
-        let new = Answered { tunnel: witness.tunnel, version: Version::ZERO, before: None };
+        let (tunnel, version) = (witness.tunnel, Version::ZERO);
+        let new = Answered { tunnel, version, owes_answer: false, before: None };
         self.answered.entry((witness.id, tenant)).or_insert(new).tunnel = witness.tunnel;
     }
 
     /// Returns whether the witness's version has risen, if it is one of those that are asked about that tenant.
-    /// A rise is kept for when the witness can answer a roll call.
+    /// It counts as a rise too if the witness can now answer a roll call that it could not.
     pub fn hear(&mut self, witness: HostId, said: &TenantTestimony) -> Option<bool> {
         let last = self.answered.get_mut(&(witness, said.tenant))?;
-        let has_risen = said.version > last.version && !said.lacks_ports;
+        let has_risen = said.version > last.version || last.owes_answer && said.knows_ports;
         last.version = last.version.min(said.version);
         last.before = said.absent.get(MAX_PASSED_ON - 1).copied();
         Some(has_risen)
     }
 
-    /// The witness has shown this version in a roll call. If it has gone back or has shown none, its next rise is news.
+    /// The witness has shown this version in a roll call. If it has gone back, its next rise is news.
     pub fn lower(&mut self, witness: HostId, tenant: TenantId, to: Version) {
-        self.answered.entry((witness, tenant)).and_modify(|it| it.version = it.version.min(to));
+        self.answered.entry((witness, tenant)).and_modify(|it| match to {
+            Version::ZERO => it.owes_answer = true,
+            _ => it.version = it.version.min(to),
+        });
     }
 
     /// The answer has counted. Until then its version stays news, since another's roll call may yet fail.
     pub fn count(&mut self, witness: HostId, said: &TenantTestimony) {
-        self.answered.entry((witness, said.tenant)).and_modify(|it| it.version = said.version);
+        if let Some(it) = self.answered.get_mut(&(witness, said.tenant)) {
+            (it.version, it.owes_answer) = (said.version, false);
+        }
     }
 
     pub fn due(&self) -> Time {
@@ -83,6 +91,16 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn a_witness_that_does_not_say_whether_it_can_answer_is_not_called_again_and_again() {
+        let (mut repeats, id, tenant) = (Repeats::default(), HostId(1), TenantId(1));
+        let said = TenantTestimony { tenant, version: Version(5), ..TenantTestimony::default() };
+        repeats.add(HostRef { id, tunnel: ([127, 0, 0, 1], 1).into() }, tenant);
+        repeats.count(id, &said);
+        repeats.lower(id, tenant, Version::ZERO);
+        assert_eq!(repeats.hear(id, &said), Some(false));
+    }
 
     #[test]
     fn a_host_with_thousands_of_witnesses_asks_two_a_second_and_leaves_none_out() {

@@ -242,7 +242,7 @@ impl Config {
                 None => (tenant.revoked(), Cow::Borrowed(&tenant.deleted_rules)),
             };
             let absent = heard.map(|it| it.absent_passed_on(before)).unwrap_or_default();
-            Some((tenant.version, revoked, lost, absent, !knows_all_ports(tenant)))
+            Some((tenant.version, revoked, lost, absent, knows_all_ports(tenant)))
         })
     }
 

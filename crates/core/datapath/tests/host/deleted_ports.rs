@@ -477,3 +477,35 @@ fn a_witness_that_could_not_say_is_called_again_once_it_can() {
     }
     assert_eq!(bad, []);
 }
+
+/// Host 1 is level at first. Then it learns that the member is gone, which was its last port or is not all that is new.
+#[test]
+fn a_witness_that_cannot_answer_a_roll_call_still_shows_that_a_member_may_be_gone() {
+    for is_last in [true, false] {
+        let mut world = World::new();
+        let (server, hop, member) =
+            (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.7"), world.vm(1, "10.0.0.9"));
+        if !is_last {
+            world.vm(1, "10.0.0.10");
+        }
+        world.edit(|cloud| {
+            cloud.port(hop).port_security = false;
+            let (direction, remote) = (Direction::Ingress, Remote::Group(GROUP));
+            let rule = Rule { group: GROUP, direction, remote, ..Rule::default() };
+            cloud.put(0, Cloud::INGRESS, Object::Rule(rule));
+        });
+        let packet = world.packet(member, SERVER, Kind::Udp);
+        (world.hosts[0].is_cut, world.hosts[1].is_cut) = (true, true);
+        world.edit(|cloud| cloud.delete(member.id));
+        tell(&mut world, 0..HOSTS + 2, &revoked_at(Version::ZERO));
+        isolate(&mut world, &[0, 1]);
+        reboot(&mut world, 0);
+        world.cut(1, false);
+        if !is_last {
+            set_unreadable(&mut world, 1, server, true);
+        }
+        world.wait(2_000);
+        assert!(world.send(hop, &packet).is_none(), "{is_last}");
+        assert!(passes(&mut world, hop, SERVER), "{is_last}");
+    }
+}
