@@ -5,7 +5,7 @@
 //! confirmed its release. It speaks only in the first half of the ports' rest, while no gateway carries the
 //! other VM's packets on them.
 //!
-//! It asks for an address only once every other gateway has shown that it knows of no epoch in between. Another
+//! It asks for an address only once every other enrolled gateway has shown that it knows of no epoch in between. Another
 //! tenant may have had the address in one, and the restored store would not know.
 //!
 //! It does not speak for an unused spare against a VM that the restore has brought back. An earlier restore
@@ -17,7 +17,7 @@ use std::{
 };
 
 use meshgate_model::{
-    Epoch, Generation, NAT_BLOCK_PORTS, ObjectRef, PortRun, RangeNeed, RangeRequest, Trust,
+    Epoch, Generation, HostId, NAT_BLOCK_PORTS, ObjectRef, PortRun, RangeNeed, RangeRequest, Trust,
 };
 use meshgate_wire::packet::protocol;
 
@@ -65,11 +65,13 @@ impl ErasedRanges {
 impl Gateway {
     pub(super) fn ask_for_erased_ranges(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         let mut erased = std::mem::take(&mut self.config.hold_down.erased);
-        let may_ask =
-            !self.config.hold_down.is_undated() || self.all_others_say(now, |it| it.is_rest_early);
+        // One that has since been deleted cannot say so, and may have served the other VM.
+        let earlier = self.config.hold_down.earlier_gateways();
+        let may_ask = !self.config.hold_down.is_undated()
+            || self.all_others_say(earlier, now, |it| it.is_rest_early);
         let (_, before) = self.config.hold_down.restore();
         let has_missed_no_epoch =
-            self.all_others_say(now, |&PeerReport { restore: (_, it), .. }| {
+            self.all_others_say(&[], now, |&PeerReport { restore: (_, it), .. }| {
                 it.trust > Trust::Empty && it.position.epoch <= before.position.epoch
             });
         let now = millis(now);
@@ -113,11 +115,15 @@ impl Gateway {
         self.config.hold_down.erased = erased;
     }
 
-    /// Whether each has the same restore, and says so. One that has since been deleted cannot, and may have
-    /// served the other VM.
-    fn all_others_say(&self, now: Duration, says: impl Fn(&PeerReport) -> bool) -> bool {
+    /// Whether each that is enrolled, and each of `more`, has the same restore and says so.
+    fn all_others_say(
+        &self,
+        more: &[HostId],
+        now: Duration,
+        says: impl Fn(&PeerReport) -> bool,
+    ) -> bool {
         let (epoch, _) = self.config.hold_down.restore();
-        let all = self.config.gateways.keys().chain(self.config.hold_down.earlier_gateways());
+        let all = self.config.gateways.keys().chain(more);
         all.filter(|&&id| Some(id) != self.id()).all(|&id| {
             let report = self.peering.report_of(id, now);
             report.is_some_and(|it| it.restore.0 == epoch && says(it))

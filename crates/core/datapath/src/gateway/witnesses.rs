@@ -65,6 +65,7 @@ impl Gateway {
     pub fn learn_revocations(&mut self, news: &Revocations) {
         self.witnesses.revision = Some(news.revision);
         self.witnesses.released = self.witnesses.released.max(news.released);
+        self.config.hold_down.hear_of(news.released.epoch());
         for (tenant, deleted) in &news.deleted_rules {
             self.config.set_deleted_rules(*tenant, deleted);
         }

@@ -1,6 +1,6 @@
 //! When a gateway may not tell the store that HIGH had some ports, since they may have been another's since.
 
-use meshgate_model::RANGE_REST;
+use meshgate_model::{RANGE_REST, Revocations};
 
 use super::*;
 use crate::gateway::{health::Health, peering::PeerReport};
@@ -153,4 +153,57 @@ fn nor_do_gateways_whose_disks_have_all_gone_back_to_before_the_restore() {
     hear_peer(&mut bench, (Trust::Vouched, 0), true);
     let asks = asks(&mut bench);
     meshgate_testkit::expect_failure("N26", || assert!(!asks));
+}
+
+/// A relay says that a restore has erased it. The others then stop waiting for it, and lead its addresses to
+/// other tenants. A second restore brings it back, and gives FLOATING its address again.
+#[test]
+fn a_gateway_that_an_epoch_has_erased_does_not_know_who_had_an_address_in_it() {
+    let doubts = || [const { Err(DropReason::OutOfService) }; 2];
+    let carries = || [reaches(FLOATING, 1), reaches(FLOATING, 1)];
+    for (told, expected) in [(&[5][..], doubts()), (&[5, 9], doubts()), (&[9], carries())] {
+        let mut bench = Bench::new();
+        for &epoch in told {
+            let (revision, released) = (Revision(1), Revision::new(Epoch(epoch), 0));
+            let news = Revocations { revision, released, ..Revocations::default() };
+            bench.gateway.learn_revocations(&news);
+            bench.now += 2 * HOLD_DOWN;
+        }
+        let come_back = |bench: &mut Bench| {
+            restore(bench, 9, PortDetail::default());
+            bench.write(FLOATING, Version::new(Epoch(9), 1).0, port(1, floating()));
+            let revision = Revision::new(Epoch(9), 1);
+            bench.gateway.learn_revocations(&Revocations { revision, ..Revocations::default() });
+            bench.gateway.set_trust(Trust::Confirmed);
+            bench.inbound(&udp(SERVER, "198.18.0.2:5000"))
+        };
+        let first = come_back(&mut bench);
+        let mut next = Bench::rebooted(bench.gateway.take_unsaved_note().unwrap());
+        assert_eq!([first, come_back(&mut next)], expected, "{told:?}");
+        assert_eq!(asks(&mut bench), expected == carries(), "{told:?}");
+        bench.gateway.set_rested_epoch(Epoch(9));
+        bench.now += HOLD_DOWN;
+        assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.2:5000")), reaches(FLOATING, 1));
+    }
+}
+
+/// The other gateway does not answer after a store's only restore. The backup may be older than its enrolment.
+fn asks_for_an_address_alone(is_in_backup: bool) -> bool {
+    let mut bench = Bench::new();
+    add_peer(&mut bench);
+    restore(&mut bench, 9, PortDetail::default());
+    bench.gateway.config.gateways.retain(|&id, _| is_in_backup || id == GATEWAY);
+    bench.now += 10 * SECOND;
+    asks(&mut bench)
+}
+
+#[test]
+fn an_address_comes_back_although_the_backup_lacks_a_gateway_too() {
+    assert!(asks_for_an_address_alone(false));
+}
+
+#[test]
+fn so_it_does_while_a_gateway_is_down() {
+    let asks = asks_for_an_address_alone(true);
+    meshgate_testkit::expect_failure("B32", || assert!(asks));
 }
