@@ -14,11 +14,14 @@ that had it just before the restore. No packet was seen to reach the wrong tenan
 **And again.** A second restore may use a backup that has no record of the other tenant's time with the address. A gateway that had missed that epoch then got the address back without a rest.
 Epochs are minutes, so no gateway can tell by itself that it has missed one. There are two guards now, since each can be missing:
 
-- An API server that lives through a restore remembers who had each address in an epoch that had not rested, and gives it to no other tenant on a gateway's word.
-- A gateway asks for an address only once every other has said that its own config from before the restore was of no later epoch. Nor does it speak for a tenant that the last epoch had yet to reach there.
+- An API server that lives through a restore remembers who last had each address, and gives it to no other tenant on a gateway's word.
+- A gateway asks for an address only once every other enrolled one has said that its own config from before the restore was of no later epoch. Nor does it speak for a tenant that the last epoch had yet to reach there.
 
 If every gateway has missed the epoch and the API servers have restarted, the address still goes back at once. No gateway has then led it to the other tenant, so no reply can be on its way.
 
+The server at first remembered nothing of an epoch that had rested. But a gateway misses such a one too, if it is [erased in it](B30-gateway-skips-an-epoch.md), is retired, or goes back to an old disk.
+Now a server whose copy was stale at the restore can refuse an address that has rightly changed tenants since.
+
 Test: `nor_if_a_second_restore_has_erased_that_epoch`, `it_asks_for_an_address_only_if_every_other_gateway_shows_that_it_has_missed_no_epoch`, `nor_for_a_tenant_that_the_last_epoch_had_yet_to_reach`.
 
-Cost: connections on an address that the backup lacks end if a gateway is silent for the 2 minutes after the restore, or had no config before it. Otherwise they wait up to half a second longer.
+Cost: connections on an address that the backup lacks end if a gateway is silent for the 2 minutes after the restore, or had no config before it ([B31](B31-address-needs-every-gateway.md)). Otherwise they wait up to half a second longer.

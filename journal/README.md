@@ -142,6 +142,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [K11](K11-spare-between-two-restores.md): an unused spare took the ports of a guest that had outlasted two restores (partly open).
 - [N61](N61-floating-ip-becomes-a-nat-address.md): a deleted floating IP's ports became another VM's NAT range at once.
 - [N65](N65-address-taken-back-while-it-rests.md): after a restore, an address went to another tenant without its rest.
+- [B30](B30-gateway-skips-an-epoch.md): a gateway that one restore had erased gave replies to another tenant after the next.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.
 - [S5](S5-killed-while-starting.md): a supervisor that was killed while it started etcd lost its rollback guard.
@@ -292,6 +293,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C31](C31-echo-of-an-old-clock.md): a rebooted agent dropped a peer's packets for one round trip (partly open).
 - [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT (partly open).
 - [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
+- [B31](B31-address-needs-every-gateway.md): a restore ends connections on an address that the backup lacks, if a gateway is silent (partly open).
 - [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
 - [C60](C60-socket-connected-on-an-island.md): a connection from a host that missed the move took its socket's last translation (partly open).
 - [F10](F10-overtaken-datagram.md): a healthy new guest lost a datagram to its own host's query.

@@ -33,7 +33,10 @@ At first an answer without a version counted as a fall too, so a witness that co
 Test: `so_is_one_that_is_behind_for_less_than_a_turn`, `so_is_one_that_is_behind_between_two_turns_and_whose_answers_to_repeats_are_lost`, `a_witness_that_cannot_read_its_config_is_not_called_again_and_again`.
 
 **And once more.** Ignoring such an answer left a witness uncalled that could read its config again at the same version, as after an upgrade. The deleted port stayed open.
-Now that answer counts as a fall again, and a witness says in each repeat whether it could answer a roll call. Its rise is news only once it can.
-Test: `but_it_is_called_again_once_it_can_although_its_version_is_the_same`. Cost: one optional field in an answer, `lacks_ports`.
+Now a witness says in each repeat whether it could answer a roll call, and one that owes an answer is called again once it can.
+Test: `but_it_is_called_again_once_it_can_although_its_version_is_the_same`. Cost: one optional field in an answer, `knows_ports`, of two bytes for each tenant.
+
+At first such a witness's rise was no news at all, so a deleted member's address was still admitted by way of a router VM. And one without the field was called for ever.
+Test: `a_witness_that_cannot_answer_a_roll_call_still_shows_that_a_member_may_be_gone`, `a_witness_that_does_not_say_whether_it_can_answer_is_not_called_again_and_again`.
 
 **Attacked.** A witness that had left the tenant or could not read it, and was mended at the same version, was not called again until `lacks_ports` was added: `a_witness_that_could_not_say_is_called_again_once_it_can`.

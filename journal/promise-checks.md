@@ -328,6 +328,14 @@ The sweeps were of seeds from 52,000,000: 30,000 ordinary and mixed ones, and th
 
 With those fixes, 18,856 fresh ordinary and mixed seeds with a restore gave no wrong answer. 7 in 1,000 of them lost a connection in the restore, as before.
 
+Someone who wrote none of them reviewed the tests that the last fixes of N26, N65 and W31 changed:
+
+- `a_gateway_whose_disk_has_gone_back_takes_no_ports_that_it_has_served` passes only because it is now given a clock that has run on. **Alone it is weaker:** its old steps, with no clock, would still fail.
+  `nor_if_its_clock_has_gone_back_with_it` keeps that failure, so the pair is as strict. The bug is narrowed, and only while the clock is right.
+- `nor_after_a_restart` has the same steps and assertion, and is no longer expected to fail. `a_witness_that_cannot_read_its_config_is_not_called_again_and_again` only moved its steps into a function.
+- The new `nor_if_a_second_restore_has_erased_that_epoch` demanded that an address be given away just after another tenant's release, if the epoch had rested. It now demands the opposite.
+- The simulator's time of day is always right, so it does not try wrong clocks on that fix.
+
 ## A new checker, at 7250d35
 
 Someone who had read only the documents wrote another checker, with Linux guests on TAP devices: 5 hosts, 15 guests and a steady stream of

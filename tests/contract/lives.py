@@ -311,3 +311,39 @@ def restores_in_a_row(run):
         run.expect([17, 21, 84], f"after two restores, a guest that {what} was bound where it runs", own, within=15, wait=False)
         run.excuse(*own)
     run.works(sum(series.values(), []), 16)
+
+
+@episode(120, gateways=3, later=("g2",), hold_down=12)
+def gateway_skips_an_epoch(run):
+    """The wrong backup lacks a gateway, and gives an address to another tenant. The right one brings both back, while servers answer that tenant."""
+    cloud, guests, traffic = run.cloud, run.guests, run.traffic
+    wrong, right, address = run.guest("h4", run.red, 20), run.guest("h5", run.green, 20), "198.18.3.100"
+    guests.take_over(wrong, address)
+    time.sleep(1)
+    older = cloud.backup("older")
+    cloud.join("g2")
+    rule = {"direction": "ingress", "protocol": "udp", "port_range_min": 9000, "port_range_max": 65535}  # or the firewall would hide it
+    run.api.create(run.green.name, "security_group_rule", security_group_id=run.green.group, **rule)
+    guests.take_over(right, address)
+    time.sleep(1)
+    newer = cloud.backup("newer")
+    stranger = Fault(cloud, "cut", "g2", lambda: None, others=cloud.control, way="by being unknown")
+    event = run.record.add("restore", backup=older, end=None)
+    empty_store(cloud, forget=False)
+    cloud.command(f"restore {WORK}/older --epoch 1000 {cloud.store_flags()}")
+    event["end"] = now()
+    run.store_recovers([17, 59], "After a restore")
+    run.require(answered := [traffic.start(wrong, run.outside) for _ in range(16)], within=60)
+    traffic.stop(*answered)
+    cloud.backed_up, end = newer, now() + cloud.hold_down - 1
+    away = (None, cloud.kill, cloud.reboot)[(run.seed - 1) % 3]
+    away = away and away("g2")
+    cloud.restore(1010, "newer")
+    if away:
+        away.end()
+    while now() < end:
+        for series in answered:
+            traffic.push(series)
+        time.sleep(0.1)
+    stranger.end()
+    run.recovery = RECOVERY_WITH_GAP + cloud.hold_down

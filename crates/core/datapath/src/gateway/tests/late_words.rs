@@ -187,6 +187,19 @@ fn a_gateway_that_an_epoch_has_erased_does_not_know_who_had_an_address_in_it() {
     }
 }
 
+/// Its log keeps only the last epoch that it was told of.
+#[test]
+fn nor_does_it_forget_that_epoch_when_it_starts_again() {
+    let mut first = Bench::new();
+    let released = Revision::new(Epoch(5), 0);
+    first.gateway.learn_revocations(&Revocations { released, ..Revocations::default() });
+    let mut next = Bench::rebooted(first.gateway.take_unsaved_note().unwrap_or_default());
+    next.write(FLOATING, 1, port(1, floating()));
+    next.gateway.set_trust(Trust::Confirmed);
+    next.write(FLOATING, Version::new(Epoch(9), 1).0, port(1, floating()));
+    assert_eq!(next.inbound(&udp(SERVER, "198.18.0.2:5000")), Err(DropReason::OutOfService));
+}
+
 /// The other gateway does not answer after a store's only restore. The backup may be older than its enrolment.
 fn asks_for_an_address_alone(is_in_backup: bool) -> bool {
     let mut bench = Bench::new();
@@ -205,5 +218,5 @@ fn an_address_comes_back_although_the_backup_lacks_a_gateway_too() {
 #[test]
 fn so_it_does_while_a_gateway_is_down() {
     let asks = asks_for_an_address_alone(true);
-    meshgate_testkit::expect_failure("B32", || assert!(asks));
+    meshgate_testkit::expect_failure("B31", || assert!(asks));
 }
