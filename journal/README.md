@@ -293,6 +293,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C31](C31-echo-of-an-old-clock.md): a rebooted agent dropped a peer's packets for one round trip (partly open).
 - [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT (partly open).
 - [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
+- [B32](B32-first-backup-holds-agents.md): after a restore of a backup of 0.1.0, no agent was served.
 - [B31](B31-address-needs-every-gateway.md): a restore ends connections on an address that the backup lacks, if a gateway is silent (partly open).
 - [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
 - [C60](C60-socket-connected-on-an-island.md): a connection from a host that missed the move took its socket's last translation (partly open).

@@ -47,8 +47,10 @@ impl View {
     /// Whether a receipt is genuine, and holds something that a restore has lost.
     pub fn lacks(&self, tenant: TenantId, receipt: &Receipt) -> bool {
         let restored = self.tenant(tenant).and_then(keyring_of).and_then(|it| it.restored);
+        // A backup of release 0.1.0 has no escrow until the fleet is next written. Relays hold agents back by this one.
+        let first = || Escrow::first(keyring_of(self.tenant(TenantId::FLEET)?)?);
         restored.is_some_and(|it| it.lacks(receipt, self.revision.epoch()))
-            && open(self.escrow(), tenant, receipt).is_some()
+            && open(self.escrow().or_else(first), tenant, receipt).is_some()
     }
 
     fn escrow(&self) -> Option<Escrow> {

@@ -227,6 +227,21 @@ fn a_server_keeps_a_retirement_until_a_restored_store_has_taken_it_back() {
     assert_eq!(seen.receipt, fleet_keys(rig).receipt);
 }
 
+/// Relays serve no agent until that is done, and the fleet's next write would wait for the agents.
+#[test]
+fn a_backup_of_the_first_release_takes_receipts_back_before_the_fleet_is_written() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let backup = rig.store.clone().without_escrow();
+    retire(rig, "host-0");
+    let receipt = fleet_keys(rig).receipt.unwrap();
+    rig.store = backup.restored_over(None);
+    rig.feed(0);
+    assert!(rig.servers[0].cache.view().lacks(TenantId::FLEET, &receipt));
+    hand_back(rig, TenantId::FLEET, &receipt);
+    assert!(!rig.servers[0].cache.view().lacks(TenantId::FLEET, &receipt));
+    assert!(!names(rig).contains(&"host-0".into()));
+}
+
 #[test]
 fn an_agents_id_shows_whether_it_is_a_gateway() {
     let mut rig = Rig::new("198.18.0.0/24");

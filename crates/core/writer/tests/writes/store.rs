@@ -63,6 +63,12 @@ impl Store {
         store
     }
 
+    /// As release 0.1.0 writes it.
+    pub fn without_escrow(mut self) -> Self {
+        self.tenants.values_mut().for_each(|(head, _)| head.escrow = None);
+        self
+    }
+
     /// This state as a backup, restored in the next epoch.
     pub fn restored(mut self) -> Self {
         let epoch = Epoch(self.revision.epoch().0 + 1);
