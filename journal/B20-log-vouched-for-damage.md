@@ -9,4 +9,6 @@ A value that reads as empty left only the key to look for, which any guard on th
 
 **Test.** `a_log_that_only_names_a_key_does_not_vouch_for_its_empty_value`, `nor_does_the_put_of_a_neighbour_vouch_for_a_damaged_name`.
 
-**Cost.** Copied damage in the name of such a key wins again. A log can still mislead, if the damage gives a key exactly the value of an earlier or refused put that it holds, and neither log has the true one.
+**Cost.** Copied damage in the name of such a key wins again.
+
+**Attacked.** A refused put vouched for damage too: [B80](B80-one-log-beat-two-sound-members.md).

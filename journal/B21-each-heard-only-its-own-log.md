@@ -10,3 +10,5 @@ Also, a member whose log had the damage too was no longer outvoted.
 **Test.** `a_member_whose_log_lacks_the_damaged_key_gives_way_to_one_whose_log_has_it`, `a_member_whose_log_has_the_damage_too_is_outvoted`.
 
 **Cost.** Supervisors have a new question, `SearchLog`. An older one hangs up on it, which counts as an empty log, and so does silence for 30 s. A dispute reads both databases once more.
+
+**Attacked.** A damaged member's own log could now overrule two others: [B80](B80-one-log-beat-two-sound-members.md).

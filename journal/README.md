@@ -125,6 +125,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [S21](S21-copied-damage-wins.md): damage that had been copied outvoted the sound member (partly open).
 - [B20](B20-log-vouched-for-damage.md): a log vouched for damage, and sound members gave way to it.
 - [B21](B21-each-heard-only-its-own-log.md): a member that was sent a damaged database never gave way.
+- [B80](B80-one-log-beat-two-sound-members.md): one damaged member could still beat two sound ones.
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).

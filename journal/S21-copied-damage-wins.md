@@ -11,7 +11,7 @@ differs from one that has none. Global keys and the epoch key have one now too.
 Keys that 0.1.0 wrote get one within seconds of the upgrade, from what a majority holds.
 
 Until then the logs are asked, which are not copied with a database. Where two members remember one put differently, and their logs hold
-the bytes of only one, the other has a flaw.
+the bytes of only one, the other has a flaw. Only a log with every entry counts ([B80](B80-one-log-beat-two-sound-members.md)).
 
 **No fix is possible** once the log has lost that put too, and numbers settle it. A and C hold x, and B holds y. Either x was written and B is damaged, or y was written
 and A's damage was copied to C. B sees the same in both. The log is not asked either if the two differ in which puts there were, or in over 64 keys: it may lack a later put that came in a snapshot. Nor is it if a name differs ([B20](B20-log-vouched-for-damage.md)).

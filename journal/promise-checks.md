@@ -358,3 +358,9 @@ A separate reader went through the changes to tests from 083e036 to 305de70, and
 be701a3); one of those had hidden a real second translation. Two follow a documented limit. Five were left: the model drops a departed guest's frame
 at a restore and when an agent attaches, one lower bound follows a shorter timer, the planted bug `no-tag` is now indirect, a benchmark pins its
 floods, and the launcher's test follows its new split of cores.
+
+## The change to S21's open test
+
+Someone who did not write 6a1fa0fe reviewed it. It removes the put from all three logs, and not only from the sound member's. The assertion and the timing are the same, and the other two supervisors
+are frozen, so their logs were never heard: it is as strict. It left the case of one lost log untested, which `nor_if_only_the_sound_members_log_has_lost_it` now covers with all supervisors at work.
+With the other two frozen, that case still fails.

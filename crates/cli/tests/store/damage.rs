@@ -484,6 +484,17 @@ async fn copied_damage_does_not_win_although_the_log_has_lost_that_key() {
     expect_failure("S21", || assert!(!is_given_up));
 }
 
+#[tokio::test]
+async fn nor_if_only_the_sound_members_log_has_lost_it() {
+    let members = with_a_claim_of_the_first_release().await;
+    fs::remove_file(first_segment(&members, B)).unwrap();
+    [A, C].into_iter().for_each(|member| damage(&members, member, VALUE));
+    [A, C, B].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
+    let gives_way = |member| members.log(member).contains("so it is damaged");
+    eventually("one gives way", async || (0..3).any(gives_way)).await;
+    assert!(!gives_way(B), "the sound database was given up");
+}
+
 fn first_segment(members: &Members, member: usize) -> PathBuf {
     members.path(&format!("data-{member}/etcd/member/wal/0000000000000000-0000000000000000.wal"))
 }
@@ -553,6 +564,60 @@ async fn nor_does_the_put_of_a_neighbour_vouch_for_a_damaged_name() {
     await_on_disk(&members, b"a clail", "/third/").await;
     damage(&members, A, CLAIM.as_bytes());
     b_outvotes_a(&members).await;
+}
+
+/// One bit gives a key the value that another writer wanted for it, long after the true put.
+#[tokio::test]
+async fn nor_does_a_refused_put_vouch_for_a_damaged_value() {
+    let members = with_a_claim_of_the_first_release().await;
+    age_log_of_b(&members).await;
+    let globals = claim(b"a value of its owo");
+    let refused = Transaction { global_guards: claim(b"another"), globals, ..Default::default() };
+    let store = members.client_of(B).await;
+    eventually("it is refused", async || store.commit(&refused).await == Outcome::Conflict).await;
+    damage(&members, A, VALUE);
+    b_outvotes_a(&members).await;
+}
+
+/// As if the write had been damaged in A's memory, so that its log's checksums hold. No other log has that put.
+async fn with_damage_that_only_its_own_log_knows() -> Members {
+    let members = with_a_claim_of_the_first_release().await;
+    [B, C].into_iter().for_each(|it| fs::remove_file(first_segment(&members, it)).unwrap());
+    damage(&members, A, VALUE);
+    let path = first_segment(&members, A);
+    let (log, file) =
+        (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+    for start in places(&path, VALUE) {
+        // The polynomial of CRC-32C. It runs on into the rest of the entry, which etcd does not read again.
+        for (at, flip) in (start + VALUE.len() - 1..).zip([0x01, 0x03, 0x83, 0x6b, 0xf2]) {
+            file.write_all_at(&[log[at] ^ flip], at as u64).unwrap();
+        }
+    }
+    members
+}
+
+async fn has_compared(members: &Members, member: usize) {
+    let has =
+        async || ["differs", "so it is damaged"].iter().any(|it| members.log(member).contains(it));
+    eventually("it has compared", has).await;
+}
+
+#[tokio::test]
+async fn one_members_own_log_does_not_overrule_two_others() {
+    let members = with_damage_that_only_its_own_log_knows().await;
+    [B, C, A].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
+    members.says(A, "so it is damaged").await;
+    assert!([B, C].iter().all(|&it| !members.log(it).contains("so it is damaged")));
+}
+
+/// B sees just what a member sees that was sent a damaged database by one that is now silent.
+#[tokio::test]
+async fn nor_one_of_them_while_the_other_is_silent() {
+    let members = with_damage_that_only_its_own_log_knows().await;
+    // A does not give way while two are silent, nor to B alone.
+    [A, B].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
+    has_compared(&members, B).await;
+    expect_failure("S21", || assert!(!members.log(B).contains("so it is damaged")));
 }
 
 async fn b_gives_way_to_damage(members: &Members, bytes: &[u8]) -> bool {

@@ -1,20 +1,23 @@
-//! Asks two members' logs which of their databases is right, where no checksum tells.
+//! Asks the members' logs which of their databases is right, where no checksum tells.
 //!
-//! What release 0.1.0 wrote has none at first. But the log holds each recent put byte for byte, and it is
+//! What release 0.1.0 wrote has none at first. But the log holds each put byte for byte, and it is
 //! not copied along with a leader's database.
 
 use std::fs;
 use std::path::Path;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use memchr::memmem;
 use prost::Message;
 
 use super::decision::Report;
 use super::peers::{Ask, Link};
 use super::state::Supervisor;
+use super::wal::Wal;
 use crate::etcd::Connection;
 use crate::etcd::kv::{KeyValue, Op, Range};
+use crate::etcd::membership::GetStatus;
 
 const PAGE_KEYS: u64 = 10_000;
 /// Each costs two searches of the log. With more, the log is not asked.
@@ -29,34 +32,47 @@ pub(super) enum Wrong {
 /// Whether a log has any of the disputed puts as its own member remembers them, and as the other does.
 type Logged = [bool; 2];
 
-/// `None` if the logs of the two do not show it.
+/// Each side is the members that have one hash. `None` if their logs do not show it.
 pub(super) async fn who_is_wrong(
     supervisor: &Supervisor,
-    member: usize,
+    [own, other]: [&[usize]; 2],
     revision: u64,
 ) -> Option<Wrong> {
     let config = &supervisor.config;
-    let theirs = async {
-        // A supervisor that is frozen is not waited for.
+    // `None` if that member's supervisor is silent.
+    let hear = async |member: usize, against: usize| -> Option<Logged> {
+        if member == config.me {
+            return Some(search_log(supervisor, against, revision).await.unwrap_or_default());
+        }
+        // One that is frozen is not waited for.
         supervisor.links[member].ask::<Report>(&Ask::Report).await.ok()?;
         let link = Link::patient(config.args.members[member].address, &config.credentials);
-        let ask = Ask::SearchLog { asker: config.own().address, revision };
-        link.ask::<Option<Logged>>(&ask).await.ok()?
+        let ask = Ask::SearchLog { other: config.args.members[against].address, revision };
+        Some(link.ask::<Option<Logged>>(&ask).await.ok().flatten().unwrap_or_default())
     };
-    let (ours, theirs) = tokio::join!(search_log(supervisor, member, revision), theirs);
-    judge(ours.unwrap_or_default(), theirs.unwrap_or_default())
+    let ours = join_all(own.iter().map(|&member| hear(member, other[0])));
+    let theirs = join_all(other.iter().map(|&member| hear(member, config.me)));
+    let heard = <[_; 2]>::from(tokio::join!(ours, theirs));
+    let [ours, theirs] = heard.map(|side| Vec::from_iter(side.into_iter().flatten()));
+    judge(&ours, &theirs)
 }
 
-/// One is wrong if the logs have some of the other's puts, and none of its own.
-fn judge(ours: Logged, theirs: Logged) -> Option<Wrong> {
-    match [ours[0] || theirs[1], ours[1] || theirs[0]] {
-        [true, false] => Some(Wrong::Other),
-        [false, true] => Some(Wrong::Own),
-        _ => None,
-    }
+/// One side is wrong if the logs have some of the other's puts, and none of its own. A log may share its
+/// member's damage, so where two or more of that side answer, one of their own logs must show it.
+fn judge(ours: &[Logged], theirs: &[Logged]) -> Option<Wrong> {
+    let has = |logs: &[Logged], side: usize| logs.iter().any(|it| it[side]);
+    let (wrong, logs) = match [has(ours, 0) || has(theirs, 1), has(ours, 1) || has(theirs, 0)] {
+        [true, false] => (Wrong::Other, theirs),
+        [false, true] => (Wrong::Own, ours),
+        _ => return None,
+    };
+    (logs.len() < 2 || has(logs, 1)).then_some(wrong)
 }
 
 /// `None` if the log cannot be asked, or a member fails.
+///
+/// Only a log that has every entry is sure to hold the true put. Any other may hold just an earlier or a
+/// refused one, whose value the damage happens to have.
 pub(super) async fn search_log(
     supervisor: &Supervisor,
     other: usize,
@@ -64,8 +80,10 @@ pub(super) async fn search_log(
 ) -> Option<Logged> {
     let own = supervisor.connect_own().await.ok()?;
     let other = supervisor.connect_other(other).await.ok()?;
+    let applied = own.call(GetStatus {}).await.ok()?.applied_index;
     let (differences, log) = (differences([&own, &other], revision).await?, supervisor.files.wal());
-    tokio::task::spawn_blocking(move || search(&log, &differences)).await.ok()?
+    let search = move || search(&log, &differences).filter(|_| Wal::holds_all_up_to(log, applied));
+    tokio::task::spawn_blocking(search).await.ok()?
 }
 
 /// The puts that the two remember differently. `None` if they differ in which puts there were, since
@@ -135,9 +153,11 @@ mod tests {
                 fs::write(log.path().join(format!("{number}.wal")), put).unwrap();
             }
             let [own, other] = search(log.path(), &[["own", other].map(entry)]).unwrap();
-            assert_eq!(judge([own, other], [false; 2]), wrong);
-            assert_eq!(judge([false; 2], [other, own]), wrong);
+            assert_eq!(judge(&[[own, other]], &[[false; 2]]), wrong);
+            assert_eq!(judge(&[[false; 2]], &[[other, own]]), wrong);
         }
-        assert_eq!(judge([true, false], [true, false]), None);
+        assert_eq!(judge(&[[true, false]], &[[true, false]]), None);
+        assert_eq!(judge(&[[true, false]], &[[false; 2]; 2]), None);
+        assert_eq!(judge(&[[false; 2], [false, true]], &[[false; 2]]), Some(Wrong::Own));
     }
 }

@@ -149,11 +149,15 @@ async fn compare(supervisor: &Supervisor) -> anyhow::Result<Verdict> {
         return Ok(judge(own, &Vec::from_iter(others.iter().map(|&(_, answer)| answer))));
     }
     // Before the search, which finds out who has failed meanwhile, and so has no say.
-    let ask_log = async |&(member, answer): &(usize, Answer)| {
+    let side = |answer| {
+        let all = others.iter().copied().chain([(me, own)]);
+        Vec::from_iter(all.filter(|it| it.1 == answer).map(|it| it.0))
+    };
+    let ask_log = async |&(_, answer): &(usize, Answer)| {
         if answer == own {
             return None;
         }
-        who_is_wrong(supervisor, member, at.revision).await
+        who_is_wrong(supervisor, [&side(own), &side(answer)], at.revision).await
     };
     let wrong = join_all(others.iter().map(|it| timeout(SEARCH_TIMEOUT, ask_log(it)))).await;
     let wrong: Vec<_> = wrong.into_iter().map(|it| it.ok().flatten()).collect();

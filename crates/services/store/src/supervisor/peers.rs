@@ -49,8 +49,8 @@ pub(super) enum Ask {
     StandBack,
     /// Answered by `()`. From then on the connection leads to the member's etcd.
     Tunnel,
-    /// Look in the log for the puts on which this member and the asker differ. Answered by an `Option<Logged>`.
-    SearchLog { asker: SocketAddr, revision: u64 },
+    /// Look in the log for the puts on which this member and another differ. Answered by an `Option<Logged>`.
+    SearchLog { other: SocketAddr, revision: u64 },
 }
 
 /// The members' addresses, and those that have shown a certificate. Strangers cannot crowd them out.
@@ -121,10 +121,10 @@ async fn answer(
             send(stream, &is_leaderless).await
         }
         Ask::Tunnel => send(stream, &()).await,
-        Ask::SearchLog { asker, revision } => {
+        Ask::SearchLog { other, revision } => {
             let mut members = supervisor.config.args.members.iter();
-            let asker = members.position(|it| it.address == *asker).context("not a member")?;
-            send(stream, &search_log(supervisor, asker, *revision).await).await
+            let other = members.position(|it| it.address == *other).context("not a member")?;
+            send(stream, &search_log(supervisor, other, *revision).await).await
         }
     }
 }

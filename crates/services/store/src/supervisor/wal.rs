@@ -109,12 +109,22 @@ pub(super) struct Wal {
     vote: u64,
     /// etcd ignores a snapshot until a commit index that covers it follows.
     snapshot: Option<Position>,
+    /// Whether what has been read leaves out an entry, counting from the very first.
+    has_gap: bool,
 }
 
 impl Wal {
     pub fn new(dir: PathBuf) -> Self {
         let (mark, last) = (Mark::default(), Bytes::new());
-        Self { dir, mark, last, crc: 0, log: Log::default(), vote: 0, snapshot: None }
+        let log = Log::default();
+        Self { dir, mark, last, crc: 0, log, vote: 0, snapshot: None, has_gap: false }
+    }
+
+    /// Whether the log in `dir` holds every entry from the very first up to `index`, undamaged.
+    pub fn holds_all_up_to(dir: PathBuf, index: u64) -> bool {
+        let mut wal = Self::new(dir);
+        wal.mark.segment = FIRST_SEGMENT.into();
+        wal.catch_up().is_ok() && !wal.has_gap && wal.log.last.index >= index
     }
 
     pub fn mark(&self) -> &Mark {
@@ -248,6 +258,7 @@ impl Wal {
             }
             ENTRY => {
                 let Entry { term, index } = Entry::decode(data)?;
+                self.has_gap |= index > self.log.last.index + 1;
                 self.log.last = Position { term, index };
             }
             SNAPSHOT => {
@@ -261,6 +272,7 @@ impl Wal {
                 // A member's own snapshots lie within its log. One from the leader replaces it.
                 let snapshot = self.snapshot.take_if(|snapshot| snapshot.index <= commit);
                 let newer = snapshot.filter(|it| it.index > last.index || it.term > last.term);
+                self.has_gap |= newer.is_some();
                 self.log.last = newer.unwrap_or(last);
             }
             _ => {}
@@ -349,6 +361,28 @@ pub(super) mod tests {
             assert_eq!(wal.reaches(&written), reaches, "{held} of {written:?}");
         }
         assert!(!Wal::new(dir.path().into()).reaches(&Mark { segment: "0.wal".into(), offset: 0 }));
+    }
+
+    #[test]
+    fn a_log_that_was_sent_a_snapshot_or_has_lost_an_entry_does_not_hold_all() {
+        let entry = |index| (ENTRY, Entry { term: 2, index }.encode_to_vec());
+        let around_snapshot = |index| {
+            let snapshot = (SNAPSHOT, Snapshot { term: 2, index }.encode_to_vec());
+            let state = (HARD_STATE, HardState { term: 2, vote: 0, commit: index }.encode_to_vec());
+            frames([entry(1), entry(2), snapshot, state, entry(index + 1)])
+        };
+        for (log, holds) in [
+            (segment([1, 2, 2, 3]), true),
+            (around_snapshot(2), true),
+            (around_snapshot(9), false),
+            (segment([1, 2]), false),
+            (segment([2, 3]), false),
+            (segment([1, 3]), false),
+        ] {
+            let dir = tempfile::tempdir().unwrap();
+            fs::write(dir.path().join(FIRST_SEGMENT), log).unwrap();
+            assert_eq!(Wal::holds_all_up_to(dir.path().into(), 3), holds);
+        }
     }
 
     #[test]
