@@ -442,6 +442,73 @@ fn a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing() {
     }
 }
 
+/// One gateway is dead all along. The guest is evacuated to host 1, and host 0 is repaired (B50).
+#[test]
+fn nor_does_a_move_back_to_a_host_that_is_well_while_a_gateway_is_dead() {
+    let mut broken = Vec::new();
+    for case in 0..16 {
+        let [is_given_up, hears_late, restarts, is_store_down] =
+            [1, 2, 4, 8].map(|it| case & it > 0);
+        let (mut world, vm, _) = talking();
+        world.gateways[0].ignores_queries = true;
+        world.hosts[0].kill();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.boot(vm, 1);
+        world.wait(5_000);
+        world.restart(0, Disk::Blank);
+        world.wait(2_000);
+        let all = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
+        let is_well = |world: &mut World| {
+            all.iter().all(|it| world.works(it)) && world.connect(vm, SERVER, UDP).is_some()
+        };
+
+        world.cut(1, hears_late);
+        world.edit(|cloud| cloud.prepare(vm, 0));
+        world.cut(1, false);
+        world.store_down = is_store_down;
+        let mut is_kept = is_well(&mut world);
+        if restarts {
+            world.restart(1, Disk::Kept);
+        }
+        world.wait(20_000);
+        is_kept &= is_well(&mut world);
+        if is_given_up {
+            world.store_down = false;
+            world.edit(|cloud| cloud.roll_back(vm));
+        } else {
+            resume(&mut world, vm, 0, 2);
+        }
+        if !(is_kept && is_well(&mut world)) {
+            broken.push(case);
+        }
+    }
+    assert_eq!(broken, []);
+}
+
+/// Host 0 has served the guest before it hears of the move, so its pulls vouch for nothing.
+#[test]
+fn but_a_host_that_hears_of_the_move_too_late_clears_no_doubt() {
+    fn hears(world: &mut World, disk: Option<Disk>) {
+        world.ignore_queries();
+        world.network = Box::new(|_| (1, false));
+        disk.into_iter().for_each(|disk| world.restart(0, disk));
+        world.cut(0, false);
+        world.wait(3_000);
+    }
+    let upsets: [fn(&mut World); 4] = [
+        |world| hears(world, None),
+        |world| hears(world, Some(Disk::Kept)),
+        |world| hears(world, Some(Disk::Empty)),
+        |world| hears(world, Some(Disk::Blank)),
+    ];
+    for (case, upset) in upsets.into_iter().enumerate() {
+        for way in RETURNS {
+            let both = translations((1, 200_000), [Kind::Udp, Kind::Udp], way, upset);
+            assert!(both[0].is_some() && are_one(both), "{case} {way:?}");
+        }
+    }
+}
+
 /// Simulator seed 214. Their reports have a gap, but they fence host 0 off before it could have opened a flow.
 #[test]
 fn a_guest_that_has_just_booted_needs_only_an_answer_from_the_gateways() {
