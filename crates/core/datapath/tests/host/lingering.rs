@@ -331,3 +331,48 @@ fn even_if_its_old_host_is_silent() {
     let keeps = keeps_translation_with_the_same_numbers(&[1], true);
     meshgate_testkit::expect_failure("register-2", || assert!(keeps));
 }
+
+/// The model's history without `leaves-soon`. Both hosts hear from the gateways that the spare range is unused (B51).
+#[test]
+fn its_new_host_gives_out_no_port_of_a_spare_range_that_the_old_one_has_turned_to() {
+    let mut broken = Vec::new();
+    for case in 0..8 {
+        let [is_store_down, has_device, restarts] = [1, 2, 4].map(|it| case & it > 0);
+        let (mut world, vm, all) = talking();
+        world.cut(0, true);
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+        world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+        let disk = world.hosts[0].copy_disk();
+        world.hosts[0].reboot_on(disk, world.now);
+        world.plug(vm, 1, false);
+        let syn = |world: &mut World| {
+            let request = world.packet(vm, SERVER, Kind::tcp("S", RANDOM, 0));
+            seen_as(world, vm, &request)
+        };
+        world.send(vm, &all[1].request);
+        world.wait(5_000);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.store_down = is_store_down;
+        if has_device {
+            world.plug(vm, 1, true);
+        }
+        world.wait(5_000);
+        if restarts {
+            world.restart(1, Disk::Kept);
+            world.wait(2_000);
+        }
+        world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
+        world.cloud.runs_on.insert(vm, 0);
+        let live = Vec::from_iter((0..40).filter_map(|_| world.connect(vm, SERVER, TCP)));
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+        world.publish();
+        resume(&mut world, vm, 1, 1);
+        world.wait(3_000);
+        let new = Vec::from_iter((0..40).filter_map(|_| syn(&mut world)));
+        assert!(live.len() == 40 && (is_store_down || new.len() == 40), "{case}");
+        if live.iter().any(|it| new.contains(&it.response.to)) {
+            broken.push(case);
+        }
+    }
+    assert_eq!(broken, []);
+}
