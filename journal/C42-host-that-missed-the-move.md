@@ -16,7 +16,7 @@ Doubting every table from before a change of device beside an abandoned move was
 
 That left numbers that [repeat](C41-offers-and-doubts.md), and UDP, which B opens for a resumed guest after 191 s. Both need B to have had an earlier binding, not to be frozen, and not to be refused by every gateway.
 So a stay now records whether it is *unfenced*: neither its walk nor the gateways' answers have ruled that out. Only such a table suffers from a move to a former host, pending or abandoned. It is no longer whole,
-its datagram flows are doubtful, and numbers prove no TCP flow from before a boot. B's answer or the gateways' reports mend the first two, and the reports give the guest its translation from B.
+its datagram flows are doubtful, and numbers prove no TCP flow from before a boot. B's answer, [its pulls](B50-move-back-beside-a-dead-gateway.md) or the gateways' reports mend the first two, and the reports give the guest its translation from B.
 The wait of 191 s does not run while the move is pending, and begins with the guest's first frame after the rollback.
 
 A first version lost two and a half times as many connections as before. It barred every doubtful TCP flow, and took a boot's wholeness away in a power cut during a move, which broke promise 5.

@@ -364,3 +364,17 @@ floods, and the launcher's test follows its new split of cores.
 Someone who did not write 6a1fa0fe reviewed it. It removes the put from all three logs, and not only from the sound member's. The assertion and the timing are the same, and the other two supervisors
 are frozen, so their logs were never heard: it is as strict. It left the case of one lost log untested, which `nor_if_only_the_sound_members_log_has_lost_it` now covers with all supervisors at work.
 With the other two frozen, that case still fails.
+
+## The tests that changed with the last fixes of A45, register-2 and C42
+
+Someone who had not written them read each, and ran the new tests on the code from before. Every one that had been expected to fail does fail there.
+
+| test | finding |
+|---|---|
+| `nor_if_the_vms_host_misses_that_and_the_filters_loses_its_state` | Stricter. It keeps the old case, and adds four losses and later packets. |
+| `nor_does_a_udp_socket_get_a_second_translation`, `nor_does_a_flow_from_before_the_boot_whose_numbers_repeat` | Stricter. The old history is one of 24. Host 0 is now isolated just after the rollback, and still hears nothing of it. |
+| `so_does_a_udp_socket_that_it_uses_again`, `so_it_does_if_both_answers_have_nearly_the_same_number` | The same claims, which now hold, and two more numbers. |
+| `nor_because_it_had_said_before_the_reboot_that_a_later_one_never_ran` | **It demands less:** in its old history the datagram is now dropped. The old demand was wrong, since that host cannot tell the history from a lingering guest's, and promise 3 then asks for a drop. It still tests its rule: the flow passes only once host 1 has answered, by a table from before host 0's reboot, and no gateway helps. |
+| The model's checks skip doubtful datagram flows. | Right, since the datapath passes nothing by those in either direction. |
+| The model's example for `leaves-soon` is now TCP. | It was a real bug: [B51](B51-one-spare-for-two-hosts.md). |
+| `a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing` | Too narrow. Its dead gateway never meets a host that has lost its state: [B50](B50-move-back-beside-a-dead-gateway.md). |
