@@ -378,3 +378,6 @@ Someone who had not written them read each, and ran the new tests on the code fr
 | The model's checks skip doubtful datagram flows. | Right, since the datapath passes nothing by those in either direction. |
 | The model's example for `leaves-soon` is now TCP. | It was a real bug: [B51](B51-one-spare-for-two-hosts.md). |
 | `a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing` | Too narrow. Its dead gateway never meets a host that has lost its state: [B50](B50-move-back-beside-a-dead-gateway.md). |
+
+With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lose a connection, where 16 did before all these fixes. Two are new, with or without B50 and B51, and their cause is not known:
+3500056000885 and 5000056000797. Each loses TCP after many quick moves beside a partition.
