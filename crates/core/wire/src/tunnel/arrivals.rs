@@ -44,6 +44,8 @@ pub(super) struct Arrivals {
     /// Unless it is zero, a silence ended at `doubted_ms`.
     is_doubted: u8,
     doubted_ms: U32,
+    /// When its sender was last challenged, for this session or another.
+    asked_ms: U32,
 }
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -80,6 +82,15 @@ impl Arrivals {
     /// Whether a packet that comes now may have been held back for longer than its timestamps can show.
     pub fn is_suspect(&self, is_data_without_echo: bool, now: Duration) -> bool {
         self.is_silent(LONG_SILENCE_MS, now) || is_data_without_echo && self.doubts(now)
+    }
+
+    pub fn note_challenge(&mut self, now: Duration) {
+        self.asked_ms.set(millis(now));
+    }
+
+    /// Whether an answer that comes now may have been held back, with the packets that it would let in.
+    pub fn is_answer_late(&self, now: Duration) -> bool {
+        since(self.asked_ms, now) > SILENCE_MS
     }
 
     /// Whether a later packet came seconds ago.

@@ -6,6 +6,7 @@ use meshgate_model::{HostId, SplitMix};
 
 use super::{Header, Kind, Peers, Refusal, Reply, sequence_lead};
 
+mod late;
 mod races;
 
 const SECOND: Duration = Duration::from_secs(1);
