@@ -202,6 +202,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N25](N25-late-segment-that-fits.md): a late segment whose numbers fit reaches a port's next VM (open).
 - [O6](O6-pool-loops.md): a second public subnet, or a TUN device that was down, looped packets.
 - [O5](O5-repeated-plug.md): a repeated event made Nova move a VM to a host without an agent (partly open).
+- [B62](B62-last-note-dropped.md): after a stall, the config disk kept an old note of the devices.
 - [A20](A20-unclaimed-binding.md): deleting a binding bound the port to a host where its VM does not run.
 - [D7](D7-skipped-filter.md): packets skipped a VM that should filter them.
 - [A10](A10-remote-group.md): a remote group matched the next hop (partly open).
@@ -225,6 +226,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B51](B51-one-spare-for-two-hosts.md): a lingering guest's two hosts turned to the same spare range.
 - [K10](K10-power-cut-after-a-deletion.md): a power cut of the site brought a deleted rule back (partly open).
 - [R52](R52-late-or-twice-in-a-long-session.md): a session that outlasts a pause let in late packets, and a recording (partly open).
+- [B60](B60-late-answer.md): an answer that the underlay had held back let late packets in.
+- [B61](B61-copy-ends-a-session.md): a late copy of a packet cost a stream a round trip.
 
 **Down for good, or for no good reason**
 

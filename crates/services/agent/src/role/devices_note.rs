@@ -6,7 +6,10 @@
 use std::{
     fs, io,
     path::PathBuf,
-    sync::mpsc::{self, SyncSender},
+    sync::{
+        Arc, Mutex,
+        mpsc::{self, SyncSender},
+    },
 };
 
 use meshgate_wire::stream::Starts;
@@ -16,13 +19,16 @@ use crate::config_disk::{self, ConfigDisk, overwrite};
 
 pub const NAME: &str = "devices.note";
 
-/// While the disk is stalled, further notes are dropped.
-const MAX_WAITING: usize = 16;
-
 pub struct DevicesNote {
     in_memory: PathBuf,
-    /// With the host's name.
-    to_disk: Option<(SyncSender<Vec<u8>>, String)>,
+    to_disk: Option<Copier>,
+}
+
+/// While the disk is stalled, only the latest note waits for it.
+struct Copier {
+    host: String,
+    latest: Arc<Mutex<Vec<u8>>>,
+    wake: SyncSender<()>,
 }
 
 impl DevicesNote {
@@ -38,9 +44,11 @@ impl DevicesNote {
                 let (note, noted) = bytes.split_last_chunk()?;
                 (checksum(host, note) == *noted).then(|| note.to_vec())
             });
-            let (path, (sender, notes)) = (disk.dir.join(NAME), mpsc::sync_channel(MAX_WAITING));
-            config_disk::spawn(move || copy_to_disk(&notes, &path, false))?;
-            to_disk = Some((sender, host.to_owned()));
+            let (path, (wake, woken)) = (disk.dir.join(NAME), mpsc::sync_channel(1));
+            let latest = Arc::<Mutex<Vec<u8>>>::default();
+            to_disk = Some(Copier { host: host.to_owned(), latest: latest.clone(), wake });
+            let read = move |()| latest.lock().map(|it| it.clone()).unwrap_or_default();
+            config_disk::spawn(move || copy_to_disk(&woken, read, &path, false))?;
         }
         Ok((Self { in_memory, to_disk }, Starts::from_note(&saved.unwrap_or_default())))
     }
@@ -49,8 +57,10 @@ impl DevicesNote {
     pub fn save(&self, starts: &Starts) {
         let note = starts.note();
         let _ = overwrite(&self.in_memory, &note);
-        if let Some((sender, host)) = &self.to_disk {
-            let _ = sender.try_send([&note[..], &checksum(host, &note)].concat());
+        if let Some(Copier { host, latest, wake }) = &self.to_disk {
+            let copy = [&note[..], &checksum(host, &note)].concat();
+            let _ = latest.lock().map(|mut it| *it = copy);
+            let _ = wake.try_send(());
         }
     }
 }
@@ -90,5 +100,32 @@ mod tests {
             std::thread::sleep(Duration::from_millis(2));
         }
         assert!(!is_new("another", 7) && !is_new("one", 8));
+    }
+
+    /// A pipe in the place of the next copy stalls the disk until it is read.
+    #[test]
+    fn the_disk_gets_the_last_note_after_a_stall() {
+        let [data, run] = [0; 2].map(|_| tempfile::tempdir().unwrap());
+        let (disk, next) =
+            (ConfigDisk { dir: data.path().into() }, data.path().join("devices.next"));
+        let pipe = rustix::fs::FileType::Fifo;
+        rustix::fs::mknodat(rustix::fs::CWD, &next, pipe, 0o600.into(), 0).unwrap();
+        let (note, mut starts) =
+            DevicesNote::open(run.path().join(NAME), Some((&disk, "one"))).unwrap();
+        let port = |id| ObjectRef { id: meshgate_model::Id(id), ..ObjectRef::default() };
+        starts.list((0..200_000).map(|id| (port(id), Version(1), None)));
+        note.save(&starts);
+        let mut stalled = fs::File::open(&next).unwrap();
+        for placement in 2..100 {
+            starts.list([(port(1), Version(placement), None)]);
+            note.save(&starts);
+        }
+        io::copy(&mut stalled, &mut io::sink()).unwrap();
+
+        let (copy, deadline) = (data.path().join(NAME), Instant::now() + Duration::from_secs(60));
+        while !(copy.is_file() && fs::read(&copy).unwrap().starts_with(&starts.note())) {
+            assert!(Instant::now() < deadline);
+            std::thread::sleep(Duration::from_millis(2));
+        }
     }
 }

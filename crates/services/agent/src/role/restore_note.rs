@@ -32,7 +32,7 @@ impl NoteFiles {
         let (to_disk, notes) = mpsc::channel();
         let saved = fs::read(&in_memory).ok().or_else(|| disk.read_file_in_time(NAME));
         let note = saved.as_deref().and_then(decode).unwrap_or_default();
-        config_disk::spawn(move || copy_to_disk(&notes, &on_disk, true))?;
+        config_disk::spawn(move || copy_to_disk(&notes, |it| it, &on_disk, true))?;
         let files = Self { in_memory, to_disk };
         // The last process may have ended before its disk had it.
         if note != RestoreNote::default() {
@@ -57,11 +57,11 @@ fn decode(bytes: &[u8]) -> Option<RestoreNote> {
 }
 
 /// Writes the latest note, again and again until the disk takes it.
-pub fn copy_to_disk(notes: &Receiver<Vec<u8>>, path: &Path, sync: bool) {
+pub fn copy_to_disk<T>(notes: &Receiver<T>, read: impl Fn(T) -> Vec<u8>, path: &Path, sync: bool) {
     let mut unsaved = None;
     loop {
         match notes.recv_timeout(if unsaved.is_some() { RETRY_PAUSE } else { Duration::MAX }) {
-            Ok(note) => unsaved = Some(note),
+            Ok(note) => unsaved = Some(read(note)),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
