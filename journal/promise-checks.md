@@ -336,10 +336,11 @@ Someone who wrote none of them reviewed the tests that the last fixes of N26, N6
 - The new `nor_if_a_second_restore_has_erased_that_epoch` demanded that an address be given away just after another tenant's release, if the epoch had rested. It now demands the opposite.
 - The simulator's time of day is always right, so it does not try wrong clocks on that fix.
 
-Someone who had not written them read the test changes for R52, N8, O5, M1 and M2. None is weaker.
+Someone who had not written them read the test changes for R52, N8, O5, M1 and M2. No assertion is weaker.
 
 - `Agent::data` in `session_tests.rs` now stamps its packets, as an agent does. That matters only where clocks were compared, and the receiver now reads the echo.
-  The tests of replays keep their assertions, and the random one still sends packets without an echo.
+  The tests of replays still fail when their rules are taken out, and the random one still sends packets without an echo.
+- No test of the tunnel failed any more if a session outlasted a pause without an echo, since the receiver now doubts it too. That is **mended**: `a_pause_ends_a_session_whose_echo_is_missing_or_will_not_last`.
 - Two expected failures became plain assertions, with the same cases. The case that was dropped from `held_back.rs` had been added with that fix.
 
 R52's fix was also compared with the build before it, on two session tables with drifting clocks and silences of 0.5 to 900 s. Each of ten kinds of fault had 360 runs, with round trips of up to 700 ms.
