@@ -25,5 +25,5 @@ Checking every segment of every flow would close that, but a copy that was made 
 
 **Cost.** Beside such a move a handshake may need one more SYN. A connection ends if the flow's numbers are that far out of date, as when it was busy during the move before and has been idle since.
 Of 6,000 seeds from 55,000,000 none gave a wrong answer, and 13 lost a connection, where 9 did before this and C42's second fix. Two of the four fail with that fix alone.
-In 3500055000875 a held segment of the socket's last connection had spoilt the flow's numbers. 3500055000358 was not traced.
+The other two were [B91](B91-late-segment-spoilt-the-next-connection.md). For large windows see [B90](B90-large-windows-beside-a-move-back.md).
 The mark is a bit that only handshakes used, so no format changes. Release 0.1.0 ignores it.

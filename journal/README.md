@@ -303,6 +303,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B31](B31-address-needs-every-gateway.md): a restore ends connections on an address that the backup lacks, if a gateway is silent (partly open).
 - [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
 - [C60](C60-socket-connected-on-an-island.md): a connection from a host that missed the move took its socket's last translation (partly open).
+- [B90](B90-large-windows-beside-a-move-back.md): the check for C60 ended transfers with large windows (partly open).
+- [B91](B91-late-segment-spoilt-the-next-connection.md): a late segment of a socket's last connection spoilt its next.
 - [F10](F10-overtaken-datagram.md): a healthy new guest lost a datagram to its own host's query.
 - [K2](K2-no-store-no-answer.md): an API server that found no store refused connections for 3 s.
 - [K5](K5-starting-under-a-leader-that-restarts.md): after a power cut, one store member took 10 s to serve.

@@ -229,12 +229,23 @@ impl ProtoState {
 
     /// Whether the VM's segment has one number within 1 MiB of the flow's, and the other within 16 MiB. Random
     /// numbers do once in 130,000 times. A bare reset has only one, and so has a flow with a pending FIN.
+    /// A whole window is allowed for where the flow has seen it: in what the VM has sent, or before the peer's FIN.
     pub(super) fn is_near(self, tcp: Tcp) -> bool {
         let apart = |a: u32, b: u32| a.wrapping_sub(b).cast_signed().unsigned_abs();
         let own = (!self.has(PENDING_FIN)).then(|| apart(tcp.sequence, self.awaited));
         let other = tcp.flags.has(TcpFlags::ACK).then(|| apart(tcp.acknowledgement, self.expected));
         let known = [own, other].into_iter().flatten();
+        let acknowledged = tcp.acknowledgement.wrapping_sub(self.expected);
+        let is_in_window = if self.has(PENDING_FIN) {
+            is_just_before(self.expected, self.awaited)
+                && acknowledged <= self.awaited.wrapping_sub(self.expected)
+        } else if self.has(PEER_FIN) && !self.has(PEER_FIN_ACKED) && own == Some(0) {
+            is_just_before(tcp.acknowledgement, self.expected)
+        } else {
+            self.has(MATURE) && acknowledged == 0 && is_just_before(tcp.sequence, self.awaited)
+        };
         known.clone().any(|it| it <= MAX_DISTANCE) && known.max() <= Some(MAX_LAG)
+            || tcp.flags.has(TcpFlags::ACK) && is_in_window
     }
 
     /// Whether a segment covers or acknowledges exactly the point that the flow has got to, and its other number

@@ -706,3 +706,67 @@ fn nor_does_one_whose_move_nobody_hears_of_or_whose_numbers_repeat() {
         meshgate_testkit::expect_failure(bug, || assert!(are_one([live, seen])));
     }
 }
+
+const MIB: u32 = 1 << 20;
+
+/// Whether all of these segments pass while a move to the island is pending, and the last one also after its rollback.
+/// Each has its flags, and how far the guest's and the server's numbers have come. Those in lower case are the server's.
+fn outlasts_a_move_back(segments: &[(&str, u32, u32)]) -> bool {
+    let (mut world, vm, connection) = beside_an_island();
+    assert!(world.works(&connection));
+    let passes = |world: &mut World, &(flags, own, other): &(&str, u32, u32)| {
+        let (own, other, upper) = (110 + own, 510 + other, flags.to_uppercase());
+        let (from, packet, kind) = match flags == upper {
+            true => (connection.client, &connection.request, Kind::tcp(flags, own, other)),
+            false => (connection.server, &connection.response, Kind::tcp(&upper, other, own)),
+        };
+        world.send(from, &Packet::new(packet.from, packet.to, kind)).is_some()
+    };
+    let all_pass = segments.iter().all(|it| passes(&mut world, it));
+    world.edit(|cloud| cloud.roll_back(vm));
+    all_pass && passes(&mut world, segments.last().unwrap())
+}
+
+/// B90. The first segment of the window was lost.
+#[test]
+fn an_upload_with_a_large_window_outlasts_a_move_back() {
+    let sent = [("A", 10 * MIB, 0), ("A", 20 * MIB, 0), ("A", 30 * MIB, 0), ("A", 0, 0)];
+    assert!(outlasts_a_move_back(&sent));
+}
+
+/// B90. The server's FIN overtakes a lost segment, with or without an acknowledgement of all that the guest has sent.
+#[test]
+fn so_does_a_download_whose_fin_overtakes_data() {
+    let pending = [("A", 9, 0), ("af", 0, MIB / 2), ("A", 9, 0), ("A", 9, MIB / 2 + 1)];
+    assert!(outlasts_a_move_back(&pending));
+    let pending = [("A", MIB, 0), ("af", 9, 4 * MIB), ("A", MIB, 0), ("A", MIB, 3 * MIB)];
+    let taken = [("af", 0, 30 * MIB), ("A", 0, 0)];
+    assert_eq!([outlasts_a_move_back(&pending), outlasts_a_move_back(&taken)], [true; 2]);
+}
+
+/// B90. A lost segment has come again, so the guest acknowledges a whole window at once.
+#[test]
+fn so_does_one_whose_acknowledgement_leaps() {
+    let outlasts = |leap| outlasts_a_move_back(&[("a", 0, leap), ("A", 0, leap)]);
+    assert!(outlasts(15 * MIB));
+    let works = outlasts(20 * MIB);
+    meshgate_testkit::expect_failure("B90", || assert!(works));
+}
+
+/// B91, simulator seeds 3500055000875 and 3500055000358. The old host passes it on after the socket was connected anew.
+#[test]
+fn a_late_segment_of_a_sockets_last_connection_does_not_spoil_its_next() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.cloud.runs_on.insert(vm, 1);
+    world.plug(vm, 2, true);
+    world.send_rarp(vm);
+    world.wait(100);
+    (world.last_port, world.first_number) = (all[0].request.from.port() - 1, RANDOM);
+    let new = world.connect(vm, SERVER, TCP).unwrap();
+    world.inject_at(0, vm, &new.request.bytes());
+    assert!(world.arrival().is_some(), "its own late segments pass");
+    world.inject_at(0, vm, &all[0].request.bytes());
+    assert_eq!(world.arrival(), None);
+    assert!(world.works(&new));
+}
