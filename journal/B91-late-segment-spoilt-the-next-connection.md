@@ -7,6 +7,7 @@ It left by the new connection's port, and the flow took its numbers. In the firs
 
 **Fix.** A segment that was held or passed on must be near its flow's numbers, if that flow has changed in the last 3 s. A late SYN had such a rule already.
 
-**Test.** `a_late_segment_of_a_sockets_last_connection_does_not_spoil_its_next` failed before.
+**Test.** `a_late_segment_of_a_sockets_last_connection_does_not_spoil_its_next` failed before. Both seeds are clean now.
 
 **Cost.** An honest late segment that is so far off has to be sent again. No format changes.
+Of 2,000 restless seeds from 55,000,000 none gave a wrong answer, and 5 lost a connection, where 6 did before. In the new one, 2500055000069, a rightful drop changes the history, and the lost connection has no late segment but its SYN.
