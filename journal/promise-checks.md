@@ -323,7 +323,7 @@ The sweeps were of seeds from 52,000,000: 30,000 ordinary and mixed ones, and th
 | 52065838, 52180473 (mixed), 52077275 | [N70](N70-ports-that-a-lagging-gateway-still-serves.md), fixed. |
 | 52081034 (mixed) | [N71](N71-rest-that-ended-elsewhere.md), fixed. |
 | 52194160 (mixed) | [N72](N72-missed-move-of-a-floating-ip.md), partly open. |
-| 52014836 (mixed) | `early-reuse`, under the old checks too. A lone gateway on an old disk reached one host, which had the release but had not heard that it was on every disk. That is [R2](R2-old-gateway-disks.md). It is not excused, and still fails. |
+| 52014836 (mixed) | `early-reuse`, under the old checks too. A lone gateway on an old disk reached one host, which had the release but had not heard that it was on every disk. That is [B73](B73-host-with-the-release.md). It is not excused, and still fails. |
 | 52000002, 52054139, 52036619 (mixed) | Mistakes in drafts of the check, each about a floating IP that its tenant had moved. It judged a packet from before its connection had an end, went by the host's epoch for the gateway's, and took one VM's epoch for another's. |
 
 With those fixes, 18,856 fresh ordinary and mixed seeds with a restore gave no wrong answer. 7 in 1,000 of them lost a connection in the restore, as before.
@@ -345,6 +345,15 @@ Someone who had not written them read the test changes for R52, N8, O5, M1 and M
 
 R52's fix was also compared with the build before it, on two session tables with drifting clocks and silences of 0.5 to 900 s. Each of ten kinds of fault had 360 runs, with round trips of up to 700 ms.
 Without a fault neither lost a packet, and no run took one twice. That found B60 and B61. It used no real processes, and is not in this repository.
+
+A reader who had not written these checks compared them with those of 66c9bbc8, by reading.
+
+- `early-reply` was weaker in one case, which is **mended**: a port that had never been the caller's counted as rested once its connection had been idle for a rest.
+- `is_tenants_doing` and `carried` only narrow an old excuse, which covered every packet for a floating IP. They still pass a moved floating IP's replies from a gateway that is stale within one epoch, which is promise 1's matter.
+- The run-on hides nothing: audits find only losses, any other failure outranks them, and the first loss is kept unless it is a restore's and a worse one follows. The detour's and the grants' checks refuse all that they did.
+- `--lingers` changes no search for a wrong translation. With it, the model shows `early-reports` to be needed only where `leaves-soon` fails, as its README says.
+
+The simulator's rest is 0.5 s, less than the lags that matter to B70 to B72. Those were found by reading, and have tests of their own.
 
 ## A new checker, at 7250d35
 

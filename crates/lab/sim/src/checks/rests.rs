@@ -110,7 +110,8 @@ impl Rests {
         Ok(())
     }
 
-    /// Whether a whole rest without such a tenure has passed since the connection was last carried.
+    /// Whether a whole rest without such a tenure has passed since the connection was last carried. What was
+    /// never its own cannot have rested.
     fn has_rested(&self, is_its: impl Fn(&Tenure) -> bool, carried_at: Now, now: Now) -> bool {
         let mut free_from = carried_at;
         for tenure in self.tenures.iter().filter(|it| is_its(it)) {
@@ -119,7 +120,7 @@ impl Rests {
             }
             free_from = free_from.max(tenure.until.unwrap_or(now));
         }
-        now >= free_from + HOLD_DOWN
+        self.tenures.iter().any(is_its) && now >= free_from + HOLD_DOWN
     }
 
     /// Whether the tenant's writes, and not a restore, have made the address a floating IP of `other` for a gateway in
