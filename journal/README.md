@@ -108,6 +108,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N70](N70-ports-that-a-lagging-gateway-still-serves.md): after a restore, two gateways led the same ports to two VMs.
 - [N71](N71-rest-that-ended-elsewhere.md): after a second restore, a gateway gave ports back that another had carried for the next VM.
 - [N72](N72-missed-move-of-a-floating-ip.md): a gateway that had missed a floating IP's move did not rest it after a restore (partly open).
+- [B70](B70-last-vm-that-a-gateway-saw.md): a gateway that was behind took the last VM that it had seen on some ports for their last.
+- [B71](B71-lag-in-two-steps.md): a gateway that caught up in two steps counted as behind for only one.
+- [B72](B72-roads-to-a-missed-move.md): a live gateway that had seen a floating IP's move was not waited for.
 - [N21](N21-forwards-do-not-rest.md): after a restore, replies reached another VM by a port forward.
 - [N24](N24-unseen-vm.md): a reply could reach a new VM after a restore, if nobody saw the last.
 - [N26](N26-backup-has-the-ports.md): a restore ends connections whose ports the backup gives to another VM (partly open).
@@ -155,6 +158,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [A1, D1, R3](A1-shared-device-name.md): a VM is joined to another tenant's port.
 - [X5](X5-names-made-to-collide.md): device names can be made to collide.
 - [R2 = P1](R2-old-gateway-disks.md): gateways on old disks served a former owner.
+- [B73](B73-host-with-the-release.md): a host that has an address's release may have no veto against a gateway's old disk (partly open).
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.

@@ -109,7 +109,7 @@ impl PortInquiry {
         self.answers.get(&ports).is_some_and(|it| it.is_taken)
     }
 
-    /// Whether all have answered, and none knows of another VM. One that has missed a move too says `Own`.
+    /// Whether all have answered, and none knows of another VM.
     pub fn is_cleared(&self, ports: PortUse) -> bool {
         self.answers.get(&ports).is_some_and(|it| !it.is_taken && it.awaited.is_empty())
     }
@@ -118,10 +118,18 @@ impl PortInquiry {
         self.answers.get(ports).is_some_and(|it| it.awaited.contains(&gateway))
     }
 
-    pub fn hear(&mut self, gateway: HostId, ports: PortUse, finding: Finding) {
-        let Some(answers) = self.answers.get_mut(&ports) else { return };
+    /// One message of questions, so that thousands take round trips and not rounds.
+    pub fn next_after(&self, last: PortUse, gateway: HostId) -> Vec<PortUse> {
+        let later = self.open.range((Bound::Excluded(last), Bound::Unbounded)).take(REPEATED);
+        later.filter(|it| self.awaits(it, gateway)).take(PORTS_PER_MESSAGE).copied().collect()
+    }
+
+    /// Returns whether that was awaited.
+    pub fn hear(&mut self, gateway: HostId, ports: PortUse, finding: Finding) -> bool {
+        let Some(answers) = self.answers.get_mut(&ports) else { return false };
+        let was_awaited = answers.awaited.contains(&gateway);
         match finding {
-            Finding::Unsure => return,
+            Finding::Unsure => return false,
             Finding::Taken => answers.is_taken = true,
             Finding::Own | Finding::Free => answers.is_free = true,
             Finding::Unseen => {}
@@ -130,6 +138,7 @@ impl PortInquiry {
         if answers.is_taken || answers.awaited.is_empty() {
             self.open.remove(&ports);
         }
+        was_awaited
     }
 
     /// Whether the ports may be used, given this gateway's `own` finding.

@@ -44,6 +44,13 @@ pub(super) struct PortUse {
     router: Option<Id>,
 }
 
+impl PortUse {
+    /// A floating IP or a forward changes VMs without a rest.
+    pub fn can_move(self) -> bool {
+        self.router.is_none()
+    }
+}
+
 /// Who had which ports just before the last restore. It is empty once they have rested.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(closed)]
@@ -82,6 +89,9 @@ pub(super) struct PortsNote {
     /// Like `uses`: ports that an earlier restore still kept from a VM here. Another gateway's rest may have been over.
     #[schema(1008, must_understand)]
     withheld: Vec<PortUse>,
+    /// In order, where those `uses` begin that may have ended over a rest ago, so that another VM has had them since.
+    #[schema(1009, must_understand)]
+    lapsed: Vec<(IpAddr, u16)>,
 }
 
 /// Those of `uses`, which are in order, that share a port with `claim`.
@@ -96,10 +106,14 @@ impl PortsNote {
         let owner = claim.user;
         // Another tenant's use is a matter of the whole address.
         let is_rival = |it: &PortUse| it.user != owner && it.user.tenant == owner.tenant;
+        let is_doubted = self.doubted.binary_search(&owner.tenant).is_ok();
         let mut unknown = u32::from(claim.last.saturating_sub(claim.first)) + 1;
         for earlier in overlapping(&self.uses, claim) {
             if is_rival(earlier) {
                 return Finding::Taken;
+            }
+            if is_doubted && self.lapsed.binary_search(&(earlier.address, earlier.first)).is_ok() {
+                continue;
             }
             let shared =
                 earlier.last.min(claim.last).saturating_sub(earlier.first.max(claim.first));
@@ -111,20 +125,19 @@ impl PortsNote {
                 || claim.router.is_none()
                 || !self.had_ranges(claim.address)
         };
-        let is_doubted = || self.doubted.binary_search(&owner.tenant).is_ok();
         let is_unsure = || self.unforgotten_ports(owner.tenant).is_some_and(is_forgotten);
         match () {
-            () if unknown > 0 && is_doubted() && is_unsure() => Finding::Unsure,
+            () if unknown > 0 && is_doubted && is_unsure() => Finding::Unsure,
             () if overlapping(&self.withheld, claim).next().is_some() => Finding::Unseen,
             () if unknown == 0 => Finding::Own,
-            () if !is_doubted() => Finding::Free,
+            () if !is_doubted => Finding::Free,
             () => Finding::Unseen,
         }
     }
 
-    /// A floating IP or a forward changes VMs without a rest, so a gateway that was behind may have missed that.
+    /// Whether this gateway was behind, and so may have missed a [move](PortUse::can_move).
     pub fn may_have_moved(&self, claim: PortUse) -> bool {
-        claim.router.is_none() && self.doubted.binary_search(&claim.user.tenant).is_ok()
+        claim.can_move() && self.doubted.binary_search(&claim.user.tenant).is_ok()
     }
 
     fn had_ranges(&self, address: IpAddr) -> bool {
@@ -203,6 +216,8 @@ pub(super) struct PortRest {
     pub inquiry: PortInquiry,
     /// Until then, what [may have moved](PortsNote::may_have_moved) waits for the other gateways' answers.
     answers_due: Option<Time>,
+    /// The gateways whose answers it waits for even after that, and even if it took its config for current.
+    pub ahead: Vec<HostId>,
     /// While a rest lasts, its earliest end.
     ends: Option<Time>,
     /// When the ports have rested at every gateway.
@@ -223,6 +238,7 @@ impl PortRest {
             inheritance_ends: Time::NEVER,
             inquiry: PortInquiry::default(),
             answers_due: None,
+            ahead: Vec::new(),
             ends: None,
             rested_at: Time::NEVER,
         }
@@ -243,8 +259,21 @@ impl PortRest {
             Finding::Own if self.answers_due.is_some() && note.may_have_moved(it) => {
                 self.inquiry.is_cleared(it)
             }
+            Finding::Own if self.awaits_one_ahead(it) => false,
             finding => self.inquiry.permits(it, finding),
         })
+    }
+
+    fn awaits_one_ahead(&self, ports: PortUse) -> bool {
+        ports.can_move() && self.ahead.iter().any(|&it| self.inquiry.awaits(&ports, it))
+    }
+
+    /// Takes the gateways that are heard now, and were further on before the restore. Returns whether one is new.
+    pub fn set_ahead(&mut self, gateways: impl Iterator<Item = HostId>, now: Time) -> bool {
+        // One that still lacks the restore has been out of service for a whole rest.
+        let lasts = self.ends.is_some_and(|ends| now < ends);
+        let old = std::mem::replace(&mut self.ahead, gateways.filter(|_| lasts).collect());
+        self.ahead.iter().any(|it| !old.contains(it))
     }
 
     /// Whether it may not, although no gateway knows of another VM there.
@@ -314,7 +343,11 @@ impl PortRest {
             withheld.note(ports, now);
             withheld.0.remove(&(ports.address, ports.first));
         }
-        earlier.uses.iter().chain(&used).for_each(|&it| all.note(it, now));
+        earlier.uses.iter().for_each(|&it| all.note(it, Time::ZERO));
+        used.iter().for_each(|&it| all.note(it, Time::NEVER));
+        // A release that came late, or from the log, may be long past.
+        let long_ago = now.saturating_sub(self.time).max(caught_up_at.unwrap_or(Time::ZERO));
+        let lapsed = all.0.iter().filter(|(_, (_, at))| *at <= long_ago);
 
         let gap = caught_up_at.filter(|&at| now < at + memory);
         let unseen = self.first_seen.iter().filter(|&(_, &since)| Some(since) <= gap);
@@ -325,6 +358,7 @@ impl PortRest {
             |&id| unused_top_ports(id).min(earlier.unforgotten_ports(id).unwrap_or(u16::MAX));
         PortsNote {
             unused_top_ports: forgotten.iter().map(unused).collect(),
+            lapsed: lapsed.map(|(&start, _)| start).collect(),
             uses: all.0.into_values().map(|(it, _)| it).collect(),
             doubted: union(unseen.map(|(&id, _)| id), &earlier.doubted),
             epoch,
@@ -338,6 +372,7 @@ impl PortRest {
     pub fn begin(&mut self, now: Time) {
         (self.ends, self.rested_at) = (Some(now + self.time), Time::NEVER);
         (self.inquiry, self.answers_due) = (PortInquiry::default(), Some(now + ANSWER_TIME));
+        self.ahead.clear();
     }
 
     pub fn all_have_restored(&mut self, now: Time) {

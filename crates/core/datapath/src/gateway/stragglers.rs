@@ -19,6 +19,8 @@ const USUAL_LAG: Millis = Millis(2_000);
 pub(super) struct Lag {
     /// Where this one was at some time, until all others are seen to have got there.
     mark: Option<(Position, Time)>,
+    /// When the mark before was set, if they were slow to reach it. They may still lack what came just after.
+    behind_since: Option<Time>,
     /// The longest lag that has lately ended, and until when it counts.
     ended: (Millis, Time),
 }
@@ -28,9 +30,11 @@ impl Lag {
     pub fn observe(&mut self, own: Position, slowest: Option<Position>, rest: Millis, now: Time) {
         let &mut (mark, since) = self.mark.get_or_insert((own, now));
         if slowest >= Some(mark) {
-            if since + USUAL_LAG < now {
+            let is_slow = since + USUAL_LAG < now;
+            if is_slow || self.behind_since.is_some() {
                 self.ended = (self.longest(now), now + rest);
             }
+            self.behind_since = (is_slow && slowest < Some(own)).then_some(since);
             self.mark = Some((own, now));
         }
     }
@@ -45,7 +49,8 @@ impl Lag {
 
     /// By how much longer than a hold-down a release must be remembered.
     pub fn longest(&self, now: Time) -> Millis {
-        let present = self.mark.map(|(_, since)| now - since).filter(|lag| *lag > USUAL_LAG);
+        let present = self.mark.map(|(_, since)| now - self.behind_since.unwrap_or(since));
+        let present = present.filter(|lag| *lag > USUAL_LAG);
         present.max((now < self.ended.1).then_some(self.ended.0)).unwrap_or(Millis::ZERO)
     }
 

@@ -275,7 +275,7 @@ impl Gateway {
     ) -> Result<(), DropReason> {
         match Message::decode(payload).map_err(|_| DropReason::MalformedTunnel)? {
             WitnessMessage::Question { tenants, held, .. } => {
-                self.testify(sender, (&tenants, &held), sink)
+                self.testify(sender, (&tenants, &held), now, sink)
             }
             WitnessMessage::Answer(testimony) => {
                 // A gateway that a restore has erased may hear of that from the others alone.
@@ -287,9 +287,9 @@ impl Gateway {
                 // The host will then know better than this gateway's own disk, should that go back.
                 if !is_gateway
                     && !sender.id.is_gateways()
-                    && testimony.released < self.witnesses.released
+                    && testimony.released < self.word_for(sender.id, now)
                 {
-                    self.testify(sender, (&[], &[]), sink);
+                    self.testify(sender, (&[], &[]), now, sink);
                 }
                 let Witnesses { objections, objected, .. } = &mut self.witnesses;
                 if objections.remove(&sender.id).is_some() {
@@ -318,16 +318,22 @@ impl Gateway {
         &mut self,
         to: HostRef,
         asked: (&[TenantId], &[Version]),
+        now: Duration,
         sink: &mut impl GatewaySink,
     ) {
         let known = |tenant| {
             let (version, revoked, deleted) = self.config.revocations(tenant)?;
             Some((version, revoked, Cow::Borrowed(deleted), Vec::new(), false))
         };
-        let Witnesses { released, on_every_disk, .. } = self.witnesses;
-        let is_gateway = self.config.gateways.contains_key(&to.id);
-        let released = if is_gateway { released.max(on_every_disk) } else { released };
-        let answer = WitnessMessage::answer(released, asked, known);
+        let answer = WitnessMessage::answer(self.word_for(to.id, now), asked, known);
         let _ = self.send_sealed(to, WitnessMessage::header(), &answer.encode(), sink);
+    }
+
+    /// A revision that no intact gateway's disk lacks. Without a relay it may never hear that the store has
+    /// acted on what it said of the disks, so then it tells hosts of that too.
+    fn word_for(&self, agent: HostId, now: Duration) -> Revision {
+        let Witnesses { released, on_every_disk, .. } = self.witnesses;
+        let tells_all = self.config.gateways.contains_key(&agent) || self.health.is_stale(now);
+        if tells_all { released.max(on_every_disk) } else { released }
     }
 }

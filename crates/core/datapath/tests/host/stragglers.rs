@@ -8,7 +8,10 @@ use meshgate_model::{
 use meshgate_testkit::agent_record;
 
 use crate::{
-    witnesses::{ADDRESS, forge_objections, gateways_rebooted, isolate, rotate, serve, tell},
+    witnesses::{
+        ADDRESS, forge_objections, gateways_rebooted, isolate, revoked_at, rotate, serve, tell,
+        version,
+    },
     world::*,
 };
 
@@ -184,6 +187,41 @@ fn the_former_tenants_host_learns_of_a_release_from_the_gateways_and_vetoes_thei
     isolate(&mut world, &[0, HOSTS, HOSTS + 1]);
     reboot_on_old_disks(&mut world);
     assert_eq!(serve(&mut world, 3_000), []);
+}
+
+/// The gateways have said that revision 30 is on their disks, so the address may change hands. Host 1 has its
+/// release. All then lose their relays, before the store has recorded that as `released`. They reboot after `millis`.
+fn serves_after_being_cut_off_for(millis: u64) -> bool {
+    let (mut world, Party::Vm(former)) = cloud() else { unreachable!() };
+    world.gateways[1].is_cut = true;
+    tell(&mut world, [0], &news(Revision(10), Revision::ZERO));
+    world.edit(|cloud| cloud.detail(former).floating.clear());
+    let revoked = revoked_at(version(&world));
+    tell(&mut world, [1], &revoked);
+    tell(&mut world, [1, HOSTS, HOSTS + 1], &news(Revision(30), Revision::ZERO));
+    world.cut(1, true);
+    for _ in 0..millis / 20 {
+        world.wait(20);
+        for node in &mut world.gateways {
+            node.gateway.on_timer(world.now, &mut node.outputs);
+            node.gateway.findings(Revision(30), world.now);
+        }
+        world.settle();
+    }
+    isolate(&mut world, &[0, 1, HOSTS, HOSTS + 1]);
+    reboot_on_old_disks(&mut world);
+    !serve(&mut world, 3_000).is_empty()
+}
+
+#[test]
+fn gateways_without_a_relay_tell_hosts_what_their_disks_have_had() {
+    assert!(!serves_after_being_cut_off_for(3_000));
+}
+
+#[test]
+fn a_host_that_has_the_release_vetoes_old_disks_although_nobody_has_told_it_that() {
+    let serves = serves_after_being_cut_off_for(0);
+    meshgate_testkit::expect_failure("B73", || assert!(!serves));
 }
 
 #[test]

@@ -5,11 +5,11 @@ use meshgate_model::{RANGE_REST, Router};
 
 use super::*;
 
-const RESTORED: u64 = Version::new(Epoch(1), 1).0;
+pub(super) const RESTORED: u64 = Version::new(Epoch(1), 1).0;
 const GONE: ObjectRef = ObjectRef { id: Id(12), ..LOW };
-const NEW: ObjectRef = ObjectRef { id: Id(13), ..LOW };
+pub(super) const NEW: ObjectRef = ObjectRef { id: Id(13), ..LOW };
 const ROUTER: ObjectRef = ObjectRef { id: Id(14), ..LOW };
-const RESTS: Outcome = Err(DropReason::HoldDown);
+pub(super) const RESTS: Outcome = Err(DropReason::HoldDown);
 
 fn grant(bench: &mut Bench, first: u16) {
     let mut granted = range(first);
@@ -17,7 +17,7 @@ fn grant(bench: &mut Bench, first: u16) {
     bench.write(NEW, RESTORED, port(1, granted));
 }
 
-fn reply(bench: &mut Bench, to: u16) -> Outcome {
+pub(super) fn reply(bench: &mut Bench, to: u16) -> Outcome {
     bench.inbound(&udp(SERVER, &format!("198.18.0.1:{to}")))
 }
 
@@ -30,14 +30,14 @@ fn ports_rest_although_neither_the_gateway_nor_the_api_server_saw_their_last_vm(
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Past {
+pub(super) enum Past {
     Current,
     Behind,
     Restarted,
 }
 
 /// Two gateways that know of each other, and hear a relay.
-fn pair(pasts: [Past; 2]) -> [Bench; 2] {
+pub(super) fn pair(pasts: [Past; 2]) -> [Bench; 2] {
     let mut all = [Bench::new(), Bench::new()];
     for ((bench, name), past) in all.iter_mut().zip(["other", "gateway"]).zip(pasts) {
         let (tunnel, role, unknown) = (binding(101).host.tunnel, HostRole::Gateway, <_>::default());
@@ -53,7 +53,7 @@ fn pair(pasts: [Past; 2]) -> [Bench; 2] {
 }
 
 /// Half a second of the first one's probes, and all that follows from them.
-fn converse([asker, other]: &mut [Bench; 2]) {
+pub(super) fn converse([asker, other]: &mut [Bench; 2]) {
     let (tunnel, mut probes) = (binding(101).host.tunnel, Vec::<Vec<u8>>::new());
     for _ in 0..5 {
         asker.now += Duration::from_millis(100);
@@ -135,7 +135,7 @@ fn ports_that_still_rested_here_may_have_been_carried_by_another_gateway() {
 }
 
 /// The first gateway hears no relay until the restore. If `is_moved`, the floating IP was another VM's meanwhile.
-fn restore_floating_ip(is_moved: bool) -> [Bench; 2] {
+pub(super) fn restore_floating_ip(is_moved: bool) -> [Bench; 2] {
     let mut both = pair([Past::Current; 2]);
     if is_moved {
         both[1].write(FLOATING, 3, None);

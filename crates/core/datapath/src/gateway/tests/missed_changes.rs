@@ -1,0 +1,163 @@
+//! Before a restore, one gateway has missed changes that another has carried packets under.
+
+use meshgate_model::RANGE_REST;
+
+use super::{
+    unseen_vms::{NEW, Past, RESTORED, RESTS, converse, pair, reply, restore_floating_ip},
+    *,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn hear_relay_after(bench: &mut Bench, time: Duration) {
+    bench.now += time;
+    bench.gateway.heard_relay(Duration::ZERO, bench.now);
+}
+
+/// The first gateway knows that HIGH's time with the ports has ended, but not that NEW got them once they had rested.
+#[test]
+fn a_gateway_that_was_behind_does_not_take_the_last_vm_that_it_saw_for_the_last() {
+    for way in ["deleted", "replayed", "erased"] {
+        for is_granted in [true, false] {
+            let mut both = pair([Past::Current; 2]);
+            let [behind, other] = &mut both;
+            let end = if way == "erased" { RESTORED } else { 3 };
+            other.write(HIGH, end, None);
+            if way != "replayed" {
+                behind.write(HIGH, end, None);
+            }
+            behind.gateway.review_stragglers(behind.now);
+            behind.now += RANGE_REST + SECOND;
+            if way == "replayed" {
+                behind.write(HIGH, end, None);
+            }
+            other.gateway.set_rested_epoch(Version(end).epoch());
+            hear_relay_after(other, RANGE_REST + SECOND);
+            if is_granted {
+                other.write(NEW, end + 1, port(1, range(1100)));
+                assert_eq!(reply(other, 1100), reaches(NEW, 1), "{way}");
+            }
+            let restored = Version::new(Epoch(Version(end).epoch().0 + 1), 1).0;
+            for bench in &mut both {
+                bench.write(NEW, restored, None);
+                bench.write(HIGH, restored, port(1, range(1100)));
+            }
+            converse(&mut both);
+            let expected = if is_granted { RESTS } else { reaches(HIGH, 1) };
+            assert_eq!(reply(&mut both[0], 1100), expected, "{way} {is_granted}");
+        }
+    }
+}
+
+/// The other gateway takes one step after 100 s, and serves HIGH for 100 s more.
+#[test]
+fn a_gateway_that_catches_up_in_two_steps_was_behind_for_both() {
+    let [mut bench, _] = pair([Past::Current; 2]);
+    let observe = |bench: &mut Bench, time, slowest| {
+        hear_relay_after(bench, time);
+        let (config, now) = (&mut bench.gateway.config, recovery::millis(bench.now));
+        config.hold_down.lag.observe(config.position, slowest, HOLD_DOWN.into(), now);
+    };
+    observe(&mut bench, SECOND, None);
+    let before = bench.gateway.config.position;
+    bench.write(HIGH, 2, None);
+    let after = bench.gateway.config.position;
+    for (seconds, slowest) in [(100, before), (100, after)] {
+        observe(&mut bench, seconds * SECOND, Some(slowest));
+    }
+    (10..RANGE_REST.as_secs()).for_each(|_| observe(&mut bench, SECOND, Some(after)));
+    // This is when it forgets the releases that have rested.
+    bench.write(FLOATING, 2, None);
+    bench.write(LOW, RESTORED, port(1, range(1100)));
+    assert_eq!(reply(&mut bench, 1100), RESTS);
+}
+
+fn floating_reply(bench: &mut Bench) -> Outcome {
+    bench.inbound(&udp(SERVER, "198.18.0.2:5000"))
+}
+
+/// The other gateway is further on. Either it has moved the floating IP, or it has made some other change.
+fn go_ahead(is_moved: bool) -> [Bench; 2] {
+    let mut both = pair([Past::Current; 2]);
+    both[1].write(if is_moved { FLOATING } else { HIGH }, 3, None);
+    if is_moved {
+        both[1].write(ObjectRef { id: Id(15), ..FLOATING }, 4, port(1, floating()));
+    }
+    both
+}
+
+fn restore(bench: &mut Bench) {
+    bench.write(ObjectRef { id: Id(15), ..FLOATING }, RESTORED, None);
+    bench.write(FLOATING, RESTORED, port(1, floating()));
+}
+
+#[test]
+fn a_floating_ip_waits_for_a_gateway_that_was_further_on_and_gets_the_restore_late() {
+    for is_moved in [true, false] {
+        let mut both = go_ahead(is_moved);
+        both[0].now += 60 * SECOND;
+        restore(&mut both[0]);
+        for _ in 0..6 {
+            converse(&mut both);
+            assert_eq!(floating_reply(&mut both[0]), RESTS);
+        }
+        restore(&mut both[1]);
+        converse(&mut both);
+        assert_eq!(floating_reply(&mut both[0]).is_err(), is_moved);
+    }
+}
+
+#[test]
+fn but_not_for_one_that_was_no_further_on_or_for_longer_than_a_rest() {
+    for (mut both, wait) in [(pair([Past::Current; 2]), SECOND), (go_ahead(false), RANGE_REST)] {
+        both[0].now += 60 * SECOND;
+        restore(&mut both[0]);
+        hear_relay_after(&mut both[0], wait);
+        converse(&mut both);
+        assert_eq!(floating_reply(&mut both[0]), reaches(FLOATING, 1));
+    }
+}
+
+#[test]
+fn a_gateway_that_has_missed_only_the_last_second_asks_once_it_hears_of_that() {
+    for is_moved in [true, false] {
+        let mut both = go_ahead(is_moved);
+        both.iter_mut().for_each(restore);
+        converse(&mut both);
+        assert_eq!(floating_reply(&mut both[0]).is_err(), is_moved);
+    }
+}
+
+#[test]
+fn one_that_may_have_missed_a_move_itself_does_not_clear_a_floating_ip_for_another() {
+    let [behind, _] = restore_floating_ip(true);
+    let claim = claims::Claim::all(&floating()).next().unwrap();
+    let ports = vec![(port_rest::use_of((claim, FLOATING)).unwrap(), Default::default())];
+    let question = port_inquiry::PortFindings { epoch: Epoch(1), ports };
+    let answer = behind.gateway.config.hold_down.answer(question).unwrap();
+    assert_eq!(answer.ports[0].1, port_inquiry::Finding::Unseen);
+}
+
+#[test]
+fn thousands_of_floating_ips_are_asked_about_at_once() {
+    let at = |n: u16| ObjectRef { id: Id(100 + u64::from(n)), ..FLOATING };
+    let address = |n: u16| std::net::Ipv4Addr::from(0xc613_0000 + u32::from(n));
+    let float = |n| {
+        let floating = vec![Floating { public: address(n).into(), ..public(2) }];
+        port(1, PortDetail { floating, ..PortDetail::default() })
+    };
+    let mut both = pair([Past::Current; 2]);
+    for bench in &mut both {
+        (0..2_000).for_each(|n| _ = bench.write(at(n), 3, float(n)));
+    }
+    both[1].write(at(1_500), 4, None);
+    both[1].write(at(5_000), 5, float(1_500));
+    both[0].now += 60 * SECOND;
+    for bench in &mut both {
+        bench.write(at(5_000), RESTORED, None);
+        (0..2_000).for_each(|n| _ = bench.write(at(n), RESTORED, float(n)));
+    }
+    (0..2).for_each(|_| converse(&mut both));
+    let rests = |&n: &u16| both[0].inbound(&udp(SERVER, &format!("{}:5000", address(n)))).is_err();
+    assert_eq!(Vec::from_iter((0..2_000).filter(rests)), [1_500]);
+}
