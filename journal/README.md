@@ -309,6 +309,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C60](C60-socket-connected-on-an-island.md): a connection from a host that missed the move took its socket's last translation (partly open).
 - [B90](B90-large-windows-beside-a-move-back.md): the check for C60 ended transfers with large windows (partly open).
 - [B91](B91-late-segment-spoilt-the-next-connection.md): a late segment of a socket's last connection spoilt its next.
+- [C61](C61-old-news-of-a-device.md): a stall during the search for its device cost a new guest its UDP through NAT.
 - [F10](F10-overtaken-datagram.md): a healthy new guest lost a datagram to its own host's query.
 - [K2](K2-no-store-no-answer.md): an API server that found no store refused connections for 3 s.
 - [K5](K5-starting-under-a-leader-that-restarts.md): after a power cut, one store member took 10 s to serve.

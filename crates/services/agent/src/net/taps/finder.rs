@@ -5,6 +5,7 @@
 
 use std::{
     io,
+    num::NonZeroU32,
     os::unix::net::UnixDatagram,
     sync::{
         Arc,
@@ -29,8 +30,8 @@ use crate::{
 
 pub(super) enum Job {
     Search(Wanted),
-    /// The device of this number and interface index has been closed by its hypervisor.
-    Identify(usize, ObjectRef, u32),
+    /// The device of this number and interface index seems closed by its hypervisor. The last is [`Found::opened_as`].
+    Identify(usize, ObjectRef, u32, Option<NonZeroU32>),
     /// Events have been lost. It carries how many had been seen.
     Query(Vec<String>, u64),
 }
@@ -38,7 +39,8 @@ pub(super) enum Job {
 pub(super) enum Answer {
     /// Each with its state, if it is in the agent's own namespace.
     Found(Vec<(Found, Option<Link>)>),
-    Identified(usize, meshgate_datapath::Device),
+    /// `None` if it has not been closed after all.
+    Identified(usize, Option<meshgate_datapath::Device>),
     Links(Vec<Link>, u64),
 }
 
@@ -72,8 +74,9 @@ impl Finder {
                 });
                 Answer::Found(found.collect())
             }
-            Job::Identify(number, port, ifindex) => {
-                Answer::Identified(number, search::after_carrier_loss(&port.tap_name(), ifindex))
+            Job::Identify(number, port, ifindex, opened_as) => {
+                let device = search::after_carrier_loss(&port.tap_name(), ifindex, opened_as);
+                Answer::Identified(number, device)
             }
             Job::Query(names, seen) => {
                 Answer::Links(names.iter().filter_map(|name| links.query(name)).collect(), seen)

@@ -10,6 +10,8 @@ mod history;
 mod mark;
 mod owners;
 mod search;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::{
@@ -76,8 +78,8 @@ pub struct Taps {
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
     owners: Owners,
-    /// The ports whose device has its carrier from another process.
-    behind_hypervisors: BTreeSet<ObjectRef>,
+    /// The ports whose device has its carrier from another process, each with its [`Found::opened_as`].
+    behind_hypervisors: BTreeMap<ObjectRef, Option<NonZeroU32>>,
     /// The devices that have just been attached, or closed by their hypervisors. The owner takes them before it reads any.
     /// Each comes with how long its guest is known to have run.
     pub plugged: Vec<(ObjectRef, (meshgate_datapath::Device, Option<Duration>))>,
@@ -120,7 +122,7 @@ impl Taps {
             next_number: 0,
             missing: BTreeSet::new(),
             owners: Owners::default(),
-            behind_hypervisors: BTreeSet::new(),
+            behind_hypervisors: BTreeMap::new(),
             plugged: Vec::new(),
             searching_since: Duration::ZERO,
             next_search: Duration::ZERO,
@@ -163,10 +165,12 @@ impl Taps {
             tracing::info!(device = state.port.tap_name(), carrier, "carrier changed");
             *state = Device { carrier, since: clock::unix_seconds(), ..*state };
             self.changed = true;
-            let is_closed = !carrier && self.behind_hypervisors.contains(&state.port);
-            if let Some(&number) = self.numbers.get(&state.port).filter(|_| is_closed) {
+            if !carrier
+                && let Some(&opened_as) = self.behind_hypervisors.get(&state.port)
+                && let Some(&number) = self.numbers.get(&state.port)
+            {
                 self.unidentified.push(number);
-                self.finder.ask(Job::Identify(number, state.port, ifindex));
+                self.finder.ask(Job::Identify(number, state.port, ifindex, opened_as));
             }
         }
     }
@@ -233,7 +237,7 @@ impl Taps {
             Answer::Identified(number, device) => {
                 self.unidentified.extract_if(.., |it| *it == number).next();
                 if let Some((port, file)) = self.devices.get(&number) {
-                    self.plugged.push((*port, (device, None)));
+                    self.plugged.extend(device.map(|device| (*port, (device, None))));
                     let _ = Source::Device(number).watch_again(&*file.file, &self.registry);
                 }
             }
@@ -296,7 +300,7 @@ impl Taps {
     }
 
     fn attach(&mut self, found: Found, link: Option<Link>) {
-        let Found { port, file, side, device, has_run_for, handle } = found;
+        let Found { port, file, side, device, has_run_for, handle, opened_as } = found;
         let number = self.next_number;
         self.next_number += 1;
         if let Err(error) = Source::Device(number).watch(&*file.file, &self.registry) {
@@ -304,7 +308,7 @@ impl Taps {
             return tracing::warn!(device = port.tap_name(), %error, "cannot watch a device");
         }
         tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
-        self.behind_hypervisors.extend((side == TapSide::Link).then_some(port));
+        self.behind_hypervisors.extend((side == TapSide::Link).then_some((port, opened_as)));
         self.plugged.push((port, (device, has_run_for)));
         handle.into_iter().for_each(|handle| self.marks.attach(port, handle));
         self.missing.remove(&port);

@@ -1,6 +1,7 @@
 //! Finding a port's device by name.
 
 use std::{
+    cell::LazyCell,
     collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind},
@@ -54,6 +55,8 @@ pub(super) struct Found {
     pub device: Device,
     pub has_run_for: Option<Duration>,
     pub handle: Option<Handle>,
+    /// The device's id from before its file was opened, so that no frame in the file is of an earlier run.
+    pub opened_as: Option<NonZeroU32>,
 }
 
 impl Search {
@@ -98,11 +101,17 @@ impl Search {
 
     fn here(&mut self, is_own_namespace: bool, wanted: &mut Wanted, found: &mut Vec<Found>) {
         let mut attached = Vec::new();
-        wanted.retain(|name, port| match self.attach(name) {
-            Ok(file) => file.map(|file| attached.push((*port, file))).is_none(),
-            Err(error) => {
-                self.complain(name, &error);
-                false
+        let kernel = LazyCell::new(|| Kernel::open().ok().map(Arc::new));
+        wanted.retain(|name, port| {
+            let Some(ifindex) = tun::index(name) else { return true };
+            let link = kernel.as_ref().and_then(|kernel| kernel.link(ifindex));
+            let opened_as = link.map(|link| identify(ifindex, TapSide::Link, Some(&link)));
+            match self.attach(name) {
+                Ok(file) => file.map(|file| attached.push((*port, file, opened_as))).is_none(),
+                Err(error) => {
+                    self.complain(name, &error);
+                    false
+                }
             }
         });
         if attached.is_empty() {
@@ -110,8 +119,7 @@ impl Search {
         }
         // Read after attaching, so that each frame is either counted or will be read.
         let counts = FrameCounts::of_all_devices();
-        let kernel = Kernel::open().ok().map(Arc::new);
-        for (port, (file, side)) in attached {
+        for (port, (file, side), opened_as) in attached {
             let name = port.tap_name();
             let ifindex = tun::index(&name).unwrap_or(0);
             let link = kernel.as_ref().and_then(|kernel| kernel.link(ifindex));
@@ -133,7 +141,7 @@ impl Search {
                 (net::Device::new(file, Framing::Ethernet), Device { id, is_unused, is_marked });
             let is_watched = side == TapSide::Link && is_own_namespace;
             let has_run_for = self.history.has_run_for(ifindex).filter(|_| is_watched);
-            found.push(Found { port, file, side, device, has_run_for, handle });
+            found.push(Found { port, file, side, device, has_run_for, handle, opened_as });
         }
     }
 
@@ -161,11 +169,21 @@ impl Search {
 }
 
 /// A device whose hypervisor has just closed it. Whoever opens it next may bring a guest from elsewhere.
-pub(super) fn after_carrier_loss(name: &str, ifindex: u32) -> Device {
+///
+/// `None` if the news is older than the agent's file, as that of the device's making is: the kernel has
+/// counted no loss of carrier since then, and no frame that came while the device was down.
+pub(super) fn after_carrier_loss(
+    name: &str,
+    ifindex: u32,
+    opened_as: Option<NonZeroU32>,
+) -> Option<Device> {
     let counts = FrameCounts::of_all_devices().remove(name);
     let is_unused = counts.is_some_and(|counts| (counts.received, counts.dropped) == (0, 0));
     let link = Kernel::open().ok().and_then(|kernel| kernel.link(ifindex));
-    Device { id: identify(ifindex, TapSide::Link, link.as_ref()), is_unused, is_marked: false }
+    let id = identify(ifindex, TapSide::Link, link.as_ref());
+    let is_same_run = link.is_some_and(|link| link.has_carrier) && opened_as == Some(id);
+    let is_old_news = is_same_run && counts.is_some_and(|counts| counts.dropped == 0);
+    (!is_old_news).then_some(Device { id, is_unused, is_marked: false })
 }
 
 /// A number that differs for each run of a guest on this machine, and outlasts a restart of the agent.
