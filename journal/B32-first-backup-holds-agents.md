@@ -8,3 +8,6 @@ The API servers did not, and ignored them. The fleet gets its escrow with the ne
 **Fix.** An API server checks a receipt with the same escrow as a relay. It costs nothing.
 
 **Test.** `a_backup_of_the_first_release_takes_receipts_back_before_the_fleet_is_written` failed before.
+
+**Attacked (B101).** A tenant's receipt was then accepted, but not taken back until the fleet was written. Nothing does that if the fleet's own receipt is under a later escrow.
+It is now opened with the same escrow. `so_it_does_a_tenants_receipt_alone` failed before.

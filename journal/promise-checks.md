@@ -355,6 +355,10 @@ A reader who had not written these checks compared them with those of 66c9bbc8, 
 
 The simulator's rest is 0.5 s, less than the lags that matter to B70 to B72. Those were found by reading, and have tests of their own.
 
+Someone else reviewed the tests that the fixes of B30, B31, B32 and their repairs of N65 and W31 changed. Only `nor_if_a_second_restore_has_erased_that_epoch` has other expectations.
+It is stricter: one case that gave the address away now refuses it, one more refusal is added, and the case that must get its address back is kept. The other tests were only added to.
+`nor_if_it_did_so_in_an_epoch_that_the_gateway_may_have_missed` still lets a restarted server give an address back after an epoch that has rested. There only the gateways guard it.
+
 ## A new checker, at 7250d35
 
 Someone who had read only the documents wrote another checker, with Linux guests on TAP devices: 5 hosts, 15 guests and a steady stream of

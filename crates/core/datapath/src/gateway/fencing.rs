@@ -39,6 +39,9 @@ pub(super) struct Fencing {
     /// That is an earlier process's, and this one has yet to look for the hosts.
     is_resumed: bool,
     is_fenced: bool,
+    /// It has been fenced or paused for a hold-down since its config was last current.
+    was_away: bool,
+    reviewed_at: Option<Duration>,
     /// [`Config::hosts_in_use`](super::config::Config::hosts_in_use), kept while no relay can change that.
     hosts_in_use: Option<BTreeSet<HostId>>,
 }
@@ -47,7 +50,21 @@ impl Fencing {
     pub fn new(hold_down: Duration, CutNote { lasted, .. }: CutNote) -> Self {
         let patience = hold_down.max(LEAST_PATIENCE);
         let is_fenced = lasted.is_some_and(|(lasted, _)| lasted >= patience);
-        Self { patience, lasted, is_resumed: lasted.is_some(), is_fenced, hosts_in_use: None }
+        Self {
+            patience,
+            lasted,
+            is_resumed: lasted.is_some(),
+            is_fenced,
+            was_away: false,
+            reviewed_at: None,
+            hosts_in_use: None,
+        }
+    }
+
+    /// Whether the others may have gone on without it. Ask only while its config is stale.
+    pub fn was_away(&self, now: Duration) -> bool {
+        let was_paused = self.reviewed_at.is_some_and(|at| at + self.patience <= now);
+        self.was_away || self.is_fenced || was_paused
     }
 }
 
@@ -58,6 +75,8 @@ impl Gateway {
     }
 
     pub(super) fn review_fencing(&mut self, now: Duration) {
+        self.fencing.was_away = self.health.is_stale(now) && self.fencing.was_away(now);
+        self.fencing.reviewed_at = Some(now);
         let has_relay = self.health.has_relay(now);
         self.fencing.hosts_in_use.take_if(|_| has_relay);
         if std::mem::take(&mut self.fencing.is_resumed) && !has_relay {

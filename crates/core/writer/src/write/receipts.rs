@@ -47,10 +47,13 @@ impl View {
     /// Whether a receipt is genuine, and holds something that a restore has lost.
     pub fn lacks(&self, tenant: TenantId, receipt: &Receipt) -> bool {
         let restored = self.tenant(tenant).and_then(keyring_of).and_then(|it| it.restored);
-        // A backup of release 0.1.0 has no escrow until the fleet is next written. Relays hold agents back by this one.
-        let first = || Escrow::first(keyring_of(self.tenant(TenantId::FLEET)?)?);
         restored.is_some_and(|it| it.lacks(receipt, self.revision.epoch()))
-            && open(self.escrow().or_else(first), tenant, receipt).is_some()
+            && open(self.escrow().or_else(|| self.first_escrow()), tenant, receipt).is_some()
+    }
+
+    /// A backup of release 0.1.0 has no escrow until the fleet is next written. Relays hold agents back by this one.
+    fn first_escrow(&self) -> Option<Escrow> {
+        Escrow::first(keyring_of(self.tenant(TenantId::FLEET)?)?)
     }
 
     fn escrow(&self) -> Option<Escrow> {
@@ -99,7 +102,8 @@ pub(super) fn take_back(edit: &mut Edit<'_>, view: &View, receipt: &Receipt) {
     let is_lost =
         |it: &&Keyring| it.restored.is_some_and(|it| it.lacks(receipt, edit.version().epoch()));
     let Some(own) = keyring_of(edit).filter(is_lost).cloned() else { return };
-    let Some(lost) = open(escrow(edit, view), edit.id(), receipt) else { return };
+    let escrow = escrow(edit, view).or_else(|| view.first_escrow());
+    let Some(lost) = open(escrow, edit.id(), receipt) else { return };
     let mut keyring = Keyring {
         retirements: own.retirements.max(lost.keyring.retirements),
         receipt: own.receipt,

@@ -242,6 +242,23 @@ fn a_backup_of_the_first_release_takes_receipts_back_before_the_fleet_is_written
     assert!(!names(rig).contains(&"host-0".into()));
 }
 
+/// The fleet's own receipt may be under a later escrow, and then nothing writes the fleet.
+#[test]
+fn so_it_does_a_tenants_receipt_alone() {
+    let (rig, tenant) = (&mut Rig::new("198.18.0.0/24"), TenantId::of_project("admin"));
+    let backup = rig.store.clone().without_escrow();
+    retire(rig, "host-0");
+    (0..3).for_each(|_| _ = watch(rig, 100, 60, Agents::Confirm));
+    let in_use = keys(rig, tenant);
+    let receipt = in_use.receipt.unwrap();
+    rig.store = backup.restored_over(None);
+    rig.feed(0);
+    assert!(rig.servers[0].cache.view().lacks(tenant, &receipt));
+    hand_back(rig, tenant, &receipt);
+    assert!(!rig.servers[0].cache.view().lacks(tenant, &receipt));
+    assert_eq!(keys(rig, tenant).sending, in_use.sending);
+}
+
 #[test]
 fn an_agents_id_shows_whether_it_is_a_gateway() {
     let mut rig = Rig::new("198.18.0.0/24");

@@ -220,3 +220,55 @@ fn so_it_does_while_a_gateway_is_down() {
     let asks = asks_for_an_address_alone(true);
     meshgate_testkit::expect_failure("B31", || assert!(asks));
 }
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Absence {
+    Short,
+    CutOff,
+    Paused,
+    /// Its agent was stopped, and the machine ran on.
+    Stopped,
+}
+
+/// No relay tells it of epoch 5, if there is one. A gateway that has lost its disk does not wait for it then.
+/// Returns whether it carries a NAT range in epoch 9, before and after the other gateway has said what it had.
+fn carries_after(absence: Absence, others_epoch: u32) -> [bool; 2] {
+    let mut bench = Bench::new();
+    add_peer(&mut bench);
+    let host = binding(1).host;
+    bench.gateway.config.hosts.insert(host.id, host.tunnel);
+    if absence != Absence::Stopped {
+        bench.gateway.heard_relay(Duration::ZERO, bench.now);
+        bench.gateway.on_timer(bench.now, &mut Vec::<Vec<u8>>::new());
+    }
+    let end = if absence == Absence::Short { HOLD_DOWN / 2 } else { 2 * HOLD_DOWN };
+    while bench.now < end {
+        bench.now += SECOND;
+        if matches!(absence, Absence::Short | Absence::CutOff) {
+            bench.gateway.on_timer(bench.now, &mut Vec::<Vec<u8>>::new());
+        }
+    }
+    assert_eq!(bench.gateway.is_fenced(), absence == Absence::CutOff);
+    bench.gateway.heard_batch((Duration::ZERO, false), bench.now, bench.now);
+    bench.write(LOW, Version::new(Epoch(9), 1).0, port(1, range(1000)));
+    let carries = |it: &mut Bench| it.inbound(&udp(SERVER, "198.18.0.1:1000")) == reaches(LOW, 1);
+    let at_first = carries(&mut bench);
+    let mut other = bench.gateway.config.hold_down.restore();
+    other.1.trust = Trust::Confirmed;
+    other.1.position.advance(Version::ZERO, Version::new(Epoch(others_epoch), 1));
+    bench.gateway.config.hold_down.compare([other].into_iter(), 2);
+    [at_first, carries(&mut bench)]
+}
+
+#[test]
+fn a_gateway_that_was_away_for_a_hold_down_asks_another_whether_it_has_missed_an_epoch() {
+    let found = [Absence::CutOff, Absence::Paused].map(|it| [5, 0].map(|at| carries_after(it, at)));
+    assert_eq!(found, [[[false, false], [false, true]]; 2]);
+    assert_eq!(carries_after(Absence::Short, 0), [true, true]);
+}
+
+#[test]
+fn so_does_one_whose_agent_was_stopped() {
+    let carries = carries_after(Absence::Stopped, 5);
+    meshgate_testkit::expect_failure("B100", || assert_eq!(carries, [false, false]));
+}
