@@ -13,4 +13,9 @@ its count, and a RARP that it loses shows as a dropped frame. In every other cas
 **Test.** `the_news_of_its_making_does_not_make_a_device_a_used_one` failed before. `a_device_that_loses_its_carrier_during_a_search_is_a_used_one` and
 `a_device_that_is_down_for_a_rarp_during_a_search_is_a_used_one` guard the other side.
 
+**Tried against it,** on real TAPs and on veths in both `--taps` modes: each pair of nine acts, one before the opening and one after it. They were nothing, a RARP,
+reopening with and without one, reopening or a RARP while down, down and up, renaming and back, and making the device again. Also 400 devices in one search, and a second start on those.
+No device stayed unread, no reopening after the agent's opening was missed, and no RARP that reached a device. Two cases count as unused, as they do outside a search (C9):
+a device that is reopened without a RARP before any agent has opened it, and a veth whose guest sent its only RARP while the link was down, before then.
+
 **Cost.** One more netlink request for each device that a search finds, off the packet thread. The first search after a start waits for those.

@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io::Write,
     os::fd::AsFd,
-    path::Path,
     process::{self, Command},
 };
 
@@ -23,14 +22,18 @@ fn ip(words: &str) -> bool {
 /// Moves this thread into a namespace that ends with it.
 fn enter_namespace(case: &str) -> bool {
     let name = format!("meshgate-{}-{case}", process::id());
-    if !Path::new("/dev/net/tun").exists() || !ip(&format!("netns add {name}")) {
-        skip("root, network namespaces and /dev/net/tun");
-        return false;
+    let has_entered = ip(&format!("netns add {name}"));
+    if has_entered {
+        let file = File::open(format!("/run/netns/{name}")).unwrap();
+        assert!(ip(&format!("netns delete {name}")));
+        move_into_link_name_space(file.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
     }
-    let file = File::open(format!("/run/netns/{name}")).unwrap();
-    assert!(ip(&format!("netns delete {name}")));
-    move_into_link_name_space(file.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
-    true
+    // A container may allow namespaces and still refuse devices.
+    let can_run = has_entered && ip("tuntap add probe mode tap");
+    if !can_run {
+        skip("root, network namespaces and /dev/net/tun");
+    }
+    can_run
 }
 
 /// A virtio header and a broadcast of that protocol.
