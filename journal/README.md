@@ -111,6 +111,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B70](B70-last-vm-that-a-gateway-saw.md): a gateway that was behind took the last VM that it had seen on some ports for their last.
 - [B71](B71-lag-in-two-steps.md): a gateway that caught up in two steps counted as behind for only one.
 - [B72](B72-roads-to-a-missed-move.md): a live gateway that had seen a floating IP's move was not waited for.
+- [B110](B110-second-gateway-ahead.md): of two gateways that were further on, only the first was asked.
+- [B111](B111-questions-that-missed-their-turn.md): beside a dead gateway, most floating IPs stayed dark after a restore.
 - [N21](N21-forwards-do-not-rest.md): after a restore, replies reached another VM by a port forward.
 - [N24](N24-unseen-vm.md): a reply could reach a new VM after a restore, if nobody saw the last.
 - [N26](N26-backup-has-the-ports.md): a restore ends connections whose ports the backup gives to another VM (partly open).

@@ -120,7 +120,8 @@ impl PortInquiry {
 
     /// One message of questions, so that thousands take round trips and not rounds.
     pub fn next_after(&self, last: PortUse, gateway: HostId) -> Vec<PortUse> {
-        let later = self.open.range((Bound::Excluded(last), Bound::Unbounded)).take(REPEATED);
+        let later = self.open.range((Bound::Excluded(last), Bound::Unbounded));
+        let later = later.chain(self.open.range(..last)).take(REPEATED);
         later.filter(|it| self.awaits(it, gateway)).take(PORTS_PER_MESSAGE).copied().collect()
     }
 

@@ -161,3 +161,104 @@ fn thousands_of_floating_ips_are_asked_about_at_once() {
     let rests = |&n: &u16| both[0].inbound(&udp(SERVER, &format!("{}:5000", address(n)))).is_err();
     assert_eq!(Vec::from_iter((0..2_000).filter(rests)), [1_500]);
 }
+
+/// Gateways 100, 101 and 102, which know of each other and hear a relay.
+fn trio() -> [Bench; 3] {
+    [100, 101, 102].map(|me| {
+        let mut bench = Bench::new();
+        for id in [101, 102] {
+            let name = if id == me { "gateway" } else { "other" }.into();
+            let (tunnel, role) = (binding(id).host.tunnel, HostRole::Gateway);
+            let host = Object::Host(Host { name, tunnel, role, unknown: <_>::default() });
+            bench.write(ObjectRef { tenant: TenantId::FLEET, id: Id(id.into()) }, 2, Some(host));
+        }
+        hear_relay_after(&mut bench, 2 * HOLD_DOWN);
+        bench
+    })
+}
+
+/// So many rounds of the first one's probes. It is in no trouble, and those that are left out are dead.
+fn confer(all: &mut [Bench], rounds: usize) {
+    let (asker, others) = all.split_first_mut().unwrap();
+    for _ in 0..rounds {
+        let mut probes = Vec::<Vec<u8>>::new();
+        hear_relay_after(asker, SECOND / 10);
+        asker.gateway.peering.silence.of_hosts = 0;
+        asker.gateway.on_timer(asker.now, &mut probes);
+        for (other, id) in others.iter_mut().zip(101..) {
+            let is_its = |it: &&Vec<u8>| {
+                Sealed::parse(it).unwrap().claimed().destination.port == Id(id.into())
+            };
+            let mut probes = Vec::from_iter(probes.iter().filter(is_its).cloned());
+            while !probes.is_empty() {
+                let mut replies = Vec::<Vec<u8>>::new();
+                for mut probe in probes.drain(..) {
+                    other.gateway.from_tunnel(
+                        binding(100).host.tunnel,
+                        &mut probe,
+                        other.now,
+                        &mut replies,
+                    );
+                }
+                for mut reply in replies {
+                    asker.gateway.from_tunnel(
+                        binding(id).host.tunnel,
+                        &mut reply,
+                        asker.now,
+                        &mut probes,
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// B110. Both others are further on, and the one that answers second has seen the move.
+#[test]
+fn a_gateway_that_has_missed_the_last_second_asks_all_that_were_further_on() {
+    for is_moved in [false, true] {
+        let mut all = trio();
+        all[1..].iter_mut().for_each(|bench| _ = bench.write(HIGH, 3, None));
+        if is_moved {
+            all[2].write(FLOATING, 3, None);
+            all[2].write(ObjectRef { id: Id(15), ..FLOATING }, 4, port(1, floating()));
+        }
+        all.iter_mut().for_each(restore);
+        confer(&mut all, 20);
+        assert_eq!(all[0].gateway.config.hold_down.ports.ahead.len(), 2);
+        assert_eq!(floating_reply(&mut all[0]).is_err(), is_moved);
+    }
+}
+
+/// B111. The third gateway is dead, so no question is ever closed. The second is one change further on.
+#[test]
+fn floating_ips_come_back_beside_a_dead_gateway_however_many_there_are() {
+    let at = |n: u16| ObjectRef { id: Id(100 + u64::from(n)), ..FLOATING };
+    let address = |n: u16| std::net::Ipv4Addr::from(0xc613_0000 + u32::from(n));
+    let float = |n| {
+        let floating = vec![Floating { public: address(n).into(), ..public(2) }];
+        port(1, PortDetail { floating, ..PortDetail::default() })
+    };
+    for (count, delay) in [100, 300, 2_000].into_iter().flat_map(|n| (0..6).map(move |it| (n, it)))
+    {
+        let mut all = trio();
+        let live = &mut all[..2];
+        for bench in &mut *live {
+            bench.write(FLOATING, 2, None);
+            (0..count).for_each(|n| _ = bench.write(at(n), 3, float(n)));
+        }
+        confer(live, 10 + delay);
+        live[1].write(HIGH, 3, None);
+        live[0].now += 60 * SECOND;
+        // In the last case the second gets the restore 3 s later.
+        for (gateway, rounds) in [(0, if delay == 5 { 30 } else { 0 }), (1, 0)] {
+            (0..count).for_each(|n| _ = live[gateway].write(at(n), RESTORED, float(n)));
+            confer(live, rounds);
+        }
+        confer(live, 20);
+        assert_eq!(live[0].gateway.config.hold_down.ports.ahead.len(), 1);
+        let rests =
+            |&n: &u16| live[0].inbound(&udp(SERVER, &format!("{}:5000", address(n)))).is_err();
+        assert_eq!((0..count).filter(rests).count(), 0, "{count} {delay}");
+    }
+}
