@@ -11,6 +11,16 @@ the address went to another tenant, and 0.8 s later the gateway rebooted on an o
 
 **Cost.** After an outage of over 1.3 s, a gateway that reboots on any older disk stays out until a relay is back, even if it has missed no release. One that comes straight from 0.1.0 can be taken for such (W10). No new format.
 
-**Still open.** The gateway goes down sooner, as in that seed, which still fails. `a_host_that_has_the_release_vetoes_old_disks_although_nobody_has_told_it_that` is expected to fail.
-Unlike the rest of R2, this has a fix left to try: a rebooted gateway could ask hosts for their tenants' losses, as a rebooted host does, and do without those. That needs a question for tenants that the old disk
-does not place on that host, as in the seed, and a rule for losses that nobody can name (W3). It has not been built.
+**Second fix.** That left a gateway that goes down sooner, as in the seed. Asking hosts for their tenants' losses would not do: a release is not among those, and only the VM's own hosts see its addresses.
+Nor may a host's newer version be a veto, for a power cut leaves the same. So relays count each tenant's uses of each public address. When the last one goes, they name the address and the revision with that tenant's update.
+Agents log the newest 32 that `released` does not cover, and hosts add them to what they tell gateways, asked or not. An unconfirmed gateway whose config is older carries nothing to or from those addresses, and serves the rest.
+The simulator's `early-reuse` now leaves out the addresses that a gateway does without, and checks each when it is taken up again.
+
+**Its tests.** `a_host_that_has_the_release_vetoes_old_disks_although_nobody_has_told_it_that`, whose relay now names the address. `rebooted_gateways_do_without_only_*`, `a_stolen_host_takes_no_address_*`, `revocations::they_keep_the_public_addresses_*`, and the seed.
+
+**Its cost.** The optional field `given_up` in batches, logs and answers: about 20 bytes an address, and nothing once `released` has passed. Relays keep a count for each address, and 32 entries for each tenant.
+If a tenant gave an address up and took it again just before a power cut, and a gateway's disk has neither, the address is dark there until a relay is back.
+A stolen host can take addresses from an unconfirmed gateway, which it could already veto altogether. A stranger cannot, since this is said only under a key.
+
+**Still open.** Nothing is named by a relay of 0.1.0, by one that has loaded the store since the release, or beyond 32 addresses; nor are ports that passed between one tenant's VMs.
+`and_so_does_one_whose_relay_has_not_named_the_address` is expected to fail. A gateway keeps what it has heard only in memory and passes it to no other, so each must reach such a host after each start.

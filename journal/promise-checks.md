@@ -323,7 +323,7 @@ The sweeps were of seeds from 52,000,000: 30,000 ordinary and mixed ones, and th
 | 52065838, 52180473 (mixed), 52077275 | [N70](N70-ports-that-a-lagging-gateway-still-serves.md), fixed. |
 | 52081034 (mixed) | [N71](N71-rest-that-ended-elsewhere.md), fixed. |
 | 52194160 (mixed) | [N72](N72-missed-move-of-a-floating-ip.md), partly open. |
-| 52014836 (mixed) | `early-reuse`, under the old checks too. A lone gateway on an old disk reached one host, which had the release but had not heard that it was on every disk. That is [B73](B73-host-with-the-release.md). It is not excused, and still fails. |
+| 52014836 (mixed) | `early-reuse`, under the old checks too. A lone gateway on an old disk reached one host, which had the release but had not heard that it was on every disk. That is [B73](B73-host-with-the-release.md). It is not excused, and has passed since the second fix there. |
 | 52000002, 52054139, 52036619 (mixed) | Mistakes in drafts of the check, each about a floating IP that its tenant had moved. It judged a packet from before its connection had an end, went by the host's epoch for the gateway's, and took one VM's epoch for another's. |
 
 With those fixes, 18,856 fresh ordinary and mixed seeds with a restore gave no wrong answer. 7 in 1,000 of them lost a connection in the restore, as before.

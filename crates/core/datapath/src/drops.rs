@@ -45,7 +45,7 @@ reasons! {
     UnknownTenant = "unknown_tenant",
     /// The tenant uses a feature that this agent is too old to understand. Upgrade it.
     UnreadableConfig = "unreadable_config",
-    /// This host has rebooted or was erased by a restore, and its config may allow what the tenant forbids.
+    /// This agent has rebooted or was erased by a restore, and its config may allow what the tenant forbids.
     Outdated = "outdated",
     /// The port is not bound here.
     NotHere = "not_here",

@@ -15,7 +15,7 @@ use std::{
 };
 
 use meshgate_model::{
-    Attestation, DeletedRules, Epoch, HostId, HostRef, Id, Revision, TenantId, Version,
+    Attestation, DeletedRules, Epoch, GivenUp, HostId, HostRef, Id, Revision, TenantId, Version,
 };
 use meshgate_schema::{Message, Schema};
 use meshgate_wire::tunnel::{Escrow, HEADER_BYTES, Header, Kind, PairKeys, Sealed};
@@ -108,6 +108,9 @@ pub struct Testimony {
     pub released: Revision,
     #[schema(2)]
     pub tenants: Vec<TenantTestimony>,
+    /// What a host's tenants have given up since `released`. Only gateways are told.
+    #[schema(3)]
+    pub given_up: Vec<GivenUp>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
@@ -202,7 +205,8 @@ impl WitnessMessage {
             is_first || bytes <= ANSWER_BYTES
         };
         let asked = tenants.iter().take(TENANTS_PER_QUESTION).enumerate();
-        Self::Answer(Testimony { released, tenants: asked.map(testify).take_while(fits).collect() })
+        let tenants = asked.map(testify).take_while(fits).collect();
+        Self::Answer(Testimony { released, tenants, given_up: Vec::new() })
     }
 }
 

@@ -1,6 +1,6 @@
 //! How far an agent can rely on its config after a reboot.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, net::IpAddr};
 
 use ipnet::IpNet;
 use meshgate_schema::Schema;
@@ -46,6 +46,32 @@ pub struct Revocations {
     pub without_rules: BTreeSet<TenantId>,
     /// What some of them have lost lately.
     pub deleted_rules: Vec<(TenantId, DeletedRules)>,
+    /// The public addresses that its tenants have given up after `released`.
+    pub given_up: Vec<GivenUp>,
+}
+
+/// A public address of which a tenant has had no part since this revision, unless it has taken it again.
+/// A gateway with older config would lead it to the wrong VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
+#[schema(skip_unknown)]
+pub struct GivenUp {
+    /// The change that took its last part away.
+    #[schema(1)]
+    pub revision: Revision,
+    /// Always of IPv4, since gateways carry nothing else.
+    #[schema(2)]
+    pub address: IpAddr,
+}
+
+impl GivenUp {
+    /// So many fit in one packet.
+    pub const MAX: usize = 32;
+
+    /// The newest of those that `released` does not cover, newest first.
+    pub fn newest<'a>(all: impl IntoIterator<Item = &'a Self>, released: Revision) -> Vec<Self> {
+        let all = BTreeSet::from_iter(all.into_iter().filter(|it| it.revision > released));
+        all.into_iter().rev().take(Self::MAX).copied().collect()
+    }
 }
 
 /// All that a run of a tenant's versions has taken away, where that is no more than a few rules, routes and rights of ports.

@@ -3,12 +3,12 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
 use meshgate_model::{
-    Epoch, HostId, HostRef, ObjectRef, Revision, Revocations, TenantId, Trust, Version,
+    Epoch, GivenUp, HostId, HostRef, ObjectRef, Revision, Revocations, TenantId, Trust, Version,
 };
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::Outgoing;
@@ -34,6 +34,8 @@ pub(super) struct Witnesses {
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
     heard: Revision,
+    /// The addresses in its config that witnesses know to have been given up, each with the last such revision.
+    given_up: BTreeMap<IpAddr, Revision>,
     /// All gateways have had this on disk, so addresses may be given again before a relay says so.
     pub on_every_disk: Revision,
     /// Config that has got this far lacks nothing up to this revision, as the gateways' reports have shown.
@@ -97,6 +99,33 @@ impl Gateway {
             heard
         } else {
             Revision::ZERO
+        }
+    }
+
+    /// The addresses that it does without, since its config lacks their release. An intact disk can lack one too,
+    /// so that is no veto.
+    pub fn withheld(&self) -> impl Iterator<Item = IpAddr> {
+        self.witnesses.given_up.keys().copied().filter(|&it| self.check_not_given_up(it).is_err())
+    }
+
+    #[inline]
+    pub(super) fn check_not_given_up(&self, address: IpAddr) -> Result<(), DropReason> {
+        let Witnesses { revision, given_up, .. } = &self.witnesses;
+        let is_missed = |at: &Revision| revision.unwrap_or_default().max(self.reached()) < *at;
+        if given_up.get(&address).is_some_and(is_missed) {
+            Err(DropReason::Outdated)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Like a veto, this counts only against config that has not been confirmed.
+    fn hear_given_up(&mut self, said: &[GivenUp]) {
+        for it in said.iter().filter(|_| self.trust < Trust::Confirmed) {
+            if self.config.claims.addresses.contains(&it.address) {
+                let last = self.witnesses.given_up.entry(it.address).or_default();
+                *last = it.revision.max(*last);
+            }
         }
     }
 
@@ -283,6 +312,7 @@ impl Gateway {
                 if self.trust < Trust::Confirmed || is_gateway && self.health.is_stale(now) {
                     self.witnesses.heard = self.witnesses.heard.max(testimony.released);
                 }
+                self.hear_given_up(&testimony.given_up);
                 self.config.hold_down.hear_gateway(sender.id, testimony.released.epoch());
                 // The host will then know better than this gateway's own disk, should that go back.
                 if !is_gateway

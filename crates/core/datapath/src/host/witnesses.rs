@@ -6,7 +6,7 @@ use std::{
 };
 
 use meshgate_model::{
-    Epoch, HostId, HostRef, Id, ObjectRef, Port, Revision, Revocations, TenantId, Version,
+    Epoch, GivenUp, HostId, HostRef, Id, ObjectRef, Port, Revision, Revocations, TenantId, Version,
 };
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::{Header, PairKeys};
@@ -37,6 +37,8 @@ pub struct Witnesses {
     released: Option<Revision>,
     /// The same from the gateways, while no relay is current. The host only passes it back to them.
     hearsay: Revision,
+    /// See [`Revocations::given_up`].
+    given_up: Vec<GivenUp>,
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     heard: BTreeMap<TenantId, Heard>,
@@ -61,12 +63,12 @@ impl Witnesses {
     pub fn take_unsaved_note(&mut self) -> Option<Vec<u8>> {
         std::mem::take(&mut self.has_unsaved_note).then(|| {
             let tenants = self.heard.iter().map(|(&tenant, heard)| heard.note(tenant)).collect();
-            Testimony { released: self.hearsay, tenants }.encode()
+            Testimony { released: self.hearsay, tenants, given_up: Vec::new() }.encode()
         })
     }
 
     pub fn recall(&mut self, note: &[u8]) {
-        let Testimony { released, tenants } = Testimony::decode(note).unwrap_or_default();
+        let Testimony { released, tenants, .. } = Testimony::decode(note).unwrap_or_default();
         self.hearsay = released;
         self.heard = tenants.into_iter().map(|it| (it.tenant, Heard::from_note(it))).collect();
     }
@@ -108,6 +110,8 @@ impl Witnesses {
 impl Config {
     pub fn learn_revocations(&mut self, news: &Revocations) {
         self.witnesses.released = self.witnesses.released.max(Some(news.released));
+        let given_up = self.witnesses.given_up.iter().chain(&news.given_up);
+        self.witnesses.given_up = GivenUp::newest(given_up, self.released());
         self.witnesses.epoch = news.revision.epoch();
         for (id, revoked) in &news.revoked {
             if let Some(tenant) = self.tenants.get_mut(id) {
@@ -233,17 +237,25 @@ impl Config {
     }
 
     pub fn testify(&self, asked: (&[TenantId], &[Version]), before: Option<Id>) -> WitnessMessage {
-        WitnessMessage::answer(self.released().max(self.witnesses.hearsay), asked, |id| {
-            let tenant = self.tenant(id)?;
-            // The asker may not reach the witness that this host has heard.
-            let heard = self.witnesses.heard.get(&id);
-            let (revoked, lost) = match heard.filter(|it| it.revoked > tenant.version) {
-                Some(heard) => (heard.revoked, Cow::Owned(heard.passed_on(tenant))),
-                None => (tenant.revoked(), Cow::Borrowed(&tenant.deleted_rules)),
-            };
-            let absent = heard.map(|it| it.absent_passed_on(before)).unwrap_or_default();
-            Some((tenant.version, revoked, lost, absent, knows_all_ports(tenant)))
-        })
+        let mut answer =
+            WitnessMessage::answer(self.released().max(self.witnesses.hearsay), asked, |id| {
+                let tenant = self.tenant(id)?;
+                // The asker may not reach the witness that this host has heard.
+                let heard = self.witnesses.heard.get(&id);
+                let (revoked, lost) = match heard.filter(|it| it.revoked > tenant.version) {
+                    Some(heard) => (heard.revoked, Cow::Owned(heard.passed_on(tenant))),
+                    None => (tenant.revoked(), Cow::Borrowed(&tenant.deleted_rules)),
+                };
+                let absent = heard.map(|it| it.absent_passed_on(before)).unwrap_or_default();
+                Some((tenant.version, revoked, lost, absent, knows_all_ports(tenant)))
+            });
+        // Gateways ask about no tenant, so there is room.
+        if let WitnessMessage::Answer(it) = &mut answer
+            && matches!(asked.0, [] | [TenantId::FLEET])
+        {
+            it.given_up = GivenUp::newest(&self.witnesses.given_up, it.released);
+        }
+        answer
     }
 
     pub fn answer_roll_call(&self, id: TenantId, ports: &[Id]) -> WitnessMessage {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use meshgate_model::{
-    Epoch, HostRole, Id, Object, RetiredName, Revision, Revocations, TenantId, Trust, Version,
+    Epoch, GivenUp, HostRole, Id, Object, RetiredName, Revision, Revocations, TenantId, Trust,
+    Version,
 };
 use meshgate_testkit::agent_record;
 
@@ -191,13 +192,17 @@ fn the_former_tenants_host_learns_of_a_release_from_the_gateways_and_vetoes_thei
 
 /// The gateways have said that revision 30 is on their disks, so the address may change hands. Host 1 has its
 /// release. All then lose their relays, before the store has recorded that as `released`. They reboot after `millis`.
-fn serves_after_being_cut_off_for(millis: u64) -> bool {
+/// A relay that has started since does not name the address.
+fn serves_after_being_cut_off_for(millis: u64, is_named: bool) -> bool {
     let (mut world, Party::Vm(former)) = cloud() else { unreachable!() };
     world.gateways[1].is_cut = true;
     tell(&mut world, [0], &news(Revision(10), Revision::ZERO));
     world.edit(|cloud| cloud.detail(former).floating.clear());
     let revoked = revoked_at(version(&world));
     tell(&mut world, [1], &revoked);
+    if is_named {
+        tell(&mut world, [1], &given_up(ADDRESS, 20));
+    }
     tell(&mut world, [1, HOSTS, HOSTS + 1], &news(Revision(30), Revision::ZERO));
     world.cut(1, true);
     for _ in 0..millis / 20 {
@@ -215,13 +220,53 @@ fn serves_after_being_cut_off_for(millis: u64) -> bool {
 
 #[test]
 fn gateways_without_a_relay_tell_hosts_what_their_disks_have_had() {
-    assert!(!serves_after_being_cut_off_for(3_000));
+    assert!(!serves_after_being_cut_off_for(3_000, false));
 }
 
 #[test]
 fn a_host_that_has_the_release_vetoes_old_disks_although_nobody_has_told_it_that() {
-    let serves = serves_after_being_cut_off_for(0);
+    assert!(!serves_after_being_cut_off_for(0, true));
+}
+
+#[test]
+fn and_so_does_one_whose_relay_has_not_named_the_address() {
+    let serves = serves_after_being_cut_off_for(0, false);
     meshgate_testkit::expect_failure("B73", || assert!(!serves));
+}
+
+fn given_up(address: &str, revision: u64) -> Revocations {
+    let it = GivenUp { revision: Revision(revision), address: address.parse().unwrap() };
+    Revocations { given_up: vec![it], ..Revocations::default() }
+}
+
+/// Their disks are at revision 10, and do not list host 2.
+#[test]
+fn rebooted_gateways_do_without_only_the_addresses_whose_release_they_lack() {
+    for (address, revision, is_served) in
+        [(ADDRESS, 11, false), (ADDRESS, 10, true), ("198.19.0.2", 11, true)]
+    {
+        let (mut world, owner) = gateways_rebooted(false, &[0, 2, HOSTS, HOSTS + 1]);
+        tell(&mut world, [2], &given_up(address, revision));
+        assert_eq!(serve(&mut world, 1_500).contains(&owner), is_served, "{address} {revision}");
+        assert!(world.gateways.iter().all(|it| it.gateway.in_service()));
+        let packet = world.packet(owner, "203.0.113.9:7", Kind::Udp);
+        world.inject(owner, &packet.bytes());
+        world.wait(100);
+        assert_eq!(world.arrival().is_some(), is_served, "{address} {revision}");
+        tell(&mut world, HOSTS..HOSTS + 2, &news(Revision(11), Revision(5)));
+        assert!(serve(&mut world, 200).contains(&owner));
+    }
+}
+
+#[test]
+fn a_stolen_host_takes_no_address_from_a_gateway_that_is_confirmed() {
+    for (trust, withheld) in [(Trust::Confirmed, 0), (Trust::Vouched, 1)] {
+        let (mut world, _) = cloud();
+        world.gateways[0].gateway.set_trust(trust);
+        tell(&mut world, [0], &given_up(ADDRESS, u64::MAX));
+        (0..30).for_each(|_| world.wait(100));
+        assert_eq!(world.gateways[0].gateway.withheld().count(), withheld);
+    }
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::{
 };
 
 use meshgate_model::{
-    DeletedRules, Formats, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations, TenantId,
-    Trust, Version,
+    DeletedRules, Formats, GivenUp, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations,
+    TenantId, Trust, Version,
 };
 use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, Update, UpdateKind};
 
@@ -46,6 +46,7 @@ pub struct Follower {
     revoked: BTreeMap<TenantId, Version>,
     without_rules: BTreeSet<TenantId>,
     deleted_rules: BTreeMap<TenantId, DeletedRules>,
+    given_up: Vec<GivenUp>,
     /// How far it had got before it lost its log.
     lost_at: Revision,
     /// It is known never to have held more than its floor. A reboot loses that knowledge.
@@ -118,6 +119,7 @@ impl Follower {
             revoked,
             without_rules: self.without_rules.clone(),
             deleted_rules: self.deleted_rules.clone().into_iter().collect(),
+            given_up: self.given_up.clone(),
         }
     }
 
@@ -136,12 +138,14 @@ impl Follower {
         let (revision, released) =
             (self.revision.max(batch.revision), self.released.max(batch.released));
         let may_be_behind = self.trust() != Trust::Confirmed || self.revision < self.released;
-        (may_be_behind || released > self.released || !revoked.is_empty()).then_some(Revocations {
+        let has_losses = !revoked.is_empty() || !batch.given_up.is_empty();
+        (may_be_behind || released > self.released || has_losses).then_some(Revocations {
             revision,
             released,
             revoked,
             without_rules,
             deleted_rules: batch.deleted_rules.clone(),
+            given_up: batch.given_up.clone(),
         })
     }
 
@@ -267,6 +271,7 @@ impl Follower {
             }
         }
         self.without_rules.extend(&batch.without_rules);
+        self.given_up = GivenUp::newest(self.given_up.iter().chain(&batch.given_up), self.released);
         self.deleted_rules.extend(batch.deleted_rules.iter().cloned());
     }
 

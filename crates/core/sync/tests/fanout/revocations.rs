@@ -205,3 +205,32 @@ fn is_sent_all_again(has_revocations: bool) {
     assert_eq!((gateway.snapshots, gateway.objects[&TENANT].len()), (before + 1, 1));
     assert!(gateway.follower.revocations().without_rules.is_empty());
 }
+
+#[test]
+fn they_keep_the_public_addresses_that_a_tenant_has_given_up_until_released_covers_them() {
+    let mut rig = Rig::new(2);
+    let public = "198.19.0.1".parse().unwrap();
+    let floating = |id| {
+        let it = Floating { router: Id(9), public, private: crate::rig::address(id) };
+        let detail = PortDetail { floating: [it].into_iter().collect(), ..PortDetail::default() };
+        Some(Object::Port(Port { detail: Some(detail.into()), ..port(id, 2) }))
+    };
+    let expect = |rig: &mut Rig, count| {
+        rig.pass(400);
+        for agent in rig.agents.values() {
+            let Revocations { given_up, revision, .. } = agent.revocations_after_checkpoint();
+            assert_eq!(given_up, vec![GivenUp { revision, address: public }; count]);
+        }
+    };
+    rig.write(TENANT, 1, Some(Object::Port(port(1, 2))));
+    rig.write(TENANT, 2, floating(2));
+    rig.write(TENANT, 3, floating(3));
+    rig.write(TENANT, 2, None);
+    expect(&mut rig, 0);
+    rig.write(TENANT, 3, Some(Object::Port(port(3, 2))));
+    expect(&mut rig, 1);
+    let revision = rig.agents[&GATEWAY].follower.revision();
+    rig.fanout.note_global(RELEASED_KEY, &encode_stored(&(revision,)));
+    rig.pass(2_000);
+    expect(&mut rig, 0);
+}

@@ -56,6 +56,8 @@ pub struct Isolation {
     restored_at: Option<Now>,
     /// Until when each gateway forwards.
     serving: BTreeMap<usize, Now>,
+    /// The addresses that each does without.
+    withheld: BTreeMap<usize, Vec<IpAddr>>,
 }
 
 impl Isolation {
@@ -85,7 +87,8 @@ impl Isolation {
                 let rival = recent.find(|(other, old, _)| is_rival(*other, old));
                 require!(rival.is_none(), "no-rest", "{tenant} got {claim:?} just after {rival:?}");
                 let serving = fleet.gateway_agents().filter(|it| self.serving.get(it) > Some(&now));
-                let beliefs = serving.flat_map(|gateway| order.versions(gateway));
+                let carries = |it: &usize| !self.withholds(*it, claim.address);
+                let beliefs = serving.filter(carries).flat_map(|gateway| order.versions(gateway));
                 let is_erased = |it: Version| erased_at.is_some() && it.epoch() < self.epoch;
                 for (other, version) in beliefs.filter(|&(_, version)| !is_erased(version)) {
                     let believed = history.at(other, version).map(claims_of).unwrap_or_default();
@@ -106,22 +109,26 @@ impl Isolation {
     pub fn serves(
         &mut self,
         gateway: usize,
-        until: Option<Now>,
+        (until, withheld): (Option<Now>, Vec<IpAddr>),
         (history, order): (&History, &Order),
         now: Now,
     ) -> Verdict {
         let was_serving = self.serving.insert(gateway, until.unwrap_or_default()) > Some(now);
-        if was_serving || until <= Some(now) {
+        let before = self.withheld.insert(gateway, withheld).unwrap_or_default();
+        if was_serving && before.is_empty() || until <= Some(now) {
             return Ok(());
         }
+        let begins = |it: &Claim| {
+            !self.withholds(gateway, it.address) && (!was_serving || before.contains(&it.address))
+        };
         for (other, version) in order.versions(gateway) {
             let believed = history.at(other, version).map(claims_of).unwrap_or_default();
             // What a restore has erased is not a former grant.
             let current = self.claims.iter().filter(|_| version.epoch() == self.epoch);
             for (tenant, claim) in current.flat_map(|(id, all)| all.iter().map(move |it| (*id, it)))
             {
-                let rival =
-                    believed.iter().find(|old| self.are_rivals((tenant, claim), (other, old)));
+                let mut begun = believed.iter().filter(|old| begins(old));
+                let rival = begun.find(|old| self.are_rivals((tenant, claim), (other, old)));
                 require!(
                     rival.is_none(),
                     "early-reuse",
@@ -130,6 +137,10 @@ impl Isolation {
             }
         }
         Ok(())
+    }
+
+    fn withholds(&self, gateway: usize, address: IpAddr) -> bool {
+        self.withheld.get(&gateway).is_some_and(|it| it.contains(&address))
     }
 
     /// One write may take ports from a VM that gateways keep off them, for the VM that had them before the

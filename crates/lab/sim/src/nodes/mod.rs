@@ -133,6 +133,8 @@ pub enum Observation {
     Service {
         trust: meshgate_model::Trust,
         until: Option<Now>,
+        /// It does so for all addresses but these.
+        withheld: Vec<std::net::IpAddr>,
     },
     /// An agent could not use what a relay sent.
     Rejected(String),

@@ -106,7 +106,7 @@ impl World {
                 checks.order.started(agent);
                 checks.isolation.serves(
                     agent,
-                    None,
+                    (None, Vec::new()),
                     (&self.history, &checks.order),
                     self.io.now,
                 )?;
@@ -121,7 +121,7 @@ impl World {
                     forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
                 }
             }
-            (Node::Agent(agent), Observation::Service { trust, until }) => {
+            (Node::Agent(agent), Observation::Service { trust, until, withheld }) => {
                 if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
                     self.guests.end_paused_copies(agent);
                     forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
@@ -129,8 +129,11 @@ impl World {
                 if until.is_some() && trust != Trust::Confirmed {
                     self.coverage.count("gateway vouched for");
                 }
+                if until.is_some() && !withheld.is_empty() {
+                    self.coverage.count("gateway does without an address");
+                }
                 let cloud = (&self.history, &checks.order);
-                checks.isolation.serves(agent, until, cloud, self.io.now)?;
+                checks.isolation.serves(agent, (until, withheld), cloud, self.io.now)?;
             }
             (_, Observation::Delivered(None, ..)) if self.machines.has_lost_uplink(node) => {}
             (Node::Agent(agent), Observation::Delivered(party, bytes, device)) => {
