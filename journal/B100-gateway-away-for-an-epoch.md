@@ -6,11 +6,19 @@ So a reply for the other tenant went to that VM's host, which delivers it if a c
 
 **Cause.** Only a relay's word made it doubt that its config was from just before the restore.
 
-**Fix.** One that has been fenced, or paused for a hold-down, stays out of service after a restore until another gateway shows that its own current config was of no later epoch.
+**Fix.** A gateway is in touch while its config is current, and stays so while it runs and every other gateway answers from its epoch. It keeps that time across a restart; without one it counts from the boot.
+One that has been out of touch for a hold-down, and at least 5 s, stays out of service after a restore until another shows that its own config was of no later epoch.
+That is not needed if the new epoch's number is the very next. First all must have answered, or have had a second. Any that shows an epoch in between outweighs the others, even if it comes later.
 
-**Test.** `a_gateway_that_was_away_for_a_hold_down_asks_another_whether_it_has_missed_an_epoch` failed before.
+**Attacked.** The first fix knew only of fences and pauses. It missed an agent that was stopped, and one that was cut off but not fenced. It also took the first answer, even beside one that knew better.
 
-**Cost.** After a restore such a gateway waits for another's report. If none can say, it waits for the hold-down. No format changes.
+**Tests.** These failed before: `a_gateway_that_was_away_for_a_hold_down_asks_another_whether_it_has_missed_an_epoch`, `so_does_one_whose_agent_was_stopped`, `the_next_process_knows_for_how_long_the_gateway_was_away`,
+`a_long_outage_counts_as_an_absence_only_while_another_gateway_is_silent` and `a_gateway_that_had_the_missed_epoch_outweighs_one_that_answers_first`. All are unit tests.
 
-**Still open.** An agent that was stopped for that epoch, on a machine that ran on, does not know how long it was away. Doubting every new process would end connections when an agent restarts during a restore
-while the other gateways are down. `so_does_one_whose_agent_was_stopped` is expected to fail. By reading, the same holds for one that is cut off but not fenced (R1), and if the first to answer has missed the epoch too.
+**Cost.** After a restore such a gateway waits for the others' reports. If none can say, it waits for the hold-down, and its connections end. That strikes a lone one that was stopped for a hold-down,
+the survivor of two if the store and the other were both down that long, and one of several that is upgraded from 0.1.0 during the outage while no other answers.
+A word of the header of `nat_record.table` that was always zero has the time. No message changes.
+
+**Still open.** Two gateways that have missed the same epoch take each other's word while all that had it are silent, and a lone one that ran on has nobody to ask. A long outage of the store looks the same,
+so doubting them would end all connections at such a restore. `two_that_were_away_together_learn_of_the_epoch_although_the_third_is_silent` is expected to fail.
+By reading, a hold-down of under 5 s also leaves room for an epoch that is too short to count as an absence.

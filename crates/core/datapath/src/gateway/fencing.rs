@@ -11,7 +11,8 @@ use std::{collections::BTreeSet, time::Duration};
 use meshgate_model::{HostId, HostRef, Revision};
 use meshgate_schema::Schema;
 
-use super::Gateway;
+use super::{Gateway, recovery::millis};
+use crate::time::Time;
 
 /// However short the hold-down, a cut of a few seconds is ridden out.
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
@@ -39,9 +40,8 @@ pub(super) struct Fencing {
     /// That is an earlier process's, and this one has yet to look for the hosts.
     is_resumed: bool,
     is_fenced: bool,
-    /// It has been fenced or paused for a hold-down since its config was last current.
-    was_away: bool,
-    reviewed_at: Option<Duration>,
+    /// When it last knew that it had missed no restore. The saved record keeps that for the next process.
+    pub in_touch_at: Option<Time>,
     /// [`Config::hosts_in_use`](super::config::Config::hosts_in_use), kept while no relay can change that.
     hosts_in_use: Option<BTreeSet<HostId>>,
 }
@@ -55,16 +55,9 @@ impl Fencing {
             lasted,
             is_resumed: lasted.is_some(),
             is_fenced,
-            was_away: false,
-            reviewed_at: None,
+            in_touch_at: None,
             hosts_in_use: None,
         }
-    }
-
-    /// Whether the others may have gone on without it. Ask only while its config is stale.
-    pub fn was_away(&self, now: Duration) -> bool {
-        let was_paused = self.reviewed_at.is_some_and(|at| at + self.patience <= now);
-        self.was_away || self.is_fenced || was_paused
     }
 }
 
@@ -74,9 +67,24 @@ impl Gateway {
         self.fencing.is_fenced
     }
 
+    /// Whether it has been out of touch for so long that other gateways may have served a whole epoch without it.
+    pub(super) fn was_away(&self, now: Duration) -> bool {
+        let since_boot = (self.config.gateways.len() > 1).then_some(Time::ZERO);
+        let since = self.fencing.in_touch_at.or(since_boot);
+        self.is_fenced() || since.is_some_and(|at| at + self.fencing.patience.into() <= millis(now))
+    }
+
+    /// It is in touch while its config is current, and stays so while all other gateways answer from its epoch.
+    pub(super) fn keep_in_touch(&mut self, now: Duration) {
+        let epoch = self.config.position.epoch;
+        let level = self.peering.reports(now).filter(|it| it.standing.position.epoch <= epoch);
+        let stays = level.count() + 1 == self.config.gateways.len() && !self.was_away(now);
+        let at = if stays { Some(now) } else { self.health.current_at };
+        self.fencing.in_touch_at = self.fencing.in_touch_at.max(at.map(millis));
+        self.record.copy.note_in_touch(self.fencing.in_touch_at.unwrap_or(Time::ZERO));
+    }
+
     pub(super) fn review_fencing(&mut self, now: Duration) {
-        self.fencing.was_away = self.health.is_stale(now) && self.fencing.was_away(now);
-        self.fencing.reviewed_at = Some(now);
         let has_relay = self.health.has_relay(now);
         self.fencing.hosts_in_use.take_if(|_| has_relay);
         if std::mem::take(&mut self.fencing.is_resumed) && !has_relay {

@@ -269,6 +269,107 @@ fn a_gateway_that_was_away_for_a_hold_down_asks_another_whether_it_has_missed_an
 
 #[test]
 fn so_does_one_whose_agent_was_stopped() {
-    let carries = carries_after(Absence::Stopped, 5);
-    meshgate_testkit::expect_failure("B100", || assert_eq!(carries, [false, false]));
+    assert_eq!(carries_after(Absence::Stopped, 5), [false, false]);
+    assert_eq!(carries_after(Absence::Stopped, 0), [false, true]);
+}
+
+/// It has had current config on a machine that has long been up, with so many other gateways.
+fn current_with(peers: u16, record: PersistentMemory) -> Bench {
+    let mut bench = Bench::new();
+    bench.gateway = bench.gateway.with_saved_record(record);
+    bench
+        .gateway
+        .config
+        .gateways
+        .extend((101..101 + peers).map(binding).map(|it| (it.host.id, it.host.tunnel)));
+    bench.now = 10 * HOLD_DOWN;
+    bench
+}
+
+fn no_record() -> PersistentMemory {
+    PersistentMemory::Heap(crate::FlowMemory::heap_words(4 << 10))
+}
+
+fn carries(bench: &mut Bench) -> bool {
+    bench.inbound(&udp(SERVER, "198.18.0.1:1000")) == reaches(LOW, 1)
+}
+
+fn carries_in_epoch_9(bench: &mut Bench) -> bool {
+    bench.gateway.findings(Revision::ZERO, bench.now);
+    bench.write(LOW, Version::new(Epoch(9), 1).0, port(1, range(1000)));
+    carries(bench)
+}
+
+#[test]
+fn the_next_process_knows_for_how_long_the_gateway_was_away() {
+    for (peers, gap) in [(0, SECOND), (1, SECOND), (0, HOLD_DOWN), (1, HOLD_DOWN)] {
+        let words = crate::FlowMemory::heap_words(4 << 10);
+        let start = || current_with(peers, PersistentMemory::Heap(words.clone()));
+        let mut first = start();
+        first.gateway.heard_relay(Duration::ZERO, first.now);
+        let mut next = start();
+        next.now += gap;
+        assert_eq!(carries_in_epoch_9(&mut next), gap == SECOND, "{peers} {gap:?}");
+    }
+}
+
+/// A relay without the store keeps it from being fenced.
+#[test]
+fn a_long_outage_counts_as_an_absence_only_while_another_gateway_is_silent() {
+    for (peers, is_heard) in [(0, false), (1, true), (1, false)] {
+        let mut bench = current_with(peers, no_record());
+        let began = bench.now;
+        while bench.now < began + 2 * HOLD_DOWN {
+            bench.gateway.heard_relay(bench.now - began, bench.now);
+            if is_heard {
+                hear_peer(&mut bench, (Trust::Confirmed, 0), false);
+            }
+            bench.gateway.findings(Revision::ZERO, bench.now);
+            bench.now += SECOND;
+        }
+        assert_eq!(carries_in_epoch_9(&mut bench), peers == 0 || is_heard, "{peers} {is_heard}");
+    }
+}
+
+#[test]
+fn a_gateway_that_had_the_missed_epoch_outweighs_one_that_answers_first() {
+    let had = |epoch| {
+        let mut standing = Standing { trust: Trust::Confirmed, ..Default::default() };
+        standing.position.epoch = Epoch(epoch);
+        (Epoch(9), standing)
+    };
+    // The last has yet to get the second restore.
+    for (waits, knower) in [(false, had(5)), (true, had(5)), (true, (Epoch(5), had(0).1))] {
+        let mut bench = current_with(2, no_record());
+        bench.gateway.heard_relay(Duration::ZERO, bench.now);
+        bench.now += HOLD_DOWN;
+        assert!(!carries_in_epoch_9(&mut bench));
+        for _ in 0..=u8::from(waits) {
+            bench.now += SECOND;
+            bench.gateway.review_stragglers(bench.now);
+        }
+        bench.gateway.config.hold_down.compare([had(0)].into_iter(), 3);
+        assert_eq!(carries(&mut bench), waits);
+        for reports in [&[had(0), knower][..], &[had(0)]] {
+            bench.gateway.config.hold_down.compare(reports.iter().copied(), 3);
+            assert!(!carries(&mut bench));
+        }
+    }
+}
+
+/// The third has carried its address for another tenant. A long outage beside a dead gateway looks the same.
+#[test]
+fn two_that_were_away_together_learn_of_the_epoch_although_the_third_is_silent() {
+    let mut bench = current_with(2, no_record());
+    bench.gateway.heard_relay(Duration::ZERO, bench.now);
+    bench.now += HOLD_DOWN;
+    assert!(!carries_in_epoch_9(&mut bench));
+    for _ in 0..2 {
+        bench.now += SECOND;
+        bench.gateway.review_stragglers(bench.now);
+    }
+    let same = bench.gateway.config.hold_down.restore();
+    bench.gateway.config.hold_down.compare([same].into_iter(), 3);
+    let carries = carries(&mut bench);
+    meshgate_testkit::expect_failure("B100", || assert!(!carries));
 }
