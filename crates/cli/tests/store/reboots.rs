@@ -410,6 +410,28 @@ async fn nor_does_one_just_before_etcd_opens_its_log() {
     old_log_is_refused(members, writer).await;
 }
 
+/// A reader's checksums catch most damage by themselves, so this looks at the member's port.
+#[tokio::test]
+async fn a_member_takes_no_client_until_its_database_has_been_compared() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.power_off(B);
+    // Without A nothing can be compared.
+    members.signal(A, Signal::STOP);
+    members.env = vec![("ETCD_LOG_LEVEL", "info")];
+    members.start(B);
+    members.says(B, "meshgate force-start").await;
+    assert!(members.vouch(B, &[]).await.status.success());
+    // etcd opens its ports before this.
+    members.says(B, "started remote peer").await;
+    let connected = tokio::net::TcpStream::connect(members.address(B)).await;
+    assert!(connected.is_err(), "it takes clients on a database that nothing has checked");
+    members.signal(A, Signal::CONT);
+    members.serving(&[A, B]).await;
+    assert!(members.log(B).contains("another member has the same database"));
+    writer.save(1).await;
+    writer.check().await;
+}
+
 /// Probation ends with a restart, which goes ahead without a guard, as some members can never write one.
 async fn rollback_at_the_end_of_probation(to_guard_writer: Signal) {
     let (mut members, mut writer) = degraded(3, &[C]).await;

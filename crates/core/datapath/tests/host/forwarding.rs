@@ -31,6 +31,45 @@ fn tenants_with_the_same_addresses_stay_apart() {
     world.assert_quiet();
 }
 
+/// A VM of each tenant, with the same address and the same id. Each tenant numbers its own ports.
+fn twins(world: &mut World, host: usize, address: &str) -> [ObjectRef; 2] {
+    let last_id = world.cloud.last_id;
+    let twins = [0, 1].map(|tenant| {
+        world.cloud.last_id = last_id;
+        world.edit(|cloud| cloud.boot(tenant, host, address))
+    });
+    assert_eq!(twins[0].id, twins[1].id);
+    twins
+}
+
+#[test]
+fn so_do_tenants_with_the_same_port_ids() {
+    for host in [0, 1] {
+        let mut world = World::new();
+        let (clients, servers) =
+            (twins(&mut world, 0, "10.0.0.5"), twins(&mut world, host, "10.0.0.6"));
+        for (client, server) in clients.into_iter().zip(servers) {
+            let packet = world.packet(client, "10.0.0.6:53", Kind::Udp);
+            assert_eq!(world.send(client, &packet), Some((server.into(), packet)));
+            let connection = world.connect(server, SERVER, TCP).unwrap();
+            assert!(world.works(&connection));
+        }
+    }
+}
+
+#[test]
+fn a_packet_for_a_port_that_has_left_never_reaches_another_tenants_with_that_id() {
+    let mut world = World::new();
+    let ([client, _], [server, _]) =
+        (twins(&mut world, 0, "10.0.0.5"), twins(&mut world, 1, "10.0.0.6"));
+    world.cut(0, true);
+    world.cloud.runs_on.remove(&server);
+    world.edit(|cloud| cloud.delete(server.id));
+    let packet = world.packet(client, "10.0.0.6:53", Kind::Udp);
+    assert_eq!(world.send(client, &packet), None);
+    assert_eq!(world.drops(DropReason::NotHere), 1);
+}
+
 #[test]
 fn a_router_rewrites_the_frame_and_counts_down() {
     let mut world = World::new();
