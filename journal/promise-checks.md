@@ -404,3 +404,16 @@ Someone who had not written them read each, and ran the new tests on the code fr
 
 With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lose a connection, where 16 did before all these fixes. Two are new, with or without B50 and B51, and their cause is not known:
 3500056000885 and 5000056000797. Each loses TCP after many quick moves beside a partition.
+
+## Mutants that had lost their tests
+
+`make mutants` found five that survived and two that no longer compiled, which `make hooks` does not notice. None hid a bug. Each now fails a test, and none was weakened.
+
+| mutant | why it survived | what catches it now |
+|---|---|---|
+| `no-tenant-check` | The API has given no two ports one id since A1, and the datapath's tests drew all tenants' ids from one counter. The simulator still cannot catch it. | `so_do_tenants_with_the_same_port_ids`, `a_packet_for_a_port_that_has_left_never_reaches_another_tenants_with_that_id` |
+| `supervisor-skips-probation` | Its tests read through a client, whose checksums now refuse the damage by themselves. | `a_member_takes_no_client_until_its_database_has_been_compared` |
+| `renewal-wakes-all` | A packet that is woken within 50 ms does not ask again, and no time passed in the test. | `the_answer_to_one_renewal_makes_no_other_flow_ask_again` |
+| `forget-retired-gateway` | A gateway's id changed with T23, so three tests retired an id that nobody had. | Two of those. They now fail if they retire nothing. |
+| `bug-used-spare-kept` | Its test's guest sent only DHCP, which proves no boot without a new device. | The same test, which now plays both cases. |
+| `reuse-spent-spare`, `saved-record-has-no-flows` | Names in the code had changed. | The tests in `recovery.rs`. |
