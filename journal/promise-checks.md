@@ -407,7 +407,7 @@ With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lo
 
 ## Mutants that had lost their tests
 
-`make mutants` found five that survived and two that no longer compiled, which `make hooks` does not notice. None hid a bug. Each now fails a test, and none was weakened.
+`make mutants` found six that survived and two that no longer compiled, which `make hooks` does not notice. None hid a bug. Each now fails a test, and none was weakened.
 
 | mutant | why it survived | what catches it now |
 |---|---|---|
@@ -416,4 +416,5 @@ With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lo
 | `renewal-wakes-all` | A packet that is woken within 50 ms does not ask again, and no time passed in the test. | `the_answer_to_one_renewal_makes_no_other_flow_ask_again` |
 | `forget-retired-gateway` | A gateway's id changed with T23, so three tests retired an id that nobody had. | Two of those. They now fail if they retire nothing. |
 | `bug-used-spare-kept` | Its test's guest sent only DHCP, which proves no boot without a new device. | The same test, which now plays both cases. |
+| `unplaced-table-trusted` | Only a rare seed of the simulator had shown it, and seeds move. | `a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table` |
 | `reuse-spent-spare`, `saved-record-has-no-flows` | Names in the code had changed. | The tests in `recovery.rs`. |

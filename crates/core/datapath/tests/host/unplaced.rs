@@ -52,6 +52,36 @@ fn of_two_boots_that_disagree_about_a_socket_the_later_one_counts() {
     assert_eq!(world.send(vm, &request).map(|(_, seen)| seen.from), Some(live));
 }
 
+/// Host 0 is bound again later, so the walk meets its table first. But the guest never came back there.
+#[test]
+fn a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table() {
+    for kind in [Kind::Udp, Kind::tcp("S", 99, 0)] {
+        let mut world = World::without_recovery();
+        let vm = world.vm(0, "10.0.0.5");
+        world.store_down = true;
+        world.boot(vm, 1);
+        world.boot(vm, 2);
+        let request = world.packet(vm, SERVER, kind);
+        let dead = world.send(vm, &request).unwrap().1.from;
+        world.cut(0, true);
+        world.store_down = false;
+        world.network = Box::new(|it| (usize::from(it.from != 0 && it.to != 0), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.boot(vm, 1);
+        world.wait(1_000);
+        let live = world.send(vm, &request).unwrap().1.from;
+        assert_ne!(live, dead);
+
+        world.edit(|cloud| cloud.bind(vm, 0));
+        world.edit(|cloud| cloud.bind(vm, 2));
+        world.network = Box::new(|_| (1, false));
+        world.cut(0, false);
+        world.send_rarp(vm);
+        world.wait(2_000);
+        assert_eq!(world.send(vm, &request).map(|(_, seen)| seen.from), Some(live));
+    }
+}
+
 /// A binding from before the reboot may have served the guest there, unknown to the old host.
 #[test]
 fn a_move_to_a_wiped_host_keeps_tcp_if_it_was_made_after_that_host_started() {
