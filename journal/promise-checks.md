@@ -418,3 +418,5 @@ With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lo
 | `bug-used-spare-kept` | Its test's guest sent only DHCP, which proves no boot without a new device. | The same test, which now plays both cases. |
 | `unplaced-table-trusted` | Only a rare seed of the simulator had shown it, and seeds move. | `a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table` |
 | `reuse-spent-spare`, `saved-record-has-no-flows` | Names in the code had changed. | The tests in `recovery.rs`. |
+
+With `no-datagram-bar` many tests never end, and the runner has no time limit. That mutant now names one test that fails at once.
