@@ -234,3 +234,28 @@ fn they_keep_the_public_addresses_that_a_tenant_has_given_up_until_released_cove
     rig.pass(2_000);
     expect(&mut rig, 0);
 }
+
+/// B130. Agents hear of each change, or of all at once.
+#[test]
+fn an_address_that_is_given_up_again_and_again_crowds_out_no_other() {
+    for pause in [400, 0] {
+        let mut rig = Rig::new(2);
+        let [once, often] = ["198.19.0.1", "198.19.0.2"].map(|it| it.parse().unwrap());
+        for public in [once].into_iter().chain([often; GivenUp::MAX]) {
+            let it = Floating { router: Id(9), public, private: crate::rig::address(1) };
+            let detail = PortDetail { floating: [it].into_iter().collect(), ..Default::default() };
+            let floating = Port { detail: Some(detail.into()), ..port(1, 2) };
+            rig.write(TENANT, 1, Some(Object::Port(floating)));
+            rig.write(TENANT, 1, Some(Object::Port(port(1, 2))));
+            if pause > 0 {
+                rig.pass(pause);
+            }
+        }
+        rig.pass(400);
+        for agent in rig.agents.values() {
+            let Revocations { given_up, revision, .. } = agent.revocations_after_checkpoint();
+            assert_eq!(Vec::from_iter(given_up.iter().map(|it| it.address)), [often, once]);
+            assert_eq!(given_up[0].revision, revision);
+        }
+    }
+}

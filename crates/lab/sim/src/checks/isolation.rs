@@ -139,6 +139,13 @@ impl Isolation {
         Ok(())
     }
 
+    /// Those rules take a gateway's word for what it does without, so each of its packets is held against that.
+    pub fn carried(&self, gateway: usize, address: Ipv4Addr) -> Verdict {
+        let is_withheld = self.withholds(gateway, address.into());
+        require!(!is_withheld, "early-reuse", "agent {gateway} withholds {address}, yet carries it");
+        Ok(())
+    }
+
     fn withholds(&self, gateway: usize, address: IpAddr) -> bool {
         self.withheld.get(&gateway).is_some_and(|it| it.contains(&address))
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Trust, Version};
 use meshgate_sync::timing::Now;
 use meshgate_wire::{
-    packet::ETHERNET_BYTES,
+    packet::{ETHERNET_BYTES, Ipv4},
     tunnel::{Kind, Sealed},
 };
 use rand::Rng;
@@ -176,9 +176,12 @@ impl World {
     }
 
     /// A packet counts as given to the VM that a gateway sends it to.
-    pub(super) fn passed_by_gateway(&mut self, datagram: &[u8], clear: &[u8]) -> Verdict {
+    pub(super) fn passed_by_gateway(&mut self, gateway: usize, datagram: &[u8], clear: &[u8]) -> Verdict {
         let header = Sealed::parse(datagram).map(|sealed| *sealed.claimed());
         let Some(header) = header.ok().filter(|it| it.kind == Kind::Data) else { return Ok(()) };
+        if let Some(Ok(packet)) = clear.get(ETHERNET_BYTES..).map(Ipv4::parse) {
+            self.checks.isolation.carried(gateway, packet.destination())?;
+        }
         let packet = clear.get(ETHERNET_BYTES..).and_then(|inner| Packet::parse(inner).ok()?);
         let Some((mark, &sent)) =
             packet.and_then(|it| Some((it.mark, self.guests.sent.get(it.mark)?)))
@@ -197,6 +200,9 @@ impl World {
         (party, device): (Party, Option<std::num::NonZeroU32>),
         bytes: &[u8],
     ) -> Verdict {
+        if let (None, Ok(packet)) = (party, Ipv4::parse(bytes)) {
+            self.checks.isolation.carried(agent, packet.source())?;
+        }
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
