@@ -67,10 +67,16 @@ impl GivenUp {
     /// So many fit in one packet.
     pub const MAX: usize = 32;
 
-    /// The newest of those that `released` does not cover, newest first.
+    /// The newest of those that `released` does not cover, newest first and each address once.
     pub fn newest<'a>(all: impl IntoIterator<Item = &'a Self>, released: Revision) -> Vec<Self> {
         let all = BTreeSet::from_iter(all.into_iter().filter(|it| it.revision > released));
-        all.into_iter().rev().take(Self::MAX).copied().collect()
+        let mut seen = BTreeSet::new();
+        all.into_iter()
+            .rev()
+            .filter(|it| seen.insert(it.address))
+            .take(Self::MAX)
+            .copied()
+            .collect()
     }
 }
 

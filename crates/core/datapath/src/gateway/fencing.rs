@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use meshgate_model::{HostId, HostRef, Revision};
+use meshgate_model::{GivenUp, HostId, HostRef, Revision};
 use meshgate_schema::Schema;
 
 use super::{Gateway, recovery::millis};
@@ -21,7 +21,7 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 const SAVES: u32 = 16;
 
 /// What a restart or a reboot must not begin again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(closed)]
 pub(super) struct CutNote {
     /// For how long it had been cut off, and when that was.
@@ -30,6 +30,9 @@ pub(super) struct CutNote {
     /// A witness's word that has vetoed its config.
     #[schema(2)]
     pub veto: Revision,
+    /// The releases that witnesses have named, and that its config lacks.
+    #[schema(3)]
+    pub given_up: Vec<GivenUp>,
 }
 
 #[derive(Debug)]
@@ -47,7 +50,7 @@ pub(super) struct Fencing {
 }
 
 impl Fencing {
-    pub fn new(hold_down: Duration, CutNote { lasted, .. }: CutNote) -> Self {
+    pub fn new(hold_down: Duration, &CutNote { lasted, .. }: &CutNote) -> Self {
         let patience = hold_down.max(LEAST_PATIENCE);
         let is_fenced = lasted.is_some_and(|(lasted, _)| lasted >= patience);
         Self {
@@ -104,7 +107,11 @@ impl Gateway {
     }
 
     pub(super) fn cut_note(&self) -> CutNote {
-        CutNote { lasted: self.fencing.lasted, veto: self.veto() }
+        CutNote {
+            lasted: self.fencing.lasted,
+            veto: self.veto(),
+            given_up: self.missed_releases().collect(),
+        }
     }
 
     /// Whether it has lost a gateway, at least half of the hosts, and over half of all agents. A silent host

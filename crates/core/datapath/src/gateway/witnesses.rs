@@ -55,9 +55,10 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    /// `heard` is the veto that the last process was under.
-    pub fn new(heard: Revision) -> Self {
-        Self { heard, ..Self::default() }
+    /// `heard` is the veto that the last process was under, and `given_up` what it did without.
+    pub fn new(heard: Revision, given_up: &[GivenUp]) -> Self {
+        let given_up = given_up.iter().map(|it| (it.address, it.revision)).collect();
+        Self { heard, given_up, ..Self::default() }
     }
 }
 
@@ -105,7 +106,13 @@ impl Gateway {
     /// The addresses that it does without, since its config lacks their release. An intact disk can lack one too,
     /// so that is no veto.
     pub fn withheld(&self) -> impl Iterator<Item = IpAddr> {
-        self.witnesses.given_up.keys().copied().filter(|&it| self.check_not_given_up(it).is_err())
+        self.missed_releases().map(|it| it.address)
+    }
+
+    pub(super) fn missed_releases(&self) -> impl Iterator<Item = GivenUp> {
+        let all = self.witnesses.given_up.iter();
+        all.map(|(&address, &revision)| GivenUp { revision, address })
+            .filter(|it| self.check_not_given_up(it.address).is_err())
     }
 
     #[inline]

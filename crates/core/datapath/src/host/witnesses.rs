@@ -498,4 +498,12 @@ mod tests {
             assert!(gateways < 16 || told[0] > 2_500 && told.len() <= 10, "{gateways}: {told:?}");
         }
     }
+
+    #[test]
+    fn the_longest_list_of_given_up_addresses_fits_in_a_packet() {
+        let it = GivenUp { revision: Revision(u64::MAX), address: [255; 4].into() };
+        let (released, given_up) = (it.revision, vec![it; GivenUp::MAX]);
+        let answer = WitnessMessage::Answer(Testimony { released, tenants: Vec::new(), given_up });
+        assert!(answer.encode().len() < 1_200);
+    }
 }

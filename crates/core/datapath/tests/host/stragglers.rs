@@ -7,6 +7,7 @@ use meshgate_model::{
     Version,
 };
 use meshgate_testkit::agent_record;
+use meshgate_wire::admin::{TraceEntry, TraceOutcome, TraceQuery};
 
 use crate::{
     witnesses::{
@@ -256,6 +257,43 @@ fn rebooted_gateways_do_without_only_the_addresses_whose_release_they_lack() {
         tell(&mut world, HOSTS..HOSTS + 2, &news(Revision(11), Revision(5)));
         assert!(serve(&mut world, 200).contains(&owner));
     }
+}
+
+/// Both gateways have rebooted, and host 2 has told them that `ADDRESS` was given up.
+fn gateways_without_the_address() -> World {
+    let (mut world, _) = gateways_rebooted(false, &[0, 2, HOSTS, HOSTS + 1]);
+    tell(&mut world, [2], &given_up(ADDRESS, 11));
+    assert_eq!(serve(&mut world, 1_500), []);
+    world
+}
+
+/// B131.
+#[test]
+fn a_trace_shows_that_a_gateway_does_without_an_address() {
+    let query = TraceQuery {
+        entry: TraceEntry::Outside,
+        protocol: 17,
+        source: "203.0.113.9".parse().ok(),
+        source_port: 9,
+        destination: ADDRESS.parse().unwrap(),
+        destination_port: 7,
+    };
+    let trace = gateways_without_the_address().gateways[0].gateway.trace(&query);
+    assert_eq!(trace.outcome, TraceOutcome::Dropped { reason: "outdated".into() });
+}
+
+/// B132. Host 2 is gone by then.
+#[test]
+fn a_gateway_still_does_without_an_address_after_a_restart() {
+    let mut world = gateways_without_the_address();
+    isolate(&mut world, &[0, HOSTS, HOSTS + 1]);
+    for _ in 0..2 {
+        reboot_on_old_disks(&mut world);
+        assert_eq!(serve(&mut world, 3_000), []);
+        assert!(world.gateways.iter().all(|it| it.gateway.in_service()));
+    }
+    tell(&mut world, HOSTS..HOSTS + 2, &news(Revision(11), Revision(5)));
+    assert_ne!(serve(&mut world, 200), []);
 }
 
 #[test]

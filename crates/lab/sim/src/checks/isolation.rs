@@ -142,7 +142,11 @@ impl Isolation {
     /// Those rules take a gateway's word for what it does without, so each of its packets is held against that.
     pub fn carried(&self, gateway: usize, address: Ipv4Addr) -> Verdict {
         let is_withheld = self.withholds(gateway, address.into());
-        require!(!is_withheld, "early-reuse", "agent {gateway} withholds {address}, yet carries it");
+        require!(
+            !is_withheld,
+            "early-reuse",
+            "agent {gateway} withholds {address}, yet carries it"
+        );
         Ok(())
     }
 

@@ -176,7 +176,12 @@ impl World {
     }
 
     /// A packet counts as given to the VM that a gateway sends it to.
-    pub(super) fn passed_by_gateway(&mut self, gateway: usize, datagram: &[u8], clear: &[u8]) -> Verdict {
+    pub(super) fn passed_by_gateway(
+        &mut self,
+        gateway: usize,
+        datagram: &[u8],
+        clear: &[u8],
+    ) -> Verdict {
         let header = Sealed::parse(datagram).map(|sealed| *sealed.claimed());
         let Some(header) = header.ok().filter(|it| it.kind == Kind::Data) else { return Ok(()) };
         if let Some(Ok(packet)) = clear.get(ETHERNET_BYTES..).map(Ipv4::parse) {
