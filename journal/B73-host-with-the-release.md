@@ -23,4 +23,4 @@ If a tenant gave an address up and took it again just before a power cut, and a 
 A stolen host can take addresses from an unconfirmed gateway, which it could already veto altogether. A stranger cannot, since this is said only under a key.
 
 **Still open.** Nothing is named by a relay of 0.1.0, by one that has loaded the store since the release, or beyond 32 addresses; nor are ports that passed between one tenant's VMs.
-`and_so_does_one_whose_relay_has_not_named_the_address` is expected to fail. A gateway keeps what it has heard only in memory and passes it to no other, so each must reach such a host after each start.
+`and_so_does_one_whose_relay_has_not_named_the_address` is expected to fail. A gateway passes what it has heard to no other, so each must reach such a host once ([B132](B132-restart-forgets-a-withheld-address.md)).

@@ -113,6 +113,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B72](B72-roads-to-a-missed-move.md): a live gateway that had seen a floating IP's move was not waited for.
 - [B110](B110-second-gateway-ahead.md): of two gateways that were further on, only the first was asked.
 - [B111](B111-questions-that-missed-their-turn.md): beside a dead gateway, most floating IPs stayed dark after a restore.
+- [B130](B130-one-address-crowds-out-others.md): one address that was given up often crowded out the others.
+- [B131](B131-trace-of-a-withheld-address.md): a trace passed a packet that the gateway drops.
+- [B132](B132-restart-forgets-a-withheld-address.md): a restart gave a released address back to its former tenant.
 - [N21](N21-forwards-do-not-rest.md): after a restore, replies reached another VM by a port forward.
 - [N24](N24-unseen-vm.md): a reply could reach a new VM after a restore, if nobody saw the last.
 - [N26](N26-backup-has-the-ports.md): a restore ends connections whose ports the backup gives to another VM (partly open).

@@ -420,3 +420,17 @@ With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lo
 | `reuse-spent-spare`, `saved-record-has-no-flows` | Names in the code had changed. | The tests in `recovery.rs`. |
 
 With `no-datagram-bar` many tests never end, and the runner has no time limit. That mutant now names one test that fails at once.
+
+## The tests that changed with B73's second fix
+
+Someone who had not written them reviewed both. The former expected failure keeps its history and its assertion under a new name. Its successor differs only in that the address is named. That is as strict.
+
+`early-reuse` **was weaker**: it took a gateway's word for what it withholds, and judged such a packet only if it was a reply or got past a host. Now no packet of a gateway may use such an address.
+These faults were planted, and run on seed 5000052014836:
+
+| the gateway | as changed | now |
+|---|---|---|
+| ignores what hosts name | not run | caught |
+| forgets it once in service | not run | caught |
+| ignores it, but claims to withhold every address | **passes** | caught |
+| withholds the right address, but carries its packets | passes | passes: the seed sends it none |
