@@ -22,8 +22,11 @@ pub struct RemoteClock {
 }
 
 impl RemoteClock {
-    /// By this host's clock, the other had that uptime no earlier than this.
+    /// By this host's clock, the other had that uptime no earlier than this. Zero stands for an unknown one, not for its boot.
     pub fn earliest(self, uptime: Time) -> Time {
+        if uptime == Time::ZERO {
+            return Time::ZERO;
+        }
         let age = self.uptime.since(uptime);
         self.asked_at.saturating_sub(age).saturating_sub(margin(age))
     }
@@ -75,7 +78,15 @@ impl Meeting {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::conntrack::Knowledge;
+    use crate::conntrack::{Knowledge, Unreplaced};
+
+    #[test]
+    fn an_unknown_uptime_is_not_taken_for_the_time_of_a_reboot() {
+        let rebooted =
+            RemoteClock { asked_at: Time(10_000), answered_at: Time(10_001), uptime: Time(178) };
+        assert_eq!(rebooted.earliest(Unreplaced::default().at), Time::ZERO);
+        assert_eq!(rebooted.earliest(Time(100)), Time(9_919));
+    }
 
     #[test]
     fn one_stay_follows_another_only_beyond_all_doubt() {
