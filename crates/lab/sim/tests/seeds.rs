@@ -102,11 +102,12 @@ fn nor_do_those_that_once_did() {
     const C42: u64 = 3_500_043_064_509;
     const C60: u64 = 3_500_046_060_372;
     const C62: u64 = 3_000_048_003_466;
+    const C63: u64 = 3_500_048_032_524;
     const N65: u64 = 45_027_524;
     const N70: [u64; 2] = [5_000_052_065_838, 52_077_275];
     const N71: u64 = 5_000_052_081_034;
     const N72: u64 = 5_000_052_194_160;
-    for seed in [B73, C42, C60, C62, N65, N71, N72].into_iter().chain(N70) {
+    for seed in [B73, C42, C60, C62, C63, N65, N71, N72].into_iter().chain(N70) {
         let violation = meshgate_sim::run(seed, false).err();
         assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
     }

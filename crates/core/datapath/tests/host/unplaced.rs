@@ -108,3 +108,22 @@ fn a_move_to_a_wiped_host_keeps_tcp_if_it_was_made_after_that_host_started() {
         assert_eq!(world.works(&connection), is_made_after);
     }
 }
+
+/// The SYN is that of the socket's last connection. A floating IP would let it open a flow before any table has come.
+#[test]
+fn a_syn_that_is_passed_on_displaces_no_connection_that_the_walk_has_yet_to_bring() {
+    let (mut world, vm, all) = crate::patience::talking_from(crate::patience::RANDOM);
+    world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.cut(1, true);
+    world.cloud.runs_on.insert(vm, 1);
+    world.plug(vm, 2, true);
+    world.send_rarp(vm);
+    let late = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..all[0].request.clone() };
+    world.inject_at(0, vm, &late.bytes());
+    world.wait(100);
+    assert_eq!(world.arrival(), None);
+    world.cut(1, false);
+    world.wait(2_000);
+    assert!(world.works(&all[0]));
+}
