@@ -14,7 +14,7 @@ The datapath's tests could not see it, because all their hosts count uptime from
 
 **Fix.** `RemoteClock::earliest` gives no bound for an uptime of zero. That also covers a host that has paused, or whose config was confirmed before its boot.
 
-**Test.** `an_unknown_uptime_is_not_taken_for_the_time_of_a_reboot`, and the seed in `nor_do_those_that_once_did`.
+**Test.** `an_unknown_uptime_is_not_taken_for_the_time_of_a_reboot` failed before, and so did the seed in `nor_do_those_that_once_did`.
 
 **Cost.** Where zero happened to give the right answer, the walk now sees a gap, unless the gateways show that the binding sent nothing. UDP then comes back from them, and TCP through NAT ends.
 That takes a reboot of one host, and a later boot of the host before it. No format changes, and zeros from earlier releases are read the new way.

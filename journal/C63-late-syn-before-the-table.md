@@ -11,6 +11,7 @@
 
 **Fix.** A SYN that was passed on opens no translated flow until the walk has ended, or the table has every connection. It waits for that, and the old rule then judges it.
 
-**Test.** `a_syn_that_is_passed_on_displaces_no_connection_that_the_walk_has_yet_to_bring`, and the seed in `nor_do_those_that_once_did`.
+**Test.** `a_syn_that_is_passed_on_displaces_no_connection_that_the_walk_has_yet_to_bring` failed before, and so did the seed in `nor_do_those_that_once_did`.
 
 **Cost.** If the walk takes over 700 ms, the guest has to repeat such a SYN. Those that it sends on its new host do not wait. No format changes.
+Of 1,500 focused and restless seeds from 61,000,000, one loses a connection in a restore, with and without this fix and that of C62.
