@@ -11,12 +11,15 @@ One that has been out of touch for a hold-down, and at least 5 s, stays out of s
 That is not needed if the new epoch's number is the very next. First all must have answered, or have had a second. Any that shows an epoch in between outweighs the others, even if it comes later.
 
 **Attacked.** The first fix knew only of fences and pauses. It missed an agent that was stopped, and one that was cut off but not fenced. It also took the first answer, even beside one that knew better.
+The second was attacked in unit tests with one restore, numbered by the clock, after a long outage: one, two and three gateways that are well, and one dead of two or three.
+That showed how long a survivor waits (below). A restart showed [B140](B140-word-forgotten-in-a-restart.md). Upgrade, rollback and new clocks were only read, and no processes were run.
 
 **Tests.** These failed before: `a_gateway_that_was_away_for_a_hold_down_asks_another_whether_it_has_missed_an_epoch`, `so_does_one_whose_agent_was_stopped`, `the_next_process_knows_for_how_long_the_gateway_was_away`,
 `a_long_outage_counts_as_an_absence_only_while_another_gateway_is_silent` and `a_gateway_that_had_the_missed_epoch_outweighs_one_that_answers_first`. All are unit tests.
 
 **Cost.** After a restore such a gateway waits for the others' reports. If none can say, it waits for the hold-down, and its connections end. That strikes a lone one that was stopped for a hold-down,
 the survivor of two if the store and the other were both down that long, and one of several that is upgraded from 0.1.0 during the outage while no other answers.
+Beside a dead gateway the hold-down begins only once that is back or retired: `the_only_survivor_then_waits_until_a_hold_down_after_the_dead_one_is_retired`.
 A word of the header of `nat_record.table` that was always zero has the time. No message changes.
 
 **Still open.** Two gateways that have missed the same epoch take each other's word while all that had it are silent, and a lone one that ran on has nobody to ask. A long outage of the store looks the same,

@@ -10,3 +10,5 @@ the one whose report came second had seen a floating IP move. The first gateway 
 **Test.** `a_gateway_that_has_missed_the_last_second_asks_all_that_were_further_on` failed before.
 
 **Cost.** Those questions are also repeated to a dead gateway, until the rest ends. No format changes.
+
+**Attacked.** Only by reading, with a gateway that is out of service when it is asked. Its answer is unsure, so the question is repeated. Nothing was found.

@@ -11,3 +11,5 @@ so the live one could get the same 64 each time. B72 made floating IPs wait for 
 **Test.** `floating_ips_come_back_beside_a_dead_gateway_however_many_there_are` failed before.
 
 **Cost.** In the other rounds a silent gateway gets only the latest 16 questions. No format changes.
+
+**Attacked.** Only by reading, with a gateway that is out of service when it is asked. Its answer is unsure, so the question is repeated. Nothing was found.

@@ -153,6 +153,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N65](N65-address-taken-back-while-it-rests.md): after a restore, an address went to another tenant without its rest.
 - [B30](B30-gateway-skips-an-epoch.md): a gateway that one restore had erased gave replies to another tenant after the next.
 - [B100](B100-gateway-away-for-an-epoch.md): a gateway that was away for a whole epoch led NAT ports to their old tenant (partly open).
+- [B140](B140-word-forgotten-in-a-restart.md): after a restart, a gateway ignored the one that showed that it had missed an epoch.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.
 - [S5](S5-killed-while-starting.md): a supervisor that was killed while it started etcd lost its rollback guard.

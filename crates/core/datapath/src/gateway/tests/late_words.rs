@@ -373,3 +373,29 @@ fn two_that_were_away_together_learn_of_the_epoch_although_the_third_is_silent()
     let carries = carries(&mut bench);
     meshgate_testkit::expect_failure("B100", || assert!(!carries));
 }
+
+/// B140. Its agent restarts after it has taken the word of one that has missed the same epoch.
+#[test]
+fn one_that_had_the_missed_epoch_outweighs_the_other_after_a_restart_too() {
+    let mut first = current_with(2, no_record());
+    first.gateway.heard_relay(Duration::ZERO, first.now);
+    first.now += HOLD_DOWN;
+    assert!(!carries_in_epoch_9(&mut first));
+    for _ in 0..2 {
+        first.now += SECOND;
+        first.gateway.review_stragglers(first.now);
+    }
+    let same = first.gateway.config.hold_down.restore();
+    first.gateway.config.hold_down.compare([same].into_iter(), 3);
+    let note = first.gateway.take_unsaved_note().unwrap();
+    for (others_epoch, expected) in [(0, true), (5, false)] {
+        let mut next = Bench::rebooted(note.clone());
+        next.write(LOW, Version::new(Epoch(9), 1).0, port(1, range(1000)));
+        next.gateway.set_trust(Trust::Confirmed);
+        assert!(carries(&mut next));
+        let mut third = same;
+        third.1.position.epoch = Epoch(others_epoch);
+        next.gateway.config.hold_down.compare([same, third].into_iter(), 3);
+        assert_eq!(carries(&mut next), expected, "{others_epoch}");
+    }
+}

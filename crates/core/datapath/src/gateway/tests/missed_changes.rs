@@ -179,10 +179,16 @@ fn trio() -> [Bench; 3] {
 
 /// So many rounds of the first one's probes. It is in no trouble, and those that are left out are dead.
 fn confer(all: &mut [Bench], rounds: usize) {
+    confer_with_relay(all, rounds, Duration::ZERO);
+}
+
+/// The same, while its relay's copy of the store is so `stale`.
+fn confer_with_relay(all: &mut [Bench], rounds: usize, stale: Duration) {
     let (asker, others) = all.split_first_mut().unwrap();
     for _ in 0..rounds {
         let mut probes = Vec::<Vec<u8>>::new();
-        hear_relay_after(asker, SECOND / 10);
+        asker.now += SECOND / 10;
+        asker.gateway.heard_relay(stale, asker.now);
         asker.gateway.peering.silence.of_hosts = 0;
         asker.gateway.on_timer(asker.now, &mut probes);
         for (other, id) in others.iter_mut().zip(101..) {
@@ -261,4 +267,49 @@ fn floating_ips_come_back_beside_a_dead_gateway_however_many_there_are() {
             |&n: &u16| live[0].inbound(&udp(SERVER, &format!("{}:5000", address(n)))).is_err();
         assert_eq!((0..count).filter(rests).count(), 0, "{count} {delay}");
     }
+}
+
+/// B100. The store is down for over a hold-down, and its one restore is numbered by the clock.
+fn restored_after_a_long_outage(enrolled: u64, alive: usize) -> [Bench; 3] {
+    let mut all = trio();
+    for bench in &mut all {
+        bench.gateway.config.gateways.retain(|id, _| id.0 < 100 + enrolled);
+    }
+    confer_with_relay(&mut all[..alive], 11 * HOLD_DOWN.as_secs() as usize, Duration::MAX);
+    let (now, version) = (all[0].now, Version::new(Epoch(500_000), 1).0);
+    for bench in &mut all[..alive] {
+        bench.now = now;
+        bench.write(FLOATING, version, port(1, floating()));
+    }
+    all
+}
+
+#[test]
+fn a_restore_after_a_long_outage_leaves_it_in_service_if_another_answers_or_it_is_alone() {
+    for (enrolled, alive, rounds) in [(1, 1, 0), (2, 2, 0), (3, 3, 0), (3, 2, 12)] {
+        let mut all = restored_after_a_long_outage(enrolled, alive);
+        confer(&mut all[..alive], rounds);
+        assert!(all[0].gateway.in_service(), "{alive} of {enrolled}");
+        // A floating IP also waits for the others to say that it has not moved.
+        confer(&mut all[..alive], 100);
+        assert_eq!(floating_reply(&mut all[0]), reaches(FLOATING, 1), "{alive} of {enrolled}");
+    }
+}
+
+#[test]
+fn the_only_survivor_then_waits_until_a_hold_down_after_the_dead_one_is_retired() {
+    let mut all = restored_after_a_long_outage(2, 1);
+    let mut reply_after = |is_retired: bool, time: Duration| {
+        if is_retired {
+            let dead = ObjectRef { tenant: TenantId::FLEET, id: Id(101) };
+            all[0].write(dead, Version::new(Epoch(500_000), 2).0, None);
+            all[0].gateway.config.gateways.retain(|id, _| id.0 == 100);
+            all[0].write(HIGH, Version::new(Epoch(500_000), 2).0, None);
+        }
+        confer(&mut all[..1], 10 * time.as_secs() as usize);
+        floating_reply(&mut all[0])
+    };
+    assert_eq!(reply_after(false, 3 * HOLD_DOWN), Err(DropReason::OutOfService));
+    assert_eq!(reply_after(true, HOLD_DOWN - SECOND), Err(DropReason::OutOfService));
+    assert_eq!(reply_after(false, 2 * SECOND), reaches(FLOATING, 1));
 }
