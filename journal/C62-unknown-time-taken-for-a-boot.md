@@ -18,3 +18,5 @@ The datapath's tests could not see it, because all their hosts count uptime from
 
 **Cost.** Where zero happened to give the right answer, the walk now sees a gap, unless the gateways show that the binding sent nothing. UDP then comes back from them, and TCP through NAT ends.
 That takes a reboot of one host, and a later boot of the host before it. No format changes, and zeros from earlier releases are read the new way.
+
+**Tried to break it.** 280 moves, prepared or not, after reboots, restarts and pauses and in store outages, with uptimes that begin at each boot: none ends differently while the gateways answer, and six show that cost without them. No peer of 0.1.0 was run.

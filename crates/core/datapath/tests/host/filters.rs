@@ -484,3 +484,38 @@ fn a_draining_range_serves_it_wherever_the_filter_is_and_only_once() {
         }
     }
 }
+
+/// Host 0 lags, and gets the SYN of the socket's last connection. The VM comes there within 700 ms, with a floating IP.
+#[test]
+fn a_syn_that_was_handed_back_before_a_move_displaces_no_open_connection() {
+    for has_late_syn in [false, true] {
+        let mut it = all().next().unwrap();
+        let (vm, outer) = (it.server, it.outer);
+        it.world.edit(|cloud| cloud.detail(vm).floating.clear());
+        it.world.wait(2_000);
+        let old = it.world.packet(vm, SERVER, Kind::tcp("S", 9_999, 0));
+        it.hand_to_filter(&old.bytes());
+        let (_, late) = it.world.arrival().unwrap();
+        it.world.cut(0, true);
+        it.world.edit(|cloud| cloud.bind(vm, 0));
+        if has_late_syn {
+            assert_eq!(it.world.send(outer, &late), None);
+        }
+        it.world.edit(|cloud| cloud.bind(vm, 1));
+        it.world.send_rarp(vm);
+        it.world.wait(50);
+
+        let (base, with) = (crate::patience::RANDOM, |kind| Packet { kind, ..old.clone() });
+        let seen = it.outward(&with(Kind::tcp("S", base, 0)), true).unwrap();
+        it.inward(&seen.reply(Kind::tcp("SA", 499, base + 1))).unwrap();
+        let request = with(Kind::tcp("A", base + 1, 500));
+        it.outward(&request, true).unwrap();
+        it.world.edit(|cloud| cloud.float(vm, FLOATING));
+        it.world.edit(|cloud| cloud.bind(vm, 0));
+        it.world.cut(0, false);
+        it.world.send_rarp(vm);
+        it.world.wait(2_000);
+        let from = it.world.send(outer, &request).map(|(_, seen)| seen.from);
+        assert_eq!(from, Some(seen.from), "{has_late_syn}");
+    }
+}

@@ -127,3 +127,42 @@ fn a_syn_that_is_passed_on_displaces_no_connection_that_the_walk_has_yet_to_brin
     world.wait(2_000);
     assert!(world.works(&all[0]));
 }
+
+#[test]
+fn nor_does_a_datagram_or_any_other_segment() {
+    let segments = ["A", "SA", "R", "AF"].map(|flags| (0, Kind::tcp(flags, 9_999, 77)));
+    for (index, kind) in segments.into_iter().chain([(1, Kind::Udp)]) {
+        let (mut world, vm, all) = crate::patience::talking_from(crate::patience::RANDOM);
+        world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.cut(1, true);
+        world.cloud.runs_on.insert(vm, 1);
+        world.plug(vm, 2, true);
+        world.send_rarp(vm);
+        let late = Packet { kind, data: vec![], ..all[index].request.clone() };
+        world.inject_at(0, vm, &late.bytes());
+        world.wait(100);
+        assert_eq!(world.arrival(), None);
+        world.cut(1, false);
+        world.wait(2_000);
+        assert!(world.works(&all[index]), "{late:?}");
+    }
+}
+
+#[test]
+fn a_syn_that_is_passed_on_in_a_plain_move_leaves_once() {
+    for is_prepared in [true, false] {
+        let (mut world, vm, _) = crate::patience::talking();
+        world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
+        world.edit(|cloud| if is_prepared { cloud.prepare(vm, 1) } else { cloud.bind(vm, 1) });
+        world.wait(100);
+        world.cloud.runs_on.insert(vm, 1);
+        world.plug(vm, 2, true);
+        world.send_rarp(vm);
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        world.arrived.clear();
+        world.inject_at(0, vm, &syn.bytes());
+        world.wait(1_000);
+        assert_eq!(world.arrival().map(|(_, seen)| *seen.from.ip()), Some(ip("198.18.0.9")));
+    }
+}
