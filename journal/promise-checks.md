@@ -88,6 +88,12 @@ Someone else reviewed both changes. The first excused a host that the second bac
 After the last fixes to the store and the datapath, at `97a59a0`, seed 67 of `tests/contract` gave **100 kept, 56 broken.** Seed 75 of `tests/promises` passed the episodes, the upgrade and 53 scenarios.
 `storm_of_hosts` was invalid, as its recorder was behind for 34 s at a load average of 200. It showed no wrong answer, and passed in one more run on a quieter machine.
 
+### At `cc1482c` and `cc24d28`
+
+Two more people who wrote none of the fixes. At the first, seed 91 gave **100 kept, 56 broken.** Seed 92 of `tests/promises` failed `back_over_a_stalled_link`, which was a bug of the agent's (C61).
+At the second, seeds 101 to 103 each gave **100 kept, 56 broken,** over 2,918 faults, 526,000 calls and 6.9 million packets. Seeds 104 to 106 of `tests/promises` passed, but for two invalid scenarios of seed 104:
+at load averages of 185 and 267 the recorder stalled in `gateway_loses_underlay` and `storm_of_hosts`. Neither showed a wrong answer, and neither was run again.
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
@@ -418,8 +424,10 @@ With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lo
 | `bug-used-spare-kept` | Its test's guest sent only DHCP, which proves no boot without a new device. | The same test, which now plays both cases. |
 | `unplaced-table-trusted` | Only a rare seed of the simulator had shown it, and seeds move. | `a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table` |
 | `reuse-spent-spare`, `saved-record-has-no-flows` | Names in the code had changed. | The tests in `recovery.rs`. |
+| `boot-ignores-backlog`, found later | The same. | `a_pause_of_the_agent_does_not_pass_for_the_time_without_a_rarp` |
 
 With `no-datagram-bar` many tests never end, and the runner has no time limit. That mutant now names one test that fails at once.
+Someone else read the two changed tests in `recovery.rs`: both are stricter.
 
 ## The tests that changed with B73's second fix
 
