@@ -128,4 +128,30 @@ mod tests {
             std::thread::sleep(Duration::from_millis(2));
         }
     }
+
+    /// A folder in the place of the next copy makes every write fail until it is removed.
+    #[test]
+    fn and_after_a_burst_or_a_failure() {
+        let [data, run] = [0; 2].map(|_| tempfile::tempdir().unwrap());
+        let (disk, next) =
+            (ConfigDisk { dir: data.path().into() }, data.path().join("devices.next"));
+        let (note, mut starts) =
+            DevicesNote::open(run.path().join(NAME), Some((&disk, "one"))).unwrap();
+        let (copy, deadline) = (data.path().join(NAME), Instant::now() + Duration::from_secs(60));
+        fs::create_dir(&next).unwrap();
+        for round in 0..200 {
+            for at in 0..=round % 20 {
+                starts.list([(ObjectRef::default(), Version(round * 20 + at + 1), None)]);
+                note.save(&starts);
+            }
+            if round == 0 {
+                std::thread::sleep(Duration::from_millis(50));
+                fs::remove_dir(&next).unwrap();
+            }
+            while !fs::read(&copy).is_ok_and(|it| it.starts_with(&starts.note())) {
+                assert!(Instant::now() < deadline, "{round}");
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
 }

@@ -15,7 +15,7 @@ mod tests;
 mod writer;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io, mem,
     num::NonZeroU32,
     sync::{
@@ -52,6 +52,9 @@ const MAX_RETRY: Duration = Duration::from_secs(1);
 /// How many events are kept during a search. Beyond that the kernel is asked again afterwards.
 const MAX_EVENTS: usize = 4096;
 
+/// A port's device, and how long its guest is known to have run.
+type Plugged = (ObjectRef, (meshgate_datapath::Device, Option<Duration>));
+
 pub struct Taps {
     finder: Finder,
     answers: Vec<Answer>,
@@ -81,8 +84,7 @@ pub struct Taps {
     /// The ports whose device has its carrier from another process, each with its [`Found::opened_as`].
     behind_hypervisors: BTreeMap<ObjectRef, Option<NonZeroU32>>,
     /// The devices that have just been attached, or closed by their hypervisors. The owner takes them before it reads any.
-    /// Each comes with how long its guest is known to have run.
-    pub plugged: Vec<(ObjectRef, (meshgate_datapath::Device, Option<Duration>))>,
+    plugged: VecDeque<Plugged>,
     searching_since: Duration,
     next_search: Duration,
     writer: Writer,
@@ -123,7 +125,7 @@ impl Taps {
             missing: BTreeSet::new(),
             owners: Owners::default(),
             behind_hypervisors: BTreeMap::new(),
-            plugged: Vec::new(),
+            plugged: VecDeque::new(),
             searching_since: Duration::ZERO,
             next_search: Duration::ZERO,
             writer: Writer::start().context("cannot start a thread")?,
@@ -208,6 +210,11 @@ impl Taps {
         {
             self.take_answer(answer);
         }
+    }
+
+    /// Oldest first, so that the latest word about a device is the one that stands.
+    pub fn next_plugged(&mut self) -> Option<Plugged> {
+        self.plugged.pop_front()
     }
 
     fn wanted(&mut self) -> Wanted {
@@ -309,7 +316,7 @@ impl Taps {
         }
         tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
         self.behind_hypervisors.extend((side == TapSide::Link).then_some((port, opened_as)));
-        self.plugged.push((port, (device, has_run_for)));
+        self.plugged.push_back((port, (device, has_run_for)));
         handle.into_iter().for_each(|handle| self.marks.attach(port, handle));
         self.missing.remove(&port);
         self.numbers.insert(port, number);

@@ -41,16 +41,21 @@ fn frame(ether_type: u16) -> Vec<u8> {
     [&[0; 10][..], &[0xff; 6], &[2; 6], &ether_type.to_be_bytes(), &[0; 46]].concat()
 }
 
-/// A TAP is made during a search, and its guest speaks. Once the finder has opened it, `meanwhile` happens,
-/// and only then is the answer taken. Returns whether it counts as unused, each time that it is plugged.
-fn plugs(meanwhile: impl FnOnce(&str, &File)) -> Vec<bool> {
+/// Also gives the name of that device.
+fn looking_for_a_device() -> (Taps, mio::Poll, String) {
     let flags = "agent --name a --dir d --runtime-dir r --credentials c \
         --tunnel 10.0.0.1:1 --relays 10.0.0.2:1 --role host --taps=link";
     let (args, poll) = (Args::parse_from(flags.split_whitespace()), mio::Poll::new().unwrap());
     let mut taps = Taps::open(&args, TapSide::Link, LastStart::ThisBoot, poll.registry()).unwrap();
     let port = ObjectRef { tenant: TenantId::of_project("a"), id: Id(1) };
-    let name = port.tap_name();
     taps.set_present(port, true, Duration::ZERO);
+    (taps, poll, port.tap_name())
+}
+
+/// A TAP is made during a search, and its guest speaks. Once the finder has opened it, `meanwhile` happens,
+/// and only then is the answer taken. Returns whether it counts as unused, each time that it is plugged.
+fn plugs(meanwhile: impl FnOnce(&str, &File)) -> Vec<bool> {
+    let (mut taps, _poll, name) = looking_for_a_device();
     taps.searching = Some(Vec::new());
 
     let hypervisor = tun::attach(&name, Kind::Tap).unwrap();
@@ -68,7 +73,7 @@ fn plugs(meanwhile: impl FnOnce(&str, &File)) -> Vec<bool> {
         let answer = taps.finder.wait_for_answer().unwrap();
         taps.take_answer(answer);
     }
-    taps.plugged.iter().map(|(_, (device, _))| device.is_unused).collect()
+    std::iter::from_fn(|| taps.next_plugged()).map(|(_, (device, _))| device.is_unused).collect()
 }
 
 #[test]
@@ -100,4 +105,31 @@ fn a_device_that_is_down_for_a_rarp_during_a_search_is_a_used_one() {
     if enter_namespace("down") {
         assert_eq!(plugs(lose_rarp), [true, false]);
     }
+}
+
+/// Two hypervisors close it in turn, and the agent takes both answers in one turn (B171).
+#[test]
+fn the_later_of_two_answers_about_a_device_stands() {
+    if !enter_namespace("twice") {
+        return;
+    }
+    let (mut taps, _poll, name) = looking_for_a_device();
+    let _hypervisor = tun::attach(&name, Kind::Tap).unwrap();
+    assert!(ip(&format!("link set {name} up")));
+    taps.on_timer(Duration::ZERO);
+    let (port, _) = taps.next_plugged().unwrap();
+    let (ifindex, mut runs) = (tun::index(&name).unwrap(), Vec::new());
+    for _ in 0..2 {
+        assert!(ip(&format!("link set {name} carrier off")));
+        assert!(ip(&format!("link set {name} carrier on")));
+        for carrier in [false, true] {
+            taps.take_event(LinkEvent::Changed(Link { ifindex, carrier }), |_| true);
+        }
+        taps.answers.extend(taps.finder.wait_for_answer());
+        runs.push((port, search::after_carrier_loss(&name, ifindex, None).unwrap().id));
+    }
+    taps.on_timer(Duration::ZERO);
+    let plugged = std::iter::from_fn(|| taps.next_plugged()).map(|(port, (it, _))| (port, it.id));
+    assert_ne!(runs[0], runs[1]);
+    assert_eq!(Vec::from_iter(plugged), runs);
 }
