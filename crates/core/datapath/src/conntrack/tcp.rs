@@ -11,7 +11,7 @@
 
 use meshgate_wire::packet::{Tcp, TcpFlags};
 
-use super::{ProtoState, Side, proto_state::flag::*};
+use super::{ProtoState, Side, proto_state::flag::*, windows::Window};
 
 /// A number this little behind the latest is a retransmission, or lags behind data in flight. One
 /// that is further off shows that the flow's own number is out of date.
@@ -246,6 +246,39 @@ impl ProtoState {
         };
         known.clone().any(|it| it <= MAX_DISTANCE) && known.max() <= Some(MAX_LAG)
             || tcp.flags.has(TcpFlags::ACK) && is_in_window
+    }
+
+    /// Whether the VM's answer to the peer's segment may not be [near](Self::is_near).
+    #[inline]
+    pub(super) fn shows_window(self, tcp: Tcp) -> bool {
+        let is_far = |a: u32, b: u32| (MAX_DISTANCE..MAX_IN_FLIGHT).contains(&a.wrapping_sub(b));
+        (is_far(end_of(tcp), self.expected)
+            || is_far(self.awaited, tcp.acknowledgement)
+            || self.has(PENDING_FIN))
+            && self.has(PEER_ANSWERED)
+            && tcp.flags.has(TcpFlags::ACK)
+    }
+
+    pub(super) fn window_after(self, before: Option<Window>, tcp: Tcp) -> Window {
+        let ends = before.map(|it| it.sent).into_iter().chain([end_of(tcp)]);
+        let ahead = ends.map(|end| self.ahead(end)).max().unwrap_or(0);
+        Window { acknowledged: tcp.acknowledgement, sent: self.expected.wrapping_add(ahead) }
+    }
+
+    /// Whether the VM's segment begins exactly where the peer or the flow has got to, and acknowledges only data
+    /// that the peer has sent. Random numbers do at most once in 2^37 times, and a bare reset's once in 2^32.
+    pub(super) fn answers_window(self, Window { acknowledged, sent }: Window, tcp: Tcp) -> bool {
+        let is_repeat = tcp.sequence == acknowledged;
+        if !tcp.flags.has(TcpFlags::ACK) {
+            return is_repeat && tcp.flags.has(TcpFlags::RST);
+        }
+        (is_repeat || tcp.sequence == self.awaited && !self.has(PENDING_FIN))
+            && tcp.acknowledgement.wrapping_sub(self.expected) <= self.ahead(sent)
+    }
+
+    /// How far the peer's data that ends there is beyond what the VM has acknowledged, or zero.
+    fn ahead(self, end: u32) -> u32 {
+        if is_just_before(self.expected, end) { end.wrapping_sub(self.expected) } else { 0 }
     }
 
     /// Whether a segment covers or acknowledges exactly the point that the flow has got to, and its other number

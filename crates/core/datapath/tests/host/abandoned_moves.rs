@@ -410,6 +410,74 @@ fn not_even_if_neither_host_hears_of_the_move() {
     }
 }
 
+/// The move is prepared before the guest starts on host 1, which may then hear no relay. No rollback is written.
+/// Its device may be there for some time before.
+fn starts_beside_a_move_back(
+    socket: usize,
+    [first, next]: [Kind; 2],
+    (is_cut, ahead): (bool, u64),
+) -> bool {
+    let (mut world, vm, all) = back_on_a_lonely_host();
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.cut(1, is_cut);
+    world.plug(vm, 2, true);
+    world.wait(ahead);
+    world.discover(vm);
+    world.wait(2_000);
+    world.discover(vm);
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    resume(&mut world, vm, 0, 3);
+    world.wait(200_000);
+    let packet = |kind| Packet { kind, ..all[socket].request.clone() };
+    let live = seen_as(&mut world, vm, &packet(first));
+    assert!(live.is_some());
+    isolate(&mut world, 0);
+    world.cloud.runs_on.insert(vm, 1);
+    let seen = (0..3).find_map(|_| {
+        world.wait(2_000);
+        seen_as(&mut world, vm, &packet(next.clone()))
+    });
+    are_one([live, seen])
+}
+
+/// B173.
+#[test]
+fn nor_does_a_guest_that_started_after_the_move_was_prepared() {
+    for ahead in [0, 100] {
+        let kept = [(1, [Kind::Udp, Kind::Udp]), (0, counting_from(99))]
+            .map(|(socket, kinds)| starts_beside_a_move_back(socket, kinds, (false, ahead)));
+        assert_eq!(kept, [true; 2], "{ahead}");
+    }
+}
+
+/// The cost of that is none if one machine is dead, be it host 0 or a gateway.
+#[test]
+fn a_guest_that_starts_during_a_move_back_beside_one_dead_machine_opens_flows() {
+    for is_host_dead in [false, true] {
+        let (mut world, vm, _) = talking();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        resume(&mut world, vm, 1, 1);
+        match is_host_dead {
+            true => world.hosts[0].kill(),
+            false => world.gateways[1].ignores_queries = true,
+        }
+        world.edit(|cloud| cloud.prepare(vm, 0));
+        world.wait(1_000);
+        world.boot(vm, 2);
+        world.wait(2_000);
+        let all = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
+        world.wait(20_000);
+        assert!(all.iter().all(|it| world.works(it)), "{is_host_dead}");
+    }
+}
+
+/// Host 1 sees what it would of a guest that boots in an outage of the store, and then is idle.
+#[test]
+fn not_even_if_its_host_has_heard_no_relay_since() {
+    let is_kept = starts_beside_a_move_back(1, [Kind::Udp, Kind::Udp], (true, 0));
+    meshgate_testkit::expect_failure("C42", || assert!(is_kept));
+}
+
 /// The guest has left host 0 by a move, or host 0 has died under it. One machine is dead when a move back is given up.
 #[test]
 fn a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing() {
@@ -507,6 +575,44 @@ fn but_a_host_that_hears_of_the_move_too_late_clears_no_doubt() {
             assert!(both[0].is_some() && are_one(both), "{case} {way:?}");
         }
     }
+}
+
+/// Host 0 forgets that too. Its agent restarts before or after it hears of the move, or once host 1 has answered (B170).
+#[test]
+fn nor_does_one_that_has_rebooted_and_restarted_since() {
+    fn forgets(world: &mut World, restarts_at: usize) {
+        world.ignore_queries();
+        world.hosts[0].kill();
+        let disk = world.hosts[0].copy_disk();
+        world.hosts[0].reboot_on(disk, world.now);
+        for step in 0..3 {
+            if step == 1 {
+                world.cut(0, false);
+                world.hosts[0].confirm_config();
+            } else if step == 2 {
+                world.network = Box::new(|_| (1, false));
+            }
+            world.wait(3_000);
+            if step == restarts_at && step == 0 {
+                world.hosts[0].restart_unconfirmed(world.now);
+            } else if step == restarts_at {
+                world.restart(0, Disk::Kept);
+            }
+            world.wait(3_000);
+        }
+    }
+    let upsets: [fn(&mut World); 3] =
+        [|world| forgets(world, 0), |world| forgets(world, 1), |world| forgets(world, 2)];
+    let mut broken = Vec::new();
+    for (case, upset) in upsets.into_iter().enumerate() {
+        for way in RETURNS {
+            let both = translations((1, 200_000), [Kind::Udp, Kind::Udp], way, upset);
+            if both[0].is_none() || !are_one(both) {
+                broken.push((case, way));
+            }
+        }
+    }
+    assert_eq!(broken, []);
 }
 
 /// Simulator seed 214. Their reports have a gap, but they fence host 0 off before it could have opened a flow.
@@ -687,27 +793,38 @@ fn a_guest_that_never_leaves_for_the_island_keeps_its_connection() {
     assert!(world.works(&connection) && world.works(&connection));
 }
 
-/// Host 1 cannot tell that the guest was away, or the two connections have the same numbers.
+/// The guest connects that socket anew on the island, from that number, and falls back.
+fn is_kept_from_island(mut world: World, vm: ObjectRef, old: &Connection, first: u32) -> bool {
+    resume(&mut world, vm, 0, 2);
+    let [syn, data] = counting_from(first).map(|kind| Packet { kind, ..old.request.clone() });
+    let live = seen_as(&mut world, vm, &syn);
+    world.cloud.runs_on.insert(vm, 1);
+    are_one([live, seen_as(&mut world, vm, &data)])
+}
+
+/// Only one gateway has missed the move, and host 1 cannot tell that the guest was away.
 #[test]
-fn nor_does_one_whose_move_nobody_hears_of_or_whose_numbers_repeat() {
-    for (bug, first) in [("C42", RANDOM), ("C60", 99)] {
-        let (mut world, vm, old) = beside_an_island();
-        if bug == "C42" {
-            world.edit(|cloud| cloud.roll_back(vm));
-            assert!(world.works(&old));
-            world.cut(1, true);
-            world.edit(|cloud| cloud.prepare(vm, 0));
-        }
-        resume(&mut world, vm, 0, 2);
-        let [syn, data] = counting_from(first).map(|kind| Packet { kind, ..old.request.clone() });
-        let live = seen_as(&mut world, vm, &syn);
-        world.cloud.runs_on.insert(vm, 1);
-        let seen = seen_as(&mut world, vm, &data);
-        meshgate_testkit::expect_failure(bug, || assert!(are_one([live, seen])));
-    }
+fn nor_does_one_whose_move_nobody_hears_of() {
+    let (mut world, vm, old) = beside_an_island();
+    world.edit(|cloud| cloud.roll_back(vm));
+    assert!(world.works(&old));
+    world.cut(1, true);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    let is_kept = is_kept_from_island(world, vm, &old, RANDOM);
+    meshgate_testkit::expect_failure("C42", || assert!(is_kept));
+}
+
+#[test]
+fn nor_does_one_whose_numbers_repeat() {
+    let (world, vm, old) = beside_an_island();
+    let is_kept = is_kept_from_island(world, vm, &old, 99);
+    meshgate_testkit::expect_failure("C60", || assert!(is_kept));
 }
 
 const MIB: u32 = 1 << 20;
+
+/// In place of a segment: the guest's agent restarts.
+const RESTART: (&str, u32, u32) = ("", 0, 0);
 
 /// Whether all of these segments pass while a move to the island is pending, and the last one also after its rollback.
 /// Each has its flags, and how far the guest's and the server's numbers have come. Those in lower case are the server's.
@@ -715,6 +832,10 @@ fn outlasts_a_move_back(segments: &[(&str, u32, u32)]) -> bool {
     let (mut world, vm, connection) = beside_an_island();
     assert!(world.works(&connection));
     let passes = |world: &mut World, &(flags, own, other): &(&str, u32, u32)| {
+        if (flags, own, other) == RESTART {
+            world.restart(1, Disk::Kept);
+            return true;
+        }
         let (own, other, upper) = (110 + own, 510 + other, flags.to_uppercase());
         let (from, packet, kind) = match flags == upper {
             true => (connection.client, &connection.request, Kind::tcp(flags, own, other)),
@@ -749,8 +870,47 @@ fn so_does_a_download_whose_fin_overtakes_data() {
 fn so_does_one_whose_acknowledgement_leaps() {
     let outlasts = |leap| outlasts_a_move_back(&[("a", 0, leap), ("A", 0, leap)]);
     assert!(outlasts(15 * MIB));
-    let works = outlasts(20 * MIB);
+    assert!(outlasts(20 * MIB));
+    assert!(outlasts_a_move_back(&[("a", 0, 60 * MIB), ("a", 0, 2 * MIB), ("A", 0, 30 * MIB)]));
+}
+
+/// B90. Only the agent's memory has how far the server has sent.
+#[test]
+fn even_if_its_agent_restarts_just_before() {
+    let works = outlasts_a_move_back(&[("a", 0, 20 * MIB), RESTART, ("A", 0, 20 * MIB)]);
     meshgate_testkit::expect_failure("B90", || assert!(works));
+}
+
+/// B172. Both ends have lost a segment, and the guest's repeat acknowledges the server's.
+#[test]
+fn so_does_a_connection_with_a_loss_each_way() {
+    let sent = [("A", 4 * MIB, 0), ("a", 9, 4 * MIB), ("A", 9, 4 * MIB)];
+    assert!(outlasts_a_move_back(&sent));
+}
+
+/// B172. The guest has closed its socket, and answers the server with a reset of the number that it acknowledges.
+#[test]
+fn a_reset_without_acknowledgement_reaches_the_server() {
+    let lags = [("A", 4 * MIB, 0), ("a", 9, 0), ("R", 9, 0)];
+    let beside_fin = [("A", 99, 0), ("af", 9, 999), ("R", 9, 0)];
+    assert_eq!([outlasts_a_move_back(&lags), outlasts_a_move_back(&beside_fin)], [true; 2]);
+}
+
+/// Each last segment may be another connection's: it has no exact number, or its other is outside the window.
+#[test]
+fn a_window_that_the_server_has_shown_admits_nothing_else() {
+    let open = [("A", 4 * MIB, 0), ("a", 9, 30 * MIB)];
+    for last in [
+        ("A", 10, 20 * MIB),
+        ("A", 4 * MIB + 1, 20 * MIB),
+        ("A", 9, 31 * MIB),
+        ("A", 4 * MIB, 31 * MIB),
+        ("A", 9, (2 * MIB).wrapping_neg()),
+        ("A", 30 * MIB, 30 * MIB),
+        ("R", 10, 0),
+    ] {
+        assert!(!outlasts_a_move_back(&[open[0], open[1], last]), "{last:?}");
+    }
 }
 
 /// B91, simulator seeds 3500055000875 and 3500055000358. The old host passes it on after the socket was connected anew.
@@ -769,4 +929,34 @@ fn a_late_segment_of_a_sockets_last_connection_does_not_spoil_its_next() {
     world.inject_at(0, vm, &all[0].request.bytes());
     assert_eq!(world.arrival(), None);
     assert!(world.works(&new));
+}
+
+/// B174. It comes during the handshake, and an idle connection would have expired with its flow.
+#[test]
+fn nor_does_its_late_reset_end_the_next() {
+    let mut broken = Vec::new();
+    for (flags, is_answered) in [("RA", false), ("R", false), ("RA", true), ("R", true)] {
+        let (mut world, vm, all) = talking();
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        world.cloud.runs_on.insert(vm, 1);
+        world.plug(vm, 2, true);
+        world.send_rarp(vm);
+        world.wait(100);
+        let segment = |kind| Packet { kind, data: vec![], ..all[0].request.clone() };
+        let (_, seen) = world.send(vm, &segment(Kind::tcp("S", RANDOM, 0))).unwrap();
+        let accept = seen.reply(Kind::tcp("SA", 7 << 28, RANDOM + 1));
+        if is_answered {
+            world.send(Party::Outside, &accept).unwrap();
+        }
+        world.inject_at(0, vm, &segment(Kind::tcp(flags, 110, 510)).bytes());
+        world.settle();
+        world.send(Party::Outside, &accept);
+        world.send(vm, &segment(Kind::tcp("A", RANDOM + 1, (7 << 28) + 1)));
+        world.wait(600_000);
+        let news = seen.reply(Kind::tcp("A", (7 << 28) + 1, RANDOM + 1));
+        if world.send(Party::Outside, &news).is_none() {
+            broken.push((flags, is_answered));
+        }
+    }
+    assert_eq!(broken, []);
 }

@@ -519,3 +519,54 @@ fn a_syn_that_was_handed_back_before_a_move_displaces_no_open_connection() {
         assert_eq!(from, Some(seen.from), "{has_late_syn}");
     }
 }
+
+/// Host 0 lags, and gets a segment of the socket's last connection. The VM comes there within 700 ms (B174).
+#[test]
+fn nor_does_another_segment_that_was_handed_back_spoil_its_numbers() {
+    let mut it = all().next().unwrap();
+    let (vm, outer) = (it.server, it.outer);
+    it.world.edit(|cloud| cloud.detail(vm).floating.clear());
+    it.world.wait(2_000);
+    let old = it.world.packet(vm, SERVER, Kind::tcp("A", 9_999, 3 << 30));
+    let (base, with) = (crate::patience::RANDOM, |kind| Packet { kind, ..old.clone() });
+    it.world.cut(0, true);
+    it.world.edit(|cloud| cloud.bind(vm, 0));
+    assert_eq!(it.world.send(outer, &old), None);
+    it.world.edit(|cloud| cloud.bind(vm, 1));
+    it.world.send_rarp(vm);
+    it.world.wait(50);
+
+    let seen = it.outward(&with(Kind::tcp("S", base, 0)), true).unwrap();
+    it.inward(&seen.reply(Kind::tcp("SA", 499, base + 1))).unwrap();
+    for at in [1, 1 << 19] {
+        it.outward(&with(Kind::tcp("A", base + at, 500)), true).unwrap();
+    }
+    it.world.edit(|cloud| cloud.bind(vm, 0));
+    it.world.cut(0, false);
+    it.world.send_rarp(vm);
+    it.world.wait(2_000);
+    assert_eq!(it.world.arrival(), None, "it has left by the new connection's port");
+    assert!(it.inward(&seen.reply(Kind::tcp("A", 500, base + 1))).is_some());
+}
+
+/// The VM's host lags, so the SYN waits for the route to the filter. Meanwhile the socket is connected anew (B174).
+#[test]
+fn nor_does_a_syn_that_was_handed_back_and_has_waited_for_config() {
+    let mut it = all().next().unwrap();
+    let (vm, outer) = (it.server, it.outer);
+    it.world.edit(|cloud| {
+        cloud.detail(vm).floating.clear();
+        cloud.router(ROUTER).routes = Default::default();
+    });
+    it.world.wait(2_000);
+    it.world.cut(1, true);
+    it.world.edit(|cloud| cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9"));
+    let old = it.world.packet(vm, SERVER, Kind::tcp("S", 9_999, 0));
+    assert_eq!(it.world.send(outer, &old), None);
+    it.world.wait(50);
+    (it.world.last_port, it.world.first_number) = (old.from.port() - 1, crate::patience::RANDOM);
+    let new = it.world.connect(vm, SERVER, TCP).unwrap();
+    it.world.cut(1, false);
+    assert_eq!(it.world.arrival(), None);
+    assert!(it.world.client_speaks(&new));
+}

@@ -376,3 +376,72 @@ fn its_new_host_gives_out_no_port_of_a_spare_range_that_the_old_one_has_turned_t
     }
     assert_eq!(broken, []);
 }
+
+/// The same with other faults of the new host, by way of a third, and with the gateways rebooting at other times.
+#[test]
+fn nor_does_it_after_other_faults() {
+    let mut broken = Vec::new();
+    for case in 0..256 {
+        let [is_store_down, has_device, is_announced, is_indirect, stay_cut, reboot_again] =
+            [1, 2, 4, 8, 16, 32].map(|it| case & it > 0);
+        let disk =
+            [None, Some(Disk::Kept), Some(Disk::Empty), Some(Disk::Blank)][case / 64].clone();
+        let (mut world, vm, all) = talking();
+        world.cut(0, true);
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+        let is_apart = |a: usize, b: usize| a == 0 && b < HOSTS;
+        world.network = Box::new(move |it| {
+            (usize::from(!is_apart(it.from, it.to) && !is_apart(it.to, it.from)), false)
+        });
+        let old = world.hosts[0].copy_disk();
+        world.hosts[0].reboot_on(old, world.now);
+        world.plug(vm, 1, false);
+        world.send(vm, &all[1].request);
+        world.wait(5_000);
+        if is_indirect {
+            world.edit(|cloud| cloud.bind(vm, 2));
+            world.wait(2_000);
+        }
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(10);
+        if let Some(disk) = disk {
+            world.restart(1, disk);
+        }
+        world.store_down = is_store_down;
+        if has_device {
+            world.plug(vm, 1, true);
+        }
+        world.wait(5_000);
+        world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
+        world.cloud.runs_on.insert(vm, 0);
+        let live = Vec::from_iter((0..20).filter_map(|_| world.connect(vm, SERVER, TCP)));
+        for gateway in &mut world.gateways {
+            if reboot_again {
+                gateway.reboot(world.now);
+            }
+            gateway.is_cut = stay_cut;
+        }
+        world.publish();
+        world.cloud.runs_on.insert(vm, 1);
+        if !has_device {
+            world.plug(vm, 1, true);
+        }
+        if is_announced {
+            world.send_rarp(vm);
+        }
+        world.wait(100);
+        if let Some(old) = live.first().filter(|_| !is_announced) {
+            world.send(vm, &old.request);
+        }
+        let mut syn = || {
+            let request = world.packet(vm, SERVER, Kind::tcp("S", RANDOM, 0));
+            seen_as(&mut world, vm, &request)
+        };
+        let new = Vec::from_iter((0..20).filter_map(|_| syn()));
+        assert!(live.len() == 20 && (is_store_down || stay_cut || new.len() == 20), "{case}");
+        if live.iter().any(|it| new.contains(&it.response.to)) {
+            broken.push(case);
+        }
+    }
+    assert_eq!(broken, []);
+}

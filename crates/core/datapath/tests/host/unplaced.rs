@@ -166,3 +166,35 @@ fn a_syn_that_is_passed_on_in_a_plain_move_leaves_once() {
         assert_eq!(world.arrival().map(|(_, seen)| *seen.from.ip()), Some(ip("198.18.0.9")));
     }
 }
+
+/// Host 1 lags, and holds the guest's own SYN. The guest goes on with that socket on host 0, and comes again.
+#[test]
+fn nor_does_a_syn_that_has_waited_on_that_host_since_an_earlier_visit() {
+    let mut broken = Vec::new();
+    for case in 0..8 {
+        let [is_unused, is_silent, has_late_syn] = [1, 2, 4].map(|it| case & it > 0);
+        let (mut world, vm, _) = crate::patience::talking();
+        world.cut(1, true);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        let old = world.packet(vm, SERVER, Kind::tcp("S", 9_999, 0));
+        assert!(!has_late_syn || world.send(vm, &old).is_none());
+        world.edit(|cloud| cloud.bind(vm, 0));
+        world.send_rarp(vm);
+        world.wait(50);
+        (world.last_port, world.first_number) = (old.from.port() - 1, crate::patience::RANDOM);
+        let new = world.connect(vm, SERVER, TCP).unwrap();
+        world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.network = Box::new(move |it| (usize::from(!is_silent || it.from != 0), false));
+        world.cut(1, false);
+        world.plug(vm, 2, is_unused);
+        world.send_rarp(vm);
+        world.wait(1_000);
+        world.network = Box::new(|_| (1, false));
+        world.wait(2_000);
+        if world.send(vm, &new.request).map(|(_, seen)| seen.from) != Some(new.response.to) {
+            broken.push(case);
+        }
+    }
+    assert_eq!(broken, []);
+}

@@ -180,14 +180,16 @@ impl Host {
         }
         let prepared = self.own.forgotten.prepared;
         let may_have_run = old.may_have_yielded_to(prepared);
-        if !may_have_run || prepared == self.own.holds() {
+        // A former host keeps its doubt until the guest comes.
+        let has_been_here = cx.config.bindings.iter().any(|it| it.host == cx.me);
+        if !may_have_run && !has_been_here || prepared == self.own.holds() {
             let forgotten = &mut self.own.forgotten;
             forgotten.prepared = Generation::NONE;
             if may_have_run {
                 forgotten.was_last_unused &= prepared <= forgotten.up_to;
                 forgotten.up_to = forgotten.up_to.max(prepared);
             }
-        } else if old.frozen_for == Some(prepared) && self.own.fence() < prepared {
+        } else if may_have_run && old.frozen_for == Some(prepared) && self.own.fence() < prepared {
             self.begin_stay(prepared, cx);
         }
     }
