@@ -248,32 +248,57 @@ impl ProtoState {
             || tcp.flags.has(TcpFlags::ACK) && is_in_window
     }
 
-    /// Whether the VM's answer to the peer's segment may not be [near](Self::is_near).
+    /// Whether the segment that has led here has a number for its flow's [`Window`].
     #[inline]
-    pub(super) fn shows_window(self, tcp: Tcp) -> bool {
+    pub(super) fn shows_window(self, side: Side, tcp: Tcp) -> bool {
         let is_far = |a: u32, b: u32| (MAX_DISTANCE..MAX_IN_FLIGHT).contains(&a.wrapping_sub(b));
-        (is_far(end_of(tcp), self.expected)
-            || is_far(self.awaited, tcp.acknowledgement)
-            || self.has(PENDING_FIN))
+        let is_large = side == Side::Peer
+            && (is_far(end_of(tcp), self.expected) || is_far(self.awaited, tcp.acknowledgement));
+        (is_large || self.has(PENDING_FIN))
             && self.has(PEER_ANSWERED)
             && tcp.flags.has(TcpFlags::ACK)
     }
 
-    pub(super) fn window_after(self, before: Option<Window>, tcp: Tcp) -> Window {
+    /// The window after such a segment, from the state and the window before it.
+    pub(super) fn window_after(
+        self,
+        (old, before): (Self, Option<Window>),
+        side: Side,
+        tcp: Tcp,
+    ) -> Option<Window> {
+        if side == Side::Vm {
+            let furthest = |it: Window| it.own.filter(|&own| is_just_before(end_of(tcp), own));
+            return before.map(|it| Window { own: furthest(it).or(Some(end_of(tcp))), ..it });
+        }
         let ends = before.map(|it| it.sent).into_iter().chain([end_of(tcp)]);
         let ahead = ends.map(|end| self.ahead(end)).max().unwrap_or(0);
-        Window { acknowledged: tcp.acknowledgement, sent: self.expected.wrapping_add(ahead) }
+        Some(Window {
+            acknowledged: tcp.acknowledgement,
+            sent: self.expected.wrapping_add(ahead),
+            own: if old.has(PENDING_FIN) {
+                before.and_then(|it| it.own)
+            } else {
+                Some(old.awaited)
+            },
+        })
     }
 
-    /// Whether the VM's segment begins exactly where the peer or the flow has got to, and acknowledges only data
-    /// that the peer has sent. Random numbers do at most once in 2^37 times, and a bare reset's once in 2^32.
-    pub(super) fn answers_window(self, Window { acknowledged, sent }: Window, tcp: Tcp) -> bool {
-        let is_repeat = tcp.sequence == acknowledged;
-        if !tcp.flags.has(TcpFlags::ACK) {
-            return is_repeat && tcp.flags.has(TcpFlags::RST);
-        }
-        (is_repeat || tcp.sequence == self.awaited && !self.has(PENDING_FIN))
-            && tcp.acknowledgement.wrapping_sub(self.expected) <= self.ahead(sent)
+    /// The same as [`is_near`](Self::is_near), with more numbers. A segment also passes if it begins exactly where the
+    /// peer or the VM has got to, and acknowledges only data that the peer has sent. Random numbers do that at most
+    /// once in 2^37 times, and a bare reset's once in 2^32.
+    pub(super) fn is_in_window(self, window: Window, tcp: Tcp) -> bool {
+        let own = if self.has(PENDING_FIN) { window.own } else { Some(self.awaited) };
+        let is_repeat = tcp.sequence == window.acknowledged;
+        let is_exact = match tcp.flags.has(TcpFlags::ACK) {
+            true => {
+                (is_repeat || Some(tcp.sequence) == own)
+                    && tcp.acknowledgement.wrapping_sub(self.expected) <= self.ahead(window.sent)
+            }
+            false => is_repeat && tcp.flags.has(TcpFlags::RST),
+        };
+        let is_far =
+            |own: u32| tcp.sequence.wrapping_sub(own).cast_signed().unsigned_abs() > MAX_LAG;
+        is_exact || self.is_near(tcp) && !(self.has(PENDING_FIN) && own.is_some_and(is_far))
     }
 
     /// How far the peer's data that ends there is beyond what the VM has acknowledged, or zero.

@@ -913,6 +913,30 @@ fn a_window_that_the_server_has_shown_admits_nothing_else() {
     }
 }
 
+/// The server's FIN has taken the place of the guest's number, and 60 MiB before it are missing (B176).
+fn admits_any_number_beside_a_fin(restarts: bool) -> bool {
+    let mut segments = vec![("A", MIB, 0), ("af", 9, 60 * MIB)];
+    segments.extend(restarts.then_some(RESTART));
+    segments.push(("A", 3 << 30, 40 * MIB));
+    outlasts_a_move_back(&segments)
+}
+
+#[test]
+fn nor_does_a_fin_that_has_overtaken_data() {
+    assert!(!admits_any_number_beside_a_fin(false));
+    let upload = (1..9).map(|at| ("A", at * 10 * MIB, 0));
+    let repeat = [("A", 50 * MIB, 0), ("A", 80 * MIB, 9)];
+    let acknowledged = [("a", 50 * MIB, 0)].into_iter().chain(repeat);
+    let segments = [("A", 99, 0), ("af", 9, 999)].into_iter().chain(upload).chain(acknowledged);
+    assert!(outlasts_a_move_back(&Vec::from_iter(segments)), "the guest may send on");
+}
+
+#[test]
+fn nor_does_such_a_fin_after_a_restart() {
+    let admits = admits_any_number_beside_a_fin(true);
+    meshgate_testkit::expect_failure("C60", || assert!(!admits));
+}
+
 /// B91, simulator seeds 3500055000875 and 3500055000358. The old host passes it on after the socket was connected anew.
 #[test]
 fn a_late_segment_of_a_sockets_last_connection_does_not_spoil_its_next() {
