@@ -11,4 +11,4 @@ The old host then doubts nothing for that move or its rollback, and a table that
 **Test.** `nor_does_a_move_back_to_a_host_that_is_well_while_a_gateway_is_dead` failed before, in all its 16 cases. `but_a_host_that_hears_of_the_move_too_late_clears_no_doubt` guards C42.
 
 **Cost.** `Pull` has one more field, which 0.1.0 skips and never sends. Neither host saves what it knows of this. So C42's cost remains beside a dead gateway if the new host is of that release or is silent,
-or if the old host's agent restarts just before a rollback. And a new host that has served the guest unasked, reboots, and then restarts its agent, vouches for the move: that is `expected-move` again.
+or if the old host's agent restarts just before a rollback. A new host that had served the guest unasked, rebooted, and then restarted its agent, still vouched for the move: see [B170](B170-restart-forgot-a-doubt.md).

@@ -11,3 +11,6 @@ The guest opens TCP on that range at A, and moves. B gave new connections to the
 **Test.** `its_new_host_gives_out_no_port_of_a_spare_range_that_the_old_one_has_turned_to` failed before. The model keeps the looser rule, as its example for `leaves-soon`. With the new one that search ends without a failure, after 8 million states.
 
 **Cost.** If the old host is silent and the guest comes late, the port's ranges may be rotated twice. If the store is down too, its first TCP through NAT waits until every gateway has answered again. No format changes.
+
+**Attacked** in 256 histories (`nor_does_it_after_other_faults`). The new host restarts on a kept, empty or blank disk, a third host is bound in between, the RARP is lost, the device comes early,
+the store is down, and the gateways stay behind or reboot again. No port was given out twice.

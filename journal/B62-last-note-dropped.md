@@ -9,3 +9,5 @@
 **Test.** `the_disk_gets_the_last_note_after_a_stall`.
 
 **Cost.** None.
+
+**Attacked** with 200 bursts of up to 20 notes, and a disk that refuses writes and then recovers (`and_after_a_burst_or_a_failure`). The last note always arrived.

@@ -11,10 +11,13 @@ Three kinds of honest segment were dropped, every repeat too, and still after th
 
 **Fix.** Up to 64 MiB are allowed where the flow has seen that window itself: behind what the VM has sent, if the acknowledgement is exact, and before the peer's FIN.
 
-**Still open.** The third. A flow has no room for how far the peer has sent, so that segment looks like one of a guest that has repeated its first number.
-A wider limit would mistranslate more of those, which is worse. `so_does_one_whose_acknowledgement_leaps` is expected to fail.
-By reading only: a connection also ends if a loss puts both numbers over 1 MiB off at once, and a reset without ACK is dropped if it lags by over 1 MiB or a FIN is pending.
+[B172](B172-window-that-the-server-has-shown.md) mends the third, and two more kinds, with numbers that only the agent's memory has.
+
+**Still open.** Those three, if the numbers are missing: the agent has restarted or the guest has moved since the peer showed them, or 4,096 other flows have crowded them out. A flow's record has no room for them,
+so a leap then looks like a segment of a guest that has repeated its first number. A wider limit would mistranslate more of those, which is worse. `even_if_its_agent_restarts_just_before` is expected to fail.
 
 **Test.** `an_upload_with_a_large_window_outlasts_a_move_back` and `so_does_a_download_whose_fin_overtakes_data` failed before.
 
 **Cost.** While a flow's FIN is pending, another connection's acknowledgement fits if it falls in the data before that. It had to be within 1 MiB. No format changes.
+
+**Attacked** with segments just outside each window, and with a far number of the guest's beside a pending FIN. The last got through: [B176](B176-any-number-beside-a-fin.md).

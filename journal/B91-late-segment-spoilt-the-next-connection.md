@@ -11,3 +11,5 @@ It left by the new connection's port, and the flow took its numbers. In the firs
 
 **Cost.** An honest late segment that is so far off has to be sent again. No format changes.
 Of 2,000 restless seeds from 55,000,000 none gave a wrong answer, and 5 lost a connection, where 6 did before. In the new one, 2500055000069, a rightful drop changes the history, and the lost connection has no late segment but its SYN.
+
+**Attacked** with late resets, with and without ACK, before and after the server's answer, and with a segment that a filter hands back. One reset and that segment got through: [B174](B174-late-packets-by-other-roads.md).

@@ -20,16 +20,16 @@ its datagram flows are doubtful, and numbers prove no TCP flow from before a boo
 The wait of 191 s does not run while the move is pending, and begins with the guest's first frame after the rollback.
 
 A first version lost two and a half times as many connections as before. It barred every doubtful TCP flow, and took a boot's wholeness away in a power cut during a move, which broke promise 5.
-So a stay that begins while the move is pending takes no wholeness from an earlier table, but may earn its own. Restarting the queries of a table that was not whole lost TCP too, since they clear the doubt about a reboot.
+So a stay that begins while the move is pending takes no wholeness from an earlier table, but may earn its own in an outage. Restarting the queries of a table that was not whole lost TCP too, since they clear the doubt about a reboot.
 And seed 214 lost a new guest's UDP to a gap in the reports. If every gateway answers in a guest's first 180 s, B has had no time to open any, so the table is whole again.
 
-**Still open:** the guest falls back to A while A has not heard of the move, or before the rollback if it had started on A after the move was prepared. A cannot tell these apart:
+**Still open:** the guest falls back to A while A has not heard of the move, or before the rollback if it had started on A after the move was prepared and A has heard no relay since ([B173](B173-guest-that-started-during-the-move.md)). A cannot tell these apart:
 
 1. B has died, the guest was evacuated to A, a gateway is dead, and the store goes down. The guest is idle for 200 s, and sends a datagram. Promise 5 demands a translation.
 2. B is alive but cut off, and A hears no relay. The guest spends those 200 s on B, opens the socket there, and falls back. Any translation is a second one.
 
 Nor can B tell its side from a guest that is resumed from a saved image in an outage. So `expected-move` is still assumed. It also covers a B that forgets its freeze, or a gateway its fence, and then hears no relay.
-`not_even_if_neither_host_hears_of_the_move` is expected to fail.
+`not_even_if_neither_host_hears_of_the_move`, `not_even_if_its_host_has_heard_no_relay_since` and, with one lagging gateway, `nor_does_one_whose_move_nobody_hears_of` are expected to fail.
 
 **Test.** `a_flow_from_before_a_boot_translates_no_connection_from_a_host_that_missed_a_move` failed before, and so did the seed in `nor_do_those_that_once_did`. `nor_does_a_flow_from_after_the_boot` guards the other case.
 `nor_does_a_udp_socket_get_a_second_translation`, `and_the_gateways_give_its_translation_back` and `nor_does_a_flow_from_before_the_boot_whose_numbers_repeat` failed before the second fix, on six ways back.

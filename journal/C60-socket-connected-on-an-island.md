@@ -18,7 +18,7 @@ Making those flows doubtful (rule 10) was built first. About one seed in 100 the
 **Still open.** Numbers that are near by chance, once in 130,000 times, or because both ends [repeat theirs](C41-offers-and-doubts.md). A guest that alone repeats its number is caught 127 times in 128.
 Dropping whatever the numbers would end every connection of a guest whose move to a dead host is given up beside a dead gateway. And if A has not heard of the move, it suspects nothing, which is what is left of C42.
 Checking every segment of every flow would close that, but a copy that was made ahead of a move has old numbers, so busy connections would end in ordinary moves.
-`nor_does_one_whose_move_nobody_hears_of_or_whose_numbers_repeat` is expected to fail for both. The model does not have this rule.
+`nor_does_one_whose_numbers_repeat` and `nor_does_one_whose_move_nobody_hears_of` are expected to fail. For a pending FIN see [B176](B176-any-number-beside-a-fin.md). The model does not have this rule.
 
 **Test.** `a_connection_from_an_island_gets_no_translation_of_its_sockets_last_one` failed before, on six ways back, and so did the seed in `nor_do_those_that_once_did`.
 `a_guest_that_never_leaves_for_the_island_keeps_its_connection` guards the cost.
@@ -26,4 +26,4 @@ Checking every segment of every flow would close that, but a copy that was made 
 **Cost.** Beside such a move a handshake may need one more SYN. A connection ends if the flow's numbers are that far out of date, as when it was busy during the move before and has been idle since.
 Of 6,000 seeds from 55,000,000 none gave a wrong answer, and 13 lost a connection, where 9 did before this and C42's second fix. Two of the four fail with that fix alone.
 The other two were [B91](B91-late-segment-spoilt-the-next-connection.md). For large windows see [B90](B90-large-windows-beside-a-move-back.md).
-The mark is a bit that only handshakes used, so no format changes. Release 0.1.0 ignores it.
+The mark is a bit that only handshakes used, so no format changes. Release 0.1.0 ignores it, and never clears it: see [B175](B175-mark-that-the-first-release-leaves.md).

@@ -19,3 +19,5 @@ Of 1,500 focused and restless seeds from 61,000,000, one loses a connection in a
 **Tried to break it.** Datagrams and other segments displace nothing, and a plain move delays such a SYN by 10 ms. It must be repeated, even under source NAT, if an earlier host is dead, if the store stops during an unprepared move, or if a guest that has lost state is bound before it comes.
 One road was left: a SYN that a filter had handed back waited for the port, and then displaced the connection. Such a SYN is now dropped if the port is not active, so the guest must repeat it.
 `a_syn_that_was_handed_back_before_a_move_displaces_no_open_connection` failed before.
+
+**Attacked** again, with a handed-back SYN that waits for config on an active port, and with the guest's own SYN that a lagging host has held since an earlier visit. Both displaced the connection: [B174](B174-late-packets-by-other-roads.md).
