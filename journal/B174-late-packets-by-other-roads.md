@@ -16,3 +16,5 @@
 
 **Cost.** The costs of B91 and C63 now fall on those packets too. So a SYN that a guest sends before its binding has come must be repeated if the walk takes over 700 ms. No format changes.
 A packet that a filter itself delays, or the filter's host, still passes for a new one, as if the guest had sent it late.
+With all of B170 to B176, 27,000 seeds from 72,000,000 and 72,100,000 gave no wrong answer, and 33 failed otherwise, as many as before. Two of those are new, 2500072001506 and 2500072101321, and two others are gone.
+In both the history parts early, at a held SYN and at a larger final pull. Their later losses were not traced to a rule of these fixes.
