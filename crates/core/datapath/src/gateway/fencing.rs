@@ -37,6 +37,7 @@ pub(super) struct CutNote {
 
 #[derive(Debug)]
 pub(super) struct Fencing {
+    hold_down: Duration,
     patience: Duration,
     /// As in [`CutNote`].
     lasted: Option<(Duration, Duration)>,
@@ -45,6 +46,9 @@ pub(super) struct Fencing {
     is_fenced: bool,
     /// When it last knew that it had missed no restore. The saved record keeps that for the next process.
     pub in_touch_at: Option<Time>,
+    /// Until when it has heard relays or hosts without a break of a hold-down, and whether one has spoken since.
+    pub in_company_at: Option<Time>,
+    pub has_company: bool,
     /// [`Config::hosts_in_use`](super::config::Config::hosts_in_use), kept while no relay can change that.
     hosts_in_use: Option<BTreeSet<HostId>>,
 }
@@ -54,11 +58,14 @@ impl Fencing {
         let patience = hold_down.max(LEAST_PATIENCE);
         let is_fenced = lasted.is_some_and(|(lasted, _)| lasted >= patience);
         Self {
+            hold_down,
             patience,
             lasted,
             is_resumed: lasted.is_some(),
             is_fenced,
             in_touch_at: None,
+            in_company_at: None,
+            has_company: false,
             hosts_in_use: None,
         }
     }
@@ -74,16 +81,31 @@ impl Gateway {
     pub(super) fn was_away(&self, now: Duration) -> bool {
         let since_boot = (self.config.gateways.len() > 1).then_some(Time::ZERO);
         let since = self.fencing.in_touch_at.or(since_boot);
-        self.is_fenced() || since.is_some_and(|at| at + self.fencing.patience.into() <= millis(now))
+        self.is_fenced() || self.is_long_past(since, now)
     }
 
-    /// It is in touch while its config is current, and stays so while all other gateways answer from its epoch.
+    /// Whether it has heard neither a relay nor a host for that long. Other gateways may have been away with it.
+    pub(super) fn was_isolated(&self, now: Duration) -> bool {
+        self.is_long_past(self.fencing.in_company_at, now)
+    }
+
+    fn is_long_past(&self, time: Option<Time>, now: Duration) -> bool {
+        time.is_some_and(|at| at + self.fencing.hold_down.into() <= millis(now))
+    }
+
+    /// It is in touch while its config is current. It stays so while it hears a relay or a host, and all other
+    /// gateways answer from its epoch.
     pub(super) fn keep_in_touch(&mut self, now: Duration) {
+        let current_at = self.health.current_at.map(millis);
+        let has_company = std::mem::take(&mut self.fencing.has_company) && !self.was_isolated(now);
+        let in_company_at = if has_company { Some(millis(now)) } else { current_at };
+        self.fencing.in_company_at = self.fencing.in_company_at.max(in_company_at);
         let epoch = self.config.position.epoch;
         let level = self.peering.reports(now).filter(|it| it.standing.position.epoch <= epoch);
-        let stays = level.count() + 1 == self.config.gateways.len() && !self.was_away(now);
-        let at = if stays { Some(now) } else { self.health.current_at };
-        self.fencing.in_touch_at = self.fencing.in_touch_at.max(at.map(millis));
+        let stays = level.clone().count() + 1 == self.config.gateways.len() && !self.was_away(now);
+        let asked_at = level.map(|it| Some(millis(it.request.sent)));
+        let stayed_until = asked_at.fold(self.fencing.in_company_at, Ord::min).filter(|_| stays);
+        self.fencing.in_touch_at = self.fencing.in_touch_at.max(stayed_until).max(current_at);
         self.record.copy.note_in_touch(self.fencing.in_touch_at.unwrap_or(Time::ZERO));
     }
 

@@ -33,7 +33,7 @@ pub(super) struct Witnesses {
     levels: BTreeMap<HostId, (Revision, Position)>,
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
-    heard: Revision,
+    pub heard: Revision,
     /// The addresses in its config that witnesses know to have been given up, each with the last such revision.
     given_up: BTreeMap<IpAddr, Revision>,
     /// All gateways have had this on disk, so addresses may be given again before a relay says so.
@@ -189,6 +189,7 @@ impl Gateway {
     pub(super) fn hear_of_epoch(&mut self, epoch: Epoch, now: Duration) {
         if epoch > self.config.position.epoch && self.health.is_stale(now) {
             self.witnesses.heard = self.witnesses.heard.max(Revision::new(epoch, 0));
+            self.config.hold_down.hear_of(epoch);
         }
     }
 

@@ -14,13 +14,13 @@ fn restore(bench: &mut Bench, epoch: u32, lows: PortDetail) {
     bench.write(LOW, version, port(1, lows));
 }
 
-fn add_peer(bench: &mut Bench) {
+pub(super) fn add_peer(bench: &mut Bench) {
     let peer = binding(101).host;
     bench.gateway.config.gateways.insert(peer.id, peer.tunnel);
 }
 
 /// The other gateway has the same restore, and says what it had just before.
-fn hear_peer(bench: &mut Bench, (trust, epoch): (Trust, u32), is_rest_early: bool) {
+pub(super) fn hear_peer(bench: &mut Bench, (trust, epoch): (Trust, u32), is_rest_early: bool) {
     let Bench { gateway, now, .. } = bench;
     let mut restore = gateway.config.hold_down.restore();
     (restore.1.trust, restore.1.position.epoch) = (trust, Epoch(epoch));
@@ -40,7 +40,7 @@ fn hear_peer(bench: &mut Bench, (trust, epoch): (Trust, u32), is_rest_early: boo
     assert!(gateway.peering.take_report(binding(101).host.id, report, *now));
 }
 
-fn asks(bench: &mut Bench) -> bool {
+pub(super) fn asks(bench: &mut Bench) -> bool {
     let mut outputs = Vec::<Output>::new();
     bench.gateway.ask_for_erased_ranges(bench.now, &mut outputs);
     outputs.contains(&Output::Ask(HIGH, Some(1100)))
@@ -290,7 +290,7 @@ fn no_record() -> PersistentMemory {
     PersistentMemory::Heap(crate::FlowMemory::heap_words(4 << 10))
 }
 
-fn carries(bench: &mut Bench) -> bool {
+pub(super) fn carries(bench: &mut Bench) -> bool {
     bench.inbound(&udp(SERVER, "198.18.0.1:1000")) == reaches(LOW, 1)
 }
 
@@ -357,20 +357,40 @@ fn a_gateway_that_had_the_missed_epoch_outweighs_one_that_answers_first() {
     }
 }
 
-/// The third has carried its address for another tenant. A long outage beside a dead gateway looks the same.
-#[test]
-fn two_that_were_away_together_learn_of_the_epoch_although_the_third_is_silent() {
+/// A relay that has lost the store speaks to it for a hold-down.
+fn go_through_outage(bench: &mut Bench) {
+    let began = bench.now;
+    while bench.now <= began + HOLD_DOWN {
+        bench.gateway.heard_relay(bench.now - began, bench.now);
+        bench.now += SECOND;
+    }
+}
+
+/// Whether it serves on the word of another that has fared alike, while a third is silent.
+fn takes_the_others_word(absence: impl FnOnce(&mut Bench)) -> bool {
     let mut bench = current_with(2, no_record());
     bench.gateway.heard_relay(Duration::ZERO, bench.now);
-    bench.now += HOLD_DOWN;
+    absence(&mut bench);
     assert!(!carries_in_epoch_9(&mut bench));
     for _ in 0..2 {
         bench.now += SECOND;
         bench.gateway.review_stragglers(bench.now);
     }
-    let same = bench.gateway.config.hold_down.restore();
+    let same = bench.gateway.config.hold_down.report();
     bench.gateway.config.hold_down.compare([same].into_iter(), 3);
-    let carries = carries(&mut bench);
+    carries(&mut bench)
+}
+
+/// The third has carried its address for another tenant.
+#[test]
+fn two_that_were_away_together_learn_of_the_epoch_although_the_third_is_silent() {
+    assert!(!takes_the_others_word(|bench| bench.now += HOLD_DOWN));
+}
+
+/// A long outage beside a dead gateway looks the same.
+#[test]
+fn so_do_two_that_were_cut_off_with_a_relay_or_a_host() {
+    let carries = takes_the_others_word(go_through_outage);
     meshgate_testkit::expect_failure("B100", || assert!(!carries));
 }
 
