@@ -41,6 +41,10 @@ impl Topology {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        !self.tables.has_layout()
+    }
+
     /// Whether a packet from `network` can leave by `router`.
     pub fn leads_out(&self, network: Id, router: Id, destination: IpAddr, is_pinned: bool) -> bool {
         let pinned_to = is_pinned.then_some(End::OUTSIDE.port);

@@ -1,6 +1,6 @@
 //! What an agent holds after hours of churn.
 
-use meshgate_model::{Direction, Object, ObjectRef, Rule};
+use meshgate_model::{Direction, Id, Object, ObjectRef, Rule, TenantId};
 
 use crate::world::*;
 
@@ -74,4 +74,32 @@ fn no_agent_grows_with_the_vms_that_it_has_seen() {
     for (role, at) in [("hosts", 0), ("gateways", 1)] {
         assert!(late[at] < early[at] + 8_192, "{role}: {} and then {} bytes", early[at], late[at]);
     }
+}
+
+/// The heap that gateways hold after so many projects were founded, had some VMs, and deleted everything again.
+fn bytes_after_projects(projects: u64, vms: usize) -> i64 {
+    let mut world = World::new();
+    let layout = world.cloud.tenants[&TenantId(1)].1.clone();
+    for project in 2..2 + projects {
+        let tenant = TenantId(project + 1);
+        let keyring = Object::Keyring(meshgate_testkit::keyring(tenant));
+        world.cloud.granted = 0;
+        world.edit(|cloud| {
+            *cloud.objects(tenant) = if vms > 0 { layout.clone() } else { Default::default() };
+            cloud.put(project, Id::SECRET, keyring);
+            (0..vms).for_each(|at| _ = cloud.boot(project, 0, &format!("10.0.0.{}", 10 + at)));
+        });
+        world.cloud.runs_on.clear();
+        world.edit(|cloud| cloud.objects(tenant).retain(|&id, _| id == Id::SECRET));
+        world.now += std::time::Duration::from_secs(60);
+    }
+    bytes_of(Vec::from_iter(world.gateways.into_iter().map(|node| node.gateway)))
+}
+
+/// A project keeps its version and its keys for ever, but not the room that its networks and VMs took.
+#[test]
+fn a_gateway_keeps_little_of_a_project_that_has_deleted_everything() {
+    let each = |vms| (bytes_after_projects(448, vms) - bytes_after_projects(224, vms)) / (2 * 224);
+    let found = [0, 4, 40].map(each);
+    assert!(found.iter().all(|&it| it < 1_500.min(found[0] + 64)), "{found:?} bytes for each");
 }
