@@ -201,3 +201,35 @@ fn nor_do_they_if_they_were_cut_off_with_a_host() {
     let asks = asks_for_its_address_after(|it| run_on(it, Company::Host, 200 * STEP));
     meshgate_testkit::expect_failure("B100", || assert!(!asks));
 }
+
+/// B164. Two of three were switched off, and come back on intact disks. Only the third may have had an epoch in between.
+#[test]
+fn a_majority_of_disks_does_not_show_that_no_epoch_was_missed() {
+    for (epoch, third, expected) in
+        [(9, None, false), (9, Some(5), false), (9, Some(0), true), (1, None, true)]
+    {
+        let mut bench = Bench::new();
+        bench.gateway.set_trust(Trust::Saved);
+        bench.write(LOW, Version::new(Epoch(epoch), 1).0, port(1, range(1000)));
+        bench.gateway.set_trust(Trust::Confirmed);
+        let alike = bench.gateway.config.hold_down.report();
+        let third = third.map(|had| {
+            let mut report = alike;
+            report.1.position.epoch = Epoch(had);
+            report
+        });
+        bench.gateway.config.hold_down.compare([alike].into_iter().chain(third), 3);
+        assert_eq!(carries(&mut bench), expected, "{epoch} {third:?}");
+    }
+}
+
+/// The gateway that had the epoch is not in the second backup. A power cut of the site looks the same.
+#[test]
+fn nor_do_the_disks_of_all_enrolled_gateways() {
+    let mut bench = current(HOLD_DOWN, true);
+    bench.gateway.set_trust(Trust::Saved);
+    carries_in_epoch_9(&mut bench);
+    bench.gateway.set_trust(Trust::Confirmed);
+    let carries = carries(&mut bench);
+    meshgate_testkit::expect_failure("B100", || assert!(!carries));
+}
