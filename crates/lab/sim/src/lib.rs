@@ -13,7 +13,7 @@
 //! of the control plane. Each of the last two ends in an audit of every connection.
 //!
 //! Seeds from [`FIRST_FOCUSED_SEED`] up are *focused*: everything happens to one or two VMs, and the
-//! run ends after the first audit. [`Kind`] has all the ranges.
+//! run ends after the first audit. [`Kind`] has all the ranges. [`FIRST_CLOCKED_SEED`] splits each in two.
 
 mod checks;
 mod coverage;
@@ -26,7 +26,7 @@ use std::panic::{UnwindSafe, catch_unwind};
 
 pub use checks::{Harm, Violation};
 pub use coverage::Coverage;
-pub use scenario::{Complication, FIRST_FOCUSED_SEED, Kind};
+pub use scenario::{Complication, FIRST_CLOCKED_SEED, FIRST_FOCUSED_SEED, Kind};
 
 /// What a clean run came to.
 #[derive(Clone, Debug, PartialEq, Eq)]

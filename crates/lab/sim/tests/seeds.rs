@@ -1,11 +1,12 @@
 //! The seeds that every commit must pass. `make explore` runs many more.
 #![allow(clippy::panic, reason = "tests")]
 
-use meshgate_sim::{Coverage, Harm, Kind, Summary};
+use meshgate_sim::{Coverage, FIRST_CLOCKED_SEED, Harm, Kind, Summary};
 
 const SEEDS: u64 = 300;
 const FOCUSED_SEEDS: u64 = 1_500;
 const SEEDS_OF_OTHER_KINDS: u64 = 100;
+const CLOCKED_SEEDS: usize = 20;
 
 fn run(seed: u64) -> Summary {
     meshgate_sim::run(seed, false).unwrap_or_else(|violation| {
@@ -93,6 +94,22 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
     for case in ["fault: lagging streams", "guest: runs on without its binding"] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
+}
+
+/// Only these can take a gateway's absence for a missed epoch.
+#[test]
+fn nor_do_those_whose_restores_skip_epochs() {
+    let mut coverage = Coverage::default();
+    for kind in <Kind as clap::ValueEnum>::value_variants() {
+        for seed in (kind.first_seed() + FIRST_CLOCKED_SEED..).take(CLOCKED_SEEDS) {
+            match meshgate_sim::run(seed, false) {
+                Ok(summary) => coverage.merge(&summary.coverage),
+                Err(it) if matches!(it.harm(), Harm::LostConnection | Harm::LostInRestore) => {}
+                Err(it) => panic!("{it}: see `make explore ARGS='--trace {seed}'`"),
+            }
+        }
+    }
+    assert!(coverage.get("fault: restore") >= 100, "too few restores:\n{coverage}");
 }
 
 /// Each has given one. A connection whose translation cannot be confirmed may be lost.

@@ -38,9 +38,14 @@ pub struct Store {
     leaderless: u32,
     lossy: u32,
     next_fresh: Now,
+    skips_epochs: bool,
 }
 
 impl Store {
+    pub fn new(skips_epochs: bool) -> Self {
+        Self { skips_epochs, ..Self::default() }
+    }
+
     pub fn begin(&mut self, fault: &Fault) {
         match fault {
             Fault::Election | Fault::NoMajority => self.leaderless += 1,
@@ -73,7 +78,8 @@ impl Store {
     }
 
     fn restore(&mut self, io: &mut Io) {
-        let epoch = Epoch(self.contents.revision.epoch().0 + 1);
+        let step = if self.skips_epochs { io.random.among([1, 2, 30, 500_000]) } else { 1 };
+        let epoch = Epoch(self.contents.revision.epoch().0 + step);
         self.contents = std::mem::take(&mut self.backup);
         let taken = std::mem::replace(&mut self.contents.revision, Revision::new(epoch, 1));
         for (head, _) in self.contents.tenants.values_mut() {

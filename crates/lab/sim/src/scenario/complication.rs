@@ -198,3 +198,44 @@ pub fn add_crash_loop(
         }
     }
 }
+
+/// One or two restores, while some gateways are away in one way or another.
+pub fn add_missed_restores(
+    fleet: Fleet,
+    faults: &mut Vec<Episode>,
+    storm_ends: Now,
+    random: &mut SmallRng,
+) {
+    let mut episodes = Vec::new();
+    let mut at = random.random_range(STORM_BEGINS..storm_ends / 2);
+    let mut restores = Vec::new();
+    for _ in 0..random.among([0, 1, 2, 2]) {
+        let end = at + random.millis(1..2_000);
+        episodes.push((Fault::Restore, at..end));
+        restores.push(end);
+        at = end + random.millis(1..300);
+    }
+    let Some((&first, &last)) = restores.first().zip(restores.last()) else { return };
+    let count = random.random_range(0..=fleet.gateways);
+    let away = Vec::from_iter(fleet.gateway_agents().take(count).map(Node::Agent));
+    let start = first.saturating_sub(random.millis(1..1_500)).max(STORM_BEGINS);
+    for &gateway in &away {
+        let fault = match random.random_range(0..5) {
+            0 => Fault::Pause(gateway),
+            1 => Fault::Kill(gateway, Damage::None),
+            2 => Fault::Kill(gateway, Damage::PowerLoss),
+            3 => super::fault::apart(&[gateway], fleet.servers()),
+            _ => super::fault::apart(&[gateway], fleet.processes().filter(|it| !away.contains(it))),
+        };
+        episodes.push((fault, start..storm_ends.min(last + random.millis(1..1_000))));
+    }
+    for (fault, during) in episodes {
+        let episode = Episode { fault, during };
+        if episode.during.end <= storm_ends
+            && episode.during.start < episode.during.end
+            && !faults.iter().any(|other| episode.clashes_with(other))
+        {
+            faults.push(episode);
+        }
+    }
+}

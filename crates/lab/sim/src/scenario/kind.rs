@@ -6,6 +6,10 @@ use clap::ValueEnum;
 /// these runs have one tenant with one or two VMs, which move often and talk mostly to the outside.
 pub const FIRST_FOCUSED_SEED: u64 = 1_000_000_000_000;
 
+/// From this far into each kind's range, restores skip epochs as the clock's numbers do, and most runs have some.
+/// Earlier seeds number them in a row, as `--epoch` can.
+pub const FIRST_CLOCKED_SEED: u64 = 100_000_000_000;
+
 /// What a range of seeds aims at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Kind {
