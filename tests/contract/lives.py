@@ -347,3 +347,49 @@ def gateway_skips_an_epoch(run):
         time.sleep(0.1)
     stranger.end()
     run.recovery = RECOVERY_WITH_GAP + cloud.hold_down
+
+
+@episode(120, gateways=3, later=("g1", "g2"), hold_down=12)
+def gateways_away_for_an_epoch(run):
+    """The same, but the wrong backup lacks two gateways, and the third loses its disk with the store. The seed picks how they miss that epoch."""
+    cloud, guests, traffic = run.cloud, run.guests, run.traffic
+    wrong, right = run.guest("h4", run.red, 20), run.guest("h5", run.green, 20)
+    guests.take_over(wrong, ADDRESS)
+    time.sleep(1)
+    older = cloud.backup("older")
+    cloud.join(*(pair := ("g1", "g2")))
+    rule = {"direction": "ingress", "protocol": "udp", "port_range_min": 9000, "port_range_max": 65535}
+    run.api.create(run.green.name, "security_group_rule", security_group_id=run.green.group, **rule)
+    guests.take_over(right, ADDRESS)
+    time.sleep(1)
+    newer = cloud.backup("newer")
+    way = ("paused", "cut off", "told by hosts", "one is told by a relay", "switched off")[(run.seed - 1) % 5]
+    say(f"the two gateways: {way}")
+    strangers = [Fault(cloud, "cut", name, lambda: None, others=cloud.control, way="by being unknown") for name in pair]
+    others = cloud.control + ["g0"] + cloud.hosts * (way == "cut off")
+    away = {
+        "paused": lambda: [cloud.pause(name) for name in pair],
+        "switched off": lambda: [cloud.reboot(name) for name in pair],
+        "one is told by a relay": lambda: [cloud.pause("g2")],
+    }.get(way, lambda: [cloud.cut(name, others) for name in pair])()
+    event = run.record.add("restore", backup=older, end=None)
+    diskless = cloud.reboot("g0", "empty")
+    empty_store(cloud, forget=False)
+    cloud.command(f"restore {WORK}/older --epoch 1000 {cloud.store_flags()}")
+    event["end"] = now()
+    diskless.end()
+    run.store_recovers([17, 59], "After a restore")
+    run.require(answered := [traffic.start(wrong, run.outside) for _ in range(16)], within=60)
+    traffic.stop(*answered)
+    silent = [cloud.kill("g0")] if len(away) == 2 else []
+    cloud.backed_up, end = newer, now() + cloud.hold_down - 1
+    cloud.restore(1010, "newer")
+    for fault in away:
+        fault.end()
+    while now() < end:
+        for series in answered:
+            traffic.push(series)
+        time.sleep(0.1)
+    for fault in silent + strangers:
+        fault.end()
+    run.recovery = RECOVERY_WITH_GAP + cloud.hold_down
