@@ -7,7 +7,7 @@ So a reply for the other tenant went to that VM's host, which delivers it if a c
 **Cause.** Only a relay's word made it doubt that its config was from just before the restore.
 
 **Fix.** A gateway is in touch while its config is current, and stays so while it runs and every other gateway answers from its epoch. It keeps that time across a restart; without one it counts from the boot.
-One that has been out of touch for a hold-down, and at least 5 s, stays out of service after a restore until another shows that its own config was of no later epoch.
+One that has been out of touch for a hold-down stays out of service after a restore until another shows that its own config was of no later epoch.
 That is not needed if the new epoch's number is the very next. First all must have answered, or have had a second. Any that shows an epoch in between outweighs the others, even if it comes later.
 
 **Attacked.** The first fix knew only of fences and pauses. It missed an agent that was stopped, and one that was cut off but not fenced. It also took the first answer, even beside one that knew better.
@@ -22,6 +22,10 @@ the survivor of two if the store and the other were both down that long, and one
 Beside a dead gateway the hold-down begins only once that is back or retired: `the_only_survivor_then_waits_until_a_hold_down_after_the_dead_one_is_retired`.
 A word of the header of `nat_record.table` that was always zero has the time. No message changes.
 
-**Still open.** Two gateways that have missed the same epoch take each other's word while all that had it are silent, and a lone one that ran on has nobody to ask. A long outage of the store looks the same,
-so doubting them would end all connections at such a restore. `two_that_were_away_together_learn_of_the_epoch_although_the_third_is_silent` is expected to fail.
-By reading, a hold-down of under 5 s also leaves room for an epoch that is too short to count as an absence.
+**With real processes.** The episode `gateways_away_for_an_epoch` plays five ways to miss an epoch. With seed 4 one gateway is erased as in B30 and another is paused, and that was right at once.
+The other four leaked: see [B160](B160-epoch-shown-by-a-witness.md), [B162](B162-gateways-that-heard-nobody.md) and [B164](B164-majority-switched-off.md). [B161](B161-short-hold-down.md) is about short hold-downs.
+
+**Still open.** Every gateway that had the epoch must have lost its config before it, and be silent or not enrolled after it. Then two cases are left.
+Gateways that were cut off with a relay or a host, and heard of no restore, saw only a long outage of the store. If all enrolled gateways were switched off, they saw only a power cut.
+Doubting those would stop all traffic to the outside for a hold-down at the usual end of either. Hosts could tell, but they keep no earlier epoch and no message asks for one; that was not tried.
+`so_do_two_that_were_cut_off_with_a_relay_or_a_host`, `so_may_a_lone_one_that_was_cut_off_with_a_host`, `nor_do_they_if_they_were_cut_off_with_a_host` and `nor_do_the_disks_of_all_enrolled_gateways` are expected to fail.

@@ -8,5 +8,7 @@
 
 **Test.** `an_address_comes_back_although_the_backup_lacks_a_gateway_too` failed before.
 
+**Cost.** None in speed or format. The asker no longer hears a gateway that the backup lacks, and relies on that one's waiting for it.
+
 **Still open.** An enrolled gateway that is down, or has lost its disk, still ends those connections, unless it is back or retired within 2 minutes. It may be the only one that knows of an epoch in between.
 Going on without it would give the address back without a rest if the asker's retirement was lost (T4). `so_it_does_while_a_gateway_is_down` is expected to fail.

@@ -9,5 +9,4 @@ The API servers did not, and ignored them. The fleet gets its escrow with the ne
 
 **Test.** `a_backup_of_the_first_release_takes_receipts_back_before_the_fleet_is_written` failed before.
 
-**Attacked (B101).** A tenant's receipt was then accepted, but not taken back until the fleet was written. Nothing does that if the fleet's own receipt is under a later escrow.
-It is now opened with the same escrow. `so_it_does_a_tenants_receipt_alone` failed before.
+**Attacked.** That showed [B101](B101-tenants-receipt-alone.md).

@@ -16,7 +16,7 @@ This was bounded by the largest rewrite.
 The hosts held the same number of bytes after 4, 24 and 96 hours. The gateways did not: see [M2](M2-released-ports-pile-up.md). That test has one tenant, and leaves out the agent's I/O.
 
 `soak.toml` was run on 20 hosts with 50 writes a second, on a busy machine. After 19 minutes a host's anonymous memory was 2,088 KiB before these fixes, and 1,258 after. A gateway's was 8.3 MiB, and 4.8 after.
-That still rose, by about 75 KiB a minute while 17 projects a minute were founded. Ten minutes without new projects were too short to show that it levels off. That run had one late change, while the simulator shared its four cores.
+That still rose, by about 75 KiB a minute while 17 projects a minute were founded. Most of that was [B163](B163-emptied-projects.md). That run had one late change, while the simulator shared its four cores.
 An API server's stepped up by 20 MiB after four minutes, and then stayed level for 19. The step was not traced. The full soak was not repeated.
 
 Some things grow slowly by design. A project that has ever written keeps its head and keyring in the store, and so an entry in every API server, relay and gateway.

@@ -17,7 +17,8 @@ Epochs are minutes, so no gateway can tell by itself that it has missed one. The
 - An API server that lives through a restore remembers who last had each address, and gives it to no other tenant on a gateway's word.
 - A gateway asks for an address only once every other enrolled one has said that its own config from before the restore was of no later epoch. Nor does it speak for a tenant that the last epoch had yet to reach there.
 
-If every gateway has missed the epoch and the API servers have restarted, the address still goes back at once. No gateway has then led it to the other tenant, so no reply can be on its way.
+If every gateway has missed the epoch and the API servers have restarted, neither guard holds. That does harm only if a gateway that the second backup lacks has led the address to the other tenant.
+Since [B160](B160-epoch-shown-by-a-witness.md) and [B162](B162-gateways-that-heard-nobody.md), gateways that heard of the epoch, or heard nobody, do not ask: `gateways_that_may_all_have_missed_an_epoch_ask_for_no_address`. The rest is [B100](B100-gateway-away-for-an-epoch.md).
 
 The server at first remembered nothing of an epoch that had rested. But a gateway misses such a one too, if it is [erased in it](B30-gateway-skips-an-epoch.md), is retired, or goes back to an old disk.
 Now a server whose copy was stale at the restore can refuse an address that has rightly changed tenants since.

@@ -154,6 +154,10 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B30](B30-gateway-skips-an-epoch.md): a gateway that one restore had erased gave replies to another tenant after the next.
 - [B100](B100-gateway-away-for-an-epoch.md): a gateway that was away for a whole epoch led NAT ports to their old tenant (partly open).
 - [B140](B140-word-forgotten-in-a-restart.md): after a restart, a gateway ignored the one that showed that it had missed an epoch.
+- [B160](B160-epoch-shown-by-a-witness.md): a gateway forgot an epoch that only a host or another gateway had shown it.
+- [B162](B162-gateways-that-heard-nobody.md): gateways that had heard nobody else took each other's word that no epoch was missed.
+- [B164](B164-majority-switched-off.md): gateways that were switched off for a whole epoch vouched for each other.
+- [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.
 - [S5](S5-killed-while-starting.md): a supervisor that was killed while it started etcd lost its rollback guard.
@@ -313,6 +317,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT (partly open).
 - [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
 - [B32](B32-first-backup-holds-agents.md): after a restore of a backup of 0.1.0, no agent was served.
+- [B101](B101-tenants-receipt-alone.md): after such a restore, a tenant's receipt was not taken back.
 - [B31](B31-address-needs-every-gateway.md): a restore ends connections on an address that the backup lacks, if a gateway is silent (partly open).
 - [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
 - [C60](C60-socket-connected-on-an-island.md): a connection from a host that missed the move took its socket's last translation (partly open).
@@ -332,6 +337,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [K6](K6-slow-to-listen.md): a starting API server refused connections for over a second.
 - [M1](M1-memory-after-a-checkpoint.md): a host kept the memory that rewriting its config log had taken.
 - [M2](M2-released-ports-pile-up.md): a gateway remembered every NAT range that had been given up.
+- [B163](B163-emptied-projects.md): a gateway kept the tables of every project that had deleted everything.
 - [L1](L1-success-ends-in-a-panic.md): a command that had succeeded ended in a panic.
 - [N40](N40-dark-after-a-restart-and-a-restore.md): after gateways had restarted, a restore left new VMs without NAT for 4 minutes (partly open).
 - [R30](R30-late-hosts-probed-harder.md): gateways probed a slow fleet harder, and did not recover.

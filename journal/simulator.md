@@ -47,6 +47,9 @@ talk mostly to the outside. Old connections keep speaking during the storm, roll
 strikes one host. In a quarter of them the VM gets no more NAT ports, so a closed connection's port is soon used again. The
 review found 20 wrong answers in 12,000 of them. The chains were modelled on known causes, so ordinary seeds are still needed.
 
+Restores number their epochs in a row, while the product takes the minute. So from 100,000,000,000 into each kind (`--first 100000000000`) they mostly skip some.
+Three of four such runs also have one or two more restores, while gateways are away. No backup there lacks a gateway, so only the promise checker plays an erased one.
+
 ## Complications
 
 The same review listed things that real guests do and the simulator's never did. Each is now a *complication*, which three
