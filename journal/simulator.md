@@ -49,6 +49,8 @@ review found 20 wrong answers in 12,000 of them. The chains were modelled on kno
 
 Restores number their epochs in a row, while the product takes the minute. So from 100,000,000,000 into each kind (`--first 100000000000`) they mostly skip some.
 Three of four such runs also have one or two more restores, while gateways are away. No backup there lacks a gateway, so only the promise checker plays an erased one.
+4,000 of each kind from 100,071,002,500 gave no wrong answer. 84 lost a connection, 11 of them only since [B160](B160-epoch-shown-by-a-witness.md) to B164. The ceilings are for far fewer restores, and `mixed` was over its own, with 27 against 14.
+In seeds 5100071001210, 5100071006147 and 5100071006160 a host dropped new connections as `not_here` after all had healed. In the first, the guest had run on while unbound, and was deaf until it next sent IPv4. That was not traced further.
 
 ## Complications
 
