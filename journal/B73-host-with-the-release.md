@@ -1,4 +1,4 @@
-# B73: a host that has an address's release may have no veto against a gateway's old disk (partly open)
+# B73: a host that has an address's release may have no veto against a gateway's old disk
 
 **How it showed.** Simulator seed 5000052014836, as `early-reuse`. A tenant gave up an address, and the lone gateway said that this was on its disk. It was cut off together with one of the tenant's hosts,
 the address went to another tenant, and 0.8 s later the gateway rebooted on an old disk. It reached that host, which had the release, and entered service. No packet went astray: that takes a second, stale host on the same island.
@@ -22,5 +22,5 @@ The simulator's `early-reuse` now leaves out the addresses that a gateway does w
 If a tenant gave an address up and took it again just before a power cut, and a gateway's disk has neither, the address is dark there until a relay is back.
 A stolen host can take addresses from an unconfirmed gateway, which it could already veto altogether. A stranger cannot, since this is said only under a key.
 
-**Still open.** Nothing is named by a relay of 0.1.0, by one that has loaded the store since the release, or beyond 32 addresses; nor are ports that passed between one tenant's VMs.
-`and_so_does_one_whose_relay_has_not_named_the_address` is expected to fail. A gateway passes what it has heard to no other, so each must reach such a host once ([B132](B132-restart-forgets-a-withheld-address.md)).
+**What that left** is closed by one rule: a witness's list leaves nothing out, and what it cannot name is covered by a wider entry. See [B150](B150-ports-within-a-tenant.md), [B151](B151-long-lists.md), [B152](B152-losses-that-no-relay-saw.md),
+[B153](B153-gateways-tell-each-other.md) and [B154](B154-named-before-its-config.md). If nobody who has the release can be reached, it is R2.

@@ -169,7 +169,12 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [A1, D1, R3](A1-shared-device-name.md): a VM is joined to another tenant's port.
 - [X5](X5-names-made-to-collide.md): device names can be made to collide.
 - [R2 = P1](R2-old-gateway-disks.md): gateways on old disks served a former owner.
-- [B73](B73-host-with-the-release.md): a host that has an address's release may have no veto against a gateway's old disk (partly open).
+- [B73](B73-host-with-the-release.md): a host that has an address's release may have no veto against a gateway's old disk.
+- [B150](B150-ports-within-a-tenant.md): a gateway on an old disk served NAT ports that had gone to another VM.
+- [B151](B151-long-lists.md): hosts named only the last 32 releases.
+- [B152](B152-losses-that-no-relay-saw.md): a relay that had started since a release named nothing.
+- [B153](B153-gateways-tell-each-other.md): a gateway told no other what hosts had named.
+- [B154](B154-named-before-its-config.md): a gateway ignored a named address that its config did not have yet.
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.

@@ -10,10 +10,12 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet, VecDeque},
+    hash::BuildHasher,
     net::SocketAddr,
     ops::Bound,
 };
 
+use foldhash::fast::FixedState;
 use meshgate_model::{
     Attestation, DeletedRules, Epoch, GivenUp, HostId, HostRef, Id, Revision, TenantId, Version,
 };
@@ -96,6 +98,9 @@ pub enum WitnessMessage {
     },
     #[schema(5)]
     Absent(Absent),
+    /// From a gateway, which wants the page of [`Testimony::given_up`] that follows this entry.
+    #[schema(6)]
+    GivenUpAfter(GivenUp),
     #[schema(unknown)]
     Unknown,
 }
@@ -108,9 +113,34 @@ pub struct Testimony {
     pub released: Revision,
     #[schema(2)]
     pub tenants: Vec<TenantTestimony>,
-    /// What a host's tenants have given up since `released`. Only gateways are told.
+    /// A page of what VMs have lost since `released`, newest first. Only gateways are told.
     #[schema(3)]
     pub given_up: Vec<GivenUp>,
+    /// The entry that the page follows, unless it is the first.
+    #[schema(4)]
+    pub after: Option<GivenUp>,
+    /// If another page follows: a digest of them all.
+    #[schema(5)]
+    pub more: Option<u64>,
+}
+
+impl Testimony {
+    /// So many entries fit in one packet.
+    pub const PAGE: usize = 24;
+
+    /// Fills in one page of a list that has the newest first.
+    pub fn name<'a>(
+        &mut self,
+        all: impl Iterator<Item = &'a GivenUp> + Clone,
+        after: Option<GivenUp>,
+    ) {
+        let released = self.released;
+        let all = all.take_while(|it| it.revision > released);
+        let mut rest = all.clone().skip_while(|it| after.is_some_and(|after| **it >= after));
+        (self.given_up, self.after) = (rest.by_ref().take(Self::PAGE).copied().collect(), after);
+        let digest = |sum: u64, it| sum.wrapping_add(FixedState::default().hash_one(it));
+        self.more = rest.next().map(|_| all.fold(0, digest));
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
@@ -206,7 +236,7 @@ impl WitnessMessage {
         };
         let asked = tenants.iter().take(TENANTS_PER_QUESTION).enumerate();
         let tenants = asked.map(testify).take_while(fits).collect();
-        Self::Answer(Testimony { released, tenants, given_up: Vec::new() })
+        Self::Answer(Testimony { released, tenants, ..Testimony::default() })
     }
 }
 

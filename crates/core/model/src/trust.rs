@@ -1,11 +1,11 @@
 //! How far an agent can rely on its config after a reboot.
 
-use std::{collections::BTreeSet, net::IpAddr};
+use std::collections::BTreeSet;
 
 use ipnet::IpNet;
 use meshgate_schema::Schema;
 
-use crate::{Id, Revision, TenantId, Version};
+use crate::{GivenUp, Id, Revision, TenantId, Version};
 
 /// Whether an agent's config is known to be no older than any that it has held before.
 ///
@@ -46,38 +46,8 @@ pub struct Revocations {
     pub without_rules: BTreeSet<TenantId>,
     /// What some of them have lost lately.
     pub deleted_rules: Vec<(TenantId, DeletedRules)>,
-    /// The public addresses that its tenants have given up after `released`.
+    /// The public ports that its tenants' VMs have lost after `released`.
     pub given_up: Vec<GivenUp>,
-}
-
-/// A public address of which a tenant has had no part since this revision, unless it has taken it again.
-/// A gateway with older config would lead it to the wrong VM.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
-#[schema(skip_unknown)]
-pub struct GivenUp {
-    /// The change that took its last part away.
-    #[schema(1)]
-    pub revision: Revision,
-    /// Always of IPv4, since gateways carry nothing else.
-    #[schema(2)]
-    pub address: IpAddr,
-}
-
-impl GivenUp {
-    /// So many fit in one packet.
-    pub const MAX: usize = 32;
-
-    /// The newest of those that `released` does not cover, newest first and each address once.
-    pub fn newest<'a>(all: impl IntoIterator<Item = &'a Self>, released: Revision) -> Vec<Self> {
-        let all = BTreeSet::from_iter(all.into_iter().filter(|it| it.revision > released));
-        let mut seen = BTreeSet::new();
-        all.into_iter()
-            .rev()
-            .filter(|it| seen.insert(it.address))
-            .take(Self::MAX)
-            .copied()
-            .collect()
-    }
 }
 
 /// All that a run of a tenant's versions has taken away, where that is no more than a few rules, routes and rights of ports.

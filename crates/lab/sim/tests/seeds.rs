@@ -116,6 +116,7 @@ fn nor_do_those_whose_restores_skip_epochs() {
 #[test]
 fn nor_do_those_that_once_did() {
     const B73: u64 = 5_000_052_014_836;
+    const B150: u64 = 63_219_134;
     const C42: u64 = 3_500_043_064_509;
     const C60: u64 = 3_500_046_060_372;
     const C62: u64 = 3_000_048_003_466;
@@ -124,7 +125,7 @@ fn nor_do_those_that_once_did() {
     const N70: [u64; 2] = [5_000_052_065_838, 52_077_275];
     const N71: u64 = 5_000_052_081_034;
     const N72: u64 = 5_000_052_194_160;
-    for seed in [B73, C42, C60, C62, C63, N65, N71, N72].into_iter().chain(N70) {
+    for seed in [B73, B150, C42, C60, C62, C63, N65, N71, N72].into_iter().chain(N70) {
         let violation = meshgate_sim::run(seed, false).err();
         assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
     }

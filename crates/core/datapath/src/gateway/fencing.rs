@@ -33,6 +33,9 @@ pub(super) struct CutNote {
     /// The releases that witnesses have named, and that its config lacks.
     #[schema(3)]
     pub given_up: Vec<GivenUp>,
+    /// The witnesses that have more to name, each with the last that it has.
+    #[schema(1001, must_understand)]
+    pub unread: Vec<(HostId, GivenUp)>,
 }
 
 #[derive(Debug)]
@@ -133,6 +136,7 @@ impl Gateway {
             lasted: self.fencing.lasted,
             veto: self.veto(),
             given_up: self.missed_releases().collect(),
+            unread: self.unread_lists().collect(),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     time::Duration,
 };
 
@@ -13,11 +13,14 @@ use meshgate_model::{
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::Outgoing;
 
-use super::{Gateway, GatewaySink, peering::PeerReport, recovery::millis, vouching::Position};
+use super::{
+    Gateway, GatewaySink, fencing::CutNote, given_up::Losses, peering::PeerReport,
+    recovery::millis, vouching::Position,
+};
 use crate::{
     DropReason,
     time::Time,
-    witness::{Inquiry, Objection, RestoreWatch, WitnessMessage},
+    witness::{Inquiry, Objection, RestoreWatch, Testimony, WitnessMessage},
 };
 
 /// An agent of the first format answers no question. One that has spoken gets so many rounds to do so.
@@ -34,8 +37,7 @@ pub(super) struct Witnesses {
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
     pub heard: Revision,
-    /// The addresses in its config that witnesses know to have been given up, each with the last such revision.
-    given_up: BTreeMap<IpAddr, Revision>,
+    pub losses: Losses,
     /// All gateways have had this on disk, so addresses may be given again before a relay says so.
     pub on_every_disk: Revision,
     /// Config that has got this far lacks nothing up to this revision, as the gateways' reports have shown.
@@ -55,10 +57,9 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    /// `heard` is the veto that the last process was under, and `given_up` what it did without.
-    pub fn new(heard: Revision, given_up: &[GivenUp]) -> Self {
-        let given_up = given_up.iter().map(|it| (it.address, it.revision)).collect();
-        Self { heard, given_up, ..Self::default() }
+    /// With what the last process had heard.
+    pub fn new(note: &CutNote) -> Self {
+        Self { heard: note.veto, losses: Losses::new(note), ..Self::default() }
     }
 }
 
@@ -68,6 +69,8 @@ impl Gateway {
     pub fn learn_revocations(&mut self, news: &Revocations) {
         self.witnesses.revision = Some(news.revision);
         self.witnesses.released = self.witnesses.released.max(news.released);
+        self.witnesses.losses.own.extend(news.given_up.iter().copied());
+        self.witnesses.losses.own.forget_up_to(self.witnesses.released);
         self.config.hold_down.hear_of(news.released.epoch());
         for (tenant, deleted) in &news.deleted_rules {
             self.config.set_deleted_rules(*tenant, deleted);
@@ -103,48 +106,25 @@ impl Gateway {
         }
     }
 
-    /// The addresses that it does without, since its config lacks their release. An intact disk can lack one too,
-    /// so that is no veto.
-    pub fn withheld(&self) -> impl Iterator<Item = IpAddr> {
-        self.missed_releases().map(|it| it.address)
-    }
-
-    pub(super) fn missed_releases(&self) -> impl Iterator<Item = GivenUp> {
-        let all = self.witnesses.given_up.iter();
-        all.map(|(&address, &revision)| GivenUp { revision, address })
-            .filter(|it| self.check_not_given_up(it.address).is_err())
-    }
-
+    /// How far its config has got, by all accounts.
     #[inline]
-    pub(super) fn check_not_given_up(&self, address: IpAddr) -> Result<(), DropReason> {
-        let Witnesses { revision, given_up, .. } = &self.witnesses;
-        let is_missed = |at: &Revision| revision.unwrap_or_default().max(self.reached()) < *at;
-        if given_up.get(&address).is_some_and(is_missed) {
-            Err(DropReason::Outdated)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Like a veto, this counts only against config that has not been confirmed.
-    fn hear_given_up(&mut self, said: &[GivenUp]) {
-        for it in said.iter().filter(|_| self.trust < Trust::Confirmed) {
-            if self.config.claims.addresses.contains(&it.address) {
-                let last = self.witnesses.given_up.entry(it.address).or_default();
-                *last = it.revision.max(*last);
-            }
-        }
+    pub(super) fn revision_held(&self) -> Revision {
+        self.witnesses.revision.unwrap_or_default().max(self.reached())
     }
 
     fn reached(&self) -> Revision {
         self.on_disk.max(self.witnesses.level)
     }
 
+    pub(super) fn hear_released(&mut self, released: Revision) {
+        if self.trust < Trust::Confirmed {
+            self.witnesses.heard = self.witnesses.heard.max(released);
+        }
+    }
+
     /// Takes what another gateway's report shows of this one's disk.
     pub(super) fn hear_report(&mut self, from: HostId, report: &PeerReport) {
-        if self.trust < Trust::Confirmed {
-            self.witnesses.heard = self.witnesses.heard.max(report.veto);
-        }
+        self.hear_released(report.veto);
         if !self.config.is_of_first_format || report.standing.trust == Trust::Empty {
             return;
         }
@@ -208,7 +188,9 @@ impl Gateway {
 
     /// Whether no witness that it knows of stands in the way.
     pub(super) fn has_witnesses_leave(&self) -> bool {
-        !self.is_vetoed() && (self.witnesses.has_heard_all || !self.consults_witnesses())
+        !self.is_vetoed()
+            && !self.awaits_given_up()
+            && (self.witnesses.has_heard_all || !self.consults_witnesses())
     }
 
     /// The same of any witness that it can reach. While it reaches none, it has nobody to serve either.
@@ -226,8 +208,15 @@ impl Gateway {
     pub(super) fn dismiss_witnesses(&mut self, now: Duration) {
         if self.trust == Trust::Confirmed && !self.health.is_stale(now) {
             let Witnesses { revision, released, on_every_disk, agreed, .. } = self.witnesses;
-            self.witnesses =
-                Witnesses { revision, released, on_every_disk, agreed, ..Witnesses::default() };
+            let losses = self.witnesses.losses.dismiss_witnesses();
+            self.witnesses = Witnesses {
+                revision,
+                released,
+                on_every_disk,
+                agreed,
+                losses,
+                ..Witnesses::default()
+            };
         }
     }
 
@@ -320,7 +309,10 @@ impl Gateway {
                 if self.trust < Trust::Confirmed || is_gateway && self.health.is_stale(now) {
                     self.witnesses.heard = self.witnesses.heard.max(testimony.released);
                 }
-                self.hear_given_up(&testimony.given_up);
+                if let Some(last) = self.hear_given_up(sender.id, &testimony) {
+                    let question = WitnessMessage::GivenUpAfter(last).encode();
+                    let _ = self.send_sealed(sender, WitnessMessage::header(), &question, sink);
+                }
                 self.config.hold_down.hear_gateway(sender.id, testimony.released.epoch());
                 // The host will then know better than this gateway's own disk, should that go back.
                 if !is_gateway
@@ -333,8 +325,14 @@ impl Gateway {
                 if objections.remove(&sender.id).is_some() {
                     *objected = objections.values().copied().max().unwrap_or_default();
                 }
+                let is_reading = self.is_reading(sender.id);
                 if let Some(inquiry) = &mut self.witnesses.inquiry {
-                    inquiry.close(sender.id, TenantId::FLEET);
+                    // It is asked again until its last page has come.
+                    if is_reading {
+                        inquiry.add(sender, TenantId::FLEET);
+                    } else {
+                        inquiry.close(sender.id, TenantId::FLEET);
+                    }
                     self.witnesses.answered.insert(sender.id);
                     self.witnesses.has_heard_all |= inquiry.has_heard_all();
                 }
@@ -345,7 +343,12 @@ impl Gateway {
                 let reply = WitnessMessage::absent(tenant, version, &ports, has);
                 self.send_sealed(sender, WitnessMessage::header(), &reply.encode(), sink)?;
             }
-            WitnessMessage::RestoredSince { .. }
+            WitnessMessage::GivenUpAfter(last) if self.config.may_be_gateway(sender.id) => {
+                let page = WitnessMessage::Answer(self.page_for(sender.id, Some(last), now));
+                self.send_sealed(sender, WitnessMessage::header(), &page.encode(), sink)?;
+            }
+            WitnessMessage::GivenUpAfter(_)
+            | WitnessMessage::RestoredSince { .. }
             | WitnessMessage::Absent(_)
             | WitnessMessage::Unknown => {}
         }
@@ -363,8 +366,25 @@ impl Gateway {
             let (version, revoked, deleted) = self.config.revocations(tenant)?;
             Some((version, revoked, Cow::Borrowed(deleted), Vec::new(), false))
         };
-        let answer = WitnessMessage::answer(self.word_for(to.id, now), asked, known);
+        let mut answer = WitnessMessage::answer(self.word_for(to.id, now), asked, known);
+        if let WitnessMessage::Answer(it) = &mut answer
+            && matches!(asked.0, [] | [TenantId::FLEET])
+            && self.config.may_be_gateway(to.id)
+        {
+            self.name_given_up(it, None);
+        }
         let _ = self.send_sealed(to, WitnessMessage::header(), &answer.encode(), sink);
+    }
+
+    pub(super) fn page_for(
+        &self,
+        gateway: HostId,
+        after: Option<GivenUp>,
+        now: Duration,
+    ) -> Testimony {
+        let mut page = Testimony { released: self.word_for(gateway, now), ..Testimony::default() };
+        self.name_given_up(&mut page, after);
+        page
     }
 
     /// A revision that no intact gateway's disk lacks. Without a relay it may never hear that the store has

@@ -6,7 +6,8 @@ use std::{
 };
 
 use meshgate_model::{
-    Epoch, GivenUp, HostId, HostRef, Id, ObjectRef, Port, Revision, Revocations, TenantId, Version,
+    Epoch, GivenUp, GivenUpList, HostId, HostRef, Id, ObjectRef, Port, Revision, Revocations,
+    TenantId, Version,
 };
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::{Header, PairKeys};
@@ -38,7 +39,7 @@ pub struct Witnesses {
     /// The same from the gateways, while no relay is current. The host only passes it back to them.
     hearsay: Revision,
     /// See [`Revocations::given_up`].
-    given_up: Vec<GivenUp>,
+    given_up: GivenUpList,
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     heard: BTreeMap<TenantId, Heard>,
@@ -63,7 +64,7 @@ impl Witnesses {
     pub fn take_unsaved_note(&mut self) -> Option<Vec<u8>> {
         std::mem::take(&mut self.has_unsaved_note).then(|| {
             let tenants = self.heard.iter().map(|(&tenant, heard)| heard.note(tenant)).collect();
-            Testimony { released: self.hearsay, tenants, given_up: Vec::new() }.encode()
+            Testimony { released: self.hearsay, tenants, ..Testimony::default() }.encode()
         })
     }
 
@@ -110,8 +111,8 @@ impl Witnesses {
 impl Config {
     pub fn learn_revocations(&mut self, news: &Revocations) {
         self.witnesses.released = self.witnesses.released.max(Some(news.released));
-        let given_up = self.witnesses.given_up.iter().chain(&news.given_up);
-        self.witnesses.given_up = GivenUp::newest(given_up, self.released());
+        self.witnesses.given_up.extend(news.given_up.iter().copied());
+        self.witnesses.given_up.forget_up_to(self.released());
         self.witnesses.epoch = news.revision.epoch();
         for (id, revoked) in &news.revoked {
             if let Some(tenant) = self.tenants.get_mut(id) {
@@ -253,9 +254,16 @@ impl Config {
         if let WitnessMessage::Answer(it) = &mut answer
             && matches!(asked.0, [] | [TenantId::FLEET])
         {
-            it.given_up = GivenUp::newest(&self.witnesses.given_up, it.released);
+            it.name(self.witnesses.given_up.iter(), None);
         }
         answer
+    }
+
+    pub fn name_given_up(&self, after: GivenUp) -> WitnessMessage {
+        let released = self.released().max(self.witnesses.hearsay);
+        let mut page = Testimony { released, ..Testimony::default() };
+        page.name(self.witnesses.given_up.iter(), Some(after));
+        WitnessMessage::Answer(page)
     }
 
     pub fn answer_roll_call(&self, id: TenantId, ports: &[Id]) -> WitnessMessage {
@@ -501,9 +509,18 @@ mod tests {
 
     #[test]
     fn the_longest_list_of_given_up_addresses_fits_in_a_packet() {
-        let it = GivenUp { revision: Revision(u64::MAX), address: [255; 4].into() };
-        let (released, given_up) = (it.revision, vec![it; GivenUp::MAX]);
-        let answer = WitnessMessage::Answer(Testimony { released, tenants: Vec::new(), given_up });
+        let revision = Revision(u64::MAX);
+        let ports = GivenUp::ports(revision, [255; 4].into(), (u16::MAX, u16::MAX));
+        let unseen = GivenUp::unseen(revision, TenantId(u64::MAX), Version(u64::MAX));
+        let it = if ports.encode().len() > unseen.encode().len() { ports } else { unseen };
+        let (given_up, after, more) = (vec![it; Testimony::PAGE], Some(it), Some(u64::MAX));
+        let answer = WitnessMessage::Answer(Testimony {
+            released: revision,
+            tenants: Vec::new(),
+            given_up,
+            after,
+            more,
+        });
         assert!(answer.encode().len() < 1_200);
     }
 }

@@ -7,12 +7,15 @@ use meshgate_model::{
     Version,
 };
 use meshgate_testkit::agent_record;
-use meshgate_wire::admin::{TraceEntry, TraceOutcome, TraceQuery};
+use meshgate_wire::{
+    admin::{TraceEntry, TraceOutcome, TraceQuery},
+    tunnel::Header,
+};
 
 use crate::{
     witnesses::{
-        ADDRESS, forge_objections, gateways_rebooted, isolate, revoked_at, rotate, serve, tell,
-        version,
+        ADDRESS, TENANT, forge_objections, gateways_rebooted, isolate, revoked_at, rotate, serve,
+        tell, version,
     },
     world::*,
 };
@@ -193,16 +196,16 @@ fn the_former_tenants_host_learns_of_a_release_from_the_gateways_and_vetoes_thei
 
 /// The gateways have said that revision 30 is on their disks, so the address may change hands. Host 1 has its
 /// release. All then lose their relays, before the store has recorded that as `released`. They reboot after `millis`.
-/// A relay that has started since does not name the address.
-fn serves_after_being_cut_off_for(millis: u64, is_named: bool) -> bool {
+/// A relay that has started since says only that it cannot name the address.
+fn serves_after_being_cut_off_for(millis: u64, said: impl Fn(Version) -> Option<GivenUp>) -> bool {
     let (mut world, Party::Vm(former)) = cloud() else { unreachable!() };
     world.gateways[1].is_cut = true;
     tell(&mut world, [0], &news(Revision(10), Revision::ZERO));
     world.edit(|cloud| cloud.detail(former).floating.clear());
     let revoked = revoked_at(version(&world));
     tell(&mut world, [1], &revoked);
-    if is_named {
-        tell(&mut world, [1], &given_up(ADDRESS, 20));
+    if let Some(said) = said(version(&world)) {
+        tell(&mut world, [1], &naming([said]));
     }
     tell(&mut world, [1, HOSTS, HOSTS + 1], &news(Revision(30), Revision::ZERO));
     world.cut(1, true);
@@ -221,23 +224,136 @@ fn serves_after_being_cut_off_for(millis: u64, is_named: bool) -> bool {
 
 #[test]
 fn gateways_without_a_relay_tell_hosts_what_their_disks_have_had() {
-    assert!(!serves_after_being_cut_off_for(3_000, false));
+    assert!(!serves_after_being_cut_off_for(3_000, |_| None));
 }
 
 #[test]
 fn a_host_that_has_the_release_vetoes_old_disks_although_nobody_has_told_it_that() {
-    assert!(!serves_after_being_cut_off_for(0, true));
+    assert!(!serves_after_being_cut_off_for(0, |_| Some(whole(ADDRESS, 20))));
 }
 
 #[test]
 fn and_so_does_one_whose_relay_has_not_named_the_address() {
-    let serves = serves_after_being_cut_off_for(0, false);
-    meshgate_testkit::expect_failure("B73", || assert!(!serves));
+    let unseen = |version| Some(GivenUp::unseen(Revision(30), TENANT, version));
+    assert!(!serves_after_being_cut_off_for(0, unseen));
+}
+
+fn whole(address: &str, revision: u64) -> GivenUp {
+    GivenUp::ports(Revision(revision), address.parse().unwrap(), (0, u16::MAX))
+}
+
+fn naming(all: impl IntoIterator<Item = GivenUp>) -> Revocations {
+    Revocations { given_up: all.into_iter().collect(), ..Revocations::default() }
 }
 
 fn given_up(address: &str, revision: u64) -> Revocations {
-    let it = GivenUp { revision: Revision(revision), address: address.parse().unwrap() };
-    Revocations { given_up: vec![it], ..Revocations::default() }
+    naming([whole(address, revision)])
+}
+
+/// B152.
+#[test]
+fn that_takes_nothing_from_other_tenants_nor_from_a_disk_that_has_the_version() {
+    for (tenant, ahead, is_served) in
+        [(TENANT, 1, false), (TENANT, 0, true), (TenantId(2), 1, true)]
+    {
+        let (mut world, owner) = gateways_rebooted(false, &[0, 2, HOSTS, HOSTS + 1]);
+        let version = Version(version(&world).0 + ahead);
+        tell(&mut world, [2], &naming([GivenUp::unseen(Revision(12), tenant, version)]));
+        assert_eq!(serve(&mut world, 1_500).contains(&owner), is_served, "{tenant} {ahead}");
+    }
+}
+
+/// B150. Two VMs share the router's address.
+#[test]
+fn rebooted_gateways_do_without_only_the_nat_ports_that_a_vm_has_lost() {
+    let mut world = World::new();
+    let vms = [world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"), world.vm(1, "10.0.0.7")];
+    let open = vms.map(|vm| world.connect(vm, SERVER, UDP).unwrap());
+    let lost = world.cloud.detail(vms[0]).ranges.clone();
+    let lost = lost.iter().map(|it| GivenUp::ports(Revision(11), it.address, (it.first, it.last)));
+    tell(&mut world, [1], &naming(lost));
+    reboot_on_old_disks(&mut world);
+    serve(&mut world, 1_500);
+    assert!(world.is_dead(&open[0]) && world.works(&open[1]) && world.works(&open[2]));
+}
+
+/// `ADDRESS`, or else another, and then a hundred more.
+fn many_after(first: &str) -> Revocations {
+    naming((0..100).map(|n| whole(&format!("198.20.0.{n}"), 12 + n)).chain([whole(first, 11)]))
+}
+
+/// B151. The second network loses every fifth packet of the host that knows.
+#[test]
+fn they_read_all_that_a_host_can_name_before_they_serve() {
+    for (first, is_lossy) in
+        [ADDRESS, "198.19.0.2"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, owner) = gateways_rebooted(false, &[0, 2, HOSTS, HOSTS + 1]);
+        let mut sent = 0;
+        world.network = Box::new(move |it| {
+            sent += usize::from(it.from == 2);
+            (usize::from(!(is_lossy && it.from == 2 && sent % 5 == 0)), false)
+        });
+        tell(&mut world, [2], &many_after(first));
+        assert_eq!(serve(&mut world, 2_000).contains(&owner), first != ADDRESS, "{is_lossy}");
+        assert!(world.gateways.iter().all(|it| it.gateway.in_service()));
+    }
+}
+
+/// B151. The gateways' questions for more never reach host 2. They are variant 6 of the message.
+#[test]
+fn and_stay_out_while_it_has_more_to_name() {
+    let (mut world, _) = gateways_rebooted(false, &[0, 2, HOSTS, HOSTS + 1]);
+    world.network = Box::new(|it| {
+        let is_for_more = it.to == 2
+            && it.open().0.marks == Header::WITNESS
+            && it.open().1.first() == Some(&(6 << 3 | 2));
+        (usize::from(!is_for_more), false)
+    });
+    tell(&mut world, [2], &many_after(ADDRESS));
+    assert_eq!(serve(&mut world, 2_000), []);
+    isolate(&mut world, &[0, HOSTS, HOSTS + 1]);
+    reboot_on_old_disks(&mut world);
+    assert_eq!(serve(&mut world, 2_000), []);
+    isolate(&mut world, ALL);
+    assert_eq!(serve(&mut world, 1_000), []);
+    assert!(world.gateways.iter().all(|it| it.gateway.in_service()));
+}
+
+/// B153. Gateway 0 does not reach host 2, and may reach the other gateway only by way of host 0.
+#[test]
+fn a_gateway_passes_on_what_a_host_has_named() {
+    for (first, is_direct) in
+        [ADDRESS, "198.19.0.2"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut world, owner) = gateways_rebooted(false, &[]);
+        world.network = Box::new(move |it| {
+            let is_within = |island: &[usize]| island.contains(&it.from) && island.contains(&it.to);
+            let passes =
+                is_within(&[0, HOSTS]) || is_within(&[0, 2, HOSTS + 1]) && it.from + it.to != 2;
+            (usize::from(passes || is_direct && is_within(&[HOSTS, HOSTS + 1])), false)
+        });
+        tell(&mut world, [2], &many_after(first));
+        assert_eq!(serve(&mut world, 3_000).contains(&owner), first != ADDRESS, "{is_direct}");
+        assert!(world.gateways.iter().all(|it| it.gateway.in_service()));
+    }
+}
+
+/// B154. A relay that is itself behind brings the address, after its only witness has gone.
+#[test]
+fn a_gateway_keeps_what_is_named_before_its_config_has_it() {
+    let (mut world, former) = gateways_rebooted(false, &[0, 2, HOSTS, HOSTS + 1]);
+    let Party::Vm(former) = former else { unreachable!() };
+    let named = "198.19.0.2".parse().unwrap();
+    tell(&mut world, [2], &given_up("198.19.0.2", 20));
+    serve(&mut world, 1_500);
+    isolate(&mut world, &[0, HOSTS, HOSTS + 1]);
+    world.edit(|cloud| cloud.float(former, "198.19.0.2"));
+    for node in &mut world.gateways {
+        node.is_cut = false;
+        node.sync(&world.cloud, world.now);
+        assert_eq!(Vec::from_iter(node.gateway.withheld()), [(named, (0, u16::MAX))]);
+    }
 }
 
 /// Their disks are at revision 10, and do not list host 2.

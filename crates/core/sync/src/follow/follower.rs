@@ -6,8 +6,8 @@ use std::{
 };
 
 use meshgate_model::{
-    DeletedRules, Formats, GivenUp, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations,
-    TenantId, Trust, Version,
+    DeletedRules, Formats, GivenUp, GivenUpList, HostRole, Id, Keyring, Object, Receipt, Revision,
+    Revocations, TenantId, Trust, Version,
 };
 use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, Update, UpdateKind};
 
@@ -46,7 +46,7 @@ pub struct Follower {
     revoked: BTreeMap<TenantId, Version>,
     without_rules: BTreeSet<TenantId>,
     deleted_rules: BTreeMap<TenantId, DeletedRules>,
-    given_up: Vec<GivenUp>,
+    given_up: GivenUpList,
     /// How far it had got before it lost its log.
     lost_at: Revision,
     /// It is known never to have held more than its floor. A reboot loses that knowledge.
@@ -119,7 +119,7 @@ impl Follower {
             revoked,
             without_rules: self.without_rules.clone(),
             deleted_rules: self.deleted_rules.clone().into_iter().collect(),
-            given_up: self.given_up.clone(),
+            given_up: self.given_up.iter().copied().collect(),
         }
     }
 
@@ -138,14 +138,15 @@ impl Follower {
         let (revision, released) =
             (self.revision.max(batch.revision), self.released.max(batch.released));
         let may_be_behind = self.trust() != Trust::Confirmed || self.revision < self.released;
-        let has_losses = !revoked.is_empty() || !batch.given_up.is_empty();
+        let given_up = Vec::from_iter(given_up_in(batch));
+        let has_losses = !revoked.is_empty() || !given_up.is_empty();
         (may_be_behind || released > self.released || has_losses).then_some(Revocations {
             revision,
             released,
             revoked,
             without_rules,
             deleted_rules: batch.deleted_rules.clone(),
-            given_up: batch.given_up.clone(),
+            given_up,
         })
     }
 
@@ -271,7 +272,8 @@ impl Follower {
             }
         }
         self.without_rules.extend(&batch.without_rules);
-        self.given_up = GivenUp::newest(self.given_up.iter().chain(&batch.given_up), self.released);
+        self.given_up.extend(given_up_in(batch));
+        self.given_up.forget_up_to(self.released);
         self.deleted_rules.extend(batch.deleted_rules.iter().cloned());
     }
 
@@ -282,6 +284,14 @@ impl Follower {
             self.mark = keyring.mark;
         }
     }
+}
+
+/// A relay of the first format names nothing, so any of its updates may have taken ports away.
+fn given_up_in(batch: &Batch) -> impl Iterator<Item = GivenUp> {
+    let unseen =
+        batch.updates.iter().filter(|it| !batch.has_routes && it.tenant != TenantId::FLEET);
+    let unseen = unseen.map(|it| GivenUp::unseen(batch.revision, it.tenant, it.version));
+    batch.given_up.iter().copied().chain(unseen)
 }
 
 fn revoked_in<'a>(batch: &'a Batch) -> impl Iterator<Item = (&'a Update<'a>, Version)> {

@@ -219,14 +219,15 @@ fn they_keep_the_public_addresses_that_a_tenant_has_given_up_until_released_cove
         rig.pass(400);
         for agent in rig.agents.values() {
             let Revocations { given_up, revision, .. } = agent.revocations_after_checkpoint();
-            assert_eq!(given_up, vec![GivenUp { revision, address: public }; count]);
+            assert_eq!(given_up, vec![GivenUp::ports(revision, public, (0, u16::MAX)); count]);
         }
     };
     rig.write(TENANT, 1, Some(Object::Port(port(1, 2))));
     rig.write(TENANT, 2, floating(2));
+    expect(&mut rig, 0);
     rig.write(TENANT, 3, floating(3));
     rig.write(TENANT, 2, None);
-    expect(&mut rig, 0);
+    expect(&mut rig, 1);
     rig.write(TENANT, 3, Some(Object::Port(port(3, 2))));
     expect(&mut rig, 1);
     let revision = rig.agents[&GATEWAY].follower.revision();
@@ -241,7 +242,7 @@ fn an_address_that_is_given_up_again_and_again_crowds_out_no_other() {
     for pause in [400, 0] {
         let mut rig = Rig::new(2);
         let [once, often] = ["198.19.0.1", "198.19.0.2"].map(|it| it.parse().unwrap());
-        for public in [once].into_iter().chain([often; GivenUp::MAX]) {
+        for public in [once].into_iter().chain([often; 32]) {
             let it = Floating { router: Id(9), public, private: crate::rig::address(1) };
             let detail = PortDetail { floating: [it].into_iter().collect(), ..Default::default() };
             let floating = Port { detail: Some(detail.into()), ..port(1, 2) };
@@ -258,4 +259,102 @@ fn an_address_that_is_given_up_again_and_again_crowds_out_no_other() {
             assert_eq!(given_up[0].revision, revision);
         }
     }
+}
+
+const PUBLIC: std::net::IpAddr = std::net::IpAddr::V4(std::net::Ipv4Addr::new(198, 19, 0, 1));
+
+/// A VM on host 2, with a NAT range of 64 ports from each of these.
+fn with_ranges(id: u64, firsts: &[u16]) -> Option<Object> {
+    let range = |&first: &u16| NatRange {
+        id: Id(first.into()),
+        router: Id(9),
+        address: PUBLIC,
+        first,
+        last: first + 63,
+        state: RangeState::Active,
+    };
+    let detail = PortDetail { ranges: firsts.iter().map(range).collect(), ..Default::default() };
+    Some(Object::Port(Port { detail: Some(detail.into()), ..port(id, 2) }))
+}
+
+/// Whether what host 2 has logged keeps a gateway from that port, if its config is from `then`.
+fn is_named(rig: &Rig, (revision, version): (Revision, Version), public: u16) -> bool {
+    rig.agents[&2].revocations_after_checkpoint().given_up.iter().any(|it| {
+        it.revision > revision
+            && it.below.is_none_or(|(_, below)| version < below)
+            && it.concerns(TENANT, PUBLIC, (public, public))
+    })
+}
+
+fn moment(rig: &mut Rig) -> (Revision, Version) {
+    rig.pass(400);
+    (rig.revision, rig.versions[&TENANT])
+}
+
+/// B150.
+#[test]
+fn they_keep_the_ports_that_a_vm_has_lost_although_its_tenant_keeps_the_address() {
+    let mut rig = Rig::new(2);
+    rig.write(TENANT, 1, with_ranges(1, &[1024, 1088]));
+    rig.write(TENANT, 2, with_ranges(2, &[1152, 1216]));
+    let before = moment(&mut rig);
+    rig.write(TENANT, 1, None);
+    rig.write(TENANT, 2, with_ranges(2, &[1152]));
+    let after = moment(&mut rig);
+    let ports = [1023, 1024, 1151, 1152, 1215, 1216];
+    assert_eq!(ports.map(|it| is_named(&rig, before, it)), [false, true, true, false, false, true]);
+    assert!(!ports.iter().any(|&it| is_named(&rig, after, it)));
+}
+
+/// B151.
+#[test]
+fn however_many_those_are() {
+    let mut rig = Rig::new(2);
+    let firsts = Vec::from_iter((0..100).map(|n| 1024 + 128 * n));
+    rig.write(TENANT, 1, with_ranges(1, &firsts));
+    let before = moment(&mut rig);
+    (1..=100).for_each(|n| rig.write(TENANT, 1, with_ranges(1, &firsts[n..])));
+    rig.pass(400);
+    assert!(
+        firsts.iter().all(|&it| is_named(&rig, before, it) && !is_named(&rig, before, it + 64))
+    );
+}
+
+/// B152. A host that has had the change from the earlier relay is told nothing vaguer.
+#[test]
+fn a_relay_that_has_started_since_says_that_it_cannot_name_them() {
+    for has_missed_it in [true, false] {
+        let mut rig = Rig::new(2);
+        rig.write(TENANT, 1, with_ranges(1, &[1024, 2048]));
+        let before = moment(&mut rig);
+        if has_missed_it {
+            rig.disconnect(2);
+        }
+        rig.write(TENANT, 1, with_ranges(1, &[2048]));
+        let after = moment(&mut rig);
+        rig.write(TenantId(77), 1, Some(Object::Rule(Rule::default())));
+        rig.restart_relay();
+        rig.connect(2);
+        rig.write(TENANT, 2, with_ranges(2, &[]));
+        rig.pass(400);
+        assert!(is_named(&rig, before, 1024) && !is_named(&rig, after, 2048));
+        assert_eq!(is_named(&rig, before, 2048), has_missed_it);
+    }
+}
+
+/// B152.
+#[test]
+fn and_an_agent_says_so_for_a_relay_of_the_first_format() {
+    let mut rig = Rig::new(2);
+    rig.write(TENANT, 1, with_ranges(1, &[1024]));
+    let before = moment(&mut rig);
+    let (revision, version) = (Revision(before.0.0 + 1), Version(before.1.0 + 1));
+    let update =
+        Update { tenant: TENANT, kind: UpdateKind::Delta(before.1), version, entries: &[] };
+    let batch = Batch { revision, updates: vec![update], ..Batch::default() };
+    let follower = &mut rig.agents.get_mut(&2).unwrap().follower;
+    let unseen = [GivenUp::unseen(revision, TENANT, version)];
+    assert_eq!(follower.new_revocations(&batch).unwrap().given_up, unseen);
+    follower.advance(&batch);
+    assert_eq!(follower.revocations().given_up, unseen);
 }

@@ -15,7 +15,7 @@ use meshgate_sync::timing::Now;
 use super::{Arrival, Verdict, order::Order, require};
 use crate::{
     Coverage,
-    nodes::HOLD_DOWN,
+    nodes::{HOLD_DOWN, Withheld},
     scenario::Fleet,
     workload::{History, Side, State, is_public},
 };
@@ -56,8 +56,8 @@ pub struct Isolation {
     restored_at: Option<Now>,
     /// Until when each gateway forwards.
     serving: BTreeMap<usize, Now>,
-    /// The addresses that each does without.
-    withheld: BTreeMap<usize, Vec<IpAddr>>,
+    /// The claims that each does without.
+    withheld: BTreeMap<usize, Vec<Withheld>>,
 }
 
 impl Isolation {
@@ -87,12 +87,12 @@ impl Isolation {
                 let rival = recent.find(|(other, old, _)| is_rival(*other, old));
                 require!(rival.is_none(), "no-rest", "{tenant} got {claim:?} just after {rival:?}");
                 let serving = fleet.gateway_agents().filter(|it| self.serving.get(it) > Some(&now));
-                let carries = |it: &usize| !self.withholds(*it, claim.address);
-                let beliefs = serving.filter(carries).flat_map(|gateway| order.versions(gateway));
+                let beliefs = serving.flat_map(|it| order.versions(it).map(move |held| (it, held)));
                 let is_erased = |it: Version| erased_at.is_some() && it.epoch() < self.epoch;
-                for (other, version) in beliefs.filter(|&(_, version)| !is_erased(version)) {
+                for (gateway, (other, version)) in beliefs.filter(|(_, held)| !is_erased(held.1)) {
                     let believed = history.at(other, version).map(claims_of).unwrap_or_default();
-                    let rival = believed.iter().find(|old| is_rival(other, old));
+                    let mut carried = believed.iter().filter(|old| !self.withholds(gateway, old));
+                    let rival = carried.find(|old| is_rival(other, old));
                     require!(
                         rival.is_none(),
                         "early-reuse",
@@ -109,7 +109,7 @@ impl Isolation {
     pub fn serves(
         &mut self,
         gateway: usize,
-        (until, withheld): (Option<Now>, Vec<IpAddr>),
+        (until, withheld): (Option<Now>, Vec<Withheld>),
         (history, order): (&History, &Order),
         now: Now,
     ) -> Verdict {
@@ -119,7 +119,7 @@ impl Isolation {
             return Ok(());
         }
         let begins = |it: &Claim| {
-            !self.withholds(gateway, it.address) && (!was_serving || before.contains(&it.address))
+            !self.withholds(gateway, it) && (!was_serving || before.contains(&it.as_withheld()))
         };
         for (other, version) in order.versions(gateway) {
             let believed = history.at(other, version).map(claims_of).unwrap_or_default();
@@ -140,18 +140,21 @@ impl Isolation {
     }
 
     /// Those rules take a gateway's word for what it does without, so each of its packets is held against that.
-    pub fn carried(&self, gateway: usize, address: Ipv4Addr) -> Verdict {
-        let is_withheld = self.withholds(gateway, address.into());
+    /// `port` is the public one, if the packet shows it.
+    pub fn carried(&self, gateway: usize, address: Ipv4Addr, port: Option<u16>) -> Verdict {
+        let (low, high) = port.map_or((0, u16::MAX), |it| (it, it));
+        let mut all = self.withheld.get(&gateway).into_iter().flatten();
+        let found = all.find(|&&(of, (first, last))| of == address && first <= low && high <= last);
         require!(
-            !is_withheld,
+            found.is_none(),
             "early-reuse",
-            "agent {gateway} withholds {address}, yet carries it"
+            "agent {gateway} withholds {found:?}, yet carries it"
         );
         Ok(())
     }
 
-    fn withholds(&self, gateway: usize, address: IpAddr) -> bool {
-        self.withheld.get(&gateway).is_some_and(|it| it.contains(&address))
+    fn withholds(&self, gateway: usize, claim: &Claim) -> bool {
+        self.withheld.get(&gateway).is_some_and(|it| it.contains(&claim.as_withheld()))
     }
 
     /// One write may take ports from a VM that gateways keep off them, for the VM that had them before the
@@ -291,6 +294,10 @@ impl PartialEq for Claim {
 }
 
 impl Claim {
+    fn as_withheld(&self) -> Withheld {
+        (self.address, (*self.ports.start(), *self.ports.end()))
+    }
+
     /// The other may be a floating IP, whose ports rest too before they are a range.
     fn is_another_range_than(&self, other: &Self) -> bool {
         self.range.is_some() && self.range != other.range

@@ -32,6 +32,9 @@ pub use store::Store;
 
 use crate::scenario::Node;
 
+/// A public address with the first and the last port of a claim that a gateway does without.
+pub type Withheld = (std::net::IpAddr, (u16, u16));
+
 pub trait Process {
     fn receive(&mut self, from: Node, message: Message, io: &mut Io);
     fn deadline(&self) -> Now;
@@ -134,7 +137,7 @@ pub enum Observation {
         trust: meshgate_model::Trust,
         until: Option<Now>,
         /// It does so for all addresses but these.
-        withheld: Vec<std::net::IpAddr>,
+        withheld: Vec<Withheld>,
     },
     /// An agent could not use what a relay sent.
     Rejected(String),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Trust, Version};
 use meshgate_sync::timing::Now;
 use meshgate_wire::{
-    packet::{ETHERNET_BYTES, Ipv4},
+    packet::{ETHERNET_BYTES, Ipv4, Transport, Tuple},
     tunnel::{Kind, Sealed},
 };
 use rand::Rng;
@@ -75,6 +75,12 @@ impl Checks {
             amnesiacs: BTreeSet::new(),
         }
     }
+}
+
+/// An ICMP error belongs to the flow that it quotes. A later fragment shows none.
+fn flow_of(packet: Ipv4<&[u8]>) -> Option<Tuple> {
+    let flow = packet.quoted().map_or_else(|| packet.tuple(), Tuple::reversed);
+    Some(flow).filter(|_| packet.transport() != Transport::LaterFragment)
 }
 
 impl World {
@@ -185,7 +191,8 @@ impl World {
         let header = Sealed::parse(datagram).map(|sealed| *sealed.claimed());
         let Some(header) = header.ok().filter(|it| it.kind == Kind::Data) else { return Ok(()) };
         if let Some(Ok(packet)) = clear.get(ETHERNET_BYTES..).map(Ipv4::parse) {
-            self.checks.isolation.carried(gateway, packet.destination())?;
+            let port = flow_of(packet).map(|it| it.destination_port);
+            self.checks.isolation.carried(gateway, packet.destination(), port)?;
         }
         let packet = clear.get(ETHERNET_BYTES..).and_then(|inner| Packet::parse(inner).ok()?);
         let Some((mark, &sent)) =
@@ -206,7 +213,8 @@ impl World {
         bytes: &[u8],
     ) -> Verdict {
         if let (None, Ok(packet)) = (party, Ipv4::parse(bytes)) {
-            self.checks.isolation.carried(agent, packet.source())?;
+            let port = flow_of(packet).map(|it| it.source_port);
+            self.checks.isolation.carried(agent, packet.source(), port)?;
         }
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };

@@ -1,0 +1,15 @@
+# B152: a relay that had started since a release named nothing
+
+**How it showed.** [B73](B73-host-with-the-release.md) left it open, with a test that was expected to fail. A host got a release from a relay that had loaded the store after it, or from one of 0.1.0, and let a gateway on an old disk serve the address.
+
+**Cause.** A snapshot does not show what was lost, and silence was taken to mean nothing.
+
+**Fix.** Such a relay says so: this tenant may have lost anything up to this version. It tells only agents that lack that version, and only until `released` has passed. Agents say the same for each update of 0.1.0.
+A rebooted gateway with an older version does without that tenant's addresses, and serves the others.
+
+**Tests.** `a_relay_that_has_started_since_says_*`, `and_an_agent_says_so_for_a_relay_of_the_first_format`, `that_takes_nothing_from_other_tenants_*`.
+`and_so_does_one_whose_relay_has_not_named_the_address` now passes. Its host is told what such a relay now says.
+
+**Cost.** That gateway's disk may be intact, and the changes that it lacks harmless. The tenant then has no way out by it until a relay is back (promise 5), as on a host in [W3](W3-veto-of-a-whole-tenant.md).
+It takes a gateway that was away since before the relay started, or one that lacks the last changes of a relay of 0.1.0. `given_up` has the optional field `below`.
+Until the next release is recorded, what a host tells gateways in an outage is longer by about 30 bytes for each such tenant, up to 24.
