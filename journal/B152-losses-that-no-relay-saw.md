@@ -11,5 +11,6 @@ A rebooted gateway with an older version does without that tenant's addresses, a
 `and_so_does_one_whose_relay_has_not_named_the_address` now passes. Its host is told what such a relay now says.
 
 **Cost.** That gateway's disk may be intact, and the changes that it lacks harmless. The tenant then has no way out by it until a relay is back (promise 5), as on a host in [W3](W3-veto-of-a-whole-tenant.md).
-It takes a gateway that was away since before the relay started, or one that lacks the last changes of a relay of 0.1.0. `given_up` has the optional field `below`.
+It takes a gateway that was away since before the relay started, or one that lacks the last changes of a relay of 0.1.0. `nor_from_an_intact_disk_that_lacks_only_harmless_changes` is expected to fail.
+Only a record of losses in the store could narrow that, and 0.1.0 keeps none. `given_up` has the optional field `below`.
 Until the next release is recorded, what a host tells gateways in an outage is longer by about 30 bytes for each such tenant, up to 24.

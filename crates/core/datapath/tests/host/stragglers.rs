@@ -263,13 +263,29 @@ fn that_takes_nothing_from_other_tenants_nor_from_a_disk_that_has_the_version() 
     }
 }
 
+/// Its relay has started since a change that took nothing away, and cannot tell.
+#[test]
+fn nor_from_an_intact_disk_that_lacks_only_harmless_changes() {
+    let (mut world, owner) = gateways_rebooted(false, &[0, 2, HOSTS, HOSTS + 1]);
+    world.vm(2, "10.0.0.7");
+    let unseen = GivenUp::unseen(Revision(12), TENANT, version(&world));
+    tell(&mut world, [2], &naming([unseen]));
+    let served = serve(&mut world, 1_500);
+    meshgate_testkit::expect_failure("B152", || assert!(served.contains(&owner)));
+}
+
 /// B150. Two VMs share the router's address.
 #[test]
 fn rebooted_gateways_do_without_only_the_nat_ports_that_a_vm_has_lost() {
     let mut world = World::new();
     let vms = [world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"), world.vm(1, "10.0.0.7")];
-    let open = vms.map(|vm| world.connect(vm, SERVER, UDP).unwrap());
     let lost = world.cloud.detail(vms[0]).ranges.clone();
+    world.edit(|cloud| {
+        for (own, other) in cloud.detail(vms[1]).ranges.iter_mut().zip(&lost) {
+            (own.address, own.first, own.last) = (other.address, other.last + 1, other.last + 64);
+        }
+    });
+    let open = vms.map(|vm| world.connect(vm, SERVER, UDP).unwrap());
     let lost = lost.iter().map(|it| GivenUp::ports(Revision(11), it.address, (it.first, it.last)));
     tell(&mut world, [1], &naming(lost));
     reboot_on_old_disks(&mut world);
