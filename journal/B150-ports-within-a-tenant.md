@@ -11,3 +11,4 @@ Holding the ports back until hosts have the proof was weighed. It is the host th
 **Tests.** `they_keep_the_ports_that_a_vm_has_lost_*`, `rebooted_gateways_do_without_only_the_nat_ports_*` and the seed. The simulator's `early-reuse` now follows what a gateway withholds claim by claim, and holds each packet's port against that.
 
 **Cost.** `given_up` has the optional field `ports`, and an entry of about 30 bytes goes to a tenant's agents with each deleted VM. A rebooted gateway that has missed a floating IP's move drops its packets, where it led them to the earlier VM.
+With B151 to B154, 57 of 30,500 seeds lost a connection, against 59 before, and none gave a wrong answer. In none of the nine new ones did a gateway withhold a packet.
