@@ -58,3 +58,48 @@ fn relays_that_are_all_starved_get_one_new_stream_at_a_time() {
     let opened = hellos_if(true, 60_000, 10).len();
     assert!((8..=16).contains(&opened), "{opened}");
 }
+
+/// For how many streams in ten minutes a starved relay makes a handshake, if its full backlog takes each after `wait` ms.
+fn handshakes_behind_a_backlog(wait: u64) -> usize {
+    let mut selector = RelaySelector::new(8, 1);
+    let (mut dials, mut handshakes) = (vec![Vec::<(u64, bool)>::new(); 8], 0);
+    for ms in (0..600_000).step_by(10) {
+        let now = Duration::from_millis(ms);
+        while let Some(action) = selector.poll(Revision(1), now) {
+            match action {
+                Action::Ask(_, probe) => {
+                    let reply = RelayProbe { revision: Revision(1), is_starved: true, ..probe };
+                    selector.reply(reply, now);
+                }
+                Action::Connect(relay, _) => {
+                    selector.set_dialling(relay, true, now);
+                    // As with `Rivals`, only the oldest and the newest stream to a relay stay open.
+                    dials[relay].retain(|&(since, _)| ms < since + 60_000);
+                    dials[relay].truncate(1);
+                    dials[relay].push((ms, false));
+                }
+                Action::StandBy(_) => {}
+            }
+        }
+        for (relay, dials) in dials.iter_mut().enumerate() {
+            for (_, is_connected) in dials.iter_mut().filter(|it| !it.1 && it.0 + wait <= ms) {
+                *is_connected = true;
+                selector.set_dialling(relay, false, now);
+                handshakes += 1;
+            }
+        }
+        if ms == 1_000 {
+            selector.heard(now);
+            selector.served(0);
+        }
+    }
+    handshakes
+}
+
+#[test]
+fn starved_relays_whose_backlogs_are_full_get_no_storm_either() {
+    for wait in [0, 50, 300, 1_000, 1_400, 3_000, 7_000] {
+        let handshakes = handshakes_behind_a_backlog(wait);
+        assert!(handshakes <= if wait < 100 { 155 } else { 240 }, "{handshakes} after {wait} ms");
+    }
+}

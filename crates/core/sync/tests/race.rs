@@ -16,6 +16,8 @@ enum Serves {
     Well,
     Stale,
     Nothing,
+    /// The same, but it takes TCP connections.
+    Hung,
     Refusals,
     Resets,
 }
@@ -27,9 +29,11 @@ struct Relay {
     is_starved: bool,
     /// Of all that comes from it, in ms.
     delay: u64,
+    /// A standby stream to it stays open, whatever becomes of the way.
+    keeps_standby: bool,
 }
 
-const WELL: Relay = Relay { serves: Serves::Well, answers: true, is_starved: false, delay: 10 };
+const WELL: Relay = Relay { serves: Serves::Well, answers: true, is_starved: false, delay: 10, keeps_standby: false };
 
 struct Stream {
     relay: usize,
@@ -47,7 +51,7 @@ impl Stream {
             match relay.serves {
                 Serves::Refusals | Serves::Resets => return Err(relay.serves == Serves::Refusals),
                 // TCP's backoff: a stream that has lost something is of no use for long.
-                Serves::Nothing => self.next_batch = u64::MAX,
+                Serves::Nothing | Serves::Hung => self.next_batch = u64::MAX,
                 serves => self.batches.push_back((ms, ms + relay.delay, serves == Serves::Well)),
             }
         }
@@ -77,6 +81,7 @@ fn run_with_pause(
         (RelaySelector::new(relays, seed), Rivals::<Stream>::default());
     let (mut used, mut home, mut opened) = (None::<Stream>, None, 0);
     let (mut replies, mut taken) = (Vec::<(u64, RelayProbe)>::new(), Vec::new());
+    let mut standbys = Vec::new();
     for ms in (0..90_000).step_by(10) {
         let (now, first) = (Duration::from_millis(ms), home.unwrap_or(0));
         let state = |relay| world(relay, first, ms);
@@ -117,9 +122,10 @@ fn run_with_pause(
                 Action::Connect(relay, reason) => {
                     (home, opened) = (home.or(Some(relay)), opened + 1);
                     let is_slow = state(relay).delay > WELL.delay;
+                    let is_new = standbys.extract_if(.., |it| *it == relay).count() == 0;
                     selector.set_dialling(
                         relay,
-                        is_slow || state(relay).serves == Serves::Nothing,
+                        is_new && (is_slow || state(relay).serves == Serves::Nothing),
                         now,
                     );
                     let next_batch = ms + 2 * state(relay).delay;
@@ -132,6 +138,7 @@ fn run_with_pause(
                         rivals.make_room(relay, now);
                     }
                 }
+                Action::StandBy(relay) if state(relay).keeps_standby => standbys.push(relay),
                 Action::Ask(..) | Action::StandBy(_) => {}
             }
         }
@@ -352,15 +359,13 @@ fn nor_one_whose_replies_come_after_theirs() {
 #[test]
 fn a_starved_relay_that_alone_serves_is_found_in_time() {
     let took = slowest_among_starved(8, Relay { is_starved: true, ..WELL });
-    assert!(took < JOIN_TIMEOUT * 10, "{took:?}: each must have its turn");
-    meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
+    assert!(took < PROMISE, "{took:?}");
 }
 
 #[test]
 fn so_is_a_well_one_whose_replies_take_400_ms() {
     let took = slowest_among_starved(3, Relay { delay: 400, ..WELL });
-    assert!(took < JOIN_TIMEOUT * 10, "{took:?}");
-    meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
+    assert!(took < PROMISE, "{took:?}");
 }
 
 /// They answer probes as if they were well.
@@ -375,5 +380,43 @@ fn so_is_a_slow_starved_one_beside_seven_that_reset_every_stream() {
         slowest(&taken, 0)
     };
     let took = (0..30).map(slowest_of).max().unwrap();
+    assert!(took < PROMISE, "{took:?}");
+}
+
+/// The slowest change once all relays are starved, and all but one do as `others`.
+fn slowest_if_all_are_starved(relays: usize, others: Serves) -> Duration {
+    let slowest_of = |seed: u64| {
+        let (taken, _) = run(relays, seed, |relay, home, ms| {
+            let is_starved = ms >= FAULT_AT + seed * 30;
+            let works = !is_starved || relay == (home + 1) % relays;
+            let serves = if works { Serves::Well } else { others };
+            Relay { serves, is_starved, keeps_standby: true, ..WELL }
+        });
+        slowest(&taken, 0)
+    };
+    (0..100).map(slowest_of).max().unwrap_or_default()
+}
+
+#[test]
+fn a_standby_stream_that_only_looks_connected_does_not_end_the_search() {
+    for others in [Serves::Nothing, Serves::Resets, Serves::Refusals, Serves::Stale] {
+        for relays in [2, 4, 8] {
+            let took = slowest_if_all_are_starved(relays, others);
+            assert!(took < PROMISE, "{took:?}: {relays} relays, {others:?}");
+        }
+    }
+}
+
+#[test]
+fn among_three_starved_relays_one_that_hangs_hides_no_other() {
+    let took = slowest_if_all_are_starved(3, Serves::Hung);
+    assert!(took < PROMISE, "{took:?}");
+}
+
+/// Each looks like one that is working off a crowd.
+#[test]
+fn nor_do_starved_relays_that_take_connections_and_hang_among_eight() {
+    let took = slowest_if_all_are_starved(8, Serves::Hung);
+    assert!(took < JOIN_TIMEOUT * 10, "{took:?}: each must have its turn");
     meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
 }

@@ -46,11 +46,19 @@ impl Attempts {
     pub fn may_try(&self, relay: usize, answers: bool, now: Now) -> bool {
         let record = self.relays[relay];
         now >= if answers { record.retry_at } else { record.blind_retry_at }
-            || record.redial_at.is_some_and(|at| now >= at)
+            || self.may_redial(relay, now)
+    }
+
+    pub fn may_redial(&self, relay: usize, now: Now) -> bool {
+        self.relays[relay].redial_at.is_some_and(|at| now >= at)
     }
 
     pub fn is_being_tried(&self, relay: usize) -> bool {
         self.relays[relay].is_being_tried
+    }
+
+    pub fn is_dialling(&self, relay: usize) -> bool {
+        self.relays[relay].redial_at.is_some()
     }
 
     pub fn set_dialling(&mut self, relay: usize, is_dialling: bool, now: Now) {

@@ -12,6 +12,7 @@ pub mod log;
 mod probes;
 mod rivals;
 mod selector;
+mod starved;
 
 pub use copy::{LogCopy, LogEnd, Step};
 pub use devices::DeviceReport;

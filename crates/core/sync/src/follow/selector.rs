@@ -19,6 +19,7 @@ use super::{
     attempts::Attempts,
     last_resort::{LastResort, Lateness},
     probes::Probes,
+    starved::Starved,
 };
 use crate::timing::{
     CHECK_IN_PAUSE, JOIN_TIMEOUT, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale,
@@ -123,6 +124,7 @@ pub struct RelaySelector {
     patient_until: Now,
     lateness: Lateness,
     last_resort: LastResort,
+    starved: Starved,
     probes: Probes,
     /// When the replies are next looked at, if a round is under way.
     decide_at: Option<Now>,
@@ -157,6 +159,7 @@ impl RelaySelector {
             patient_until: Now::ZERO,
             lateness: Lateness::default(),
             last_resort: LastResort::default(),
+            starved: Starved::new(relays),
             probes: Probes::new(relays),
             decide_at: None,
             open_until: Now::ZERO,
@@ -286,7 +289,13 @@ impl RelaySelector {
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
         let relay = self.probes.note(probe);
         relay.filter(|_| !is_well(probe)).into_iter().for_each(|it| self.last_resort.excuse(it));
-        let Some(relay) = relay.filter(|_| now < self.open_until) else { return };
+        let Some(relay) = relay else { return };
+        self.starved.note(relay, probe.is_starved && !is_stale(probe.stale_ms));
+        // Rounds are few while a starved relay is given its time, and the next one would forget this reply.
+        let is_awaited = self.link.is_some_and(|link| self.replace_starved(link, now).is_some());
+        if now >= self.open_until && !is_awaited {
+            return;
+        }
         self.attempts.probes_have_worked = true;
         let is_ready = self.order.first() == Some(&relay) || self.standbys.contains(&relay);
         let is_ready = is_ready && self.attempts.disgraced(relay, now).is_none();
@@ -320,7 +329,14 @@ impl RelaySelector {
             }
             (None, _) => self.next_round,
         };
-        self.last_resort_at().map_or(next, |at| at.min(next))
+        self.last_resort_at().into_iter().chain(self.starved_step_at()).fold(next, Now::min)
+    }
+
+    fn starved_step_at(&self) -> Option<Now> {
+        let speaking = self.link.filter(|link| link.is_heard && !link.stale);
+        let from = speaking.map_or(Now::ZERO, |link| link.silent_at).max(self.patient_until);
+        let may_step = self.was_ever_served && self.decide_at.is_none();
+        Some(self.starved.next_step().filter(|_| may_step)?.max(from))
     }
 
     /// Every relay must have been asked first, and a long batch that is on its way is waited for.
@@ -340,6 +356,7 @@ impl RelaySelector {
                     self.decide(revision, now)
                 }
                 None if self.last_resort_at().is_some_and(|at| at <= now) => self.try_all(now),
+                None if self.starved_step_at().is_some_and(|at| at <= now) => self.try_starved(now),
                 None => self.ask(None, now),
             }
         }
@@ -478,6 +495,17 @@ impl RelaySelector {
         }
     }
 
+    fn try_starved(&mut self, now: Now) {
+        if self.lateness.is_short_of_cpu(now) {
+            return self.starved.skip_step(now);
+        }
+        let heard = self.order.iter().filter(|it| !self.probes.has_missed_two(**it));
+        let is_ready = |relay| self.standbys.contains(&relay) && !self.unready.contains(&relay);
+        for relay in self.starved.step(heard.copied(), is_ready, &self.attempts, now) {
+            self.connect(relay, Reason::Scouting, now);
+        }
+    }
+
     fn scout(&mut self, link: Link, now: Now) {
         self.attempts.keep(link.relay, false, now);
         for _ in 0..self.tries_per_round(now) {
@@ -494,6 +522,7 @@ impl RelaySelector {
 
     fn connect(&mut self, relay: usize, reason: Reason, now: Now) {
         self.attempts.opened(relay, self.probes.reply_of(relay).is_some(), now);
+        self.starved.opened(relay, self.standbys.contains(&relay), now);
         self.standbys.retain(|other| *other != relay);
         self.actions.insert(0, Action::Connect(relay, reason));
         if reason != Reason::Scouting {
