@@ -33,7 +33,13 @@ struct Relay {
     keeps_standby: bool,
 }
 
-const WELL: Relay = Relay { serves: Serves::Well, answers: true, is_starved: false, delay: 10, keeps_standby: false };
+const WELL: Relay = Relay {
+    serves: Serves::Well,
+    answers: true,
+    is_starved: false,
+    delay: 10,
+    keeps_standby: false,
+};
 
 struct Stream {
     relay: usize,

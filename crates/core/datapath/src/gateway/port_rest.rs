@@ -259,13 +259,15 @@ impl PortRest {
             Finding::Own if self.answers_due.is_some() && note.may_have_moved(it) => {
                 self.inquiry.is_cleared(it)
             }
-            Finding::Own if self.awaits_one_ahead(it) => false,
+            Finding::Own if it.can_move() && self.awaits_one_ahead(it) => false,
+            // Unless the API servers have ended their hold-down, as for a gateway that starts on an empty disk later.
+            Finding::Free if self.rested_at > Time::ZERO && self.awaits_one_ahead(it) => false,
             finding => self.inquiry.permits(it, finding),
         })
     }
 
     fn awaits_one_ahead(&self, ports: PortUse) -> bool {
-        ports.can_move() && self.ahead.iter().any(|&it| self.inquiry.awaits(&ports, it))
+        self.ahead.iter().any(|&it| self.inquiry.awaits(&ports, it))
     }
 
     /// Takes the gateways that are heard now, and were further on before the restore. Returns whether one is new.

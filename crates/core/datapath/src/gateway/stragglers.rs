@@ -19,7 +19,7 @@ const USUAL_LAG: Millis = Millis(2_000);
 pub(super) struct Lag {
     /// Where this one was at some time, until all others are seen to have got there.
     mark: Option<(Position, Time)>,
-    /// When the mark before was set, if they were slow to reach it. They may still lack what came just after.
+    /// When the mark before was set, unless they were level on reaching it. They may still lack what came just after.
     behind_since: Option<Time>,
     /// The longest lag that has lately ended, and until when it counts.
     ended: (Millis, Time),
@@ -30,11 +30,10 @@ impl Lag {
     pub fn observe(&mut self, own: Position, slowest: Option<Position>, rest: Millis, now: Time) {
         let &mut (mark, since) = self.mark.get_or_insert((own, now));
         if slowest >= Some(mark) {
-            let is_slow = since + USUAL_LAG < now;
-            if is_slow || self.behind_since.is_some() {
+            if self.behind_since.unwrap_or(since) + USUAL_LAG < now {
                 self.ended = (self.longest(now), now + rest);
             }
-            self.behind_since = (is_slow && slowest < Some(own)).then_some(since);
+            self.behind_since = (slowest < Some(own)).then_some(since);
             self.mark = Some((own, now));
         }
     }
@@ -45,6 +44,10 @@ impl Lag {
             self.observe(mark, Some(mark), rest, now);
         }
         self.mark = None;
+    }
+
+    pub fn has_peers(&self) -> bool {
+        self.mark.is_some()
     }
 
     /// By how much longer than a hold-down a release must be remembered.

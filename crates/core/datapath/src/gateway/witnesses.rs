@@ -40,8 +40,8 @@ pub(super) struct Witnesses {
     pub losses: Losses,
     /// All gateways have had this on disk, so addresses may be given again before a relay says so.
     pub on_every_disk: Revision,
-    /// Config that has got this far lacks nothing up to this revision, as the gateways' reports have shown.
-    pub agreed: (Revision, Position),
+    /// The last revision that it has seen on every disk, and how far each other gateway's config had got then.
+    pub agreed: (Revision, BTreeMap<HostId, Position>),
     /// The same from each [`Objection`] that stands, and the most of those.
     objections: BTreeMap<HostId, Revision>,
     objected: Revision,
@@ -60,6 +60,12 @@ impl Witnesses {
     /// With what the last process had heard.
     pub fn new(note: &CutNote) -> Self {
         Self { heard: note.veto, losses: Losses::new(note), ..Self::default() }
+    }
+
+    /// If that gateway's config has got this far, it lacks nothing up to this revision. Only its own report
+    /// counts for that, since a stolen one could claim to have held less.
+    pub fn agreed_with(&self, gateway: HostId) -> (Revision, Position) {
+        self.agreed.1.get(&gateway).map(|&it| (self.agreed.0, it)).unwrap_or_default()
     }
 }
 
@@ -207,8 +213,9 @@ impl Gateway {
     /// A relay that is in touch with the store outweighs any witness.
     pub(super) fn dismiss_witnesses(&mut self, now: Duration) {
         if self.trust == Trust::Confirmed && !self.health.is_stale(now) {
-            let Witnesses { revision, released, on_every_disk, agreed, .. } = self.witnesses;
             let losses = self.witnesses.losses.dismiss_witnesses();
+            let Witnesses { revision, released, on_every_disk, agreed, .. } =
+                std::mem::take(&mut self.witnesses);
             self.witnesses = Witnesses {
                 revision,
                 released,

@@ -509,3 +509,37 @@ fn a_witness_that_cannot_answer_a_roll_call_still_shows_that_a_member_may_be_gon
         assert!(passes(&mut world, hop, SERVER), "{is_last}");
     }
 }
+
+/// Its only witness goes back and forth between two disks, cannot read its config, or is not heard, in any order.
+#[test]
+fn the_port_is_closed_in_the_end_whatever_its_witness_has_gone_through() {
+    for seed in 0..300 {
+        let mut random = meshgate_model::SplitMix::new(seed);
+        let (mut world, deleted, _) = among(4, &[0, 1, 3]);
+        let old = world.hosts[1].copy_disk();
+        lose_roll_calls_of(&mut world, 1);
+        reboot(&mut world, 0);
+        for _ in 0..10 {
+            match random.next_u64() % 8 {
+                0 => {
+                    world.hosts[1].is_cut = true;
+                    world.hosts[1].reboot_on(old.clone(), world.now);
+                    tell(&mut world, [1], &revoked_at(Version::ZERO));
+                }
+                1 | 2 => catch_up(&mut world, 1, deleted),
+                3 | 4 if world.hosts[1].host.as_ref().unwrap().awaits_witnesses() => {}
+                step @ (3 | 4) => set_unreadable(&mut world, 1, deleted, step == 3),
+                5 => lose_roll_calls_of(&mut world, 1),
+                6 => isolate(&mut world, &[0, 1, 3]),
+                _ => isolate(&mut world, &[0, 3]),
+            }
+            world.wait([0, 100, 300, 600, 2_000][random.next_u64() as usize % 5]);
+        }
+        catch_up(&mut world, 1, deleted);
+        world.wait(2_000);
+        set_unreadable(&mut world, 1, deleted, false);
+        isolate(&mut world, &[0, 1, 3]);
+        world.wait(20_000);
+        assert!(!passes(&mut world, deleted, SERVER), "seed {seed}");
+    }
+}

@@ -419,3 +419,24 @@ fn one_that_had_the_missed_epoch_outweighs_the_other_after_a_restart_too() {
         assert_eq!(carries(&mut next), expected, "{others_epoch}");
     }
 }
+
+/// B203. The same for one that had no address in use before it was away.
+#[test]
+fn so_it_does_if_its_note_names_no_address() {
+    let mut first = current_with(2, no_record());
+    [LOW, HIGH, FLOATING].into_iter().for_each(|it| _ = first.write(it, 2, None));
+    first.now += 2 * HOLD_DOWN;
+    first.gateway.heard_relay(Duration::ZERO, first.now);
+    first.now += HOLD_DOWN;
+    assert!(!carries_in_epoch_9(&mut first));
+    let same = first.gateway.config.hold_down.restore();
+    first.gateway.config.hold_down.compare([same; 2].into_iter(), 3);
+    let mut next = Bench::rebooted(first.gateway.take_unsaved_note().unwrap());
+    next.write(LOW, Version::new(Epoch(9), 1).0, port(1, range(1000)));
+    next.gateway.set_trust(Trust::Confirmed);
+    assert!(next.gateway.in_service());
+    let mut third = same;
+    third.1.position.epoch = Epoch(5);
+    next.gateway.config.hold_down.compare([same, third].into_iter(), 3);
+    assert!(!next.gateway.in_service());
+}

@@ -128,6 +128,76 @@ fn a_gateway_that_has_missed_only_the_last_second_asks_once_it_hears_of_that() {
     }
 }
 
+/// B200. In the last second the other gateway has led a free address to a VM. The backup has it for another.
+#[test]
+fn an_address_that_it_has_seen_free_rests_unless_no_gateway_was_further_on() {
+    let detail = || PortDetail { floating: vec![public(3)], ..PortDetail::default() };
+    let carries = |bench: &mut Bench| bench.inbound(&udp(SERVER, "198.18.0.3:5000")).is_ok();
+    for last_user in [Some(ObjectRef { id: Id(15), ..FLOATING }), Some(HIGH), None] {
+        let mut both = pair([Past::Current; 2]);
+        converse(&mut both);
+        last_user.into_iter().for_each(|it| _ = both[1].write(it, 3, port(1, detail())));
+        // The other gets the restore late.
+        for gateway in 0..2 {
+            last_user.into_iter().for_each(|it| _ = both[gateway].write(it, RESTORED, None));
+            both[gateway].write(NEW, RESTORED, port(1, detail()));
+            assert!(!carries(&mut both[0]), "{last_user:?}");
+            (0..4).for_each(|_| converse(&mut both));
+        }
+        hear_relay_after(&mut both[0], RANGE_REST + SECOND);
+        assert_eq!(carries(&mut both[0]), last_user.is_none(), "{last_user:?}");
+    }
+}
+
+/// The same for a NAT range, while the other gateway still serves its VM.
+#[test]
+fn so_do_ports_that_it_has_seen_free() {
+    for is_granted in [false, true] {
+        let mut both = go_ahead(false);
+        if is_granted {
+            both[1].write(HIGH, 4, port(1, range(2000)));
+        }
+        both[0].write(NEW, RESTORED, port(1, range(2000)));
+        converse(&mut both);
+        assert_eq!(reply(&mut both[0], 2000), RESTS);
+        both[1].write(NEW, RESTORED, port(1, range(2000)));
+        converse(&mut both);
+        assert_eq!(reply(&mut both[0], 2000).is_err(), is_granted);
+    }
+}
+
+/// B202. The other gateway follows by steps of any length. What it has served within a rest must be remembered.
+#[test]
+fn a_lag_is_never_counted_short_however_the_other_gateway_catches_up() {
+    use crate::time::{Millis, Time};
+
+    let rest = Millis(20_000);
+    for seed in 0..300 {
+        let (mut random, mut lag) =
+            (meshgate_model::SplitMix::new(seed), stragglers::Lag::default());
+        let (mut own, mut reached, mut next_step) = (vouching::Position::default(), 0, 0);
+        // When this gateway had each position, and when the other.
+        let mut changes = vec![(own, 0, Some(0))];
+        for ms in (0..120_000).step_by(100) {
+            if random.next_u64().is_multiple_of(5) {
+                own.advance(Version(1), Version(2));
+                changes.push((own, ms, None));
+            }
+            if ms >= next_step {
+                reached = (reached + random.next_u64() as usize % 12).min(changes.len() - 1);
+                changes[..=reached].iter_mut().for_each(|it| _ = it.2.get_or_insert(ms));
+                next_step = ms + [100, 1_000, 1_900, 9_000][random.next_u64() as usize % 4];
+            }
+            lag.observe(own, Some(changes[reached].0), rest, Time(ms));
+            let memory = (rest + lag.at_most(Time(ms))).0;
+            let is_forgotten = |it: &&(_, u64, Option<u64>)| {
+                it.1 > 0 && it.1 + memory <= ms && ms < it.2.unwrap_or(ms) + rest.0
+            };
+            assert_eq!(changes.iter().find(is_forgotten), None, "seed {seed} at {ms}");
+        }
+    }
+}
+
 #[test]
 fn one_that_may_have_missed_a_move_itself_does_not_clear_a_floating_ip_for_another() {
     let [behind, _] = restore_floating_ip(true);
