@@ -11,4 +11,5 @@ the one whose report came second had seen a floating IP move. The first gateway 
 
 **Cost.** Those questions are also repeated to a dead gateway, until the rest ends. No format changes.
 
-**Attacked.** Only by reading, with a gateway that is out of service when it is asked. Its answer is unsure, so the question is repeated. Nothing was found.
+**Attacked.** In unit tests with three gateways, of which the last to get the restore, up to 10 s late, had alone seen the move. That held.
+An address or ports that the gateway had seen free did not wait: see [B200](B200-free-a-second-ago.md).

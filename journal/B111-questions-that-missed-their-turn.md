@@ -12,4 +12,5 @@ so the live one could get the same 64 each time. B72 made floating IPs wait for 
 
 **Cost.** In the other rounds a silent gateway gets only the latest 16 questions. No format changes.
 
-**Attacked.** Only by reading, with a gateway that is out of service when it is asked. Its answer is unsure, so the question is repeated. Nothing was found.
+**Attacked.** In 160 runs of a unit test: 15 to 5,000 floating IPs, counts around 16 and 64, with and without a dead gateway, and restores up to 10 s apart.
+After 3 s only the one that had moved was dark. No messages were lost in them.

@@ -10,3 +10,5 @@ Then the third answered and showed that epoch, but the restarted one went on lea
 **Test.** `one_that_had_the_missed_epoch_outweighs_the_other_after_a_restart_too` failed before.
 
 **Cost.** One that has missed an epoch in less than a hold-down also goes out of service, if it restarts before the hold-down ends. No format changes.
+
+**Attacked.** In a unit test with a gateway that had no address in use. It was still deaf: see [B203](B203-restart-with-an-empty-note.md).

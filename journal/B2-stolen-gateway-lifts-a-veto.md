@@ -15,3 +15,5 @@
 
 **Still open.** No gateway that is ahead answers. An honest one sends the very same report to an intact disk, which must then serve (promise 5), and nothing signs what a revision held.
 Demanding two gateways' word would bring W10 back for every fleet of two. `nor_out_of_a_release_if_no_gateway_that_is_ahead_answers` is expected to fail.
+
+**Attacked.** In a unit test, a thief that had lied to the gateway that is ahead still lifted the veto: see [B201](B201-thief-speaks-through-an-honest-gateway.md).

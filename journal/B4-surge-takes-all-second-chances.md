@@ -11,3 +11,6 @@ That left few beside two surges at once, or one in the same group. So all tenant
 
 **Cost.** An overloaded agent may take on twenty more connections a second, and not ten. It needs 1 KB more once it has shed any, and an entry for each tenant while it sheds.
 Tenants that surge at the same time share their ten.
+
+**Attacked.** In a unit test, with the 5,000 connections spread over 40 to 197 tenants. The small tenant then lost 5 to 8 of its ten, and nearly all if those shared its group.
+Tenants of about 100 connections each do not count as surging, and twenty a second cannot serve them all. That limit was left as it is.

@@ -10,3 +10,5 @@ After a restore the other gave those ports to another VM before they had rested.
 **Test.** `a_gateway_that_catches_up_in_two_steps_was_behind_for_both` failed before.
 
 **Cost.** Beside a gateway that stays behind, releases are remembered for up to twice its lag.
+
+**Attacked.** In a unit test with 300 random ways of catching up, against a record of when the other gateway had each change. That showed [B202](B202-lag-counted-short.md).

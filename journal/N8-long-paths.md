@@ -23,6 +23,10 @@ Tests: `shedding_ends_on_a_long_path_whose_delay_steps_up_and_down`, `so_it_does
 **Still open.** On a path of 60 to 150 ms, steps of 30 to 80 ms every 3 to 20 s can keep it shedding. Shedding can itself hold a queue there. Ending it at once when it is at its limit mended none of those cases,
 and adding the step to the distance would add such a queue again and again. `so_it_does_on_a_shorter_path` is expected to fail.
 
+**Attacked.** In 400 runs of a unit test with paths of 155 to 600 ms, random steps of up to 100 ms and up to 0.5% loss. A single path was always learnt. With four that were each heard one second in four, 16 runs still shed after 150 s,
+and one such case went on for 20 minutes, since that shedding never reaches its limit. Letting any delay of over 150 ms wander left 2 of the 16, but a link with ten times its load then had a queue of 8 s, and not 0.3 s. That was undone.
+`so_it_does_on_long_paths_that_are_seldom_heard` is expected to fail.
+
 **Test.** `shedding_ends_on_a_long_path_that_has_no_queue_and_begins_again_with_one`, `shedding_ends_on_a_path_of_any_length_and_after_its_route_has_grown`,
 `long_paths_beside_a_short_one_do_not_pass_for_a_full_link`, `a_queue_that_others_keep_full_does_not_pass_for_distance`,
 `shedding_ends_on_a_long_path_that_now_and_then_loses_or_delays_a_packet`, `a_path_of_known_length_does_not_make_the_link_forget_that_all_are_long`,

@@ -113,6 +113,10 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B72](B72-roads-to-a-missed-move.md): a live gateway that had seen a floating IP's move was not waited for.
 - [B110](B110-second-gateway-ahead.md): of two gateways that were further on, only the first was asked.
 - [B111](B111-questions-that-missed-their-turn.md): beside a dead gateway, most floating IPs stayed dark after a restore.
+- [B200](B200-free-a-second-ago.md): after a restore, a gateway that had missed the last second led another tenant's address to the backup's VM.
+- [B201](B201-thief-speaks-through-an-honest-gateway.md): a stolen gateway could make an honest one lift a veto.
+- [B202](B202-lag-counted-short.md): a gateway's lag was counted up to 2 s short.
+- [B203](B203-restart-with-an-empty-note.md): after a restart, a gateway that had had no address in use ignored a missed epoch.
 - [B130](B130-one-address-crowds-out-others.md): one address that was given up often crowded out the others.
 - [B131](B131-trace-of-a-withheld-address.md): a trace passed a packet that the gateway drops.
 - [B132](B132-restart-forgets-a-withheld-address.md): a restart gave a released address back to its former tenant.

@@ -39,4 +39,6 @@ Test: `but_it_is_called_again_once_it_can_although_its_version_is_the_same`. Cos
 At first such a witness's rise was no news at all, so a deleted member's address was still admitted by way of a router VM. And one without the field was called for ever.
 Test: `a_witness_that_cannot_answer_a_roll_call_still_shows_that_a_member_may_be_gone`, `a_witness_that_does_not_say_whether_it_can_answer_is_not_called_again_and_again`.
 
-**Attacked.** A witness that had left the tenant or could not read it, and was mended at the same version, was not called again until `lacks_ports` was added: `a_witness_that_could_not_say_is_called_again_once_it_can`.
+**Attacked.** A witness that had left the tenant or could not read it, and was mended at the same version, was not called again until `knows_ports` was added: `a_witness_that_could_not_say_is_called_again_once_it_can`.
+Then one witness went through 1,500 random histories of old disks, unreadable config, lost roll calls and cuts. The port was always closed in the end, and was not with that repair taken out.
+`the_port_is_closed_in_the_end_whatever_its_witness_has_gone_through` keeps 300 such histories.

@@ -236,6 +236,10 @@ fn any_relay(random: &mut SplitMix) -> Relay {
 /// The slowest change of so many runs. Every few seconds all relays change. One works throughout each spell, and
 /// it is seldom the same.
 fn slowest_under_mixed_faults(relays: usize, seeds: u64) -> Duration {
+    slowest_among(relays, seeds, any_relay)
+}
+
+fn slowest_among(relays: usize, seeds: u64, any_relay: fn(&mut SplitMix) -> Relay) -> Duration {
     let slowest_of = |seed: u64| {
         let spell = 5_000 + seed % 7 * 3_000;
         let (taken, _) = run(relays, seed, |relay, _, ms| {
@@ -425,4 +429,16 @@ fn nor_do_starved_relays_that_take_connections_and_hang_among_eight() {
     let took = slowest_if_all_are_starved(8, Serves::Hung);
     assert!(took < JOIN_TIMEOUT * 10, "{took:?}: each must have its turn");
     meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
+}
+
+#[test]
+fn one_working_relay_is_found_in_time_under_mixed_faults_while_most_are_starved() {
+    fn any(random: &mut SplitMix) -> Relay {
+        let relay = any_relay(random);
+        Relay { is_starved: !random.next_u64().is_multiple_of(3), ..relay }
+    }
+    for (relays, seeds) in [(4, 400), (8, 1_000)] {
+        let took = slowest_among(relays, seeds, any);
+        assert!(took < PROMISE, "{took:?}: {relays} relays");
+    }
 }

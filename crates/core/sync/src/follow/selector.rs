@@ -445,7 +445,9 @@ impl RelaySelector {
             && (is_crowded || self.lateness.is_short_of_cpu(now))
             && now < link.opened + JOIN_TIMEOUT
         {
-            link.silent_at = (now + SILENCE).min(link.opened + JOIN_TIMEOUT);
+            // The last resort needs a round that has asked all.
+            let pause = if self.rounds < WIDE_ROUNDS { PROBE_PAUSE.0 } else { SILENCE };
+            link.silent_at = (now + pause).min(link.opened + JOIN_TIMEOUT);
             // One that answers no probe has not said that it is starved.
             let mute = self.first_mute(now).filter(|_| !self.lateness.is_short_of_cpu(now));
             return mute.into_iter().for_each(|relay| self.connect(relay, Reason::Scouting, now));

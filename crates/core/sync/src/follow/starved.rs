@@ -78,7 +78,9 @@ impl Starved {
         // The rounds of probes are now too few to see that a way has healed.
         chosen.extend((0..self.relays.len()).filter(|it| attempts.may_redial(*it, now)));
         let can_pay = self.paid_at < now + EARNED * self.relays.len() as u32;
-        let further = others.into_iter().min_by_key(|it| self.relays[*it].dialled);
+        let has_rested = |it: &usize| self.relays[*it].dialled.is_none_or(|at| at + SILENCE <= now);
+        let further =
+            others.into_iter().filter(has_rested).min_by_key(|it| self.relays[*it].dialled);
         if let Some(further) = further.filter(|_| can_pay && !is_queued) {
             self.paid_at = self.paid_at.max(now) + EARNED;
             chosen.push(further);
