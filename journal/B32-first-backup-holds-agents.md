@@ -10,3 +10,5 @@ The API servers did not, and ignored them. The fleet gets its escrow with the ne
 **Test.** `a_backup_of_the_first_release_takes_receipts_back_before_the_fleet_is_written` failed before.
 
 **Attacked.** That showed [B101](B101-tenants-receipt-alone.md).
+
+**B101 was attacked** with a second restore, in memory, which found [B193](B193-keys-taken-back-without-a-receipt.md). The episode `backup_of_previous_release` broke no promise on real processes with seeds 1 and 3, which wipe the store.
