@@ -115,21 +115,20 @@ impl World {
         self.settle();
         let arrived = std::mem::take(&mut self.arrived);
         let party = arrived.first()?.0;
-        let skip = if party == Party::Outside { 0 } else { 14 };
-        let firsts =
-            arrived.iter().filter(|(.., bytes)| bytes[skip + 7] == 0 && bytes[skip + 6] & 31 == 0);
+        let packets = arrived.iter().map(|(to, _, bytes)| match to {
+            Party::Outside => &bytes[..],
+            Party::Vm(_) => &bytes[14..],
+        });
+        let firsts = packets.clone().filter(|bytes| bytes[7] == 0 && bytes[6] & 31 == 0);
         if self.releases_old_calls && firsts.clone().count() > 1 {
-            let parse = |(to, _, bytes): &(Party, _, Vec<u8>)| {
-                Packet::parse([&bytes[if *to == Party::Outside { 0 } else { 14 }..]])
-            };
-            let all = Vec::from_iter(arrived.iter().map(parse));
+            let all = Vec::from_iter(packets.map(|bytes| Packet::parse([bytes])));
             let is_first = |at: usize| all[..at].iter().all(|it| *it != all[at]);
             assert!((0..all.len()).all(is_first), "a packet arrived twice");
             return None;
         }
         assert_eq!(firsts.count(), 1, "more than one packet arrived");
         assert!(arrived.iter().all(|arrival| arrival.0 == party));
-        Some((party, Packet::parse(arrived.iter().map(|(.., bytes)| &bytes[skip..]))))
+        Some((party, Packet::parse(packets)))
     }
 
     pub fn send(&mut self, from: impl Into<Party>, packet: &Packet) -> Option<(Party, Packet)> {
