@@ -1,0 +1,151 @@
+//! Tables that a healthy host holds, and that the walk once threw away although it could confirm them.
+
+use meshgate_model::ObjectRef;
+
+use crate::{
+    late_config::seen_as,
+    patience::{RANDOM, restore, resume, talking, talking_from},
+    world::*,
+};
+
+fn part_hosts(world: &mut World) {
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+}
+
+fn heal(world: &mut World) {
+    world.network = Box::new(|_| (1, false));
+    world.wait(2_000);
+}
+
+/// Simulator seed 5000046092575. Host 0 is silent, so the second stay on host 1 has heard only itself when it meets the guest.
+#[test]
+fn a_guest_that_is_bound_again_during_a_walk_has_its_own_hosts_flows_confirmed() {
+    let (mut world, vm, all) = talking_from(RANDOM);
+    part_hosts(&mut world);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 2);
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.send_rarp(vm);
+    heal(&mut world);
+
+    // A doubtful flow would not pass a segment that is not the very next.
+    let kind = Kind::tcp("A", RANDOM + 50_000_000, 500);
+    let request = Packet { kind, ..connection.request.clone() };
+    assert_eq!(seen_as(&mut world, vm, &request), Some(connection.response.to));
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
+/// The guest opens a connection on host 0 after a restore, and then returns to host 1. That and a gateway
+/// have missed the restore and both moves, so they translate what it sends there.
+fn returned_to_a_host_that_missed_a_restore(
+    meanwhile: impl FnOnce(&mut World, ObjectRef, &Connection),
+) -> (World, ObjectRef, Connection) {
+    let mut world = World::new();
+    world.first_number = RANDOM;
+    let vm = world.vm(1, "10.0.0.5");
+    world.boot(vm, 1);
+    world.wait(2_000);
+    world.cut(1, true);
+    world.gateways[0].is_cut = true;
+    let is_apart = |agent| agent == 1 || agent == HOSTS;
+    world.network = Box::new(move |it| (usize::from(is_apart(it.from) == is_apart(it.to)), false));
+    world.edit(|cloud| cloud.bind(vm, 0));
+    let backup = world.cloud.clone();
+    restore(&mut world, &backup);
+    world.boot(vm, 2);
+    world.wait(3_000);
+    let connect = |_| {
+        world.wait(300);
+        world.connect(vm, SERVER, TCP)
+    };
+    let connection = (0..8).find_map(connect).unwrap();
+
+    world.edit(|cloud| cloud.bind(vm, 1));
+    meanwhile(&mut world, vm, &connection);
+    world.gateways[0].is_cut = false;
+    world.network = Box::new(|_| (1, false));
+    world.cut(1, false);
+    world.plug(vm, 3, false);
+    world.wait(3_000);
+    (world, vm, connection)
+}
+
+/// Simulator seed 3000041033453.
+#[test]
+fn a_table_from_before_a_restore_hides_no_connection_that_was_opened_since() {
+    let (mut world, _, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, _| {
+        resume(world, vm, 1, 3);
+        world.wait(200_000);
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        seen_as(world, vm, &request).unwrap();
+    });
+    assert!(world.works(&connection));
+}
+
+#[test]
+fn but_it_bars_the_flow_of_a_socket_that_it_has_connected_anew() {
+    let mut live = None;
+    let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, it| {
+        world.boot(vm, 3);
+        let kind = Kind::tcp("S", RANDOM + 99, 0);
+        live = seen_as(world, vm, &Packet { kind, data: vec![], ..it.request.clone() });
+    });
+    assert_ne!(live.unwrap(), connection.response.to);
+    let later = seen_as(&mut world, vm, &connection.request);
+    assert!(later.is_none() || later == live, "{later:?} was {live:?}");
+}
+
+/// Both hosts of a prepared move lose their state, so neither can say that the guest never made it.
+fn both_rebooted() -> (World, ObjectRef, Connection) {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(10);
+    [0, 1].into_iter().for_each(|host| world.restart(host, Disk::Blank));
+    world.boot(vm, 2);
+    world.wait(2_000);
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    (world, vm, connection)
+}
+
+/// Simulator seed 1000045076710.
+#[test]
+fn a_first_move_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared() {
+    let (mut world, vm, connection) = both_rebooted();
+    resume(&mut world, vm, 1, 3);
+    assert!(world.works(&connection));
+}
+
+/// Simulator seed 1000064015198.
+#[test]
+fn so_does_one_whose_old_host_answers_after_the_gateways() {
+    let (mut world, vm, connection) = both_rebooted();
+    part_hosts(&mut world);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 3);
+    world.connect(vm, SERVER, TCP).unwrap();
+    heal(&mut world);
+    assert!(world.works(&connection));
+}
+
+/// The new host has lost a table in which that socket had another port.
+#[test]
+fn but_not_one_that_a_gateway_has_seen_the_guest_make() {
+    for is_activated in [false, true] {
+        let (mut world, vm, connection) = both_rebooted();
+        resume(&mut world, vm, 1, 3);
+        world.close(&connection);
+        world.wait(20_000);
+        let syn =
+            Packet { kind: Kind::tcp("S", 99, 0), data: vec![], ..connection.request.clone() };
+        assert_ne!(seen_as(&mut world, vm, &syn).unwrap(), connection.response.to);
+        part_hosts(&mut world);
+        world.restart(1, Disk::Blank);
+        if is_activated {
+            world.edit(|cloud| cloud.bind(vm, 1));
+        }
+        resume(&mut world, vm, 1, 4);
+        heal(&mut world);
+        assert_eq!(seen_as(&mut world, vm, &connection.request), None, "{is_activated}");
+    }
+}
