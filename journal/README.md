@@ -328,6 +328,11 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C31](C31-echo-of-an-old-clock.md): a rebooted agent dropped a peer's packets for one round trip (partly open).
 - [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT (partly open).
 - [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
+- [B180](B180-own-table-never-confirmed.md): a host doubted its own earlier table for good.
+- [B181](B181-stale-table-hid-later-ones.md): a host that had missed a restore threw away connections that were opened since.
+- [B182](B182-both-hosts-of-a-move-reboot.md): a prepared move ended TCP if both its hosts had rebooted earlier.
+- [B183](B183-move-back-after-two-reboots.md): a prepared move back to a former host still does (open).
+- [B184](B184-reused-socket-in-dispute.md): a connection on a reused socket is dropped where two records disagree (open).
 - [B32](B32-first-backup-holds-agents.md): after a restore of a backup of 0.1.0, no agent was served.
 - [B101](B101-tenants-receipt-alone.md): after such a restore, a tenant's receipt was not taken back.
 - [B193](B193-keys-taken-back-without-a-receipt.md): keys that came back into a backup of 0.1.0 left no receipt.

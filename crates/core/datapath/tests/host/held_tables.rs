@@ -1,9 +1,10 @@
 //! Tables that a healthy host holds, and that the walk once threw away although it could confirm them.
 
 use meshgate_model::ObjectRef;
+use meshgate_testkit::expect_failure;
 
 use crate::{
-    late_config::seen_as,
+    late_config::{maroon, seen_as},
     patience::{RANDOM, restore, resume, talking, talking_from},
     world::*,
 };
@@ -148,4 +149,72 @@ fn but_not_one_that_a_gateway_has_seen_the_guest_make() {
         heal(&mut world);
         assert_eq!(seen_as(&mut world, vm, &connection.request), None, "{is_activated}");
     }
+}
+
+/// Simulator seed 1000043095143. A former host might have sent under its earlier binding.
+#[test]
+fn a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared() {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 2);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.wait(10);
+    [1, 0].into_iter().for_each(|host| world.restart(host, Disk::Blank));
+    world.boot(vm, 3);
+    world.wait(2_000);
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    resume(&mut world, vm, 0, 4);
+    expect_failure("B183", || assert!(world.works(&connection)));
+}
+
+/// Simulator seed 3000043002299. Only a table can tell the silent gateway that its flow has ended.
+#[test]
+fn a_socket_that_was_used_again_after_a_boot_outlasts_a_second_loss_of_state() {
+    let (mut world, vm, all) = talking();
+    let carrier = world.capture.iter().rfind(|it| it.is_data() && it.to >= HOSTS).unwrap().to;
+    world.network =
+        Box::new(move |it| (usize::from(it.from != carrier && it.to != carrier), false));
+    world.restart(0, Disk::Blank);
+    world.boot(vm, 2);
+    world.wait(2_000);
+    let live = seen_as(&mut world, vm, &all[1].request).unwrap();
+    assert_ne!(live, all[1].response.to);
+    world.restart(0, Disk::Blank);
+    world.plug(vm, 2, false);
+    heal(&mut world);
+    let later = seen_as(&mut world, vm, &all[1].request);
+    assert!(later.is_none_or(|it| it == live), "{later:?} was {live}");
+    expect_failure("B184", || assert_eq!(later, Some(live)));
+}
+
+/// Simulator seed 1000058000202. For all that host 0 knows, the guest may have fallen back to host 1 since.
+#[test]
+fn and_one_that_was_connected_anew_on_a_host_that_had_missed_the_move_outlasts_the_walk() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
+    world.boot(vm, 1);
+    world.wait(2_000);
+    maroon(&mut world);
+    world.edit(|cloud| {
+        cloud.detail(vm).floating.clear();
+        cloud.bind(vm, 1);
+    });
+    resume(&mut world, vm, 1, 2);
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 9_999, 0));
+    let dead = seen_as(&mut world, vm, &syn).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 0));
+    resume(&mut world, vm, 0, 3);
+    let live = seen_as(&mut world, vm, &Packet { kind: Kind::tcp("S", 99, 0), ..syn.clone() });
+    assert_ne!(live.unwrap(), dead);
+
+    world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
+    world.gateways[0].is_cut = false;
+    world.network = Box::new(|_| (1, false));
+    world.cut(0, false);
+    world.plug(vm, 3, false);
+    world.wait(2_000);
+    let later = seen_as(&mut world, vm, &Packet { kind: Kind::tcp("A", 100, 500), ..syn });
+    assert!(later.is_none() || later == live, "{later:?} was {live:?}");
+    expect_failure("B184", || assert_eq!(later, live));
 }

@@ -23,6 +23,8 @@ pub struct Walk {
     /// Those that found one of their tuples taken. Any older flow with the other is over too.
     displaced: Flows,
     is_past_gap: bool,
+    /// It has left out an unplaced table that may be from before a restore.
+    has_distrusted: bool,
     /// It has ended before the guest came, and begins again then.
     pub is_ahead_of_guest: bool,
     pub has_asked_gateways: bool,
@@ -220,9 +222,12 @@ impl Walk {
 
     /// Whether its host may have served the guest under this binding before a reboot, and under no other.
     pub fn is_in_doubt(&self, own: &Ownership, cx: &Context) -> bool {
+        let is_recorded =
+            own.holds() == cx.config.binding().generation && cx.config.is_first_visit(cx.me);
+        let is_prepared = cx.config.pending().is_some_and(|to| to.generation == own.holds())
+            && cx.config.bindings.iter().all(|it| it.host != cx.me);
         own.holds() == own.forgotten.up_to
-            && own.holds() == cx.config.binding().generation
-            && cx.config.is_first_visit(cx.me)
+            && (is_recorded || is_prepared)
             && !(own.forgotten.was_last_unused || self.has_asked_gateways)
     }
 
@@ -249,6 +254,10 @@ impl Walk {
             if earlier.is_blank() {
                 return Ok(());
             }
+            if !is_placed && !earlier.is_complete {
+                (self.disputed, self.has_distrusted) = (self.disputed | earlier.table, true);
+                return Ok(());
+            }
             earlier.lose_table();
             earlier.is_complete = true;
         }
@@ -260,8 +269,7 @@ impl Walk {
             let is_doubted = earlier.is_provisional(cx) || is_bypassed;
             self.take_placed((host, earlier), own, cx);
             own.stay.iter_mut().filter(|_| !is_unfenced).for_each(Stay::note_fenced);
-            let has_every_table =
-                !self.is_past_gap && self.disputed.is_empty() && self.held.is_none();
+            let has_every_table = self.has_every_table() && self.held.is_none();
             let may_inherit =
                 has_every_table && earlier.is_waiting() && !is_restored && !is_doubted;
             if let Some(stay) =
@@ -325,8 +333,12 @@ impl Walk {
         let known = stay.trusted() | flows.filter(|flow| trusted.contains(flow));
         stay.import(flows);
         stay.doubtful = stay.table.filter(|flow| !known.contains(flow));
-        if self.disputed.is_empty() {
+        if self.has_every_table() {
             stay.knowledge = stay.knowledge.with(knowledge);
         }
+    }
+
+    fn has_every_table(&self) -> bool {
+        !self.is_past_gap && !self.has_distrusted && self.disputed.is_empty()
     }
 }

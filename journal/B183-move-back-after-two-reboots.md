@@ -1,0 +1,12 @@
+# B183: a prepared move back to a former host ends TCP if both hosts have rebooted (open)
+
+**How it showed.** Simulator seed 1000043095143. It is what [B182](B182-both-hosts-of-a-move-reboot.md) leaves.
+
+**Cause.** A former host may have served the guest under its earlier binding, so it is not enough that the prepared one has sent nothing. The proof by clocks needs the time of the preparation, which the old host has forgotten.
+A gateway that has rebooted too can prove nothing either.
+
+**Fix.** None was built. The clocks might show that the old host met the guest after the new one's last packet. That would be a new rule, which the model cannot check, and a mistake in it is a second translation.
+
+**Test.** `a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared` is expected to fail.
+
+**Cost.** None.
