@@ -18,6 +18,8 @@ pub(super) struct CurrentBindings {
     last: Generation,
     /// The generation under which it came to the host before, and until when it is still accepted.
     grace: (Generation, Time),
+    /// The latest generation on another host, from before it came.
+    elsewhere: Generation,
 }
 
 impl CurrentBindings {
@@ -41,7 +43,14 @@ impl CurrentBindings {
             Some(known) if is_next(known) => (known.first, now + MOVE_GRACE),
             _ => (Generation::NONE, Time::ZERO),
         };
-        Self { first, last: binding.generation, grace }
+        let away = earlier.iter().find(|it| it.host.id != binding.host.id);
+        let elsewhere = away.map_or(Generation::NONE, |it| it.generation);
+        Self { first, last: binding.generation, grace, elsewhere }
+    }
+
+    /// Whether another host has had the port between that generation and these.
+    pub fn has_been_away_since(&self, generation: Generation) -> bool {
+        generation < self.elsewhere
     }
 
     /// Whether a move of this generation was prepared since it came, and has been rolled back.

@@ -5,6 +5,7 @@ use meshgate_model::ObjectRef;
 
 use crate::{
     late_config::{last_source, maroon, seen_as},
+    patience::{resume, talking},
     world::*,
 };
 
@@ -156,7 +157,7 @@ fn a_segment_of_an_open_connection_is_as_good_as_an_announcement() {
         (&["S", "A"], true),
         (&["SA", "A"], true),
     ] {
-        let (mut world, vm, _) = crate::patience::talking();
+        let (mut world, vm, _) = talking();
         world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
         world.store_down = true;
         world.restart(0, Disk::Blank);
@@ -291,4 +292,60 @@ fn an_emulated_vm_gets_its_flows_back_without_the_store_only_in_a_run_that_was_m
         let seen = seen_as(&mut world, vm, &stream.request);
         assert_eq!(seen, (run == 1).then_some(stream.response.to));
     }
+}
+
+/// Both hosts of a prepared move miss that the guest is rebuilt on a third, and then comes to the second after all.
+#[test]
+fn a_socket_is_not_translated_from_the_table_of_a_prepared_move_that_is_long_over() {
+    for is_activated in [false, true] {
+        let (mut world, vm, all) = talking();
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        world.wait(10);
+        [0, 1].into_iter().for_each(|host| world.cut(host, true));
+        world.network = Box::new(|it| (usize::from(it.from.max(it.to) != 2), false));
+        if is_activated {
+            world.edit(|cloud| cloud.bind(vm, 1));
+        }
+        world.edit(|cloud| cloud.bind(vm, 2));
+        world.boot(vm, 2);
+        world.wait(2_000);
+        let syn = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..all[0].request.clone() };
+        let live = seen_as(&mut world, vm, &syn).unwrap();
+        assert_ne!(live, all[0].response.to);
+
+        world.edit(|cloud| cloud.bind(vm, 1));
+        resume(&mut world, vm, 1, 3);
+        let segment = Packet { kind: Kind::tcp("A", 10_000, 7_000), ..syn.clone() };
+        let later = seen_as(&mut world, vm, &segment);
+        assert!(later.is_none_or(|it| it == live), "{later:?} was {live}: {is_activated}");
+
+        world.network = Box::new(|_| (1, false));
+        [0, 1].into_iter().for_each(|host| world.cut(host, false));
+        world.plug(vm, 3, false);
+        world.wait(2_000);
+        assert_eq!(seen_as(&mut world, vm, &syn), Some(live), "{is_activated}");
+    }
+}
+
+/// Hosts 0 and 1 and a gateway hear only each other. They cannot tell this from the prepared move itself, in an outage.
+#[test]
+fn nor_is_one_if_a_gateway_has_missed_as_much_as_both_hosts() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(10);
+    world.gateways[0].is_cut = true;
+    [0, 1].into_iter().for_each(|host| world.cut(host, true));
+    let is_apart = |agent| agent < 2 || agent == HOSTS;
+    world.network = Box::new(move |it| (usize::from(is_apart(it.from) == is_apart(it.to)), false));
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.boot(vm, 2);
+    world.wait(2_000);
+    let live = seen_as(&mut world, vm, &all[1].request).unwrap();
+    assert_ne!(live, all[1].response.to);
+
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 3);
+    let later = seen_as(&mut world, vm, &all[1].request);
+    let is_kept = later.is_none_or(|it| it == live);
+    meshgate_testkit::expect_failure("B185", || assert!(is_kept, "{later:?} was {live}"));
 }
