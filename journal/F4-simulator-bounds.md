@@ -25,3 +25,7 @@ Two gave a wrong answer, which [P8](P8-restore-erases-a-move.md) has. Three excu
 After those fixes, 42,500 more seeds gave one wrong answer, which is [C20](C20-old-disk-with-a-reused-range.md).
 Another 52,500 gave one more, [C22](C22-gateway-that-hears-nobody.md). With both fixes, 54,000 gave none, and 39 lost a connection. Two routers
 now lose no more than the other kinds, and have their ceiling.
+
+Of 304 later seeds that had lost a connection outside a restore, [B180](B180-own-table-never-confirmed.md), [B181](B181-stale-table-hid-later-ones.md) and [B182](B182-both-hosts-of-a-move-reboot.md) mended about 140. In 28,000 new ones,
+22 lose one where 31 did. Most of the rest are [B183](B183-move-back-after-two-reboots.md), [B184](B184-reused-socket-in-dispute.md), or a [limit](../docs/datapath.md#limits).
+A few are an emulated VM that cannot be called until it speaks, when a restore has erased its binding and it is bound there again.
