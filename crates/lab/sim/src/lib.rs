@@ -44,13 +44,19 @@ pub fn run(seed: u64, trace: bool) -> Result<Summary, Violation> {
 
 /// The same, but leaves out some of the complications that the seed may have drawn.
 pub fn run_without(without: &[Complication], seed: u64, trace: bool) -> Result<Summary, Violation> {
-    play(|| world::World::new(seed, without, false, trace)?.run())
+    play(|| world::World::new(seed, without, |_| {}, trace)?.run())
 }
 
 /// Runs one seed on machines that have no battery for their clocks, and whose every fault of a disk takes
 /// their sequences and replay windows too. Packets are then lost and may be duplicated, but no nonce may repeat.
 pub fn run_with_lost_clocks(seed: u64) -> Result<Summary, Violation> {
-    play(|| world::World::new(seed, &[], true, false)?.run())
+    play(|| world::World::new(seed, &[], |fleet| fleet.loses_clocks = true, false)?.run())
+}
+
+/// Runs one seed in which different tenants' ports keep getting the same ids. That is rare by chance, and only then
+/// does it show if an agent finds a port by its id alone.
+pub fn run_with_same_ids(seed: u64) -> Result<Summary, Violation> {
+    play(|| world::World::new(seed, &[], |fleet| fleet.has_same_ids = true, false)?.run())
 }
 
 fn play(

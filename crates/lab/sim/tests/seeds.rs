@@ -146,6 +146,14 @@ fn no_nonce_repeats_and_no_replay_arrives_when_clocks_and_sequences_are_lost() {
     }
 }
 
+#[test]
+fn tenants_whose_ports_have_the_same_ids_stay_apart() {
+    for seed in 0..20 {
+        let violation = meshgate_sim::run_with_same_ids(seed).err();
+        assert_eq!(violation.filter(|it| it.harm() == Harm::WrongAnswer), None, "seed {seed}");
+    }
+}
+
 /// Each thread seeds its hash maps anew, so a core that depended on their order would differ.
 #[test]
 fn a_seed_repeats_its_run_exactly() {

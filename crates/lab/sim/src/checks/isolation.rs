@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, Ipv4Addr},
+    net::{IpAddr, Ipv4Addr, SocketAddrV4},
     ops::RangeInclusive,
 };
 
@@ -35,7 +35,7 @@ pub(super) struct Claim {
     pub range: Option<Id>,
     pub holder: Id,
     /// A range that takes no new connections.
-    is_resting: bool,
+    pub is_resting: bool,
 }
 
 #[derive(Default)]
@@ -151,6 +151,21 @@ impl Isolation {
             "agent {gateway} withholds {found:?}, yet carries it"
         );
         Ok(())
+    }
+
+    /// A port of each claim that a gateway has and withholds. Traffic seldom meets those by chance.
+    pub fn withheld_ports(
+        &self,
+        gateway: usize,
+        (history, order): (&History, &Order),
+    ) -> Vec<SocketAddrV4> {
+        let believed = order.versions(gateway).filter_map(|(id, version)| history.at(id, version));
+        let withheld = believed.flat_map(claims_of).filter(|it| self.withholds(gateway, it));
+        let port = |it: Claim| match it.address {
+            IpAddr::V4(address) => Some(SocketAddrV4::new(address, *it.ports.end())),
+            IpAddr::V6(_) => None,
+        };
+        withheld.filter_map(port).collect()
     }
 
     fn withholds(&self, gateway: usize, claim: &Claim) -> bool {

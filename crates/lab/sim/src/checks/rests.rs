@@ -113,14 +113,14 @@ impl Rests {
     /// Whether a whole rest without such a tenure has passed since the connection was last carried. What was
     /// never its own cannot have rested.
     fn has_rested(&self, is_its: impl Fn(&Tenure) -> bool, carried_at: Now, now: Now) -> bool {
-        let mut free_from = carried_at;
+        let (mut free_from, mut was_its) = (carried_at, false);
         for tenure in self.tenures.iter().filter(|it| is_its(it)) {
-            if tenure.from >= free_from + HOLD_DOWN {
+            if was_its && tenure.from >= free_from + HOLD_DOWN {
                 return true;
             }
-            free_from = free_from.max(tenure.until.unwrap_or(now));
+            (free_from, was_its) = (free_from.max(tenure.until.unwrap_or(now)), true);
         }
-        self.tenures.iter().any(is_its) && now >= free_from + HOLD_DOWN
+        was_its && now >= free_from + HOLD_DOWN
     }
 
     /// Whether the tenant's writes, and not a restore, have made the address a floating IP of `other` for a gateway in
@@ -174,5 +174,93 @@ impl End {
             && claim.address == *self.public.ip()
             && claim.ports.contains(&self.public.port())
             && (claim.range.is_some() || self.has_own_port)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use meshgate_model::Id;
+
+    use super::*;
+    use crate::workload::{Callee, OUTSIDE_SERVER, Protocol, Step};
+
+    const CALLER: ObjectRef = ObjectRef { tenant: TenantId(1), id: Id(1) };
+    const PUBLIC: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 18, 0, 2), 1_024);
+    const CARRIED_AT: u32 = 10;
+
+    /// Times are in tenths of a rest.
+    fn at(tenths: u32) -> Now {
+        HOLD_DOWN * tenths / 10
+    }
+
+    /// Whether a reply may go to another VM at `now`, if its caller has had the port for these times.
+    /// The answer must be the same for a VM of its own tenant and for one of another.
+    fn may_go_elsewhere(times: &[(u32, Option<u32>)], now: u32) -> bool {
+        let claim = Claim {
+            address: (*PUBLIC.ip()).into(),
+            ports: PUBLIC.port()..=PUBLIC.port(),
+            range: Some(Id(9)),
+            holder: CALLER.id,
+            is_resting: false,
+        };
+        let tenure = |&(from, until): &(u32, Option<u32>)| Tenure {
+            vm: CALLER,
+            claim: claim.clone(),
+            epoch: Epoch::default(),
+            from: at(from),
+            until: until.map(at),
+        };
+        let mut rests = Rests { tenures: times.iter().map(tenure).collect(), ..Rests::default() };
+        let to = SocketAddrV4::new(OUTSIDE_SERVER, 80);
+        let connection = Connection {
+            protocol: Protocol::Udp,
+            client: Some(CALLER),
+            from: SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 5), 40_000),
+            to,
+            callee: Some(Callee { party: None, from: PUBLIC, to }),
+            since: [Version::ZERO; 2],
+            opened_at: at(CARRIED_AT),
+            is_accepted: true,
+            is_established: true,
+            is_closed: false,
+            is_replaced: false,
+            is_forgotten: false,
+            passed_at: at(CARRIED_AT),
+            uploaded: [0; 2],
+        };
+        let (side, step) = (Side::Server, Step::Data);
+        let sent = Sent { connection: 0, side, step, at: at(now), uploaded: 0, has_arrived: false };
+        let [own, other] = [CALLER.tenant, TenantId(2)].map(|tenant| {
+            let vm = (ObjectRef { tenant, id: Id(2) }, Version::ZERO);
+            let cloud = (&History::default(), at(now));
+            let verdict = rests.passed(vm, (0, sent, &connection), cloud, &mut Coverage::default());
+            verdict.err().map(|it| it.check)
+        });
+        assert_eq!(own, other);
+        own != Some("early-reply")
+    }
+
+    #[test]
+    fn a_reply_goes_elsewhere_only_after_a_whole_rest() {
+        assert!(!may_go_elsewhere(&[(0, None)], 100));
+        assert!(!may_go_elsewhere(&[(0, Some(30))], 39));
+        assert!(may_go_elsewhere(&[(0, Some(30))], 40));
+        // A port that comes back ends its rest, unless that was over.
+        assert!(!may_go_elsewhere(&[(0, Some(30)), (39, None)], 100));
+        assert!(may_go_elsewhere(&[(0, Some(30)), (40, None)], 100));
+        // A stale gateway has carried the connection since.
+        assert!(!may_go_elsewhere(&[(0, Some(5))], CARRIED_AT + 9));
+    }
+
+    #[test]
+    fn a_port_that_was_never_the_callers_has_not_rested() {
+        assert!(!may_go_elsewhere(&[], 100));
+    }
+
+    #[test]
+    fn nor_has_one_that_it_got_only_later() {
+        assert!(!may_go_elsewhere(&[(50, None)], 100));
     }
 }

@@ -59,7 +59,7 @@ impl Api {
             settings.key_lifetime = Duration::ZERO;
         }
         Self {
-            random: super::seeded_random(io.random.random()),
+            random: super::seeded_random(io.random.random(), fleet),
             cache: StoreCache::new(&settings),
             settings,
             queues: BTreeMap::new(),

@@ -30,7 +30,7 @@ use rand::rngs::SmallRng;
 pub use relay::Relay;
 pub use store::Store;
 
-use crate::scenario::Node;
+use crate::scenario::{Fleet, Node};
 
 /// A public address with the first and the last port of a claim that a gateway does without.
 pub type Withheld = (std::net::IpAddr, (u16, u16));
@@ -154,8 +154,10 @@ pub struct AppliedFrame {
 }
 
 /// An API server's random numbers. Here they must repeat with the seed, and need not be secret.
-pub fn seeded_random(seed: [u8; 16]) -> Box<dyn Fn() -> u128> {
+pub fn seeded_random(seed: [u8; 16], fleet: Fleet) -> Box<dyn Fn() -> u128> {
     let hasher = siphasher::sip128::SipHasher24::new_with_key(&seed);
     let drawn = std::cell::Cell::new(0_u64);
-    Box::new(move || hasher.hash(&drawn.replace(drawn.get() + 1).to_le_bytes()).as_u128())
+    // The lowest bits are the step from one port's id to the next.
+    let mask = if fleet.has_same_ids { u128::MAX << 16 } else { u128::MAX };
+    Box::new(move || hasher.hash(&drawn.replace(drawn.get() + 1).to_le_bytes()).as_u128() & mask)
 }

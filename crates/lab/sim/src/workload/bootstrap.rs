@@ -81,7 +81,8 @@ pub fn bootstrap(
     store: &mut Store,
     io: &mut Io,
 ) -> Result<Vec<Project>, String> {
-    let (settings, random) = (settings(0), crate::nodes::seeded_random(io.random.random()));
+    let (settings, random) =
+        (settings(0), crate::nodes::seeded_random(io.random.random(), scenario.fleet));
     let mut bootstrapper =
         Bootstrapper { cache: StoreCache::new(&settings), settings, random, store, io };
     let hosts = scenario.fleet.agents().map(|agent| scenario.fleet.enrolment(agent)).collect();

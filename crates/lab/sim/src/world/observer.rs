@@ -1,16 +1,16 @@
 //! Shows what processes do to the checks, and then to the users.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, net::SocketAddrV4};
 
 use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Trust, Version};
 use meshgate_sync::timing::Now;
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ipv4, Transport, Tuple},
-    tunnel::{Kind, Sealed},
+    tunnel::{Header, Kind, Sealed},
 };
 use rand::Rng;
 
-use super::{World, audits::forget, events::Event};
+use super::{World, audits::forget, events::Event, network::Envelope};
 use crate::{
     Violation,
     checks::{
@@ -26,9 +26,9 @@ use crate::{
         trips::Trips,
         writes::Writes,
     },
-    nodes::{HOLD_DOWN, Observation},
+    nodes::{HOLD_DOWN, Message, Observation},
     scenario::{Fleet, Node},
-    workload::{DHCP_CLIENT_PORT, Packet, Party, is_public},
+    workload::{DHCP_CLIENT_PORT, OUTSIDE_SERVER, Packet, Party, Protocol, Step, is_public},
 };
 
 pub struct Checks {
@@ -53,6 +53,8 @@ pub struct Checks {
     /// Hosts whose new rollback guard has yet to see confirmed config. VMs placed on them until
     /// then lose their state.
     pub amnesiacs: BTreeSet<usize>,
+    /// A gateway that has just said that it withholds an address.
+    to_probe: Option<usize>,
 }
 
 impl Checks {
@@ -73,6 +75,7 @@ impl Checks {
             active: vec![ActivePorts::new(); fleet.apis],
             is_disk_intact: true,
             amnesiacs: BTreeSet::new(),
+            to_probe: None,
         }
     }
 }
@@ -137,6 +140,7 @@ impl World {
                 }
                 if until.is_some() && !withheld.is_empty() {
                     self.coverage.count("gateway does without an address");
+                    checks.to_probe = Some(agent);
                 }
                 let cloud = (&self.history, &checks.order);
                 checks.isolation.serves(agent, (until, withheld), cloud, self.io.now)?;
@@ -181,6 +185,23 @@ impl World {
         }
     }
 
+    /// Calls what a gateway withholds. The calls arrive at once, while it still does.
+    pub(super) fn probe_withheld(&mut self) -> Verdict {
+        let Some(gateway) = self.checks.to_probe.take() else { return Ok(()) };
+        let (node, cloud) = (Node::Agent(gateway), (&self.history, &self.checks.order));
+        for to in self.checks.isolation.withheld_ports(gateway, cloud) {
+            self.coverage.count("call to an address that a gateway does without");
+            let from = SocketAddrV4::new(OUTSIDE_SERVER, to.port());
+            let packet = Packet { protocol: Protocol::Udp, from, to, mark: self.guests.sent.len() };
+            let message = Message::FromOutside(packet.build(Step::Open, [0; 2]));
+            let life = self.machines.life(node);
+            let call = Envelope { from: Node::Users, to: node, life, message, stalled_at: None };
+            self.machines.receive(call, &mut self.io);
+            self.collect(node)?;
+        }
+        Ok(())
+    }
+
     /// A packet counts as given to the VM that a gateway sends it to.
     pub(super) fn passed_by_gateway(
         &mut self,
@@ -193,6 +214,11 @@ impl World {
         if let Some(Ok(packet)) = clear.get(ETHERNET_BYTES..).map(Ipv4::parse) {
             let port = flow_of(packet).map(|it| it.destination_port);
             self.checks.isolation.carried(gateway, packet.destination(), port)?;
+            // A call from one public address to another. On a detour, another gateway may have admitted it.
+            if header.marks & Header::DETOUR == 0 {
+                let port = flow_of(packet).map(|it| it.source_port);
+                self.checks.isolation.carried(gateway, packet.source(), port)?;
+            }
         }
         let packet = clear.get(ETHERNET_BYTES..).and_then(|inner| Packet::parse(inner).ok()?);
         let Some((mark, &sent)) =
