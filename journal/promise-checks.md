@@ -94,6 +94,19 @@ Two more people who wrote none of the fixes. At the first, seed 91 gave **100 ke
 At the second, seeds 101 to 103 each gave **100 kept, 56 broken,** over 2,918 faults, 526,000 calls and 6.9 million packets. Seeds 104 to 106 of `tests/promises` passed, but for two invalid scenarios of seed 104:
 at load averages of 185 and 267 the recorder stalled in `gateway_loses_underlay` and `storm_of_hosts`. Neither showed a wrong answer, and neither was run again.
 
+### At `d5130561`
+
+Someone who wrote none of the code ran the release build on nine cores, at a load average of 50 to 120. The previous release was `a608fe2`. Each was run once; none was starved, incomplete or invalid.
+
+| what | seed | result |
+|---|---|---|
+| `tests/contract`, all 90 episodes | 121 | **100 kept, 56 broken,** over 984 faults, 186,463 calls and 2.4 million packets. |
+| the same | 122 | **100 kept, 56 broken,** over 966 faults, 177,013 calls and 2.4 million packets. |
+| `tests/promises`, the episodes | 123 | All 22 checks passed. The slowest change took 0.9 s. |
+| its 54 scenarios, with the upgrade | 123 | Passed. |
+
+Only `reboot_beside_dead_member` broke row 56, as before.
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
@@ -417,7 +430,7 @@ With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lo
 
 | mutant | why it survived | what catches it now |
 |---|---|---|
-| `no-tenant-check` | The API has given no two ports one id since A1, and the datapath's tests drew all tenants' ids from one counter. The simulator still cannot catch it. | `so_do_tenants_with_the_same_port_ids`, `a_packet_for_a_port_that_has_left_never_reaches_another_tenants_with_that_id` |
+| `no-tenant-check` | Since X5 two tenants' ports have one id only by chance, and the datapath's tests drew all tenants' ids from one counter. | `so_do_tenants_with_the_same_port_ids`, `a_packet_for_a_port_that_has_left_never_reaches_another_tenants_with_that_id`, and the simulator's `tenants_whose_ports_have_the_same_ids_stay_apart` |
 | `supervisor-skips-probation` | Its tests read through a client, whose checksums now refuse the damage by themselves. | `a_member_takes_no_client_until_its_database_has_been_compared` |
 | `renewal-wakes-all` | A packet that is woken within 50 ms does not ask again, and no time passed in the test. | `the_answer_to_one_renewal_makes_no_other_flow_ask_again` |
 | `forget-retired-gateway` | A gateway's id changed with T23, so three tests retired an id that nobody had. | Two of those. They now fail if they retire nothing. |
@@ -441,4 +454,44 @@ These faults were planted, and run on seed 5000052014836:
 | ignores what hosts name | not run | caught |
 | forgets it once in service | not run | caught |
 | ignores it, but claims to withhold every address | **passes** | caught |
-| withholds the right address, but carries its packets | passes | passes: the seed sends it none |
+| withholds the right address, but carries its packets | passes | passed, as the seed sent it none; see below |
+
+## A review of those mends
+
+Someone who had written none of them planted faults in a copy of `d5130561`. Both mended checks refuse all that they did before their mends, but each had a gap.
+
+**`early-reply` (81e1d380)** had no test. It still took a port for rested if the caller first got it a rest after the connection was last carried, which the check of 66c9bbc8 refused.
+That is mended. Of the three tests in `checks/rests.rs`, two fail on the check before 81e1d380 and one on the check after it. A gateway that sends replies for unowned ports to a neighbour fails 75 of 200 seeds.
+
+**`early-reuse` (5720d4e5)** was right, but seldom had a packet to judge: a gateway withholds an address in 10 of 6,000 seeds. The outside now calls each such address at once.
+The check also ignored the source of a call from one public address to another.
+
+| the gateway | seeds | caught before | now |
+|---|---|---|---|
+| carries packets to an address that it withholds | B73's and those 10 | 3, not B73's | 11 |
+| ignores what hosts name, but claims to withhold every address | the same | 8 | 11 |
+| carries packets from an address that it withholds | the same | 0 | **0** |
+| the same, and withholds every odd address while unconfirmed | 200 ordinary | 13 | not run again |
+| withholds those, and carries from them only calls to public addresses | the same | 0 | 1 |
+
+So the check sees outgoing packets, but no seed sends one at the right time. `rebooted_gateways_do_without_only_the_addresses_whose_release_they_lack` fails on that fault.
+The new calls change the rest of the run in 5 of those 11 seeds. B73's is the same, and all 11 pass.
+
+**`no-tenant-check`.** The check was not blind, but the workload was: two tenants' ports hardly ever had one id. With ids that count alike, the mutant gives `leak` in 141 of 300 seeds, and the real code in none.
+`run_with_same_ids` plays that, and its test fails with the mutant.
+
+**The mutants** were run again, and each is caught.
+
+| mutant | verdict |
+|---|---|
+| `reuse-spent-spare`, `saved-record-has-no-flows`, `restore-forgotten` | The same faults under new names. |
+| `boot-ignores-backlog` | The same fault: the wait that it puts in has ended, so the boot counts in the same call. |
+| `no-datagram-bar` | The same fault, and now one named test must catch it. |
+| `supervisor-skips-probation` | The same fault. Its test looks at the member's port, so no checksum can hide it. |
+| `bug-recovered-not-copied` | The same fault. Only the simulator catches it, first at seed 1000000000439, and seeds move. |
+
+With the stricter checks, 3,000 ordinary and 9,000 mixed seeds gave no false alarm and no wrong answer.
+
+**Mixed seeds lose more connections than their ceiling assumes.** 20 of the 9,000 from 70,000,000 lost one outside a restore, where [F4](F4-simulator-bounds.md) had 4 of 8,000.
+The first 3,000 had 11, so `make explore` fails there with its ceiling of 10. The unchanged simulator loses the same 11. Of the 20, 17 were dropped as `no_flow`, two as `unconfirmed` and one as `ingress_denied`.
+The cause of the rise is not known, and the ceiling was not changed.
