@@ -38,6 +38,14 @@ pub(super) const AWAITS_SYN: u32 = 1 << 31;
 
 const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
 
+impl Window {
+    /// Whether the VM's segment begins within 16 MiB of its own number, or repeats what the peer asks for.
+    pub(super) fn has(self, tcp: Tcp) -> bool {
+        tcp.sequence.wrapping_sub(self.own).cast_signed().unsigned_abs() <= MAX_LAG
+            || tcp.sequence == self.acknowledged
+    }
+}
+
 impl ProtoState {
     pub(super) fn vm_segment(&mut self, tcp: Tcp) {
         let (is_syn, end) = (tcp.flags.has(TcpFlags::SYN), end_of(tcp));
@@ -248,62 +256,26 @@ impl ProtoState {
             || tcp.flags.has(TcpFlags::ACK) && is_in_window
     }
 
-    /// Whether the segment that has led here has a number for its flow's [`Window`].
-    #[inline]
-    pub(super) fn shows_window(self, side: Side, tcp: Tcp) -> bool {
-        let is_far = |a: u32, b: u32| (MAX_DISTANCE..MAX_IN_FLIGHT).contains(&a.wrapping_sub(b));
-        let is_large = side == Side::Peer
-            && (is_far(end_of(tcp), self.expected) || is_far(self.awaited, tcp.acknowledgement));
-        (is_large || self.has(PENDING_FIN))
-            && self.has(PEER_ANSWERED)
-            && tcp.flags.has(TcpFlags::ACK)
-    }
-
-    /// The window after such a segment, from the state and the window before it.
+    /// The flow's [`Window`] after the segment that has led here, from the state and the window before it.
     pub(super) fn window_after(
         self,
         (old, before): (Self, Option<Window>),
         side: Side,
         tcp: Tcp,
     ) -> Option<Window> {
-        if side == Side::Vm {
-            let furthest = |it: Window| it.own.filter(|&own| is_just_before(end_of(tcp), own));
-            return before.map(|it| Window { own: furthest(it).or(Some(end_of(tcp))), ..it });
+        if !self.has(PENDING_FIN) {
+            return None;
         }
-        let ends = before.map(|it| it.sent).into_iter().chain([end_of(tcp)]);
-        let ahead = ends.map(|end| self.ahead(end)).max().unwrap_or(0);
-        Some(Window {
-            acknowledged: tcp.acknowledgement,
-            sent: self.expected.wrapping_add(ahead),
-            own: if old.has(PENDING_FIN) {
-                before.and_then(|it| it.own)
-            } else {
-                Some(old.awaited)
-            },
-        })
-    }
-
-    /// The same as [`is_near`](Self::is_near), with more numbers. A segment also passes if it begins exactly where the
-    /// peer or the VM has got to, and acknowledges only data that the peer has sent. Random numbers do that at most
-    /// once in 2^37 times, and a bare reset's once in 2^32.
-    pub(super) fn is_in_window(self, window: Window, tcp: Tcp) -> bool {
-        let own = if self.has(PENDING_FIN) { window.own } else { Some(self.awaited) };
-        let is_repeat = tcp.sequence == window.acknowledged;
-        let is_exact = match tcp.flags.has(TcpFlags::ACK) {
-            true => {
-                (is_repeat || Some(tcp.sequence) == own)
-                    && tcp.acknowledgement.wrapping_sub(self.expected) <= self.ahead(window.sent)
-            }
-            false => is_repeat && tcp.flags.has(TcpFlags::RST),
+        if !tcp.flags.has(TcpFlags::ACK) || tcp.flags.has(TcpFlags::SYN) {
+            return before;
+        }
+        let known = if old.has(PENDING_FIN) { before.map(|it| it.own) } else { Some(old.awaited) };
+        let (acknowledged, shown) = match side {
+            Side::Vm => (before.map_or(tcp.sequence, |it| it.acknowledged), end_of(tcp)),
+            Side::Peer => (tcp.acknowledgement, tcp.acknowledgement),
         };
-        let is_far =
-            |own: u32| tcp.sequence.wrapping_sub(own).cast_signed().unsigned_abs() > MAX_LAG;
-        is_exact || self.is_near(tcp) && !(self.has(PENDING_FIN) && own.is_some_and(is_far))
-    }
-
-    /// How far the peer's data that ends there is beyond what the VM has acknowledged, or zero.
-    fn ahead(self, end: u32) -> u32 {
-        if is_just_before(self.expected, end) { end.wrapping_sub(self.expected) } else { 0 }
+        let own = known.filter(|&own| side == Side::Peer || is_just_before(shown, own));
+        Some(Window { acknowledged, own: own.unwrap_or(shown) })
     }
 
     /// Whether a segment covers or acknowledges exactly the point that the flow has got to, and its other number

@@ -570,3 +570,26 @@ fn nor_does_a_syn_that_was_handed_back_and_has_waited_for_config() {
     assert_eq!(it.world.arrival(), None);
     assert!(it.world.client_speaks(&new));
 }
+
+/// The filter's host hears no relay, so the VM's old host passes on all that it hands back (B214).
+#[test]
+fn a_vm_that_has_moved_calls_through_a_filter_whose_host_lags() {
+    for (is_tcp, is_floating) in [(true, true), (true, false), (false, true), (false, false)] {
+        let Filtered { mut world, server: vm, outer, inner } = all().next().unwrap();
+        world.edit(|cloud| cloud.detail(vm).floating.retain(|_| is_floating));
+        world.wait(2_000);
+        world.cut(2, true);
+        world.edit(|cloud| cloud.bind(vm, 0));
+        world.send_rarp(vm);
+        world.wait(2_000);
+        let [from, to] = [vm, inner].map(|vm| world.cloud.read(vm).mac);
+        let call = world.packet(vm, SERVER, kinds(is_tcp)[0].clone());
+        let [first, repeat] = [(); 2].map(|()| {
+            world.wait(1_000);
+            world.hosts[0].send(vm, ethernet_frame(from, to, &call.bytes()), world.now);
+            let (_, seen) = world.arrival().unwrap();
+            world.send(outer, &seen).map(|(_, seen)| seen.from)
+        });
+        assert!(first.is_some() && repeat == first, "{is_tcp} {is_floating}: {first:?} {repeat:?}");
+    }
+}
