@@ -10,3 +10,5 @@ Its pulls then cleared the old host's doubt, and the guest's UDP got a second tr
 **Test.** `nor_does_one_that_has_rebooted_and_restarted_since` failed before.
 
 **Cost.** If a former host reboots while a move to it is prepared, the switchover takes one more round trip. No format changes.
+
+**Attacked** with 64 mixes of a restart, a rollback, a second move, a dead old host, a silent gateway and an outage after that reboot. The same connections survived with and without the fix.

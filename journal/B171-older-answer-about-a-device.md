@@ -10,3 +10,5 @@ The datapath then ended up with the earlier run, or took a used device for an un
 **Test.** `the_later_of_two_answers_about_a_device_stands` failed before, and so did two of C61's tests once they took the agent's order.
 
 **Cost.** None.
+
+**Attacked** by taking the answers from the queue's other end, which the test catches. Nothing else was found.

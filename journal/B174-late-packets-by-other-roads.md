@@ -17,4 +17,7 @@
 **Cost.** The costs of B91 and C63 now fall on those packets too. So a SYN that a guest sends before its binding has come must be repeated if the walk takes over 700 ms. No format changes.
 A packet that a filter itself delays, or the filter's host, still passes for a new one, as if the guest had sent it late.
 With all of B170 to B176, 27,000 seeds from 72,000,000 and 72,100,000 gave no wrong answer, and 33 failed otherwise, as many as before. Two of those are new, 2500072001506 and 2500072101321, and two others are gone.
-In both the history parts early, at a held SYN and at a larger final pull. Their later losses were not traced to a rule of these fixes.
+In each, one new rule acts once, on other packets, and changes the history: a held SYN in the first, and B175's larger pull in the second. Both fail alike with the rules switched off from then on.
+In the first the guest connects one socket on both sides of a cut, so the earlier table bars the flow ([C41](C41-offers-and-doubts.md)). In the second the simulator's small table is full during a walk, which leaves a gap.
+
+**Attacked** with a filter whose host lags. The VM could open nothing through it: [B214](B214-calls-through-a-lagging-filter.md).

@@ -12,3 +12,5 @@ So a busy connection came to an upgraded host with the mark and with the numbers
 
 **Cost.** Such a switchover takes as long as one without a copy ahead, also between upgraded hosts. No format changes.
 A flow that another table had contradicted before the rollback passes under 0.1.0, and is dropped again after the upgrade.
+
+**Attacked** by taking the fix out, which the test catches, and in the simulator. No agent of 0.1.0 was run for this either.

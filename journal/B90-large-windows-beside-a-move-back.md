@@ -11,10 +11,10 @@ Three kinds of honest segment were dropped, every repeat too, and still after th
 
 **Fix.** Up to 64 MiB are allowed where the flow has seen that window itself: behind what the VM has sent, if the acknowledgement is exact, and before the peer's FIN.
 
-[B172](B172-window-that-the-server-has-shown.md) mends the third, and two more kinds, with numbers that only the agent's memory has.
-
-**Still open.** Those three, if the numbers are missing: the agent has restarted or the guest has moved since the peer showed them, or 4,096 other flows have crowded them out. A flow's record has no room for them,
-so a leap then looks like a segment of a guest that has repeated its first number. A wider limit would mistranslate more of those, which is worse. `even_if_its_agent_restarts_just_before` is expected to fail.
+**Still open.** The third. That segment looks like one of a guest that has repeated its first number. A wider limit would mistranslate more of those, which is worse.
+A connection also ends if a loss puts both numbers over 1 MiB off at once, and a reset without ACK is dropped if it lags by over 1 MiB or a FIN is pending.
+[B172](B172-window-that-the-server-has-shown.md) let all three pass, and was undone for that reason. `so_does_one_whose_acknowledgement_leaps`, `so_does_a_connection_with_a_loss_each_way`
+and `a_reset_without_acknowledgement_reaches_the_server` are expected to fail.
 
 **Test.** `an_upload_with_a_large_window_outlasts_a_move_back` and `so_does_a_download_whose_fin_overtakes_data` failed before.
 

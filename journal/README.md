@@ -344,11 +344,17 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B91](B91-late-segment-spoilt-the-next-connection.md): a late segment of a socket's last connection spoilt its next.
 - [B170](B170-restart-forgot-a-doubt.md): after a reboot and a restart, a host vouched for a move that it had missed.
 - [B171](B171-older-answer-about-a-device.md): the older of two answers about a device won.
-- [B172](B172-window-that-the-server-has-shown.md): the check for C60 ended connections after a loss each way, and dropped resets.
+- [B172](B172-window-that-the-server-has-shown.md): the check for C60 ended connections after a loss each way, and dropped resets (undone).
 - [B173](B173-guest-that-started-during-the-move.md): a guest that started after its move back was prepared got a second translation.
 - [B174](B174-late-packets-by-other-roads.md): late packets still reached their socket's next connection.
 - [B175](B175-mark-that-the-first-release-leaves.md): a move away from 0.1.0 could end a connection that had C60's mark.
 - [B176](B176-any-number-beside-a-fin.md): beside a pending FIN, the check for C60 looked at one number only.
+- [B210](B210-window-that-mistranslated.md): B172's window let another connection take a translation.
+- [B211](B211-crowded-out-numbers.md): one VM could crowd out the numbers that guard another's flows.
+- [B212](B212-fin-after-a-restart.md): after a restart, any number passed beside a pending FIN again.
+- [B213](B213-restart-before-a-relay.md): a restart before a relay had answered undid B173.
+- [B214](B214-calls-through-a-lagging-filter.md): a VM that had moved could open nothing through a filter whose host lagged.
+- [B215](B215-lost-records-in-a-move-back.md): a host that had lost its records did not doubt a move back.
 - [C61](C61-old-news-of-a-device.md): a stall during the search for its device cost a new guest its UDP through NAT.
 - [F10](F10-overtaken-datagram.md): a healthy new guest lost a datagram to its own host's query.
 - [K2](K2-no-store-no-answer.md): an API server that found no store refused connections for 3 s.

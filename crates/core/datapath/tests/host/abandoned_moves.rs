@@ -467,6 +467,56 @@ fn nor_does_it_if_its_agent_restarts_before_a_relay_answers() {
     assert_eq!(kept, [true; 2]);
 }
 
+/// B215. Host 1 loses its records under the guest, so it cannot tell whether that has fallen back already.
+#[test]
+fn nor_does_it_if_its_host_has_lost_its_records() {
+    let mut broken = Vec::new();
+    for has_device in [false, true] {
+        let (mut world, vm, all) = back_on_a_lonely_host();
+        world.edit(|cloud| cloud.prepare(vm, 0));
+        world.boot(vm, 2);
+        let disk = world.hosts[1].copy_disk();
+        world.hosts[1].reboot_on(disk, world.now);
+        if has_device {
+            world.plug(vm, 2, false);
+        }
+        world.wait(500);
+        world.hosts[1].confirm_config();
+        world.wait(2_000);
+        world.inject(vm, &all[1].request.bytes());
+        world.wait(3_000);
+        world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+        resume(&mut world, vm, 0, 3);
+        world.wait(200_000);
+        let live = seen_as(&mut world, vm, &all[1].request).unwrap();
+        isolate(&mut world, 0);
+        world.cloud.runs_on.insert(vm, 1);
+        if !are_one([Some(live), seen_as(&mut world, vm, &all[1].request)]) {
+            broken.push(has_device);
+        }
+    }
+    assert_eq!(broken, []);
+}
+
+/// The gateways' answers still let such a guest open flows, although host 0 is dead.
+#[test]
+fn a_host_that_loses_its_records_during_a_move_back_opens_flows() {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 1);
+    world.wait(2_000);
+    world.hosts[0].kill();
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.restart(1, Disk::Blank);
+    world.plug(vm, 1, false);
+    world.wait(5_000);
+    let connection = world.connect(vm, SERVER, UDP).unwrap();
+    for _ in 0..20 {
+        world.wait(20_000);
+        assert!(world.works(&connection));
+    }
+}
+
 /// The cost of that is none if one machine is dead, be it host 0 or a gateway.
 #[test]
 fn a_guest_that_starts_during_a_move_back_beside_one_dead_machine_opens_flows() {
