@@ -10,3 +10,4 @@ The guest leaves for that host, which has missed the move, and falls back after 
 **Test.** `nor_does_it_if_its_host_has_lost_its_records` failed before. `a_host_that_loses_its_records_during_a_move_back_opens_flows` guards the cost.
 
 **Cost.** Those of [C42](C42-host-that-missed-the-move.md) and [C60](C60-socket-connected-on-an-island.md) now also fall on such a guest. No format changes.
+With B210 to B215, 8,300 seeds from 75,000,000 and 75,100,000 gave no wrong answer. 19 lost a connection, and each does so without these fixes too.
