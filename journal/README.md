@@ -424,6 +424,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [replies-to-next-user](replies-to-next-user.md): simulated replies that reached a port's next user.
 - [F5](F5-stale-hooks.md): `make planted` and `make mutants` stop at once.
 - [F6](F6-flaky-tests.md): tests that fail now and then.
+- [B290](B290-lock-in-a-forked-child.md): a forked child kept the lock on an agent's folder.
+- [B291](B291-store-that-never-filled.md): a test of a full store did not fill it on a busy machine.
 - [X9](X9-cost-of-the-first-fixes.md): what the first fixes cost.
 - [C32](C32-simulator-excuses.md): the simulator could not see three kinds of bug.
 - [R34](R34-detour-taken-for-a-loop.md): the benchmark took a detour for a loop.

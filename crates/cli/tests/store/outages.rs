@@ -83,18 +83,26 @@ async fn a_store_full_of_history_makes_room_by_itself() {
     members.start_all().await;
     let mut writer = Writer::new(&members).await;
     writer.record_bytes = 100_000;
+    // It would keep up with a slow writer by ordinary compaction, and the store would never be full.
+    members.signal_supervisor(0, Signal::STOP);
     for _ in 0..70 {
         let mut overwrite = writer.next();
         overwrite.changes[0].records[0].0 = Id(1);
         // Were a write that filled the store called refused, its retry would meet a conflict.
         eventually("a write is saved", async || match writer.store.commit(&overwrite).await {
             Outcome::Saved(_) => true,
-            Outcome::Refused(_) => false,
+            Outcome::Refused(refusal) => {
+                if refusal == Refusal::Full {
+                    members.signal_supervisor(0, Signal::CONT);
+                }
+                false
+            }
             outcome => panic!("{outcome:?}"),
         })
         .await;
         writer.saved += 1;
     }
+    members.signal_supervisor(0, Signal::CONT);
     members.says(0, "short of space").await;
 }
 
