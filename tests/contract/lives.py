@@ -363,15 +363,17 @@ def gateways_away_for_an_epoch(run):
     guests.take_over(right, ADDRESS)
     time.sleep(1)
     newer = cloud.backup("newer")
-    way = ("paused", "cut off", "told by hosts", "one is told by a relay", "switched off")[(run.seed - 1) % 5]
+    ways = ("paused", "cut off", "told by hosts", "one is told by a relay", "switched off", "with a host", "with a host, and wiped again")
+    way = ways[(run.seed - 1) % len(ways)]
     say(f"the two gateways: {way}")
     strangers = [Fault(cloud, "cut", name, lambda: None, others=cloud.control, way="by being unknown") for name in pair]
-    others = cloud.control + ["g0"] + cloud.hosts * (way == "cut off")
+    island = [*pair, "h0"] if "with a host" in way else pair
+    others = cloud.control + ["g0"] + [name for name in cloud.hosts if name not in island] * (way != "told by hosts")
     away = {
         "paused": lambda: [cloud.pause(name) for name in pair],
         "switched off": lambda: [cloud.reboot(name) for name in pair],
         "one is told by a relay": lambda: [cloud.pause("g2")],
-    }.get(way, lambda: [cloud.cut(name, others) for name in pair])()
+    }.get(way, lambda: [cloud.cut(name, others) for name in island])()
     event = run.record.add("restore", backup=older, end=None)
     diskless = cloud.reboot("g0", "empty")
     empty_store(cloud, forget=False)
@@ -381,9 +383,15 @@ def gateways_away_for_an_epoch(run):
     run.store_recovers([17, 59], "After a restore")
     run.require(answered := [traffic.start(wrong, run.outside) for _ in range(16)], within=60)
     traffic.stop(*answered)
-    silent = [cloud.kill("g0")] if len(away) == 2 else []
+    silent = [cloud.kill("g0")] if len(away) > 1 else []
     cloud.backed_up, end = newer, now() + cloud.hold_down - 1
-    cloud.restore(1010, "newer")
+    if "wiped again" in way:
+        event = run.record.add("restore", backup=newer, end=None)
+        empty_store(cloud, forget=True)
+        cloud.command(f"restore {WORK}/newer --epoch 1010 {cloud.store_flags()}")
+        event["end"], end = now(), now() + cloud.hold_down - 2
+    else:
+        cloud.restore(1010, "newer")
     for fault in away:
         fault.end()
     while now() < end:

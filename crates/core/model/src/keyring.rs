@@ -50,6 +50,10 @@ pub struct Keyring {
     /// Only in the fleet's, as relays deal it.
     #[schema(10)]
     pub attestation: Option<Attestation>,
+    /// Only in the fleet's: the latest epoch before the store's that is known to have had agents. A gateway
+    /// whose config was older has missed that one.
+    #[schema(11)]
+    pub earlier_epoch: Option<Epoch>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -169,6 +173,11 @@ impl Keyring {
     pub fn set_restored(&mut self, knows: Version) {
         let knows = knows.max(self.restored.unwrap_or_default().knows);
         self.restored = Some(Restored { knows, key: self.keys.last().map_or(0, |key| key.number) });
+    }
+
+    /// Notes that agents were served in this earlier epoch. No gateway can have missed the first.
+    pub fn note_earlier(&mut self, epoch: Option<Epoch>) {
+        self.earlier_epoch = self.earlier_epoch.max(epoch.filter(|&it| it > Epoch(0)));
     }
 
     /// Whether all its keys are from before a restore, so that agents that the store has forgotten have them.

@@ -89,6 +89,7 @@ impl Fanout {
         }
         let old = std::mem::replace(&mut self.catalog, Catalog::from_snapshot(revision, tenants));
         let before = old.revision;
+        self.catalog.succeed(&old);
         self.expel_removed();
         if before.epoch() < revision.epoch() {
             self.begin_epoch(&old);
@@ -108,6 +109,7 @@ impl Fanout {
 
     pub(super) fn admit(&mut self, stream: StreamId, now: Now) {
         let Some(subscriber) = self.subscribers.get(&stream) else { return };
+        self.catalog.note_epoch_in(&subscriber.receipts);
         if self.is_retired(subscriber) {
             return self.refuse(stream, RETIRED);
         }

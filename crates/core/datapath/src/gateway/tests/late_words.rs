@@ -387,11 +387,26 @@ fn two_that_were_away_together_learn_of_the_epoch_although_the_third_is_silent()
     assert!(!takes_the_others_word(|bench| bench.now += HOLD_DOWN));
 }
 
-/// A long outage beside a dead gateway looks the same.
+/// The fleet's keyring in epoch 9 names this one as the last before it.
+pub(super) fn name_earlier(bench: &mut Bench, earlier: u32) {
+    let (id, Object::Keyring(mut keyring)) = gateway_keys(TenantId::FLEET, GATEWAY) else {
+        unreachable!()
+    };
+    keyring.note_earlier(Some(Epoch(earlier)));
+    let at = ObjectRef { tenant: TenantId::FLEET, id };
+    bench.write(at, Version::new(Epoch(9), 1).0, Some(Object::Keyring(keyring)));
+}
+
+/// B230. But for the keyring, a long outage beside a dead gateway looks the same.
 #[test]
 fn so_do_two_that_were_cut_off_with_a_relay_or_a_host() {
-    let carries = takes_the_others_word(go_through_outage);
-    meshgate_testkit::expect_failure("B100", || assert!(!carries));
+    for earlier in [0, 5] {
+        let carries = takes_the_others_word(|bench| {
+            go_through_outage(bench);
+            name_earlier(bench, earlier);
+        });
+        assert_eq!(carries, earlier == 0);
+    }
 }
 
 /// B140. Its agent restarts after it has taken the word of one that has missed the same epoch.

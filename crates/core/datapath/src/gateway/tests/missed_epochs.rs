@@ -4,7 +4,7 @@
 use meshgate_model::{MIN_HOLD_DOWN, Revocations};
 
 use super::{
-    late_words::{add_peer, asks, carries, hear_peer},
+    late_words::{add_peer, asks, carries, hear_peer, name_earlier},
     *,
 };
 use crate::witness::{Testimony, WitnessMessage};
@@ -159,9 +159,44 @@ fn current_config_ends_that_doubt() {
     assert!(carries_in_epoch_9(&mut bench));
 }
 
-/// An outage of the store looks the same, and a restore is the usual end of a long one.
+/// B230.
 #[test]
 fn so_may_a_lone_one_that_was_cut_off_with_a_host() {
+    for (had, earlier, expected) in [(0, 0, true), (0, 5, false), (5, 5, true), (3, 5, false)] {
+        let mut bench = current(10 * STEP, false);
+        bench.write(LOW, Version::new(Epoch(had), 1).0, port(1, range(1000)));
+        run_on(&mut bench, Company::Host, 20 * STEP);
+        name_earlier(&mut bench, earlier);
+        assert_eq!(carries_in_epoch_9(&mut bench), expected, "{had} {earlier}");
+        bench.now += 10 * STEP;
+        name_earlier(&mut bench, earlier);
+        assert!(carries(&mut bench), "{had} {earlier}");
+    }
+}
+
+/// A wiped store learns of the epoch from a receipt. Config without addresses had nothing to rest until then.
+#[test]
+fn a_late_word_of_the_epoch_counts_too_and_outlasts_a_reboot() {
+    for had_addresses in [false, true] {
+        let mut bench =
+            if had_addresses { Bench::new() } else { Bench::rebooted(Default::default()) };
+        bench.gateway.set_trust(Trust::Confirmed);
+        bench.gateway.heard_relay(Duration::ZERO, bench.now);
+        assert!(carries_in_epoch_9(&mut bench));
+        name_earlier(&mut bench, 5);
+        assert!(!carries(&mut bench));
+        let mut next = Bench::rebooted(bench.gateway.take_unsaved_note().unwrap());
+        next.gateway.set_trust(Trust::Confirmed);
+        assert!(!carries_in_epoch_9(&mut next));
+        bench.gateway.set_rested_epoch(Epoch(9));
+        assert!(carries(&mut bench));
+    }
+}
+
+/// The store was wiped again, and no relay or agent that had the epoch has been heard. An outage of the store gives
+/// the gateway the same bytes, and a restore is the usual end of a long one.
+#[test]
+fn an_epoch_that_nobody_names_is_noticed() {
     let mut bench = current(10 * STEP, false);
     run_on(&mut bench, Company::Host, 20 * STEP);
     let carries = carries_in_epoch_9(&mut bench);
@@ -198,8 +233,13 @@ fn gateways_that_may_all_have_missed_an_epoch_ask_for_no_address() {
 
 #[test]
 fn nor_do_they_if_they_were_cut_off_with_a_host() {
-    let asks = asks_for_its_address_after(|it| run_on(it, Company::Host, 200 * STEP));
-    meshgate_testkit::expect_failure("B100", || assert!(!asks));
+    for earlier in [0, 5] {
+        let asks = asks_for_its_address_after(|it| {
+            run_on(it, Company::Host, 200 * STEP);
+            name_earlier(it, earlier);
+        });
+        assert_eq!(asks, earlier == 0);
+    }
 }
 
 /// B164. Two of three were switched off, and come back on intact disks. Only the third may have had an epoch in between.
@@ -223,13 +263,15 @@ fn a_majority_of_disks_does_not_show_that_no_epoch_was_missed() {
     }
 }
 
-/// The gateway that had the epoch is not in the second backup. A power cut of the site looks the same.
+/// B230. The gateway that had the epoch is not in the second backup. But for the keyring, a power cut looks the same.
 #[test]
 fn nor_do_the_disks_of_all_enrolled_gateways() {
-    let mut bench = current(HOLD_DOWN, true);
-    bench.gateway.set_trust(Trust::Saved);
-    carries_in_epoch_9(&mut bench);
-    bench.gateway.set_trust(Trust::Confirmed);
-    let carries = carries(&mut bench);
-    meshgate_testkit::expect_failure("B100", || assert!(!carries));
+    for earlier in [0, 5] {
+        let mut bench = current(HOLD_DOWN, true);
+        bench.gateway.set_trust(Trust::Saved);
+        name_earlier(&mut bench, earlier);
+        carries_in_epoch_9(&mut bench);
+        bench.gateway.set_trust(Trust::Confirmed);
+        assert_eq!(carries(&mut bench), earlier == 0);
+    }
 }
