@@ -22,10 +22,10 @@ the survivor of two if the store and the other were both down that long, and one
 Beside a dead gateway the hold-down begins only once that is back or retired: `the_only_survivor_then_waits_until_a_hold_down_after_the_dead_one_is_retired`.
 A word of the header of `nat_record.table` that was always zero has the time. No message changes.
 
-**With real processes.** The episode `gateways_away_for_an_epoch` plays five ways to miss an epoch. With seed 4 one gateway is erased as in B30 and another is paused, and that was right at once.
-The other four leaked: see [B160](B160-epoch-shown-by-a-witness.md), [B162](B162-gateways-that-heard-nobody.md) and [B164](B164-majority-switched-off.md). [B161](B161-short-hold-down.md) is about short hold-downs.
+**With real processes.** The episode `gateways_away_for_an_epoch` plays seven ways to miss an epoch. With seed 4 one gateway is erased as in B30 and another is paused, and that was right at once.
+The others leaked: see [B230](B230-nobody-named-the-missed-epoch.md), [B160](B160-epoch-shown-by-a-witness.md), [B162](B162-gateways-that-heard-nobody.md) and [B164](B164-majority-switched-off.md). [B161](B161-short-hold-down.md) is about short hold-downs.
 
-**Still open.** Every gateway that had the epoch must have lost its config before it, and be silent or not enrolled after it. Then two cases are left.
-Gateways that were cut off with a relay or a host, and heard of no restore, saw only a long outage of the store. If all enrolled gateways were switched off, they saw only a power cut.
-Doubting those would stop all traffic to the outside for a hold-down at the usual end of either. Hosts could tell, but they keep no earlier epoch and no message asks for one; that was not tried.
-`so_do_two_that_were_cut_off_with_a_relay_or_a_host`, `so_may_a_lone_one_that_was_cut_off_with_a_host`, `nor_do_they_if_they_were_cut_off_with_a_host` and `nor_do_the_disks_of_all_enrolled_gateways` are expected to fail.
+**Still open.** Gateways that were cut off with a relay or a host saw only a long outage of the store. If all were switched off, they saw only a power cut. Since B230 the store, a relay, an API server or a host tells them.
+That fails if the store is wiped after the missed epoch, their relay has restarted, and nobody who remembers that epoch has been heard yet. Every byte that they get is then as after one restore,
+so no fix is possible but to stop all traffic to the outside for a hold-down at the usual end of an outage. `an_epoch_that_nobody_names_is_noticed` is expected to fail.
+A host remembers the epoch until it takes the next, and it takes that only once the store has its receipt. So if no API server ran in the whole epoch, and none was written, the hosts forget it within seconds of the restore.

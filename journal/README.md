@@ -157,6 +157,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B160](B160-epoch-shown-by-a-witness.md): a gateway forgot an epoch that only a host or another gateway had shown it.
 - [B162](B162-gateways-that-heard-nobody.md): gateways that had heard nobody else took each other's word that no epoch was missed.
 - [B164](B164-majority-switched-off.md): gateways that were switched off for a whole epoch vouched for each other.
+- [B230](B230-nobody-named-the-missed-epoch.md): nobody told a gateway of the epoch that it had missed.
 - [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.

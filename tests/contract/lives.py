@@ -390,6 +390,7 @@ def gateways_away_for_an_epoch(run):
         empty_store(cloud, forget=True)
         cloud.command(f"restore {WORK}/newer --epoch 1010 {cloud.store_flags()}")
         event["end"], end = now(), now() + cloud.hold_down - 2
+        time.sleep(4)  # by then no host has the wrong epoch any more
     else:
         cloud.restore(1010, "newer")
     for fault in away:

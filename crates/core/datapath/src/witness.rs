@@ -80,7 +80,7 @@ pub enum WitnessMessage {
     },
     #[schema(2)]
     Answer(Testimony),
-    /// From a gateway with stale config. Only a host that can prove a later epoch replies, with an [`Objection`].
+    /// From a gateway that may have missed a restore. Only a host that can prove another epoch replies, with an [`Objection`].
     #[schema(3)]
     RestoredSince {
         #[schema(1)]
@@ -303,11 +303,16 @@ impl RestoreWatch {
         tag_of(datagram).into_iter().for_each(|tag| self.tags.push_front((tag, 0)));
     }
 
-    /// The epoch after `own` that a datagram proves.
-    pub fn proof_in(&mut self, datagram: &[u8], keys: &PairKeys, own: Epoch) -> Option<Epoch> {
+    /// The epoch that a datagram proves, if that `is_news`.
+    pub fn proof_in(
+        &mut self,
+        datagram: &[u8],
+        keys: &PairKeys,
+        is_news: impl Fn(Epoch) -> bool,
+    ) -> Option<Epoch> {
         let objection = Objection::parse(datagram)?;
         let (_, checked) = self.tags.iter_mut().find(|it| it.0 == objection.tag)?;
-        let shown = objection.attestation.filter(|it| it.epoch > own)?;
+        let shown = objection.attestation.filter(|it| is_news(it.epoch))?;
         *checked = checked.saturating_add(1);
         let is_true = *checked <= SIGNATURES_PER_ROUND
             && Escrow::has_attested(keys.attestation.as_ref()?, &shown);

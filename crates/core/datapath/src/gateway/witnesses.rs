@@ -170,7 +170,9 @@ impl Gateway {
             && self.endpoint.keys.attestation.is_some()
             && !self.config.hosts.is_empty();
         let next_round = Duration::from_millis(self.witnesses.restore_watch.next_round.0);
-        may_ask.then(|| next_round.max(self.health.stale_at()))
+        let may_have_skipped = self.config.hold_down.may_have_skipped();
+        let from = if may_have_skipped { Duration::ZERO } else { self.health.stale_at() };
+        may_ask.then(|| next_round.max(from))
     }
 
     pub(super) fn ask_about_restore(&mut self, now: Duration, sink: &mut impl GatewaySink) {
@@ -226,8 +228,9 @@ impl Gateway {
     pub(super) fn dismiss_witnesses(&mut self, now: Duration) {
         if self.trust == Trust::Confirmed && !self.health.is_stale(now) {
             let Witnesses { revision, released, on_every_disk, agreed, .. } = self.witnesses;
-            self.witnesses =
-                Witnesses { revision, released, on_every_disk, agreed, ..Witnesses::default() };
+            let restore_watch = std::mem::take(&mut self.witnesses.restore_watch);
+            let kept = Witnesses { restore_watch, ..Witnesses::default() };
+            self.witnesses = Witnesses { revision, released, on_every_disk, agreed, ..kept };
         }
     }
 
@@ -274,7 +277,9 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> bool {
         let (keys, own) = (&self.endpoint.keys, self.config.position.epoch);
-        if let Some(epoch) = self.witnesses.restore_watch.proof_in(datagram, keys, own) {
+        let is_news = |it| it > own || self.config.hold_down.has_skipped(it);
+        if let Some(epoch) = self.witnesses.restore_watch.proof_in(datagram, keys, is_news) {
+            self.config.hold_down.hear_of_earlier(epoch, millis(self.admission.now()));
             self.hear_of_epoch(epoch, self.admission.now());
             return true;
         }

@@ -357,6 +357,46 @@ fn a_cut_off_gateway_stops_when_a_host_proves_a_restore() {
     }
 }
 
+/// B230. Host 1 has not got the second restore, and neither the store nor a relay knows of the first.
+#[test]
+fn so_does_a_current_one_when_a_host_proves_an_epoch_that_it_has_skipped() {
+    for (is_missed, has_rotated) in [(false, false), (true, false), (true, true)] {
+        let (mut world, later) = cloud();
+        let begin = |world: &mut World, epoch| {
+            let version = Version::new(Epoch(epoch), 1);
+            world.edit(|cloud| cloud.tenants.values_mut().for_each(|it| it.0 = version));
+        };
+        for node in &mut world.gateways {
+            node.is_cut = false;
+            node.reinstall(Duration::from_secs(60), &world.cloud, world.now);
+            node.is_cut = true;
+        }
+        tell(&mut world, HOSTS..HOSTS + 2, &Revocations::default());
+        let fleet = world.cloud.tenants[&TenantId::FLEET].1.clone();
+        if is_missed {
+            begin(&mut world, 5);
+        }
+        if has_rotated {
+            rotate(&mut world);
+        }
+        world.cut(1, true);
+        world.cloud.tenants.get_mut(&TenantId::FLEET).unwrap().1 = fleet;
+        for node in &mut world.gateways {
+            node.is_cut = false;
+            node.gateway.heard_relay(Duration::ZERO, world.now);
+        }
+        world.hosts[0].is_cut = false;
+        begin(&mut world, 9);
+        let mut serve_current = |_| {
+            let now = world.now;
+            world.gateways.iter_mut().for_each(|it| it.gateway.heard_relay(Duration::ZERO, now));
+            serve(&mut world, 200).contains(&later)
+        };
+        let served = Vec::from_iter((0..5).map(&mut serve_current));
+        assert_eq!(served[2..], [!is_missed; 3], "{is_missed} {has_rotated}");
+    }
+}
+
 #[test]
 fn but_not_on_a_hosts_bare_word_or_a_false_signature() {
     let (mut world, later) = cloud();
