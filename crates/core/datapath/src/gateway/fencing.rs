@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use meshgate_model::{GivenUp, HostId, HostRef, Revision};
+use meshgate_model::{Epoch, GivenUp, HostId, HostRef, Revision, Trust};
 use meshgate_schema::Schema;
 
 use super::{Gateway, recovery::millis};
@@ -87,6 +87,16 @@ impl Gateway {
     /// Whether it has heard neither a relay nor a host for that long. Other gateways may have been away with it.
     pub(super) fn was_isolated(&self, now: Duration) -> bool {
         self.is_long_past(self.fencing.in_company_at, now)
+    }
+
+    /// Whether it was vouched for after a reboot, while nobody could show that no epoch had come before this one.
+    /// It does not know for how long it was switched off.
+    pub(super) fn has_only_disks_against(&self, epoch: Epoch) -> bool {
+        self.trust == Trust::Vouched
+            && epoch.0.saturating_sub(self.config.position.epoch.0) > 1
+            && self.config.gateways.len() > 1
+            && self.fencing.in_touch_at.is_none()
+            && !self.witnesses.has_level_host
     }
 
     fn is_long_past(&self, time: Option<Time>, now: Duration) -> bool {

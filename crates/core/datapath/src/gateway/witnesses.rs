@@ -33,7 +33,11 @@ pub(super) struct Witnesses {
     levels: BTreeMap<HostId, (Revision, Position)>,
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
-    pub heard: Revision,
+    heard: Revision,
+    /// The least epoch beyond its config that a witness has named.
+    first_heard: Epoch,
+    /// A host has answered, and knew of no epoch beyond its config.
+    pub has_level_host: bool,
     /// The addresses in its config that witnesses know to have been given up, each with the last such revision.
     given_up: BTreeMap<IpAddr, Revision>,
     /// All gateways have had this on disk, so addresses may be given again before a relay says so.
@@ -58,7 +62,18 @@ impl Witnesses {
     /// `heard` is the veto that the last process was under, and `given_up` what it did without.
     pub fn new(heard: Revision, given_up: &[GivenUp]) -> Self {
         let given_up = given_up.iter().map(|it| (it.address, it.revision)).collect();
-        Self { heard, given_up, ..Self::default() }
+        Self { heard, first_heard: heard.epoch(), given_up, ..Self::default() }
+    }
+
+    fn hear(&mut self, said: Revision, own: Epoch) {
+        self.heard = self.heard.max(said);
+        let later = [self.first_heard, said.epoch()].into_iter().filter(|&it| it > own);
+        self.first_heard = later.min().unwrap_or_default();
+    }
+
+    /// The first and the last epoch that they have named.
+    pub fn epochs(&self) -> [Epoch; 2] {
+        [self.first_heard, self.heard.epoch()]
     }
 }
 
@@ -143,7 +158,7 @@ impl Gateway {
     /// Takes what another gateway's report shows of this one's disk.
     pub(super) fn hear_report(&mut self, from: HostId, report: &PeerReport) {
         if self.trust < Trust::Confirmed {
-            self.witnesses.heard = self.witnesses.heard.max(report.veto);
+            self.witnesses.hear(report.veto, self.config.position.epoch);
         }
         if !self.config.is_of_first_format || report.standing.trust == Trust::Empty {
             return;
@@ -188,7 +203,7 @@ impl Gateway {
     /// Another agent has config of this epoch. One that is current will be sent that in a moment.
     pub(super) fn hear_of_epoch(&mut self, epoch: Epoch, now: Duration) {
         if epoch > self.config.position.epoch && self.health.is_stale(now) {
-            self.witnesses.heard = self.witnesses.heard.max(Revision::new(epoch, 0));
+            self.witnesses.hear(Revision::new(epoch, 0), self.config.position.epoch);
             self.config.hold_down.hear_of(epoch);
         }
     }
@@ -317,16 +332,16 @@ impl Gateway {
             WitnessMessage::Answer(testimony) => {
                 // A gateway that a restore has erased may hear of that from the others alone.
                 let is_gateway = self.config.gateways.contains_key(&sender.id);
+                let (is_host, own) =
+                    (!is_gateway && !sender.id.is_gateways(), self.config.position.epoch);
                 if self.trust < Trust::Confirmed || is_gateway && self.health.is_stale(now) {
-                    self.witnesses.heard = self.witnesses.heard.max(testimony.released);
+                    self.witnesses.hear(testimony.released, own);
                 }
+                self.witnesses.has_level_host |= is_host && testimony.released.epoch() <= own;
                 self.hear_given_up(&testimony.given_up);
                 self.config.hold_down.hear_gateway(sender.id, testimony.released.epoch());
                 // The host will then know better than this gateway's own disk, should that go back.
-                if !is_gateway
-                    && !sender.id.is_gateways()
-                    && testimony.released < self.word_for(sender.id, now)
-                {
+                if is_host && testimony.released < self.word_for(sender.id, now) {
                     self.testify(sender, (&[], &[]), now, sink);
                 }
                 let Witnesses { objections, objected, .. } = &mut self.witnesses;

@@ -233,3 +233,59 @@ fn nor_do_the_disks_of_all_enrolled_gateways() {
     let carries = carries(&mut bench);
     meshgate_testkit::expect_failure("B100", || assert!(!carries));
 }
+
+fn hear_host(bench: &mut Bench, epoch: u32) {
+    let testimony = Testimony { released: Revision::new(Epoch(epoch), 0), ..Testimony::default() };
+    let said = meshgate_schema::Message::encode(&WitnessMessage::Answer(testimony));
+    bench
+        .gateway
+        .hear_witness(binding(1).host, &said, bench.now, &mut Vec::<Output>::new())
+        .unwrap();
+}
+
+/// B220. Two of three were switched off, and have vouched for each other since. The third is silent.
+#[test]
+fn nor_does_it_once_those_disks_have_been_vouched_for() {
+    for (epoch, hosts_had, expected) in
+        [(9, None, false), (9, Some(9), false), (9, Some(0), true), (1, None, true)]
+    {
+        let mut bench = Bench::new();
+        add_peer(&mut bench);
+        bench.gateway.set_trust(Trust::Vouched);
+        hosts_had.into_iter().for_each(|it| hear_host(&mut bench, it));
+        bench.write(LOW, Version::new(Epoch(epoch), 1).0, port(1, range(1000)));
+        bench.gateway.set_trust(Trust::Confirmed);
+        let alike = bench.gateway.config.hold_down.report();
+        bench.gateway.config.hold_down.compare([alike].into_iter(), 3);
+        assert_eq!(carries(&mut bench), expected, "{epoch} {hosts_had:?}");
+        bench.gateway.config.hold_down.compare([alike; 2].into_iter(), 3);
+        assert!(carries(&mut bench), "all have answered");
+    }
+}
+
+/// B221. The third may have had an epoch in between, and lost its disk since.
+#[test]
+fn nor_does_the_answer_of_a_gateway_that_has_lost_its_config() {
+    let mut bench = Bench::new();
+    bench.gateway.set_trust(Trust::Saved);
+    bench.write(LOW, Version::new(Epoch(9), 1).0, port(1, range(1000)));
+    bench.gateway.set_trust(Trust::Confirmed);
+    let alike = bench.gateway.config.hold_down.report();
+    bench.gateway.config.hold_down.compare([alike, (Epoch(9), Standing::default())].into_iter(), 3);
+    assert!(!carries(&mut bench));
+}
+
+/// B222. Hosts get the second restore before it does.
+#[test]
+fn a_hosts_word_of_the_second_restore_does_not_displace_its_word_of_the_first() {
+    for (said, expected) in [(&[5, 9][..], false), (&[9, 5], false), (&[0, 9], true)] {
+        let mut bench = current(HOLD_DOWN, false);
+        bench.gateway.set_trust(Trust::Vouched);
+        said.iter().for_each(|&it| hear_host(&mut bench, it));
+        let revision = Revision::new(Epoch(9), 1);
+        bench.gateway.learn_revocations(&Revocations { revision, ..Revocations::default() });
+        carries_in_epoch_9(&mut bench);
+        bench.gateway.set_trust(Trust::Confirmed);
+        assert_eq!(carries(&mut bench), expected, "{said:?}");
+    }
+}
