@@ -363,7 +363,8 @@ def gateways_away_for_an_epoch(run):
     guests.take_over(right, ADDRESS)
     time.sleep(1)
     newer = cloud.backup("newer")
-    way = ("paused", "cut off", "told by hosts", "one is told by a relay", "switched off")[(run.seed - 1) % 5]
+    ways = ("paused", "cut off", "told by hosts", "one is told by a relay", "switched off", "switched off, and back behind a cut", "switched off, and the third is emptied")
+    way = ways[(run.seed - 1) % len(ways)]
     say(f"the two gateways: {way}")
     strangers = [Fault(cloud, "cut", name, lambda: None, others=cloud.control, way="by being unknown") for name in pair]
     others = cloud.control + ["g0"] + cloud.hosts * (way == "cut off")
@@ -371,7 +372,7 @@ def gateways_away_for_an_epoch(run):
         "paused": lambda: [cloud.pause(name) for name in pair],
         "switched off": lambda: [cloud.reboot(name) for name in pair],
         "one is told by a relay": lambda: [cloud.pause("g2")],
-    }.get(way, lambda: [cloud.cut(name, others) for name in pair])()
+    }.get(way.split(",")[0], lambda: [cloud.cut(name, others) for name in pair])()
     event = run.record.add("restore", backup=older, end=None)
     diskless = cloud.reboot("g0", "empty")
     empty_store(cloud, forget=False)
@@ -381,11 +382,20 @@ def gateways_away_for_an_epoch(run):
     run.store_recovers([17, 59], "After a restore")
     run.require(answered := [traffic.start(wrong, run.outside) for _ in range(16)], within=60)
     traffic.stop(*answered)
+    if way.endswith("emptied"):
+        away.append(cloud.reboot("g0", "empty"))
     silent = [cloud.kill("g0")] if len(away) == 2 else []
     cloud.backed_up, end = newer, now() + cloud.hold_down - 1
     cloud.restore(1010, "newer")
+    cuts = [cloud.cut(name, others + cloud.hosts) for name in pair if way.endswith("behind a cut")]
     for fault in away:
         fault.end()
+    if cuts and not wait_for(lambda: any((cloud.ask(name, "versions") or {}).get("in_service") for name in pair), 6):
+        raise Incomplete("neither of the two was vouched for")
+    for fault in cuts:
+        fault.end()
+    if now() > end - 3:
+        raise Incomplete("the hold-down was nearly over before any reply was sent")
     while now() < end:
         for series in answered:
             traffic.push(series)
