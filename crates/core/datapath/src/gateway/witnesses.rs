@@ -53,7 +53,7 @@ pub(super) struct Witnesses {
     answered: BTreeSet<HostId>,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
-    /// How many rounds of questions it has sent since any agent first spoke to it.
+    /// How many rounds of questions it has sent since any host first spoke to it.
     rounds_in_touch: Option<u32>,
     restore_watch: RestoreWatch,
 }
@@ -226,15 +226,21 @@ impl Gateway {
         !self.is_vetoed() && (self.witnesses.has_heard_all || !self.consults_witnesses())
     }
 
-    /// The same of any witness that it can reach. While it reaches none, it has nobody to serve either.
-    pub(super) fn has_everyones_leave(&self) -> bool {
+    /// The same of any witness that it can reach. While it reaches no host, nor a gateway in service, it has nobody
+    /// to serve either.
+    pub(super) fn has_everyones_leave(&self, now: Duration) -> bool {
         let Witnesses { inquiry, answered, rounds_in_touch, .. } = &self.witnesses;
-        let is_in_touch = !answered.is_empty()
+        let is_in_touch = answered.iter().any(|&it| self.is_host(it))
+            || self.peering.reports(now).any(|it| it.standing.trust >= Trust::Vouched)
             || *rounds_in_touch >= Some(ROUNDS_TO_ANSWER)
             || self.config.hosts.is_empty();
         !self.is_vetoed()
             && is_in_touch
             && inquiry.as_ref().is_some_and(Inquiry::has_waited_for_strangers)
+    }
+
+    fn is_host(&self, agent: HostId) -> bool {
+        !agent.is_gateways() && !self.config.gateways.contains_key(&agent)
     }
 
     /// A relay that is in touch with the store outweighs any witness.
@@ -314,7 +320,9 @@ impl Gateway {
             && !self.witnesses.answered.contains(&agent.id)
         {
             inquiry.add(agent, TenantId::FLEET);
-            self.witnesses.rounds_in_touch.get_or_insert(0);
+            if self.is_host(agent.id) {
+                self.witnesses.rounds_in_touch.get_or_insert(0);
+            }
         }
     }
 
@@ -332,8 +340,7 @@ impl Gateway {
             WitnessMessage::Answer(testimony) => {
                 // A gateway that a restore has erased may hear of that from the others alone.
                 let is_gateway = self.config.gateways.contains_key(&sender.id);
-                let (is_host, own) =
-                    (!is_gateway && !sender.id.is_gateways(), self.config.position.epoch);
+                let (is_host, own) = (self.is_host(sender.id), self.config.position.epoch);
                 if self.trust < Trust::Confirmed || is_gateway && self.health.is_stale(now) {
                     self.witnesses.hear(testimony.released, own);
                 }

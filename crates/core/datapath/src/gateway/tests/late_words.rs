@@ -387,6 +387,20 @@ fn two_that_were_away_together_learn_of_the_epoch_although_the_third_is_silent()
     assert!(!takes_the_others_word(|bench| bench.now += HOLD_DOWN));
 }
 
+#[test]
+fn nor_do_two_whose_agents_were_stopped_take_each_others_word() {
+    let words = crate::FlowMemory::heap_words(4 << 10);
+    let start = || current_with(1, PersistentMemory::Heap(words.clone()));
+    let mut first = start();
+    first.gateway.heard_relay(Duration::ZERO, first.now);
+    let mut next = start();
+    next.now += HOLD_DOWN;
+    assert!(!carries_in_epoch_9(&mut next));
+    let same = next.gateway.config.hold_down.report();
+    next.gateway.config.hold_down.compare([same].into_iter(), 2);
+    assert!(!carries(&mut next));
+}
+
 /// A long outage beside a dead gateway looks the same.
 #[test]
 fn so_do_two_that_were_cut_off_with_a_relay_or_a_host() {

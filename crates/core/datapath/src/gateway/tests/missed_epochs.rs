@@ -289,3 +289,36 @@ fn a_hosts_word_of_the_second_restore_does_not_displace_its_word_of_the_first() 
         assert_eq!(carries(&mut bench), expected, "{said:?}");
     }
 }
+
+/// B224. The first packets after the cut would outrun the hosts' veto.
+#[test]
+fn disks_vouch_for_nobody_until_a_host_has_been_reached() {
+    let peer = binding(101).host;
+    for (peers_trust, hosts_had, expected) in [
+        (Trust::Saved, None, false),
+        (Trust::Saved, Some(5), false),
+        (Trust::Saved, Some(0), true),
+        (Trust::Vouched, None, true),
+    ] {
+        let mut bench = Bench::new();
+        add_peer(&mut bench);
+        bench.gateway.config.hosts.insert(binding(1).host.id, binding(1).host.tunnel);
+        bench.gateway.set_trust(Trust::Saved);
+        bench.gateway.learn_revocations(&Revocations::default());
+        let (sink, answer) =
+            (&mut Vec::<Output>::new(), WitnessMessage::Answer(Testimony::default()));
+        for _ in 0..30 {
+            bench.now += STEP;
+            bench.gateway.ask_witnesses(bench.now, sink);
+            bench.gateway.note_witness(peer);
+        }
+        let said = meshgate_schema::Message::encode(&answer);
+        bench.gateway.hear_witness(peer, &said, bench.now, sink).unwrap();
+        hosts_had.into_iter().for_each(|it| hear_host(&mut bench, it));
+        bench.gateway.set_trust(peers_trust);
+        hear_peer(&mut bench, (Trust::Saved, 0), false);
+        bench.gateway.set_trust(Trust::Saved);
+        let is_vouched_for = bench.gateway.findings(Revision::ZERO, bench.now).is_vouched_for;
+        assert_eq!(is_vouched_for, expected, "{peers_trust:?} {hosts_had:?}");
+    }
+}
