@@ -11,3 +11,5 @@ and is dead at the next restore. With real processes, 1,376 replies for the one 
 
 **Cost.** As for [B30](B30-gateway-skips-an-epoch.md), that gateway stays out of service for the second restore's hold-down. A stolen gateway can do that to one whose config is stale, at its next restore.
 `told_epoch` in `restore.note` is now also set while a gateway lacks a restore that it knows of.
+
+**Attacked.** Each of its three parts has a test that fails without it. A later word could displace an earlier: [B222](B222-second-epoch-displaces-the-first.md).

@@ -10,3 +10,5 @@
 
 **Cost.** None with the default of 20 minutes. With a hold-down under 5 s, shorter absences have B100's cost.
 A pause of under 1.2 s is still not noticed if a batch has waited through it. The store would have to be wiped and restored twice in that time.
+
+**Attacked.** Each of its three parts makes the test fail when it is undone. Nothing was found. No processes were run with a hold-down under 5 s.

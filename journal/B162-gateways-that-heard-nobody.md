@@ -14,3 +14,6 @@ and takes the word only of one whose config was better than that.
 
 **Cost.** If every gateway was stopped, paused or cut off from all relays and hosts for a hold-down, a restore leaves them out of service for one more. None had carried a packet in that time.
 So it is if all that answer were restarted after a hold-down out of touch, or while they waited for a word. No format changes.
+
+**Attacked.** With real processes, one, two and three gateways served after a restore that ended a long outage of the whole control plane, and so did three that were upgraded from 0.1.0.
+No test covered stopped agents: `nor_do_two_whose_agents_were_stopped_take_each_others_word` now does. Beside a dead gateway the further hold-down begins only once that is retired ([B223](B223-what-ends-the-wait.md)).

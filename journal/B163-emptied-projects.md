@@ -11,3 +11,5 @@ At 17 a minute that is 70 KiB, so it accounts for nearly all of the growth.
 
 **Cost.** None for a project that has a port. An emptied one still takes 1.2 KB in that test, for its version and keys and their place in a hash table.
 That is live config, since the store keeps them too, so a gateway still grows with the number of projects that have ever written.
+
+**Attacked.** The test fails without the fix. Otherwise it was only read: the next write makes the tables again, and a gateway suspends no rules that could be lost with them.

@@ -164,6 +164,10 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B160](B160-epoch-shown-by-a-witness.md): a gateway forgot an epoch that only a host or another gateway had shown it.
 - [B162](B162-gateways-that-heard-nobody.md): gateways that had heard nobody else took each other's word that no epoch was missed.
 - [B164](B164-majority-switched-off.md): gateways that were switched off for a whole epoch vouched for each other.
+- [B220](B220-vouched-disks.md): gateways that had vouched for each other's disks forgot that they had been switched off.
+- [B221](B221-answer-without-config.md): a gateway that had lost its config counted as a witness.
+- [B222](B222-second-epoch-displaces-the-first.md): a host's word of the second restore displaced its word of the first.
+- [B224](B224-vouched-without-a-host.md): rebooted gateways served before any host could object.
 - [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.
@@ -356,6 +360,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [K6](K6-slow-to-listen.md): a starting API server refused connections for over a second.
 - [M1](M1-memory-after-a-checkpoint.md): a host kept the memory that rewriting its config log had taken.
 - [M2](M2-released-ports-pile-up.md): a gateway remembered every NAT range that had been given up.
+- [B223](B223-what-ends-the-wait.md): nothing said what ends a gateway's wait after a restore.
 - [B163](B163-emptied-projects.md): a gateway kept the tables of every project that had deleted everything.
 - [L1](L1-success-ends-in-a-panic.md): a command that had succeeded ended in a panic.
 - [N40](N40-dark-after-a-restart-and-a-restore.md): after gateways had restarted, a restore left new VMs without NAT for 4 minutes (partly open).

@@ -495,3 +495,14 @@ With the stricter checks, 3,000 ordinary and 9,000 mixed seeds gave no false ala
 **Mixed seeds lose more connections than their ceiling assumes.** 20 of the 9,000 from 70,000,000 lost one outside a restore, where [F4](F4-simulator-bounds.md) had 4 of 8,000.
 The first 3,000 had 11, so `make explore` fails there with its ceiling of 10. The unchanged simulator loses the same 11. Of the 20, 17 were dropped as `no_flow`, two as `unconfirmed` and one as `ingress_denied`.
 The cause of the rise is not known, and the ceiling was not changed.
+
+## The checks that changed with B160 to B164
+
+Someone who had not written them reviewed them, and undid each part of each fix in turn.
+
+| check | verdict |
+|---|---|
+| The simulator's epochs | As strict. Seeds below 100,000,000,000 in each kind draw no further random number, and keep their ceilings. The new range fails on any wrong answer or late change, but CI sets no ceiling on its lost connections. No backup there lacks a gateway, so it is no test of these leaks. |
+| `two_that_were_away_together…` | Stricter. It has the same history, and must now pass. The other's word comes from `report`, as it does on the wire. The part that stays open has an expected failure of its own. |
+| Other unit tests | Only helpers changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
+| `gateways_away_for_an_epoch` | New, and it takes nothing from another. It could have passed without sending a reply, after a slow restore, and is now incomplete then. Seeds 1 to 5 pass. Two more ways leaked: [B220](B220-vouched-disks.md) and [B221](B221-answer-without-config.md). |

@@ -1,0 +1,8 @@
+# B223: neither `status` nor the guide said what ends a gateway's wait after a restore
+
+**How it showed.** In an attack on [B164](B164-majority-switched-off.md). Two gateways said that they were waiting for the hold-down to end, which it never does while the third is dead.
+The guide lacked the waits of B162 and B164, and gave 4 minutes for one that takes the hold-down of 20.
+
+**Fix.** The text now says to start or retire a dead gateway, and the guide lists the waits.
+
+**Test.** None checks the wording. With real processes, the two served 0.1 s after the third was retired.
