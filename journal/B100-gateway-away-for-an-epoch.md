@@ -22,7 +22,7 @@ the survivor of two if the store and the other were both down that long, and one
 Beside a dead gateway the hold-down begins only once that is back or retired: `the_only_survivor_then_waits_until_a_hold_down_after_the_dead_one_is_retired`.
 A word of the header of `nat_record.table` that was always zero has the time. No message changes.
 
-**With real processes.** The episode `gateways_away_for_an_epoch` plays seven ways to miss an epoch. With seed 4 one gateway is erased as in B30 and another is paused, and that was right at once.
+**With real processes.** The episode `gateways_away_for_an_epoch` plays nine ways to miss an epoch. With seed 4 one gateway is erased as in B30 and another is paused, and that was right at once.
 The others leaked: see [B230](B230-nobody-named-the-missed-epoch.md), [B160](B160-epoch-shown-by-a-witness.md), [B162](B162-gateways-that-heard-nobody.md) and [B164](B164-majority-switched-off.md). [B161](B161-short-hold-down.md) is about short hold-downs.
 
 **Still open.** Gateways that were cut off with a relay or a host saw only a long outage of the store. If all were switched off, they saw only a power cut. Since B230 the store, a relay, an API server or a host tells them.

@@ -14,7 +14,7 @@ With real processes, 1,360 replies for one tenant reached another (promise 2), a
 
 No agent's bare word counts, so neither a stranger nor a stolen host can make an epoch up. A late word stops the gateway when it comes.
 
-**Tests.** The episode `gateways_away_for_an_epoch` with seeds 6 and 7 failed before. So do these without the fix: `so_do_two_that_were_cut_off_with_a_relay_or_a_host`, `so_may_a_lone_one_that_was_cut_off_with_a_host`,
+**Tests.** The episode `gateways_away_for_an_epoch` with seeds 8 and 9 failed before. So do these without the fix: `so_do_two_that_were_cut_off_with_a_relay_or_a_host`, `so_may_a_lone_one_that_was_cut_off_with_a_host`,
 `nor_do_they_if_they_were_cut_off_with_a_host`, `nor_do_the_disks_of_all_enrolled_gateways`, `a_late_word_of_the_epoch_counts_too_and_outlasts_a_reboot`, `the_fleets_keyring_names_the_epoch_before_a_restore`,
 `a_relay_names_the_earlier_epoch_that_it_had_or_that_a_receipt_proves` and `so_does_a_current_one_when_a_host_proves_an_epoch_that_it_has_skipped`.
 

@@ -113,6 +113,10 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B72](B72-roads-to-a-missed-move.md): a live gateway that had seen a floating IP's move was not waited for.
 - [B110](B110-second-gateway-ahead.md): of two gateways that were further on, only the first was asked.
 - [B111](B111-questions-that-missed-their-turn.md): beside a dead gateway, most floating IPs stayed dark after a restore.
+- [B200](B200-free-a-second-ago.md): after a restore, a gateway that had missed the last second led another tenant's address to the backup's VM.
+- [B201](B201-thief-speaks-through-an-honest-gateway.md): a stolen gateway could make an honest one lift a veto.
+- [B202](B202-lag-counted-short.md): a gateway's lag was counted up to 2 s short.
+- [B203](B203-restart-with-an-empty-note.md): after a restart, a gateway that had had no address in use ignored a missed epoch.
 - [B130](B130-one-address-crowds-out-others.md): one address that was given up often crowded out the others.
 - [B131](B131-trace-of-a-withheld-address.md): a trace passed a packet that the gateway drops.
 - [B132](B132-restart-forgets-a-withheld-address.md): a restart gave a released address back to its former tenant.
@@ -134,6 +138,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B20](B20-log-vouched-for-damage.md): a log vouched for damage, and sound members gave way to it.
 - [B21](B21-each-heard-only-its-own-log.md): a member that was sent a damaged database never gave way.
 - [B80](B80-one-log-beat-two-sound-members.md): one damaged member could still beat two sound ones.
+- [B190](B190-damage-beside-a-checksum.md): copied damage won if it hid a checksum, or lay beside it.
+- [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down.
+- [B194](B194-copied-loss-of-a-record.md): copied damage that took a record away won (partly open).
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).
@@ -157,6 +164,10 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B160](B160-epoch-shown-by-a-witness.md): a gateway forgot an epoch that only a host or another gateway had shown it.
 - [B162](B162-gateways-that-heard-nobody.md): gateways that had heard nobody else took each other's word that no epoch was missed.
 - [B164](B164-majority-switched-off.md): gateways that were switched off for a whole epoch vouched for each other.
+- [B220](B220-vouched-disks.md): gateways that had vouched for each other's disks forgot that they had been switched off.
+- [B221](B221-answer-without-config.md): a gateway that had lost its config counted as a witness.
+- [B222](B222-second-epoch-displaces-the-first.md): a host's word of the second restore displaced its word of the first.
+- [B224](B224-vouched-without-a-host.md): rebooted gateways served before any host could object.
 - [B230](B230-nobody-named-the-missed-epoch.md): nobody told a gateway of the epoch that it had missed.
 - [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
@@ -170,7 +181,12 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [A1, D1, R3](A1-shared-device-name.md): a VM is joined to another tenant's port.
 - [X5](X5-names-made-to-collide.md): device names can be made to collide.
 - [R2 = P1](R2-old-gateway-disks.md): gateways on old disks served a former owner.
-- [B73](B73-host-with-the-release.md): a host that has an address's release may have no veto against a gateway's old disk (partly open).
+- [B73](B73-host-with-the-release.md): a host that has an address's release may have no veto against a gateway's old disk.
+- [B150](B150-ports-within-a-tenant.md): a gateway on an old disk served NAT ports that had gone to another VM.
+- [B151](B151-long-lists.md): hosts named only the last 32 releases.
+- [B152](B152-losses-that-no-relay-saw.md): a relay that had started since a release named nothing.
+- [B153](B153-gateways-tell-each-other.md): a gateway told no other what hosts had named.
+- [B154](B154-named-before-its-config.md): a gateway ignored a named address that its config did not have yet.
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.
@@ -240,6 +256,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C42](C42-host-that-missed-the-move.md): a guest that had run on a host that missed its move got a second translation (partly open).
 - [C62](C62-unknown-time-taken-for-a-boot.md): after two hosts had rebooted, an outdated table counted as whole.
 - [C63](C63-late-syn-before-the-table.md): a late SYN displaced an open connection, whose NAT port was then given out again.
+- [B185](B185-prepared-move-long-over.md): a guest got an old translation from a prepared move that was long over (partly open).
 - [B50](B50-move-back-beside-a-dead-gateway.md): the fix for C42 ended a guest's UDP in an ordinary move back.
 - [B51](B51-one-spare-for-two-hosts.md): a lingering guest's two hosts turned to the same spare range.
 - [K10](K10-power-cut-after-a-deletion.md): a power cut of the site brought a deleted rule back (partly open).
@@ -317,8 +334,14 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C31](C31-echo-of-an-old-clock.md): a rebooted agent dropped a peer's packets for one round trip (partly open).
 - [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT (partly open).
 - [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
+- [B180](B180-own-table-never-confirmed.md): a host doubted its own earlier table for good.
+- [B181](B181-stale-table-hid-later-ones.md): a host that had missed a restore threw away connections that were opened since.
+- [B182](B182-both-hosts-of-a-move-reboot.md): a prepared move ended TCP if both its hosts had rebooted earlier.
+- [B183](B183-move-back-after-two-reboots.md): a prepared move back to a former host still does (open).
+- [B184](B184-reused-socket-in-dispute.md): a connection on a reused socket is dropped where two records disagree (open).
 - [B32](B32-first-backup-holds-agents.md): after a restore of a backup of 0.1.0, no agent was served.
 - [B101](B101-tenants-receipt-alone.md): after such a restore, a tenant's receipt was not taken back.
+- [B193](B193-keys-taken-back-without-a-receipt.md): keys that came back into a backup of 0.1.0 left no receipt.
 - [B31](B31-address-needs-every-gateway.md): a restore ends connections on an address that the backup lacks, if a gateway is silent (partly open).
 - [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
 - [C60](C60-socket-connected-on-an-island.md): a connection from a host that missed the move took its socket's last translation (partly open).
@@ -338,6 +361,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [K6](K6-slow-to-listen.md): a starting API server refused connections for over a second.
 - [M1](M1-memory-after-a-checkpoint.md): a host kept the memory that rewriting its config log had taken.
 - [M2](M2-released-ports-pile-up.md): a gateway remembered every NAT range that had been given up.
+- [B223](B223-what-ends-the-wait.md): nothing said what ends a gateway's wait after a restore.
 - [B163](B163-emptied-projects.md): a gateway kept the tables of every project that had deleted everything.
 - [L1](L1-success-ends-in-a-panic.md): a command that had succeeded ended in a panic.
 - [N40](N40-dark-after-a-restart-and-a-restore.md): after gateways had restarted, a restore left new VMs without NAT for 4 minutes (partly open).
@@ -388,8 +412,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [Y10](Y10-one-packet-builds-an-index.md): one forwarded packet stopped a host for 7 s.
 - [Y11](Y11-routed-from-every-interface.md): one packet from a stale host took a gateway 0.4 s.
 - [Y12](Y12-strangers-at-the-side-ports.md): idle connections to a metrics or supervisor port used up a process's descriptors.
-- [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port kept new clients out.
+- [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port kept new clients out (partly open).
 - [B22](B22-strangers-at-etcds-metrics-port.md): idle connections to etcd's metrics port used up its descriptors.
+- [B191](B191-crowd-asks-for-etcds-metrics.md): strangers who asked for etcd's metrics took gigabytes, and stopped its writes.
 - [Z20](Z20-many-strangers-cut-supervisors-off.md): strangers at over 128 addresses closed the handshakes of store members (partly open).
 
 **Checks that failed or hid something**

@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use meshgate_model::{GivenUp, HostId, HostRef, Revision};
+use meshgate_model::{Epoch, GivenUp, HostId, HostRef, Revision, Trust};
 use meshgate_schema::Schema;
 
 use super::{Gateway, recovery::millis};
@@ -33,6 +33,9 @@ pub(super) struct CutNote {
     /// The releases that witnesses have named, and that its config lacks.
     #[schema(3)]
     pub given_up: Vec<GivenUp>,
+    /// The witnesses that have more to name, each with the last that it has.
+    #[schema(1001, must_understand)]
+    pub unread: Vec<(HostId, GivenUp)>,
 }
 
 #[derive(Debug)]
@@ -89,6 +92,16 @@ impl Gateway {
         self.is_long_past(self.fencing.in_company_at, now)
     }
 
+    /// Whether it was vouched for after a reboot, while nobody could show that no epoch had come before this one.
+    /// It does not know for how long it was switched off.
+    pub(super) fn has_only_disks_against(&self, epoch: Epoch) -> bool {
+        self.trust == Trust::Vouched
+            && epoch.0.saturating_sub(self.config.position.epoch.0) > 1
+            && self.config.gateways.len() > 1
+            && self.fencing.in_touch_at.is_none()
+            && !self.witnesses.has_level_host
+    }
+
     fn is_long_past(&self, time: Option<Time>, now: Duration) -> bool {
         time.is_some_and(|at| at + self.fencing.hold_down.into() <= millis(now))
     }
@@ -133,6 +146,7 @@ impl Gateway {
             lasted: self.fencing.lasted,
             veto: self.veto(),
             given_up: self.missed_releases().collect(),
+            unread: self.unread_lists().collect(),
         }
     }
 
