@@ -4,7 +4,7 @@
 use meshgate_model::{MIN_HOLD_DOWN, Revocations};
 
 use super::{
-    late_words::{add_peer, asks, carries, hear_peer},
+    late_words::{add_peer, asks, carries, hear_peer, name_earlier},
     *,
 };
 use crate::witness::{Testimony, WitnessMessage};
@@ -159,9 +159,44 @@ fn current_config_ends_that_doubt() {
     assert!(carries_in_epoch_9(&mut bench));
 }
 
-/// An outage of the store looks the same, and a restore is the usual end of a long one.
+/// B230.
 #[test]
 fn so_may_a_lone_one_that_was_cut_off_with_a_host() {
+    for (had, earlier, expected) in [(0, 0, true), (0, 5, false), (5, 5, true), (3, 5, false)] {
+        let mut bench = current(10 * STEP, false);
+        bench.write(LOW, Version::new(Epoch(had), 1).0, port(1, range(1000)));
+        run_on(&mut bench, Company::Host, 20 * STEP);
+        name_earlier(&mut bench, earlier);
+        assert_eq!(carries_in_epoch_9(&mut bench), expected, "{had} {earlier}");
+        bench.now += 10 * STEP;
+        name_earlier(&mut bench, earlier);
+        assert!(carries(&mut bench), "{had} {earlier}");
+    }
+}
+
+/// A wiped store learns of the epoch from a receipt. Config without addresses had nothing to rest until then.
+#[test]
+fn a_late_word_of_the_epoch_counts_too_and_outlasts_a_reboot() {
+    for had_addresses in [false, true] {
+        let mut bench =
+            if had_addresses { Bench::new() } else { Bench::rebooted(Default::default()) };
+        bench.gateway.set_trust(Trust::Confirmed);
+        bench.gateway.heard_relay(Duration::ZERO, bench.now);
+        assert!(carries_in_epoch_9(&mut bench));
+        name_earlier(&mut bench, 5);
+        assert!(!carries(&mut bench));
+        let mut next = Bench::rebooted(bench.gateway.take_unsaved_note().unwrap());
+        next.gateway.set_trust(Trust::Confirmed);
+        assert!(!carries_in_epoch_9(&mut next));
+        bench.gateway.set_rested_epoch(Epoch(9));
+        assert!(carries(&mut bench));
+    }
+}
+
+/// The store was wiped again, and no relay or agent that had the epoch has been heard. An outage of the store gives
+/// the gateway the same bytes, and a restore is the usual end of a long one.
+#[test]
+fn an_epoch_that_nobody_names_is_noticed() {
     let mut bench = current(10 * STEP, false);
     run_on(&mut bench, Company::Host, 20 * STEP);
     let carries = carries_in_epoch_9(&mut bench);
@@ -198,8 +233,13 @@ fn gateways_that_may_all_have_missed_an_epoch_ask_for_no_address() {
 
 #[test]
 fn nor_do_they_if_they_were_cut_off_with_a_host() {
-    let asks = asks_for_its_address_after(|it| run_on(it, Company::Host, 200 * STEP));
-    meshgate_testkit::expect_failure("B100", || assert!(!asks));
+    for earlier in [0, 5] {
+        let asks = asks_for_its_address_after(|it| {
+            run_on(it, Company::Host, 200 * STEP);
+            name_earlier(it, earlier);
+        });
+        assert_eq!(asks, earlier == 0);
+    }
 }
 
 /// B164. Two of three were switched off, and come back on intact disks. Only the third may have had an epoch in between.
@@ -223,13 +263,104 @@ fn a_majority_of_disks_does_not_show_that_no_epoch_was_missed() {
     }
 }
 
-/// The gateway that had the epoch is not in the second backup. A power cut of the site looks the same.
+/// B230. The gateway that had the epoch is not in the second backup. But for the keyring, a power cut looks the same.
 #[test]
 fn nor_do_the_disks_of_all_enrolled_gateways() {
-    let mut bench = current(HOLD_DOWN, true);
+    for earlier in [0, 5] {
+        let mut bench = current(HOLD_DOWN, true);
+        bench.gateway.set_trust(Trust::Saved);
+        name_earlier(&mut bench, earlier);
+        carries_in_epoch_9(&mut bench);
+        bench.gateway.set_trust(Trust::Confirmed);
+        assert_eq!(carries(&mut bench), earlier == 0);
+    }
+}
+
+fn hear_host(bench: &mut Bench, epoch: u32) {
+    let testimony = Testimony { released: Revision::new(Epoch(epoch), 0), ..Testimony::default() };
+    let said = meshgate_schema::Message::encode(&WitnessMessage::Answer(testimony));
+    bench
+        .gateway
+        .hear_witness(binding(1).host, &said, bench.now, &mut Vec::<Output>::new())
+        .unwrap();
+}
+
+/// B220. Two of three were switched off, and have vouched for each other since. The third is silent.
+#[test]
+fn nor_does_it_once_those_disks_have_been_vouched_for() {
+    for (epoch, hosts_had, expected) in
+        [(9, None, false), (9, Some(9), false), (9, Some(0), true), (1, None, true)]
+    {
+        let mut bench = Bench::new();
+        add_peer(&mut bench);
+        bench.gateway.set_trust(Trust::Vouched);
+        hosts_had.into_iter().for_each(|it| hear_host(&mut bench, it));
+        bench.write(LOW, Version::new(Epoch(epoch), 1).0, port(1, range(1000)));
+        bench.gateway.set_trust(Trust::Confirmed);
+        let alike = bench.gateway.config.hold_down.report();
+        bench.gateway.config.hold_down.compare([alike].into_iter(), 3);
+        assert_eq!(carries(&mut bench), expected, "{epoch} {hosts_had:?}");
+        bench.gateway.config.hold_down.compare([alike; 2].into_iter(), 3);
+        assert!(carries(&mut bench), "all have answered");
+    }
+}
+
+/// B221. The third may have had an epoch in between, and lost its disk since.
+#[test]
+fn nor_does_the_answer_of_a_gateway_that_has_lost_its_config() {
+    let mut bench = Bench::new();
     bench.gateway.set_trust(Trust::Saved);
-    carries_in_epoch_9(&mut bench);
+    bench.write(LOW, Version::new(Epoch(9), 1).0, port(1, range(1000)));
     bench.gateway.set_trust(Trust::Confirmed);
-    let carries = carries(&mut bench);
-    meshgate_testkit::expect_failure("B100", || assert!(!carries));
+    let alike = bench.gateway.config.hold_down.report();
+    bench.gateway.config.hold_down.compare([alike, (Epoch(9), Standing::default())].into_iter(), 3);
+    assert!(!carries(&mut bench));
+}
+
+/// B222. Hosts get the second restore before it does.
+#[test]
+fn a_hosts_word_of_the_second_restore_does_not_displace_its_word_of_the_first() {
+    for (said, expected) in [(&[5, 9][..], false), (&[9, 5], false), (&[0, 9], true)] {
+        let mut bench = current(HOLD_DOWN, false);
+        bench.gateway.set_trust(Trust::Vouched);
+        said.iter().for_each(|&it| hear_host(&mut bench, it));
+        let revision = Revision::new(Epoch(9), 1);
+        bench.gateway.learn_revocations(&Revocations { revision, ..Revocations::default() });
+        carries_in_epoch_9(&mut bench);
+        bench.gateway.set_trust(Trust::Confirmed);
+        assert_eq!(carries(&mut bench), expected, "{said:?}");
+    }
+}
+
+/// B224. The first packets after the cut would outrun the hosts' veto.
+#[test]
+fn disks_vouch_for_nobody_until_a_host_has_been_reached() {
+    let peer = binding(101).host;
+    for (peers_trust, hosts_had, expected) in [
+        (Trust::Saved, None, false),
+        (Trust::Saved, Some(5), false),
+        (Trust::Saved, Some(0), true),
+        (Trust::Vouched, None, true),
+    ] {
+        let mut bench = Bench::new();
+        add_peer(&mut bench);
+        bench.gateway.config.hosts.insert(binding(1).host.id, binding(1).host.tunnel);
+        bench.gateway.set_trust(Trust::Saved);
+        bench.gateway.learn_revocations(&Revocations::default());
+        let (sink, answer) =
+            (&mut Vec::<Output>::new(), WitnessMessage::Answer(Testimony::default()));
+        for _ in 0..30 {
+            bench.now += STEP;
+            bench.gateway.ask_witnesses(bench.now, sink);
+            bench.gateway.note_witness(peer);
+        }
+        let said = meshgate_schema::Message::encode(&answer);
+        bench.gateway.hear_witness(peer, &said, bench.now, sink).unwrap();
+        hosts_had.into_iter().for_each(|it| hear_host(&mut bench, it));
+        bench.gateway.set_trust(peers_trust);
+        hear_peer(&mut bench, (Trust::Saved, 0), false);
+        bench.gateway.set_trust(Trust::Saved);
+        let is_vouched_for = bench.gateway.findings(Revision::ZERO, bench.now).is_vouched_for;
+        assert_eq!(is_vouched_for, expected, "{peers_trust:?} {hosts_had:?}");
+    }
 }
