@@ -98,7 +98,7 @@ pub enum WitnessMessage {
     },
     #[schema(5)]
     Absent(Absent),
-    /// From a gateway, which wants the page of [`Testimony::given_up`] that follows this entry.
+    /// From a gateway, which wants the page of [`Testimony::given_up`] that is next newer than this entry.
     #[schema(6)]
     GivenUpAfter(GivenUp),
     #[schema(unknown)]
@@ -113,33 +113,55 @@ pub struct Testimony {
     pub released: Revision,
     #[schema(2)]
     pub tenants: Vec<TenantTestimony>,
-    /// A page of what VMs have lost since `released`, newest first. Only gateways are told.
+    /// A page of what VMs have lost since `released`. Only gateways are told.
     #[schema(3)]
     pub given_up: Vec<GivenUp>,
-    /// The entry that the page follows, unless it is the first.
+    /// The page goes from this entry on to newer ones. Without it, it goes from the newest to older ones.
     #[schema(4)]
     pub after: Option<GivenUp>,
     /// If another page follows: a digest of them all.
     #[schema(5)]
     pub more: Option<u64>,
+    /// A gateway has yet to read a host's entries up to this revision. It names the host, if that is the only one.
+    #[schema(6)]
+    pub unread: Revision,
+    #[schema(7)]
+    pub unread_of: Option<HostId>,
 }
 
 impl Testimony {
-    /// So many entries fit in one packet.
+    /// A page has at most so many entries, and so many bytes of them.
     pub const PAGE: usize = 24;
+    const PAGE_BYTES: usize = 900;
 
     /// Fills in one page of a list that has the newest first.
     pub fn name<'a>(
         &mut self,
-        all: impl Iterator<Item = &'a GivenUp> + Clone,
+        all: impl DoubleEndedIterator<Item = &'a GivenUp> + Clone,
         after: Option<GivenUp>,
     ) {
         let released = self.released;
-        let all = all.take_while(|it| it.revision > released);
-        let mut rest = all.clone().skip_while(|it| after.is_some_and(|after| **it >= after));
-        (self.given_up, self.after) = (rest.by_ref().take(Self::PAGE).copied().collect(), after);
+        let all = all.filter(|it| it.revision > released);
+        let mut page: Vec<_> = match &after {
+            None => all.clone().take(Self::PAGE + 1).copied().collect(),
+            Some(after) => all
+                .clone()
+                .rev()
+                .skip_while(|it| *it <= after)
+                .take(Self::PAGE + 1)
+                .copied()
+                .collect(),
+        };
+        let (count, mut bytes) = (page.len(), 0);
+        page.truncate(Self::PAGE);
+        page.retain(|it| {
+            bytes += it.encode().len();
+            bytes <= Self::PAGE_BYTES
+        });
+        let has_more = page.len() < count;
+        (self.given_up, self.after) = (page, after);
         let digest = |sum: u64, it| sum.wrapping_add(FixedState::default().hash_one(it));
-        self.more = rest.next().map(|_| all.fold(0, digest));
+        self.more = has_more.then(|| all.fold(0, digest));
     }
 }
 

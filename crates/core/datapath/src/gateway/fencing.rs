@@ -33,7 +33,7 @@ pub(super) struct CutNote {
     /// The releases that witnesses have named, and that its config lacks.
     #[schema(3)]
     pub given_up: Vec<GivenUp>,
-    /// The witnesses that have more to name, each with the last that it has.
+    /// The witnesses that have more to name, each with an entry that is as late as any of that.
     #[schema(1001, must_understand)]
     pub unread: Vec<(HostId, GivenUp)>,
 }

@@ -14,21 +14,42 @@ pub(super) struct Losses {
     pub own: GivenUpList,
     /// What witnesses have named that its config lacked. The rest of that config may be yet to come.
     pub heard: GivenUpList,
-    /// For each witness whose list has several pages: its digest, and the last entry read while more are wanted.
-    readings: BTreeMap<HostId, (u64, Option<GivenUp>)>,
-    /// The newest revision that an unread page may have.
+    /// The witnesses whose lists it is in the middle of, and the digests of the long lists that it has read.
+    readings: BTreeMap<HostId, Reading>,
+    read: BTreeMap<HostId, u64>,
+    /// The most of those [`Reading::up_to`].
     unread: Revision,
+}
+
+/// A long list is read from the oldest entry on. An entry only ever gives way to a newer one, so none is missed.
+#[derive(Clone, Copy, Debug, Default)]
+struct Reading {
+    /// No loss that it may have missed is later than this.
+    up_to: Revision,
+    /// The last entry read.
+    cursor: Option<GivenUp>,
+    /// That of the list before the first page.
+    digest: Option<u64>,
 }
 
 impl Losses {
     pub fn new(note: &CutNote) -> Self {
         let mut losses = Self::default();
         losses.heard.extend(note.given_up.iter().copied());
+        for &(witness, it) in &note.unread {
+            losses.set_reading(witness, Some(Reading { up_to: it.revision, ..Reading::default() }));
+        }
         losses
-            .readings
-            .extend(note.unread.iter().map(|&(witness, last)| (witness, (0, Some(last)))));
-        losses.unread = note.unread.iter().map(|it| it.1.revision).max().unwrap_or_default();
-        losses
+    }
+
+    fn set_reading(&mut self, witness: HostId, reading: Option<Reading>) {
+        let before = match reading {
+            Some(reading) => self.readings.insert(witness, reading),
+            None => self.readings.remove(&witness),
+        };
+        if before.map(|it| it.up_to) != reading.map(|it| it.up_to) {
+            self.unread = self.readings.values().map(|it| it.up_to).max().unwrap_or_default();
+        }
     }
 
     pub fn dismiss_witnesses(&mut self) -> Self {
@@ -73,8 +94,8 @@ impl Gateway {
     }
 
     pub(super) fn unread_lists(&self) -> impl Iterator<Item = (HostId, GivenUp)> {
-        let all = self.awaits_given_up().then_some(&self.witnesses.losses.readings);
-        all.into_iter().flatten().filter_map(|(&witness, it)| Some((witness, it.1?)))
+        let (all, held) = (self.witnesses.losses.readings.iter(), self.revision_held());
+        all.filter(move |it| it.1.up_to > held).map(|(&id, it)| (id, GivenUp::anything(it.up_to)))
     }
 
     /// Like a veto, this counts only against config that has not been confirmed. Gives the entry after which
@@ -86,33 +107,45 @@ impl Gateway {
         let held = self.revision_held();
         let missed = said.given_up.iter().filter(|it| it.revision > held);
         let missed = Vec::from_iter(missed.filter(|it| self.lacks_version_of(it)).copied());
-        let Losses { heard, readings, unread, .. } = &mut self.witnesses.losses;
-        heard.extend(missed);
-        let last = said.given_up.last().filter(|it| said.more.is_some() && it.revision > held);
-        if last.is_none() && !readings.contains_key(&witness) {
-            return None;
-        }
-        let (digest, next) = readings.entry(witness).or_default();
-        let before = *next;
-        match (said.after, before) {
-            (None, None) if said.more == Some(*digest) => {}
-            (None, None) => (*digest, *next) = (said.more.unwrap_or_default(), last.copied()),
-            // The question or its answer was lost, unless the list has shrunk.
-            (None, Some(_)) => *next = before.filter(|_| last.is_some()),
-            (after, _) if after == before => *next = last.copied(),
-            _ => return None,
-        }
-        let next = *next;
-        if next != before {
-            let open = readings.values().filter_map(|it| Some(it.1?.revision));
-            *unread = open.max().unwrap_or_default();
-        }
-        next
+        let has_read = |host| self.has_answer_of(host) && self.next_page_of(host).is_none();
+        let must_wait = said.unread > held && !said.unread_of.is_some_and(has_read);
+        let asked = self.next_page_of(witness);
+        let losses = &mut self.witnesses.losses;
+        losses.heard.extend(missed);
+        let reading = losses.readings.get(&witness).copied().filter(|_| asked.is_some());
+        let last = said.given_up.last().copied();
+        // Only the newest page comes without `after`. What that leaves out is no later than its last entry.
+        let left_out = last.filter(|_| said.after.is_none() && said.more.is_some());
+        let left_out = left_out.filter(|_| said.more != losses.read.get(&witness).copied());
+        let up_to = left_out.map_or(Revision::ZERO, |it| it.revision);
+        let next = match reading {
+            // The witness is still filling in its list. Its next report is the time to ask again.
+            _ if must_wait => {
+                let up_to = up_to.max(said.unread).max(reading.unwrap_or_default().up_to);
+                losses.set_reading(witness, Some(Reading { up_to, ..Reading::default() }));
+                return None;
+            }
+            None if up_to <= held => return None,
+            None => Some(Reading { up_to, cursor: None, digest: said.more }),
+            // The question or its answer was lost.
+            Some(it) if said.after.is_none() => Some(it),
+            Some(_) if said.after != asked => return None,
+            Some(it) if said.more.is_some() && last > asked => Some(Reading { cursor: last, ..it }),
+            Some(it) => {
+                // A witness that ends on an empty page has lost its list, and may get it back.
+                losses.read.extend(it.digest.filter(|_| last.is_some()).map(|it| (witness, it)));
+                None
+            }
+        };
+        losses.set_reading(witness, next);
+        self.next_page_of(witness)
     }
 
-    /// Whether it has yet to read that witness's list to the end.
-    pub(super) fn is_reading(&self, witness: HostId) -> bool {
-        self.witnesses.losses.readings.get(&witness).is_some_and(|it| it.1.is_some())
+    /// The entry after which it has yet to read that witness's list.
+    pub(super) fn next_page_of(&self, witness: HostId) -> Option<GivenUp> {
+        let held = self.revision_held();
+        let reading = self.witnesses.losses.readings.get(&witness).filter(|it| it.up_to > held)?;
+        Some(reading.cursor.unwrap_or(GivenUp::anything(held)))
     }
 
     /// Adds a page of all that it knows of. The other gateway may not reach the same witnesses.
@@ -122,5 +155,10 @@ impl Gateway {
         all.sort_by(|a, b| b.cmp(a));
         all.dedup();
         testimony.name(all.into_iter(), after);
+        // Two gateways that waited for each other's pages would do so for ever.
+        let hosts =
+            Vec::from_iter(self.unread_lists().filter(|it| !self.config.may_be_gateway(it.0)));
+        testimony.unread = hosts.iter().map(|it| it.1.revision).max().unwrap_or_default();
+        testimony.unread_of = hosts.first().filter(|_| hosts.len() == 1).map(|it| it.0);
     }
 }

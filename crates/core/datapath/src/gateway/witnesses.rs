@@ -118,6 +118,10 @@ impl Gateway {
         self.witnesses.revision.unwrap_or_default().max(self.reached())
     }
 
+    pub(super) fn has_answer_of(&self, witness: HostId) -> bool {
+        self.witnesses.answered.contains(&witness)
+    }
+
     fn reached(&self) -> Revision {
         self.on_disk.max(self.witnesses.level)
     }
@@ -332,7 +336,7 @@ impl Gateway {
                 if objections.remove(&sender.id).is_some() {
                     *objected = objections.values().copied().max().unwrap_or_default();
                 }
-                let is_reading = self.is_reading(sender.id);
+                let is_reading = self.next_page_of(sender.id).is_some();
                 if let Some(inquiry) = &mut self.witnesses.inquiry {
                     // It is asked again until its last page has come.
                     if is_reading {

@@ -259,11 +259,12 @@ impl Config {
         answer
     }
 
-    pub fn name_given_up(&self, after: GivenUp) -> WitnessMessage {
-        let released = self.released().max(self.witnesses.hearsay);
+    /// It gives no page before it has been told what its log knows. An empty one would end the list.
+    pub fn name_given_up(&self, after: GivenUp) -> Option<WitnessMessage> {
+        let released = self.witnesses.released?.max(self.witnesses.hearsay);
         let mut page = Testimony { released, ..Testimony::default() };
         page.name(self.witnesses.given_up.iter(), Some(after));
-        WitnessMessage::Answer(page)
+        Some(WitnessMessage::Answer(page))
     }
 
     pub fn answer_roll_call(&self, id: TenantId, ports: &[Id]) -> WitnessMessage {
@@ -456,7 +457,7 @@ mod tests {
     use meshgate_wire::stream::{Update, UpdateKind, put_entry};
 
     use super::*;
-    use crate::Settings;
+    use crate::{Settings, witness::TenantTestimony};
 
     /// When a host tells the gateways in the 20 s after its last current config, at 1 s.
     fn tellings(id: u64, founders: u64, gateways: u64) -> Vec<u64> {
@@ -510,17 +511,22 @@ mod tests {
     #[test]
     fn the_longest_list_of_given_up_addresses_fits_in_a_packet() {
         let revision = Revision(u64::MAX);
-        let ports = GivenUp::ports(revision, [255; 4].into(), (u16::MAX, u16::MAX));
-        let unseen = GivenUp::unseen(revision, TenantId(u64::MAX), Version(u64::MAX));
-        let it = if ports.encode().len() > unseen.encode().len() { ports } else { unseen };
-        let (given_up, after, more) = (vec![it; Testimony::PAGE], Some(it), Some(u64::MAX));
-        let answer = WitnessMessage::Answer(Testimony {
-            released: revision,
-            tenants: Vec::new(),
-            given_up,
-            after,
-            more,
-        });
-        assert!(answer.encode().len() < 1_200);
+        let (tenant, version) = (TenantId(u64::MAX), Version(u64::MAX));
+        let ports = |address| GivenUp::ports(revision, address, (u16::MAX, u16::MAX)).by(tenant);
+        let forged = GivenUp { below: Some((tenant, version)), ..ports([255; 16].into()) };
+        let first = GivenUp { revision: Revision(u64::MAX - 1), ..forged };
+        for it in [ports([255; 4].into()), GivenUp::unseen(revision, tenant, version), forged] {
+            let fleet = TenantTestimony { version, revoked: version, ..TenantTestimony::default() };
+            let mut page = Testimony {
+                released: Revision(u64::MAX - 1),
+                tenants: vec![fleet],
+                unread: revision,
+                unread_of: Some(HostId(u64::MAX)),
+                ..Testimony::default()
+            };
+            page.name([it; 100].iter(), Some(first));
+            assert!(page.given_up.len() > 10 && page.more.is_some());
+            assert!(WitnessMessage::Answer(page).encode().len() < 1_200);
+        }
     }
 }

@@ -174,7 +174,7 @@ fn a_veto_outlasts_a_restart_and_its_witness() {
     assert_eq!(serve(&mut world, 3_000), []);
 }
 
-fn reboot_on_old_disks(world: &mut World) {
+pub fn reboot_on_old_disks(world: &mut World) {
     for node in &mut world.gateways {
         node.restart(world.now);
         node.gateway.set_trust(Trust::Saved);
@@ -238,11 +238,11 @@ fn and_so_does_one_whose_relay_has_not_named_the_address() {
     assert!(!serves_after_being_cut_off_for(0, unseen));
 }
 
-fn whole(address: &str, revision: u64) -> GivenUp {
+pub fn whole(address: &str, revision: u64) -> GivenUp {
     GivenUp::ports(Revision(revision), address.parse().unwrap(), (0, u16::MAX))
 }
 
-fn naming(all: impl IntoIterator<Item = GivenUp>) -> Revocations {
+pub fn naming(all: impl IntoIterator<Item = GivenUp>) -> Revocations {
     Revocations { given_up: all.into_iter().collect(), ..Revocations::default() }
 }
 
@@ -294,7 +294,7 @@ fn rebooted_gateways_do_without_only_the_nat_ports_that_a_vm_has_lost() {
 }
 
 /// `ADDRESS`, or else another, and then a hundred more.
-fn many_after(first: &str) -> Revocations {
+pub fn many_after(first: &str) -> Revocations {
     naming((0..100).map(|n| whole(&format!("198.20.0.{n}"), 12 + n)).chain([whole(first, 11)]))
 }
 

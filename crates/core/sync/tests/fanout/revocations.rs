@@ -219,7 +219,10 @@ fn they_keep_the_public_addresses_that_a_tenant_has_given_up_until_released_cove
         rig.pass(400);
         for agent in rig.agents.values() {
             let Revocations { given_up, revision, .. } = agent.revocations_after_checkpoint();
-            assert_eq!(given_up, vec![GivenUp::ports(revision, public, (0, u16::MAX)); count]);
+            assert_eq!(
+                given_up,
+                vec![GivenUp::ports(revision, public, (0, u16::MAX)).by(TENANT); count]
+            );
         }
     };
     rig.write(TENANT, 1, Some(Object::Port(port(1, 2))));
