@@ -1,6 +1,6 @@
 //! Rebooted gateways that read a long list of lost ports while things go wrong.
 
-use meshgate_model::{GivenUp, Revision, TenantId, Trust};
+use meshgate_model::{GivenUp, Id, NatRange, Revision, TenantId, Trust};
 use meshgate_testkit::expect_failure;
 use meshgate_wire::tunnel::Header;
 
@@ -58,7 +58,7 @@ fn nor_is_the_rest_of_a_list_whose_witness_restarts() {
     assert!(world.gateways.iter().all(|it| it.gateway.in_service()));
 }
 
-/// B240. The list overflows after its first 72 entries were read, and all are of one revision.
+/// B240. The list overflows after its first 72 entries were read, and what replaces the oldest is of their revision.
 #[test]
 fn nor_is_one_that_a_full_list_replaces() {
     for tenant in [None, Some(TENANT)] {
@@ -81,7 +81,7 @@ fn nor_is_one_that_a_full_list_replaces() {
             &naming(some(1, 100, 11).chain([lost(ADDRESS, 11)]).chain(some(250, 100, 11))),
         );
         assert_eq!(serve(&mut world, 2_000), []);
-        tell(&mut world, [2], &naming(some(2, 4_050, 11)));
+        tell(&mut world, [2], &naming(some(251, 3_000, 11).chain(some(252, 1_050, 12))));
         isolate(&mut world, ISLAND);
         assert_eq!(serve(&mut world, 2_000), [], "{tenant:?}");
     }
@@ -182,4 +182,41 @@ fn tenants_that_lose_very_many_ports_take_no_address_from_another() {
 fn even_if_they_are_over_4096() {
     let is_served = is_served_after_losses_of(5_000);
     expect_failure("B152", || assert!(is_served));
+}
+
+/// B243. The VM has lost one of its two ranges on an address, and its connection is on the other.
+#[test]
+fn fragments_pass_on_the_range_that_a_vm_has_kept() {
+    let mut world = World::new();
+    let (vm, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.7"));
+    let open = world.connect(vm, SERVER, UDP).unwrap();
+    let kept = world.cloud.detail(vm).ranges[0].clone();
+    let lost = NatRange { id: Id(1), first: kept.first - 64, last: kept.first - 1, ..kept };
+    let named = GivenUp::ports(Revision(11), lost.address, (lost.first, lost.last));
+    world.edit(|cloud| cloud.detail(vm).ranges.insert(0, lost));
+    tell(&mut world, [1], &naming([named]));
+    reboot_on_old_disks(&mut world);
+    serve(&mut world, 1_500);
+    assert_eq!(world.gateways[1].gateway.withheld().count(), 1);
+    for (from, packet) in [(open.client, open.request), (open.server, open.response)] {
+        world.arrived.clear();
+        let pieces = Packet { may_split: true, data: vec![1; 100], ..packet }.pieces(64);
+        pieces.iter().for_each(|piece| world.inject(from, piece));
+        world.wait(10);
+        assert_eq!(world.arrived.len(), 2, "{from:?}");
+    }
+}
+
+/// The simulator sends no fragments, and could not tell whose a later one is.
+#[test]
+fn but_none_on_an_address_that_it_has_lost() {
+    let (mut world, _) = gateways_rebooted(false, ISLAND);
+    tell(&mut world, [2], &naming([whole(ADDRESS, 11)]));
+    serve(&mut world, 1_500);
+    let packet = world.packet(Party::Outside, &format!("{ADDRESS}:7"), Kind::Udp);
+    let pieces = Packet { may_split: true, data: vec![1; 100], ..packet }.pieces(64);
+    let gateway = &mut world.gateways[1];
+    assert!(gateway.gateway.in_service() && gateway.outputs.0.is_empty());
+    gateway.take_from_outside(&pieces[1], world.now);
+    assert!(gateway.outputs.0.is_empty());
 }

@@ -361,3 +361,28 @@ fn and_an_agent_says_so_for_a_relay_of_the_first_format() {
     follower.advance(&batch);
     assert_eq!(follower.revocations().given_up, unseen);
 }
+
+/// B242. `released` stands still while one tenant loses 6,000 runs of ports.
+#[test]
+fn a_tenant_that_churns_fills_no_list_beyond_its_limit_and_concerns_no_other() {
+    let mut rig = Rig::new(3);
+    let before = moment_after(&mut rig, &[]);
+    for step in 0..60 {
+        moment_after(&mut rig, &Vec::from_iter((0..100).map(|n| 1_024 + step + 128 * n)));
+    }
+    moment_after(&mut rig, &[]);
+    rig.write(TENANT, 2, Some(Object::Port(port(2, 3))));
+    rig.pass(400);
+    for agent in [2, 3, GATEWAY] {
+        let all = rig.agents[&agent].revocations_after_checkpoint().given_up;
+        assert!((1_000..=GivenUpList::MAX).contains(&all.len()), "{}", all.len());
+        let stranger = "198.19.0.2".parse().unwrap();
+        assert!(!all.iter().any(|it| it.concerns(TenantId(77), stranger, (0, u16::MAX))));
+    }
+    assert!(is_named(&rig, before, 1_024));
+}
+
+fn moment_after(rig: &mut Rig, firsts: &[u16]) -> (Revision, Version) {
+    rig.write(TENANT, 1, with_ranges(1, firsts));
+    moment(rig)
+}
