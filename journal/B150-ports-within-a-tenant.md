@@ -12,3 +12,5 @@ Holding the ports back until hosts have the proof was weighed. It is the host th
 
 **Cost.** `given_up` has the optional field `ports`, and an entry of about 30 bytes goes to a tenant's agents with each deleted VM. A rebooted gateway that has missed a floating IP's move drops its packets, where it led them to the earlier VM.
 With B151 to B154, 57 of 30,500 seeds lost a connection, against 59 before, and none gave a wrong answer. In none of the nine new ones did a gateway withhold a packet.
+
+**Attacked.** Each test fails with its part of the fix taken out, and so does the seed. Fragments on a kept range were dropped: [B243](B243-fragments-on-a-kept-range.md).

@@ -11,3 +11,5 @@ A gateway asks for further pages until they are older than its config, and forwa
 
 **Cost.** A rebooted gateway that lacks over 4,096 losses stays out until a relay is back, even on an intact disk. So does one whose witness falls silent between two pages, until that speaks again.
 A full list takes about 1 MiB. Answers have the optional fields `after` and `more`, witnesses a new question, and the note the field `unread`.
+
+**Attacked** with lists that change, restarts between pages and a tenant that churns: [B240](B240-list-changed-between-pages.md), [B242](B242-one-tenant-fills-the-list.md). They have changed the order of pages, and what a full list does.

@@ -14,3 +14,6 @@ A rebooted gateway with an older version does without that tenant's addresses, a
 It takes a gateway that was away since before the relay started, or one that lacks the last changes of a relay of 0.1.0. `nor_from_an_intact_disk_that_lacks_only_harmless_changes` is expected to fail.
 Only a record of losses in the store could narrow that, and 0.1.0 keeps none. `given_up` has the optional field `below`.
 Until the next release is recorded, what a host tells gateways in an outage is longer by about 30 bytes for each such tenant, up to 24.
+
+**Attacked.** Each test fails without its part of the fix. The prices of B151 that remain have tests that are expected to fail: `nor_for_a_witness_that_dies_between_two_pages`, and `even_if_they_are_over_4096` for that many tenants.
+An unread page may name any port, and a list without a limit would let a stolen host fill a gateway's memory.

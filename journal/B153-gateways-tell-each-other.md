@@ -9,3 +9,5 @@
 **Test.** `a_gateway_passes_on_what_a_host_has_named`.
 
 **Cost.** One more packet with each such report, and two new messages between gateways, which 0.1.0 drops. A stolen host's word reaches every unconfirmed gateway, as its veto does.
+
+**Attacked.** Half a list was passed on as whole: [B241](B241-pages-that-another-lacks.md).

@@ -7,3 +7,5 @@
 **Fix.** It keeps all that is newer than its config, in a list that is [bounded](B151-long-lists.md) in another way. That costs nothing more.
 
 **Test.** `a_gateway_keeps_what_is_named_before_its_config_has_it`.
+
+**Attacked.** Its test fails if only known addresses are kept. Nothing else was found.

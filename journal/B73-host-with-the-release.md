@@ -24,3 +24,5 @@ A stolen host can take addresses from an unconfirmed gateway, which it could alr
 
 **What that left** is closed by one rule: a witness's list leaves nothing out, and what it cannot name is covered by a wider entry. See [B150](B150-ports-within-a-tenant.md), [B151](B151-long-lists.md), [B152](B152-losses-that-no-relay-saw.md),
 [B153](B153-gateways-tell-each-other.md) and [B154](B154-named-before-its-config.md). If nobody who has the release can be reached, it is R2.
+
+**Attacked** again: B240 to B243. Its seed has since moved, and no longer gives the address to another tenant. B150's seed shows the same rule.

@@ -182,6 +182,10 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B152](B152-losses-that-no-relay-saw.md): a relay that had started since a release named nothing.
 - [B153](B153-gateways-tell-each-other.md): a gateway told no other what hosts had named.
 - [B154](B154-named-before-its-config.md): a gateway ignored a named address that its config did not have yet.
+- [B240](B240-list-changed-between-pages.md): a gateway missed entries of a list that changed between two pages.
+- [B241](B241-pages-that-another-lacks.md): a gateway passed on half a list as if it were whole.
+- [B242](B242-one-tenant-fills-the-list.md): one tenant's losses kept rebooted gateways from every tenant.
+- [B243](B243-fragments-on-a-kept-range.md): a gateway dropped fragments on a range that its VM had kept.
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.

@@ -495,3 +495,23 @@ With the stricter checks, 3,000 ordinary and 9,000 mixed seeds gave no false ala
 **Mixed seeds lose more connections than their ceiling assumes.** 20 of the 9,000 from 70,000,000 lost one outside a restore, where [F4](F4-simulator-bounds.md) had 4 of 8,000.
 The first 3,000 had 11, so `make explore` fails there with its ceiling of 10. The unchanged simulator loses the same 11. Of the 20, 17 were dropped as `no_flow`, two as `unconfirmed` and one as `ingress_denied`.
 The cause of the rise is not known, and the ceiling was not changed.
+
+## The tests that changed with B150 to B154
+
+Someone who had not written them planted these faults, and ran seeds 63219134 and 5000052014836.
+
+| fault | `early-reuse` | other tests |
+|---|---|---|
+| the gateway ignores what hosts name, or forgets it in service | caught by the first seed | caught |
+| it claims to withhold everything, or the right claims, and carries them | caught by both | caught |
+| it does so only for ranges, or only inwards | caught by both | caught |
+| it does so only outwards | passes: the seeds send none | caught |
+| the relay names the wrong ports, or no ranges | caught by the first seed | caught |
+| it names no floating IP, names kept ports too, or does not say what it has not seen | passes | caught |
+| a later fragment passes on a lost address | passes: the simulator sends none | only by a new one |
+
+- `early-reuse` is as strict: it excuses a claim where it excused an address. `carried` would not judge a later fragment on a shared address, but meets none.
+- **The second seed has moved.** Its address now stays with one tenant, so it no longer fails when names are ignored. The first does.
+- `and_so_does_one_whose_relay_has_not_named_the_address` is **weaker by itself**, since its host is now told what the fix says, where it was told nothing. With the two tests of B152 in `revocations.rs` it is as strict: each fails if the relay, or the agent, does not say that.
+- `they_keep_the_public_addresses_*` is as strict. It expects an entry where a VM loses an address that another has, and still none before a loss or after `released`.
+- The packet-size test was as strict, but allowed only for honest entries and left out the fleet's testimony. It now fills real pages, with forged entries too, and fails without their limit in bytes. Its reviewer made that change.
