@@ -190,7 +190,7 @@ fn fragments_pass_on_the_range_that_a_vm_has_kept() {
     let mut world = World::new();
     let (vm, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.7"));
     let open = world.connect(vm, SERVER, UDP).unwrap();
-    let kept = world.cloud.detail(vm).ranges[0].clone();
+    let kept = world.cloud.detail(vm).ranges[0];
     let lost = NatRange { id: Id(1), first: kept.first - 64, last: kept.first - 1, ..kept };
     let named = GivenUp::ports(Revision(11), lost.address, (lost.first, lost.last));
     world.edit(|cloud| cloud.detail(vm).ranges.insert(0, lost));
@@ -198,11 +198,12 @@ fn fragments_pass_on_the_range_that_a_vm_has_kept() {
     reboot_on_old_disks(&mut world);
     serve(&mut world, 1_500);
     assert_eq!(world.gateways[1].gateway.withheld().count(), 1);
+    assert!(world.works(&open));
     for (from, packet) in [(open.client, open.request), (open.server, open.response)] {
         world.arrived.clear();
         let pieces = Packet { may_split: true, data: vec![1; 100], ..packet }.pieces(64);
         pieces.iter().for_each(|piece| world.inject(from, piece));
-        world.wait(10);
+        world.settle();
         assert_eq!(world.arrived.len(), 2, "{from:?}");
     }
 }
