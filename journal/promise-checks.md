@@ -506,3 +506,23 @@ Someone who had not written them reviewed them, and undid each part of each fix 
 | `two_that_were_away_together…` | Stricter. It has the same history, and must now pass. The other's word comes from `report`, as it does on the wire. The part that stays open has an expected failure of its own. |
 | Other unit tests | Only helpers changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
 | `gateways_away_for_an_epoch` | New, and it takes nothing from another. It could have passed without sending a reply, after a slow restore, and is now incomplete then. Seeds 1 to 5 pass. Two more ways leaked: [B220](B220-vouched-disks.md) and [B221](B221-answer-without-config.md). |
+
+## The tests that changed with B150 to B154
+
+Someone who had not written them planted these faults, and ran seeds 63219134 and 5000052014836.
+
+| fault | `early-reuse` | other tests |
+|---|---|---|
+| the gateway ignores what hosts name, or forgets it in service | caught by the first seed | caught |
+| it claims to withhold everything, or the right claims, and carries them | caught by both | caught |
+| it does so only for ranges, or only inwards | caught by both | caught |
+| it does so only outwards | passes: the seeds send none | caught |
+| the relay names the wrong ports, or no ranges | caught by the first seed | caught |
+| it names no floating IP, names kept ports too, or does not say what it has not seen | passes | caught |
+| a later fragment passes on a lost address | passes: the simulator sends none | only by a new one |
+
+- `early-reuse` is as strict: it excuses a claim where it excused an address. `carried` would not judge a later fragment on a shared address, but meets none.
+- **The second seed has moved.** Its address now stays with one tenant, so it no longer fails when names are ignored. The first does.
+- `and_so_does_one_whose_relay_has_not_named_the_address` is **weaker by itself**, since its host is now told what the fix says, where it was told nothing. With the two tests of B152 in `revocations.rs` it is as strict: each fails if the relay, or the agent, does not say that.
+- `they_keep_the_public_addresses_*` is as strict. It expects an entry where a VM loses an address that another has, and still none before a loss or after `released`.
+- The packet-size test was as strict, but allowed only for honest entries and left out the fleet's testimony. It now fills real pages, with forged entries too, and fails without their limit in bytes. Its reviewer made that change.
