@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{Generation, ObjectRef};
+use meshgate_model::{Binding, Generation, ObjectRef};
 use meshgate_wire::packet::{EtherType, Ethernet};
 
 use super::view::HostView;
@@ -23,7 +23,7 @@ const PROBE_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0xfe];
 pub struct Sightings {
     ports: BTreeMap<ObjectRef, Generation>,
     has_changed: bool,
-    /// When each frozen port's device is next probed.
+    /// When each port's device is next probed.
     probes: BTreeMap<ObjectRef, Time>,
 }
 
@@ -40,7 +40,7 @@ impl Sightings {
         self.has_changed |= before != during;
     }
 
-    /// Whether to probe a port's device now, and when to ask again. `from` is `None` unless it is frozen.
+    /// Whether to probe a port's device now, and when to ask again. `from` is `None` if there is no need.
     pub fn poll_probe(&mut self, port: ObjectRef, from: Option<Time>, now: Time) -> (bool, Time) {
         let Some(from) = from.filter(|_| self.get(port).is_none()) else {
             self.probes.remove(&port);
@@ -109,6 +109,24 @@ fn may_have_been_frozen(host: &HostView, local: &LocalPort) -> Option<Generation
     let is_forgotten = pending.generation <= local.ownership().forgotten().newest();
     (is_forgotten && switchover.here().is_some() && !matches!(local.phase(), Phase::Away(_)))
         .then(|| pending.rollback_generation())
+}
+
+/// From when to probe a guest that may run here, but cannot be called until it has sent a frame. Either a restore has
+/// erased its binding, or this host has forgotten whether the prepared move has brought it. The answer proves no more than
+/// any other frame. It is never asked for as a device's first, which would begin the proof of a boot.
+pub fn unheard_from(host: &HostView, local: &LocalPort) -> Option<Time> {
+    if !matches!(local.phase(), Phase::Away(_)) || local.has_unused_device() {
+        return None;
+    }
+    let (switchover, own) = (host.switchover(local)?, local.ownership());
+    let may_have_come = |to: Binding| {
+        local.device().is_some()
+            && own.fence() < to.generation
+            && to.generation <= own.forgotten().newest()
+    };
+    let is_unheard = switchover.here().is_some_and(|it| local.awaits_sign_under(it))
+        || switchover.incoming().is_some_and(may_have_come);
+    is_unheard.then(|| host.now + PROBE_GAP)
 }
 
 /// An ARP probe for the guest's address (RFC 5227), which it answers and learns nothing from.

@@ -1,5 +1,7 @@
 //! A guest that runs on through a restore which binds its port to the host that it has left.
 
+use meshgate_model::ObjectRef;
+
 use crate::{
     late_config::{last_source, seen_as},
     patience::{restore, resume, talking},
@@ -41,4 +43,65 @@ fn a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections() {
     restore(&mut world, &backup);
     resume(&mut world, vm, 0, 2);
     meshgate_testkit::expect_failure("C40", || assert!(world.works(&all[0])));
+}
+
+/// The guest sends nothing by itself, but answers the ARP probes for its address. Returns how many there were.
+fn listen(world: &mut World, vm: ObjectRef, millis: u64) -> usize {
+    let (mac, mut answered) = (world.cloud.read(vm).mac.0, 0);
+    world.probes.clear();
+    for _ in 0..millis / 100 {
+        world.wait(100);
+        for probe in std::mem::take(&mut world.probes) {
+            let reply = [8, 6, 0, 1, 8, 0, 6, 4, 0, 2];
+            let frame = [&probe[6..12], &mac, &reply, &mac, &probe[38..], &probe[22..32]].concat();
+            world.hosts[world.cloud.runs_on[&vm]].send(vm, frame, world.now);
+            world.settle();
+            answered += 1;
+        }
+    }
+    answered
+}
+
+/// Simulator seed 5100071001210. No agent attaches to an emulated VM afresh, as it does to a TAP.
+#[test]
+fn a_silent_guest_that_is_bound_again_after_a_restore_is_asked_and_keeps_its_connections() {
+    for restarts in [false, true] {
+        let (mut world, vm, all) = talking();
+        let (peer, backup) = (world.vm(2, "10.0.0.6"), world.cloud.clone());
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.begin_run(vm, 2, false);
+        world.send_rarp(vm);
+        world.wait(2_000);
+        restore(&mut world, &backup);
+        world.wait(2_000);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        if restarts {
+            world.restart(1, Disk::Kept);
+        }
+        assert_eq!(listen(&mut world, vm, 5_000), 1, "{restarts}");
+        assert!(world.connect(peer, "10.0.0.5:80", TCP).is_some(), "{restarts}");
+        assert!(all.iter().all(|it| world.client_speaks(it) && world.works(it)), "{restarts}");
+    }
+}
+
+/// Only the copy that runs can answer, so the device that a guest has left starts no move.
+#[test]
+fn a_silent_guest_is_found_after_both_hosts_of_its_unrecorded_move_have_lost_their_state() {
+    for has_moved in [false, true] {
+        let (mut world, vm, _) = talking();
+        let peer = world.vm(2, "10.0.0.6");
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        world.wait(10);
+        if has_moved {
+            resume(&mut world, vm, 1, 2);
+        }
+        [0, 1, 2].into_iter().for_each(|host| world.restart(host, Disk::Blank));
+        for host in if has_moved { vec![1] } else { vec![1, 0] } {
+            world.cloud.runs_on.insert(vm, host);
+            world.plug(vm, 1 + host as u32, false);
+        }
+        listen(&mut world, vm, 6_000);
+        let is_reached = |_| world.connect(peer, "10.0.0.5:80", TCP).is_some();
+        assert!((0..2).any(is_reached), "{has_moved}");
+    }
 }

@@ -17,6 +17,7 @@ const RARP_REQUEST: u8 = 3;
 pub(crate) enum Frame<'a> {
     Ipv4 { to: Mac, packet: &'a [u8] },
     ArpReply { address: Ipv4Addr, mac: Mac },
+    ArpProbe { address: Ipv4Addr },
 }
 
 impl<'a> Frame<'a> {
@@ -26,7 +27,11 @@ impl<'a> Frame<'a> {
         if kind == IPV4 {
             return Some(Self::Ipv4 { to, packet: body });
         }
-        let sender = body.strip_prefix(&ARP_PREAMBLE)?.strip_prefix(&[ARP_REPLY])?;
+        let body = body.strip_prefix(&ARP_PREAMBLE)?;
+        if let (ARP, &[ARP_REQUEST, _, _, _, _, _, _, 0, 0, 0, 0, .., a, b, c, d]) = (kind, body) {
+            return Some(Self::ArpProbe { address: Ipv4Addr::new(a, b, c, d) });
+        }
+        let sender = body.strip_prefix(&[ARP_REPLY])?;
         let (&mac, rest) = sender.split_first_chunk()?;
         let address = Ipv4Addr::from(*rest.first_chunk::<4>()?);
         (kind == ARP).then_some(Self::ArpReply { address, mac })

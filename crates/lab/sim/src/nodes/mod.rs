@@ -128,6 +128,8 @@ pub enum Observation {
     },
     /// The ports that an API server now calls `ACTIVE`.
     Active(crate::checks::status::ActivePorts),
+    /// A host has sent an ARP probe to that port's device.
+    Probed(ObjectRef),
     /// An agent started. Frames from its log follow, and then [`Ready`](Self::Ready).
     Started,
     Ready,

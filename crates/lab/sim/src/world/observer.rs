@@ -149,6 +149,9 @@ impl World {
             (Node::Agent(agent), Observation::Delivered(party, bytes, device)) => {
                 self.delivered(agent, (party, device), &bytes)?;
             }
+            (Node::Agent(agent), Observation::Probed(port)) => {
+                self.guests.answer_probe(port, agent, &self.history, &mut self.io);
+            }
             (_, Observation::Rejected(why)) => {
                 return Err(Violation::new("rejected", format!("{node:?}: {why}")));
             }

@@ -102,6 +102,7 @@ fn describe_observation(observation: &Observation) -> Option<String> {
         Observation::Delivered(Some(port), packet, _) => {
             format!("delivers to {}/{} {}", port.tenant, port.id.0, describe_packet(packet))
         }
+        Observation::Probed(port) => format!("probes {}/{}", port.tenant, port.id.0),
         Observation::Delivered(None, packet, _) => format!("sends out {}", describe_packet(packet)),
         _ => return None,
     })

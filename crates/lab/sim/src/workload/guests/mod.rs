@@ -315,6 +315,22 @@ impl Guests {
         }
     }
 
+    /// A guest that runs on that host, and has its address, answers its ARP probe.
+    pub fn answer_probe(&mut self, id: ObjectRef, host: usize, history: &History, io: &mut Io) {
+        let is_there = |vm: &&mut Vm| vm.is_running && !vm.needs_lease && vm.place(io.now) == host;
+        let Some((vm, port)) = self.vms.get_mut(&id).filter(is_there).zip(history.port(id)) else {
+            return;
+        };
+        let Some(std::net::IpAddr::V4(address)) = port.fixed_ips.first().map(|ip| ip.address)
+        else {
+            return;
+        };
+        let (reply, mac) = ([8, 6, 0, 1, 8, 0, 6, 4, 0, 2], &port.mac.0[..]);
+        let frame = [&[0xff; 6], mac, &reply, mac, &address.octets(), &[0; 10]].concat();
+        vm.send_owed_rarp(io);
+        io.send(Node::Agent(host), Message::FromVm(id, frame, vm.taps.send(host, false)));
+    }
+
     /// Agents notice the devices of guests that have been silent.
     pub fn show_devices(&self, io: &mut Io) {
         for (&id, vm) in self.vms.iter().filter(|(_, vm)| vm.is_running) {
