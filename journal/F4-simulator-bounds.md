@@ -28,4 +28,4 @@ now lose no more than the other kinds, and have their ceiling.
 
 Of 304 later seeds that had lost a connection outside a restore, [B180](B180-own-table-never-confirmed.md), [B181](B181-stale-table-hid-later-ones.md) and [B182](B182-both-hosts-of-a-move-reboot.md) mended about 140. In 28,000 new ones,
 22 lose one where 31 did. Most of the rest are [B183](B183-move-back-after-two-reboots.md), [B184](B184-reused-socket-in-dispute.md), or a [limit](../docs/datapath.md#limits).
-A few are an emulated VM that cannot be called until it speaks, when a restore has erased its binding and it is bound there again.
+A few were [B280](B280-silent-guest-after-a-restore.md) and [B281](B281-unbinding-ended-a-walk.md).

@@ -334,6 +334,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B182](B182-both-hosts-of-a-move-reboot.md): a prepared move ended TCP if both its hosts had rebooted earlier.
 - [B183](B183-move-back-after-two-reboots.md): a prepared move back to a former host still does (open).
 - [B184](B184-reused-socket-in-dispute.md): a connection on a reused socket is dropped where two records disagree (open).
+- [B280](B280-silent-guest-after-a-restore.md): a silent guest could not be called after a restore, or after both hosts of its move had lost their state.
+- [B281](B281-unbinding-ended-a-walk.md): a host that never had the guest hid an earlier table, once the port had been unbound.
+- [B282](B282-guest-that-answers-no-probe.md): a silent guest that answers no ARP probe still cannot be called (open).
 - [B32](B32-first-backup-holds-agents.md): after a restore of a backup of 0.1.0, no agent was served.
 - [B101](B101-tenants-receipt-alone.md): after such a restore, a tenant's receipt was not taken back.
 - [B193](B193-keys-taken-back-without-a-receipt.md): keys that came back into a backup of 0.1.0 left no receipt.

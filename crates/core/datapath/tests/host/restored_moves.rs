@@ -101,7 +101,52 @@ fn a_silent_guest_is_found_after_both_hosts_of_its_unrecorded_move_have_lost_the
             world.plug(vm, 1 + host as u32, false);
         }
         listen(&mut world, vm, 6_000);
-        let is_reached = |_| world.connect(peer, "10.0.0.5:80", TCP).is_some();
-        assert!((0..2).any(is_reached), "{has_moved}");
+        let syn = world.packet(peer, "10.0.0.5:80", Kind::tcp("S", 99, 0));
+        world.arrived.clear();
+        world.inject(peer, &syn.bytes());
+        world.wait(1_000);
+        let hosts = Vec::from_iter(world.arrived.iter().map(|&(_, host, _)| host));
+        assert_eq!(hosts, [usize::from(has_moved)]);
     }
+}
+
+#[test]
+fn so_is_one_that_answers_no_probe() {
+    let (mut world, vm, _) = talking();
+    let peer = world.vm(2, "10.0.0.6");
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(10);
+    resume(&mut world, vm, 1, 2);
+    [0, 1, 2].into_iter().for_each(|host| world.restart(host, Disk::Blank));
+    world.plug(vm, 2, false);
+    world.wait(6_000);
+    let syn = world.packet(peer, "10.0.0.5:80", Kind::tcp("S", 99, 0));
+    world.arrived.clear();
+    world.inject(peer, &syn.bytes());
+    world.wait(1_000);
+    let has_come = world.arrived.iter().any(|&(_, host, _)| host == 1);
+    meshgate_testkit::expect_failure("B282", || assert!(has_come));
+}
+
+/// Simulator seed 5000070000235. Host 1 never had the guest, and must not end the walk before it reaches host 0.
+#[test]
+fn a_host_that_the_guest_never_came_to_hides_no_earlier_table_once_the_port_was_unbound() {
+    let (mut world, vm, all) = talking();
+    world.hosts[0].pause();
+    world.cut(1, true);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.wait(100);
+    world.edit(|cloud| {
+        let last = cloud.port(vm).binding.take().unwrap();
+        cloud.detail(vm).previous.insert(0, last);
+    });
+    world.cut(1, false);
+    world.wait(100);
+    world.edit(|cloud| cloud.bind(vm, 3));
+    resume(&mut world, vm, 3, 2);
+    world.hosts[0].resume(world.now);
+    world.publish();
+    world.wait(3_000);
+    assert!(all.iter().all(|it| world.client_speaks(it) && world.works(it)));
 }

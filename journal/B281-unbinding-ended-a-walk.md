@@ -1,0 +1,11 @@
+# B281: a host that never had the guest hid an earlier table, once the port had been unbound
+
+**How it showed.** Simulator seeds 5000070000235 and 5000070000274 lost TCP through NAT as `no_flow`. A port was bound to a host for a moment, moved on, was unbound and was bound again.
+
+**Cause.** That host had a fence and no table. When the port was unbound it dropped its record at once. To keep the fence it noted that it had given up all it knew until then, and that ends a walk.
+
+**Fix.** It keeps the record for as long as an unbound port's flows, which is 10 minutes.
+
+**Test.** `a_host_that_the_guest_never_came_to_hides_no_earlier_table_once_the_port_was_unbound` failed before.
+
+**Cost.** One of the host's 4,094 places for that time. No format changes.
