@@ -150,3 +150,27 @@ fn a_host_that_the_guest_never_came_to_hides_no_earlier_table_once_the_port_was_
     world.wait(3_000);
     assert!(all.iter().all(|it| world.client_speaks(it) && world.works(it)));
 }
+
+/// Simulator seed 5000070000274.
+#[test]
+fn nor_does_one_that_hears_late_of_an_earlier_unbinding() {
+    let (mut world, vm, all) = talking();
+    world.hosts[0].pause();
+    world.cut(1, true);
+    world.edit(|cloud| {
+        let last = cloud.port(vm).binding.take().unwrap();
+        cloud.detail(vm).previous.insert(0, last);
+    });
+    let batch = world.hosts[1].write_batch(&world.cloud);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.wait(100);
+    world.hosts[1].apply_batch(&batch, world.now);
+    world.cut(1, false);
+    world.edit(|cloud| cloud.bind(vm, 3));
+    resume(&mut world, vm, 3, 2);
+    world.hosts[0].resume(world.now);
+    world.publish();
+    world.wait(3_000);
+    assert!(all.iter().all(|it| world.client_speaks(it) && world.works(it)));
+}
