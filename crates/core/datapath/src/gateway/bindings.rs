@@ -1,6 +1,6 @@
 //! Which of a port's bindings may still open connections, as far as the config shows.
 
-use meshgate_model::{Generation, Port};
+use meshgate_model::{Generation, MAX_PREVIOUS_BINDINGS, Port};
 
 use crate::time::{Millis, Time};
 
@@ -18,22 +18,29 @@ pub(super) struct CurrentBindings {
     last: Generation,
     /// The generation under which it came to the host before, and until when it is still accepted.
     grace: (Generation, Time),
-    /// The latest generation on another host, from before it came.
+    /// The latest generation that may have been on another host, from before it came. For a port that is
+    /// unbound, the one under which it came to its last host.
     elsewhere: Generation,
 }
 
 impl CurrentBindings {
     /// `known` is what the config said until now.
     pub fn of(port: &Port, known: Option<Self>, now: Time) -> Self {
-        let Some((binding, detail)) = port.binding.zip(port.detail.as_deref()) else {
-            return Self::default();
+        let Some(detail) = port.detail.as_deref() else { return Self::default() };
+        let (binding, mut earlier) = match (port.binding, &detail.previous[..]) {
+            (Some(binding), earlier) => (binding, earlier),
+            (None, [last, earlier @ ..]) => (*last, earlier),
+            (None, []) => return Self::default(),
         };
-        let (mut first, mut earlier) = (binding.generation, &detail.previous[..]);
+        let mut first = binding.generation;
         while let [away, here, rest @ ..] = earlier
             && here.host.id == binding.host.id
             && detail.abandoned.contains(&away.generation)
         {
             (first, earlier) = (here.generation, rest);
+        }
+        if port.binding.is_none() {
+            return Self { elsewhere: first, ..Self::default() };
         }
         let is_next =
             |known: Self| earlier.first().is_some_and(|last| last.generation == known.last);
@@ -44,12 +51,14 @@ impl CurrentBindings {
             _ => (Generation::NONE, Time::ZERO),
         };
         let away = earlier.iter().find(|it| it.host.id != binding.host.id);
-        let elsewhere = away.map_or(Generation::NONE, |it| it.generation);
+        // A full list may have lost that one.
+        let oldest = detail.previous.get(MAX_PREVIOUS_BINDINGS - 1);
+        let elsewhere = away.or(oldest).map_or(Generation::NONE, |it| it.generation);
         Self { first, last: binding.generation, grace, elsewhere }
     }
 
-    /// Whether another host has had the port between that generation and these.
-    pub fn has_been_away_since(&self, generation: Generation) -> bool {
+    /// Whether another host may have had the port between that generation and these.
+    pub fn may_have_left_since(&self, generation: Generation) -> bool {
         generation < self.elsewhere
     }
 

@@ -181,11 +181,12 @@ impl Host {
         let prepared = self.own.forgotten.prepared;
         let may_have_run = old.may_have_yielded_to(prepared);
         // A former host keeps its doubt until the guest comes.
-        let has_been_here = cx.config.bindings.iter().any(|it| it.host == cx.me);
+        let has_been_here =
+            cx.config.epoch > 0 || cx.config.bindings.iter().any(|it| it.host == cx.me);
         if !may_have_run && !has_been_here || prepared == self.own.holds() {
             let forgotten = &mut self.own.forgotten;
             forgotten.prepared = Generation::NONE;
-            if may_have_run {
+            if may_have_run || has_been_here {
                 forgotten.was_last_unused &= prepared <= forgotten.up_to;
                 forgotten.up_to = forgotten.up_to.max(prepared);
             }

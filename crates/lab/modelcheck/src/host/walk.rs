@@ -228,6 +228,7 @@ impl Walk {
             && cx.config.bindings.iter().all(|it| it.host != cx.me);
         own.holds() == own.forgotten.up_to
             && (is_recorded || is_prepared)
+            && cx.config.epoch == 0
             && !(own.forgotten.was_last_unused || self.has_asked_gateways)
     }
 
