@@ -97,6 +97,19 @@ fn but_it_bars_the_flow_of_a_socket_that_it_has_connected_anew() {
     assert!(later.is_none() || later == live, "{later:?} was {live:?}");
 }
 
+#[test]
+fn and_hides_every_flow_once_it_has_lost_its_own() {
+    let mut live = None;
+    let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, it| {
+        world.boot(vm, 3);
+        let kind = Kind::tcp("S", RANDOM + 99, 0);
+        live = seen_as(world, vm, &Packet { kind, data: vec![], ..it.request.clone() });
+        world.restart(1, Disk::Empty);
+    });
+    assert_ne!(live.unwrap(), connection.response.to);
+    assert_eq!(seen_as(&mut world, vm, &connection.request), None);
+}
+
 /// Both hosts of a prepared move lose their state, so neither can say that the guest never made it.
 fn both_rebooted() -> (World, ObjectRef, Connection) {
     let (mut world, vm, _) = talking();

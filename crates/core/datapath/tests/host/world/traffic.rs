@@ -124,6 +124,11 @@ impl World {
             let all = Vec::from_iter(packets.map(|bytes| Packet::parse([bytes])));
             let is_first = |at: usize| all[..at].iter().all(|it| *it != all[at]);
             assert!((0..all.len()).all(is_first), "a packet arrived twice");
+            for ((to, ..), packet) in arrived.iter().zip(&all) {
+                let is_stray =
+                    matches!(to, Party::Vm(vm) if self.cloud.address(*vm) != *packet.to.ip());
+                assert!(!is_stray, "a packet reached the wrong VM");
+            }
             return None;
         }
         assert_eq!(firsts.count(), 1, "more than one packet arrived");
