@@ -9,3 +9,5 @@
 **Test.** `a_guest_that_is_bound_again_during_a_walk_has_its_own_hosts_flows_confirmed` failed before.
 
 **Cost.** The pull to the silent host begins anew, once.
+
+**Attacked** by reading, and by the random runs of the model and the simulator. No wrong answer was found. The test fails without the fix.

@@ -11,3 +11,6 @@ One that has really lost flows is still a gap. The model has the same rule.
 **Test.** `a_table_from_before_a_restore_hides_no_connection_that_was_opened_since` failed before. `but_it_bars_the_flow_of_a_socket_that_it_has_connected_anew` gets a second translation without the bar.
 
 **Cost.** None. The connections in that table itself still end, as in [C40](C40-lost-in-a-restore.md).
+
+**Attacked** with 16 histories of TCP and UDP, in which that host then restarts or reboots, or the guest moves on, or another restore comes. None gave a wrong answer.
+No test noticed if a table that had lost its flows was passed too. `and_hides_every_flow_once_it_has_lost_its_own` now does. None notices if knowledge is inherited past a table without flows.

@@ -11,3 +11,5 @@ And their answer was thrown away if it came before the old host's.
 In `a_new_host_that_forgets_that_it_ran_the_vm_does_not_trust_the_old_hosts_flows` the guest now sends a segment there. It had sent nothing, which the gateways now prove. Both fail if their word is not checked.
 
 **Cost.** In that case the walk waits for every gateway, as it does for a recorded move. [B183](B183-move-back-after-two-reboots.md) is what is left.
+
+**Attacked.** After a restore it gave a second translation that had been a drop. [B271](B271-first-visit-after-a-restore.md) mends that, and [B272](B272-old-host-vouched-for-a-former-one.md) an older one beside it.

@@ -10,3 +10,5 @@ A gateway that has rebooted too can prove nothing either.
 **Test.** `a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared` is expected to fail.
 
 **Cost.** None.
+
+**Attacked.** B271 and B272 widen it: a port from before a restore counts as having been on every host, and then the new host's reboot is enough if the clocks prove nothing.

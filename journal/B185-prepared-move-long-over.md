@@ -16,3 +16,6 @@ Gateways that knew better refused B's datagrams and SYNs, but not its other segm
 **Test.** `a_socket_is_not_translated_from_the_table_of_a_prepared_move_that_is_long_over` failed before. `nor_is_one_if_a_gateway_has_missed_as_much_as_both_hosts` is expected to fail.
 
 **Cost.** If a port is bound elsewhere and back while its guest stays on a host that hears no relay, its open connections through source NAT wait until that host hears one. They used to go on once it was bound back.
+
+**Attacked.** Three variants still passed healthy gateways: see [B270](B270-move-that-the-list-lacks.md). The random runs of `make model` have fixed seeds, and do not meet what is open.
+Seed 2500073001431 takes another course after one refused segment, and loses a new UDP flow after its host's table was full. No upgrade was run.

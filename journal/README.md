@@ -252,6 +252,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C62](C62-unknown-time-taken-for-a-boot.md): after two hosts had rebooted, an outdated table counted as whole.
 - [C63](C63-late-syn-before-the-table.md): a late SYN displaced an open connection, whose NAT port was then given out again.
 - [B185](B185-prepared-move-long-over.md): a guest got an old translation from a prepared move that was long over (partly open).
+- [B270](B270-move-that-the-list-lacks.md): that still passed gateways that had heard everything.
+- [B271](B271-first-visit-after-a-restore.md): a rebooted host took an older table although it had served the guest under an erased binding.
+- [B272](B272-old-host-vouched-for-a-former-one.md): a rebooted former host believed that the guest had not been there.
 - [B50](B50-move-back-beside-a-dead-gateway.md): the fix for C42 ended a guest's UDP in an ordinary move back.
 - [B51](B51-one-spare-for-two-hosts.md): a lingering guest's two hosts turned to the same spare range.
 - [K10](K10-power-cut-after-a-deletion.md): a power cut of the site brought a deleted rule back (partly open).

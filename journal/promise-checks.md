@@ -442,3 +442,14 @@ These faults were planted, and run on seed 5000052014836:
 | forgets it once in service | not run | caught |
 | ignores it, but claims to withhold every address | **passes** | caught |
 | withholds the right address, but carries its packets | passes | passes: the seed sends it none |
+
+## The tests that changed with B180 to B182
+
+Someone who had not written them reviewed both, by planting faults.
+
+`a_new_host_that_forgets_that_it_ran_the_vm_does_not_trust_the_old_hosts_flows` **is as strict**. In both forms it fails if the host forgets that a move was prepared, clears its doubt whatever the old host says,
+or walks past a reboot. It now also fails if the gateways' word is not checked.
+
+`World::arrival` was wrong: it read one receiver's packet by another's framing, and failed a sound run. Both forms catch a copy for the same receiver, for a VM or for the outside.
+But by that accident the old one caught a stray packet for a VM beside one for the outside in both chaos tests, and the new one **only in one**. Neither caught it beside another VM's.
+Each packet among several must now be for the VM that gets it, and both tests catch both.
