@@ -10,3 +10,4 @@ B reboots, hears of the move, and translates that connection from the old host's
 **Test.** `nor_does_a_former_host_on_the_word_of_an_old_one_that_it_never_asked` failed before.
 
 **Cost.** A prepared move back ends TCP through NAT if its new host has rebooted since it was prepared and that proof fails, as when a gateway has restarted too. Simulator seed 4000080000495 is one. See [B183](B183-move-back-after-two-reboots.md).
+With B270 to B272, 15 of 10,000 new seeds lose a connection, where 9 did. None gives a wrong answer. Only that one of the six was traced.
