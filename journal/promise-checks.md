@@ -526,3 +526,14 @@ Someone who had not written them planted these faults, and ran seeds 63219134 an
 - `and_so_does_one_whose_relay_has_not_named_the_address` is **weaker by itself**, since its host is now told what the fix says, where it was told nothing. With the two tests of B152 in `revocations.rs` it is as strict: each fails if the relay, or the agent, does not say that.
 - `they_keep_the_public_addresses_*` is as strict. It expects an entry where a VM loses an address that another has, and still none before a loss or after `released`.
 - The packet-size test was as strict, but allowed only for honest entries and left out the fleet's testimony. It now fills real pages, with forged entries too, and fails without their limit in bytes. Its reviewer made that change.
+
+## The tests that changed with B180 to B182
+
+Someone who had not written them reviewed both, by planting faults.
+
+`a_new_host_that_forgets_that_it_ran_the_vm_does_not_trust_the_old_hosts_flows` **is as strict**. In both forms it fails if the host forgets that a move was prepared, clears its doubt whatever the old host says,
+or walks past a reboot. It now also fails if the gateways' word is not checked.
+
+`World::arrival` was wrong: it read one receiver's packet by another's framing, and failed a sound run. Both forms catch a copy for the same receiver, for a VM or for the outside.
+But by that accident the old one caught a stray packet for a VM beside one for the outside in both chaos tests, and the new one **only in one**. Neither caught it beside another VM's.
+Each packet among several must now be for the VM that gets it, and both tests catch both.
