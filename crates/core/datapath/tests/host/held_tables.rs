@@ -110,6 +110,21 @@ fn and_hides_every_flow_once_it_has_lost_its_own() {
     assert_eq!(seen_as(&mut world, vm, &connection.request), None);
 }
 
+#[test]
+fn and_no_knowledge_is_inherited_past_it_although_its_flows_have_ended() {
+    let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, _| {
+        resume(world, vm, 1, 3);
+        world.wait(200_000);
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        seen_as(world, vm, &request).unwrap();
+        world.wait(400_000);
+        world.ignore_queries();
+    });
+    assert!(world.works(&connection));
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    assert_eq!(seen_as(&mut world, vm, &request), None, "only the gateways can say what it lacks");
+}
+
 /// Both hosts of a prepared move lose their state, so neither can say that the guest never made it.
 fn both_rebooted() -> (World, ObjectRef, Connection) {
     let (mut world, vm, _) = talking();
