@@ -125,9 +125,11 @@ impl World {
             let is_first = |at: usize| all[..at].iter().all(|it| *it != all[at]);
             assert!((0..all.len()).all(is_first), "a packet arrived twice");
             for ((to, ..), packet) in arrived.iter().zip(&all) {
-                let is_stray =
-                    matches!(to, Party::Vm(vm) if self.cloud.address(*vm) != *packet.to.ip());
-                assert!(!is_stray, "a packet reached the wrong VM");
+                let is_stray = match to {
+                    Party::Vm(vm) => self.cloud.address(*vm) != *packet.to.ip(),
+                    Party::Outside => packet.from.ip().is_private() || packet.to.ip().is_private(),
+                };
+                assert!(!is_stray, "a packet reached the wrong receiver");
             }
             return None;
         }
