@@ -13,4 +13,4 @@ One that has really lost flows is still a gap. The model has the same rule.
 **Cost.** None. The connections in that table itself still end, as in [C40](C40-lost-in-a-restore.md).
 
 **Attacked** with 16 histories of TCP and UDP, in which that host then restarts or reboots, or the guest moves on, or another restore comes. None gave a wrong answer.
-No test noticed if a table that had lost its flows was passed too. `and_hides_every_flow_once_it_has_lost_its_own` now does. None notices if knowledge is inherited past a table without flows.
+No test noticed if a table that had lost its flows was passed too. `and_hides_every_flow_once_it_has_lost_its_own` now does. Nor did any if knowledge was inherited past a table without flows. `and_no_knowledge_is_inherited_past_it_although_its_flows_have_ended` now does.

@@ -537,3 +537,11 @@ or walks past a reboot. It now also fails if the gateways' word is not checked.
 `World::arrival` was wrong: it read one receiver's packet by another's framing, and failed a sound run. Both forms catch a copy for the same receiver, for a VM or for the outside.
 But by that accident the old one caught a stray packet for a VM beside one for the outside in both chaos tests, and the new one **only in one**. Neither caught it beside another VM's.
 Each packet among several must now be for the VM that gets it, and both tests catch both.
+
+## The stray packets of `World::arrival`
+
+Someone else reviewed that last change, by planting packets. It **is stricter**: both chaos tests catch a copy, and a stray packet for a VM beside another VM's or the outside's. They pass 1,000 new seeds without a plant.
+Neither caught a VM's packet that also left the cloud. Now no packet for the outside may have a private address, and both do. Its reviewer made that change.
+
+`restore_of_forgotten_ports` failed in one run of three, and was not changed. Its guest was answered at once, on a port from the top, so nothing rested and `status` was right.
+Most likely the backup was taken before the guest's range was granted, which the scenario does not wait for.

@@ -195,6 +195,28 @@ fn a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared
     expect_failure("B183", || assert!(world.works(&connection)));
 }
 
+/// What B272 costs. The gateway comes back with its record, which is too late.
+#[test]
+fn so_does_one_whose_new_host_alone_has_rebooted_while_a_gateway_is_down() {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    resume(&mut world, vm, 1, 2);
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.gateways[0].is_dead = true;
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.wait(10);
+    world.restart(0, Disk::Blank);
+    world.wait(1_000);
+    resume(&mut world, vm, 0, 3);
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.wait(60_000);
+    world.gateways[0].restart_with_record(world.now);
+    world.publish();
+    world.wait(10_000);
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+    expect_failure("B183", || assert!(world.works(&connection)));
+}
+
 /// Simulator seed 3000043002299. Only a table can tell the silent gateway that its flow has ended.
 #[test]
 fn a_socket_that_was_used_again_after_a_boot_outlasts_a_second_loss_of_state() {
