@@ -9,3 +9,5 @@
 **Test.** `a_gateway_waits_for_the_pages_that_another_has_yet_to_read`. `but_not_if_it_has_read_them_itself` and `nor_once_the_other_has_a_relay` bound the price.
 
 **Cost.** The optional fields `unread` and `unread_of`. A host that falls silent between two pages now keeps out the other rebooted gateways that lack those changes too ([B152](B152-losses-that-no-relay-saw.md)).
+
+**Attacked.** A third gateway got past it: [B331](B331-half-a-list-by-a-third-gateway.md). In the random runs of B240, no gateways kept each other out.

@@ -9,3 +9,5 @@
 **Tests.** `tenants_that_lose_very_many_ports_take_no_address_from_another`, `the_tenant_that_fills_it_pays_alone`, `a_tenant_that_churns_fills_no_list_beyond_its_limit_and_concerns_no_other`.
 
 **Cost.** `given_up` has the optional field `tenant`, of about 10 bytes. A gateway that lacks losses still looks through them for each packet, until a relay is back.
+
+**Attacked.** Only by reading: a wider entry sorts after all that it replaces, and covers them. The random runs fill no list.

@@ -7,3 +7,5 @@
 **Fix.** Any range that the VM has kept will do. That costs nothing.
 
 **Test.** `fragments_pass_on_the_range_that_a_vm_has_kept`.
+
+**Attacked.** By reading, and by taking out the check of a later fragment's owner on a shared address. That failed no test, and now fails `nor_on_a_range_that_it_has_lost_since_the_first_fragment`.

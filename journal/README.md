@@ -191,6 +191,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B241](B241-pages-that-another-lacks.md): a gateway passed on half a list as if it were whole.
 - [B242](B242-one-tenant-fills-the-list.md): one tenant's losses kept rebooted gateways from every tenant.
 - [B243](B243-fragments-on-a-kept-range.md): a gateway dropped fragments on a range that its VM had kept.
+- [B330](B330-list-that-gains-old-entries.md): a gateway took another's list as read, although it had changed beneath it.
+- [B331](B331-half-a-list-by-a-third-gateway.md): half a list was still passed on as whole among three gateways.
+- [B332](B332-empty-page-after-a-reboot.md): a rebooted host could still end its list with an empty page.
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.

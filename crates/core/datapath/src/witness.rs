@@ -127,12 +127,20 @@ pub struct Testimony {
     pub unread: Revision,
     #[schema(7)]
     pub unread_of: Option<HostId>,
+    /// The digest, on the last of the pages that have `after`.
+    #[schema(8)]
+    pub digest: Option<u64>,
+    /// Further gateways whose entries it has yet to read, each up to a revision.
+    #[schema(9)]
+    pub unread_gateways: Vec<(HostId, Revision)>,
 }
 
 impl Testimony {
     /// A page has at most so many entries, and so many bytes of them.
     pub const PAGE: usize = 24;
     const PAGE_BYTES: usize = 900;
+    /// It has room for so many [`unread_gateways`](Self::unread_gateways).
+    pub const GATEWAYS: usize = 3;
 
     /// Fills in one page of a list that has the newest first.
     pub fn name<'a>(
@@ -161,7 +169,8 @@ impl Testimony {
         let has_more = page.len() < count;
         (self.given_up, self.after) = (page, after);
         let digest = |sum: u64, it| sum.wrapping_add(FixedState::default().hash_one(it));
-        self.more = has_more.then(|| all.fold(0, digest));
+        let digest = (has_more || after.is_some()).then(|| all.fold(0, digest));
+        (self.more, self.digest) = if has_more { (digest, None) } else { (None, digest) };
     }
 }
 

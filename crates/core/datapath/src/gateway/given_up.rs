@@ -1,7 +1,10 @@
 //! A rebooted gateway does without the public ports that a witness knows a VM to have lost since its config.
 //! An intact disk can lack such a change too, so that is no veto.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
 use meshgate_model::{GivenUp, GivenUpList, HostId, Revision, TenantId, Trust, Version};
 
@@ -17,6 +20,8 @@ pub(super) struct Losses {
     /// The witnesses whose lists it is in the middle of, and the digests of the long lists that it has read.
     readings: BTreeMap<HostId, Reading>,
     read: BTreeMap<HostId, u64>,
+    /// Those that have given it a page.
+    sources: BTreeSet<HostId>,
     /// The most of those [`Reading::up_to`].
     unread: Revision,
 }
@@ -28,8 +33,12 @@ struct Reading {
     up_to: Revision,
     /// The last entry read.
     cursor: Option<GivenUp>,
-    /// That of the list before the first page.
+    /// That of the list, if every page so far has had the same.
     digest: Option<u64>,
+    /// The list has changed during one pass, and this is the next.
+    is_second: bool,
+    /// It only waits until that witness has read a further gateway's list.
+    is_second_hand: bool,
 }
 
 impl Losses {
@@ -109,8 +118,13 @@ impl Gateway {
         let missed = Vec::from_iter(missed.filter(|it| self.lacks_version_of(it)).copied());
         let has_read = |host| self.has_answer_of(host) && self.next_page_of(host).is_none();
         let must_wait = said.unread > held && !said.unread_of.is_some_and(has_read);
-        let asked = self.next_page_of(witness);
+        let (asked, me) = (self.next_page_of(witness), self.id());
         let losses = &mut self.witnesses.losses;
+        losses.sources.extend((!said.given_up.is_empty()).then_some(witness));
+        // It reads for itself the list of a gateway that it hears.
+        let far = said.unread_gateways.iter();
+        let far = far.filter(|it| Some(it.0) != me && !losses.sources.contains(&it.0));
+        let far = far.map(|it| it.1).max().unwrap_or_default();
         losses.heard.extend(missed);
         let reading = losses.readings.get(&witness).copied().filter(|_| asked.is_some());
         let last = said.given_up.last().copied();
@@ -120,21 +134,29 @@ impl Gateway {
         let up_to = left_out.map_or(Revision::ZERO, |it| it.revision);
         let next = match reading {
             // The witness is still filling in its list. Its next report is the time to ask again.
-            _ if must_wait => {
-                let up_to = up_to.max(said.unread).max(reading.unwrap_or_default().up_to);
-                losses.set_reading(witness, Some(Reading { up_to, ..Reading::default() }));
+            _ if must_wait || far > held => {
+                let up_to = up_to.max(said.unread).max(far).max(reading.unwrap_or_default().up_to);
+                let waiting = Reading { up_to, is_second_hand: !must_wait, ..Reading::default() };
+                losses.set_reading(witness, Some(waiting));
                 return None;
             }
             None if up_to <= held => return None,
-            None => Some(Reading { up_to, cursor: None, digest: said.more }),
+            None => Some(Reading { up_to, ..Reading::default() }),
             // The question or its answer was lost.
             Some(it) if said.after.is_none() => Some(it),
             Some(_) if said.after != asked => return None,
-            Some(it) if said.more.is_some() && last > asked => Some(Reading { cursor: last, ..it }),
             Some(it) => {
-                // A witness that ends on an empty page has lost its list, and may get it back.
-                losses.read.extend(it.digest.filter(|_| last.is_some()).map(|it| (witness, it)));
-                None
+                let digest = said.more.or(said.digest);
+                let digest = digest.filter(|_| it.cursor.is_none() || digest == it.digest);
+                if said.more.is_some() && last > asked {
+                    Some(Reading { cursor: last, digest, is_second_hand: false, ..it })
+                } else if digest.is_none() && !it.is_second {
+                    // It may have gained old entries. More passes would let a busy tenant keep the gateway out.
+                    Some(Reading { up_to: it.up_to, is_second: true, ..Reading::default() })
+                } else {
+                    losses.read.extend(digest.map(|it| (witness, it)));
+                    None
+                }
             }
         };
         losses.set_reading(witness, next);
@@ -155,9 +177,13 @@ impl Gateway {
         all.sort_by(|a, b| b.cmp(a));
         all.dedup();
         testimony.name(all.into_iter(), after);
-        // Two gateways that waited for each other's pages would do so for ever.
-        let hosts =
-            Vec::from_iter(self.unread_lists().filter(|it| !self.config.may_be_gateway(it.0)));
+        let (gateways, hosts): (Vec<_>, Vec<_>) =
+            self.unread_lists().partition(|it| self.config.may_be_gateway(it.0));
+        // Gateways in a ring that passed on each other's waits would wait for ever.
+        let readings = &self.witnesses.losses.readings;
+        let gateways = gateways.into_iter().filter(|it| !readings[&it.0].is_second_hand);
+        testimony.unread_gateways =
+            gateways.map(|it| (it.0, it.1.revision)).take(Testimony::GATEWAYS).collect();
         testimony.unread = hosts.iter().map(|it| it.1.revision).max().unwrap_or_default();
         testimony.unread_of = hosts.first().filter(|_| hosts.len() == 1).map(|it| it.0);
     }

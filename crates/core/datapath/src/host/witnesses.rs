@@ -40,6 +40,8 @@ pub struct Witnesses {
     hearsay: Revision,
     /// See [`Revocations::given_up`].
     given_up: GivenUpList,
+    /// While a rebooted agent waits for a relay, it says that its log knows nothing. It has said more since.
+    knows_its_log: bool,
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     heard: BTreeMap<TenantId, Heard>,
@@ -113,6 +115,7 @@ impl Config {
         self.witnesses.released = self.witnesses.released.max(Some(news.released));
         self.witnesses.given_up.extend(news.given_up.iter().copied());
         self.witnesses.given_up.forget_up_to(self.released());
+        self.witnesses.knows_its_log |= news.revision > Revision::ZERO || !news.given_up.is_empty();
         self.witnesses.epoch = news.revision.epoch();
         for (id, revoked) in &news.revoked {
             if let Some(tenant) = self.tenants.get_mut(id) {
@@ -261,7 +264,8 @@ impl Config {
 
     /// It gives no page before it has been told what its log knows. An empty one would end the list.
     pub fn name_given_up(&self, after: GivenUp) -> Option<WitnessMessage> {
-        let released = self.witnesses.released?.max(self.witnesses.hearsay);
+        let released = self.witnesses.released.filter(|_| self.witnesses.knows_its_log)?;
+        let released = released.max(self.witnesses.hearsay);
         let mut page = Testimony { released, ..Testimony::default() };
         page.name(self.witnesses.given_up.iter(), Some(after));
         Some(WitnessMessage::Answer(page))
@@ -522,6 +526,7 @@ mod tests {
                 tenants: vec![fleet],
                 unread: revision,
                 unread_of: Some(HostId(u64::MAX)),
+                unread_gateways: vec![(HostId(u64::MAX), revision); Testimony::GATEWAYS],
                 ..Testimony::default()
             };
             page.name([it; 100].iter(), Some(first));

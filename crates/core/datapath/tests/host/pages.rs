@@ -221,3 +221,27 @@ fn but_none_on_an_address_that_it_has_lost() {
     gateway.take_from_outside(&pieces[1], world.now);
     assert!(gateway.outputs.0.is_empty());
 }
+
+/// The VM loses its range on a shared address between two fragments of a reply.
+#[test]
+fn nor_on_a_range_that_it_has_lost_since_the_first_fragment() {
+    for is_lost in [false, true] {
+        let mut world = World::new();
+        let (vm, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.7"));
+        let open = world.connect(vm, SERVER, UDP).unwrap();
+        let own = world.cloud.detail(vm).ranges[0].clone();
+        let next = NatRange { id: Id(1), first: own.first - 64, last: own.first - 1, ..own };
+        world.edit(|cloud| cloud.detail(neighbour).ranges.push(next));
+        let pieces = Packet { may_split: true, data: vec![1; 100], ..open.response }.pieces(64);
+        let passes = |world: &mut World, piece: &[u8]| {
+            let gateway = &mut world.gateways[0];
+            gateway.take_from_outside(piece, world.now);
+            !std::mem::take(&mut gateway.outputs.0).is_empty()
+        };
+        assert!(passes(&mut world, &pieces[0]));
+        if is_lost {
+            world.edit(|cloud| cloud.detail(vm).ranges.clear());
+        }
+        assert_eq!(passes(&mut world, &pieces[1]), !is_lost);
+    }
+}

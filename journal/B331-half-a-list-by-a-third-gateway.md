@@ -1,0 +1,13 @@
+# B331: half a list was still passed on as whole among three gateways
+
+**How it showed.** In an attack on [B241](B241-pages-that-another-lacks.md). Gateway A reached only B, which stayed out because it lacked pages of C's list. A served an address of those pages.
+
+**Cause.** A gateway said only which hosts it had yet to read, lest two wait for each other.
+
+**Fix.** It names such gateways too. The other waits, unless it is that gateway or gets pages from it. It does not pass that wait on, so no ring of gateways can wait for ever.
+
+**Tests.** `half_a_list_is_not_passed_on_as_whole_by_a_third_gateway`, and `gateways_agree_and_serve_after_any_faults_between_pages` for the price.
+
+**Cost.** The optional field `unread_gateways`, with up to three entries. A gateway that falls silent between two pages keeps out those that do not reach it too ([B152](B152-losses-that-no-relay-saw.md)).
+
+**Limit.** A fourth gateway, which reaches none of these but A, does not wait. It learns of the loss when A does. Neither does one that lacks only the list of a fourth unread gateway.
