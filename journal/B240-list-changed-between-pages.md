@@ -13,4 +13,4 @@ Such a host gives no page. Reading again whenever the digest has changed was wei
 **Cost.** One more page. `after` now leads to newer entries; no release had it. A page has at most 900 bytes of entries, so that forged ones cannot make it outgrow a packet.
 
 **Attacked.** Lists that vanish or gain old entries got past it ([B330](B330-list-that-gains-old-entries.md)), and so did a rebooted host ([B332](B332-empty-page-after-a-reboot.md)).
-`gateways_agree_and_serve_after_any_faults_between_pages` plays random growth, restarts, loss and reordering with two to four gateways, and judges the state after them. It found nothing in 1,000 seeds.
+`gateways_agree_and_serve_after_any_faults_between_pages` plays random growth, restarts, loss and reordering with two to four gateways, and judges the state after them. It found nothing in 1,000 seeds before those fixes, nor in 5,000 with B330 and B331.

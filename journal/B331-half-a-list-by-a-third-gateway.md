@@ -10,4 +10,5 @@
 
 **Cost.** The optional field `unread_gateways`, with up to three entries. A gateway that falls silent between two pages keeps out those that do not reach it too ([B152](B152-losses-that-no-relay-saw.md)).
 
-**Limit.** A fourth gateway, which reaches none of these but A, does not wait. It learns of the loss when A does. Neither does one that lacks only the list of a fourth unread gateway.
+**Still open.** A fourth gateway that reaches only A does not wait, and learns of the loss when A does: `nor_by_a_fourth` is expected to fail. Nor does anyone wait for an unread gateway beyond the three that are named.
+Passing waits on with a count of hops was weighed, and not built. Each wait ends in a new reading, which starts further waits, so intact gateways might keep each other out.

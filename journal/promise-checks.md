@@ -526,3 +526,14 @@ Someone who had not written them planted these faults, and ran seeds 63219134 an
 - `and_so_does_one_whose_relay_has_not_named_the_address` is **weaker by itself**, since its host is now told what the fix says, where it was told nothing. With the two tests of B152 in `revocations.rs` it is as strict: each fails if the relay, or the agent, does not say that.
 - `they_keep_the_public_addresses_*` is as strict. It expects an entry where a VM loses an address that another has, and still none before a loss or after `released`.
 - The packet-size test was as strict, but allowed only for honest entries and left out the fleet's testimony. It now fills real pages, with forged entries too, and fails without their limit in bytes. Its reviewer made that change.
+
+## A second look at those, and at the calls to withheld addresses
+
+By someone who had written none of them.
+
+| check | verdict |
+|---|---|
+| The packet-size test | At least as strict as before B150. The limit is the same 1,200 bytes, for the longest entries and every optional field, and it fails if a page may have 1,100 bytes of entries. B331 added its field to it. |
+| `probe_withheld` | Stricter, and it excuses nothing. A gateway that carries withheld ports inwards fails both seeds above with it, and neither without. It calls only the last port of each claim. |
+| A hairpin's source | It only adds a way to fail, and gave no false alarm in 3,690 seeds. But it is unproven: a gateway that lets VMs send from withheld ports passed both seeds and 3,150 others, in which gateways withheld something only twice. |
+| A later fragment's owner on a shared address | No test needed that check. `nor_on_a_range_that_it_has_lost_since_the_first_fragment` now fails without it. |

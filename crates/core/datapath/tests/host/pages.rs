@@ -229,7 +229,7 @@ fn nor_on_a_range_that_it_has_lost_since_the_first_fragment() {
         let mut world = World::new();
         let (vm, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.7"));
         let open = world.connect(vm, SERVER, UDP).unwrap();
-        let own = world.cloud.detail(vm).ranges[0].clone();
+        let own = world.cloud.detail(vm).ranges[0];
         let next = NatRange { id: Id(1), first: own.first - 64, last: own.first - 1, ..own };
         world.edit(|cloud| cloud.detail(neighbour).ranges.push(next));
         let pieces = Packet { may_split: true, data: vec![1; 100], ..open.response }.pieces(64);

@@ -3,6 +3,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use meshgate_model::{Revision, Revocations, Trust};
+use meshgate_testkit::expect_failure;
 use meshgate_wire::tunnel::{Header, Kind as TunnelKind};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -129,6 +130,20 @@ fn half_a_list_is_not_passed_on_as_whole_by_a_third_gateway() {
         assert_eq!(serve(&mut world, 3_000).is_empty(), first == ADDRESS, "{slow:?}");
         assert!(all_serve(&world));
     }
+}
+
+/// Four in a row, of which each reaches only its neighbours, even by way of a host.
+#[test]
+fn nor_by_a_fourth() {
+    let (mut world, last) = (rebooted(4), C + 1);
+    tell(&mut world, [2], &many_after(ADDRESS));
+    let links = [(0, A), (A, B), (1, B), (B, C), (3, C), (C, last), (2, last)];
+    let budget = connect(&mut world, &links, (C, last));
+    let served = serve(&mut world, 3_000);
+    budget.set(u32::MAX);
+    serve(&mut world, 1_000);
+    assert_eq!(world.gateways[0].gateway.withheld().count(), 1);
+    expect_failure("B331", || assert_eq!(served.len(), 0));
 }
 
 /// B332. Host 2 reboots between two pages. Its agent says that it knows nothing while it waits for a relay, and
