@@ -263,4 +263,11 @@ mod tests {
         let lost = |it: Vec<u64>| (490..510).map(|every| lost_beside(&it, every)).sum::<usize>();
         assert_eq!(cases.map(lost), [0; 4]);
     }
+
+    /// None of them has enough connections to count as surging.
+    #[test]
+    fn so_does_a_surge_that_is_spread_over_a_hundred_tenants() {
+        let lost = lost_beside(&Vec::from_iter(3..100), 500);
+        meshgate_testkit::expect_failure("B4", || assert_eq!(lost, 0));
+    }
 }

@@ -149,7 +149,97 @@ fn an_address_that_it_has_seen_free_rests_unless_no_gateway_was_further_on() {
     }
 }
 
-/// The same for a NAT range, while the other gateway still serves its VM.
+/// B250. The two that the backup knows were level. A third, which the restore has erased, may have been further on.
+#[test]
+fn so_it_does_if_the_restore_has_erased_a_gateway() {
+    let third = ObjectRef { tenant: TenantId::FLEET, id: Id(102) };
+    for (is_erased, past) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 60)]) {
+        let mut both = pair([Past::Current; 2]);
+        let (tunnel, role, unknown) = (binding(102).host.tunnel, HostRole::Gateway, <_>::default());
+        let host = Object::Host(Host { name: "third".into(), tunnel, role, unknown });
+        both.iter_mut().for_each(|it| _ = it.write(third, 3, is_erased.then(|| host.clone())));
+        converse(&mut both);
+        for bench in &mut both {
+            bench.now += past * SECOND;
+            bench.write(third, RESTORED, None);
+            let detail = PortDetail { floating: vec![public(3)], ..PortDetail::default() };
+            bench.write(NEW, RESTORED, port(1, detail));
+        }
+        (0..4).for_each(|_| converse(&mut both));
+        let outcome = both[0].inbound(&udp(SERVER, "198.18.0.3:5000"));
+        assert_eq!(outcome, if is_erased { RESTS } else { reaches(NEW, 1) }, "after {past} s");
+    }
+}
+
+/// B251. It still has an address for its last tenant, although that has rested and the other gateway has led it
+/// to the next. Either an unbound port has a range left there, or a lag has kept the release in its memory.
+#[test]
+fn so_does_one_that_it_remembers_for_a_tenant_that_has_long_left_it() {
+    let mut wrong = Vec::new();
+    for (way, is_granted) in ["unbound", "lag"].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let mut both = pair([Past::Current; 2]);
+        converse(&mut both);
+        for bench in &mut both {
+            let unbound = Port { up: true, detail: Some(range(1000).into()), ..Port::default() };
+            bench.write(LOW, 3, (way == "unbound").then_some(Object::Port(unbound)));
+            bench.write(HIGH, 4, None);
+            hear_relay_after(bench, HOLD_DOWN + 10 * SECOND);
+            if way == "unbound" {
+                bench.gateway.config.hold_down.lag = stragglers::Lag::default();
+            }
+        }
+        converse(&mut both);
+        hear_relay_after(&mut both[0], Duration::ZERO);
+        if is_granted {
+            let detail = PortDetail { floating: vec![public(1)], ..PortDetail::default() };
+            both[1].write(FLOATING, 5, port(1, detail));
+            assert_eq!(reply(&mut both[1], 1000), reaches(FLOATING, 1));
+        }
+        for bench in &mut both {
+            bench.write(FLOATING, RESTORED, None);
+            bench.write(LOW, RESTORED, port(1, range(1000)));
+        }
+        (0..4).for_each(|_| converse(&mut both));
+        for wait in [Duration::ZERO, RANGE_REST + SECOND] {
+            both.iter_mut().for_each(|it| hear_relay_after(it, wait));
+            converse(&mut both);
+            if reply(&mut both[0], 1000) != if is_granted { RESTS } else { reaches(LOW, 1) } {
+                wrong.push((way, is_granted, wait));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+/// B200's price. The other gateway is dead at the restore, and then comes back or is retired.
+#[test]
+fn an_address_that_was_free_is_carried_once_a_dead_gateway_is_accounted_for() {
+    let carries = |bench: &mut Bench| bench.inbound(&udp(SERVER, "198.18.0.3:5000")).is_ok();
+    for comes_back in [true, false] {
+        let mut both = pair([Past::Current; 2]);
+        converse(&mut both);
+        let detail = || PortDetail { floating: vec![public(3)], ..PortDetail::default() };
+        for bench in &mut both {
+            bench.write(ObjectRef { tenant: TenantId::FLEET, id: Id(1) }, RESTORED, None);
+            bench.write(NEW, RESTORED, port(1, detail()));
+        }
+        let bench = &mut both[0];
+        hear_relay_after(bench, 10 * SECOND);
+        bench.gateway.review_stragglers(bench.now);
+        hear_relay_after(bench, 2 * HOLD_DOWN);
+        assert!(!carries(bench));
+        if comes_back {
+            (0..4).for_each(|_| converse(&mut both));
+        } else {
+            bench.write(ObjectRef { tenant: TenantId::FLEET, id: Id(101) }, RESTORED + 1, None);
+            hear_relay_after(bench, HOLD_DOWN);
+        }
+        assert!(carries(&mut both[0]), "{comes_back}");
+    }
+}
+
+/// As B200 for a NAT range, while the other gateway still serves its VM.
 #[test]
 fn so_do_ports_that_it_has_seen_free() {
     for is_granted in [false, true] {
