@@ -105,3 +105,13 @@ pub fn release_free_memory() {
         libc::malloc_trim(0);
     }
 }
+
+/// From now on a heap shrinks whenever much is free at its top. Otherwise glibc allows twice the largest block that
+/// was ever freed, and [`release_free_memory`] reaches only the top of the main thread's heap.
+pub fn keep_heaps_short() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer.
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 10);
+    }
+}
