@@ -60,8 +60,9 @@ fn relays_that_are_all_starved_get_one_new_stream_at_a_time() {
 }
 
 /// For how many streams in ten minutes a starved relay makes a handshake, if its full backlog takes each after `wait` ms.
-fn handshakes_behind_a_backlog(wait: u64) -> usize {
-    let mut selector = RelaySelector::new(8, 1);
+/// `delay_at` says how long the reply to a probe takes.
+fn handshakes_behind_a_backlog(wait: u64, mut delay_at: impl FnMut(u64) -> u64) -> usize {
+    let (mut selector, mut replies) = (RelaySelector::new(8, 1), Vec::new());
     let (mut dials, mut handshakes) = (vec![Vec::<(u64, bool)>::new(); 8], 0);
     for ms in (0..600_000).step_by(10) {
         let now = Duration::from_millis(ms);
@@ -69,7 +70,10 @@ fn handshakes_behind_a_backlog(wait: u64) -> usize {
             match action {
                 Action::Ask(_, probe) => {
                     let reply = RelayProbe { revision: Revision(1), is_starved: true, ..probe };
-                    selector.reply(reply, now);
+                    match delay_at(ms) {
+                        0 => selector.reply(reply, now),
+                        delay => replies.push((ms + delay, reply)),
+                    }
                 }
                 Action::Connect(relay, _) => {
                     selector.set_dialling(relay, true, now);
@@ -81,6 +85,7 @@ fn handshakes_behind_a_backlog(wait: u64) -> usize {
                 Action::StandBy(_) => {}
             }
         }
+        replies.extract_if(.., |it| it.0 <= ms).for_each(|it| selector.reply(it.1, now));
         for (relay, dials) in dials.iter_mut().enumerate() {
             for (_, is_connected) in dials.iter_mut().filter(|it| !it.1 && it.0 + wait <= ms) {
                 *is_connected = true;
@@ -99,7 +104,21 @@ fn handshakes_behind_a_backlog(wait: u64) -> usize {
 #[test]
 fn starved_relays_whose_backlogs_are_full_get_no_storm_either() {
     for wait in [0, 50, 300, 1_000, 1_400, 3_000, 7_000] {
-        let handshakes = handshakes_behind_a_backlog(wait);
+        let handshakes = handshakes_behind_a_backlog(wait, |_| 0);
         assert!(handshakes <= if wait < 100 { 155 } else { 240 }, "{handshakes} after {wait} ms");
     }
+}
+
+/// B252. A starved relay answers when it next gets to run, which is seldom within the wait for a reply.
+#[test]
+fn nor_do_those_whose_replies_come_late() {
+    let mut random = meshgate_model::SplitMix::new(1);
+    let handshakes = [100, 250, 450, 800].map(|late| {
+        [
+            handshakes_behind_a_backlog(0, |_| late),
+            handshakes_behind_a_backlog(0, |ms| late - ms % late),
+            handshakes_behind_a_backlog(0, |_| random.next_u64() % late),
+        ]
+    });
+    assert!(handshakes.as_flattened().iter().all(|it| *it <= 240), "{handshakes:?}");
 }

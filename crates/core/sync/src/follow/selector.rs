@@ -383,12 +383,11 @@ impl RelaySelector {
     }
 
     fn ask(&mut self, called: Option<Revision>, now: Now) {
-        let own = self.relay().and_then(|it| self.probes.reply_of(it));
         let count = match self.rounds {
             0 => self.order.len() / 2 + 1,
             1..WIDE_ROUNDS => self.order.len(),
             // Its rounds are few then, and those that open a stream might always miss the same relays.
-            _ if own.is_some_and(|own| own.is_starved) => self.order.len(),
+            _ if self.relay().is_some_and(|own| self.is_starved(own, now)) => self.order.len(),
             _ => PROBES_PER_ROUND,
         };
         let skip = self.rounds as usize * PROBES_PER_ROUND % self.order.len().max(1);
@@ -429,9 +428,17 @@ impl RelaySelector {
         }
     }
 
+    /// A starved relay seldom answers in time. So once a race can no longer keep the promise, its last word stands
+    /// until it has missed two probes.
+    fn is_starved(&self, relay: usize, now: Now) -> bool {
+        let is_late = self.patient_until + SILENCE <= now;
+        let was_starved = is_late && self.starved.has(relay) && !self.probes.has_missed_two(relay);
+        self.probes.reply_of(relay).map_or(was_starved, |it| it.is_starved)
+    }
+
     /// A well relay whose reply came after a starved one had been given more time.
     fn replace_starved(&self, link: Link, now: Now) -> Option<usize> {
-        let is_starved = self.probes.reply_of(link.relay).is_some_and(|own| own.is_starved);
+        let is_starved = self.is_starved(link.relay, now);
         let is_waiting = is_starved && !link.is_heard && !self.lateness.is_short_of_cpu(now);
         self.first(is_well, now).filter(|_| is_waiting)
     }
@@ -439,8 +446,8 @@ impl RelaySelector {
     /// For an agent that no relay speaks to.
     fn try_more(&mut self, revision: Revision, now: Now) {
         let own = self.link.and_then(|link| self.probes.reply_of(link.relay));
-        let is_crowded =
-            own.is_some_and(|own| own.is_starved) && self.first(is_well, now).is_none();
+        let is_crowded = self.relay().is_some_and(|own| self.is_starved(own, now))
+            && self.first(is_well, now).is_none();
         if let Some(link) = self.link.as_mut().filter(|link| !link.is_heard)
             && (is_crowded || self.lateness.is_short_of_cpu(now))
             && now < link.opened + JOIN_TIMEOUT
@@ -599,10 +606,8 @@ impl RelaySelector {
     }
 
     fn first_mute(&self, now: Now) -> Option<usize> {
-        self.most_preferred(
-            |it| self.probes.is_mute(it) && self.attempts.may_try(it, false, now),
-            now,
-        )
+        let is_mute = |it| self.probes.is_mute(it) && !self.is_starved(it, now);
+        self.most_preferred(|it| is_mute(it) && self.attempts.may_try(it, false, now), now)
     }
 
     fn most_preferred(&self, suits: impl Fn(usize) -> bool, now: Now) -> Option<usize> {

@@ -41,6 +41,10 @@ impl Starved {
         self.relays[relay].is_starved = is_starved;
     }
 
+    pub fn has(&self, relay: usize) -> bool {
+        self.relays[relay].is_starved
+    }
+
     pub fn opened(&mut self, relay: usize, is_on_standby: bool, now: Now) {
         self.relays[relay].dialled = (!is_on_standby).then_some(now);
         if self.relays[relay].is_starved {
