@@ -10,4 +10,7 @@ Ports that it has seen free wait for the answer of each gateway that it hears an
 
 **Test.** `an_address_that_it_has_seen_free_rests_unless_no_gateway_was_further_on` and `so_do_ports_that_it_has_seen_free` failed before.
 
-**Cost.** Such an address waits for the next reports, half a second. If a gateway is dead or was further on, it waits for the hold-down. Free ports wait up to 4 minutes for one that was further on and cannot say. No format changes.
+**Cost.** Such an address waits for the next reports, half a second. If a gateway was further on, it waits for the hold-down. If one is dead, it waits until that is back and was level, or until a hold-down after it is retired. Free ports wait up to 4 minutes for one that was further on and cannot say. No format changes.
+
+**Attacked.** In unit tests. Each test fails without its half of the fix. Two more roads were open: [B250](B250-erased-gateway-was-further-on.md) and [B251](B251-tenant-that-had-long-left.md).
+No address stayed dark beyond the cost above, which had been put too low for a dead gateway: `an_address_that_was_free_is_carried_once_a_dead_gateway_is_accounted_for`.

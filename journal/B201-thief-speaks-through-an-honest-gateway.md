@@ -10,3 +10,5 @@ The honest one, which was ahead, told it that it lacked nothing, and it served t
 **Test.** `nor_by_way_of_what_it_has_told_an_honest_one` failed before.
 
 **Cost.** An intact disk of 0.1.0 that has lost its last changes is no longer excused because another gateway was as far behind ([W10](W10-release-not-yet-announced.md)). The field `agreed` keeps its format.
+
+**Attacked.** Its test fails without the fix. Reading found no further way for one gateway's report into what another is told. No other attack was run.

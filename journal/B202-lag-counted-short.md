@@ -9,3 +9,5 @@
 **Test.** `a_lag_is_never_counted_short_however_the_other_gateway_catches_up` failed before.
 
 **Cost.** Releases are remembered for up to 2 s longer.
+
+**Attacked.** Its test fails without the fix. A release that a lag keeps in memory also spoke for its tenant: [B251](B251-tenant-that-had-long-left.md).

@@ -9,3 +9,5 @@
 **Test.** `so_it_does_if_its_note_names_no_address` failed before.
 
 **Cost.** As for B140. No format changes.
+
+**Attacked.** Its test fails without the fix. By reading, the ports' rest ends only after every gateway has been heard, so a later restart hides no epoch. No other attack was run.

@@ -1,4 +1,4 @@
-# B4: one tenant's surge took the second chances of all others
+# B4: one tenant's surge took the second chances of all others (partly open)
 
 **How it showed.** In a test of [R51](R51-shed-for-good.md)'s fix. A stall shed 4,990 connections of one tenant and ten of another. Nine of the ten never got in, while every new connection did.
 
@@ -13,4 +13,6 @@ That left few beside two surges at once, or one in the same group. So all tenant
 Tenants that surge at the same time share their ten.
 
 **Attacked.** In a unit test, with the 5,000 connections spread over 40 to 197 tenants. The small tenant then lost 5 to 8 of its ten, and nearly all if those shared its group.
-Tenants of about 100 connections each do not count as surging, and twenty a second cannot serve them all. That limit was left as it is.
+Tenants of about 100 connections each do not count as surging, and twenty a second cannot serve them all.
+
+**Still open.** More second chances would prolong the overload, and nothing tells the small tenant from the others early enough. `so_does_a_surge_that_is_spread_over_a_hundred_tenants` is expected to fail.

@@ -13,7 +13,10 @@ This was bounded by the largest rewrite.
 **Cost.** One `malloc_trim` for each rewrite.
 
 **Attacked.** In a unit test of 60,000 changes: a host and a gateway with 20,000 ports, a log that could not be replaced, and eleven editions of a small one. With one heap, as in an emulated agent, under 150 KiB stayed.
-A thread with a heap of its own, as a real agent's control thread has, kept 1.6 to 3.6 MiB: glibc does not trim the top of such a heap. The small log's stayed level, so it was left.
+A thread with a heap of its own, as a real agent's control thread has, kept 1.6 to 3.6 MiB: glibc does not trim the top of such a heap.
+
+**Second fix.** From its first rewrite on, an agent has glibc trim any heap that has 128 KiB free at its top. The test now has 20,000 ports, and runs with both kinds of heap.
+A thread's own kept 3,236 KiB, and now keeps 240. The cost is a system call when a heap shrinks or grows again by that much.
 
 **What else grows.** `no_agent_grows_with_the_vms_that_it_has_seen` counts the heap of real hosts and gateways, while each minute a VM is replaced and another moves.
 The hosts held the same number of bytes after 4, 24 and 96 hours. The gateways did not: see [M2](M2-released-ports-pile-up.md). That test has one tenant, and leaves out the agent's I/O.

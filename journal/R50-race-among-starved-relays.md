@@ -19,7 +19,7 @@ A well relay's reply counts however late it comes, and the first wait for a star
 
 **Tests.** These failed before: `a_starved_relay_that_alone_serves_is_found_in_time`, `so_is_a_well_one_whose_replies_take_400_ms`, `so_is_a_slow_starved_one_beside_seven_that_reset_every_stream`,
 `a_standby_stream_that_only_looks_connected_does_not_end_the_search`, `among_three_starved_relays_one_that_hangs_hides_no_other`, `one_working_relay_is_found_in_time_under_mixed_faults_while_most_are_starved`.
-All drive the selector alone. No fleet was run against starved relays.
+All drive the selector alone.
 
 **Cost.** A full backlog takes connections late, so an agent earns only one further stream in 8 s, and saves up one for each relay. Eight relays that serve nothing get 148 handshakes from it in ten minutes, as before,
 and up to 230 behind full backlogs: `starved_relays_whose_backlogs_are_full_get_no_storm_either`. The storm had 930. An agent with standby streams asks starved relays for two first batches and one handshake some seconds sooner. No format changes.
@@ -27,3 +27,7 @@ and up to 230 behind full backlogs: `starved_relays_whose_backlogs_are_full_get_
 **Still open.** A starved relay that takes the connection and then hangs costs 4 s, if no standby stream leads to one that works. It looks like one that is working off a crowd.
 Trying all once a minute would mend that, but would give each relay the whole fleet's handshakes just when it is starved. `nor_do_starved_relays_that_take_connections_and_hang_among_eight` is expected to fail.
 An agent that has spent its savings goes back to one relay in 4 s.
+
+**Attacked.** With ten real agents and three or eight real relays, which ran for 8 ms in every 90 to 460 and said that they were starved. All but one were killed or paused, or dropped, reset or hung their streams.
+The slowest change took 2.7 s, and the agents' sockets came back to their usual number after each fault. With none that served there was still a storm: [B252](B252-starved-relays-answer-late.md).
+A well relay on a slow path was not tried, nor was a large fleet. Each part of the second fix has a test that fails without it, except the late reply of a well relay: the other parts pass those tests alone.

@@ -495,3 +495,11 @@ With the stricter checks, 3,000 ordinary and 9,000 mixed seeds gave no false ala
 **Mixed seeds lose more connections than their ceiling assumes.** 20 of the 9,000 from 70,000,000 lost one outside a restore, where [F4](F4-simulator-bounds.md) had 4 of 8,000.
 The first 3,000 had 11, so `make explore` fails there with its ceiling of 10. The unchanged simulator loses the same 11. Of the 20, 17 were dropped as `no_flow`, two as `unconfirmed` and one as `ingress_denied`.
 The cause of the rise is not known, and the ceiling was not changed.
+
+## The tests that changed with R50's second fix and B200 to B203
+
+Someone who had not written them reviewed them. R50's three former expected failures keep their histories and now demand the 3 s: that is stricter. The model's new kinds of relay leave the older cases as they were.
+
+`nor_does_one_that_was_paused_and_reads_old_heartbeats_first` had not changed, but **its control no longer showed what a gateway does**. It ran no round of probes, so the gateway did not know that it had a peer, and carried a free address at once.
+Since B200 a real one waits for the others' reports. The test now runs a round, and tells stale config from current by free ports. Then the other gateway reports, and the address must pass unless changes were skipped.
+It fails if old heartbeats count as new, if only those that are slow to apply do, if new ones never do, and without B200's fix.
