@@ -537,3 +537,11 @@ or walks past a reboot. It now also fails if the gateways' word is not checked.
 `World::arrival` was wrong: it read one receiver's packet by another's framing, and failed a sound run. Both forms catch a copy for the same receiver, for a VM or for the outside.
 But by that accident the old one caught a stray packet for a VM beside one for the outside in both chaos tests, and the new one **only in one**. Neither caught it beside another VM's.
 Each packet among several must now be for the VM that gets it, and both tests catch both.
+
+## The tests that changed with R50's second fix and B200 to B203
+
+Someone who had not written them reviewed them. R50's three former expected failures keep their histories and now demand the 3 s: that is stricter. The model's new kinds of relay leave the older cases as they were.
+
+`nor_does_one_that_was_paused_and_reads_old_heartbeats_first` had not changed, but **its control no longer showed what a gateway does**. It ran no round of probes, so the gateway did not know that it had a peer, and carried a free address at once.
+Since B200 a real one waits for the others' reports. The test now runs a round, and tells stale config from current by free ports. Then the other gateway reports, and the address must pass unless changes were skipped.
+It fails if old heartbeats count as new, if only those that are slow to apply do, if new ones never do, and without B200's fix.
