@@ -19,12 +19,15 @@ const (
 	// For each port, and at most an eighth of the process's descriptors.
 	maxStrangers = 1024
 	// So many from one address do not single it out.
-	allowance  = 16
+	allowance = 16
+	// So many addresses that have shown a certificate are remembered. Later ones count as strangers'.
+	maxKnown   = 4096
 	errorPause = 100 * time.Millisecond
 )
 
 // A listener that holds only so many connections which have yet to show a certificate.
-// At the limit, the address with the most loses its oldest.
+// At the limit, the address with the most loses its oldest. If none has many, the oldest goes
+// whose address has never shown one.
 type lobby struct {
 	net.Listener
 	limit                     int
@@ -33,6 +36,7 @@ type lobby struct {
 	lock      sync.Mutex
 	strangers []*guest // oldest first
 	counts    map[netip.Prefix]int
+	known     map[netip.Prefix]bool
 }
 
 type guest struct {
@@ -54,7 +58,7 @@ func listen(address string, readTimeout, writeTimeout time.Duration) (*lobby, er
 		Listener:    transport.LimitListener(listener, int(files.Cur/2)),
 		limit:       int(min(maxStrangers, files.Cur/8)),
 		readTimeout: readTimeout, writeTimeout: writeTimeout,
-		counts: map[netip.Prefix]int{},
+		counts: map[netip.Prefix]int{}, known: map[netip.Prefix]bool{},
 	}, err
 }
 
@@ -98,13 +102,25 @@ func (l *lobby) enter(newest *guest) *guest {
 	if len(l.strangers) <= l.limit {
 		return nil
 	}
-	loser, most := l.strangers[0], allowance
+	unknown := slices.IndexFunc(l.strangers[:l.limit], func(it *guest) bool { return !l.known[it.from] })
+	loser, most := l.strangers[max(unknown, 0)], allowance
 	for _, it := range l.strangers {
 		if count := l.counts[it.from]; count > most {
 			loser, most = it, count
 		}
 	}
 	return loser
+}
+
+// It has shown a certificate.
+func (g *guest) admit() {
+	g.leaveLobby()
+	l := g.lobby
+	l.lock.Lock()
+	defer l.lock.Unlock()
+	if len(l.known) < maxKnown {
+		l.known[g.from] = true
+	}
 }
 
 func (g *guest) leaveLobby() {
@@ -146,7 +162,7 @@ type admittedClients struct {
 func (a admittedClients) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	conn, info, err := a.TransportCredentials.ServerHandshake(raw)
 	if err == nil {
-		raw.(*guest).leaveLobby()
+		raw.(*guest).admit()
 	}
 	return conn, info, err
 }
@@ -159,7 +175,7 @@ func (a admittedPeers) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn.(*tls.Conn).NetConn().(*guest).leaveLobby()
+	conn.(*tls.Conn).NetConn().(*guest).admit()
 	// Hidden from net/http, as in stock etcd, so that peers speak HTTP/1.1.
 	return struct{ net.Conn }{conn}, nil
 }

@@ -27,7 +27,6 @@ const (
 	// As long as etcd gives a peer.
 	handshakeTimeout = 10 * time.Second
 	readInterval     = 500 * time.Millisecond
-	maxHeadBytes     = 32 << 10
 )
 
 func main() {
@@ -77,12 +76,8 @@ func run() error {
 	}
 	go func() { failed <- raft.Serve(admittedPeers{peers}) }()
 	if metrics != nil {
-		pages := http.NewServeMux()
-		etcdhttp.HandleMetrics(pages)
-		etcdhttp.HandleHealth(cfg.GetLogger(), pages, etcd.Server)
 		// Nobody shows a certificate here, so nobody leaves the lobby.
-		web := http.Server{Handler: pages, MaxHeaderBytes: maxHeadBytes}
-		go func() { failed <- web.Serve(metrics) }()
+		go func() { failed <- pageServer(etcd.Server).Serve(metrics) }()
 	}
 
 	select {

@@ -1,14 +1,16 @@
 //! What a relay's certificate is good for, and what a stranger can do.
 
 use std::io::{ErrorKind::WouldBlock, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::process::Command;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use meshgate_model::{Outcome, Refusal};
 use meshgate_pki::{Authority, Secret};
 use meshgate_store::{Feed, Store, StoreArgs};
 use meshgate_telemetry::MAX_STRANGERS;
+use meshgate_testkit::expect_failure;
+use rustix::process::Signal;
 use tokio::net::TcpSocket;
 
 use crate::members::{Members, PATIENCE, eventually};
@@ -164,4 +166,92 @@ async fn nor_do_those_to_its_metrics_port_keep_anybody_out() {
     let scraped = scrape.read_to_string(&mut answer);
     members.client().await.revision().await.unwrap();
     assert!(scraped.is_ok() && answer.contains("etcd_server_has_leader 1"));
+}
+
+/// Gathering a page takes megabytes, and a thousand at once took gigabytes and stopped all writes.
+#[tokio::test]
+async fn a_crowd_that_asks_for_etcds_metrics_has_them_gathered_ten_times_a_second_at_most() {
+    let mut members = Members::new(1);
+    let metrics = SocketAddr::new(members.address(0).ip(), members.address(0).port() + 5);
+    members.flags = vec![format!("--etcd-metrics-listen={metrics}")];
+    members.start_all().await;
+    let ask = |()| {
+        let mut stream = TcpStream::connect(metrics).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        stream
+    };
+    let gathered = |stream| -> u128 {
+        let page = std::io::read_to_string(stream).unwrap();
+        let name = "promhttp_metric_handler_requests_total{code=\"200\"} ";
+        page.lines().find_map(|it| it.strip_prefix(name)).unwrap().parse().unwrap()
+    };
+    let began = Instant::now();
+    let most = [(); 100].map(ask).map(gathered).into_iter().max().unwrap();
+    let count = gathered(ask(()));
+    assert!(count > most, "the page is older than the request");
+    assert!(count <= began.elapsed().as_millis() / 100, "{count} in {:?}", began.elapsed());
+}
+
+async fn connect_from(from: IpAddr, to: SocketAddr) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(SocketAddr::new(from, 0)).unwrap();
+    socket.connect(to).await.unwrap().into_std().unwrap()
+}
+
+/// Whether etcd keeps a handshake from `from` while more strangers call than it holds, each at its own address.
+async fn outlasts_a_crowd_at_etcd(from: impl Fn(IpAddr) -> IpAddr) -> bool {
+    let mut members = Members::new(1);
+    members.before_etcd("ulimit -n 200");
+    members.start_all().await;
+    let (at, mut held) = (members.address(0), Vec::new());
+    // This process has shown its certificate from here.
+    let known = TcpStream::connect(at).unwrap().local_addr().unwrap().ip();
+    let is_open = |it: &TcpStream| it.peek(&mut [0]).is_err_and(|it| it.kind() == WouldBlock);
+    loop {
+        let (began, honest) = (Instant::now(), connect_from(from(known), at).await);
+        for last in 2..100 {
+            held.push(connect_from([127, 0, 0, last].into(), at).await);
+        }
+        eventually("the oldest are closed", async || !held[..50].iter().any(is_open)).await;
+        let is_kept = is_open(&honest);
+        // A busy machine may take so long that the handshake has had its time.
+        if began.elapsed().as_secs() < 10 {
+            return is_kept;
+        }
+        held.clear();
+    }
+}
+
+#[tokio::test]
+async fn strangers_at_many_addresses_close_no_handshake_of_an_address_that_etcd_knows() {
+    assert!(outlasts_a_crowd_at_etcd(|known| known).await);
+}
+
+#[tokio::test]
+async fn nor_the_first_handshake_of_an_address() {
+    let is_kept = outlasts_a_crowd_at_etcd(|_| [127, 0, 0, 200].into()).await;
+    expect_failure("Y2", || assert!(is_kept));
+}
+
+/// An etcd that is frozen stands for one that a stranger outruns.
+#[tokio::test]
+async fn one_address_cannot_fill_etcds_backlog_for_all() {
+    // A longer one could not be filled from one address's ports.
+    let backlog = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
+    if backlog.trim().parse::<u32>().unwrap() > 16_384 {
+        return;
+    }
+    let members = Members::started(1).await;
+    let at = members.address(0);
+    let connects = async |last| {
+        let from = [127, 0, 0, last].into();
+        // A lost SYN is not repeated in this time.
+        tokio::time::timeout(Duration::from_millis(900), connect_from(from, at)).await.is_ok()
+    };
+    members.signal(0, Signal::STOP);
+    let is_full = async || !connects(3).await && !connects(3).await && !connects(3).await;
+    while !is_full().await {}
+    let is_let_in = connects(2).await;
+    expect_failure("Y2", || assert!(is_let_in));
 }
