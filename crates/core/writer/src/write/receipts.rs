@@ -78,7 +78,9 @@ pub(super) fn escrow(edit: &mut Edit<'_>, view: &View) -> Option<Escrow> {
 
 /// Writes a keyring with a new receipt, which has the retirements of its last and the `news`.
 pub(super) fn save(edit: &mut Edit<'_>, view: &View, mut keyring: Keyring, news: Vec<Retirement>) {
-    let (escrow, tenant) = (escrow(edit, view), edit.id());
+    // Agents give up their receipt with each keyring, so a restored one needs a new one at once.
+    let escrow = escrow(edit, view).or_else(|| keyring.restored.and(view.first_escrow()));
+    let tenant = edit.id();
     let last = keyring.receipt.take().and_then(|receipt| open(escrow, tenant, &receipt));
     let mut retirements = last.unwrap_or_default().retirements;
     retirements.retain(|old| news.iter().all(|new| new.name != old.name));

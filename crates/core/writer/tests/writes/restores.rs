@@ -259,6 +259,23 @@ fn so_it_does_a_tenants_receipt_alone() {
     assert_eq!(keys(rig, tenant).sending, in_use.sending);
 }
 
+/// Agents give up their receipt for the one that comes with the keyring.
+#[test]
+fn and_it_leaves_a_receipt_for_a_second_restore() {
+    let (rig, tenant) = (&mut Rig::new("198.18.0.0/24"), TenantId::of_project("admin"));
+    let backup = rig.store.clone().without_escrow();
+    retire(rig, "host-0");
+    (0..3).for_each(|_| _ = watch(rig, 100, 60, Agents::Confirm));
+    let sending = keys(rig, tenant).sending;
+    for backup in [backup.clone(), backup.restored()] {
+        let receipt = keys(rig, tenant).receipt.expect("the agents have no receipt");
+        rig.store = backup.restored_over(None);
+        rig.feed(0);
+        hand_back(rig, tenant, &receipt);
+        assert_eq!(keys(rig, tenant).sending, sending);
+    }
+}
+
 #[test]
 fn an_agents_id_shows_whether_it_is_a_gateway() {
     let mut rig = Rig::new("198.18.0.0/24");
