@@ -175,7 +175,7 @@ impl Etcd {
         Ok(kill_process(self.pid()?, Signal::CONT)?)
     }
 
-    fn pid(&self) -> anyhow::Result<Pid> {
+    pub(crate) fn pid(&self) -> anyhow::Result<Pid> {
         self.child.id().and_then(|id| Pid::from_raw(id.cast_signed())).context("etcd has ended")
     }
 }
