@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use meshgate_model::{DecodeError, Outcome, Snapshot, TenantId, Transaction, Version};
+use meshgate_model::{DecodeError, Id, Outcome, Snapshot, TenantId, Transaction, Version};
 use meshgate_store::testing::{
     count_unsealed, members_in_reach, put_without_checksum, read_kept, read_unchecked,
     write_as_first_release,
@@ -485,6 +485,18 @@ async fn copied_damage_does_not_win_although_the_log_has_lost_that_key() {
 }
 
 #[tokio::test]
+async fn the_database_that_gives_way_to_it_is_kept() {
+    let members = with_a_claim_of_the_first_release().await;
+    age_log_of_b(&members).await;
+    assert!(b_gives_way_to_damage(&members, VALUE).await);
+    // They must answer B's supervisor.
+    [A, C].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
+    members.says(B, REJOINED).await;
+    let kept = members.path("data-1/db.replaced");
+    assert!(kept.exists() && !places(&kept, VALUE).is_empty(), "the last sound copy is gone");
+}
+
+#[tokio::test]
 async fn nor_if_only_the_sound_members_log_has_lost_it() {
     let members = with_a_claim_of_the_first_release().await;
     fs::remove_file(first_segment(&members, B)).unwrap();
@@ -497,6 +509,12 @@ async fn nor_if_only_the_sound_members_log_has_lost_it() {
 
 fn first_segment(members: &Members, member: usize) -> PathBuf {
     members.path(&format!("data-{member}/etcd/member/wal/0000000000000000-0000000000000000.wal"))
+}
+
+/// etcd reads its log under this name too, and a supervisor takes it for one whose beginning is gone.
+fn make_log_look_old(members: &Members, member: usize) {
+    let first = first_segment(members, member);
+    fs::rename(&first, first.with_file_name("0000000000000001-0000000000000000.wal")).unwrap();
 }
 
 /// A member that was sent a database was not sent the writes in it.
@@ -618,6 +636,137 @@ async fn nor_one_of_them_while_the_other_is_silent() {
     [A, B].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
     has_compared(&members, B).await;
     expect_failure("S21", || assert!(!members.log(B).contains("so it is damaged")));
+}
+
+/// No log is whole. A and C have one bit changed in the byte that `find` picks, given their database and where
+/// it has a key of the tenant that is followed by `after`.
+async fn copied_damage_beside_a_checksum_loses(after: u8, find: fn(&[u8]) -> usize, bit: u8) {
+    let (members, _) = with_a_record().await;
+    freeze_supervisors(&members).await;
+    (0..3).for_each(|member| fs::remove_file(first_segment(&members, member)).unwrap());
+    let key = [format!("/t/{:016x}", TENANT.0).as_bytes(), &[after]].concat();
+    for path in [A, C].map(|member| database(&members, member)) {
+        let (all, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path));
+        for at in places(&path, &key).into_iter().map(|at| at + find(&all[at..])) {
+            file.as_ref().unwrap().write_all_at(&[all[at] ^ bit], at as u64).unwrap();
+        }
+    }
+    members.signal_supervisor(B, Signal::CONT);
+    has_compared(&members, B).await;
+    assert!(!members.log(B).contains("so it is damaged"), "the sound database was given up");
+    members.signal_supervisor(A, Signal::CONT);
+    members.says(A, "so it is damaged").await;
+}
+
+/// In etcd's KeyValue that is a count of one put, and the value's tag.
+fn count_of_puts(entry: &[u8]) -> usize {
+    entry.windows(3).position(|it| it == b"\x20\x01\x2a").unwrap() + 1
+}
+
+/// The record then looks like one of release 0.1.0.
+#[tokio::test]
+async fn copied_damage_that_hides_a_records_checksum_does_not_win() {
+    copied_damage_beside_a_checksum_loses(b'/', |it| count_of_puts(it) + 4, 0x10).await;
+}
+
+#[tokio::test]
+async fn nor_does_copied_damage_that_empties_a_record() {
+    copied_damage_beside_a_checksum_loses(b'/', |it| count_of_puts(it) + 1, 0x10).await;
+}
+
+/// Every write of the tenant is guarded by that count.
+#[tokio::test]
+async fn nor_does_copied_damage_in_a_heads_count_of_puts() {
+    copied_damage_beside_a_checksum_loses(0x10, count_of_puts, 0x02).await;
+}
+
+/// One bit makes the record's name a field that etcd does not know. After a start it has no such key.
+async fn b_gives_way_to_a_lost_record(is_log_whole: bool) -> bool {
+    let (mut members, _) = with_a_record().await;
+    let name = format!("/meshgate/e/000000/t/{:016x}/", TENANT.0);
+    members.kill_all();
+    (0..3).filter(|_| !is_log_whole).for_each(|member| make_log_look_old(&members, member));
+    for path in [A, C].map(|member| database(&members, member)) {
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        for at in places(&path, name.as_bytes()) {
+            file.write_all_at(&[0x4a], at as u64 - 2).unwrap();
+        }
+    }
+    (0..3).for_each(|member| members.start(member));
+    let gives_way = |member| members.log(member).contains("so it is damaged");
+    eventually("one gives way", async || (0..3).any(gives_way)).await;
+    gives_way(B)
+}
+
+#[tokio::test]
+async fn copied_damage_that_takes_a_record_away_does_not_win() {
+    assert!(!b_gives_way_to_a_lost_record(true).await, "the sound database was given up");
+}
+
+/// B has lost the deletion instead, and the logs have the record's put all the same.
+#[tokio::test]
+async fn a_log_does_not_vouch_for_a_record_whose_deletion_one_member_has_lost() {
+    let (mut members, writer) = with_a_record().await;
+    let mut write = writer.next();
+    write.changes[0].records = vec![(Id(1), None)];
+    let is_saved =
+        async || matches!(writer.store.commit(&write).await, Outcome::Saved(_) | Outcome::Conflict);
+    eventually("it is deleted", is_saved).await;
+    await_on_disk(&members, &[1; 500], "/second/").await;
+    members.kill(B);
+    // A tombstone is a revision, this letter and the key's name.
+    let (path, name) = (database(&members, B), format!("/meshgate/e/000000/t/{:016x}/", TENANT.0));
+    let tombstone = [b"t\x0a", &[name.len() as u8 + 16][..], name.as_bytes()].concat();
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    for at in places(&path, &tombstone) {
+        file.write_all_at(&[0x4a], at as u64 + 1).unwrap();
+    }
+    members.start(B);
+    members.says(B, "so it is damaged").await;
+    assert!([A, C].iter().all(|&it| !members.log(it).contains("so it is damaged")));
+}
+
+/// B looks just like a member that has lost the record's deletion.
+#[tokio::test]
+async fn not_even_if_no_log_is_whole() {
+    let is_given_up = b_gives_way_to_a_lost_record(false).await;
+    expect_failure("S21", || assert!(!is_given_up));
+}
+
+/// A checksum would make the damage the truth, and the logs could no longer decide when B is back.
+#[tokio::test]
+async fn copied_damage_gets_no_checksum_while_the_sound_member_is_down() {
+    let mut members = Members::started(3).await;
+    let writer = Writer::new(&members).await;
+    freeze_supervisors(&members).await;
+    write_as_first_release(&writer.store, 8).await.unwrap();
+    await_on_disk(&members, b"was 7.", "/second/").await;
+    members.kill(B);
+    for member in [A, C] {
+        let own = members.client_of(member).await;
+        eventually("it reads the damage", async || {
+            damage(&members, member, b"was 7.");
+            read_unchecked(&own, "old-7").await.is_ok_and(|it| it != b"was 7.")
+        })
+        .await;
+    }
+    [A, C].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
+    let any_says = |members: &Members, words| (0..3).any(|it| members.log(it).contains(words));
+    let has_tried = ["now have checksums", "is not in this member's log"];
+    eventually("it is tried", async || has_tried.iter().any(|it| any_says(&members, *it))).await;
+    assert!(!any_says(&members, has_tried[0]), "the damage was given a checksum");
+    members.start(B);
+    eventually("one gives way", async || any_says(&members, "so it is damaged")).await;
+    assert!(!members.log(B).contains("so it is damaged"), "the sound database was given up");
+}
+
+#[tokio::test]
+async fn sound_keys_get_theirs_while_a_member_is_down() {
+    let (mut members, writer) = with_a_record().await;
+    members.kill(B);
+    write_as_first_release(&writer.store, 4500).await.unwrap();
+    let are_sealed = async || count_unsealed(&writer.store).await.is_ok_and(|count| count == 0);
+    eventually("all have checksums", are_sealed).await;
 }
 
 async fn b_gives_way_to_damage(members: &Members, bytes: &[u8]) -> bool {

@@ -12,6 +12,7 @@ use super::numbering::Rule;
 use super::restore::carry_over;
 use crate::Store;
 use crate::client::keys::Closure;
+use crate::client::sealing::ReadLog;
 use crate::etcd::kv::Range;
 
 /// A claim that has not been written for this long is taken from its restore, which then fails.
@@ -57,10 +58,10 @@ impl Tender {
     }
 
     /// For the leader to call now and then.
-    pub async fn tend(&mut self) -> anyhow::Result<()> {
+    pub async fn tend(&mut self, read_log: ReadLog) -> anyhow::Result<()> {
         let said = self.sealing.try_join_next().and_then(Result::ok).unwrap_or_default();
         if self.sealing.is_empty() {
-            self.sealing.spawn(seal_and_rest(self.store.clone(), said));
+            self.sealing.spawn(seal_and_rest(self.store.clone(), read_log, said));
         }
         let client = &*self.store.client;
         let seen = claim::read(client).await?;
@@ -93,9 +94,9 @@ impl Tender {
 }
 
 /// Returns what went wrong, and logs it unless that was `said` last time.
-async fn seal_and_rest(store: Store, said: String) -> String {
+async fn seal_and_rest(store: Store, read_log: ReadLog, said: String) -> String {
     let began = Instant::now();
-    let error = store.client.seal_old_keys().await.err();
+    let error = store.client.seal_old_keys(read_log).await.err();
     let error = error.map(|error| format!("{error:#}")).unwrap_or_default();
     if !error.is_empty() && error != said {
         tracing::info!("cannot see to the checksums of release 0.1.0's keys yet: {error}");

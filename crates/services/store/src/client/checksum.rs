@@ -20,6 +20,7 @@
 use bytes::Bytes;
 use meshgate_model::{DecodeError, STORE_FORMAT};
 
+use super::keys::decode_head;
 use crate::etcd::kv::{KeyValue, Op, Range};
 
 /// What a companion adds to its key.
@@ -45,6 +46,14 @@ pub(crate) fn verify(entry: &KeyValue) -> Result<(), DecodeError> {
         Some((found, rest)) if *found != sum(&entry.key, rest) => Err(DecodeError::Damaged),
         _ => Ok(()),
     }
+}
+
+/// Whether an entry has a checksum of its own that holds. If it is a head, its count of puts must be its version's too.
+pub(crate) fn proves_itself(entry: &KeyValue) -> bool {
+    let is_counted = || decode_head(entry).is_ok_and(|it| it.0.version.number() == entry.puts);
+    own_checksum(entry).is_some()
+        && verify(entry).is_ok()
+        && (entry.value[1] != IN_HEAD || is_counted())
 }
 
 /// That, and what it covers.

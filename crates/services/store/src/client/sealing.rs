@@ -2,9 +2,12 @@
 //!
 //! Each gets a [late companion](super::checksum). No key is written again, so no feed sees a commit.
 //!
+//! A majority may share one damage. So while a member is missing, a value must also be in the log, if that is whole.
+//!
 //! That release puts the epoch key without its companion. So the difference between their counts of puts
 //! moves whenever it has written, and the key `sealed` holds the difference that has been dealt with.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -21,6 +24,7 @@ use super::checksum::{
 use super::keys::{EpochKey, Span};
 use crate::etcd::Connection;
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
+use crate::etcd::logged::LoggedPuts;
 use crate::etcd::membership::GetStatus;
 
 const PAGE_KEYS: u64 = 2000;
@@ -30,9 +34,12 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A second epoch must still fit, and no project's writes may be refused for lack of room.
 const MAX_PERCENT_USED: u64 = 40;
 
+/// Gives the puts in the log of the client's one member, if that has every entry up to an index. It blocks.
+pub(crate) type ReadLog = Arc<dyn Fn(u64) -> Option<LoggedPuts> + Send + Sync>;
+
 impl Client {
     /// Does nothing unless release 0.1.0 has written since the last call that succeeded.
-    pub async fn seal_old_keys(&self) -> anyhow::Result<()> {
+    pub async fn seal_old_keys(&self, read_log: ReadLog) -> anyhow::Result<()> {
         let (found, began) = self.read(read_both(self.keys.epoch_key())).await?;
         let Some(tip) = found.first() else { return Ok(()) };
         let mut owed = tip.puts.wrapping_sub(found.get(1).map_or(0, |it| it.puts));
@@ -42,7 +49,7 @@ impl Client {
         if is_done || epoch_key.closure.is_some() || epoch_key.is_blank() {
             return Ok(());
         }
-        let mut sealer = Sealer::new(self, tip, began).await?;
+        let mut sealer = Sealer::new(self, tip, began, read_log).await?;
         sealer.seal(self.keys.epoch(epoch_key.revision.epoch()).everything()).await?;
         let Range { key, end, .. } = read_both(tip.key.clone());
         // That is one more put of the companion.
@@ -67,7 +74,10 @@ struct Sealer<'a> {
     same_epoch: Compare,
     /// Those that answer.
     members: Vec<Connection>,
-    majority: usize,
+    voters: usize,
+    /// It is used once, when a member is first missing, and what it gives is `logged`.
+    read_log: Option<ReadLog>,
+    logged: Option<LoggedPuts>,
     /// What is written after this revision is left for the next call.
     began: u64,
     /// How many bytes it may add. It counts them itself, since the size that etcd reports lags.
@@ -75,14 +85,20 @@ struct Sealer<'a> {
 }
 
 impl<'a> Sealer<'a> {
-    async fn new(client: &'a Client, tip: &KeyValue, began: u64) -> anyhow::Result<Self> {
+    async fn new(
+        client: &'a Client,
+        tip: &KeyValue,
+        began: u64,
+        read_log: ReadLog,
+    ) -> anyhow::Result<Self> {
         let status = client.router.retry(GetStatus {}, Instant::now() + CALL_TIMEOUT).await?;
         let room = (status.quota_bytes / 100 * MAX_PERCENT_USED).saturating_sub(status.used_bytes);
         let same_epoch = Compare::holds(tip.key.clone(), tip.value.clone());
         let (voters, tls) = (client.router.voters().await?, client.router.tls());
         let dials = voters.iter().map(|it| timeout(DIAL_TIMEOUT, Connection::open(it, tls)));
         let members = join_all(dials).await.into_iter().flatten().flatten().collect();
-        Ok(Self { client, same_epoch, members, majority: voters.len() / 2 + 1, began, room })
+        let (voters, read_log) = (voters.len(), Some(read_log));
+        Ok(Self { client, same_epoch, members, voters, read_log, logged: None, began, room })
     }
 
     /// Returns how many companions it has put.
@@ -123,6 +139,7 @@ impl<'a> Sealer<'a> {
             found.iter().try_for_each(verify)?;
             verify_companions(found.iter())?;
             self.confirm(Range { revision, ..page.clone() }, &found).await?;
+            self.ask_log(entries).await?;
             self.write(guards, writes).await?;
         }
         Ok((count, next.map(|next| found[next].key.clone())))
@@ -137,7 +154,22 @@ impl<'a> Sealer<'a> {
             ensure!(read.found == found, "the members hold different records");
             self.members.push(member);
         }
-        ensure!(self.members.len() >= self.majority, "too few members answer");
+        ensure!(self.members.len() > self.voters / 2, "too few members answer");
+        Ok(())
+    }
+
+    /// Fails if a member is missing, and a whole log lacks the put of an entry that is to be sealed.
+    async fn ask_log(&mut self, entries: &[KeyValue]) -> anyhow::Result<()> {
+        if let Some(read) = self.read_log.take_if(|_| self.members.len() < self.voters) {
+            let status = self.client.router.retry(GetStatus {}, Instant::now() + CALL_TIMEOUT);
+            let applied = status.await?.applied_index;
+            self.logged = tokio::task::spawn_blocking(move || read(applied)).await?;
+        }
+        let Some(logged) = &self.logged else { return Ok(()) };
+        ensure!(
+            unsealed(entries).all(|it| it.mod_revision > self.began || logged.has(it)),
+            "a value is not in this member's log, and may be damaged; start the missing member"
+        );
         Ok(())
     }
 
@@ -189,7 +221,8 @@ mod tests {
         as_first_release(vec![put("a"), put("c")]).await;
 
         let (tip, began) = client.read(Range::key(client.keys.epoch_key())).await.unwrap();
-        let mut sealer = Sealer::new(client, &tip[0], began).await.unwrap();
+        let no_log: ReadLog = Arc::new(|_| None);
+        let mut sealer = Sealer::new(client, &tip[0], began, no_log.clone()).await.unwrap();
         let (key, end) = keys.everything();
         let first = Range { key, end: end.clone(), limit: 2, revision: 0 };
         let next = sealer.seal_page(&first).await.unwrap().1.unwrap();
@@ -198,7 +231,7 @@ mod tests {
         as_first_release(vec![Op::delete(keys.global("c"))]).await;
 
         assert_eq!(store.snapshot().await.unwrap().globals.len(), 2);
-        client.seal_old_keys().await.unwrap();
+        client.seal_old_keys(no_log).await.unwrap();
         assert_eq!(count_unsealed(&store).await.unwrap(), 0);
     }
 }

@@ -92,6 +92,11 @@ impl Op {
         self.put.as_ref().map(|put| &put.key[..])
     }
 
+    /// Its key, and the end of its range or nothing.
+    pub fn deleted(&self) -> Option<(&[u8], &[u8])> {
+        self.delete.as_ref().map(|it| (&it.key[..], &it.end[..]))
+    }
+
     pub fn put(key: Bytes, value: impl Into<Bytes>) -> Self {
         Self { put: Some(Put { key, value: value.into() }), ..Self::default() }
     }

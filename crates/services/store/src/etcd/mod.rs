@@ -3,6 +3,7 @@
 pub(crate) mod auth;
 mod connection;
 pub(crate) mod kv;
+pub(crate) mod logged;
 pub(crate) mod membership;
 mod raft;
 mod release;

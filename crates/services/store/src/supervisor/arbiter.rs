@@ -2,7 +2,10 @@
 //!
 //! What release 0.1.0 wrote has none at first. But the log holds each put byte for byte, and it is
 //! not copied along with a leader's database.
+//!
+//! Damage can also make a key look as if it had none. Then the other member's checksum tells.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -15,6 +18,7 @@ use super::decision::Report;
 use super::peers::{Ask, Link};
 use super::state::Supervisor;
 use super::wal::Wal;
+use crate::client::checksum::proves_itself;
 use crate::etcd::Connection;
 use crate::etcd::kv::{KeyValue, Op, Range};
 use crate::etcd::membership::GetStatus;
@@ -32,13 +36,16 @@ pub(super) enum Wrong {
 /// Whether a log has any of the disputed puts as its own member remembers them, and as the other does.
 type Logged = [bool; 2];
 
-/// Each side is the members that have one hash. `None` if their logs do not show it.
+/// Each side is the members that have one hash. `None` if neither their checksums nor their logs show it.
 pub(super) async fn who_is_wrong(
     supervisor: &Supervisor,
     [own, other]: [&[usize]; 2],
     revision: u64,
 ) -> Option<Wrong> {
     let config = &supervisor.config;
+    if let Some(wrong) = compare_checksums(supervisor, other[0], revision).await {
+        return Some(wrong);
+    }
     // `None` if that member's supervisor is silent.
     let hear = async |member: usize, against: usize| -> Option<Logged> {
         if member == config.me {
@@ -55,6 +62,19 @@ pub(super) async fn who_is_wrong(
     let heard = <[_; 2]>::from(tokio::join!(ours, theirs));
     let [ours, theirs] = heard.map(|side| Vec::from_iter(side.into_iter().flatten()));
     judge(&ours, &theirs)
+}
+
+/// A member is wrong if it holds a put without the proof that the other has for it.
+async fn compare_checksums(supervisor: &Supervisor, other: usize, revision: u64) -> Option<Wrong> {
+    let own = supervisor.connect_own().await.ok()?;
+    let other = supervisor.connect_other(other).await.ok()?;
+    let differences = differences([&own, &other], revision).await?;
+    let has = |proofs| differences.iter().any(|pair| pair.each_ref().map(proves_itself) == proofs);
+    match [has([true, false]), has([false, true])] {
+        [true, false] => Some(Wrong::Other),
+        [false, true] => Some(Wrong::Own),
+        _ => None,
+    }
 }
 
 /// One side is wrong if the logs have some of the other's puts, and none of its own. A log may share its
@@ -81,7 +101,16 @@ pub(super) async fn search_log(
     let own = supervisor.connect_own().await.ok()?;
     let other = supervisor.connect_other(other).await.ok()?;
     let applied = own.call(GetStatus {}).await.ok()?.applied_index;
-    let (differences, log) = (differences([&own, &other], revision).await?, supervisor.files.wal());
+    let log = supervisor.files.wal();
+    let Some(differences) = differences([&own, &other], revision).await else {
+        let extra = extra_records([&own, &other], revision).await?;
+        let search = move || {
+            let logged = Wal::all_puts_up_to(log, applied)?;
+            let must_be_there = |it: &KeyValue| logged.has(it) && !logged.may_have_deleted(&it.key);
+            Some(extra.map(|side| !side.is_empty() && side.iter().all(must_be_there)))
+        };
+        return tokio::task::spawn_blocking(search).await.ok()?;
+    };
     let search = move || search(&log, &differences).filter(|_| Wal::holds_all_up_to(log, applied));
     tokio::task::spawn_blocking(search).await.ok()?
 }
@@ -108,6 +137,38 @@ async fn differences(members: [&Connection; 2], revision: u64) -> Option<Vec<[Ke
             Some(next) if next[..] > page.key => page.key = next.into(),
             Some(_) => return None,
             None => return Some(found),
+        }
+    }
+}
+
+/// The records that only one of the two has. `None` if they differ in anything else: a member that is damaged
+/// may carry out a write that the others refuse, and its head then differs too.
+async fn extra_records(members: [&Connection; 2], revision: u64) -> Option<[Vec<KeyValue>; 2]> {
+    let least = Bytes::from_static(&[0]);
+    let mut page = Range { key: least.clone(), end: least, limit: PAGE_KEYS, revision };
+    let mut extra = [Vec::new(), Vec::new()];
+    loop {
+        let own = members[0].call(page.clone()).await.ok()?;
+        let next = own.found.last().filter(|_| own.more).map(|it| [&it.key[..], &[0]].concat());
+        let end = next.clone().map_or(page.end.clone(), Bytes::from);
+        let same_span = Range { end, limit: 2 * PAGE_KEYS, ..page.clone() };
+        let other = members[1].call(same_span).await.ok().filter(|it| !it.more)?;
+        let mut other = BTreeMap::from_iter(other.found.into_iter().map(|it| (it.key.clone(), it)));
+        for entry in own.found {
+            match other.remove(&entry.key) {
+                Some(same) if same == entry => {}
+                Some(_) => return None,
+                None => extra[0].push(entry),
+            }
+        }
+        extra[1].extend(other.into_values());
+        let [own, other] = extra.each_ref().map(Vec::len);
+        let is_one_sided = own.min(other) == 0 && own.max(other) <= MAX_DIFFERENCES;
+        match next {
+            _ if !is_one_sided || !extra.iter().flatten().all(proves_itself) => return None,
+            Some(next) if next[..] > page.key => page.key = next.into(),
+            Some(_) => return None,
+            None => return Some(extra),
         }
     }
 }

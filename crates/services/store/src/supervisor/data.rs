@@ -8,6 +8,7 @@
 //! etcd/member/few      there while it has so few voters that old disks alone could be their majority
 //! learner              there while the member catches up, and serves no client; see `Trial`
 //! promoting            there while it may or may not have a vote
+//! db.replaced          the last database that gave way, in case it was the sound one
 //! token                names the store that this member is founding
 //! seal                 rewritten at each start without a proof; see the rollback guard
 //! seal.stamp           shows, after a reboot too, whether the seal is a copy
@@ -24,6 +25,7 @@ use anyhow::{Context, ensure};
 use tokio::time::{Instant, sleep};
 
 use super::decision::{Disk, Log};
+use super::maintenance::LOW_DISK_BYTES;
 use super::wal::Wal;
 
 const OWNER: &str = "etcd/member/owner";
@@ -32,6 +34,7 @@ const ALONE: &str = "etcd/member/alone";
 const FEW_VOTERS: &str = "etcd/member/few";
 const LEARNER: &str = "learner";
 const PROMOTING: &str = "promoting";
+const REPLACED: &str = "db.replaced";
 const TOKEN: &str = "token";
 const KEEPS_VOTE: &str = "keeps its vote\n";
 /// How long the etcd of a supervisor that was just killed may take to die, and its guard to be written.
@@ -262,6 +265,19 @@ impl DataDir {
     /// Deletes etcd's data, of which a majority has a better copy.
     pub fn wipe(&mut self) -> io::Result<()> {
         self.reread();
+        // Damage that was copied can outvote a sound database. The member needs room for the next one first.
+        let has_room = |free| free > 3 * self.files.database_bytes() + LOW_DISK_BYTES;
+        if self.files.has(DAMAGED) {
+            let kept = self.files.root().join(REPLACED);
+            if self.free_bytes().is_ok_and(has_room)
+                && fs::rename(self.files.database(), &kept).is_ok()
+            {
+                tracing::warn!(
+                    "kept the database as {}; delete it if it is not needed",
+                    kept.display()
+                );
+            }
+        }
         ignore_missing(fs::remove_dir_all(self.files.etcd()))
     }
 

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use super::process::Launch;
 use super::state::Supervisor;
+use super::wal::Wal;
 use crate::backup::tending::{Tender, prefixes};
 use crate::etcd::membership::Status;
 use crate::{Store, StoreArgs};
@@ -92,7 +93,10 @@ impl Tenders {
             };
             match &forced {
                 Some(file) => tender.close(file.ends_with(FORCED_ALONE)).await?,
-                None => tender.tend().await?,
+                None => {
+                    let log = own.files.wal();
+                    tender.tend(Arc::new(move |to| Wal::all_puts_up_to(log.clone(), to))).await?
+                }
             }
         }
         Ok(forced.map_or(Ok(()), fs::remove_file)?)

@@ -26,7 +26,7 @@ const SQUEEZE_INTERVAL: Duration = Duration::from_secs(10);
 const NUDGE_INTERVAL: Duration = Duration::from_secs(2);
 const NUDGE: Bytes = Bytes::from_static(b"/meshgate-supervisors/nudge");
 /// etcd stops if it cannot allocate its next 64 MB of log.
-const LOW_DISK_BYTES: u64 = 256 << 20;
+pub(super) const LOW_DISK_BYTES: u64 = 256 << 20;
 
 struct Maintenance<'a> {
     supervisor: &'a Supervisor,

@@ -13,6 +13,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use super::decision::{Log, Position};
+use crate::etcd::logged::LoggedPuts;
 
 /// The newest segment may be too new to hold an entry.
 const SEGMENTS_READ_AT_START: usize = 2;
@@ -54,6 +55,8 @@ struct Entry {
     term: u64,
     #[prost(uint64, tag = "3")]
     index: u64,
+    #[prost(bytes = "bytes", tag = "4")]
+    request: Bytes,
 }
 
 #[derive(Message)]
@@ -111,20 +114,31 @@ pub(super) struct Wal {
     snapshot: Option<Position>,
     /// Whether what has been read leaves out an entry, counting from the very first.
     has_gap: bool,
+    /// Of the entries that have been read, if they are wanted.
+    puts: Option<LoggedPuts>,
 }
 
 impl Wal {
     pub fn new(dir: PathBuf) -> Self {
         let (mark, last) = (Mark::default(), Bytes::new());
         let log = Log::default();
-        Self { dir, mark, last, crc: 0, log, vote: 0, snapshot: None, has_gap: false }
+        Self { dir, mark, last, crc: 0, log, vote: 0, snapshot: None, has_gap: false, puts: None }
     }
 
     /// Whether the log in `dir` holds every entry from the very first up to `index`, undamaged.
     pub fn holds_all_up_to(dir: PathBuf, index: u64) -> bool {
-        let mut wal = Self::new(dir);
-        wal.mark.segment = FIRST_SEGMENT.into();
-        wal.catch_up().is_ok() && !wal.has_gap && wal.log.last.index >= index
+        Self::new(dir).reads_all_up_to(index)
+    }
+
+    /// The puts of such a log. `None` for any other.
+    pub fn all_puts_up_to(dir: PathBuf, index: u64) -> Option<LoggedPuts> {
+        let mut wal = Self { puts: Some(LoggedPuts::default()), ..Self::new(dir) };
+        (wal.dir.join(FIRST_SEGMENT).exists() && wal.reads_all_up_to(index)).then_some(wal.puts?)
+    }
+
+    fn reads_all_up_to(&mut self, index: u64) -> bool {
+        self.mark.segment = FIRST_SEGMENT.into();
+        self.catch_up().is_ok() && !self.has_gap && self.log.last.index >= index
     }
 
     pub fn mark(&self) -> &Mark {
@@ -257,7 +271,8 @@ impl Wal {
                 (self.log.member_id, self.log.cluster_id) = (member_id, cluster_id);
             }
             ENTRY => {
-                let Entry { term, index } = Entry::decode(data)?;
+                let Entry { term, index, request } = Entry::decode(record.data.clone())?;
+                self.puts.iter_mut().for_each(|puts| puts.note(request.clone()));
                 self.has_gap |= index > self.log.last.index + 1;
                 self.log.last = Position { term, index };
             }
@@ -303,7 +318,9 @@ pub(super) mod tests {
 
     /// A segment with these entries, as etcd would write it.
     pub fn segment(indexes: impl IntoIterator<Item = u64>) -> Vec<u8> {
-        let entries = indexes.into_iter().map(|index| Entry { term: 2, index }.encode_to_vec());
+        let entries = indexes
+            .into_iter()
+            .map(|index| Entry { term: 2, index, ..Entry::default() }.encode_to_vec());
         frames(entries.map(|entry| (ENTRY, entry)))
     }
 
@@ -365,7 +382,7 @@ pub(super) mod tests {
 
     #[test]
     fn a_log_that_was_sent_a_snapshot_or_has_lost_an_entry_does_not_hold_all() {
-        let entry = |index| (ENTRY, Entry { term: 2, index }.encode_to_vec());
+        let entry = |index| (ENTRY, Entry { term: 2, index, ..Entry::default() }.encode_to_vec());
         let around_snapshot = |index| {
             let snapshot = (SNAPSHOT, Snapshot { term: 2, index }.encode_to_vec());
             let state = (HARD_STATE, HardState { term: 2, vote: 0, commit: index }.encode_to_vec());
@@ -390,7 +407,7 @@ pub(super) mod tests {
         for (index, commit, end) in [(90, 90, 90), (90, 9, 9), (5, 9, 9)] {
             let dir = tempfile::tempdir().unwrap();
             let bytes = frames([
-                (ENTRY, Entry { term: 2, index: 9 }.encode_to_vec()),
+                (ENTRY, Entry { term: 2, index: 9, ..Entry::default() }.encode_to_vec()),
                 (SNAPSHOT, Snapshot { term: 2, index }.encode_to_vec()),
                 (HARD_STATE, HardState { term: 2, vote: 0, commit }.encode_to_vec()),
             ]);
