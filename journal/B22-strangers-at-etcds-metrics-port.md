@@ -9,3 +9,5 @@
 **Test.** `nor_do_those_to_its_metrics_port_keep_anybody_out`.
 
 **Cost.** Nobody shows a certificate there, so a crowd can close a scraper's connection too.
+
+**Attacked** on a real etcd, with floods of `/metrics` and `/health`. Its descriptors stayed within the limit, but its memory did not: [B191](B191-crowd-asks-for-etcds-metrics.md).

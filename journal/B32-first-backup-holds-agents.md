@@ -11,3 +11,5 @@ The API servers did not, and ignored them. The fleet gets its escrow with the ne
 
 **Attacked (B101).** A tenant's receipt was then accepted, but not taken back until the fleet was written. Nothing does that if the fleet's own receipt is under a later escrow.
 It is now opened with the same escrow. `so_it_does_a_tenants_receipt_alone` failed before.
+
+**B101 was attacked** with a second restore, in memory, which found [B193](B193-keys-taken-back-without-a-receipt.md). The episode `backup_of_previous_release` broke no promise on real processes with seeds 1 and 3, which wipe the store.

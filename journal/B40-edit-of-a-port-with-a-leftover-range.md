@@ -11,3 +11,6 @@ The unbound port was edited or deleted, and a restore gave it the address back. 
 `a_port_that_was_unbound_just_before_a_restore_keeps_its_address_from_another_tenant` guards it.
 
 **Cost.** B1's now holds for such ports too.
+
+**Attacked** on one gateway in memory, with 38,916 sequences of six steps before a restore: another's use of the address, edits, the deletion, lost relays, restarts and waits.
+None carried the address too soon. Without the fix 460 did. Real processes were not used.

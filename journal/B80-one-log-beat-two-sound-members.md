@@ -18,3 +18,6 @@ gives way and is sent the other's database before that one has compared. A dispu
 
 **Beside supervisors that lack the question,** a lone damaged member gave way in four mixes, and no sound one did. An older one that is sound still gives way to copied damage,
 perhaps while a newer damaged one does, which leaves no majority.
+
+**Attacked** on three real members, with seven more kinds of damage. In six, copied damage won or was given a checksum: [B190](B190-damage-beside-a-checksum.md), [B192](B192-damage-was-given-a-checksum.md), [B194](B194-copied-loss-of-a-record.md).
+A member that alone had lost a deletion gave way. Five members were not tried.

@@ -134,6 +134,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B20](B20-log-vouched-for-damage.md): a log vouched for damage, and sound members gave way to it.
 - [B21](B21-each-heard-only-its-own-log.md): a member that was sent a damaged database never gave way.
 - [B80](B80-one-log-beat-two-sound-members.md): one damaged member could still beat two sound ones.
+- [B190](B190-damage-beside-a-checksum.md): copied damage won if it hid a checksum, or lay beside it.
+- [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down.
+- [B194](B194-copied-loss-of-a-record.md): copied damage that took a record away won (partly open).
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).
@@ -313,6 +316,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C33](C33-arbiter-without-a-stay.md): a move that never began ended a guest's TCP through NAT (partly open).
 - [C40](C40-lost-in-a-restore.md): a restore ends connections that a healthy host still holds (open).
 - [B32](B32-first-backup-holds-agents.md): after a restore of a backup of 0.1.0, no agent was served.
+- [B193](B193-keys-taken-back-without-a-receipt.md): keys that came back into a backup of 0.1.0 left no receipt.
 - [B31](B31-address-needs-every-gateway.md): a restore ends connections on an address that the backup lacks, if a gateway is silent (partly open).
 - [C51](C51-word-lost-in-a-rollback.md): a second move that was given up undid C33's fix.
 - [C60](C60-socket-connected-on-an-island.md): a connection from a host that missed the move took its socket's last translation (partly open).
@@ -374,8 +378,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [Y10](Y10-one-packet-builds-an-index.md): one forwarded packet stopped a host for 7 s.
 - [Y11](Y11-routed-from-every-interface.md): one packet from a stale host took a gateway 0.4 s.
 - [Y12](Y12-strangers-at-the-side-ports.md): idle connections to a metrics or supervisor port used up a process's descriptors.
-- [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port kept new clients out.
+- [Y13](Y13-strangers-at-etcd.md): idle connections to etcd's client port kept new clients out (partly open).
 - [B22](B22-strangers-at-etcds-metrics-port.md): idle connections to etcd's metrics port used up its descriptors.
+- [B191](B191-crowd-asks-for-etcds-metrics.md): strangers who asked for etcd's metrics took gigabytes, and stopped its writes.
 - [Z20](Z20-many-strangers-cut-supervisors-off.md): strangers at over 128 addresses closed the handshakes of store members (partly open).
 
 **Checks that failed or hid something**

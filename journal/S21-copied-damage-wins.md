@@ -21,3 +21,5 @@ and A's damage was copied to C. B sees the same in both. The log is not asked ei
 `a_member_that_is_alone_with_such_damage_gives_way`. Expected to fail: `copied_damage_does_not_win_although_the_log_has_lost_that_key`.
 
 **Cost.** A dispute reads each database up to five times, and the log. A member with a flaw now stops even if the store then has no majority.
+
+**Attacked.** Damage could get past the checksums of this release too: [B190](B190-damage-beside-a-checksum.md), [B194](B194-copied-loss-of-a-record.md). And it could be given one: [B192](B192-damage-was-given-a-checksum.md).

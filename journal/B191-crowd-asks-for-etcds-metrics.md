@@ -1,0 +1,12 @@
+# B191: strangers who asked for etcd's metrics took gigabytes, and stopped its writes
+
+**How it showed.** 32 callers asked for `/metrics` at `--etcd-metrics-listen`, hung up and called again. In about 15 s etcd had grown to 2.7 GB, and two of four writes had no answer in 3 s. Callers who stayed and kept asking did much the same.
+
+**Cause.** The fix of [B22](B22-strangers-at-etcds-metrics-port.md) limited connections, and not the work that they ask for. Each request gathered and compressed its own page, also after its connection was gone.
+
+**Fix.** All who wait share one page, which is gathered after they asked, and 100 ms after the last at the earliest. A connection gets one answer. At most 256 health checks run at once.
+Under the same floods etcd stayed below 260 MB, and a write took 61 ms at most.
+
+**Test.** `a_crowd_that_asks_for_etcds_metrics_has_them_gathered_ten_times_a_second_at_most` failed before.
+
+**Cost.** The page is plain text and never compressed, and can come 100 ms later. A crowd can have a health check on that port answered with 503.
