@@ -514,7 +514,11 @@ fn first_segment(members: &Members, member: usize) -> PathBuf {
 /// etcd reads its log under this name too, and a supervisor takes it for one whose beginning is gone.
 fn make_log_look_old(members: &Members, member: usize) {
     let first = first_segment(members, member);
-    fs::rename(&first, first.with_file_name("0000000000000001-0000000000000000.wal")).unwrap();
+    let renamed = first.with_file_name("0000000000000001-0000000000000000.wal");
+    fs::rename(first, &renamed).unwrap();
+    // Unless a write came last it looks like a copy, and the member that starts last is then never compared.
+    let (file, mut byte) = (fs::File::options().read(true).write(true).open(renamed).unwrap(), [0]);
+    file.read_exact_at(&mut byte, 0).and_then(|()| file.write_all_at(&byte, 0)).unwrap();
 }
 
 /// A member that was sent a database was not sent the writes in it.
