@@ -10,3 +10,5 @@ which guards every write. No log was whole. The sound member gave up its databas
 **Test.** `copied_damage_that_hides_a_records_checksum_does_not_win`, `nor_does_copied_damage_that_empties_a_record` and `nor_does_copied_damage_in_a_heads_count_of_puts` failed before.
 
 **Cost.** A dispute reads both databases once more. As with the logs, nothing is decided if the two also differ in which puts there were, or in over 64 keys.
+
+**Attacked** with a damaged member that carries out another write than the rest, which found [B261](B261-refused-write-won-by-its-checksum.md).

@@ -141,6 +141,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B190](B190-damage-beside-a-checksum.md): copied damage won if it hid a checksum, or lay beside it.
 - [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down.
 - [B194](B194-copied-loss-of-a-record.md): copied damage that took a record away won (partly open).
+- [B260](B260-refused-record-won.md): a refused record made the sound members give way.
+- [B261](B261-refused-write-won-by-its-checksum.md): in an upgrade, a refused write beat a saved one by its checksum.
+- [B262](B262-log-without-the-deletion-won.md): a log that lacked a deletion beat one that had it (partly open).
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).

@@ -23,3 +23,6 @@ and A's damage was copied to C. B sees the same in both. The log is not asked ei
 **Cost.** A dispute reads each database up to five times, and the log. A member with a flaw now stops even if the store then has no majority.
 
 **Attacked.** Damage could get past the checksums of this release too: [B190](B190-damage-beside-a-checksum.md), [B194](B194-copied-loss-of-a-record.md). And it could be given one: [B192](B192-damage-was-given-a-checksum.md).
+
+**A wait that is needed.** After a power failure two members may differ with nothing to decide, while the third disk looks like a copy. All three then wait. That disk may be old, and would then be sent the leader's database and outvote the other with it.
+`/healthz` of the two gives the `force-start --alone` that ends the wait: `two_that_differ_beside_a_copied_disk_wait_and_their_advice_ends_that`.

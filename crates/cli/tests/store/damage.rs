@@ -22,12 +22,12 @@ use crate::members::{Members, PATIENCE, eventually};
 use crate::writer::{TENANT, Writer};
 
 const REJOINED: &str = "comes back as a learner";
-const A: usize = 0;
-const B: usize = 1;
-const C: usize = 2;
+pub const A: usize = 0;
+pub const B: usize = 1;
+pub const C: usize = 2;
 
 /// A store with one large record, which each member has written to its database.
-async fn with_a_record() -> (Members, Writer) {
+pub async fn with_a_record() -> (Members, Writer) {
     let members = Members::started(3).await;
     let mut writer = Writer::new(&members).await;
     writer.record_bytes = 500;
@@ -38,8 +38,9 @@ async fn with_a_record() -> (Members, Writer) {
 
 /// etcd may answer from memory for its latest write, and for all if they take under a quarter of a page.
 /// So a long key under `other_prefix` follows.
-async fn await_on_disk(members: &Members, bytes: &[u8], other_prefix: &str) {
-    let each_has = |bytes| (0..3).all(|it| !places(&database(members, it), bytes).is_empty());
+pub async fn await_on_disk(members: &Members, bytes: &[u8], other_prefix: &str) {
+    let each_has =
+        |bytes| members.all().all(|it| !places(&database(members, it), bytes).is_empty());
     eventually("each has it", async || each_has(bytes)).await;
     let other = StoreArgs { store_prefix: other_prefix.repeat(200), ..members.args() };
     let other = Store::connect(&other).await.unwrap();
@@ -47,17 +48,17 @@ async fn await_on_disk(members: &Members, bytes: &[u8], other_prefix: &str) {
     eventually("each has that", async || each_has(other_prefix.as_bytes())).await;
 }
 
-fn database(members: &Members, member: usize) -> PathBuf {
+pub fn database(members: &Members, member: usize) -> PathBuf {
     members.path(&format!("data-{member}/etcd/member/snap/db"))
 }
 
-fn places(database: &Path, bytes: &[u8]) -> Vec<usize> {
+pub fn places(database: &Path, bytes: &[u8]) -> Vec<usize> {
     let all = fs::read(database).unwrap();
     all.windows(bytes.len()).enumerate().filter(|(_, it)| *it == bytes).map(|(at, _)| at).collect()
 }
 
 /// Changes the last byte of `bytes`, wherever the member's database has them.
-fn damage(members: &Members, member: usize, bytes: &[u8]) {
+pub fn damage(members: &Members, member: usize, bytes: &[u8]) {
     damage_file(&database(members, member), bytes);
 }
 
@@ -201,15 +202,15 @@ async fn a_damaged_epoch_key_does_not_make_the_store_look_empty() {
     }
 }
 
-const CLAIM: &str = "a claim";
-const VALUE: &[u8] = b"a value of its own";
+pub const CLAIM: &str = "a claim";
+pub const VALUE: &[u8] = b"a value of its own";
 
-fn claim(value: &[u8]) -> Vec<(String, Option<Vec<u8>>)> {
+pub fn claim(value: &[u8]) -> Vec<(String, Option<Vec<u8>>)> {
     vec![(CLAIM.into(), Some(value.to_vec()))]
 }
 
 /// With a global key too, and no supervisor at work.
-async fn with_a_claim() -> Members {
+pub async fn with_a_claim() -> Members {
     let (members, writer) = with_a_record().await;
     let write = Transaction { globals: claim(VALUE), ..Transaction::default() };
     let is_saved = async || matches!(writer.store.commit(&write).await, Outcome::Saved(_));
@@ -507,12 +508,12 @@ async fn nor_if_only_the_sound_members_log_has_lost_it() {
     assert!(!gives_way(B), "the sound database was given up");
 }
 
-fn first_segment(members: &Members, member: usize) -> PathBuf {
+pub fn first_segment(members: &Members, member: usize) -> PathBuf {
     members.path(&format!("data-{member}/etcd/member/wal/0000000000000000-0000000000000000.wal"))
 }
 
 /// etcd reads its log under this name too, and a supervisor takes it for one whose beginning is gone.
-fn make_log_look_old(members: &Members, member: usize) {
+pub fn make_log_look_old(members: &Members, member: usize) {
     let first = first_segment(members, member);
     let renamed = first.with_file_name("0000000000000001-0000000000000000.wal");
     fs::rename(first, &renamed).unwrap();
@@ -618,7 +619,7 @@ async fn with_damage_that_only_its_own_log_knows() -> Members {
     members
 }
 
-async fn has_compared(members: &Members, member: usize) {
+pub async fn has_compared(members: &Members, member: usize) {
     let has =
         async || ["differs", "so it is damaged"].iter().any(|it| members.log(member).contains(it));
     eventually("it has compared", has).await;

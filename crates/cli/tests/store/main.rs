@@ -6,6 +6,7 @@ mod access;
 mod backup;
 mod damage;
 mod disks;
+mod disputes;
 mod identities;
 mod members;
 mod outages;

@@ -73,7 +73,7 @@ impl Members {
         SocketAddr::new(self.loopback.machine().address, 2379 + 10 * member as u16)
     }
 
-    fn all(&self) -> std::ops::Range<usize> {
+    pub fn all(&self) -> std::ops::Range<usize> {
         0..self.supervisors.len()
     }
 

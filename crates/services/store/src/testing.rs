@@ -48,6 +48,22 @@ pub async fn write_as_first_release(store: &Store, count: usize) -> anyhow::Resu
     Ok(client.router.retry(Txn { guards, writes }, deadline).await.map(drop)?)
 }
 
+/// Writes a head of epoch 0 as release 0.1.0 did, if a global key has this value.
+pub async fn put_head_as_first_release(
+    store: &Store,
+    Change { tenant, head, .. }: &Change,
+    (name, value): (&str, &[u8]),
+) -> anyhow::Result<()> {
+    let (client, keys) = (&store.client, store.client.keys.epoch(Epoch(0)));
+    let guards = vec![
+        Compare::put_times(keys.head(*tenant), head.version.number() - 1),
+        Compare::holds(keys.global(name), value.to_vec()),
+    ];
+    let head = Op::put(keys.head(*tenant), [encode_stored(head), vec![1; 8]].concat());
+    let txn = Txn { guards, writes: vec![Op::put(client.keys.epoch_key(), "0"), head] };
+    Ok(client.router.retry(txn, Instant::now() + START_TIMEOUT).await.map(drop)?)
+}
+
 /// What a restore would keep of the live store, beside a backup that has this tenant.
 pub async fn read_kept(store: &Store, tenant: TenantId) -> anyhow::Result<Vec<Change>> {
     store.client.read_kept(Epoch(0), &[Change { tenant, ..Change::default() }]).await

@@ -18,9 +18,9 @@
 //! after the checksum.
 
 use bytes::Bytes;
-use meshgate_model::{DecodeError, STORE_FORMAT};
+use meshgate_model::{DecodeError, STORE_FORMAT, encode_stored};
 
-use super::keys::decode_head;
+use super::keys::{decode_head, decode_record};
 use crate::etcd::kv::{KeyValue, Op, Range};
 
 /// What a companion adds to its key.
@@ -56,7 +56,14 @@ pub(crate) fn proves_itself(entry: &KeyValue) -> bool {
         && (entry.value[1] != IN_HEAD || is_counted())
 }
 
-/// That, and what it covers.
+/// Whether it is a head or a record just as release 0.1.0 would write it. Damage to a checksum leaves no such bytes.
+pub(crate) fn is_of_first_release(entry: &KeyValue) -> bool {
+    let head = decode_head(entry).map(|(it, token)| [&encode_stored(&it)[..], &token].concat());
+    let record = decode_record(entry).map(|it| encode_stored(&it));
+    [head, record].into_iter().flatten().any(|it| it == entry.value)
+}
+
+/// An entry's own checksum, and what it covers.
 fn own_checksum(entry: &KeyValue) -> Option<(&[u8; 5], &[u8])> {
     let ([STORE_FORMAT, tag, found @ .., again, 0], rest) = entry.value.split_first_chunk::<9>()?
     else {

@@ -148,6 +148,11 @@ impl Compare {
         Self { key, puts: Some(puts), ..Self::default() }
     }
 
+    /// Its key, if it compares that one's count of puts.
+    pub fn counted(&self) -> Option<&[u8]> {
+        self.puts.map(|_| &self.key[..])
+    }
+
     pub fn holds(key: Bytes, value: impl Into<Bytes>) -> Self {
         Self { key, target: Self::VALUE, value: Some(value.into()), ..Self::default() }
     }

@@ -18,7 +18,7 @@ use super::decision::Report;
 use super::peers::{Ask, Link};
 use super::state::Supervisor;
 use super::wal::Wal;
-use crate::client::checksum::proves_itself;
+use crate::client::checksum::{is_of_first_release, proves_itself};
 use crate::etcd::Connection;
 use crate::etcd::kv::{KeyValue, Op, Range};
 use crate::etcd::membership::GetStatus;
@@ -65,11 +65,13 @@ pub(super) async fn who_is_wrong(
 }
 
 /// A member is wrong if it holds a put without the proof that the other has for it.
+/// A sound put of release 0.1.0 needs none: a damaged member may have carried out a later release's in its place.
 async fn compare_checksums(supervisor: &Supervisor, other: usize, revision: u64) -> Option<Wrong> {
     let own = supervisor.connect_own().await.ok()?;
     let other = supervisor.connect_other(other).await.ok()?;
     let differences = differences([&own, &other], revision).await?;
-    let has = |proofs| differences.iter().any(|pair| pair.each_ref().map(proves_itself) == proofs);
+    let pairs = || differences.iter().filter(|pair| !pair.iter().any(is_of_first_release));
+    let has = |proofs| pairs().any(|pair| pair.each_ref().map(proves_itself) == proofs);
     match [has([true, false]), has([false, true])] {
         [true, false] => Some(Wrong::Other),
         [false, true] => Some(Wrong::Own),
@@ -106,8 +108,11 @@ pub(super) async fn search_log(
         let extra = extra_records([&own, &other], revision).await?;
         let search = move || {
             let logged = Wal::all_puts_up_to(log, applied)?;
-            let must_be_there = |it: &KeyValue| logged.has(it) && !logged.may_have_deleted(&it.key);
-            Some(extra.map(|side| !side.is_empty() && side.iter().all(must_be_there)))
+            let must_be_there =
+                |it: &KeyValue| logged.has_without_rival(it) && !logged.may_have_deleted(&it.key);
+            // A log that doubts it speaks for both sides, and so leaves it to numbers: another may have lost the deletion.
+            let is_sure = extra.iter().flatten().all(must_be_there);
+            Some(extra.map(|side| !side.is_empty() || !is_sure))
         };
         return tokio::task::spawn_blocking(search).await.ok()?;
     };
