@@ -1,4 +1,4 @@
-# B192: copied damage was given a checksum while the sound member was down
+# B192: copied damage was given a checksum while the sound member was down (partly open)
 
 **How it showed.** Two members had the same damage in a key of 0.1.0, and the third was down. Every log was whole and had the true put. The leader gave the damaged value a checksum, which the sound value fails.
 
@@ -10,3 +10,8 @@ Waiting for every member was weighed, but would leave sound keys without a check
 **Test.** `copied_damage_gets_no_checksum_while_the_sound_member_is_down` failed before. `sound_keys_get_theirs_while_a_member_is_down` guards the cost.
 
 **Cost.** Such a pass reads the log once, and holds a hash of each put. The keys after a damaged one wait too. Until the sound member is back, the two that agree are believed.
+
+**Attacked** with real upgrades from 0.1.0 and a rollback, with restores, mixed API servers and a member down, on three and five members. Every sound key got its checksum.
+
+**Still open,** under S21. A leader whose own log is not whole still seals the damage, even if another member's log has the true put. With a follower's log whole, nobody then gave way, and all three asked for an operator.
+Asking the others' logs needs a new question between supervisors, and was not built. `copied_damage_gets_no_checksum_from_a_leader_whose_log_is_old` is expected to fail.

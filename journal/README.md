@@ -139,7 +139,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B21](B21-each-heard-only-its-own-log.md): a member that was sent a damaged database never gave way.
 - [B80](B80-one-log-beat-two-sound-members.md): one damaged member could still beat two sound ones.
 - [B190](B190-damage-beside-a-checksum.md): copied damage won if it hid a checksum, or lay beside it.
-- [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down.
+- [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down (partly open).
 - [B194](B194-copied-loss-of-a-record.md): copied damage that took a record away won (partly open).
 - [B260](B260-refused-record-won.md): a refused record made the sound members give way.
 - [B261](B261-refused-write-won-by-its-checksum.md): in an upgrade, a refused write beat a saved one by its checksum.

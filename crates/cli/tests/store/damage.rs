@@ -738,9 +738,7 @@ async fn not_even_if_no_log_is_whole() {
     expect_failure("S21", || assert!(!is_given_up));
 }
 
-/// A checksum would make the damage the truth, and the logs could no longer decide when B is back.
-#[tokio::test]
-async fn copied_damage_gets_no_checksum_while_the_sound_member_is_down() {
+pub async fn with_damage_to_seal_while_b_is_down() -> Members {
     let mut members = Members::started(3).await;
     let writer = Writer::new(&members).await;
     freeze_supervisors(&members).await;
@@ -755,11 +753,25 @@ async fn copied_damage_gets_no_checksum_while_the_sound_member_is_down() {
         })
         .await;
     }
+    members
+}
+
+pub async fn is_damage_sealed(members: &Members) -> bool {
     [A, C].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
-    let any_says = |members: &Members, words| (0..3).any(|it| members.log(it).contains(words));
     let has_tried = ["now have checksums", "is not in this member's log"];
-    eventually("it is tried", async || has_tried.iter().any(|it| any_says(&members, *it))).await;
-    assert!(!any_says(&members, has_tried[0]), "the damage was given a checksum");
+    eventually("it is tried", async || has_tried.iter().any(|it| any_says(members, it))).await;
+    any_says(members, has_tried[0])
+}
+
+fn any_says(members: &Members, words: &str) -> bool {
+    (0..3).any(|member| members.log(member).contains(words))
+}
+
+/// A checksum would make the damage the truth, and the logs could no longer decide when B is back.
+#[tokio::test]
+async fn copied_damage_gets_no_checksum_while_the_sound_member_is_down() {
+    let mut members = with_damage_to_seal_while_b_is_down().await;
+    assert!(!is_damage_sealed(&members).await, "the damage was given a checksum");
     members.start(B);
     eventually("one gives way", async || any_says(&members, "so it is damaged")).await;
     assert!(!members.log(B).contains("so it is damaged"), "the sound database was given up");

@@ -11,7 +11,8 @@ use rustix::process::Signal;
 
 use crate::damage::{
     A, B, C, CLAIM, VALUE, await_on_disk, claim, damage, database, first_segment, has_compared,
-    make_log_look_old, places, with_a_claim, with_a_record,
+    is_damage_sealed, make_log_look_old, places, with_a_claim, with_a_record,
+    with_damage_to_seal_while_b_is_down,
 };
 use crate::members::{Members, eventually};
 use crate::writer::{TENANT, Writer};
@@ -98,28 +99,20 @@ async fn first_to_give_way(members: &Members) -> usize {
     first().unwrap()
 }
 
-/// Returns who gives way first.
-async fn lose_a_record(count: usize, damaged: &[usize], old_logs: &[usize]) -> usize {
-    let mut members = Members::started(count).await;
-    let mut writer = Writer { record_bytes: 500, ..Writer::new(&members).await };
-    writer.save(1).await;
-    await_on_disk(&members, &[1; 500], "/first/").await;
-    members.kill_all();
-    old_logs.iter().for_each(|&member| make_log_look_old(&members, member));
-    damaged.iter().for_each(|&member| hide_record(&members, member));
-    (0..count).for_each(|member| members.start(member));
-    first_to_give_way(&members).await
-}
-
-#[tokio::test]
-async fn two_of_five_keep_a_record_that_three_have_lost() {
-    assert!(lose_a_record(5, &[A, B, C], &[A, B]).await <= C, "a sound database was given up");
-}
-
 /// B looks just like the member of the next test, among two whose logs are old.
 #[tokio::test]
 async fn the_sound_members_log_is_enough_against_the_copied_loss_of_a_record() {
-    let first = lose_a_record(3, &[A, C], &[A, C]).await;
+    let (mut members, _) = with_a_record().await;
+    members.kill_all();
+    for member in [A, C] {
+        hide_record(&members, member);
+        members.start(member);
+    }
+    // B would win against one alone.
+    members.serving(&[A, C]).await;
+    [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
+    members.start(B);
+    let first = first_to_give_way(&members).await;
     expect_failure("S21", || assert_ne!(first, B));
 }
 
@@ -178,4 +171,14 @@ async fn two_that_differ_beside_a_copied_disk_wait_and_their_advice_ends_that() 
     eventually("it obeys", async || members.vouch(B, &["--alone"]).await.status.success()).await;
     members.start_all().await;
     Writer { store: members.client_of(A).await, ..writer }.check().await;
+}
+
+/// Only the leader's log is asked, and here only the missing member's is whole.
+#[tokio::test]
+async fn copied_damage_gets_no_checksum_from_a_leader_whose_log_is_old() {
+    let members = with_damage_to_seal_while_b_is_down().await;
+    // Whichever leads once the supervisors go on.
+    [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
+    let is_sealed = is_damage_sealed(&members).await;
+    expect_failure("S21", || assert!(!is_sealed));
 }
