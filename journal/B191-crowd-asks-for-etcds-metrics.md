@@ -10,3 +10,5 @@ Under the same floods etcd stayed below 260 MB, and a write took 61 ms at most.
 **Test.** `a_crowd_that_asks_for_etcds_metrics_has_them_gathered_ten_times_a_second_at_most` failed before.
 
 **Cost.** The page is plain text and never compressed, and can come 100 ms later. A crowd can have a health check on that port answered with 503.
+
+**Attacked** with eight callers who ask and hang up as fast as they can, or never read, at `/metrics`, `/health` and `/readyz`. No write took over 0.33 s. But etcd grew to about 1.1 GB, and stayed near that for the rest of a 70 s flood. So keep strangers from that port on a small machine.

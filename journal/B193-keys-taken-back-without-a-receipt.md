@@ -10,3 +10,5 @@ Agents give up theirs with each keyring. So a second restore into a wiped store 
 **Test.** `and_it_leaves_a_receipt_for_a_second_restore` failed before.
 
 **Cost.** None.
+
+**Attacked** only by reading, and by seeing its test fail without the fix. Nothing was found.

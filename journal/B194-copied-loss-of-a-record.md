@@ -18,4 +18,4 @@ A count of records in each head would show some of it, but was not built: 0.1.0 
 
 **Cost.** Such a dispute reads both databases once more. One more database stays on the disk until it is deleted or the next gives way. It is not kept unless three times its size and 256 MiB are free.
 
-**Attacked** with three and five members. One damaged member could now beat the sound ones: [B260](B260-refused-record-won.md), [B262](B262-log-without-the-deletion-won.md).
+**Attacked** with three and five members, and on a disk too full to keep the database, where the member came back all the same. One damaged member could now beat the sound ones: [B260](B260-refused-record-won.md), [B262](B262-log-without-the-deletion-won.md).

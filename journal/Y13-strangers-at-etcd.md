@@ -20,3 +20,5 @@ A supervisor still runs a stock etcd, and the bug is then back.
 
 **Still open,** under [Y2](Y2-connections-without-end.md). Such a crowd can close an address's first handshake since etcd started, which nothing tells from a stranger's. And one address that outruns etcd fills the kernel's backlog.
 The relays' second backlog would help against that, but was not built again in Go. `nor_the_first_handshake_of_an_address` and `one_address_cannot_fill_etcds_backlog_for_all` are expected to fail.
+
+**The known addresses were attacked** only by reading, and by seeing their test fail on the earlier etcd. Nothing was found.
