@@ -167,6 +167,11 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B160](B160-epoch-shown-by-a-witness.md): a gateway forgot an epoch that only a host or another gateway had shown it.
 - [B162](B162-gateways-that-heard-nobody.md): gateways that had heard nobody else took each other's word that no epoch was missed.
 - [B164](B164-majority-switched-off.md): gateways that were switched off for a whole epoch vouched for each other.
+- [B220](B220-vouched-disks.md): gateways that had vouched for each other's disks forgot that they had been switched off.
+- [B221](B221-answer-without-config.md): a gateway that had lost its config counted as a witness.
+- [B222](B222-second-epoch-displaces-the-first.md): a host's word of the second restore displaced its word of the first.
+- [B224](B224-vouched-without-a-host.md): rebooted gateways served before any host could object.
+- [B230](B230-nobody-named-the-missed-epoch.md): nobody told a gateway of the epoch that it had missed.
 - [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.
@@ -347,11 +352,17 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B91](B91-late-segment-spoilt-the-next-connection.md): a late segment of a socket's last connection spoilt its next.
 - [B170](B170-restart-forgot-a-doubt.md): after a reboot and a restart, a host vouched for a move that it had missed.
 - [B171](B171-older-answer-about-a-device.md): the older of two answers about a device won.
-- [B172](B172-window-that-the-server-has-shown.md): the check for C60 ended connections after a loss each way, and dropped resets.
+- [B172](B172-window-that-the-server-has-shown.md): the check for C60 ended connections after a loss each way, and dropped resets (undone).
 - [B173](B173-guest-that-started-during-the-move.md): a guest that started after its move back was prepared got a second translation.
 - [B174](B174-late-packets-by-other-roads.md): late packets still reached their socket's next connection.
 - [B175](B175-mark-that-the-first-release-leaves.md): a move away from 0.1.0 could end a connection that had C60's mark.
 - [B176](B176-any-number-beside-a-fin.md): beside a pending FIN, the check for C60 looked at one number only.
+- [B210](B210-window-that-mistranslated.md): B172's window let another connection take a translation.
+- [B211](B211-crowded-out-numbers.md): one VM could crowd out the numbers that guard another's flows.
+- [B212](B212-fin-after-a-restart.md): after a restart, any number passed beside a pending FIN again.
+- [B213](B213-restart-before-a-relay.md): a restart before a relay had answered undid B173.
+- [B214](B214-calls-through-a-lagging-filter.md): a VM that had moved could open nothing through a filter whose host lagged.
+- [B215](B215-lost-records-in-a-move-back.md): a host that had lost its records did not doubt a move back.
 - [C61](C61-old-news-of-a-device.md): a stall during the search for its device cost a new guest its UDP through NAT.
 - [F10](F10-overtaken-datagram.md): a healthy new guest lost a datagram to its own host's query.
 - [K2](K2-no-store-no-answer.md): an API server that found no store refused connections for 3 s.
@@ -359,6 +370,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [K6](K6-slow-to-listen.md): a starting API server refused connections for over a second.
 - [M1](M1-memory-after-a-checkpoint.md): a host kept the memory that rewriting its config log had taken.
 - [M2](M2-released-ports-pile-up.md): a gateway remembered every NAT range that had been given up.
+- [B223](B223-what-ends-the-wait.md): nothing said what ends a gateway's wait after a restore.
 - [B163](B163-emptied-projects.md): a gateway kept the tables of every project that had deleted everything.
 - [L1](L1-success-ends-in-a-panic.md): a command that had succeeded ended in a panic.
 - [N40](N40-dark-after-a-restart-and-a-restore.md): after gateways had restarted, a restore left new VMs without NAT for 4 minutes (partly open).
@@ -421,6 +433,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [replies-to-next-user](replies-to-next-user.md): simulated replies that reached a port's next user.
 - [F5](F5-stale-hooks.md): `make planted` and `make mutants` stop at once.
 - [F6](F6-flaky-tests.md): tests that fail now and then.
+- [B290](B290-lock-in-a-forked-child.md): a forked child kept the lock on an agent's folder.
+- [B291](B291-store-that-never-filled.md): a test of a full store did not fill it on a busy machine.
 - [X9](X9-cost-of-the-first-fixes.md): what the first fixes cost.
 - [C32](C32-simulator-excuses.md): the simulator could not see three kinds of bug.
 - [R34](R34-detour-taken-for-a-loop.md): the benchmark took a detour for a loop.

@@ -36,7 +36,11 @@ pub(super) struct Witnesses {
     levels: BTreeMap<HostId, (Revision, Position)>,
     /// What relays have said of released addresses, and the most that a witness has.
     released: Revision,
-    pub heard: Revision,
+    heard: Revision,
+    /// The least epoch beyond its config that a witness has named.
+    first_heard: Epoch,
+    /// A host has answered, and knew of no epoch beyond its config.
+    pub has_level_host: bool,
     pub losses: Losses,
     /// All gateways have had this on disk, so addresses may be given again before a relay says so.
     pub on_every_disk: Revision,
@@ -51,7 +55,7 @@ pub(super) struct Witnesses {
     answered: BTreeSet<HostId>,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
-    /// How many rounds of questions it has sent since any agent first spoke to it.
+    /// How many rounds of questions it has sent since any host first spoke to it.
     rounds_in_touch: Option<u32>,
     restore_watch: RestoreWatch,
 }
@@ -59,13 +63,29 @@ pub(super) struct Witnesses {
 impl Witnesses {
     /// With what the last process had heard.
     pub fn new(note: &CutNote) -> Self {
-        Self { heard: note.veto, losses: Losses::new(note), ..Self::default() }
+        Self {
+            heard: note.veto,
+            first_heard: note.veto.epoch(),
+            losses: Losses::new(note),
+            ..Self::default()
+        }
     }
 
     /// If that gateway's config has got this far, it lacks nothing up to this revision. Only its own report
     /// counts for that, since a stolen one could claim to have held less.
     pub fn agreed_with(&self, gateway: HostId) -> (Revision, Position) {
         self.agreed.1.get(&gateway).map(|&it| (self.agreed.0, it)).unwrap_or_default()
+    }
+
+    fn hear(&mut self, said: Revision, own: Epoch) {
+        self.heard = self.heard.max(said);
+        let later = [self.first_heard, said.epoch()].into_iter().filter(|&it| it > own);
+        self.first_heard = later.min().unwrap_or_default();
+    }
+
+    /// The first and the last epoch that they have named.
+    pub fn epochs(&self) -> [Epoch; 2] {
+        [self.first_heard, self.heard.epoch()]
     }
 }
 
@@ -124,7 +144,7 @@ impl Gateway {
 
     pub(super) fn hear_released(&mut self, released: Revision) {
         if self.trust < Trust::Confirmed {
-            self.witnesses.heard = self.witnesses.heard.max(released);
+            self.witnesses.hear(released, self.config.position.epoch);
         }
     }
 
@@ -156,7 +176,9 @@ impl Gateway {
             && self.endpoint.keys.attestation.is_some()
             && !self.config.hosts.is_empty();
         let next_round = Duration::from_millis(self.witnesses.restore_watch.next_round.0);
-        may_ask.then(|| next_round.max(self.health.stale_at()))
+        let may_have_skipped = self.config.hold_down.may_have_skipped();
+        let from = if may_have_skipped { Duration::ZERO } else { self.health.stale_at() };
+        may_ask.then(|| next_round.max(from))
     }
 
     pub(super) fn ask_about_restore(&mut self, now: Duration, sink: &mut impl GatewaySink) {
@@ -174,7 +196,7 @@ impl Gateway {
     /// Another agent has config of this epoch. One that is current will be sent that in a moment.
     pub(super) fn hear_of_epoch(&mut self, epoch: Epoch, now: Duration) {
         if epoch > self.config.position.epoch && self.health.is_stale(now) {
-            self.witnesses.heard = self.witnesses.heard.max(Revision::new(epoch, 0));
+            self.witnesses.hear(Revision::new(epoch, 0), self.config.position.epoch);
             self.config.hold_down.hear_of(epoch);
         }
     }
@@ -199,10 +221,12 @@ impl Gateway {
             && (self.witnesses.has_heard_all || !self.consults_witnesses())
     }
 
-    /// The same of any witness that it can reach. While it reaches none, it has nobody to serve either.
-    pub(super) fn has_everyones_leave(&self) -> bool {
+    /// The same of any witness that it can reach. While it reaches no host, nor a gateway in service, it has nobody
+    /// to serve either.
+    pub(super) fn has_everyones_leave(&self, now: Duration) -> bool {
         let Witnesses { inquiry, answered, rounds_in_touch, .. } = &self.witnesses;
-        let is_in_touch = !answered.is_empty()
+        let is_in_touch = answered.iter().any(|&it| self.is_host(it))
+            || self.peering.reports(now).any(|it| it.standing.trust >= Trust::Vouched)
             || *rounds_in_touch >= Some(ROUNDS_TO_ANSWER)
             || self.config.hosts.is_empty();
         !self.is_vetoed()
@@ -210,11 +234,15 @@ impl Gateway {
             && inquiry.as_ref().is_some_and(Inquiry::has_waited_for_strangers)
     }
 
+    fn is_host(&self, agent: HostId) -> bool {
+        !agent.is_gateways() && !self.config.gateways.contains_key(&agent)
+    }
+
     /// A relay that is in touch with the store outweighs any witness.
     pub(super) fn dismiss_witnesses(&mut self, now: Duration) {
         if self.trust == Trust::Confirmed && !self.health.is_stale(now) {
             let losses = self.witnesses.losses.dismiss_witnesses();
-            let Witnesses { revision, released, on_every_disk, agreed, .. } =
+            let Witnesses { revision, released, on_every_disk, agreed, restore_watch, .. } =
                 std::mem::take(&mut self.witnesses);
             self.witnesses = Witnesses {
                 revision,
@@ -222,6 +250,7 @@ impl Gateway {
                 on_every_disk,
                 agreed,
                 losses,
+                restore_watch,
                 ..Witnesses::default()
             };
         }
@@ -270,7 +299,9 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> bool {
         let (keys, own) = (&self.endpoint.keys, self.config.position.epoch);
-        if let Some(epoch) = self.witnesses.restore_watch.proof_in(datagram, keys, own) {
+        let is_news = |it| it > own || self.config.hold_down.has_skipped(it);
+        if let Some(epoch) = self.witnesses.restore_watch.proof_in(datagram, keys, is_news) {
+            self.config.hold_down.hear_of_earlier(epoch, millis(self.admission.now()));
             self.hear_of_epoch(epoch, self.admission.now());
             return true;
         }
@@ -295,7 +326,9 @@ impl Gateway {
             && !self.witnesses.answered.contains(&agent.id)
         {
             inquiry.add(agent, TenantId::FLEET);
-            self.witnesses.rounds_in_touch.get_or_insert(0);
+            if self.is_host(agent.id) {
+                self.witnesses.rounds_in_touch.get_or_insert(0);
+            }
         }
     }
 
@@ -313,19 +346,18 @@ impl Gateway {
             WitnessMessage::Answer(testimony) => {
                 // A gateway that a restore has erased may hear of that from the others alone.
                 let is_gateway = self.config.gateways.contains_key(&sender.id);
+                let (is_host, own) = (self.is_host(sender.id), self.config.position.epoch);
                 if self.trust < Trust::Confirmed || is_gateway && self.health.is_stale(now) {
-                    self.witnesses.heard = self.witnesses.heard.max(testimony.released);
+                    self.witnesses.hear(testimony.released, own);
                 }
+                self.witnesses.has_level_host |= is_host && testimony.released.epoch() <= own;
                 if let Some(last) = self.hear_given_up(sender.id, &testimony) {
                     let question = WitnessMessage::GivenUpAfter(last).encode();
                     let _ = self.send_sealed(sender, WitnessMessage::header(), &question, sink);
                 }
                 self.config.hold_down.hear_gateway(sender.id, testimony.released.epoch());
                 // The host will then know better than this gateway's own disk, should that go back.
-                if !is_gateway
-                    && !sender.id.is_gateways()
-                    && testimony.released < self.word_for(sender.id, now)
-                {
+                if is_host && testimony.released < self.word_for(sender.id, now) {
                     self.testify(sender, (&[], &[]), now, sink);
                 }
                 let Witnesses { objections, objected, .. } = &mut self.witnesses;
