@@ -10,4 +10,6 @@ That left one packet: see [B224](B224-vouched-without-a-host.md).
 
 **Test.** `nor_does_it_once_those_disks_have_been_vouched_for` and the episode `gateways_away_for_an_epoch` with seed 6 failed before.
 
+**Attacked.** Seed 6's way was played again with real processes, and nothing leaked. Three gateways that were switched off during one restore served 0.2 s after their boot.
+
 **Cost.** B164's, also for a gateway that was vouched for and that no host has answered, as if all hosts run 0.1.0. No format changes.

@@ -8,4 +8,6 @@
 
 **Test.** `a_hosts_word_of_the_second_restore_does_not_displace_its_word_of_the_first` failed before.
 
+**Attacked.** Only by reading. A stolen host can name a false epoch only to a gateway that no relay has confirmed, as before.
+
 **Cost.** As for B160. No format changes.

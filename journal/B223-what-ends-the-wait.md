@@ -6,3 +6,5 @@ The guide lacked the waits of B162 and B164, and gave 4 minutes for one that tak
 **Fix.** The text now says to start or retire a dead gateway, and the guide lists the waits.
 
 **Test.** None checks the wording. With real processes, the two served 0.1 s after the third was retired.
+
+**Attacked.** A lone gateway that was switched off during a restore gave the new text. It waits for the hold-down, as it did before.

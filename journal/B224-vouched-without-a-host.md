@@ -8,4 +8,7 @@
 
 **Test.** `disks_vouch_for_nobody_until_a_host_has_been_reached` and the episode `gateways_away_for_an_epoch` with seed 6 failed before.
 
+**Attacked.** Gateways were rebooted without the store over 30 times with real processes: one, two and three, with hosts of 0.1.0, and together with all hosts. Each time the first served after about 1.5 s, as before.
+In a fifth to a half of the runs with several, one stayed out until the store was back, with and without the fix. Where versions were read, its config was behind the others'.
+
 **Cost.** After a power cut without the store, gateways fail `/healthz` until the first host is up. They had nobody to serve. No format changes.

@@ -18,5 +18,12 @@ No agent's bare word counts, so neither a stranger nor a stolen host can make an
 `nor_do_they_if_they_were_cut_off_with_a_host`, `nor_do_the_disks_of_all_enrolled_gateways`, `a_late_word_of_the_epoch_counts_too_and_outlasts_a_reboot`, `the_fleets_keyring_names_the_epoch_before_a_restore`,
 `a_relay_names_the_earlier_epoch_that_it_had_or_that_a_receipt_proves` and `so_does_a_current_one_when_a_host_proves_an_epoch_that_it_has_skipped`.
 
+**Attacked.** With real processes, one and three gateways went through a first install, two restores in a row, a restart, a reboot, a power cut without the store, a wiped store and `new-epoch`. None waited for a hold-down.
+Agents of 0.1.0 took the new field, and a restore by either release worked beside agents of 0.1.0. A rollback after the rest was clean. One during it leaves gateways out, as it did before and as the changelog says.
+Twelve more runs raced the word against the second restore: with no API server, with the gateways on a relay that no other host reached, and with the other tenant on the host that was cut off with them.
+Four of those leaked, all with that tenant on that host. That began before the second restore had returned, as in R1, and ended at most 0.2 s after.
+A replayed signature counts only for an epoch that the gateway has really skipped, and once. But it counts however late it comes, so without a relay it can then cost one needless hold-down.
+From reading only: a lone gateway whose config had no address has no hold-down, so it asks no host and waits for the keyring. That is within what is open of B100.
+
 **Cost.** A gateway that has really skipped an epoch stays out of service for the hold-down, even if that epoch was short or harmless. After one restore, or a power cut, nothing waits.
 Each gateway sends ten more small packets a second during a hold-down. The keyring has the optional field `earlier_epoch`, which 0.1.0 keeps and ignores.

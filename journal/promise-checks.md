@@ -506,3 +506,12 @@ Someone who had not written them reviewed them, and undid each part of each fix 
 | `two_that_were_away_together…` | Stricter. It has the same history, and must now pass. The other's word comes from `report`, as it does on the wire. The part that stays open has an expected failure of its own. |
 | Other unit tests | Only helpers changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
 | `gateways_away_for_an_epoch` | New, and it takes nothing from another. It could have passed without sending a reply, after a slow restore, and is now incomplete then. Seeds 1 to 5 pass. Two more ways leaked: [B220](B220-vouched-disks.md) and [B221](B221-answer-without-config.md). |
+
+## The checks that changed with B230
+
+Someone who had not written them reviewed them.
+
+| check | verdict |
+|---|---|
+| Four expected failures of B100 that now pass | Honest, but narrower. Each has its old history and one new input, the keyring's word. All four fail if the gateway ignores that. Without the word each now demands service, as after one plain restore. That case stays open: `an_epoch_that_nobody_names_is_noticed` is the old test of a lone gateway, unchanged, and now stands for all four. |
+| `gateways_away_for_an_epoch` | As strict. The first seven ways have the same faults and times. With the build from before the fixes the new ways led 1,330 and 617 replies to another tenant, and with the fixes none. The ninth waits 4 s before the gateways come back, so it does not test a late word. [B230](B230-nobody-named-the-missed-epoch.md) has runs without that wait. |
