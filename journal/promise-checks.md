@@ -545,3 +545,12 @@ Someone who had not written them reviewed them. R50's three former expected fail
 `nor_does_one_that_was_paused_and_reads_old_heartbeats_first` had not changed, but **its control no longer showed what a gateway does**. It ran no round of probes, so the gateway did not know that it had a peer, and carried a free address at once.
 Since B200 a real one waits for the others' reports. The test now runs a round, and tells stale config from current by free ports. Then the other gateway reports, and the address must pass unless changes were skipped.
 It fails if old heartbeats count as new, if only those that are slow to apply do, if new ones never do, and without B200's fix.
+
+## The checks that changed with B230
+
+Someone who had not written them reviewed them.
+
+| check | verdict |
+|---|---|
+| Four expected failures of B100 that now pass | Honest, but narrower. Each has its old history and one new input, the keyring's word. All four fail if the gateway ignores that. Without the word each now demands service, as after one plain restore. That case stays open: `an_epoch_that_nobody_names_is_noticed` is the old test of a lone gateway, unchanged, and now stands for all four. |
+| `gateways_away_for_an_epoch` | As strict. The first seven ways have the same faults and times. With the build from before the fixes the new ways led 1,330 and 617 replies to another tenant, and with the fixes none. The ninth waits 4 s before the gateways come back, so it does not test a late word. [B230](B230-nobody-named-the-missed-epoch.md) has runs without that wait. |
