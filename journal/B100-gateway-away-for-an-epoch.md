@@ -28,4 +28,4 @@ The others leaked: see [B230](B230-nobody-named-the-missed-epoch.md), [B160](B16
 **Still open.** Gateways that were cut off with a relay or a host saw only a long outage of the store. If all were switched off, they saw only a power cut. Since B230 the store, a relay, an API server or a host tells them.
 That fails if the store is wiped after the missed epoch, their relay has restarted, and nobody who remembers that epoch has been heard yet. Every byte that they get is then as after one restore,
 so no fix is possible but to stop all traffic to the outside for a hold-down at the usual end of an outage. `an_epoch_that_nobody_names_is_noticed` is expected to fail.
-A host remembers the epoch until it takes the next, and it takes that only once the store has its receipt. So if no API server ran in the whole epoch, and none was written, the hosts forget it within seconds of the restore.
+If no API server ran in the whole epoch, no receipt names it. Then only a host that had it can tell, and only until it reboots ([B320](B320-hosts-forgot-the-missed-epoch.md)).

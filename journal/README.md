@@ -169,6 +169,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B222](B222-second-epoch-displaces-the-first.md): a host's word of the second restore displaced its word of the first.
 - [B224](B224-vouched-without-a-host.md): rebooted gateways served before any host could object.
 - [B230](B230-nobody-named-the-missed-epoch.md): nobody told a gateway of the epoch that it had missed.
+- [B320](B320-hosts-forgot-the-missed-epoch.md): hosts forgot a missed epoch as soon as they took the next.
 - [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.

@@ -87,6 +87,9 @@ pub enum WitnessMessage {
     RestoredSince {
         #[schema(1)]
         epoch: Epoch,
+        /// The epoch of its config before that, if it may have skipped one.
+        #[schema(2)]
+        before: Option<Epoch>,
     },
     /// Which of these ports does the witness lack? See `host/roll_call.rs`.
     #[schema(4)]
@@ -122,6 +125,9 @@ pub struct Testimony {
     /// If another page follows: a digest of them all.
     #[schema(5)]
     pub more: Option<u64>,
+    /// Only in the note that a host keeps for its next process: [`PairKeys::earlier`].
+    #[schema(6)]
+    pub earlier: Option<Attestation>,
 }
 
 impl Testimony {
@@ -263,10 +269,20 @@ impl Objection {
 
     /// For a datagram that could not be opened, if it claims to be a question.
     pub fn to(datagram: &[u8], keys: &PairKeys, released: Revision) -> Option<Vec<u8>> {
+        Self::showing(keys.attestation.as_ref(), datagram, keys, released)
+    }
+
+    /// The same with this attestation.
+    pub fn showing(
+        shown: Option<&Attestation>,
+        datagram: &[u8],
+        keys: &PairKeys,
+        released: Revision,
+    ) -> Option<Vec<u8>> {
         Sealed::parse(datagram).ok().filter(|it| WitnessMessage::is_in(it.claimed()))?;
         let (tag, released) = (tag_of(datagram)?.to_be_bytes(), released.0.to_be_bytes());
         let mut bytes = [&Self::MAGIC[..], &tag, &keys.number.to_be_bytes(), &released].concat();
-        if let Some(Attestation { epoch, oldest, signature, .. }) = &keys.attestation {
+        if let Some(Attestation { epoch, oldest, signature, .. }) = shown {
             bytes.extend([&epoch.0.to_be_bytes()[..], &oldest.to_be_bytes(), signature].concat());
         }
         Some(bytes)

@@ -185,7 +185,9 @@ impl Gateway {
         let Some(to) = self.witnesses.restore_watch.poll(&self.config.hosts, millis(now)) else {
             return;
         };
-        let question = WitnessMessage::RestoredSince { epoch: self.config.position.epoch };
+        let hold_down = &self.config.hold_down;
+        let before = hold_down.may_have_skipped().then(|| hold_down.restore().1.position.epoch);
+        let question = WitnessMessage::RestoredSince { epoch: self.config.position.epoch, before };
         if let Ok(sealed) = self.seal(to.id, WitnessMessage::header(), &question.encode()) {
             let datagram = sealed.datagram.to_vec();
             sink.tunnel(to.tunnel, sealed);

@@ -46,6 +46,8 @@ pub struct Witnesses {
     roll_calls: RollCalls,
     repeats: Repeats,
     has_unsaved_note: bool,
+    /// The epoch of [`PairKeys::earlier`] in the last note.
+    noted_earlier: Option<Epoch>,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
     /// When it next tells the gateways, but for a [`telling_delay`], and whether it has done so in this outage.
@@ -61,16 +63,20 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn take_unsaved_note(&mut self) -> Option<Vec<u8>> {
+    pub fn take_unsaved_note(&mut self, keys: &PairKeys) -> Option<Vec<u8>> {
+        let epoch = keys.earlier.as_ref().map(|it| it.epoch);
+        self.has_unsaved_note |= std::mem::replace(&mut self.noted_earlier, epoch) != epoch;
         std::mem::take(&mut self.has_unsaved_note).then(|| {
             let tenants = self.heard.iter().map(|(&tenant, heard)| heard.note(tenant)).collect();
-            Testimony { released: self.hearsay, tenants, ..Testimony::default() }.encode()
+            let earlier = keys.earlier.clone();
+            Testimony { released: self.hearsay, tenants, earlier, ..Testimony::default() }.encode()
         })
     }
 
-    pub fn recall(&mut self, note: &[u8]) {
-        let Testimony { released, tenants, .. } = Testimony::decode(note).unwrap_or_default();
-        self.hearsay = released;
+    pub fn recall(&mut self, note: &[u8], keys: &mut PairKeys) {
+        let Testimony { released, tenants, earlier, .. } =
+            Testimony::decode(note).unwrap_or_default();
+        (self.hearsay, keys.earlier) = (released, earlier);
         self.heard = tenants.into_iter().map(|it| (it.tenant, Heard::from_note(it))).collect();
     }
 

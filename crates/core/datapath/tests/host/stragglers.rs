@@ -529,6 +529,55 @@ fn so_does_a_current_one_when_a_host_proves_an_epoch_that_it_has_skipped() {
     }
 }
 
+/// B320. Nothing is written in epoch 5, so no receipt names it. Its backup alone gives `ADDRESS` to another tenant,
+/// and knows only gateway 1, which has an empty disk then and is dead by epoch 9. All hosts take that at once.
+#[test]
+fn and_when_the_hosts_have_taken_the_next_epoch_too() {
+    for (is_missed, do_hosts_restart) in [(false, false), (true, false), (true, true)] {
+        let (mut world, later) = cloud();
+        let begin = |world: &mut World, epoch| {
+            let version = Version::new(Epoch(epoch), 1);
+            world.edit(|cloud| cloud.tenants.values_mut().for_each(|it| it.0 = version));
+        };
+        let (gateway_0, gateway_1) = (Id(host_ref(HOSTS).id.0), Id(host_ref(HOSTS + 1).id.0));
+        world.gateways[0].is_cut = false;
+        world.gateways[0].reinstall(Duration::from_secs(60), &world.cloud, world.now);
+        world.gateways[0].is_cut = true;
+        tell(&mut world, [HOSTS], &Revocations::default());
+        let second_backup = world.cloud.clone();
+        if is_missed {
+            isolate(&mut world, &[1, 2, 3, HOSTS + 1]);
+            let Party::Vm(vm) = later else { unreachable!() };
+            world.cloud.detail(vm).floating.clear();
+            let former = world.cloud.boot(1, 1, "10.0.0.5");
+            world.cloud.float(former, ADDRESS);
+            world.cloud.objects(TenantId::FLEET).remove(&gateway_0);
+            begin(&mut world, 5);
+            world.gateways[1].reinstall(Duration::from_secs(1), &world.cloud, world.now);
+            assert!(serve_with_relay(&mut world, 4_000).contains(&former.into()));
+        }
+        world.cloud = second_backup;
+        world.cloud.objects(TenantId::FLEET).remove(&gateway_1);
+        (world.gateways[1].is_dead, world.gateways[1].is_cut) = (true, true);
+        (world.gateways[0].is_cut, world.hosts[0].is_cut) = (false, false);
+        world.gateways[0].gateway.heard_relay(Duration::ZERO, world.now);
+        isolate(&mut world, ALL);
+        begin(&mut world, 9);
+        world.edit(|cloud| cloud.tenants.values_mut().for_each(|it| it.0.0 += 1));
+        if do_hosts_restart {
+            world.hosts[1..].iter_mut().for_each(|it| it.restart_after_checkpoint(world.now));
+            world.publish();
+        }
+        let mut serve_current = |_| {
+            world.gateways[0].gateway.heard_relay(Duration::ZERO, world.now);
+            serve(&mut world, 200).contains(&later)
+        };
+        let served = Vec::from_iter((0..10).map(&mut serve_current));
+        assert_eq!(served[..4], [false; 4], "a floating IP waits for the silent gateway");
+        assert_eq!(served[4..], [!is_missed; 6], "{is_missed} {do_hosts_restart}");
+    }
+}
+
 #[test]
 fn but_not_on_a_hosts_bare_word_or_a_false_signature() {
     let (mut world, later) = cloud();

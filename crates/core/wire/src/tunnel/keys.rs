@@ -75,6 +75,8 @@ pub struct PairKeys {
     pub number: u32,
     /// That of the keyring.
     pub attestation: Option<Attestation>,
+    /// The last one of an earlier epoch, which a gateway may have missed.
+    pub earlier: Option<Attestation>,
     retired: BTreeSet<HostId>,
     forgotten: Vec<(HostId, HostId)>,
     /// Each key has one place, and takes it from any other. A miss costs about as much as a packet.
@@ -92,8 +94,8 @@ impl PairKeys {
     /// With no share yet, and room for about `cached` packet keys.
     pub fn new(cached: usize) -> Self {
         let cache = (0..cached.next_power_of_two()).map(|_| None).collect();
-        let (shares, retired, forgotten) = Default::default();
-        Self { shares, sending: 0, number: 0, attestation: None, retired, forgotten, cache }
+        let (shares, attestation, earlier, retired, forgotten) = Default::default();
+        Self { shares, sending: 0, number: 0, attestation, earlier, retired, forgotten, cache }
     }
 
     /// Takes the fleet's keyring, as a relay has dealt it to this agent.
@@ -108,7 +110,11 @@ impl PairKeys {
         (self.sending, self.number) = (low_bits(keyring.sending), keyring.sending);
         self.retired = keyring.keys.iter().flat_map(|key| &key.retired).copied().collect();
         self.forgotten.clone_from(&keyring.forgotten);
-        self.attestation.clone_from(&keyring.attestation);
+        let last = std::mem::replace(&mut self.attestation, keyring.attestation.clone());
+        // A relay of the first format attests nothing.
+        let is_earlier =
+            |last: &Attestation| self.attestation.as_ref().is_none_or(|it| last.epoch < it.epoch);
+        self.earlier = last.filter(is_earlier).or(self.earlier.take());
         self.cache.fill_with(|| None);
     }
 

@@ -1,0 +1,17 @@
+# B320: hosts forgot a missed epoch as soon as they took the next
+
+**How it showed.** In a test of what [B230](B230-nobody-named-the-missed-epoch.md) left open. No API server runs in the epoch of a wrong backup, so no receipt names it. The backup alone gives an address to another tenant,
+and a gateway with an empty disk carries it. That one is dead at the next restore, into a wiped store. The gateway that was cut off then led the address to its old tenant within a second (promise 2).
+
+**Cause.** A host showed only the relays' signature of its present epoch. With no receipt to hand back, it takes the next at once.
+
+**Fix.** A host keeps the signature of its last earlier epoch, also across a restart of its agent. A gateway in a hold-down says which epoch it had before the restore, and a host that has one in between shows it.
+The gateway checks it as in B230. A stolen host can show only an epoch that there was and that this gateway has skipped, and that counts once.
+
+**Test.** `and_when_the_hosts_have_taken_the_next_epoch_too` failed before. It runs the datapaths of hosts and gateways in one process. No real processes were run.
+
+**Cost.** That of B230, for a gateway that has really skipped an epoch. After one restore, or a power cut, no host answers and nothing more waits.
+The question has the optional field `before`, and a host's `witnesses.note` has `earlier`. An older release ignores both.
+
+**Still open,** as part of [B100](B100-gateway-away-for-an-epoch.md). The gateway asks ten hosts a second, and may serve until it reaches one that had the epoch.
+A host that reboots loses the note. A gateway that had no address before the restore may have no hold-down, and then does not ask.
