@@ -521,6 +521,7 @@ mod tests {
         let it = if ports.encode().len() > unseen.encode().len() { ports } else { unseen };
         let (given_up, after, more) = (vec![it; Testimony::PAGE], Some(it), Some(u64::MAX));
         let answer = WitnessMessage::Answer(Testimony {
+            earlier: None,
             released: revision,
             tenants: Vec::new(),
             given_up,
