@@ -114,6 +114,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B110](B110-second-gateway-ahead.md): of two gateways that were further on, only the first was asked.
 - [B111](B111-questions-that-missed-their-turn.md): beside a dead gateway, most floating IPs stayed dark after a restore.
 - [B200](B200-free-a-second-ago.md): after a restore, a gateway that had missed the last second led another tenant's address to the backup's VM.
+- [B250](B250-erased-gateway-was-further-on.md): gateways that were level vouched for an address that an erased one may have carried.
+- [B251](B251-tenant-that-had-long-left.md): after a restore, an address went to a tenant that had long left it, although the next had just used it.
 - [B201](B201-thief-speaks-through-an-honest-gateway.md): a stolen gateway could make an honest one lift a veto.
 - [B202](B202-lag-counted-short.md): a gateway's lag was counted up to 2 s short.
 - [B203](B203-restart-with-an-empty-note.md): after a restart, a gateway that had had no address in use ignored a missed epoch.
@@ -139,8 +141,11 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B21](B21-each-heard-only-its-own-log.md): a member that was sent a damaged database never gave way.
 - [B80](B80-one-log-beat-two-sound-members.md): one damaged member could still beat two sound ones.
 - [B190](B190-damage-beside-a-checksum.md): copied damage won if it hid a checksum, or lay beside it.
-- [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down.
+- [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down (partly open).
 - [B194](B194-copied-loss-of-a-record.md): copied damage that took a record away won (partly open).
+- [B260](B260-refused-record-won.md): a refused record made the sound members give way.
+- [B261](B261-refused-write-won-by-its-checksum.md): in an upgrade, a refused write beat a saved one by its checksum.
+- [B262](B262-log-without-the-deletion-won.md): a log that lacked a deletion beat one that had it (partly open).
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).
@@ -188,6 +193,10 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B152](B152-losses-that-no-relay-saw.md): a relay that had started since a release named nothing.
 - [B153](B153-gateways-tell-each-other.md): a gateway told no other what hosts had named.
 - [B154](B154-named-before-its-config.md): a gateway ignored a named address that its config did not have yet.
+- [B240](B240-list-changed-between-pages.md): a gateway missed entries of a list that changed between two pages.
+- [B241](B241-pages-that-another-lacks.md): a gateway passed on half a list as if it were whole.
+- [B242](B242-one-tenant-fills-the-list.md): one tenant's losses kept rebooted gateways from every tenant.
+- [B243](B243-fragments-on-a-kept-range.md): a gateway dropped fragments on a range that its VM had kept.
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.
@@ -258,6 +267,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [C62](C62-unknown-time-taken-for-a-boot.md): after two hosts had rebooted, an outdated table counted as whole.
 - [C63](C63-late-syn-before-the-table.md): a late SYN displaced an open connection, whose NAT port was then given out again.
 - [B185](B185-prepared-move-long-over.md): a guest got an old translation from a prepared move that was long over (partly open).
+- [B270](B270-move-that-the-list-lacks.md): that still passed gateways that had heard everything.
+- [B271](B271-first-visit-after-a-restore.md): a rebooted host took an older table although it had served the guest under an erased binding.
+- [B272](B272-old-host-vouched-for-a-former-one.md): a rebooted former host believed that the guest had not been there.
 - [B50](B50-move-back-beside-a-dead-gateway.md): the fix for C42 ended a guest's UDP in an ordinary move back.
 - [B51](B51-one-spare-for-two-hosts.md): a lingering guest's two hosts turned to the same spare range.
 - [K10](K10-power-cut-after-a-deletion.md): a power cut of the site brought a deleted rule back (partly open).
@@ -340,6 +352,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B182](B182-both-hosts-of-a-move-reboot.md): a prepared move ended TCP if both its hosts had rebooted earlier.
 - [B183](B183-move-back-after-two-reboots.md): a prepared move back to a former host still does (open).
 - [B184](B184-reused-socket-in-dispute.md): a connection on a reused socket is dropped where two records disagree (open).
+- [B280](B280-silent-guest-after-a-restore.md): a silent guest could not be called after a restore, or after both hosts of its move had lost their state.
+- [B281](B281-unbinding-ended-a-walk.md): a host that never had the guest hid an earlier table, once the port had been unbound.
+- [B282](B282-guest-that-answers-no-probe.md): a silent guest that answers no ARP probe still cannot be called (open).
 - [B32](B32-first-backup-holds-agents.md): after a restore of a backup of 0.1.0, no agent was served.
 - [B101](B101-tenants-receipt-alone.md): after such a restore, a tenant's receipt was not taken back.
 - [B193](B193-keys-taken-back-without-a-receipt.md): keys that came back into a backup of 0.1.0 left no receipt.
@@ -393,8 +408,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N63](N63-status-silent-while-an-address-rests.md): `status` passed while a NAT address still rested after a restore.
 - [N64](N64-first-range-late-after-a-restore.md): a VM that booted just after a restore could wait 3.1 s for NAT.
 - [R50](R50-race-among-starved-relays.md): agents raced relays that were all starved (partly open).
+- [B252](B252-starved-relays-answer-late.md): agents still raced starved relays whose replies came late.
 - [R51](R51-shed-for-good.md): a connection that a stall had shed never got in.
-- [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others.
+- [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others (partly open).
 - [R53](R53-cut-from-a-quiet-host.md): a busy gateway did not find its cut from a quiet host.
 - [R54](R54-hidden-by-starved-relays.md): starved relays that served nothing hid one that worked.
 - [W30](W30-hearsay-stops-a-tenant.md): what one rebooted host passed on stopped a whole tenant on another.
