@@ -75,7 +75,8 @@ impl Host {
         }
         if let Some(stay) = self.meet_guest(Guest::Seen, cx) {
             let has_bypass = cx.config.bypasses(Generation::NONE, cx.me).next().is_some();
-            stay.is_old &= stay.is_meeting_timed || !(stay.is_unfenced && has_bypass);
+            let is_unfenced = stay.is_unfenced && stay.latest_binding.is_none();
+            stay.is_old &= stay.is_meeting_timed || !(is_unfenced && has_bypass);
             (stay.epoch, stay.is_meeting_timed) = (cx.config.epoch, true);
         }
     }

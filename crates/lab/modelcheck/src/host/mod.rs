@@ -96,7 +96,10 @@ impl Host {
         self.own.stay.iter_mut().for_each(|stay| stay.later = Flows::NONE);
     }
 
-    pub fn restart(&mut self) {
+    pub fn restart(&mut self, setup: &Setup) {
+        if let Some(stay) = &mut self.own.stay {
+            stay.is_unfenced |= stay.latest_binding.is_some() && !setup.is_tcp();
+        }
         self.attachment = Attachment::default();
         self.restart_walk();
     }
@@ -107,7 +110,7 @@ impl Host {
             stay.lose_table();
             stay.is_complete = setup.has(Rule::LostTable);
         }
-        self.restart();
+        self.restart(setup);
     }
 
     /// Whether `ports/retention.rs` lets its tables go, sooner or later.
@@ -280,9 +283,14 @@ impl Host {
         let mut moves = cx.config.bypasses(stay.generation, cx.me);
         let pending =
             moves.find(|to| !to.is_abandoned && !cx.setup.is_tcp()).map(|to| to.generation);
-        let is_new = pending != self.bypass.map(|(to, _)| to);
+        let number = (stay.guest == Guest::Seen && stay.is_unfenced).then_some(stay.number);
+        // A stay that has met its guest since is judged once a relay has answered, by whichever agent.
+        let has_come_since = number.is_some()
+            && self.bypass.is_some_and(|(_, judged)| judged != number)
+            && !stay.awaits_config()
+            && !self.is_unconfirmed;
+        let is_new = pending != self.bypass.map(|(to, _)| to) || has_come_since;
         if is_new {
-            let number = (stay.guest == Guest::Seen && stay.is_unfenced).then_some(stay.number);
             self.bypass = pending.map(|to| (to, number));
         }
         if self.may_be_away() && (is_new || stay.knowledge.is_whole()) {

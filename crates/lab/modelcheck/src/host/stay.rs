@@ -50,7 +50,7 @@ pub struct Stay {
     pub has_kept_device: bool,
     /// The gateways have said, since the guest came, that so many generations below this one had sent nothing.
     pub unused_before: u8,
-    /// Only a search of UDP sets it.
+    /// Only a search of UDP sets it. Beside a `latest_binding`, the datapath has it only in memory.
     pub is_unfenced: bool,
     pub table: Flows,
     /// The datagram flows in it that pass nothing until they are confirmed.
@@ -215,7 +215,7 @@ impl Ownership {
             let latest = latest.max(fallen_back.filter(|_| stay.has_kept_device).unwrap_or(latest));
             stay.is_unplaced = latest > stay.generation;
             stay.latest_binding = stay.is_unplaced.then_some(latest);
-            stay.is_unfenced &= !stay.is_unplaced;
+            stay.is_unfenced |= stay.is_unplaced && !cx.setup.is_tcp();
         }
     }
 

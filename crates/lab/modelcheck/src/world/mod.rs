@@ -183,7 +183,7 @@ impl World {
             Event::AskGateways => self.ask_gateways(&cx),
             Event::TurnToSpare => self.hosts[at].turn_to_spare(&cx),
             Event::Outwait => self.hosts[at].become_whole(),
-            Event::Restart => self.hosts[at].restart(),
+            Event::Restart => self.hosts[at].restart(setup),
             Event::Release => self.hosts[at].own.release(),
             Event::LoseTables => self.hosts[at].lose_tables(setup),
         }
