@@ -10,3 +10,5 @@ It repeats its first number, and the new server's falls in the old window. The s
 **Test.** `a_large_window_gives_no_other_connection_its_translation` failed before.
 
 **Cost.** The connections of [B90](B90-large-windows-beside-a-move-back.md) end again. No format changes.
+
+**Attacked** with a sweep, and by reading: what the agent keeps can only refuse a segment. Of 2,800 seeds from 83,000,000 none gave a wrong answer. Four lost a connection, and each does so without B210 to B215 too.

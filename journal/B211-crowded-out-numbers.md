@@ -9,3 +9,5 @@
 **Test.** `nor_does_one_beside_a_crowd` failed before.
 
 **Cost.** About 25 bytes of memory for each such flow. No format changes.
+
+**Attacked** by reading only. An entry is keyed by its flow's slot and goes with the flow, so there are never more than slots.

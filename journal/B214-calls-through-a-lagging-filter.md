@@ -10,3 +10,6 @@ Every new connection was dropped for as long as that lasted, TCP and UDP alike.
 **Test.** `a_vm_that_has_moved_calls_through_a_filter_whose_host_lags` failed before. B174's tests guard the other side.
 
 **Cost.** None. No format changes.
+
+**Attacked** with two whole connections in a row from one socket: TCP and UDP, both kinds of NAT, a filter whose host lags or not, and a restart before each packet.
+None changed its translation. The only drops were those of [B212](B212-fin-after-a-restart.md).

@@ -11,3 +11,6 @@ The guest leaves for that host, which has missed the move, and falls back after 
 
 **Cost.** Those of [C42](C42-host-that-missed-the-move.md) and [C60](C60-socket-connected-on-an-island.md) now also fall on such a guest. No format changes.
 With B210 to B215, 8,300 seeds from 75,000,000 and 75,100,000 gave no wrong answer. 19 lost a connection, and each does so without these fixes too.
+
+**Attacked** with 1,000 histories of B173, B213 and this bug. They have restarts, a second loss of records, or gateways that reboot or are silent, at four points, and a guest that stays away up to 400 s after the rollback.
+None gave a second translation, and over 120 do without B213 and B215. In 96 more, with a dead host or rebooted gateways, these two fixes cost no further connection. The model now has this rule.

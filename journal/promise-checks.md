@@ -506,3 +506,12 @@ Someone who had not written them reviewed them, and undid each part of each fix 
 | `two_that_were_away_together…` | Stricter. It has the same history, and must now pass. The other's word comes from `report`, as it does on the wire. The part that stays open has an expected failure of its own. |
 | Other unit tests | Only helpers changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
 | `gateways_away_for_an_epoch` | New, and it takes nothing from another. It could have passed without sending a reply, after a slow restore, and is now incomplete then. Seeds 1 to 5 pass. Two more ways leaked: [B220](B220-vouched-disks.md) and [B221](B221-answer-without-config.md). |
+
+## The checks of B290 and B291
+
+Someone who had not written them reviewed them.
+
+| change | verdict |
+|---|---|
+| [B290](B290-lock-in-a-forked-child.md) | Sound. Its test fails without the unlock. No two agents can share a folder: the lock ends where its file was closed before, an agent keeps it until it exits, and one that is refused unlocks nothing. |
+| [B291](B291-store-that-never-filled.md) | As strict, and deterministic: 7 MB of writes must fill 4 MiB while nothing compacts. It passed 100 of 100 runs on a busy machine. With the squeeze taken out and its warning left in, it fails with "never happened: a write is saved". It now always meets a full store, so it is no test of the squeeze at three quarters, which it never demanded. |
