@@ -11,3 +11,6 @@ A device that has carried nothing is not probed, since its first frame begins th
 **Test.** `a_silent_guest_that_is_bound_again_after_a_restore_is_asked_and_keeps_its_connections` and `a_silent_guest_is_found_after_both_hosts_of_its_unrecorded_move_have_lost_their_state` failed before.
 
 **Cost.** Such a guest is out of reach for about a second. An emulated VM may now get an ARP request, and must answer it. No format changes. [B282](B282-guest-that-answers-no-probe.md) is what is left.
+
+**Attacked** by someone else, who found no wrong answer. On real processes the probe came over the VM socket in both states, to that port alone, and ended with its deletion. Boots, moves and one host's loss of state brought none.
+A VM without runs can get one only after a restore. 1,024 short histories with an answering guest gave no second translation: see `an_answer_to_a_probe_revives_no_table_and_no_copy`. No real QEMU was tried.

@@ -8,6 +8,8 @@
 
 **Test.** `a_host_that_the_guest_never_came_to_hides_no_earlier_table_once_the_port_was_unbound` failed before. `nor_does_one_that_hears_late_of_an_earlier_unbinding` is the second seed, whose host was behind.
 
-Of 3,000 mixed seeds from 70,000,000, 11 lost a connection before. After its first half three did. Two of those are clean now, and 5000070002137 has not been traced.
+Of 3,000 mixed seeds from 70,000,000, 11 lost a connection before. After its first half three did. Two of those are clean now, and 5000070002137 is [B183](B183-move-back-after-two-reboots.md).
 
 **Cost.** One of the host's 4,094 places for that time. No format changes.
+
+**Attacked** by someone else, who found nothing. On a full host the record does keep a new port waiting, until it expires or its port is deleted: `an_unbound_port_that_never_came_gives_its_place_back`.

@@ -526,3 +526,10 @@ Someone who had not written them planted these faults, and ran seeds 63219134 an
 - `and_so_does_one_whose_relay_has_not_named_the_address` is **weaker by itself**, since its host is now told what the fix says, where it was told nothing. With the two tests of B152 in `revocations.rs` it is as strict: each fails if the relay, or the agent, does not say that.
 - `they_keep_the_public_addresses_*` is as strict. It expects an entry where a VM loses an address that another has, and still none before a loss or after `released`.
 - The packet-size test was as strict, but allowed only for honest entries and left out the fleet's testimony. It now fills real pages, with forged entries too, and fails without their limit in bytes. Its reviewer made that change.
+
+## The simulator's guests that answer a probe (B280)
+
+Someone who had not written the change read it, and ran it. No check or excuse changed, and only a running guest on the probing host answers.
+
+- It was **weaker in one point**: a guest sent a late RARP before its answer, so an answer could never overtake one. Its reviewer took that out.
+- 4,600 seeds from 85,000,000 were then clean. They had only 21 answers, so the simulator has kept its silent guests, but is a weak test of the probe. No guest there ignores one: a unit test has that (B282).

@@ -174,3 +174,162 @@ fn nor_does_one_that_hears_late_of_an_earlier_unbinding() {
     world.wait(3_000);
     assert!(all.iter().all(|it| world.client_speaks(it) && world.works(it)));
 }
+
+/// Such a VM may be written for 0.1.0, which sent none.
+#[test]
+fn moves_restarts_and_reboots_bring_no_probe_to_a_vm_without_runs() {
+    for history in 0..6_usize.pow(3) {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.discover(vm);
+        for step in [0, history % 6, history / 6 % 6, history / 36] {
+            let here = world.cloud.runs_on[&vm];
+            let to = world.cloud.read(vm).prepared.map(|it| usize::from(it.host == host_ref(1)));
+            match step {
+                0 => world.edit(|cloud| cloud.prepare(vm, 1 - here)),
+                1 => world.edit(|cloud| cloud.bind(vm, to.unwrap_or(1 - here))),
+                2 => _ = world.cloud.runs_on.insert(vm, to.unwrap_or(here)),
+                3 => world.restart(here, Disk::Kept),
+                4 => world.restart(here, Disk::Blank),
+                _ => world.restart(1 - here, Disk::Blank),
+            }
+            world.wait(100);
+            if world.cloud.runs_on[&vm] != here {
+                world.send_rarp(vm);
+            }
+            world.wait(1_500);
+        }
+        assert!(world.probes.is_empty(), "{history}");
+    }
+}
+
+#[test]
+fn probes_end_when_the_port_is_deleted_unbound_or_bound_elsewhere() {
+    for end in 0..3 {
+        let (mut world, vm, _) = talking();
+        let backup = world.cloud.clone();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.begin_run(vm, 2, false);
+        world.send_rarp(vm);
+        world.wait(2_000);
+        restore(&mut world, &backup);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(3_500);
+        assert_eq!(std::mem::take(&mut world.probes).len(), 3);
+        world.edit(|cloud| match end {
+            0 => cloud.delete(vm.id),
+            1 => cloud.port(vm).binding = None,
+            _ => cloud.bind(vm, 2),
+        });
+        world.wait(5_000);
+        assert!(world.probes.is_empty(), "{end}");
+    }
+}
+
+/// The record that B281 keeps takes a place on a full host, but not for good.
+#[test]
+fn an_unbound_port_that_never_came_gives_its_place_back() {
+    for is_deleted in [false, true] {
+        let mut world = World::new();
+        let [_, client, vm] = [0, 1, 3].map(|host| world.vm(host, &format!("10.0.0.2{host}")));
+        world.cut(0, true);
+        world.edit(|cloud| cloud.bind(vm, 0));
+        world.edit(|cloud| cloud.bind(vm, 2));
+        world.wait(100);
+        world.edit(|cloud| {
+            let last = cloud.port(vm).binding.take().unwrap();
+            cloud.detail(vm).previous.insert(0, last);
+        });
+        world.cut(0, false);
+        crate::slots::crowd(&mut world, 4100);
+        world.vm(0, "10.0.0.6");
+        assert!(world.connect(client, "10.0.0.6:80", TCP).is_none());
+        match is_deleted {
+            true => world.edit(|cloud| cloud.delete(vm.id)),
+            false => world.wait(600_000),
+        }
+        world.wait(1_000);
+        assert!(world.connect(client, "10.0.0.6:80", TCP).is_some(), "{is_deleted}");
+    }
+}
+
+/// A fifth of all histories of three steps, after a restore or during an unrecorded move.
+#[test]
+fn an_answer_to_a_probe_revives_no_table_and_no_copy() {
+    let mut asked = 0;
+    for history in (0..8_usize.pow(3) * 2).step_by(5) {
+        let (mut world, vm, _) = talking();
+        let (peer, backup) = (world.vm(2, "10.0.0.6"), world.cloud.clone());
+        let mut run = 2;
+        if history % 2 == 0 {
+            world.edit(|cloud| cloud.bind(vm, 1));
+        } else {
+            world.edit(|cloud| cloud.prepare(vm, 1));
+            world.wait(10);
+            world.cloud.runs_on.insert(vm, 1);
+        }
+        world.begin_run(vm, run, false);
+        world.send_rarp(vm);
+        world.wait(2_000);
+        let mut known = Vec::new();
+        let mut call = |world: &mut World| {
+            let request = world.packet(vm, SERVER, Kind::Udp);
+            known.extend(seen_as(world, vm, &request).map(|it| (request, it)));
+        };
+        call(&mut world);
+        if history % 2 == 0 {
+            restore(&mut world, &backup);
+        }
+        for step in [2, 16, 128].map(|it| history / it % 8) {
+            let here = world.cloud.runs_on[&vm];
+            match step {
+                0 | 1 => world.edit(|cloud| {
+                    cloud.bind(vm, step);
+                    cloud.runs_on.insert(vm, here);
+                }),
+                2 | 3 => {
+                    if step == 2 {
+                        world.edit(|cloud| cloud.bind(vm, 1 - here));
+                    }
+                    let port = world.cloud.read(vm);
+                    if port
+                        .binding
+                        .iter()
+                        .chain(&port.prepared)
+                        .any(|it| it.host == host_ref(1 - here))
+                    {
+                        world.cloud.runs_on.insert(vm, 1 - here);
+                        run += 1;
+                        world.begin_run(vm, run, false);
+                        world.send_rarp(vm);
+                        if here == 1 {
+                            // An API server calls off a move whose guest is back.
+                            world.edit(|cloud| cloud.roll_back(vm));
+                        }
+                        world.wait(1_000);
+                        call(&mut world);
+                    }
+                }
+                4 => world.restart(here, Disk::Kept),
+                5 => {
+                    [0, 1].into_iter().for_each(|host| world.restart(host, Disk::Blank));
+                    world.plug(vm, run, false);
+                }
+                6 => world.cut(1 - here, true),
+                _ => restore(&mut world, &backup),
+            }
+            asked += listen(&mut world, vm, 2_500);
+        }
+        let syn = world.packet(peer, "10.0.0.5:80", Kind::tcp("S", 99, 0));
+        world.arrived.clear();
+        world.inject(peer, &syn.bytes());
+        world.wait(1_000);
+        let here = world.cloud.runs_on[&vm];
+        let is_bound = world.cloud.read(vm).binding.is_some_and(|it| it.host == host_ref(here));
+        assert!(!is_bound || world.arrived.iter().all(|&(_, host, _)| host == here), "{history}");
+        for (request, first) in known {
+            assert!(seen_as(&mut world, vm, &request).is_none_or(|it| it == first), "{history}");
+        }
+    }
+    assert!(asked > 0);
+}

@@ -5,7 +5,7 @@ use meshgate_model::{Id, Object, ObjectRef, TenantId};
 use crate::world::*;
 
 /// Binds so many ports of the second tenant to the first host.
-fn crowd(world: &mut World, count: usize) -> Vec<Id> {
+pub fn crowd(world: &mut World, count: usize) -> Vec<Id> {
     world.edit(|cloud| {
         let model = cloud.boot(1, 0, "10.0.0.9");
         cloud.detail(model).ranges = [].into();

@@ -327,7 +327,6 @@ impl Guests {
         };
         let (reply, mac) = ([8, 6, 0, 1, 8, 0, 6, 4, 0, 2], &port.mac.0[..]);
         let frame = [&[0xff; 6], mac, &reply, mac, &address.octets(), &[0; 10]].concat();
-        vm.send_owed_rarp(io);
         io.send(Node::Agent(host), Message::FromVm(id, frame, vm.taps.send(host, false)));
     }
 
