@@ -527,6 +527,34 @@ Someone who had not written them planted these faults, and ran seeds 63219134 an
 - `they_keep_the_public_addresses_*` is as strict. It expects an entry where a VM loses an address that another has, and still none before a loss or after `released`.
 - The packet-size test was as strict, but allowed only for honest entries and left out the fleet's testimony. It now fills real pages, with forged entries too, and fails without their limit in bytes. Its reviewer made that change.
 
+## The tests that changed with B180 to B182
+
+Someone who had not written them reviewed both, by planting faults.
+
+`a_new_host_that_forgets_that_it_ran_the_vm_does_not_trust_the_old_hosts_flows` **is as strict**. In both forms it fails if the host forgets that a move was prepared, clears its doubt whatever the old host says,
+or walks past a reboot. It now also fails if the gateways' word is not checked.
+
+`World::arrival` was wrong: it read one receiver's packet by another's framing, and failed a sound run. Both forms catch a copy for the same receiver, for a VM or for the outside.
+But by that accident the old one caught a stray packet for a VM beside one for the outside in both chaos tests, and the new one **only in one**. Neither caught it beside another VM's.
+Each packet among several must now be for the VM that gets it, and both tests catch both.
+
+## The tests that changed with R50's second fix and B200 to B203
+
+Someone who had not written them reviewed them. R50's three former expected failures keep their histories and now demand the 3 s: that is stricter. The model's new kinds of relay leave the older cases as they were.
+
+`nor_does_one_that_was_paused_and_reads_old_heartbeats_first` had not changed, but **its control no longer showed what a gateway does**. It ran no round of probes, so the gateway did not know that it had a peer, and carried a free address at once.
+Since B200 a real one waits for the others' reports. The test now runs a round, and tells stale config from current by free ports. Then the other gateway reports, and the address must pass unless changes were skipped.
+It fails if old heartbeats count as new, if only those that are slow to apply do, if new ones never do, and without B200's fix.
+
+## The checks that changed with B230
+
+Someone who had not written them reviewed them.
+
+| check | verdict |
+|---|---|
+| Four expected failures of B100 that now pass | Honest, but narrower. Each has its old history and one new input, the keyring's word. All four fail if the gateway ignores that. Without the word each now demands service, as after one plain restore. That case stays open: `an_epoch_that_nobody_names_is_noticed` is the old test of a lone gateway, unchanged, and now stands for all four. |
+| `gateways_away_for_an_epoch` | As strict. The first seven ways have the same faults and times. With the build from before the fixes the new ways led 1,330 and 617 replies to another tenant, and with the fixes none. The ninth waits 4 s before the gateways come back, so it does not test a late word. [B230](B230-nobody-named-the-missed-epoch.md) has runs without that wait. |
+
 ## The simulator's guests that answer a probe (B280)
 
 Someone who had not written the change read it, and ran it. No check or excuse changed, and only a running guest on the probing host answers.
