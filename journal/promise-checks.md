@@ -563,3 +563,10 @@ Someone who had not written them reviewed them.
 |---|---|
 | [B290](B290-lock-in-a-forked-child.md) | Sound. Its test fails without the unlock. No two agents can share a folder: the lock ends where its file was closed before, an agent keeps it until it exits, and one that is refused unlocks nothing. |
 | [B291](B291-store-that-never-filled.md) | As strict, and deterministic: 7 MB of writes must fill 4 MiB while nothing compacts. It passed 100 of 100 runs on a busy machine. With the squeeze taken out and its warning left in, it fails with "never happened: a write is saved". It now always meets a full store, so it is no test of the squeeze at three quarters, which it never demanded. |
+
+## The simulator's guests that answer a probe (B280)
+
+Someone who had not written the change read it, and ran it. No check or excuse changed, and only a running guest on the probing host answers.
+
+- It was **weaker in one point**: a guest sent a late RARP before its answer, so an answer could never overtake one. Its reviewer took that out.
+- 4,600 seeds from 85,000,000 were then clean. They had only 21 answers, so the simulator has kept its silent guests, but is a weak test of the probe. No guest there ignores one: a unit test has that (B282).
