@@ -114,6 +114,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B110](B110-second-gateway-ahead.md): of two gateways that were further on, only the first was asked.
 - [B111](B111-questions-that-missed-their-turn.md): beside a dead gateway, most floating IPs stayed dark after a restore.
 - [B200](B200-free-a-second-ago.md): after a restore, a gateway that had missed the last second led another tenant's address to the backup's VM.
+- [B250](B250-erased-gateway-was-further-on.md): gateways that were level vouched for an address that an erased one may have carried.
+- [B251](B251-tenant-that-had-long-left.md): after a restore, an address went to a tenant that had long left it, although the next had just used it.
 - [B201](B201-thief-speaks-through-an-honest-gateway.md): a stolen gateway could make an honest one lift a veto.
 - [B202](B202-lag-counted-short.md): a gateway's lag was counted up to 2 s short.
 - [B203](B203-restart-with-an-empty-note.md): after a restart, a gateway that had had no address in use ignored a missed epoch.
@@ -139,8 +141,11 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B21](B21-each-heard-only-its-own-log.md): a member that was sent a damaged database never gave way.
 - [B80](B80-one-log-beat-two-sound-members.md): one damaged member could still beat two sound ones.
 - [B190](B190-damage-beside-a-checksum.md): copied damage won if it hid a checksum, or lay beside it.
-- [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down.
+- [B192](B192-damage-was-given-a-checksum.md): copied damage was given a checksum while the sound member was down (partly open).
 - [B194](B194-copied-loss-of-a-record.md): copied damage that took a record away won (partly open).
+- [B260](B260-refused-record-won.md): a refused record made the sound members give way.
+- [B261](B261-refused-write-won-by-its-checksum.md): in an upgrade, a refused write beat a saved one by its checksum.
+- [B262](B262-log-without-the-deletion-won.md): a log that lacked a deletion beat one that had it (partly open).
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).
@@ -169,6 +174,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B222](B222-second-epoch-displaces-the-first.md): a host's word of the second restore displaced its word of the first.
 - [B224](B224-vouched-without-a-host.md): rebooted gateways served before any host could object.
 - [B230](B230-nobody-named-the-missed-epoch.md): nobody told a gateway of the epoch that it had missed.
+- [B320](B320-hosts-forgot-the-missed-epoch.md): hosts forgot a missed epoch as soon as they took the next.
 - [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.
@@ -191,6 +197,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B241](B241-pages-that-another-lacks.md): a gateway passed on half a list as if it were whole.
 - [B242](B242-one-tenant-fills-the-list.md): one tenant's losses kept rebooted gateways from every tenant.
 - [B243](B243-fragments-on-a-kept-range.md): a gateway dropped fragments on a range that its VM had kept.
+- [B330](B330-list-that-gains-old-entries.md): a gateway took another's list as read, although it had changed beneath it.
+- [B331](B331-half-a-list-by-a-third-gateway.md): half a list was still passed on as whole among three gateways.
+- [B332](B332-empty-page-after-a-reboot.md): a rebooted host could still end its list with an empty page.
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.
@@ -402,8 +411,9 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N63](N63-status-silent-while-an-address-rests.md): `status` passed while a NAT address still rested after a restore.
 - [N64](N64-first-range-late-after-a-restore.md): a VM that booted just after a restore could wait 3.1 s for NAT.
 - [R50](R50-race-among-starved-relays.md): agents raced relays that were all starved (partly open).
+- [B252](B252-starved-relays-answer-late.md): agents still raced starved relays whose replies came late.
 - [R51](R51-shed-for-good.md): a connection that a stall had shed never got in.
-- [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others.
+- [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others (partly open).
 - [R53](R53-cut-from-a-quiet-host.md): a busy gateway did not find its cut from a quiet host.
 - [R54](R54-hidden-by-starved-relays.md): starved relays that served nothing hid one that worked.
 - [W30](W30-hearsay-stops-a-tenant.md): what one rebooted host passed on stopped a whole tenant on another.

@@ -527,6 +527,17 @@ Someone who had not written them planted these faults, and ran seeds 63219134 an
 - `they_keep_the_public_addresses_*` is as strict. It expects an entry where a VM loses an address that another has, and still none before a loss or after `released`.
 - The packet-size test was as strict, but allowed only for honest entries and left out the fleet's testimony. It now fills real pages, with forged entries too, and fails without their limit in bytes. Its reviewer made that change.
 
+## A second look at those, and at the calls to withheld addresses
+
+By someone who had written none of them.
+
+| check | verdict |
+|---|---|
+| The packet-size test | At least as strict as before B150. The limit is the same 1,200 bytes, for the longest entries and every optional field that a page has, and it fails if a page may have 1,100 bytes of entries. B331 added its field to it. |
+| `probe_withheld` | Stricter, and it excuses nothing. A gateway that carries withheld ports inwards fails both seeds above with it, and neither without. It calls only the last port of each claim. |
+| A hairpin's source | It only adds a way to fail, and gave no false alarm in 3,690 seeds. But it is unproven: a gateway that lets VMs send from withheld ports passed both seeds and 3,150 others, in which gateways withheld something only twice. |
+| A later fragment's owner on a shared address | No test needed that check. `nor_on_a_range_that_it_has_lost_since_the_first_fragment` now fails without it. |
+
 ## The tests that changed with B180 to B182
 
 Someone who had not written them reviewed both, by planting faults.
@@ -545,3 +556,36 @@ Neither caught a VM's packet that also left the cloud. Now no packet for the out
 
 `restore_of_forgotten_ports` failed in one run of three, and was not changed. Its guest was answered at once, on a port from the top, so nothing rested and `status` was right.
 Most likely the backup was taken before the guest's range was granted, which the scenario does not wait for.
+
+## The tests that changed with R50's second fix and B200 to B203
+
+Someone who had not written them reviewed them. R50's three former expected failures keep their histories and now demand the 3 s: that is stricter. The model's new kinds of relay leave the older cases as they were.
+
+`nor_does_one_that_was_paused_and_reads_old_heartbeats_first` had not changed, but **its control no longer showed what a gateway does**. It ran no round of probes, so the gateway did not know that it had a peer, and carried a free address at once.
+Since B200 a real one waits for the others' reports. The test now runs a round, and tells stale config from current by free ports. Then the other gateway reports, and the address must pass unless changes were skipped.
+It fails if old heartbeats count as new, if only those that are slow to apply do, if new ones never do, and without B200's fix.
+
+## The checks that changed with B230
+
+Someone who had not written them reviewed them.
+
+| check | verdict |
+|---|---|
+| Four expected failures of B100 that now pass | Honest, but narrower. Each has its old history and one new input, the keyring's word. All four fail if the gateway ignores that. Without the word each now demands service, as after one plain restore. That case stays open: `an_epoch_that_nobody_names_is_noticed` is the old test of a lone gateway, unchanged, and now stands for all four. |
+| `gateways_away_for_an_epoch` | As strict. The first seven ways have the same faults and times. With the build from before the fixes the new ways led 1,330 and 617 replies to another tenant, and with the fixes none. The ninth waits 4 s before the gateways come back, so it does not test a late word. [B230](B230-nobody-named-the-missed-epoch.md) has runs without that wait. |
+
+## The checks of B290 and B291
+
+Someone who had not written them reviewed them.
+
+| change | verdict |
+|---|---|
+| [B290](B290-lock-in-a-forked-child.md) | Sound. Its test fails without the unlock. No two agents can share a folder: the lock ends where its file was closed before, an agent keeps it until it exits, and one that is refused unlocks nothing. |
+| [B291](B291-store-that-never-filled.md) | As strict, and deterministic: 7 MB of writes must fill 4 MiB while nothing compacts. It passed 100 of 100 runs on a busy machine. With the squeeze taken out and its warning left in, it fails with "never happened: a write is saved". It now always meets a full store, so it is no test of the squeeze at three quarters, which it never demanded. |
+
+## The simulator's guests that answer a probe (B280)
+
+Someone who had not written the change read it, and ran it. No check or excuse changed, and only a running guest on the probing host answers.
+
+- It was **weaker in one point**: a guest sent a late RARP before its answer, so an answer could never overtake one. Its reviewer took that out.
+- 4,600 seeds from 85,000,000 were then clean. They had only 21 answers, so the simulator has kept its silent guests, but is a weak test of the probe. No guest there ignores one: a unit test has that (B282).

@@ -40,12 +40,16 @@ pub struct Witnesses {
     hearsay: Revision,
     /// See [`Revocations::given_up`].
     given_up: GivenUpList,
+    /// While a rebooted agent waits for a relay, it says that its log knows nothing. It has said more since.
+    knows_its_log: bool,
     /// `None` while it has yet to list whom to ask.
     inquiry: Option<Inquiry>,
     heard: BTreeMap<TenantId, Heard>,
     roll_calls: RollCalls,
     repeats: Repeats,
     has_unsaved_note: bool,
+    /// The epoch of [`PairKeys::earlier`] in the last note.
+    noted_earlier: Option<Epoch>,
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
     /// When it next tells the gateways, but for a [`telling_delay`], and whether it has done so in this outage.
@@ -61,16 +65,20 @@ pub struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn take_unsaved_note(&mut self) -> Option<Vec<u8>> {
+    pub fn take_unsaved_note(&mut self, keys: &PairKeys) -> Option<Vec<u8>> {
+        let epoch = keys.earlier.as_ref().map(|it| it.epoch);
+        self.has_unsaved_note |= std::mem::replace(&mut self.noted_earlier, epoch) != epoch;
         std::mem::take(&mut self.has_unsaved_note).then(|| {
             let tenants = self.heard.iter().map(|(&tenant, heard)| heard.note(tenant)).collect();
-            Testimony { released: self.hearsay, tenants, ..Testimony::default() }.encode()
+            let earlier = keys.earlier.clone();
+            Testimony { released: self.hearsay, tenants, earlier, ..Testimony::default() }.encode()
         })
     }
 
-    pub fn recall(&mut self, note: &[u8]) {
-        let Testimony { released, tenants, .. } = Testimony::decode(note).unwrap_or_default();
-        self.hearsay = released;
+    pub fn recall(&mut self, note: &[u8], keys: &mut PairKeys) {
+        let Testimony { released, tenants, earlier, .. } =
+            Testimony::decode(note).unwrap_or_default();
+        (self.hearsay, keys.earlier) = (released, earlier);
         self.heard = tenants.into_iter().map(|it| (it.tenant, Heard::from_note(it))).collect();
     }
 
@@ -113,6 +121,7 @@ impl Config {
         self.witnesses.released = self.witnesses.released.max(Some(news.released));
         self.witnesses.given_up.extend(news.given_up.iter().copied());
         self.witnesses.given_up.forget_up_to(self.released());
+        self.witnesses.knows_its_log |= news.revision > Revision::ZERO || !news.given_up.is_empty();
         self.witnesses.epoch = news.revision.epoch();
         for (id, revoked) in &news.revoked {
             if let Some(tenant) = self.tenants.get_mut(id) {
@@ -261,7 +270,8 @@ impl Config {
 
     /// It gives no page before it has been told what its log knows. An empty one would end the list.
     pub fn name_given_up(&self, after: GivenUp) -> Option<WitnessMessage> {
-        let released = self.witnesses.released?.max(self.witnesses.hearsay);
+        let released = self.witnesses.released.filter(|_| self.witnesses.knows_its_log)?;
+        let released = released.max(self.witnesses.hearsay);
         let mut page = Testimony { released, ..Testimony::default() };
         page.name(self.witnesses.given_up.iter(), Some(after));
         Some(WitnessMessage::Answer(page))
@@ -522,6 +532,7 @@ mod tests {
                 tenants: vec![fleet],
                 unread: revision,
                 unread_of: Some(HostId(u64::MAX)),
+                unread_gateways: vec![(HostId(u64::MAX), revision); Testimony::GATEWAYS],
                 ..Testimony::default()
             };
             page.name([it; 100].iter(), Some(first));
