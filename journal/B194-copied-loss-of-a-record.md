@@ -4,7 +4,7 @@
 
 **Cause.** A key that is gone fails no checksum, and the logs of [S21](S21-copied-damage-wins.md) were asked only about values.
 
-**Fix.** If all that two members differ in is records that one of them lacks, a whole log that has their puts and no deletion of them shows that one to be wrong.
+**Fix.** If all that two members differ in is records that one of them lacks, that one is wrong if its own whole log has their puts and no deletion of them.
 Any further difference leaves it to numbers, since a damaged member may carry out a write that the others refuse.
 
 A database that gives way is also kept, as `db.replaced` in `--dir`, so that the last sound copy can still be read by hand. That holds for all of S21.
@@ -18,4 +18,4 @@ A count of records in each head would show some of it, but was not built: 0.1.0 
 
 **Cost.** Such a dispute reads both databases once more. One more database stays on the disk until it is deleted or the next gives way. It is not kept unless three times its size and 256 MiB are free.
 
-**Attacked** with three and five members, and on a disk too full to keep the database, where the member came back all the same. One damaged member could now beat the sound ones: [B260](B260-refused-record-won.md), [B262](B262-log-without-the-deletion-won.md).
+**Attacked** with three and five members, and on a disk too full to keep the database, where the member came back all the same. One damaged member could now beat the sound ones: [B260](B260-refused-record-won.md), [B262](B262-log-without-the-deletion-won.md), [B370](B370-one-log-brought-a-record-back.md).

@@ -10,3 +10,5 @@ A sound member gave up its database, and with it the saved write.
 **Test.** `a_refused_write_does_not_beat_one_of_the_first_release_by_its_checksum` failed before.
 
 **Cost.** None.
+
+**Attacked** with a winner of 0.1.0 and a loser that also puts a record, with every log whole and with only the damaged member's. That member was the first to give way both times.

@@ -9,7 +9,9 @@ The third gave up its sound database, although its own log had the deletion. The
 
 **Test.** `a_log_that_lacks_a_deletion_does_not_beat_one_that_has_it` failed before.
 
-**Still open,** under [S21](S21-copied-damage-wins.md). If no other log is whole, such a member looks just like the one sound member beside two that have lost a record. With one other answering it wins, as in [B80](B80-one-log-beat-two-sound-members.md).
-With two it gives way, and so does that sound member: `the_sound_members_log_is_enough_against_the_copied_loss_of_a_record` is expected to fail. Letting one log decide was tried, and taken back for that reason.
+**Still open,** under [S21](S21-copied-damage-wins.md). If no other log is whole, such a member looks just like the one sound member beside two that have lost a record.
+It is outvoted, and so is that sound member: `the_sound_members_log_is_enough_against_the_copied_loss_of_a_record` is expected to fail. Letting one log decide was tried, and taken back for that reason.
 
 **Cost.** None.
+
+**Attacked** with no other whole log and one supervisor silent. The damaged member then still won: [B370](B370-one-log-brought-a-record-back.md).

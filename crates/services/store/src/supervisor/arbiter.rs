@@ -112,7 +112,8 @@ pub(super) async fn search_log(
                 |it: &KeyValue| logged.has_without_rival(it) && !logged.may_have_deleted(&it.key);
             // A log that doubts it speaks for both sides, and so leaves it to numbers: another may have lost the deletion.
             let is_sure = extra.iter().flatten().all(must_be_there);
-            Some(extra.map(|side| !side.is_empty() || !is_sure))
+            // For that reason none vouches for its own member's records.
+            Some([!is_sure, !extra[1].is_empty() || !is_sure])
         };
         return tokio::task::spawn_blocking(search).await.ok()?;
     };
