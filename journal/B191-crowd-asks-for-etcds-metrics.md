@@ -5,7 +5,7 @@
 **Cause.** The fix of [B22](B22-strangers-at-etcds-metrics-port.md) limited connections, and not the work that they ask for. Each request gathered and compressed its own page, also after its connection was gone.
 
 **Fix.** All who wait share one page, which is gathered after they asked, and 100 ms after the last at the earliest. A connection gets one answer. At most 256 health checks run at once.
-Under the same floods etcd stayed below 260 MB, and a write took 61 ms at most.
+Under the same floods a write took 61 ms at most. This does not bound memory: a request still waits for the page after its caller has gone, and other floods took 1.1 GB (see below).
 
 **Test.** `a_crowd_that_asks_for_etcds_metrics_has_them_gathered_ten_times_a_second_at_most` failed before.
 

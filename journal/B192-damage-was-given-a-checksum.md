@@ -13,5 +13,5 @@ Waiting for every member was weighed, but would leave sound keys without a check
 
 **Attacked** with real upgrades from 0.1.0 and a rollback, with restores, mixed API servers and a member down, on three and five members. Every sound key got its checksum.
 
-**Still open,** under S21. A leader whose own log is not whole still seals the damage, even if another member's log has the true put. With a follower's log whole, nobody then gave way, and all three asked for an operator.
-Asking the others' logs needs a new question between supervisors, and was not built. `copied_damage_gets_no_checksum_from_a_leader_whose_log_is_old` is expected to fail.
+**Still open,** under S21. The damage is still sealed if no supervisor that answers has a whole log ([B371](B371-follower-log-was-not-waited-for.md)).
+Waiting would not save it: once the sound member is back, its log alone does not overrule two others ([B80](B80-one-log-beat-two-sound-members.md)). And it would leave the sound keys of every old store open to damage. `copied_damage_gets_no_checksum_from_a_leader_whose_log_is_old` is expected to fail.

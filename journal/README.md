@@ -146,6 +146,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B260](B260-refused-record-won.md): a refused record made the sound members give way.
 - [B261](B261-refused-write-won-by-its-checksum.md): in an upgrade, a refused write beat a saved one by its checksum.
 - [B262](B262-log-without-the-deletion-won.md): a log that lacked a deletion beat one that had it (partly open).
+- [B370](B370-one-log-brought-a-record-back.md): one member's log could still bring a deleted record back.
+- [B371](B371-follower-log-was-not-waited-for.md): damage was given a checksum although a follower's log had the true put.
 - [S14](S14-two-restores.md): two restores at once both reported success.
 - [S15](S15-stale-replay.md): a replayed answer showed a network that was long deleted.
 - [S16](S16-reads-from-a-lost-history.md): servers answered from a history that the store had lost (partly open).

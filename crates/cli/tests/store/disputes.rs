@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt;
 
 use meshgate_model::{Id, Outcome, Transaction};
 use meshgate_store::Store;
-use meshgate_store::testing::{put_head_as_first_release, read_unchecked};
+use meshgate_store::testing::{
+    count_unsealed, put_head_as_first_release, read_unchecked, write_as_first_release,
+};
 use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
 
@@ -99,7 +101,7 @@ async fn first_to_give_way(members: &Members) -> usize {
     first().unwrap()
 }
 
-/// B looks just like the member of the next test, among two whose logs are old.
+/// B looks just like the member of the next two tests, among two whose logs are old.
 #[tokio::test]
 async fn the_sound_members_log_is_enough_against_the_copied_loss_of_a_record() {
     let (mut members, _) = with_a_record().await;
@@ -108,7 +110,6 @@ async fn the_sound_members_log_is_enough_against_the_copied_loss_of_a_record() {
         hide_record(&members, member);
         members.start(member);
     }
-    // B would win against one alone.
     members.serving(&[A, C]).await;
     [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
     members.start(B);
@@ -117,8 +118,7 @@ async fn the_sound_members_log_is_enough_against_the_copied_loss_of_a_record() {
 }
 
 /// As if the deletion's key had been damaged in B's memory, so that its log lacks it too. C's supervisor is silent.
-#[tokio::test]
-async fn a_log_that_lacks_a_deletion_does_not_beat_one_that_has_it() {
+async fn with_a_deletion_that_stopped_b_lacks() -> Members {
     let (mut members, writer) = with_a_record().await;
     let mut write = writer.next();
     write.changes[0].records = vec![(Id(1), None)];
@@ -141,6 +141,20 @@ async fn a_log_that_lacks_a_deletion_does_not_beat_one_that_has_it() {
             file.as_ref().unwrap().write_all_at(&[all[at] ^ flip], at as u64).unwrap();
         }
     }
+    members
+}
+
+#[tokio::test]
+async fn a_log_that_lacks_a_deletion_does_not_beat_one_that_has_it() {
+    let mut members = with_a_deletion_that_stopped_b_lacks().await;
+    members.start(B);
+    assert_eq!(first_to_give_way(&members).await, B, "a sound database was given up");
+}
+
+#[tokio::test]
+async fn nor_does_it_beat_a_member_whose_log_is_old() {
+    let mut members = with_a_deletion_that_stopped_b_lacks().await;
+    [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
     members.start(B);
     assert_eq!(first_to_give_way(&members).await, B, "a sound database was given up");
 }
@@ -173,7 +187,28 @@ async fn two_that_differ_beside_a_copied_disk_wait_and_their_advice_ends_that() 
     Writer { store: members.client_of(A).await, ..writer }.check().await;
 }
 
-/// Only the leader's log is asked, and here only the missing member's is whole.
+/// When B is back, the follower's log decides.
+#[tokio::test]
+async fn copied_damage_gets_no_checksum_while_a_followers_log_is_whole() {
+    let mut members = with_damage_to_seal_while_b_is_down().await;
+    make_log_look_old(&members, members.leader().await);
+    assert!(!is_damage_sealed(&members).await, "the damage was given a checksum");
+    members.start(B);
+    assert_ne!(first_to_give_way(&members).await, B, "the sound database was given up");
+}
+
+/// No log could decide later, so waiting would only leave them open to damage.
+#[tokio::test]
+async fn sound_keys_get_theirs_while_a_member_is_down_and_no_log_is_whole() {
+    let (mut members, writer) = with_a_record().await;
+    members.kill(B);
+    [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
+    write_as_first_release(&writer.store, 8).await.unwrap();
+    let are_sealed = async || count_unsealed(&writer.store).await.is_ok_and(|count| count == 0);
+    eventually("all have checksums", are_sealed).await;
+}
+
+/// Only the missing member's log is whole.
 #[tokio::test]
 async fn copied_damage_gets_no_checksum_from_a_leader_whose_log_is_old() {
     let members = with_damage_to_seal_while_b_is_down().await;

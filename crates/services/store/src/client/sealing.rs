@@ -2,7 +2,7 @@
 //!
 //! Each gets a [late companion](super::checksum). No key is written again, so no feed sees a commit.
 //!
-//! A majority may share one damage. So while a member is missing, a value must also be in the log, if that is whole.
+//! A majority may share one damage. So while a member is missing, a value must also be in the leader's log, if any log is whole.
 //!
 //! That release puts the epoch key without its companion. So the difference between their counts of puts
 //! moves whenever it has written, and the key `sealed` holds the difference that has been dealt with.
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{BoxFuture, join_all};
 use meshgate_model::KEY_OVERHEAD_BYTES;
 use prost::Message;
 use tokio::time::{Instant, timeout};
@@ -34,8 +34,9 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A second epoch must still fit, and no project's writes may be refused for lack of room.
 const MAX_PERCENT_USED: u64 = 40;
 
-/// Gives the puts in the log of the client's one member, if that has every entry up to an index. It blocks.
-pub(crate) type ReadLog = Arc<dyn Fn(u64) -> Option<LoggedPuts> + Send + Sync>;
+/// Gives the puts in the log of the client's one member, if that has every entry up to an index.
+/// They are empty if only another member's log is whole, and `None` if none is known to be.
+pub(crate) type ReadLog = Arc<dyn Fn(u64) -> BoxFuture<'static, Option<LoggedPuts>> + Send + Sync>;
 
 impl Client {
     /// Does nothing unless release 0.1.0 has written since the last call that succeeded.
@@ -163,7 +164,7 @@ impl<'a> Sealer<'a> {
         if let Some(read) = self.read_log.take_if(|_| self.members.len() < self.voters) {
             let status = self.client.router.retry(GetStatus {}, Instant::now() + CALL_TIMEOUT);
             let applied = status.await?.applied_index;
-            self.logged = tokio::task::spawn_blocking(move || read(applied)).await?;
+            self.logged = read(applied).await;
         }
         let Some(logged) = &self.logged else { return Ok(()) };
         ensure!(
@@ -221,7 +222,7 @@ mod tests {
         as_first_release(vec![put("a"), put("c")]).await;
 
         let (tip, began) = client.read(Range::key(client.keys.epoch_key())).await.unwrap();
-        let no_log: ReadLog = Arc::new(|_| None);
+        let no_log: ReadLog = Arc::new(|_| Box::pin(async { None }));
         let mut sealer = Sealer::new(client, &tip[0], began, no_log.clone()).await.unwrap();
         let (key, end) = keys.everything();
         let first = Range { key, end: end.clone(), limit: 2, revision: 0 };

@@ -11,12 +11,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use super::peers::{Ask, Link};
 use super::process::Launch;
 use super::state::Supervisor;
 use super::wal::Wal;
 use crate::backup::tending::{Tender, prefixes};
+use crate::etcd::logged::LoggedPuts;
 use crate::etcd::membership::Status;
 use crate::{Store, StoreArgs};
 
@@ -64,6 +68,18 @@ pub(super) async fn tend(supervisor: Arc<Supervisor>) {
     }
 }
 
+/// If only another member's log is whole, no put is vouched for, so that this log can still decide a dispute.
+async fn read_log(supervisor: Arc<Supervisor>, to: u64) -> Option<LoggedPuts> {
+    let (config, log) = (&supervisor.config, supervisor.files.wal());
+    if let Ok(Some(puts)) = spawn_blocking(move || Wal::all_puts_up_to(log, to)).await {
+        return Some(puts);
+    }
+    let others = config.args.members.iter().enumerate().filter(|it| it.0 != config.me);
+    let links = Vec::from_iter(others.map(|it| Link::patient(it.1.address, &config.credentials)));
+    let answers = join_all(links.iter().map(|link| link.ask::<bool>(&Ask::IsLogWhole))).await;
+    answers.into_iter().flatten().any(|is_whole| is_whole).then(LoggedPuts::default)
+}
+
 #[derive(Default)]
 struct Tenders {
     /// Where etcd took clients when these were connected.
@@ -73,7 +89,11 @@ struct Tenders {
 }
 
 impl Tenders {
-    async fn round(&mut self, own: &Supervisor, forced: Option<PathBuf>) -> anyhow::Result<()> {
+    async fn round(
+        &mut self,
+        own: &Arc<Supervisor>,
+        forced: Option<PathBuf>,
+    ) -> anyhow::Result<()> {
         let args = |store_prefix: &str| StoreArgs {
             store: vec![own.own_address().to_string()],
             store_credentials: Some(own.config.args.credentials.clone()),
@@ -94,8 +114,8 @@ impl Tenders {
             match &forced {
                 Some(file) => tender.close(file.ends_with(FORCED_ALONE)).await?,
                 None => {
-                    let log = own.files.wal();
-                    tender.tend(Arc::new(move |to| Wal::all_puts_up_to(log.clone(), to))).await?
+                    let own = own.clone();
+                    tender.tend(Arc::new(move |to| Box::pin(read_log(own.clone(), to)))).await?
                 }
             }
         }

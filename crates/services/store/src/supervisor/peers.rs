@@ -24,6 +24,7 @@ use super::arbiter::search_log;
 use super::config::supervisor_address;
 use super::decision::{Report, Stage};
 use super::state::{ForceStart, Supervisor};
+use super::wal::Wal;
 use crate::etcd::dial_tls;
 
 const MAX_LINE_BYTES: u64 = 4096;
@@ -51,6 +52,8 @@ pub(super) enum Ask {
     Tunnel,
     /// Look in the log for the puts on which this member and another differ. Answered by an `Option<Logged>`.
     SearchLog { other: SocketAddr, revision: u64 },
+    /// Answered by whether the log has every entry since the store began.
+    IsLogWhole,
 }
 
 /// The members' addresses, and those that have shown a certificate. Strangers cannot crowd them out.
@@ -86,7 +89,7 @@ async fn converse(
 ) -> anyhow::Result<()> {
     loop {
         let ask = timeout(ASKER_TIMEOUT, receive(&mut stream)).await??;
-        let is_slow = matches!(ask, Ask::ForceStart(_) | Ask::SearchLog { .. });
+        let is_slow = matches!(ask, Ask::ForceStart(_) | Ask::SearchLog { .. } | Ask::IsLogWhole);
         let patience = if is_slow { LONG_TIMEOUT } else { ASKER_TIMEOUT };
         timeout(patience, answer(&ask, &mut stream, &supervisor)).await??;
         if let Ask::Tunnel = ask {
@@ -125,6 +128,10 @@ async fn answer(
             let mut members = supervisor.config.args.members.iter();
             let other = members.position(|it| it.address == *other).context("not a member")?;
             send(stream, &search_log(supervisor, other, *revision).await).await
+        }
+        Ask::IsLogWhole => {
+            let log = supervisor.files.wal();
+            send(stream, &tokio::task::spawn_blocking(|| Wal::is_whole(log)).await?).await
         }
     }
 }

@@ -130,7 +130,12 @@ impl Wal {
         Self::new(dir).reads_all_up_to(index)
     }
 
-    /// The puts of such a log. `None` for any other.
+    /// Whether it does so as far as it goes.
+    pub fn is_whole(dir: PathBuf) -> bool {
+        dir.join(FIRST_SEGMENT).exists() && Self::holds_all_up_to(dir, 1)
+    }
+
+    /// The puts of a log that holds all up to `index`. `None` for any other.
     pub fn all_puts_up_to(dir: PathBuf, index: u64) -> Option<LoggedPuts> {
         let mut wal = Self { puts: Some(LoggedPuts::default()), ..Self::new(dir) };
         (wal.dir.join(FIRST_SEGMENT).exists() && wal.reads_all_up_to(index)).then_some(wal.puts?)
