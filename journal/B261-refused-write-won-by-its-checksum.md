@@ -11,4 +11,4 @@ A sound member gave up its database, and with it the saved write.
 
 **Cost.** None.
 
-**Attacked** with a winner of 0.1.0 and a loser that also puts a record, with every log whole and with only the damaged member's. That member was the first to give way both times.
+**Attacked** with the releases swapped, and with only the damaged member's log whole and a supervisor silent. That member was the first to give way in all three runs.
