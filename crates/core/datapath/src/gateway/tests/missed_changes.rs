@@ -473,3 +473,28 @@ fn the_only_survivor_then_waits_until_a_hold_down_after_the_dead_one_is_retired(
     assert_eq!(reply_after(true, HOLD_DOWN - SECOND), Err(DropReason::OutOfService));
     assert_eq!(reply_after(false, 2 * SECOND), reaches(FLOATING, 1));
 }
+
+/// B360. The other gateway was further on, and has died. It is retired before it has said so.
+#[test]
+fn an_address_that_was_free_rests_if_a_gateway_is_retired_before_it_has_reported() {
+    let detail = || PortDetail { floating: vec![public(3)], ..PortDetail::default() };
+    let outcome = |bench: &mut Bench| bench.inbound(&udp(SERVER, "198.18.0.3:5000"));
+    let mut both = pair([Past::Current; 2]);
+    let third = ObjectRef { tenant: TenantId::FLEET, id: Id(102) };
+    let (tunnel, role, unknown) = (binding(102).host.tunnel, HostRole::Gateway, <_>::default());
+    let host = Object::Host(Host { name: "third".into(), tunnel, role, unknown });
+    both.iter_mut().for_each(|it| _ = it.write(third, 3, Some(host.clone())));
+    converse(&mut both);
+    for bench in &mut both {
+        bench.write(third, RESTORED, Some(host.clone()));
+        bench.write(NEW, RESTORED, port(1, detail()));
+    }
+    (0..4).for_each(|_| converse(&mut both));
+    assert_eq!(outcome(&mut both[0]), RESTS);
+    both.iter_mut().for_each(|it| _ = it.write(third, RESTORED + 1, None));
+    (0..4).for_each(|_| converse(&mut both));
+    assert_eq!(outcome(&mut both[0]), RESTS);
+    both.iter_mut().for_each(|it| hear_relay_after(it, HOLD_DOWN));
+    converse(&mut both);
+    assert_eq!(outcome(&mut both[0]), reaches(NEW, 1));
+}
