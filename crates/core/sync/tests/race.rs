@@ -442,3 +442,34 @@ fn one_working_relay_is_found_in_time_under_mixed_faults_while_most_are_starved(
         assert!(took < PROMISE, "{took:?}: {relays} relays");
     }
 }
+
+/// B361. The hung ones answer at once, so each round was decided before the reply of the one that works had come.
+#[test]
+fn a_starved_relay_whose_replies_come_after_the_others_has_its_turn() {
+    for seed in 0..12 {
+        let (taken, _) = run(8, seed, |relay, home, ms| match relay == (home + 1) % 8 {
+            _ if ms < FAULT_AT => WELL,
+            true => Relay { is_starved: true, delay: 100, ..WELL },
+            false => Relay { serves: Serves::Hung, is_starved: true, ..WELL },
+        });
+        let took = slowest(&taken, 0);
+        assert!(took < JOIN_TIMEOUT * 2, "{took:?}: seed {seed}");
+    }
+}
+
+/// It has been as they are for some seconds, and its replies take 100 ms.
+#[test]
+fn a_relay_that_recovers_among_starved_ones_that_reset_every_stream_is_found_in_time() {
+    let slowest_of = |seed: u64| {
+        let mended_at = FAULT_AT + 3_000 + seed * 370;
+        let (taken, _) = run(8, 87_000_000 + seed, |relay, home, ms| match ms {
+            ..FAULT_AT => WELL,
+            _ if relay == (home + 1) % 8 && ms >= mended_at => Relay { delay: 100, ..WELL },
+            _ => Relay { serves: Serves::Resets, is_starved: true, ..WELL },
+        });
+        slowest(&taken, mended_at)
+    };
+    let took = (0..24).map(slowest_of).max().unwrap();
+    assert!(took < JOIN_TIMEOUT * 2, "{took:?}");
+    meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
+}

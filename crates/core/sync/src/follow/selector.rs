@@ -479,9 +479,11 @@ impl RelaySelector {
             let best = self.fresh(now).or_else(|| self.fallback(revision, now)).or(loading);
             // Starved relays do work off their streams, and a race would only give them more.
             let best = best.filter(|_| nth == 0 || !is_crowded);
+            let unheard = self.first_unheard(now).filter(|_| nth == 0 && is_crowded);
             let blind = self.first_mute(now).filter(|_| may_go_blind);
             let rank = |relay: &usize| self.attempts.disgraced(*relay, now);
-            let Some(relay) = best.into_iter().chain(blind).min_by_key(rank) else { return };
+            let choice = [unheard, best, blind].into_iter().flatten().min_by_key(rank);
+            let Some(relay) = choice else { return };
             self.connect(relay, reason, now);
             if Some(relay) == loading {
                 return;
@@ -603,6 +605,13 @@ impl RelaySelector {
     fn first(&self, suits: impl Fn(RelayProbe) -> bool, now: Now) -> Option<usize> {
         let suits = |relay| self.probes.reply_of(relay).is_some_and(&suits);
         self.most_preferred(|it| suits(it) && self.attempts.may_try(it, true, now), now)
+    }
+
+    /// A starved relay that has not been tried. Its replies may always come after a round has been decided.
+    fn first_unheard(&self, now: Now) -> Option<usize> {
+        let is_late = |it| self.probes.reply_of(it).is_none() && self.is_starved(it, now);
+        let is_new = |it| !self.attempts.is_being_tried(it) && self.attempts.may_try(it, true, now);
+        self.most_preferred(|it| is_late(it) && is_new(it), now)
     }
 
     fn first_mute(&self, now: Now) -> Option<usize> {
