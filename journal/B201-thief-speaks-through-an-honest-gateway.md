@@ -11,4 +11,4 @@ The honest one, which was ahead, told it that it lacked nothing, and it served t
 
 **Cost.** An intact disk of 0.1.0 that has lost its last changes is no longer excused because another gateway was as far behind ([W10](W10-release-not-yet-announced.md)). The field `agreed` keeps its format.
 
-**Attacked.** Its test fails without the fix. Reading found no further way for one gateway's report into what another is told. No other attack was run.
+**Attacked.** Its test fails without the fix. Reading found no further way for one gateway's report into what another is told. In 400 unit runs a thief then sent random revisions, positions and trust, in any order with the honest reports. The veto stood.

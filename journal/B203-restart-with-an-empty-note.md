@@ -10,4 +10,4 @@
 
 **Cost.** As for B140. No format changes.
 
-**Attacked.** Its test fails without the fix. By reading, the ports' rest ends only after every gateway has been heard, so a later restart hides no epoch. No other attack was run.
+**Attacked.** Its test fails without the fix. By reading, the ports' rest ends only after every gateway has been heard, so a later restart hides no epoch. In 30 unit runs it then restarted up to three times, up to 1,100 s apart, with and without saving its note. It always heeded the third.

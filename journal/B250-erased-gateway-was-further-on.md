@@ -11,3 +11,5 @@ The two took each other's word that an address had been free, and led it to the 
 
 **Cost.** After such a restore, an address that the gateways had seen free rests until a hold-down after the erased one is accounted for. If no gateway's config was current, ports that they had seen free rest too,
 until 4 minutes after that. An only survivor already did both. No format changes.
+
+**Attacked.** In a unit test, a gateway that was retired just after the restore left the same gap: see [B360](B360-retired-before-it-reported.md).

@@ -11,3 +11,6 @@ A first attempt left them out of the note, which let another tenant in too soon:
 **Test.** `so_does_one_that_it_remembers_for_a_tenant_that_has_long_left_it` failed before, in both ways.
 
 **Cost.** B200's, now also for an address that only unbound ports had. If the agent restarts before those reports, it rests for the whole hold-down. The note keeps its format, and has the fleet's id for such a tenant.
+
+**Attacked.** In 54 unit runs with two well, level gateways: a bound, unbound or long released range, one restore or two, and either gateway first. The address never stayed dark.
+B360 also named the first tenant too soon, by reading.

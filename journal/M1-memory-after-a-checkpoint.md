@@ -27,3 +27,5 @@ An API server's stepped up by 20 MiB after four minutes, and then stayed level f
 
 Some things grow slowly by design. A project that has ever written keeps its head and keyring in the store, and so an entry in every API server, relay and gateway.
 A gateway remembers the last tenant of each public address, so the pool bounds that.
+
+**The second fix, attacked.** Only through its test: see [the review](promise-checks.md#the-tests-that-changed-with-b250-and-m1s-second-fix).

@@ -115,6 +115,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B111](B111-questions-that-missed-their-turn.md): beside a dead gateway, most floating IPs stayed dark after a restore.
 - [B200](B200-free-a-second-ago.md): after a restore, a gateway that had missed the last second led another tenant's address to the backup's VM.
 - [B250](B250-erased-gateway-was-further-on.md): gateways that were level vouched for an address that an erased one may have carried.
+- [B360](B360-retired-before-it-reported.md): a gateway that was retired before it had reported counted as level.
 - [B251](B251-tenant-that-had-long-left.md): after a restore, an address went to a tenant that had long left it, although the next had just used it.
 - [B201](B201-thief-speaks-through-an-honest-gateway.md): a stolen gateway could make an honest one lift a veto.
 - [B202](B202-lag-counted-short.md): a gateway's lag was counted up to 2 s short.
@@ -404,6 +405,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N63](N63-status-silent-while-an-address-rests.md): `status` passed while a NAT address still rested after a restore.
 - [N64](N64-first-range-late-after-a-restore.md): a VM that booted just after a restore could wait 3.1 s for NAT.
 - [R50](R50-race-among-starved-relays.md): agents raced relays that were all starved (partly open).
+- [B361](B361-late-reply-never-had-its-turn.md): a starved relay whose replies came after the others' was never tried.
 - [B252](B252-starved-relays-answer-late.md): agents still raced starved relays whose replies came late.
 - [R51](R51-shed-for-good.md): a connection that a stall had shed never got in.
 - [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others (partly open).
