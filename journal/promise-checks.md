@@ -551,7 +551,7 @@ It fails if old heartbeats count as new, if only those that are slow to apply do
 Someone who had not written them reviewed both, by planting faults.
 
 `nor_does_one_that_was_paused_and_reads_old_heartbeats_first` **is as strict** about heartbeats. It fails if old ones count as new, if only slow ones do, if new ones never do, without B200's fix, and if free ports always or never rest.
-Its last check does not show why the address rests: it passes if a gateway that has skipped changes takes its list of addresses for complete.
+Its last check does not show why the address rests: it passes if a gateway that has skipped changes takes its list of addresses for complete. Four other tests catch that.
 
 `rewriting_the_log_leaves_no_memory_behind` **is stricter**: the limit for one heap is the same, with more data. It fails if `mallopt` or `malloc_trim` does nothing.
 It reads no clock and runs alone in its process. It passed 100 of 100 runs on a busy machine, and without `mallopt` it kept the same 3,236 KiB three times. Its figures do depend on glibc.
