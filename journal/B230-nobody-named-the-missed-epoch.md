@@ -23,7 +23,7 @@ Agents of 0.1.0 took the new field, and a restore by either release worked besid
 Twelve more runs raced the word against the second restore: with no API server, with the gateways on a relay that no other host reached, and with the other tenant on the host that was cut off with them.
 Four of those leaked, all with that tenant on that host. That began before the second restore had returned, as in R1, and ended at most 0.2 s after.
 A replayed signature counts only for an epoch that the gateway has really skipped, and once. But it counts however late it comes, so without a relay it can then cost one needless hold-down.
-From reading only: a lone gateway whose config had no address has no hold-down, so it asks no host and waits for the keyring. That is within what is open of B100.
+From reading only: a lone gateway whose config had no address has no hold-down, so it asks no host and waits for the keyring. That became [B380](B380-gateway-without-an-address-asked-nobody.md).
 
 **Cost.** A gateway that has really skipped an epoch stays out of service for the hold-down, even if that epoch was short or harmless. After one restore, or a power cut, nothing waits.
 Each gateway sends ten more small packets a second during a hold-down. The keyring has the optional field `earlier_epoch`, which 0.1.0 keeps and ignores.

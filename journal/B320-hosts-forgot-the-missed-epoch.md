@@ -8,10 +8,16 @@ and a gateway with an empty disk carries it. That one is dead at the next restor
 **Fix.** A host keeps the signature of its last earlier epoch, also across a restart of its agent. A gateway in a hold-down says which epoch it had before the restore, and a host that has one in between shows it.
 The gateway checks it as in B230. A stolen host can show only an epoch that there was and that this gateway has skipped, and that counts once.
 
-**Test.** `and_when_the_hosts_have_taken_the_next_epoch_too` failed before. It runs the datapaths of hosts and gateways in one process. No real processes were run.
+**Test.** `and_when_the_hosts_have_taken_the_next_epoch_too` failed before. It runs the datapaths of hosts and gateways in one process.
+
+**Attacked.** In one process, a thief answered every question for three hold-downs with each true signature and with false ones. That cost nothing after one restore or two that the gateway had heard,
+and one hold-down after a skipped epoch. A host's note that was cut short or changed at any byte made no gateway wait. A note without the new field reads as before, and 0.1.0 has none.
+With real processes, `gateways_away_for_an_epoch` passes with seeds 8 and 9. An API server runs there, so that does not show that the hosts' word suffices. No power cut was run.
+It found [B380](B380-gateway-without-an-address-asked-nobody.md) and [B381](B381-old-log-replaced-the-later-epoch.md).
 
 **Cost.** That of B230, for a gateway that has really skipped an epoch. After one restore, or a power cut, no host answers and nothing more waits.
 The question has the optional field `before`, and a host's `witnesses.note` has `earlier`. An older release ignores both.
 
 **Still open,** as part of [B100](B100-gateway-away-for-an-epoch.md). The gateway asks ten hosts a second, and may serve until it reaches one that had the epoch.
-A host that reboots loses the note. A gateway that had no address before the restore may have no hold-down, and then does not ask.
+It asks only hosts that have a VM. A host that reboots loses the note.
+`a_gateway_serves_nothing_before_it_has_asked_the_host_that_knows` and `hosts_that_have_all_rebooted_still_name_the_epoch` are expected to fail.

@@ -114,7 +114,9 @@ impl PairKeys {
         // A relay of the first format attests nothing.
         let is_earlier =
             |last: &Attestation| self.attestation.as_ref().is_none_or(|it| last.epoch < it.epoch);
-        self.earlier = last.filter(is_earlier).or(self.earlier.take());
+        // The log may be older than the note that `earlier` came from.
+        let known = self.earlier.take().into_iter().chain(last.filter(is_earlier));
+        self.earlier = known.max_by_key(|it| it.epoch);
         self.cache.fill_with(|| None);
     }
 
