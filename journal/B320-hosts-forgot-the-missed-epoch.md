@@ -12,7 +12,7 @@ The gateway checks it as in B230. A stolen host can show only an epoch that ther
 
 **Attacked.** In one process, a thief answered every question for three hold-downs with each true signature and with false ones. That cost nothing after one restore or two that the gateway had heard,
 and one hold-down after a skipped epoch. A host's note that was cut short or changed at any byte made no gateway wait. A note without the new field reads as before, and 0.1.0 has none.
-With real processes, `gateways_away_for_an_epoch` passes with seeds 8 and 9. An API server runs there, so that does not show that the hosts' word suffices. No power cut was run.
+With real processes, `gateways_away_for_an_epoch` passes with seeds 8 and 9. An API server runs there, so that does not show that the hosts' word suffices. `restores_in_a_row` and `power_cut_after_a_deletion` pass with seed 1.
 It found [B380](B380-gateway-without-an-address-asked-nobody.md) and [B381](B381-old-log-replaced-the-later-epoch.md).
 
 **Cost.** That of B230, for a gateway that has really skipped an epoch. After one restore, or a power cut, no host answers and nothing more waits.
