@@ -17,6 +17,8 @@ const (
 	gatherPause = 100 * time.Millisecond
 	// Further ones get 503. A check can outlast its connection, so the lobby does not limit them.
 	maxHealthChecks = 256
+	// The same for requests that wait for the metrics. Their context would not do: one with a body outlasts its caller.
+	maxWaiting = 256
 )
 
 // Anybody may call here, so nobody may cost the member much.
@@ -24,7 +26,7 @@ func pageServer(etcd *etcdserver.EtcdServer) *http.Server {
 	metrics, health, pages := http.NewServeMux(), http.NewServeMux(), http.NewServeMux()
 	etcdhttp.HandleMetrics(metrics)
 	etcdhttp.HandleHealth(etcd.Logger(), health, etcd)
-	pages.Handle(etcdhttp.PathMetrics, &sharedPage{source: metrics})
+	pages.Handle(etcdhttp.PathMetrics, &sharedPage{source: metrics, waiting: make(chan struct{}, maxWaiting)})
 	checks := make(chan struct{}, maxHealthChecks)
 	pages.HandleFunc("/", func(answer http.ResponseWriter, request *http.Request) {
 		select {
@@ -42,7 +44,8 @@ func pageServer(etcd *etcdserver.EtcdServer) *http.Server {
 
 // Gathers the metrics once for all who are waiting. No answer is older than its request.
 type sharedPage struct {
-	source http.Handler
+	source  http.Handler
+	waiting chan struct{}
 
 	lock         sync.Mutex
 	began, ended time.Time
@@ -50,6 +53,12 @@ type sharedPage struct {
 }
 
 func (p *sharedPage) ServeHTTP(answer http.ResponseWriter, _ *http.Request) {
+	select {
+	case p.waiting <- struct{}{}:
+	default:
+		http.Error(answer, "too many wait for the metrics", http.StatusServiceUnavailable)
+		return
+	}
 	page := p.since(time.Now())
 	maps.Copy(answer.Header(), page.Header())
 	answer.WriteHeader(page.Code)
@@ -57,6 +66,7 @@ func (p *sharedPage) ServeHTTP(answer http.ResponseWriter, _ *http.Request) {
 }
 
 func (p *sharedPage) since(asked time.Time) *httptest.ResponseRecorder {
+	defer func() { <-p.waiting }()
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	if p.began.Before(asked) {

@@ -193,6 +193,33 @@ async fn a_crowd_that_asks_for_etcds_metrics_has_them_gathered_ten_times_a_secon
     assert!(count <= began.elapsed().as_millis() / 100, "{count} in {:?}", began.elapsed());
 }
 
+/// A request waits on after its caller has gone, so the limit on connections did not bound their memory.
+#[tokio::test]
+async fn only_so_many_wait_for_etcds_metrics() {
+    let mut members = Members::new(1);
+    let metrics = SocketAddr::new(members.address(0).ip(), members.address(0).port() + 5);
+    members.flags = vec![format!("--etcd-metrics-listen={metrics}")];
+    members.start_all().await;
+    let ask = || {
+        let mut stream = TcpStream::connect(metrics).unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        stream
+    };
+    let page = |stream| std::io::read_to_string(stream).unwrap_or_default();
+    eventually("one is turned away", async || {
+        // Frozen, so that it meets them all at once.
+        members.signal(0, rustix::process::Signal::STOP);
+        (0..1000).for_each(|_| drop(ask()));
+        let last = ask();
+        members.signal(0, rustix::process::Signal::CONT);
+        page(last).starts_with("HTTP/1.0 503")
+    })
+    .await;
+    eventually("there is room again", async || page(ask()).contains("etcd_server_has_leader 1"))
+        .await;
+}
+
 async fn connect_from(from: IpAddr, to: SocketAddr) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(SocketAddr::new(from, 0)).unwrap();
