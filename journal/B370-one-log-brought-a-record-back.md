@@ -10,3 +10,6 @@ The third member gave up its sound database. Before the fix of [B194](B194-copie
 **Test.** `nor_does_it_beat_a_member_whose_log_is_old` failed before, and passes with a supervisor from before B194.
 
 **Cost.** If only the sound member's log is whole, the copied loss of a record is left to numbers also when just one damaged member answers. With two it already was.
+
+**Attacked** with five members, of which three had lost a record and had whole logs, and with a supervisor of an earlier commit on the damaged member. No sound member gave way.
+A damaged member whose supervisor is from before databases were compared goes on serving, and the others only warn.

@@ -10,3 +10,6 @@
 
 **Cost.** Supervisors have a new question, `IsLogWhole`. One that is older, or silent for 30 s, counts as a no, and such a pass waits that long.
 With such a leader, sound keys have no checksum until the missing member is back or replaced, or the other one leads.
+
+**Attacked** with five members of which one follower had the only whole log, with a frozen supervisor, and with followers of two earlier commits. Nothing hung, and no sound member gave way.
+Sound keys were sealed at once beside older supervisors, after 30 s beside a frozen one, and otherwise when the missing member was back. So a whole log does not prevent a checksum if its supervisor is older or frozen.
