@@ -10,3 +10,5 @@ And if B heard of an old loss while A was beyond that in the list, A served it u
 **Tests.** `a_list_that_was_read_while_it_was_gone_is_read_again`, `so_is_one_that_has_gained_an_old_entry`.
 
 **Cost.** The optional field `digest`, and a second pass. There is no third, or a busy tenant could keep a gateway out. So what a witness learns during the second counts only from its next report, like what it learns later.
+
+**Attacked.** It held in the random runs of [B390](B390-waits-round-a-ring.md), with slow pages and beside a dead gateway. No agent of 0.1.0 was run: those give no pages.

@@ -4,11 +4,11 @@
 
 **Cause.** A gateway said only which hosts it had yet to read, lest two wait for each other.
 
-**Fix.** It names such gateways too. The other waits, unless it is that gateway or gets pages from it. It does not pass that wait on, so no ring of gateways can wait for ever.
+**Fix.** It names such gateways too. The other waits, unless it is that gateway or gets pages from it.
 
 **Tests.** `half_a_list_is_not_passed_on_as_whole_by_a_third_gateway`, and `gateways_agree_and_serve_after_any_faults_between_pages` for the price.
 
 **Cost.** The optional field `unread_gateways`, with up to three entries. A gateway that falls silent between two pages keeps out those that do not reach it too ([B152](B152-losses-that-no-relay-saw.md)).
 
-**Still open.** A fourth gateway that reaches only A does not wait, and learns of the loss when A does: `nor_by_a_fourth` is expected to fail. Nor does anyone wait for an unread gateway beyond the three that are named.
-Passing waits on with a count of hops was weighed, and not built. Each wait ends in a new reading, which starts further waits, so intact gateways might keep each other out.
+**Attacked.** At first the wait was not passed on. A fourth gateway in a row did not wait, nor did anyone for a gateway beyond the three that a page names. And a ring could still wait for ever.
+[B390](B390-waits-round-a-ring.md) mends all three. A dead gateway that never gave a page keeps nobody out.

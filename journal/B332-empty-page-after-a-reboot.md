@@ -8,3 +8,5 @@ A question for a page between those two steps got an empty one, and the gateway 
 **Fix.** A host gives pages only once it has been told a revision or a loss. That costs nothing.
 
 **Test.** `a_host_that_has_only_been_told_nothing_ends_no_list`. It makes the agent's calls on a core; no real agent was caught in that moment.
+
+**Attacked.** Only by further seeds of `gateways_agree_and_serve_after_any_faults_between_pages`, in which hosts restart between pages. None kept a gateway out.

@@ -139,6 +139,9 @@ pub struct Testimony {
     /// Further gateways whose entries it has yet to read, each up to a revision.
     #[schema(10)]
     pub unread_gateways: Vec<(HostId, Revision)>,
+    /// For each of those, how many gateways have passed the wait on. Zero if it reads that list itself.
+    #[schema(11)]
+    pub unread_hops: Vec<u32>,
 }
 
 impl Testimony {

@@ -11,6 +11,9 @@ use meshgate_model::{GivenUp, GivenUpList, HostId, Revision, TenantId, Trust, Ve
 use super::{Gateway, claims::Claim, fencing::CutNote};
 use crate::{DropReason, witness::Testimony};
 
+/// A wait is passed on by at most so many gateways, so one that goes round in a circle dies out.
+const MAX_HOPS: u32 = 6;
+
 #[derive(Debug, Default)]
 pub(super) struct Losses {
     /// What relays have named. It only tells other gateways of those.
@@ -39,6 +42,8 @@ struct Reading {
     is_second: bool,
     /// It only waits until that witness has read a further gateway's list.
     is_second_hand: bool,
+    /// Those further gateways, each with the number of others that have passed the wait on.
+    causes: [Option<(HostId, u32)>; Testimony::GATEWAYS],
 }
 
 impl Losses {
@@ -122,11 +127,25 @@ impl Gateway {
         let losses = &mut self.witnesses.losses;
         losses.sources.extend((!said.given_up.is_empty()).then_some(witness));
         // It reads for itself the list of a gateway that it hears.
-        let far = said.unread_gateways.iter();
-        let far = far.filter(|it| Some(it.0) != me && !losses.sources.contains(&it.0));
-        let far = far.map(|it| it.1).max().unwrap_or_default();
+        let (mut far, mut causes) = (Revision::ZERO, [None; Testimony::GATEWAYS]);
+        for (at, (&(id, up_to), cause)) in said.unread_gateways.iter().zip(&mut causes).enumerate()
+        {
+            let hops = said.unread_hops.get(at).copied().unwrap_or_default();
+            if up_to > held && hops <= MAX_HOPS && Some(id) != me && !losses.sources.contains(&id) {
+                (far, *cause) = (far.max(up_to), Some((id, hops)));
+            }
+        }
         losses.heard.extend(missed);
         let reading = losses.readings.get(&witness).copied().filter(|_| asked.is_some());
+        // What the witness has waited for may lie behind the cursor, so that pass is not the last.
+        let has_waited =
+            far > held || reading.is_some_and(|it| it.causes.iter().any(Option::is_some));
+        let reading = reading.map(|it| Reading {
+            up_to: it.up_to.max(far),
+            is_second: it.is_second && !has_waited,
+            causes: if far > held || said.after.is_some() { causes } else { it.causes },
+            ..it
+        });
         let last = said.given_up.last().copied();
         // Only the newest page comes without `after`. What that leaves out is no later than its last entry.
         let left_out = last.filter(|_| said.after.is_none() && said.more.is_some());
@@ -134,17 +153,20 @@ impl Gateway {
         let up_to = left_out.map_or(Revision::ZERO, |it| it.revision);
         let next = match reading {
             // The witness is still filling in its list. Its next report is the time to ask again.
-            _ if must_wait || far > held => {
+            _ if must_wait => {
                 let up_to = up_to.max(said.unread).max(far).max(reading.unwrap_or_default().up_to);
-                let waiting = Reading { up_to, is_second_hand: !must_wait, ..Reading::default() };
-                losses.set_reading(witness, Some(waiting));
+                losses.set_reading(witness, Some(Reading { up_to, causes, ..Reading::default() }));
                 return None;
             }
-            None if up_to <= held => return None,
-            None => Some(Reading { up_to, ..Reading::default() }),
+            None if up_to <= held => None,
+            None => Some(Reading { up_to: up_to.max(far), causes, ..Reading::default() }),
             // The question or its answer was lost.
             Some(it) if said.after.is_none() => Some(it),
             Some(_) if said.after != asked => return None,
+            // A wait that ended in a needless reading would start further waits, and so on round a ring.
+            Some(it) if it.is_second_hand && said.more == losses.read.get(&witness).copied() => {
+                None
+            }
             Some(it) => {
                 let digest = said.more.or(said.digest);
                 let digest = digest.filter(|_| it.cursor.is_none() || digest == it.digest);
@@ -152,15 +174,16 @@ impl Gateway {
                     Some(Reading { cursor: last, digest, is_second_hand: false, ..it })
                 } else if digest.is_none() && !it.is_second {
                     // It may have gained old entries. More passes would let a busy tenant keep the gateway out.
-                    Some(Reading { up_to: it.up_to, is_second: true, ..Reading::default() })
+                    Some(Reading { up_to: it.up_to, is_second: true, causes, ..Reading::default() })
                 } else {
                     losses.read.extend(digest.map(|it| (witness, it)));
                     None
                 }
             }
         };
-        losses.set_reading(witness, next);
-        self.next_page_of(witness)
+        let waiting = Reading { up_to: far, is_second_hand: true, causes, ..Reading::default() };
+        losses.set_reading(witness, next.or((far > held).then_some(waiting)));
+        next.and(self.next_page_of(witness))
     }
 
     /// The entry after which it has yet to read that witness's list.
@@ -179,11 +202,23 @@ impl Gateway {
         testimony.name(all.into_iter(), after);
         let (gateways, hosts): (Vec<_>, Vec<_>) =
             self.unread_lists().partition(|it| self.config.may_be_gateway(it.0));
-        // Gateways in a ring that passed on each other's waits would wait for ever.
-        let readings = &self.witnesses.losses.readings;
-        let gateways = gateways.into_iter().filter(|it| !readings[&it.0].is_second_hand);
-        testimony.unread_gateways =
-            gateways.map(|it| (it.0, it.1.revision)).take(Testimony::GATEWAYS).collect();
+        let mut waits = BTreeMap::new();
+        for (witness, _) in gateways {
+            let reading = &self.witnesses.losses.readings[&witness];
+            let passed_on = reading.causes.iter().flatten().map(|it| (it.0, it.1 + 1));
+            for (id, hops) in passed_on.chain((!reading.is_second_hand).then_some((witness, 0))) {
+                let it = waits.entry(id).or_insert((hops, reading.up_to));
+                *it = (hops.min(it.0), reading.up_to.max(it.1));
+            }
+        }
+        let mut waits = Vec::from_iter(waits.into_iter().map(|(id, it)| ((id, it.1), it.0)));
+        waits.sort_by_key(|it| it.1);
+        // Those that it has no room for go by an id that nobody has, so that everybody waits for them.
+        if let Some([last, rest @ ..]) = waits.get_mut(Testimony::GATEWAYS - 1..) {
+            rest.iter().for_each(|it| last.0 = (HostId::default(), last.0.1.max(it.0.1)));
+        }
+        (testimony.unread_gateways, testimony.unread_hops) =
+            waits.into_iter().take(Testimony::GATEWAYS).unzip();
         testimony.unread = hosts.iter().map(|it| it.1.revision).max().unwrap_or_default();
         testimony.unread_of = hosts.first().filter(|_| hosts.len() == 1).map(|it| it.0);
     }

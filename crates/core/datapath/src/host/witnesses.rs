@@ -533,6 +533,7 @@ mod tests {
                 unread: revision,
                 unread_of: Some(HostId(u64::MAX)),
                 unread_gateways: vec![(HostId(u64::MAX), revision); Testimony::GATEWAYS],
+                unread_hops: vec![7; Testimony::GATEWAYS],
                 ..Testimony::default()
             };
             page.name([it; 100].iter(), Some(first));

@@ -3,7 +3,6 @@
 use std::{cell::Cell, rc::Rc};
 
 use meshgate_model::{Revision, Revocations, Trust};
-use meshgate_testkit::expect_failure;
 use meshgate_wire::tunnel::{Header, Kind as TunnelKind};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -143,7 +142,7 @@ fn nor_by_a_fourth() {
     budget.set(u32::MAX);
     serve(&mut world, 1_000);
     assert_eq!(world.gateways[0].gateway.withheld().count(), 1);
-    expect_failure("B331", || assert_eq!(served.len(), 0));
+    assert_eq!(served.len(), 0);
 }
 
 /// B332. Host 2 reboots between two pages. Its agent says that it knows nothing while it waits for a relay, and
@@ -228,4 +227,63 @@ fn play(seed: u64) {
 #[test]
 fn gateways_agree_and_serve_after_any_faults_between_pages() {
     (84_000_000..84_000_030).for_each(play);
+}
+
+/// B331. B lacks pages of four gateways, and A reaches all but the last of those.
+#[test]
+fn nor_if_there_are_more_gateways_than_a_page_names() {
+    let (mut world, last) = (rebooted(6), C + 3);
+    tell(&mut world, [2], &many_after(ADDRESS));
+    tell(&mut world, [3], &many_after(OTHER));
+    let mut links = vec![(0, A), (1, B), (A, B), (B, last), (2, last)];
+    links.extend((C..last).flat_map(|it| [(A, it), (B, it), (3, it)]));
+    for is_slow in [true, false] {
+        let links = links.clone();
+        world.network = Box::new(move |it| {
+            let is_lost = is_slow && it.from == B && asks_for_more(it);
+            (usize::from(is_on(&links, it) && !is_lost), false)
+        });
+        assert_eq!(serve(&mut world, 5_000).len(), 0);
+    }
+    let first = &world.gateways[0].gateway;
+    assert!(first.in_service() && first.withheld().count() == 1);
+}
+
+/// B390. Four gateways in a row or a ring, or up to seven in a full mesh, and perhaps one that is dead all along.
+/// Every witness answers, but pages come slowly, so that a gateway is often seen in the middle of a list.
+fn play_slowly(seed: u64) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let (is_ring, is_mesh, has_dead) = (seed % 3 == 1, seed % 3 == 2, random.random_bool(0.3));
+    let gateways = if is_mesh { random.random_range(4..8) } else { 4 };
+    let mut world = rebooted(gateways + usize::from(has_dead));
+    let mut links = Vec::from_iter((0..gateways).map(|n| (n % HOSTS, A + n)));
+    links.extend([(A, B), (B, C), (C, C + 1)]);
+    links.extend(is_ring.then_some((A, C + 1)));
+    links.extend((A..A + gateways).flat_map(|a| (A..a).map(move |b| (a, b))).filter(|_| is_mesh));
+    tell(&mut world, [random.random_range(0..HOSTS)], &naming([whole(ADDRESS, 12)]));
+    for host in 0..HOSTS {
+        let count = [0, 60, 200][random.random_range(0..3)];
+        let lost = |n| whole(&format!("198.20.{host}.{n}"), random.random_range(11..200));
+        tell(&mut world, [host], &naming((0..count).map(lost)));
+    }
+    world.network = Box::new(move |it| {
+        let is_lost = asks_for_more(it) && random.random_bool(0.5);
+        (usize::from(is_on(&links, it) && !is_lost), false)
+    });
+    serve(&mut world, 20_000);
+    // The ends of a row are in a minority, and so is half a ring beside a dead gateway.
+    let may_fence = !is_mesh && (has_dead || !is_ring);
+    for _ in 0..100 {
+        serve(&mut world, 20);
+        for (n, it) in world.gateways[..gateways].iter().map(|it| &it.gateway).enumerate() {
+            let is_right = it.in_service() || may_fence && it.is_fenced();
+            assert!(is_right, "seed {seed}: gateway {n} stays out");
+            assert_eq!(it.withheld().count(), 1, "seed {seed}: gateway {n}");
+        }
+    }
+}
+
+#[test]
+fn waits_do_not_go_round_a_ring_for_ever() {
+    (84_100_000..84_100_006).for_each(play_slowly);
 }
