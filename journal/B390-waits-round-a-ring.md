@@ -10,4 +10,4 @@ That makes it safe to pass waits on, which B331 lacked. Each names the gateway w
 **Tests.** `waits_do_not_go_round_a_ring_for_ever`, `nor_by_a_fourth`, `nor_if_there_are_more_gateways_than_a_page_names`.
 
 **Cost.** The optional field `unread_hops`. A wait can outlast its cause by some reports, and a gateway that falls silent meanwhile keeps out those that wait for it ([B152](B152-losses-that-no-relay-saw.md)).
-A wait is passed on six times, so it reaches the end of a row of nine gateways, and no further.
+A wait is passed on six times, which is enough for a row of nine gateways, and more often if the config lists more.

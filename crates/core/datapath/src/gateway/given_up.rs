@@ -11,8 +11,8 @@ use meshgate_model::{GivenUp, GivenUpList, HostId, Revision, TenantId, Trust, Ve
 use super::{Gateway, claims::Claim, fencing::CutNote};
 use crate::{DropReason, witness::Testimony};
 
-/// A wait is passed on by at most so many gateways, so one that goes round in a circle dies out.
-const MAX_HOPS: u32 = 6;
+/// A wait is passed on so often, or as often as a row of all gateways needs. So one that goes in a circle dies out.
+const HOPS: u32 = 6;
 
 #[derive(Debug, Default)]
 pub(super) struct Losses {
@@ -124,6 +124,7 @@ impl Gateway {
         let has_read = |host| self.has_answer_of(host) && self.next_page_of(host).is_none();
         let must_wait = said.unread > held && !said.unread_of.is_some_and(has_read);
         let (asked, me) = (self.next_page_of(witness), self.id());
+        let max_hops = HOPS.max(self.config.gateways.len().saturating_sub(3) as u32);
         let losses = &mut self.witnesses.losses;
         losses.sources.extend((!said.given_up.is_empty()).then_some(witness));
         // It reads for itself the list of a gateway that it hears.
@@ -131,7 +132,7 @@ impl Gateway {
         for (at, (&(id, up_to), cause)) in said.unread_gateways.iter().zip(&mut causes).enumerate()
         {
             let hops = said.unread_hops.get(at).copied().unwrap_or_default();
-            if up_to > held && hops <= MAX_HOPS && Some(id) != me && !losses.sources.contains(&id) {
+            if up_to > held && hops <= max_hops && Some(id) != me && !losses.sources.contains(&id) {
                 (far, *cause) = (far.max(up_to), Some((id, hops)));
             }
         }
