@@ -11,3 +11,5 @@ That makes it safe to pass waits on, which B331 lacked. Each names the gateway w
 
 **Cost.** The optional field `unread_hops`. A wait can outlast its cause by some reports, and a gateway that falls silent meanwhile keeps out those that wait for it ([B152](B152-losses-that-no-relay-saw.md)).
 A wait is passed on six times, which is enough for a row of nine gateways, and more often if the config lists more.
+
+**Attacked.** Only by its author so far: over 3,000 seeds of `gateways_agree_and_serve_after_any_faults_between_pages` and 700 of rows, rings and meshes. Nobody stayed out.

@@ -68,6 +68,7 @@ const ANSWER_BYTES: usize = 1_200;
 /// The payload of a probe with the mark [`WITNESS`](Header::WITNESS).
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
+#[expect(clippy::large_enum_variant, reason = "a message lives only until it is sent or heard")]
 pub enum WitnessMessage {
     #[schema(1)]
     Question {
