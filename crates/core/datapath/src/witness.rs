@@ -68,6 +68,7 @@ const ANSWER_BYTES: usize = 1_200;
 /// The payload of a probe with the mark [`WITNESS`](Header::WITNESS).
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
+#[expect(clippy::large_enum_variant, reason = "a message lives only until it is sent or heard")]
 pub enum WitnessMessage {
     #[schema(1)]
     Question {
@@ -139,6 +140,9 @@ pub struct Testimony {
     /// Further gateways whose entries it has yet to read, each up to a revision.
     #[schema(10)]
     pub unread_gateways: Vec<(HostId, Revision)>,
+    /// For each of those, how many gateways have passed the wait on. Zero if it reads that list itself.
+    #[schema(11)]
+    pub unread_hops: Vec<u32>,
 }
 
 impl Testimony {
