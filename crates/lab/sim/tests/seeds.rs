@@ -132,6 +132,12 @@ fn nor_do_those_that_once_did() {
 }
 
 #[test]
+fn a_packet_that_waited_for_a_frame_is_judged_by_that_frame() {
+    let violation = meshgate_sim::run(67_021_737, false).err();
+    assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
+}
+
+#[test]
 fn nor_do_those_with_two_routers_on_a_subnet() {
     sweep(Kind::TwoRouters, 200);
 }

@@ -141,6 +141,11 @@ pub enum Observation {
         /// It does so for all addresses but these.
         withheld: Vec<Withheld>,
     },
+    /// The same within a batch, after a frame that has ended some of a gateway's doubts.
+    TakenUp {
+        until: Option<Now>,
+        withheld: Vec<Withheld>,
+    },
     /// An agent could not use what a relay sent.
     Rejected(String),
     /// An IP packet for a VM, or else for the outside, and the device that the agent wrote it to.

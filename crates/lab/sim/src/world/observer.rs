@@ -130,6 +130,10 @@ impl World {
                     forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
                 }
             }
+            (Node::Agent(agent), Observation::TakenUp { until, withheld }) => {
+                let cloud = (&self.history, &checks.order);
+                checks.isolation.serves(agent, (until, withheld), cloud, self.io.now)?;
+            }
             (Node::Agent(agent), Observation::Service { trust, until, withheld }) => {
                 if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
                     self.guests.end_paused_copies(agent);
