@@ -127,7 +127,8 @@ fn run_with_pause(
                 }
                 Action::Connect(relay, reason) => {
                     (home, opened) = (home.or(Some(relay)), opened + 1);
-                    let is_slow = state(relay).delay > WELL.delay;
+                    let is_slow =
+                        state(relay).delay > WELL.delay && state(relay).serves != Serves::Hung;
                     let is_new = standbys.extract_if(.., |it| *it == relay).count() == 0;
                     selector.set_dialling(
                         relay,
@@ -457,7 +458,7 @@ fn a_starved_relay_whose_replies_come_after_the_others_has_its_turn() {
     }
 }
 
-/// It has been as they are for some seconds, and its replies take 100 ms.
+/// B411. It has been as they are for some seconds, and its replies take 100 ms.
 #[test]
 fn a_relay_that_recovers_among_starved_ones_that_reset_every_stream_is_found_in_time() {
     let slowest_of = |seed: u64| {
@@ -470,6 +471,39 @@ fn a_relay_that_recovers_among_starved_ones_that_reset_every_stream_is_found_in_
         slowest(&taken, mended_at)
     };
     let took = (0..24).map(slowest_of).max().unwrap();
-    assert!(took < JOIN_TIMEOUT * 2, "{took:?}");
-    meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
+    assert!(took < PROMISE, "{took:?}");
+}
+
+/// All are starved, hang, and answer after `delay`. One serves again, but not on the streams that it has taken.
+fn slowest_after_a_hang(relays: usize, delay: u64, is_starved: bool) -> Duration {
+    let slowest_of = |seed: u64| {
+        let mended_at = FAULT_AT + 3_000 + seed * 370;
+        let (taken, _) = run(relays, 87_000_000 + seed, |relay, home, ms| match ms {
+            ..FAULT_AT => WELL,
+            _ if relay == (home + 1) % relays && ms >= mended_at => {
+                Relay { delay, is_starved, ..WELL }
+            }
+            _ => Relay { serves: Serves::Hung, is_starved: true, delay, ..WELL },
+        });
+        slowest(&taken, mended_at)
+    };
+    (0..24).map(slowest_of).max().unwrap()
+}
+
+/// B410.
+#[test]
+fn a_hung_relay_that_is_well_again_gets_a_new_stream_in_time() {
+    let took = [(3, 10), (3, 100), (8, 10), (8, 100), (8, 300)]
+        .map(|(n, delay)| slowest_after_a_hang(n, delay, false));
+    assert!(took.iter().all(|it| *it < PROMISE), "{took:?}");
+}
+
+/// One that is still starved answers as it did while it hung. A distant one loses too much time on the way.
+#[test]
+fn so_does_one_that_is_still_starved_or_far_away() {
+    for (relays, delay, is_starved) in [(3, 100, true), (8, 100, true), (3, 300, false)] {
+        let took = slowest_after_a_hang(relays, delay, is_starved);
+        assert!(took < JOIN_TIMEOUT * (relays as u32 + 1), "{took:?}: each must have its turn");
+        meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
+    }
 }

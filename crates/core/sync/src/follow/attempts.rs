@@ -26,6 +26,8 @@ struct Record {
     is_being_tried: bool,
     /// Goes before both, while its newest stream has no TCP connection.
     redial_at: Option<Now>,
+    /// Its wait has been cut short since the last fresh batch.
+    has_recovered: bool,
     /// Until when it is in [`DISGRACE`].
     disgraced: Now,
 }
@@ -85,6 +87,14 @@ impl Attempts {
         if even_if_it_answers {
             // By then a fresh batch on it has won. If none has, its relay may be waiting for confirmations.
             record.retry_at = now + SILENCE;
+        }
+    }
+
+    /// It was starved and is well now, but the stream that it took may be dead. That counts once in a search.
+    pub fn recovered(&mut self, relay: usize, now: Now) {
+        let record = &mut self.relays[relay];
+        if record.is_being_tried && !std::mem::replace(&mut record.has_recovered, true) {
+            record.retry_at = record.retry_at.min(now);
         }
     }
 

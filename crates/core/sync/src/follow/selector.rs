@@ -290,10 +290,16 @@ impl RelaySelector {
         let relay = self.probes.note(probe);
         relay.filter(|_| !is_well(probe)).into_iter().for_each(|it| self.last_resort.excuse(it));
         let Some(relay) = relay else { return };
+        let is_late = self.patient_until + SILENCE <= now;
+        if is_late && self.starved.has(relay) && is_well(probe) {
+            self.attempts.recovered(relay, now);
+        }
         self.starved.note(relay, probe.is_starved && !is_stale(probe.stale_ms));
         // Rounds are few while a starved relay is given its time, and the next one would forget this reply.
         let is_awaited = self.link.is_some_and(|link| self.replace_starved(link, now).is_some());
-        if now >= self.open_until && !is_awaited {
+        // Nor must starved relays that reset each stream take every round before a well one has answered.
+        let is_needed = self.link.is_none() && is_well(probe) && self.starved.next_step().is_some();
+        if now >= self.open_until && !is_awaited && !is_needed {
             return;
         }
         self.attempts.probes_have_worked = true;
