@@ -1,0 +1,54 @@
+//! Gateways are enrolled and retired around a restore.
+
+use super::{
+    unseen_vms::{NEW, Past, RESTORED, RESTS, converse, pair},
+    *,
+};
+
+/// Enrols or retires a third gateway, which never answers.
+fn write_third(both: &mut [Bench; 2], version: u64, is_enrolled: bool) {
+    let (tunnel, role, unknown) = (binding(102).host.tunnel, HostRole::Gateway, <_>::default());
+    let host = Object::Host(Host { name: "third".into(), tunnel, role, unknown });
+    for bench in both {
+        let third = ObjectRef { tenant: TenantId::FLEET, id: Id(102) };
+        bench.write(third, version, is_enrolled.then(|| host.clone()));
+    }
+}
+
+/// The backup gives an address that both have seen free to NEW.
+fn restore(both: &mut [Bench; 2], has_third: bool) {
+    write_third(both, RESTORED, has_third);
+    let detail = || PortDetail { floating: vec![public(3)], ..PortDetail::default() };
+    both.iter_mut().for_each(|it| _ = it.write(NEW, RESTORED, port(1, detail())));
+}
+
+fn outcome_after(both: &mut [Bench; 2], time: Duration) -> Outcome {
+    for bench in &mut *both {
+        bench.now += time;
+        bench.gateway.heard_relay(Duration::ZERO, bench.now);
+    }
+    (0..4).for_each(|_| converse(both));
+    both[0].inbound(&udp(SERVER, "198.18.0.3:5000"))
+}
+
+/// B412. The two had yet to hear of the third's enrolment, so it was further on than they were.
+#[test]
+fn an_address_rests_if_a_gateway_that_only_the_backup_had_is_retired_before_it_has_reported() {
+    let mut both = pair([Past::Current; 2]);
+    converse(&mut both);
+    restore(&mut both, true);
+    assert_eq!(outcome_after(&mut both, Duration::ZERO), RESTS);
+    write_third(&mut both, RESTORED + 1, false);
+    assert_eq!(outcome_after(&mut both, Duration::ZERO), RESTS);
+    assert_eq!(outcome_after(&mut both, HOLD_DOWN), reaches(NEW, 1));
+}
+
+#[test]
+fn one_that_was_retired_before_the_backup_holds_up_no_address() {
+    let mut both = pair([Past::Current; 2]);
+    write_third(&mut both, 3, true);
+    write_third(&mut both, 4, false);
+    converse(&mut both);
+    restore(&mut both, false);
+    assert_eq!(outcome_after(&mut both, Duration::ZERO), reaches(NEW, 1));
+}
