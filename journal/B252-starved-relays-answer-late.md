@@ -13,5 +13,8 @@ Each agent made 45 handshakes in 40 s, where R50's tests count 10. So it did bef
 
 **Attacked.** In the selector's model, with and without this fix: 3 and 8 starved relays that are cut off, hang or reset, with replies after 10 to 300 ms, and one that works or recovers.
 The fix made a change late only where a hung relay recovers, but the stream that it had taken stays dead. Then a well one took up to 5 s instead of 2.3, and a starved one up to 33 s instead of 9.
-That is open, under R50. Two faults were older. One is [B361](B361-late-reply-never-had-its-turn.md). The other is open: among seven starved relays that reset every stream, one that recovers and answers in 100 ms took 3.7 s.
-`a_relay_that_recovers_among_starved_ones_that_reset_every_stream_is_found_in_time` shows it. No fix was tried.
+[B410](B410-well-again-with-a-dead-stream.md) mends the well one, unless it is 300 ms away. The rest is open under R50, and `so_does_one_that_is_still_starved_or_far_away` is expected to fail.
+Two faults were older: [B361](B361-late-reply-never-had-its-turn.md) and [B411](B411-well-reply-between-rounds.md).
+
+**Why the fix stays.** The storm was worse. It needs only starved relays, feeds itself, and made a whole fleet's changes over 76 s late. This case also needs all relays to hang, and one to recover with its stream dead.
+It was late before too: 9 s, or 30 s where replies come at once. Such a relay answers as it did while it hung, so only more handshakes would find it sooner.

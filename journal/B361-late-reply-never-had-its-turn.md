@@ -12,3 +12,6 @@ The eighth was starved too and worked, but its replies took 100 ms. The agent ha
 **Cost.** If that one hangs too, it takes its 4 s before the others. No further streams, and no format changes.
 
 **What remains.** It has one such turn in a search. If its stream stays open but is dead for good, it is passed over as before. The fix was not run with real processes.
+
+**Attacked.** In the selector's model, with and without this fix: 3 and 8 starved relays that hang or reset, with replies after 10 to 300 ms, mixed too, and one that recovers.
+The most streams in a run were the same in each case, and the slowest change was at most 0.1 s later. Nothing was found.

@@ -116,6 +116,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B200](B200-free-a-second-ago.md): after a restore, a gateway that had missed the last second led another tenant's address to the backup's VM.
 - [B250](B250-erased-gateway-was-further-on.md): gateways that were level vouched for an address that an erased one may have carried.
 - [B360](B360-retired-before-it-reported.md): a gateway that was retired before it had reported counted as level.
+- [B412](B412-only-the-backup-had-it.md): so did one that only the backup had.
 - [B251](B251-tenant-that-had-long-left.md): after a restore, an address went to a tenant that had long left it, although the next had just used it.
 - [B201](B201-thief-speaks-through-an-honest-gateway.md): a stolen gateway could make an honest one lift a veto.
 - [B202](B202-lag-counted-short.md): a gateway's lag was counted up to 2 s short.
@@ -415,6 +416,8 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [N64](N64-first-range-late-after-a-restore.md): a VM that booted just after a restore could wait 3.1 s for NAT.
 - [R50](R50-race-among-starved-relays.md): agents raced relays that were all starved (partly open).
 - [B361](B361-late-reply-never-had-its-turn.md): a starved relay whose replies came after the others' was never tried.
+- [B410](B410-well-again-with-a-dead-stream.md): a hung relay that was well again got no new stream for 4 s.
+- [B411](B411-well-reply-between-rounds.md): a well relay's reply was lost among relays that reset every stream.
 - [B252](B252-starved-relays-answer-late.md): agents still raced starved relays whose replies came late.
 - [R51](R51-shed-for-good.md): a connection that a stall had shed never got in.
 - [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others (partly open).

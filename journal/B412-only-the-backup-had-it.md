@@ -1,0 +1,14 @@
+# B412: a retired gateway that only the backup had counted as level
+
+**How it showed.** In a unit test, in an attack on [B360](B360-retired-before-it-reported.md). Two gateways had yet to hear of a third's enrolment, which the backup had. The third was dead at the restore, and was then retired.
+The two at once led an address that they had seen free to the backup's tenant. The third may just have led it to another (promise 2).
+
+**Cause.** B360 counted only the gateways that were known before the restore, or still enrolled.
+
+**Fix.** It also counts every name that has been enrolled since.
+
+**Test.** `an_address_rests_if_a_gateway_that_only_the_backup_had_is_retired_before_it_has_reported` failed before.
+
+**Cost.** B360's, also where the retired gateway was enrolled by the restore or after it. No format changes.
+
+**What remains.** A gateway that gets the restored fleet only after the retirement never sees the third enrolled, and so does not count it. That was not run.
