@@ -487,7 +487,7 @@ fn slowest_after_a_hang(relays: usize, delay: u64, is_starved: bool) -> Duration
         });
         slowest(&taken, mended_at)
     };
-    (0..24).map(slowest_of).max().unwrap()
+    (0..24).map(slowest_of).max().unwrap_or(Duration::MAX)
 }
 
 /// B410.
