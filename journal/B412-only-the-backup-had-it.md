@@ -5,10 +5,8 @@ The two at once led an address that they had seen free to the backup's tenant. T
 
 **Cause.** B360 counted only the gateways that were known before the restore, or still enrolled.
 
-**Fix.** It also counts every name that has been enrolled since.
+**Fix.** It also counts every name that has been enrolled since, and every name whose retirement comes with the restore.
 
-**Test.** `an_address_rests_if_a_gateway_that_only_the_backup_had_is_retired_before_it_has_reported` failed before.
+**Tests.** `an_address_rests_if_they_only_hear_that_a_name_has_been_retired` and `an_address_rests_if_a_gateway_that_only_the_backup_had_is_retired_before_it_has_reported` failed before.
 
-**Cost.** B360's, also where the retired gateway was enrolled by the restore or after it. No format changes.
-
-**What remains.** A gateway that gets the restored fleet only after the retirement never sees the third enrolled, and so does not count it. That was not run.
+**Cost.** B360's, also where the retired gateway was enrolled by the restore or after it. A retired name does not say whose it was, so a host's costs the same if a gateway first hears of it with the restore. No format changes.

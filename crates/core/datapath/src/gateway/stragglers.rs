@@ -76,7 +76,7 @@ impl Roster {
         self.retired.remove(&id);
     }
 
-    fn times_retired(&self, name: &str) -> u32 {
+    pub fn times_retired(&self, name: &str) -> u32 {
         self.retired.values().find(|it| it.name == name).map_or(0, |it| it.times)
     }
 

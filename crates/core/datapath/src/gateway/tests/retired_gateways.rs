@@ -52,3 +52,22 @@ fn one_that_was_retired_before_the_backup_holds_up_no_address() {
     restore(&mut both, false);
     assert_eq!(outcome_after(&mut both, Duration::ZERO), reaches(NEW, 1));
 }
+
+/// B412. The retirement comes with the restore, so they never see it enrolled.
+#[test]
+fn an_address_rests_if_they_only_hear_that_a_name_has_been_retired() {
+    for was_known in [false, true] {
+        let mut both = pair([Past::Current; 2]);
+        let name = meshgate_model::RetiredName { name: "third".into(), times: 1, ..<_>::default() };
+        let at = ObjectRef { tenant: TenantId::FLEET, id: Id(102) };
+        for version in was_known.then_some(3).into_iter().chain([RESTORED]) {
+            converse(&mut both);
+            both.iter_mut()
+                .for_each(|it| _ = it.write(at, version, Some(Object::RetiredName(name.clone()))));
+        }
+        restore(&mut both, false);
+        let expected = if was_known { reaches(NEW, 1) } else { RESTS };
+        assert_eq!(outcome_after(&mut both, Duration::ZERO), expected, "{was_known}");
+        assert_eq!(outcome_after(&mut both, HOLD_DOWN), reaches(NEW, 1));
+    }
+}
