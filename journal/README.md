@@ -207,6 +207,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B331](B331-half-a-list-by-a-third-gateway.md): half a list was still passed on as whole among three gateways.
 - [B332](B332-empty-page-after-a-reboot.md): a rebooted host could still end its list with an empty page.
 - [B390](B390-waits-round-a-ring.md): gateways in a ring kept each other out for good.
+- [B431](B431-wait-that-ended-before-the-list-came.md): a wait died out before the list had come.
 - [C20](C20-old-disk-with-a-reused-range.md): a gateway on an old disk served a NAT range that another VM had got.
 - [C23](C23-adrift.md): a guest that is adrift could get a second translation.
 - [C22](C22-gateway-that-hears-nobody.md): a gateway on an old disk entered service while it heard nobody at all.

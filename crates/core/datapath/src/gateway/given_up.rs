@@ -161,8 +161,10 @@ impl Gateway {
             }
             None if up_to <= held => None,
             None => Some(Reading { up_to: up_to.max(far), causes, ..Reading::default() }),
-            // The question or its answer was lost.
-            Some(it) if said.after.is_none() => Some(it),
+            // The question or its answer was lost. If the witness has news, the further wait may die out before that is read.
+            Some(it) if said.after.is_none() => {
+                Some(Reading { is_second_hand: it.is_second_hand && up_to <= held, ..it })
+            }
             Some(_) if said.after != asked => return None,
             // A wait that ended in a needless reading would start further waits, and so on round a ring.
             Some(it) if it.is_second_hand && said.more == losses.read.get(&witness).copied() => {

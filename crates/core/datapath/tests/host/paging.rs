@@ -287,3 +287,20 @@ fn play_slowly(seed: u64) {
 fn waits_do_not_go_round_a_ring_for_ever() {
     (84_100_000..84_100_006).for_each(play_slowly);
 }
+
+/// B390, B431. The last but one in a row lacks pages of the last, and then gets them.
+#[test]
+fn a_wait_reaches_the_end_of_a_long_row_and_lasts_until_the_list_does() {
+    for gateways in [8, 12] {
+        let (mut world, last) = (rebooted(gateways), A + gateways - 1);
+        tell(&mut world, [2], &many_after(ADDRESS));
+        let mut links = vec![(0, A), (1, B), (3, C), (2, last)];
+        links.extend((A..last).map(|it| (it, it + 1)));
+        let budget = connect(&mut world, &links, (last - 1, last));
+        assert_eq!(serve(&mut world, 2_900).len(), 0, "{gateways}");
+        budget.set(u32::MAX);
+        assert_eq!(serve(&mut world, 3_000).len(), 0, "{gateways}");
+        let first = &world.gateways[0].gateway;
+        assert!(first.in_service() && first.withheld().count() == 1, "{gateways}");
+    }
+}
