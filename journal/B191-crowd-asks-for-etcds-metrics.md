@@ -13,3 +13,5 @@ Under the same floods a write took 61 ms at most.
 
 **Attacked** with eight callers who ask and hang up as fast as they can, or never read, at `/metrics`, `/health` and `/readyz`. No write took over 0.33 s. But etcd grew to about 1.1 GB, since a request waits on after its caller has gone.
 The limit on waiting requests came from that. In 20 s of eight such callers at `/metrics`, with heads of 30 kB, etcd peaked at 127 MB with it and at 531 MB without.
+Someone else attacked that limit with four callers, and measured no writes. With half a body, or no reading, etcd peaked at 81 MB. Heads of 4,500 short fields cost more: 210 MB if unfinished or at `/health`,
+and at `/metrics` 583 MB in 15 s and 650 MB in 45 s. After that flood a scrape got no answer for 12 s, on an overloaded machine.

@@ -10,3 +10,5 @@ But the checks heard of the frame after its packets, and of what the gateway doe
 **Test.** `a_packet_that_waited_for_a_frame_is_judged_by_that_frame` plays the seed.
 
 **Cost.** None. The product is unchanged.
+
+**Reviewed** in [the checks](promise-checks.md): the alarm was false.

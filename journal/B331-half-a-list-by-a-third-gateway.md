@@ -12,3 +12,4 @@
 
 **Attacked.** At first the wait was not passed on. A fourth gateway in a row did not wait, nor did anyone for a gateway beyond the three that a page names. And a ring could still wait for ever.
 [B390](B390-waits-round-a-ring.md) mends all three. A dead gateway that never gave a page keeps nobody out.
+A further attack, with up to 16 gateways, found [B431](B431-wait-that-ended-before-the-list-came.md).

@@ -12,4 +12,6 @@ That makes it safe to pass waits on, which B331 lacked. Each names the gateway w
 **Cost.** The optional field `unread_hops`. A wait can outlast its cause by some reports, and a gateway that falls silent meanwhile keeps out those that wait for it ([B152](B152-losses-that-no-relay-saw.md)).
 A wait is passed on six times, which is enough for a row of nine gateways, and more often if the config lists more.
 
-**Attacked.** Only by its author so far: over 3,000 seeds of `gateways_agree_and_serve_after_any_faults_between_pages` and 700 of rows, rings and meshes. Nobody stayed out.
+**Attacked.** By its author: over 3,000 seeds of `gateways_agree_and_serve_after_any_faults_between_pages` and 700 of rows, rings and meshes. Nobody stayed out.
+Someone else ran rows of 4 to 16 gateways, and meshes of 8 to 16 with links missing and half of the questions lost. Rows of eight or more leaked when the wait ended: [B431](B431-wait-that-ended-before-the-list-came.md), whose test also fails with a fixed limit of six hops.
+No mesh leaked. The slowest that was run to its end, of ten, took 18 s to serve. Over 13 gateways need more than the 16 sessions that the test kit gives an agent.

@@ -11,3 +11,6 @@
 **Cost.** Up to one more handshake for each relay in a search. Eight hung relays that flapped between starved and well got up to 138 streams in 70 s, and 137 before. No format changes.
 
 **What remains.** Among three, one that is 300 ms away takes 3.7 s, and took 2.6 s before B252. One that is still starved waits for its turn. Both are open under [R50](R50-race-among-starved-relays.md).
+
+**Attacked.** In the model only, with and without the fix. Forty new seeds each of three and eight hung relays took 2.9 s at most. Relays that work, flap and are 0.5 to 6 s away were no later and got no more streams.
+Relays that flap while they hang are found late, and later than before: [B430](B430-well-too-soon.md).

@@ -422,6 +422,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B361](B361-late-reply-never-had-its-turn.md): a starved relay whose replies came after the others' was never tried.
 - [B410](B410-well-again-with-a-dead-stream.md): a hung relay that was well again got no new stream for 4 s.
 - [B411](B411-well-reply-between-rounds.md): a well relay's reply was lost among relays that reset every stream.
+- [B430](B430-well-too-soon.md): a hung relay that says too soon that it is well is found late (open).
 - [B252](B252-starved-relays-answer-late.md): agents still raced starved relays whose replies came late.
 - [R51](R51-shed-for-good.md): a connection that a stall had shed never got in.
 - [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others (partly open).

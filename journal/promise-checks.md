@@ -599,3 +599,23 @@ Its last check does not show why the address rests: it passes if a gateway that 
 
 `rewriting_the_log_leaves_no_memory_behind` **is stricter**: the limit for one heap is the same, with more data. It fails if `mallopt` or `malloc_trim` does nothing.
 It reads no clock and runs alone in its process. It passed 100 of 100 runs on a busy machine, and without `mallopt` it kept the same 3,236 KiB three times. Its figures do depend on glibc.
+
+## The simulator's check of B293, and the hung relays of B410
+
+Someone who had not written them reviewed both, by planting faults.
+
+**Seed 67021737 was a false alarm.** The packet was from the VM that had the range, both in the store and at the gateway. The range's earlier VM had been deleted 6 s before. The packet left after the frame that ended the doubt.
+
+| planted in the gateway, on seeds 67021737 and 67021178 | old check | new check |
+|---|---|---|
+| It carries inbound packets of what it withholds | both fail | both fail, at the same moments |
+| The same outbound | both fail | both fail, at the same moments |
+| The same only for packets that a frame releases | the second fails | the second fails, at the same moment |
+| It ends a doubt one version early | neither | neither |
+| It forgets every doubt at any frame | both fail, the first as without the fault | neither |
+
+So the check is **as strict about what a gateway says that it withholds, and weaker in one point**. A doubt that ends too early now fails only if the claim has a rival, as it always did between batches. The old check saw it if a packet happened to wait.
+Only 4 frames in up to 600 ordinary seeds ended a doubt, so the simulator is a weak test of that. A list that shrinks and grows back within one batch would not be shown again, which never happened in those runs.
+
+**The relay model is stricter.** A slow relay that hangs now takes connections, so the agent gets no quick redial there. Only B410's two tests reach that case. In the old model the open one does not show its bug.
+Taking out B410's fix or B411's fails the test of each. Taking out the quick redial fails the same five tests in both models. B411's limit went from 8 s to 3 s.

@@ -507,3 +507,23 @@ fn so_does_one_that_is_still_starved_or_far_away() {
         meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
     }
 }
+
+/// B430. Each hung relay has said that it was well before, which has used up its one early try.
+#[test]
+fn so_does_one_that_said_it_was_well_while_it_hung() {
+    let slowest_of = |seed: u64| {
+        let mended_at = FAULT_AT + 6_000 + seed * 370;
+        let (taken, _) = run(3, 88_000_000 + seed, |relay, home, ms| {
+            let is_starved = !(ms / 700 + relay as u64).is_multiple_of(3);
+            match ms {
+                ..FAULT_AT => WELL,
+                _ if relay == (home + 1) % 3 && ms >= mended_at => Relay { delay: 100, ..WELL },
+                _ => Relay { serves: Serves::Hung, is_starved, delay: 100, ..WELL },
+            }
+        });
+        slowest(&taken, mended_at)
+    };
+    let took = (0..40).map(slowest_of).max().unwrap();
+    assert!(took < JOIN_TIMEOUT * 2, "{took:?}");
+    meshgate_testkit::expect_failure("B430", || assert!(took < PROMISE, "{took:?}"));
+}

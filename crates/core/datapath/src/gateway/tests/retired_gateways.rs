@@ -71,3 +71,47 @@ fn an_address_rests_if_they_only_hear_that_a_name_has_been_retired() {
         assert_eq!(outcome_after(&mut both, HOLD_DOWN), reaches(NEW, 1));
     }
 }
+
+/// As a relay sends it: the fleet comes whole, before or after the tenant, and retired names may have new ids.
+#[test]
+fn a_restore_that_brings_the_whole_fleet_with_known_retirements_holds_up_no_address() {
+    for (is_fleet_first, restores) in [(true, 1), (false, 1), (true, 2), (false, 2)] {
+        let mut both = pair([Past::Current; 2]);
+        for epoch in 0..=restores {
+            let version = Version::new(Epoch(epoch), 3);
+            for bench in &mut both {
+                let detail = PortDetail { floating: vec![public(3)], ..PortDetail::default() };
+                let mut grant = (epoch == restores).then(|| port(1, detail));
+                if let Some(it) = grant.take_if(|_| !is_fleet_first) {
+                    bench.write(NEW, version.0, it);
+                }
+                write_fleet(bench, version);
+                grant.into_iter().for_each(|it| _ = bench.write(NEW, version.0, it));
+            }
+            if epoch < restores {
+                (0..3).for_each(|_| _ = outcome_after(&mut both, HOLD_DOWN));
+            }
+        }
+        let outcome = outcome_after(&mut both, Duration::ZERO);
+        assert_eq!(outcome, reaches(NEW, 1), "{is_fleet_first} {restores}");
+    }
+}
+
+/// The gateways that it has, and three retired names.
+fn write_fleet(bench: &mut Bench, version: Version) {
+    let (me, mut entries) = (bench.gateway.id().unwrap(), Vec::new());
+    put_entry(&mut entries, Id::SECRET, Some(&gateway_keys(TenantId::FLEET, me).1));
+    for (&id, &tunnel) in &bench.gateway.config.gateways {
+        let name = if id == me { "gateway" } else { "other" }.into();
+        let host = Host { name, tunnel, role: HostRole::Gateway, unknown: <_>::default() };
+        put_entry(&mut entries, Id(id.0), Some(&Object::Host(host)));
+    }
+    for (n, name) in (0..).zip(["other", "a host", "third"]) {
+        let name = meshgate_model::RetiredName { name: name.into(), times: 1, ..<_>::default() };
+        let id = Id(200 + 10 * u64::from(version.epoch().0) + n);
+        put_entry(&mut entries, id, Some(&Object::RetiredName(name)));
+    }
+    let frame =
+        Update { tenant: TenantId::FLEET, kind: UpdateKind::Snapshot, version, entries: &entries };
+    bench.gateway.apply(&frame, bench.now, &mut Vec::<Output>::new());
+}
