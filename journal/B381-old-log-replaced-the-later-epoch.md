@@ -9,4 +9,6 @@ It no longer showed that epoch, and the gateway that had skipped it went on serv
 
 **Test.** `an_old_log_does_not_take_the_word_from_a_host` failed before.
 
-**Cost.** If damage raises the epoch in a note, that host proves no earlier epoch until it reboots. No format changes.
+**Attacked.** In one process, with hosts that restart twice on only the signature and the present config. They still show the skipped epoch, and make no gateway wait that has skipped none.
+
+**Cost.** If damage raises the epoch in a note, that host proves no earlier epoch until it reboots, or with B420 until its notes are deleted. No format changes.

@@ -64,6 +64,10 @@ pub struct Witnesses {
     answered: BTreeSet<HostId>,
 }
 
+pub fn lasting_note(keys: &PairKeys) -> Option<Vec<u8>> {
+    Some(Testimony { earlier: Some(keys.earlier.clone()?), ..Testimony::default() }.encode())
+}
+
 impl Witnesses {
     pub fn take_unsaved_note(&mut self, keys: &PairKeys) -> Option<Vec<u8>> {
         let epoch = keys.earlier.as_ref().map(|it| it.epoch);

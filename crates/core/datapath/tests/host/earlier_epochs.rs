@@ -153,7 +153,7 @@ fn a_damaged_note_makes_no_gateway_wait() {
     }
 }
 
-/// Whether it serves in each tenth of a second after it has skipped an epoch, if so many hosts have rebooted since.
+/// Whether it serves in each tenth of a second after it has skipped an epoch, if so many hosts have lost their notes since.
 fn served_after_reboots(hosts: usize) -> Vec<bool> {
     let mut world = cloud(true);
     restore(&mut world, 5, false);
@@ -163,8 +163,62 @@ fn served_after_reboots(hosts: usize) -> Vec<bool> {
     served(&mut world, 10)
 }
 
+/// They keep only what the agent writes to the config disk.
+fn reboot_hosts(world: &mut World) {
+    for host in 0..HOSTS {
+        let note = world.hosts[host].host.as_ref().unwrap().lasting_testimony();
+        restart(world, host..host + 1, &note.unwrap_or_default());
+    }
+    world.publish();
+}
+
+/// B420.
 #[test]
 fn hosts_that_have_all_rebooted_still_name_the_epoch() {
+    for has_address in [true, false] {
+        let mut world = cloud(has_address);
+        restore(&mut world, 5, false);
+        restore(&mut world, 9, false);
+        (0..2).for_each(|_| reboot_hosts(&mut world));
+        restore(&mut world, 9, true);
+        if !has_address {
+            give_address(&mut world);
+        }
+        assert_eq!(served(&mut world, 10)[2..], [false; 8]);
+        assert_eq!(served(&mut world, 70)[60..], [true; 10]);
+    }
+}
+
+/// After a first install and after each restore that it has heard, with or without a power cut.
+#[test]
+fn a_lone_gateway_that_has_skipped_nothing_waits_for_no_host() {
+    for (has_address, epochs) in
+        [true, false].into_iter().flat_map(|it| [&[][..], &[9], &[5, 9]].map(|epochs| (it, epochs)))
+    {
+        for is_power_cut in [false, true] {
+            let mut world = cloud(has_address);
+            for &epoch in epochs {
+                served(&mut world, 70);
+                restore(&mut world, epoch, true);
+            }
+            if is_power_cut {
+                served(&mut world, 3);
+                reboot_hosts(&mut world);
+                world.gateways[0].restart(world.now);
+                tell(&mut world, [HOSTS], &Revocations::default());
+                world.gateways[0].gateway.set_trust(meshgate_model::Trust::Confirmed);
+            }
+            if !has_address {
+                give_address(&mut world);
+            }
+            let case = format!("{has_address} {epochs:?} {is_power_cut}");
+            assert_eq!(served(&mut world, 80)[3..], [true; 77], "{case}");
+        }
+    }
+}
+
+#[test]
+fn hosts_that_have_all_lost_their_disks_still_name_the_epoch() {
     let served = served_after_reboots(HOSTS);
     expect_failure("B100", || assert!(!served[9]));
 }
