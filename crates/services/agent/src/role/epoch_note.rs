@@ -2,7 +2,11 @@
 //!
 //! The gateway that is shown it checks it. So an old copy, or another host's, only knows less.
 
-use std::sync::mpsc::{self, Sender};
+use std::{
+    fs,
+    path::Path,
+    sync::mpsc::{self, Sender},
+};
 
 use super::restore_note::copy_to_disk;
 use crate::config_disk::{self, ConfigDisk};
@@ -21,7 +25,12 @@ impl EpochNote {
         Self { disk, last: Vec::new(), to_disk: None }
     }
 
-    pub fn read(&self) -> Option<Vec<u8>> {
+    /// The note at this path of the runtime folder has all that this one has, and more.
+    pub fn recall(&self, in_memory: &Path) -> Vec<u8> {
+        fs::read(in_memory).ok().or_else(|| self.read()).unwrap_or_default()
+    }
+
+    fn read(&self) -> Option<Vec<u8>> {
         let bytes = self.disk.read_file_if_quick(NAME)?;
         let (note, checksum) = bytes.split_last_chunk()?;
         (crc32c::crc32c(note).to_le_bytes() == *checksum).then(|| note.to_vec())
@@ -43,10 +52,7 @@ impl EpochNote {
 
 #[cfg(all(test, feature = "lab"))]
 mod tests {
-    use std::{
-        fs,
-        time::{Duration, Instant},
-    };
+    use std::time::{Duration, Instant};
 
     use clap::Parser;
     use meshgate_model::{Attestation, Epoch};
@@ -71,25 +77,20 @@ mod tests {
         let args = Args::parse_from(flags.split_whitespace());
         let folders = Folders::claim(&args.dir, args.config_disk(), &args.runtime_dir).unwrap();
         let in_memory = folders.runtime_file("witnesses.note");
-        let start = || {
-            let poll = mio::Poll::new().unwrap();
-            let mut shell = HostShell::open(&args, &folders, poll.registry()).unwrap();
-            shell.flush();
-            shell
-        };
         // Field 8 of a testimony.
         let word = Attestation { epoch: Epoch(5), ..Attestation::default() }.encode();
         let note = [&[8 << 3 | 2, word.len() as u8], &word[..]].concat();
         fs::write(&in_memory, &note).unwrap();
-        drop(start());
+        let poll = mio::Poll::new().unwrap();
+        let mut shell = HostShell::open(&args, &folders, poll.registry()).unwrap();
+        shell.flush();
         fs::remove_file(&in_memory).unwrap();
 
         // Nothing waits for long on the disk, and a busy machine can be slower.
         let deadline = Instant::now() + Duration::from_secs(60);
-        while !fs::read(&in_memory).is_ok_and(|it| it == note) {
+        while EpochNote::new(args.config_disk()).recall(&in_memory) != note {
             assert!(Instant::now() < deadline);
             std::thread::sleep(Duration::from_millis(10));
-            drop(start());
         }
 
         let other = tempfile::tempdir().unwrap();
