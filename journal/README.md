@@ -452,6 +452,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [F6](F6-flaky-tests.md): tests that fail now and then.
 - [B290](B290-lock-in-a-forked-child.md): a forked child kept the lock on an agent's folder.
 - [B291](B291-store-that-never-filled.md): a test of a full store did not fill it on a busy machine.
+- [B292](B292-guest-that-spoke-too-late.md): a scenario's guest spoke too late to meet a resting range.
 - [X9](X9-cost-of-the-first-fixes.md): what the first fixes cost.
 - [C32](C32-simulator-excuses.md): the simulator could not see three kinds of bug.
 - [R34](R34-detour-taken-for-a-loop.md): the benchmark took a detour for a loop.

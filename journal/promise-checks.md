@@ -554,8 +554,8 @@ Each packet among several must now be for the VM that gets it, and both tests ca
 Someone else reviewed that last change, by planting packets. It **is stricter**: both chaos tests catch a copy, and a stray packet for a VM beside another VM's or the outside's. They pass 1,000 new seeds without a plant.
 Neither caught a VM's packet that also left the cloud. Now no packet for the outside may have a private address, and both do. Its reviewer made that change.
 
-`restore_of_forgotten_ports` failed in one run of three, and was not changed. Its guest was answered at once, on a port from the top, so nothing rested and `status` was right.
-Most likely the backup was taken before the guest's range was granted, which the scenario does not wait for.
+`restore_of_forgotten_ports` failed in one run of three. Its guest was answered on a port from the top, so nothing rested and `status` was right.
+The scenario had a race, and was replaced ([B292](B292-guest-that-spoke-too-late.md)).
 
 ## The tests that changed with R50's second fix and B200 to B203
 

@@ -1,7 +1,9 @@
 """Reboots, dead machines, lost uplinks and restores."""
 
+import re
 import time
 
+from live.faults import together
 from live.sandbox import SCRATCH
 
 from .cloud import ask
@@ -136,6 +138,10 @@ def restore_after_gateways_reboot(lab):
     lab.expect("old and new guests call out just after a restore", probes, 3)
 
 
+def nat_flows(host):
+    return int(re.search(r"\nmeshgate_agent_nat_flows (\d+)", ask(host, "/metrics")[1])[1])
+
+
 @scenario(50, api_flags="--hold-down-ms 20000")
 def restore_of_forgotten_ports(lab):
     """The backup has a guest on ports that were given up before the gateways rebooted."""
@@ -147,10 +153,17 @@ def restore_of_forgotten_ports(lab):
     time.sleep(2)
     lab.reboot(*lab.gateways)
     lab.heal()
-    lab.restore(SCRATCH / "backup", epoch=1000)
+    # Once a new range is granted, its host moves a silent guest to that, and then nothing rests.
+    with together(lab.cut(relay, "api") for relay in lab.relays):
+        lab.restore(SCRATCH / "backup", epoch=1000)
+        others, due = nat_flows(gone.machine), time.time() + 8
+        lab.call_out(gone, "udp")
+        while nat_flows(gone.machine) <= others:
+            if time.time() > due:
+                raise TimeoutError(f"{gone.name} got no NAT port")
+            time.sleep(0.05)
     lab.cloud.meshgate("wait")
-    lab.call_out(gone, "udp")
-    time.sleep(8)
+    time.sleep(max(0, due - time.time()))
     status = lab.cloud.meshgate("status")
     says_so = status.returncode != 0 and "some VMs have no NAT" in status.stdout
     lab.read("status fails while a guest's ports rest", "status", says_so, True)
