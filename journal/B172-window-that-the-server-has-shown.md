@@ -9,3 +9,5 @@ So was a reset without ACK that lagged as far, or that met a pending FIN.
 A guest that repeated its own number was then caught 50 times in 51 at worst, and no longer 127 in 128.
 
 **Attacked** with such a guest, which got a wrong translation: [B210](B210-window-that-mistranslated.md). The rule is undone, and these cases are open as part of B90.
+
+**Tests.** `so_does_a_connection_with_a_loss_each_way` and `a_reset_without_acknowledgement_reaches_the_server` are expected to fail.

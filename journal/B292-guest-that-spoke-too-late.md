@@ -12,4 +12,6 @@ The backup was not too early: a port's ranges are granted in the write that crea
 So the call has a port from the backup. The load, the hold-down and the demand are the same. `status` is still read 8 s after the call, and that time now includes `meshgate wait`.
 It passes with those delays too.
 
+**Reviewed** by someone else, by reading: the demand and its 8 s are the same, and the cut only makes certain what the scenario took for granted.
+
 **Cost.** None.

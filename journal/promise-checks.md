@@ -504,7 +504,7 @@ Someone who had not written them reviewed them, and undid each part of each fix 
 |---|---|
 | The simulator's epochs | As strict. Seeds below 100,000,000,000 in each kind draw no further random number, and keep their ceilings. The new range fails on any wrong answer or late change, but CI sets no ceiling on its lost connections. No backup there lacks a gateway, so it is no test of these leaks. |
 | `two_that_were_away_together…` | Stricter. It has the same history, and must now pass. The other's word comes from `report`, as it does on the wire. The part that stays open has an expected failure of its own. |
-| Other unit tests | Only helpers changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
+| Other unit tests | Only shared functions changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
 | `gateways_away_for_an_epoch` | New, and it takes nothing from another. It could have passed without sending a reply, after a slow restore, and is now incomplete then. Seeds 1 to 5 pass. Two more ways leaked: [B220](B220-vouched-disks.md) and [B221](B221-answer-without-config.md). |
 
 ## The tests that changed with B150 to B154
@@ -599,3 +599,8 @@ Its last check does not show why the address rests: it passes if a gateway that 
 
 `rewriting_the_log_leaves_no_memory_behind` **is stricter**: the limit for one heap is the same, with more data. It fails if `mallopt` or `malloc_trim` does nothing.
 It reads no clock and runs alone in its process. It passed 100 of 100 runs on a busy machine, and without `mallopt` it kept the same 3,236 KiB three times. Its figures do depend on glibc.
+
+## Reviewers' own changes
+
+Three reviewers tightened a check themselves. Someone else then read each change, and found that it only adds ways to fail or rules of the product: `World::arrival`'s check of packets that leave the cloud,
+the simulator's calls to withheld addresses, and the model's rules for B173, B213 and B215.
