@@ -181,6 +181,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B320](B320-hosts-forgot-the-missed-epoch.md): hosts forgot a missed epoch as soon as they took the next.
 - [B380](B380-gateway-without-an-address-asked-nobody.md): a gateway that had no address asked no host about a skipped epoch.
 - [B381](B381-old-log-replaced-the-later-epoch.md): an old log made a host forget the later epoch in its note.
+- [B420](B420-rebooted-hosts-forgot-the-epoch.md): hosts forgot a missed epoch when they rebooted.
 - [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.
@@ -465,6 +466,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B290](B290-lock-in-a-forked-child.md): a forked child kept the lock on an agent's folder.
 - [B291](B291-store-that-never-filled.md): a test of a full store did not fill it on a busy machine.
 - [B293](B293-judged-before-its-frame.md): the simulator judged a packet before the frame that released it.
+- [B292](B292-guest-that-spoke-too-late.md): a scenario's guest spoke too late to meet a resting range.
 - [X9](X9-cost-of-the-first-fixes.md): what the first fixes cost.
 - [C32](C32-simulator-excuses.md): the simulator could not see three kinds of bug.
 - [R34](R34-detour-taken-for-a-loop.md): the benchmark took a detour for a loop.

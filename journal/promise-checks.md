@@ -504,7 +504,7 @@ Someone who had not written them reviewed them, and undid each part of each fix 
 |---|---|
 | The simulator's epochs | As strict. Seeds below 100,000,000,000 in each kind draw no further random number, and keep their ceilings. The new range fails on any wrong answer or late change, but CI sets no ceiling on its lost connections. No backup there lacks a gateway, so it is no test of these leaks. |
 | `two_that_were_away_together…` | Stricter. It has the same history, and must now pass. The other's word comes from `report`, as it does on the wire. The part that stays open has an expected failure of its own. |
-| Other unit tests | Only helpers changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
+| Other unit tests | Only shared functions changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
 | `gateways_away_for_an_epoch` | New, and it takes nothing from another. It could have passed without sending a reply, after a slow restore, and is now incomplete then. Seeds 1 to 5 pass. Two more ways leaked: [B220](B220-vouched-disks.md) and [B221](B221-answer-without-config.md). |
 
 ## The tests that changed with B150 to B154
@@ -554,8 +554,8 @@ Each packet among several must now be for the VM that gets it, and both tests ca
 Someone else reviewed that last change, by planting packets. It **is stricter**: both chaos tests catch a copy, and a stray packet for a VM beside another VM's or the outside's. They pass 1,000 new seeds without a plant.
 Neither caught a VM's packet that also left the cloud. Now no packet for the outside may have a private address, and both do. Its reviewer made that change.
 
-`restore_of_forgotten_ports` failed in one run of three, and was not changed. Its guest was answered at once, on a port from the top, so nothing rested and `status` was right.
-Most likely the backup was taken before the guest's range was granted, which the scenario does not wait for.
+`restore_of_forgotten_ports` failed in one run of three. Its guest was answered on a port from the top, so nothing rested and `status` was right.
+The scenario had a race, and was replaced ([B292](B292-guest-that-spoke-too-late.md)).
 
 ## The tests that changed with R50's second fix and B200 to B203
 
@@ -619,3 +619,8 @@ Only 4 frames in up to 600 ordinary seeds ended a doubt, so the simulator is a w
 
 **The relay model is stricter.** A slow relay that hangs now takes connections, so the agent gets no quick redial there. Only B410's two tests reach that case. In the old model the open one does not show its bug.
 Taking out B410's fix or B411's fails the test of each. Taking out the quick redial fails the same five tests in both models. B411's limit went from 8 s to 3 s.
+
+## Reviewers' own changes
+
+Three reviewers tightened a check themselves. Someone else then read each change, and found that it only adds ways to fail or rules of the product: `World::arrival`'s check of packets that leave the cloud,
+the simulator's calls to withheld addresses, and the model's rules for B173, B213 and B215.
