@@ -139,6 +139,27 @@ impl Isolation {
         Ok(())
     }
 
+    /// Within a batch, it may take up only claims that the store still has. The rest count as withheld until the batch ends.
+    pub fn takes_up(
+        &mut self,
+        gateway: usize,
+        (until, mut withheld): (Option<Now>, Vec<Withheld>),
+        (history, order): (&History, &Order),
+        now: Now,
+    ) -> Verdict {
+        let mut rightful = Vec::new();
+        for (tenant, version) in order.versions(gateway) {
+            let believed = history.at(tenant, version).map(claims_of).unwrap_or_default();
+            let key = |it: &Claim| (it.as_withheld(), it.range, it.holder);
+            let current = self.claims.get(&tenant).map_or(&[][..], Vec::as_slice);
+            let kept = believed.iter().filter(|old| current.iter().any(|it| key(it) == key(old)));
+            rightful.extend(kept.map(Claim::as_withheld));
+        }
+        let before = self.withheld.get(&gateway).into_iter().flatten();
+        withheld.extend(before.filter(|it| !rightful.contains(it)));
+        self.serves(gateway, (until, withheld), (history, order), now)
+    }
+
     /// Those rules take a gateway's word for what it does without, so each of its packets is held against that.
     /// `port` is the public one, if the packet shows it.
     pub fn carried(&self, gateway: usize, address: Ipv4Addr, port: Option<u16>) -> Verdict {

@@ -132,7 +132,7 @@ impl World {
             }
             (Node::Agent(agent), Observation::TakenUp { until, withheld }) => {
                 let cloud = (&self.history, &checks.order);
-                checks.isolation.serves(agent, (until, withheld), cloud, self.io.now)?;
+                checks.isolation.takes_up(agent, (until, withheld), cloud, self.io.now)?;
             }
             (Node::Agent(agent), Observation::Service { trust, until, withheld }) => {
                 if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
