@@ -19,7 +19,14 @@ It found [B380](B380-gateway-without-an-address-asked-nobody.md) and [B381](B381
 The question has the optional field `before`, and a host's `witnesses.note` has `earlier`. An older release ignores both.
 
 **Still open,** as part of [B100](B100-gateway-away-for-an-epoch.md). The gateway asks ten hosts a second, and may serve until it reaches one that had the epoch.
-It asks only hosts that have a VM. A host keeps the note across a reboot ([B420](B420-rebooted-hosts-forgot-the-epoch.md)), but not without its disk.
+It asks only hosts that have a VM. A host keeps the note across a reboot ([B420](B420-rebooted-hosts-forgot-the-epoch.md)), but not without its disk, nor if it is off during the next restore ([B440](B440-host-off-during-the-second-restore.md)).
 `a_gateway_serves_nothing_before_it_has_asked_the_host_that_knows` and `hosts_that_have_all_lost_their_disks_still_name_the_epoch` are expected to fail.
 No fix is complete beside a dead host. Until the host that knows has answered, the gateway sees just what it sees after one ordinary restore with that host dead.
-To wait for it is to stay dark then, for a hold-down or until it is retired. To ask all hosts at once and wait a moment would close the gap for those that answer in time. That was not tried.
+To wait for it is to stay dark then, for a hold-down or until it is retired.
+
+**Tried, and not kept.** A gateway asked all hosts at once after a restore that leaves room for a skipped epoch, and served nothing for 200 ms. This ran only in the datapath's tests, with four hosts.
+
+- It closes the gap if the host that knows answers at once: the gateway served in none of the first four tenths of a second, and before in all. If that one answer is lost, the gap is back until the host's turn, up to 400 s among 4,000. So it needs repeats, but a host with nothing to show does not answer, and all would be asked each time.
+- Every ordinary restore that skips a number costs the same 200 ms of all outside traffic. 31 tests failed, besides the expected failure that passed. They were not examined one by one. Among them is `a_restore_does_not_affect_a_guest_that_stays`.
+- 4,000 questions took 4 ms to seal and came to 376 kB from each gateway, which must keep 4,000 tags in place of 32. Handshakes, answers and losses in such a burst were not measured.
+- To ask all without waiting failed none of the gateway's or hosts' tests, and cut the four tenths to one. That narrows the gap and does not close it.

@@ -604,3 +604,11 @@ It reads no clock and runs alone in its process. It passed 100 of 100 runs on a 
 
 Three reviewers tightened a check themselves. Someone else then read each change, and found that it only adds ways to fail or rules of the product: `World::arrival`'s check of packets that leave the cloud,
 the simulator's calls to withheld addresses, and the model's rules for B173, B213 and B215.
+
+## The test that changed with B420
+
+Someone who had not written the change reviewed it, by planting faults.
+
+`hosts_that_have_all_rebooted_still_name_the_epoch` **is as strict, with one new input**: each host gets back what the agent writes to its config disk. Real processes showed that the file is there after a power cut.
+It demands eight dark tenths of a second where the old form demanded one, after two reboots, with and without an address, and service afterwards. It fails if the note is empty, has the present epoch, or is not taken back.
+The old form stays unchanged, as the expected failure `hosts_that_have_all_lost_their_disks_still_name_the_epoch`. Like that, it reboots hosts only after they have had the second restore. The other order fails ([B440](B440-host-off-during-the-second-restore.md)).

@@ -189,6 +189,20 @@ fn hosts_that_have_all_rebooted_still_name_the_epoch() {
     }
 }
 
+/// B440. A rebooted agent that reaches a relay in time takes no config from its old log.
+#[test]
+fn so_do_hosts_that_were_switched_off_during_the_second_restore() {
+    let mut world = cloud(true);
+    restore(&mut world, 5, false);
+    for host in 0..HOSTS {
+        let note = world.hosts[host].host.as_ref().unwrap().lasting_testimony();
+        restart(&mut world, host..host + 1, &note.unwrap_or_default());
+    }
+    restore(&mut world, 9, true);
+    let served = served(&mut world, 10);
+    expect_failure("B440", || assert!(!served[9]));
+}
+
 /// After a first install and after each restore that it has heard, with or without a power cut.
 #[test]
 fn a_lone_gateway_that_has_skipped_nothing_waits_for_no_host() {
