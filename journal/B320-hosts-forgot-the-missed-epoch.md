@@ -19,7 +19,7 @@ It found [B380](B380-gateway-without-an-address-asked-nobody.md) and [B381](B381
 The question has the optional field `before`, and a host's `witnesses.note` has `earlier`. An older release ignores both.
 
 **Still open,** as part of [B100](B100-gateway-away-for-an-epoch.md). The gateway asks ten hosts a second, and may serve until it reaches one that had the epoch.
-It asks only hosts that have a VM. A host keeps the note across a reboot ([B420](B420-rebooted-hosts-forgot-the-epoch.md)), but not without its disk, nor if it is off during the next restore ([B440](B440-host-off-during-the-second-restore.md)).
+It asks only hosts that have a VM. A host keeps the note across a reboot ([B420](B420-rebooted-hosts-forgot-the-epoch.md)), even if it is off during the next restore ([B440](B440-host-off-during-the-second-restore.md)), but not without its disk.
 `a_gateway_serves_nothing_before_it_has_asked_the_host_that_knows` and `hosts_that_have_all_lost_their_disks_still_name_the_epoch` are expected to fail.
 No fix is complete beside a dead host. Until the host that knows has answered, the gateway sees just what it sees after one ordinary restore with that host dead.
 To wait for it is to stay dark then, for a hold-down or until it is retired.

@@ -15,7 +15,7 @@ A host then rebooted once with each of an intact, full, read-only, frozen, old a
 It always started, and its guest's first answer came within 0.15 s of when it did before the fix. Without a relay, neither build forwarded on the old or the empty disk.
 Two gateways skipped an epoch in which no API server ran, and every host that had it rebooted after the next restore. The gateways stayed out of service, and with the notes deleted they called themselves healthy.
 That control led no reply to the other tenant, for a reason that was not found, so only `/healthz` shows the difference. That no gateway waits needlessly was checked only by the tests in one process.
-It found [B440](B440-host-off-during-the-second-restore.md), which is open.
+It found [B440](B440-host-off-during-the-second-restore.md).
 
 **Cost.** A new file, which an older release ignores, and one more thread on a host that has seen a restore. A start may wait 100 ms more for a stalled disk, and then does without the note.
 A note from another store can hide this one's epochs, so empty the config folder too when a host changes stores.

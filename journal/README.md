@@ -182,7 +182,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B380](B380-gateway-without-an-address-asked-nobody.md): a gateway that had no address asked no host about a skipped epoch.
 - [B381](B381-old-log-replaced-the-later-epoch.md): an old log made a host forget the later epoch in its note.
 - [B420](B420-rebooted-hosts-forgot-the-epoch.md): hosts forgot a missed epoch when they rebooted.
-- [B440](B440-host-off-during-the-second-restore.md): one that is off during the second restore still does (open).
+- [B440](B440-host-off-during-the-second-restore.md): one that is off during the second restore forgot it too.
 - [B161](B161-short-hold-down.md): with a hold-down under 5 s, a gateway could miss an epoch without counting as away.
 - [N62](N62-lost-grant-of-the-highest-ports.md): a power cut could hide a grant of the highest ports from a restore.
 - [S13](S13-sealing.md): giving old keys a checksum filled the store, and could make it look damaged.

@@ -143,6 +143,9 @@ pub struct Testimony {
     /// For each of those, how many gateways have passed the wait on. Zero if it reads that list itself.
     #[schema(11)]
     pub unread_hops: Vec<u32>,
+    /// Like `earlier`: [`PairKeys::latest`].
+    #[schema(12)]
+    pub latest: Option<Attestation>,
 }
 
 impl Testimony {

@@ -48,8 +48,8 @@ pub struct Witnesses {
     roll_calls: RollCalls,
     repeats: Repeats,
     has_unsaved_note: bool,
-    /// The epoch of [`PairKeys::earlier`] in the last note.
-    noted_earlier: Option<Epoch>,
+    /// The epochs of [`PairKeys::earlier`] and [`PairKeys::latest`] in the last note.
+    noted_epochs: [Option<Epoch>; 2],
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
     /// When it next tells the gateways, but for a [`telling_delay`], and whether it has done so in this outage.
@@ -65,24 +65,28 @@ pub struct Witnesses {
 }
 
 pub fn lasting_note(keys: &PairKeys) -> Option<Vec<u8>> {
-    Some(Testimony { earlier: Some(keys.earlier.clone()?), ..Testimony::default() }.encode())
+    keys.earlier.as_ref().or(keys.latest()).map(|_| signed_part(keys).encode())
+}
+
+fn signed_part(keys: &PairKeys) -> Testimony {
+    let (earlier, latest) = (keys.earlier.clone(), keys.latest().cloned());
+    Testimony { earlier, latest, ..Testimony::default() }
 }
 
 impl Witnesses {
     pub fn take_unsaved_note(&mut self, keys: &PairKeys) -> Option<Vec<u8>> {
-        let epoch = keys.earlier.as_ref().map(|it| it.epoch);
-        self.has_unsaved_note |= std::mem::replace(&mut self.noted_earlier, epoch) != epoch;
+        let epochs = [keys.earlier.as_ref(), keys.latest()].map(|it| Some(it?.epoch));
+        self.has_unsaved_note |= std::mem::replace(&mut self.noted_epochs, epochs) != epochs;
         std::mem::take(&mut self.has_unsaved_note).then(|| {
             let tenants = self.heard.iter().map(|(&tenant, heard)| heard.note(tenant)).collect();
-            let earlier = keys.earlier.clone();
-            Testimony { released: self.hearsay, tenants, earlier, ..Testimony::default() }.encode()
+            Testimony { released: self.hearsay, tenants, ..signed_part(keys) }.encode()
         })
     }
 
     pub fn recall(&mut self, note: &[u8], keys: &mut PairKeys) {
-        let Testimony { released, tenants, earlier, .. } =
+        let Testimony { released, tenants, earlier, latest, .. } =
             Testimony::decode(note).unwrap_or_default();
-        (self.hearsay, keys.earlier) = (released, earlier);
+        (self.hearsay, keys.earlier, keys.recalled) = (released, earlier, latest);
         self.heard = tenants.into_iter().map(|it| (it.tenant, Heard::from_note(it))).collect();
     }
 

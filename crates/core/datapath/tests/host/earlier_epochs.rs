@@ -199,8 +199,22 @@ fn so_do_hosts_that_were_switched_off_during_the_second_restore() {
         restart(&mut world, host..host + 1, &note.unwrap_or_default());
     }
     restore(&mut world, 9, true);
-    let served = served(&mut world, 10);
-    expect_failure("B440", || assert!(!served[9]));
+    assert_eq!(served(&mut world, 10)[2..], [false; 8]);
+    assert_eq!(served(&mut world, 70)[60..], [true; 10]);
+}
+
+#[test]
+fn hosts_that_were_off_during_a_restore_make_no_gateway_wait_that_has_skipped_nothing() {
+    let mut world = cloud(true);
+    assert_eq!(world.hosts[0].host.as_ref().unwrap().lasting_testimony(), None);
+    for epoch in [5, 9, 12] {
+        for host in 0..HOSTS {
+            let note = world.hosts[host].host.as_ref().unwrap().lasting_testimony();
+            restart(&mut world, host..host + 1, &note.unwrap_or_default());
+        }
+        restore(&mut world, epoch, true);
+        assert_eq!(served(&mut world, 80)[3..], [true; 77], "{epoch}");
+    }
 }
 
 /// After a first install and after each restore that it has heard, with or without a power cut.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Attestation, HostId, Key, KeyMaterial, Keyring, Secret};
+use meshgate_model::{Attestation, Epoch, HostId, Key, KeyMaterial, Keyring, Secret};
 
 use super::{
     BadTunnel,
@@ -77,6 +77,8 @@ pub struct PairKeys {
     pub attestation: Option<Attestation>,
     /// The last one of an earlier epoch, which a gateway may have missed.
     pub earlier: Option<Attestation>,
+    /// What was [`latest`](Self::latest) for an earlier process. A later epoch makes it the earlier one.
+    pub recalled: Option<Attestation>,
     retired: BTreeSet<HostId>,
     forgotten: Vec<(HostId, HostId)>,
     /// Each key has one place, and takes it from any other. A miss costs about as much as a packet.
@@ -94,8 +96,9 @@ impl PairKeys {
     /// With no share yet, and room for about `cached` packet keys.
     pub fn new(cached: usize) -> Self {
         let cache = (0..cached.next_power_of_two()).map(|_| None).collect();
-        let (shares, attestation, earlier, retired, forgotten) = Default::default();
-        Self { shares, sending: 0, number: 0, attestation, earlier, retired, forgotten, cache }
+        let (shares, sending, number, retired, forgotten) = Default::default();
+        let (attestation, earlier, recalled) = Default::default();
+        Self { shares, sending, number, attestation, earlier, recalled, retired, forgotten, cache }
     }
 
     /// Takes the fleet's keyring, as a relay has dealt it to this agent.
@@ -116,8 +119,15 @@ impl PairKeys {
             |last: &Attestation| self.attestation.as_ref().is_none_or(|it| last.epoch < it.epoch);
         // The log may be older than the note that `earlier` came from.
         let known = self.earlier.take().into_iter().chain(last.filter(is_earlier));
-        self.earlier = known.max_by_key(|it| it.epoch);
+        let recalled = self.recalled.take_if(|it| self.attestation.is_some() && is_earlier(it));
+        self.earlier = known.chain(recalled).max_by_key(|it| it.epoch);
         self.cache.fill_with(|| None);
+    }
+
+    /// That of the latest epoch that it knows, unless that is the first, which no gateway can have missed.
+    pub fn latest(&self) -> Option<&Attestation> {
+        let known = self.recalled.iter().chain(&self.attestation);
+        known.max_by_key(|it| it.epoch).filter(|it| it.epoch > Epoch(0))
     }
 
     /// Whether nobody speaks with this agent any more.

@@ -1,4 +1,4 @@
-//! Keeps the relays' signature of a host's last earlier epoch on the config disk, for after a reboot.
+//! Keeps the relays' signatures of a host's last two epochs on the config disk, for after a reboot.
 //!
 //! The gateway that is shown it checks it. So an old copy, or another host's, only knows less.
 
