@@ -467,6 +467,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B290](B290-lock-in-a-forked-child.md): a forked child kept the lock on an agent's folder.
 - [B291](B291-store-that-never-filled.md): a test of a full store did not fill it on a busy machine.
 - [B293](B293-judged-before-its-frame.md): the simulator judged a packet before the frame that released it.
+- [B460](B460-closed-without-a-word.md): an API server closed a connection without saying so.
 - [B292](B292-guest-that-spoke-too-late.md): a scenario's guest spoke too late to meet a resting range.
 - [X9](X9-cost-of-the-first-fixes.md): what the first fixes cost.
 - [C32](C32-simulator-excuses.md): the simulator could not see three kinds of bug.

@@ -10,8 +10,8 @@ use std::{
 
 use axum::{
     Router,
-    body::{Body, Bytes, HttpBody},
-    http::{HeaderValue, Request, Response},
+    body::{Bytes, HttpBody},
+    http::{HeaderValue, Request, Response, header::CONNECTION},
 };
 use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, service::service_fn};
@@ -32,6 +32,7 @@ use tower::ServiceExt;
 use super::{
     connections::{Connection, Connections, Exchange, Fate},
     lanes::Lanes,
+    leftover::Leftover,
     memory::{SMALL_BYTES, guarded},
     metered::{FIELD_BYTES, Metered},
 };
@@ -186,8 +187,14 @@ async fn answer(
     routes: Router,
 ) -> io::Result<Response<Full<Bytes>>> {
     let request = request.ok_or(io::ErrorKind::ConnectionAborted)?;
-    let Ok(response) = routes.oneshot(request.map(Body::new)).await;
-    let (head, mut body) = response.into_parts();
+    let (request, leftover) = Leftover::of(request);
+    let Ok(response) = routes.oneshot(request).await;
+    let (mut head, mut body) = response.into_parts();
+    if let Some(leftover) = leftover
+        && !leftover.discard().await
+    {
+        head.headers.insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     // Every handler makes its body in one piece.
     let frame = body.frame().await.and_then(|frame| frame.ok()?.into_data().ok());
     let bytes = frame.unwrap_or_default();
@@ -223,6 +230,30 @@ mod tests {
         stream.write_all(&bytes).await.unwrap();
         let _closed =
             timeout(Duration::from_secs(60), stream.read_to_end(&mut bytes)).await.unwrap();
+    }
+
+    /// B460. The last reply is ready before its body has come.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_reply_says_so_if_an_unread_body_ends_its_connection() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let listener = bind(([127, 0, 0, 1], 0).into()).and_then(listen).unwrap();
+        let address = listener.local_addr().unwrap();
+        let connections =
+            Connections::new(64, HANDSHAKE_TIME, &Metrics::new(&mut Registry::default()));
+        let lanes = Lanes::start().unwrap().into();
+        tokio::spawn(serve(listener, None, connections, lanes, Router::new()));
+
+        let head = "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\n";
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        for (body, closes) in [("{}", false), ("{}", false), ("", true)] {
+            stream.write_all(format!("{head}{body}").as_bytes()).await.unwrap();
+            let mut reply = String::new();
+            while !reply.ends_with("\r\n\r\n") {
+                reply.push(stream.read_u8().await.unwrap().into());
+            }
+            assert_eq!(reply.contains("Connection: close"), closes, "{reply}");
+        }
+        assert_eq!(stream.read(&mut [0]).await.unwrap(), 0);
     }
 
     /// The server shares this thread, so it accepts nothing while the stranger's calls block that.

@@ -6,6 +6,7 @@ mod connections;
 mod discovery;
 mod idempotency;
 mod lanes;
+mod leftover;
 mod listener;
 mod login;
 mod memory;
