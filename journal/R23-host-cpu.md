@@ -35,6 +35,10 @@ They ran in this order on one machine. The three that lost the fewest cores pass
 | a608fe2 | 0.4 | 99.79% | 0 | 0 | 0 | 0 | passed |
 | ce59862 | 4.4 | 73.26% | 1,124 | 881 | 57,744 | 5 | invalid |
 
+At 4c521db two of three runs failed although they lost under 0.02 cores, and 0.1.0 passed all three between them. The hosts used 17.3 to 17.8 cores against 15.0 to 16.8.
+One run only missed the first try, with 98.4%. The other had 2,917 dropped, 49 late changes and one log contradicted, though its slowest apply took 579 ms.
+Its first late probes were listed as the last pause of half the control plane ended. That is not traced.
+
 - First contacts need a handshake. A sender could vouch for its first packets by its own clock, but if that has stood still, a recording is delivered twice.
 - A new VM's NAT waits for a confirmation, so a boot takes about 130 ms and not 12, and is probed for that long.
 - In the 2 to 5 s after killed relays restart, all that is not a host uses 12 to 14 cores, which is all that it has. The relays then read the store and take their agents back. Up to 18% of a second's first tries fail.
