@@ -617,6 +617,11 @@ Someone who had not written them reviewed both, by planting faults.
 So the check is **as strict about what a gateway says that it withholds, and weaker in one point**. A doubt that ends too early now fails only if the claim has a rival, as it always did between batches. The old check saw it if a packet happened to wait.
 Only 4 frames in up to 600 ordinary seeds ended a doubt, so the simulator is a weak test of that. A list that shrinks and grows back within one batch would not be shown again, which never happened in those runs.
 
+**The check was then tightened**, and a third person planted faults again. On seed 67021178 it now fails at the same moment as before B293 if the gateway forgets every doubt at any frame, at a frame that ends one,
+or only for the packets that a frame releases. The first two passed before the tightening. Seed 67021737 passes with and without them, and the old check failed there only by its false alarm.
+So it is **as strict as before B293 for any claim that the store no longer has**. It lets pass only a claim that the gateway has stopped withholding, and that the store gives to the same holder in that moment.
+A list that shrinks and grows back within one batch still leaves such a claim unwatched. In 200 ordinary seeds from 93,000,000 neither check saw the first fault, so the simulator stays a weak test of it.
+
 **The relay model is stricter.** A slow relay that hangs now takes connections, so the agent gets no quick redial there. Only B410's two tests reach that case. In the old model the open one does not show its bug.
 Taking out B410's fix or B411's fails the test of each. Taking out the quick redial fails the same five tests in both models. B411's limit went from 8 s to 3 s.
 
