@@ -107,6 +107,19 @@ Someone who wrote none of the code ran the release build on nine cores, at a loa
 
 Only `reboot_beside_dead_member` broke row 56, as before.
 
+### At `4c521db`
+
+Someone else again. Seeds 131 to 133 of `tests/contract` each gave **100 kept, 56 broken,** in 91 episodes, and none was starved. Seeds 134 to 136 of `tests/promises` passed the episodes.
+Their scenarios ran at load averages of up to 344, two seeds on eight cores. 149 passed, 6 were invalid because the recorder starved, and 7 failed. Each passed on at least one seed.
+
+| scenario | seeds | what failed |
+|---|---|---|
+| `restore_of_forgotten_ports` | 135 | The scenario's own race, since mended ([B292](B292-guest-that-spoke-too-late.md)). |
+| `two_dead_members` | 134, 135 | Writes resumed after 6.6 and 9.8 s, where 5 are allowed. The logs show the usual steps, only slower. With less load the same seeds took 1.3 and 1.6 s. |
+| `gateway_loses_underlay` | 134, 135 | Gaps of 0.65 s, where 0.5 are allowed. Traffic that crosses no gateway had such gaps at the same moments. With less load both passed. |
+| `dns_in_outage` | 135 | One query of 2,400 was dropped as `overdue`, while the recorder stalled too. |
+| `gateway_with_empty_disk_outlives_voucher` | 134 | A gap of 1.55 s, where 1 is allowed. The gateway forwarded after 0.8 s. Whether `/healthz` or the test's router was late is not known. |
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
