@@ -203,6 +203,25 @@ fn so_do_hosts_that_were_switched_off_during_the_second_restore() {
     assert_eq!(served(&mut world, 70)[60..], [true; 10]);
 }
 
+/// B440. It knows no earlier epoch, and one of its processes never gets a config.
+#[test]
+fn so_does_a_host_that_joined_in_the_missed_epoch() {
+    let mut world = cloud(true);
+    restore(&mut world, 5, false);
+    restart(&mut world, 1..2, &[]);
+    world.hosts[1].host.as_mut().unwrap().take_unsaved_testimony();
+    world.publish();
+    // The agent writes to the config disk only when there is such a note.
+    note_of(&mut world, 1);
+    for _ in 0..2 {
+        let note = world.hosts[1].host.as_ref().unwrap().lasting_testimony().unwrap();
+        restart(&mut world, 0..HOSTS, &[]);
+        restart(&mut world, 1..2, &note);
+    }
+    restore(&mut world, 9, true);
+    assert_eq!(served(&mut world, 10)[5..], [false; 5]);
+}
+
 #[test]
 fn hosts_that_were_off_during_a_restore_make_no_gateway_wait_that_has_skipped_nothing() {
     let mut world = cloud(true);
