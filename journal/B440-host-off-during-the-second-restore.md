@@ -10,6 +10,12 @@ If every host that had the epoch fares so, none shows it to a gateway that has s
 
 **Test.** `so_do_hosts_that_were_switched_off_during_the_second_restore` was an expected failure, and passes.
 `hosts_that_were_off_during_a_restore_make_no_gateway_wait_that_has_skipped_nothing` shows that ordinary restores cost nothing, and that there is no note before the first.
-Both run the datapaths in one process. The case with real processes was not run again, and nobody else has attacked the fix.
+`so_does_a_host_that_joined_in_the_missed_epoch` catches three planted faults that those two let through. All run the datapaths in one process.
+
+**Attacked** by someone else, with real processes, once each. In the first case the host now names 1000.
+Two gateways skipped an epoch, and every host that had it was off during the next restore. They stayed out of service, and with the build before the fix they called themselves healthy. Only `/healthz` showed the difference.
+No gateway failed `/healthz` after three ordinary restores with one, two or all hosts off and another rebooting, nor after two with another cloud's note on every host. That note was copied in: no store was founded again.
+In one process, 128 histories of three restores, with hosts running, off, rebooted or on an old note, made a gateway wait just when it had skipped an epoch.
 
 **Cost.** `epoch.note` and `witnesses.note` have the optional field `latest`, which an older release ignores. A host that joins after a restore now has the file and the thread of B420 too.
+A note from another store hides this one's epochs in one more case than in B420: if that store's last epoch lies between the skipped one and the next. Empty the config folder when a host changes stores.

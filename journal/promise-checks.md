@@ -632,3 +632,6 @@ Someone who had not written the change reviewed it, by planting faults.
 `hosts_that_have_all_rebooted_still_name_the_epoch` **is as strict, with one new input**: each host gets back what the agent writes to its config disk. Real processes showed that the file is there after a power cut.
 It demands eight dark tenths of a second where the old form demanded one, after two reboots, with and without an address, and service afterwards. It fails if the note is empty, has the present epoch, or is not taken back.
 The old form stays unchanged, as the expected failure `hosts_that_have_all_lost_their_disks_still_name_the_epoch`. Like that, it reboots hosts only after they have had the second restore. The other order failed ([B440](B440-host-off-during-the-second-restore.md)).
+
+`so_do_hosts_that_were_switched_off_during_the_second_restore` **is stricter** than as an expected failure, by a review of someone else. Its input is the same.
+It demands eight dark tenths of a second instead of one, and service afterwards. It fails if the latest epoch is not noted or not taken back.
