@@ -18,4 +18,4 @@ No gateway failed `/healthz` after three ordinary restores with one, two or all 
 In one process, 128 histories of three restores, with hosts running, off, rebooted or on an old note, made a gateway wait just when it had skipped an epoch.
 
 **Cost.** `epoch.note` and `witnesses.note` have the optional field `latest`, which an older release ignores. A host that joins after a restore now has the file and the thread of B420 too.
-A note from another store hides this one's epochs in one more case than in B420: if that store's last epoch lies between the skipped one and the next. Empty the config folder when a host changes stores.
+A note from another store hides this one's epochs in one more case than in B420: if that store's last epoch lies between the skipped one and the next. Empty the config folder when a host changes stores. `a_note_from_another_store_hides_no_epoch` is expected to fail. The old bug needed no such mistake, so the fix stays.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meshgate_model::{Epoch, Id, Object, Revocations, Secret, TenantId, Version};
+use meshgate_schema::Message;
 use meshgate_testkit::expect_failure;
 use meshgate_wire::tunnel::Escrow;
 
@@ -275,4 +276,27 @@ fn a_gateway_serves_nothing_before_it_has_asked_the_host_that_knows() {
     let served = served_after_reboots(HOSTS - 1);
     assert_eq!(served[5..], [false; 5]);
     expect_failure("B100", || assert_eq!(served[..5], [false; 5]));
+}
+
+/// Its folders were not emptied when it left a store whose last epoch was 7.
+#[test]
+fn a_note_from_another_store_hides_no_epoch() {
+    let serves = |is_foreign: bool| {
+        let mut world = cloud(true);
+        let Object::Keyring(keyring) = world.cloud.objects(TenantId::FLEET)[&Id::SECRET].clone()
+        else {
+            unreachable!()
+        };
+        let word = Escrow(Secret([8; 16])).attest(Epoch(7), &keyring).unwrap().encode();
+        // Field 12 of a testimony.
+        let note = [&[12 << 3 | 2, word.len() as u8], &word[..]].concat();
+        restart(&mut world, 0..HOSTS, if is_foreign { &note } else { &[] });
+        restore(&mut world, 5, false);
+        restore(&mut world, 9, false);
+        restore(&mut world, 9, true);
+        served(&mut world, 10)[9]
+    };
+    assert!(!serves(false));
+    let is_served = serves(true);
+    expect_failure("B100", || assert!(!is_served));
 }
