@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
 use meshgate_model::{HostId, HostRef, REPORT_LIFE};
 use meshgate_schema::Schema;
 
-use super::{health::HealthReport, slowness::Load};
+use super::{HealthReport, slowness::Load};
 
 const ROUND: Duration = Duration::from_millis(100);
 
@@ -21,7 +21,7 @@ const HOSTS_PER_ROUND: usize = 8;
 
 #[derive(Clone, Copy, Debug, Schema)]
 #[schema(skip_unknown)]
-pub(super) struct PeerRequest {
+pub(in crate::gateway) struct PeerRequest {
     /// Tells this process's requests from those of an earlier one, which had another clock.
     #[schema(1)]
     nonce: u64,
@@ -32,7 +32,7 @@ pub(super) struct PeerRequest {
 /// What a gateway says of itself.
 #[derive(Clone, Copy, Debug, Schema)]
 #[schema(skip_unknown)]
-pub(super) struct PeerReport {
+pub(in crate::gateway) struct PeerReport {
     #[schema(1)]
     pub request: PeerRequest,
     #[schema(5)]
@@ -44,7 +44,7 @@ pub(super) struct PeerReport {
 /// The payload of a probe with the mark [`PEERING`](meshgate_wire::tunnel::Header::PEERING).
 #[derive(Clone, Debug, Schema)]
 #[schema(skip_unknown)]
-pub(super) enum PeeringMessage {
+pub(in crate::gateway) enum PeeringMessage {
     #[schema(1)]
     Request(PeerRequest),
     #[schema(2)]
@@ -54,13 +54,13 @@ pub(super) enum PeeringMessage {
 /// For how many rounds the gateway has heard nothing. Rounds are counted, and not time, so that one
 /// which was itself paused does not blame the network.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Silence {
+pub(in crate::gateway) struct Silence {
     pub of_hosts: u32,
     pub of_gateways: u32,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Peering {
+pub(in crate::gateway) struct Peering {
     nonce: u64,
     pub next_round: Duration,
     /// When the other gateways were last asked, and how many rounds ago.

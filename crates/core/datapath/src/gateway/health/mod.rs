@@ -6,12 +6,17 @@
 //! A gateway withdraws if it can carry nothing at all, or if another one that it hears is better off.
 //! So when all of them have the same trouble, all stay.
 
+pub(super) mod detours;
+pub(super) mod peering;
+mod probes;
+pub(super) mod slowness;
+
 use std::time::Duration;
 
 use meshgate_model::{HostId, REPORT_LIFE};
 use meshgate_schema::Schema;
 
-use super::peering::Silence;
+use self::peering::Silence;
 
 /// Orders gateways' configs. Each holds every tenant, so every change raises the sum by one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]

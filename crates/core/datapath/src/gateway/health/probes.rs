@@ -7,12 +7,14 @@ use meshgate_schema::Message;
 use meshgate_wire::tunnel::{End, HEADER_BYTES, Header, Kind, Sealed, TenantKeys};
 
 use super::{
-    Gateway, GatewaySink,
+    HealthReport,
     detours::{DetourMessage, MAX_SOUGHT},
-    health::HealthReport,
     peering::{PeerReport, PeeringMessage},
 };
-use crate::{Counter, DropReason};
+use crate::{
+    Counter, DropReason,
+    gateway::{Gateway, GatewaySink},
+};
 
 impl Gateway {
     fn health_report(&self, now: Duration) -> HealthReport {
@@ -20,12 +22,12 @@ impl Gateway {
     }
 
     /// When the next round of probes is due. A gateway that is alone has nobody to compare itself with.
-    pub(super) fn next_round(&self) -> Option<Duration> {
+    pub(in crate::gateway) fn next_round(&self) -> Option<Duration> {
         let has_peers = self.id().is_some() && self.config.gateways.len() > 1;
         (has_peers && self.trust > Trust::Empty).then_some(self.peering.next_round)
     }
 
-    pub(super) fn probe_peers(&mut self, now: Duration, sink: &mut impl GatewaySink) {
+    pub(in crate::gateway) fn probe_peers(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         let Some(me) = self.id() else { return };
         let loads = self.peering.reports(now).map(|report| report.load);
         self.slowness.end_round(loads, self.config.gateways.len(), now);
@@ -52,7 +54,7 @@ impl Gateway {
     }
 
     /// Another gateway seeks a way to some hosts, or offers one.
-    pub(super) fn hear_of_detours(
+    pub(in crate::gateway) fn hear_of_detours(
         &mut self,
         peer: HostRef,
         payload: &[u8],
@@ -80,7 +82,7 @@ impl Gateway {
     }
 
     /// A probe from a gateway, which a host may have passed on.
-    pub(super) fn hear_peer(
+    pub(in crate::gateway) fn hear_peer(
         &mut self,
         header: &Header,
         from: SocketAddr,
@@ -115,7 +117,7 @@ impl Gateway {
     }
 
     /// A host's probe.
-    pub(super) fn answer_probe(
+    pub(in crate::gateway) fn answer_probe(
         &mut self,
         tenant: TenantId,
         host: HostRef,
@@ -130,7 +132,12 @@ impl Gateway {
 
     /// Tells a host that has sent a packet, now and then, if it should send fewer or none.
     #[inline]
-    pub(super) fn notify(&mut self, host: HostRef, now: Duration, sink: &mut impl GatewaySink) {
+    pub(in crate::gateway) fn notify(
+        &mut self,
+        host: HostRef,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) {
         let (is_withdrawn, lag) = (self.marks != 0, self.admission.lag());
         if !is_withdrawn && lag.is_none() || !self.health.take_notice_turn(host.id, now) {
             return;
@@ -143,7 +150,11 @@ impl Gateway {
     }
 
     /// Tells a host to use another gateway.
-    pub(super) fn send_withdrawal(&mut self, host: HostRef, sink: &mut impl GatewaySink) {
+    pub(in crate::gateway) fn send_withdrawal(
+        &mut self,
+        host: HostRef,
+        sink: &mut impl GatewaySink,
+    ) {
         let header =
             Header { kind: Kind::ProbeReply, marks: Header::WITHDRAWN, ..Header::default() };
         let _ = self.send_sealed(host, header, &[], sink);

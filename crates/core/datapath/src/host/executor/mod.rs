@@ -1,42 +1,44 @@
 //! The loop that asks a stage for a verdict on each packet, and carries it out.
 //!
-//! This file decides nothing. Each method calls only methods that come after it.
+//! This module decides nothing.
+
+mod effects;
+mod peers;
 
 use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range};
 
-use meshgate_model::{Epoch, HostRef, ObjectRef, Port, TenantId, Version};
+use meshgate_model::{Epoch, ObjectRef, Port, TenantId};
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ipv4},
     stream::{Want, Wanted},
-    tunnel::{End, HEADER_BYTES, Header, Kind, Peers},
+    tunnel::{End, Header, Peers},
 };
 
 use super::{
     apply,
-    commit::{FlowUpdate, cut_flow, is_first_fragment},
+    commit::{FlowUpdate, is_first_fragment},
     config::Config,
-    control, egress,
-    gateways::{Expectation, Gateways},
-    ingress,
+    egress,
+    gateways::Gateways,
+    guest_signs, ingress,
     output::Output,
     queue::{Entry, Queues, Wait, Work},
     reach::Reach,
-    renewal::{self, Renewals},
-    sightings::{self, Sightings},
+    renewal::Renewals,
+    sightings::Sightings,
     tunnel,
     verdict::{Action, Reply, SideEffect, Target, Verdict},
     view::{Frame, HostView},
 };
 use crate::{
     Counter, Device, DropReason, Sink,
-    conntrack::{FlowTable, Forgotten, Holding, NatKind, PortIndex, Uptime},
-    effects::{Effect, HostParts, Nonces},
-    migration::{self, Cursor, Message, Pull},
-    overload::{Lag, Offer},
+    conntrack::{FlowTable, Forgotten, NatKind, Uptime},
+    effects::Nonces,
+    migration::Message,
+    overload::Offer,
     pipeline::Fragments,
     ports::{Event, LocalPort, LocalPorts},
     time::Time,
-    tunnel::{Opened, Taken},
 };
 
 /// More than any packet needs: its sender's egress twice, and then a local port's ingress.
@@ -226,7 +228,7 @@ impl Executor {
                 }
                 let index = self.ports.index_of(port);
                 if let Some(local) = index.and_then(|it| self.ports.get(it)).filter(|_| !relayed) {
-                    egress::observe(&self.view(), local, &frame, came, &mut effects);
+                    guest_signs::observe(&self.view(), local, &frame, came, &mut effects);
                     self.apply_side_effects(&mut effects, sink);
                 }
                 let local = index.and_then(|index| self.ports.get(index));
@@ -328,152 +330,6 @@ impl Executor {
         self.port_event(local.index(), Event::Plugged(run, None), sink);
     }
 
-    /// If it must wait for its sender's answer, `entry` then says where it goes on.
-    #[inline]
-    fn decapsulate(
-        &mut self,
-        opened: Opened,
-        entry: &mut Entry,
-        datagram: &[u8],
-        effects: &mut Vec<SideEffect>,
-        sink: &mut dyn Sink,
-    ) -> Verdict {
-        let (from, Header { tenant, sender, .. }) = (opened.from, *opened.sealed.claimed());
-        self.reach.heard(sender);
-        let header = match tunnel::accept(&self.config, &mut self.output, &opened, datagram, sink) {
-            Ok(Taken::Packet(header)) => header,
-            Ok(Taken::Held(opened)) => {
-                *entry = Entry::Unproved(opened);
-                let owner = ObjectRef { tenant, ..ObjectRef::default() };
-                return Verdict::Defer(Wait::Answer(sender), owner, DropReason::Unproved);
-            }
-            Ok(Taken::Answer) => {
-                self.queues.retry_waiting_for(Wait::Answer(sender));
-                return Verdict::Local(None);
-            }
-            Ok(Taken::Nothing) => return Verdict::Local(None),
-            Err(reason) => return reason.into(),
-        };
-        tunnel::learn(&header, &mut self.config, &mut self.gateways, self.now);
-        match header.kind {
-            Kind::ProbeReply if header.marks & Header::STARVED != 0 => {
-                if let Some(lag) = Lag::from_bytes(&datagram[HEADER_BYTES..]) {
-                    self.output.admission.hear_gateway(header.sender, lag);
-                }
-                Verdict::Local(None)
-            }
-            Kind::ProbeReply | Kind::Resync | Kind::Timestamp | Kind::Handshake => {
-                Verdict::Local(None)
-            }
-            Kind::Probe
-                if header.tenant == TenantId::FLEET && header.marks & Header::PEERING != 0 =>
-            {
-                self.output.pass_on_probe(&self.config, &header, &datagram[HEADER_BYTES..], sink);
-                Verdict::Local(None)
-            }
-            Kind::Probe if header.tenant == TenantId::FLEET && header.marks == Header::WITNESS => {
-                if datagram.len() == HEADER_BYTES {
-                    let sender = HostRef { id: header.sender, tunnel: from };
-                    self.output.ping(&self.config, sender, &[0], sink);
-                }
-                Verdict::Local(None)
-            }
-            _ if header.tenant == TenantId::FLEET => DropReason::Unsupported.into(),
-            Kind::Data => {
-                Verdict::Recirculate { entry: Entry::Port { header, from }, skip: HEADER_BYTES }
-            }
-            Kind::State => {
-                control::decide(&self.view(), &header, from, &datagram[HEADER_BYTES..], effects)
-            }
-            Kind::Probe => DropReason::Unsupported.into(),
-        }
-    }
-
-    #[inline]
-    fn apply_side_effects(&mut self, effects: &mut Vec<SideEffect>, sink: &mut dyn Sink) {
-        if effects.is_empty() {
-            return;
-        }
-        for effect in effects.drain(..) {
-            self.apply_side_effect(effect, sink);
-        }
-    }
-
-    fn apply_side_effect(&mut self, effect: SideEffect, sink: &mut dyn Sink) {
-        let Self { config, output, now, .. } = self;
-        match effect {
-            SideEffect::Port(index, event) => self.port_event(index, event, sink),
-            SideEffect::Pull(port, pull, version) => self.answer_pull(port, pull, version, sink),
-            SideEffect::FollowMove(port, generation) => config.follow_move(port, generation),
-            SideEffect::Locate(port) => {
-                if let Some(to) = config.locate(port, *now) {
-                    output.state_message(config, to, port, &Message::Locate, sink);
-                }
-            }
-            SideEffect::Relayed(port, frame) => {
-                self.enqueue(Entry::Vm { port, relayed: true, run: None }, frame)
-            }
-            SideEffect::Want(tenant, what) => output.want(tenant, what, *now, sink),
-            SideEffect::Hint(hint, to, port, message) => {
-                output.rate_limited(hint, *now, |output| {
-                    output.state_message(config, to, port, &message, sink);
-                })
-            }
-            SideEffect::Send(to, port, message) => {
-                output.state_message(config, to, port, &message, sink)
-            }
-            SideEffect::GuestIsBack(port, during) => self.sightings.set(port, Some(during)),
-            SideEffect::Renewing(port, flow) => self.renewals.begin(port, flow, *now),
-            SideEffect::Renewed(port, answer) => {
-                self.renewals.end(port, answer.0.key);
-                let Some(index) = self.ports.index_of(port) else { return };
-                renewal::note_answer(&mut self.flows, index, answer, *now);
-                self.queues.retry_renewals(port, answer.0.key);
-            }
-            SideEffect::Crowded(tenant) => self.renewals.note_crowded(tenant),
-            SideEffect::CutFlow(slot, side) => cut_flow(&mut self.flows, slot, side, *now),
-            SideEffect::RemoveFlow(slot) => self.flows.remove(self.flows.at(slot)),
-            SideEffect::ReportToVm(Reply { port, frame }) => output.deliver(port, &frame, sink),
-            SideEffect::ReportOutside(header, frame) => {
-                if let Some(gateway) = self.gateways.choose(Expectation::None, *now) {
-                    output.tunnel(config, gateway, &header, &frame, sink);
-                }
-            }
-            SideEffect::CheckGateway => {
-                for gateway in self.gateways.start_check(*now) {
-                    output.probe(config, gateway, sink);
-                }
-            }
-            SideEffect::Count(counter) => output.stats.count(counter),
-        }
-    }
-
-    fn answer_pull(&mut self, port: ObjectRef, pull: Pull, version: Version, sink: &mut dyn Sink) {
-        if pull.freeze.is_some() && self.ports.has_room_for_unknown(port.tenant) {
-            // Config that has yet to come may bind the port here, so even an unknown port is frozen.
-            self.ports.find_or_add((port, version), &self.flows, self.nonces.draw());
-        }
-        if let Some(index) = self.ports.index_of(port) {
-            if pull.freeze.is_some() {
-                self.config.provisional.note(port, self.now);
-            }
-            self.port_event(index, Event::Pull(pull), sink);
-        } else if pull.freeze.is_none() {
-            let holding =
-                Holding { forgotten: self.flows.guard.forgotten(port), ..Holding::default() };
-            let cursor = Cursor { sync_epoch: 0, time: self.now };
-            for chunk in migration::answer(&pull, holding, |_| false, &self.flows, cursor) {
-                self.output.state_message(
-                    &self.config,
-                    pull.asker,
-                    port,
-                    &Message::Chunk(chunk.into()),
-                    sink,
-                );
-            }
-        }
-    }
-
     /// Sheds a packet that this host, or its path through the underlay, has no room for.
     #[inline]
     fn admit(
@@ -525,87 +381,6 @@ impl Executor {
             self.gateways.answered(now);
         }
         Ok(())
-    }
-
-    /// Gives an event to a port's state machine, and carries out the effects that it returns.
-    pub fn port_event(&mut self, index: PortIndex, event: Event, sink: &mut dyn Sink) {
-        let Some(local) = self.ports.get_mut(index) else { return };
-        let port = local.id();
-        let host = HostParts {
-            me: self.config.fleet.me,
-            tenant: self.config.tenant(port.tenant),
-            gateways: &self.config.fleet.gateways,
-            is_config_unconfirmed: self.config.is_unconfirmed(&self.flows),
-            config_current_at: self.config.freshness.current_at(),
-            flows: &mut self.flows,
-            nonces: &mut self.nonces,
-            now: self.now,
-            awake_since: self.awake_since,
-            waited: (self.output.admission.now() - self.output.admission.came()).into(),
-            uptime: Uptime {
-                now: self.uptime.now + self.now.since(self.awake_since),
-                ..self.uptime
-            },
-        };
-        let mut is_removed = false;
-        for effect in local.handle(event, host) {
-            match effect {
-                Effect::Send(to, message) => {
-                    self.output.state_message(&self.config, to, port, &message, sink);
-                }
-                Effect::RequestRanges(request) => sink.ask_ranges(request),
-                Effect::SetPlacement(placement) => sink.port_placed(port, placement),
-                Effect::MarkDevice(device) => sink.mark_device(port, device),
-                Effect::FollowMove(generation) => self.config.follow_move(port, generation),
-                Effect::RetryPackets => self.queues.retry_port(port),
-                Effect::ConfirmAfter(time) => self.config.freshness.need_after(time),
-                Effect::WakeAt(time) => self.wake_ports_at(time),
-                // Last, because the tenant's key may go with it.
-                Effect::Remove => is_removed = true,
-                Effect::Count(counter) => self.output.stats.count(counter),
-                Effect::CountDrop(reason) => self.output.stats.drops.count(reason),
-            }
-        }
-        self.look_for_guest(port, (!is_removed).then_some(index), sink);
-        if is_removed {
-            self.remove_port(port, index);
-        }
-    }
-
-    /// Keeps what the API servers are told of a port's prepared move up to date.
-    fn look_for_guest(&mut self, port: ObjectRef, index: Option<PortIndex>, sink: &mut dyn Sink) {
-        let (local, host) = (index.and_then(|index| self.ports.get(index)), self.view());
-        let sighting = local.and_then(|it| sightings::review(&host, it, self.sightings.get(port)));
-        let frozen = local
-            .filter(|it| it.device().is_some())
-            .and_then(|it| sightings::frozen_for(&host, it));
-        let unheard = local.and_then(|it| sightings::unheard_from(&host, it));
-        self.sightings.set(port, sighting);
-        let from = unheard.or(frozen.map(|it| it.1));
-        let (is_due, next) = self.sightings.poll_probe(port, from, self.now);
-        if let Some(probe) = local.filter(|_| is_due).and_then(sightings::probe) {
-            match unheard {
-                Some(_) => sink.probe_guest(port, &probe),
-                None => sink.probe_device(port, &probe),
-            }
-        }
-        self.wake_ports_at(next);
-    }
-
-    fn remove_port(&mut self, port: ObjectRef, index: PortIndex) {
-        // If the port came back before its next device, these would pass for an emulated VM's frames.
-        if self.ports.get(index).is_some_and(|local| local.device().is_some()) {
-            self.queues.discard_from_vm(port, None, &mut self.output.stats.drops);
-        }
-        self.fragments.forget(index);
-        self.ports.remove(port);
-        if !self.waiting.is_empty() {
-            self.wake_ports_at(self.now);
-        }
-        let has_left = self.config.tenant(port.tenant).is_some_and(|tenant| tenant.left);
-        if has_left && self.ports.of_tenant(port.tenant).next().is_none() {
-            self.config.tenants.remove(&port.tenant);
-        }
     }
 
     #[inline]

@@ -42,7 +42,7 @@ const EXCHANGE: Duration = ms(100);
 const MAX_LONE_PROBES: usize = 8;
 
 /// In one message, so that it fits in a packet.
-pub(super) const MAX_SOUGHT: usize = 100;
+pub(in crate::gateway) const MAX_SOUGHT: usize = 100;
 
 /// More silent hosts than that take turns, but each is sought within so many rounds, or its detour would lapse.
 const SEEK_ROUNDS: usize = 3;
@@ -50,7 +50,7 @@ const SEEK_ROUNDS: usize = 3;
 /// The payload of a state message between gateways.
 #[derive(Clone, Debug, Schema)]
 #[schema(skip_unknown)]
-pub(super) enum DetourMessage {
+pub(in crate::gateway) enum DetourMessage {
     /// Which of these hosts does the receiver reach?
     #[schema(1)]
     Seek {
@@ -91,7 +91,7 @@ struct Path {
 
 /// One for each host that is in use, so the config bounds it.
 #[derive(Debug, Default)]
-pub(super) struct Detours {
+pub(in crate::gateway) struct Detours {
     paths: BTreeMap<HostId, Path>,
     /// The last host that was sought.
     cursor: HostId,

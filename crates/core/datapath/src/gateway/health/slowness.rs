@@ -24,7 +24,7 @@ const PAUSE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs
 /// What a gateway tells the others of its load.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
-pub(super) struct Load {
+pub(in crate::gateway) struct Load {
     /// Whether it invites traffic, and its packets do not wait.
     #[schema(1)]
     has_room: bool,
@@ -33,7 +33,7 @@ pub(super) struct Load {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Slowness {
+pub(in crate::gateway) struct Slowness {
     /// In this round.
     packets: u32,
     late_packets: u32,

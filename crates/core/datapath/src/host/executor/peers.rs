@@ -1,0 +1,80 @@
+//! Sorts an authentic tunnel packet by its kind.
+
+use meshgate_model::{HostRef, ObjectRef, TenantId};
+use meshgate_wire::tunnel::{HEADER_BYTES, Header, Kind};
+
+use super::Executor;
+use crate::host::{
+    control,
+    queue::{Entry, Wait},
+    tunnel,
+    verdict::{SideEffect, Verdict},
+};
+use crate::{
+    DropReason, Sink,
+    overload::Lag,
+    tunnel::{Opened, Taken},
+};
+
+impl Executor {
+    /// If it must wait for its sender's answer, `entry` then says where it goes on.
+    #[inline]
+    pub(super) fn decapsulate(
+        &mut self,
+        opened: Opened,
+        entry: &mut Entry,
+        datagram: &[u8],
+        effects: &mut Vec<SideEffect>,
+        sink: &mut dyn Sink,
+    ) -> Verdict {
+        let (from, Header { tenant, sender, .. }) = (opened.from, *opened.sealed.claimed());
+        self.reach.heard(sender);
+        let header = match tunnel::accept(&self.config, &mut self.output, &opened, datagram, sink) {
+            Ok(Taken::Packet(header)) => header,
+            Ok(Taken::Held(opened)) => {
+                *entry = Entry::Unproved(opened);
+                let owner = ObjectRef { tenant, ..ObjectRef::default() };
+                return Verdict::Defer(Wait::Answer(sender), owner, DropReason::Unproved);
+            }
+            Ok(Taken::Answer) => {
+                self.queues.retry_waiting_for(Wait::Answer(sender));
+                return Verdict::Local(None);
+            }
+            Ok(Taken::Nothing) => return Verdict::Local(None),
+            Err(reason) => return reason.into(),
+        };
+        tunnel::learn(&header, &mut self.config, &mut self.gateways, self.now);
+        match header.kind {
+            Kind::ProbeReply if header.marks & Header::STARVED != 0 => {
+                if let Some(lag) = Lag::from_bytes(&datagram[HEADER_BYTES..]) {
+                    self.output.admission.hear_gateway(header.sender, lag);
+                }
+                Verdict::Local(None)
+            }
+            Kind::ProbeReply | Kind::Resync | Kind::Timestamp | Kind::Handshake => {
+                Verdict::Local(None)
+            }
+            Kind::Probe
+                if header.tenant == TenantId::FLEET && header.marks & Header::PEERING != 0 =>
+            {
+                self.output.pass_on_probe(&self.config, &header, &datagram[HEADER_BYTES..], sink);
+                Verdict::Local(None)
+            }
+            Kind::Probe if header.tenant == TenantId::FLEET && header.marks == Header::WITNESS => {
+                if datagram.len() == HEADER_BYTES {
+                    let sender = HostRef { id: header.sender, tunnel: from };
+                    self.output.ping(&self.config, sender, &[0], sink);
+                }
+                Verdict::Local(None)
+            }
+            _ if header.tenant == TenantId::FLEET => DropReason::Unsupported.into(),
+            Kind::Data => {
+                Verdict::Recirculate { entry: Entry::Port { header, from }, skip: HEADER_BYTES }
+            }
+            Kind::State => {
+                control::decide(&self.view(), &header, from, &datagram[HEADER_BYTES..], effects)
+            }
+            Kind::Probe => DropReason::Unsupported.into(),
+        }
+    }
+}

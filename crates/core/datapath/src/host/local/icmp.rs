@@ -1,0 +1,47 @@
+//! Sends ICMP in the routers' name.
+
+use super::build;
+use std::net::IpAddr;
+
+use meshgate_model::{Mac, ObjectRef};
+use meshgate_wire::packet::{Ethernet, Ipv4, Transport};
+
+use crate::host::verdict::{Reply, Verdict};
+use crate::{
+    DropReason,
+    services::{self, IcmpError},
+};
+
+/// A packet for one of a router's own addresses.
+pub fn router(port: ObjectRef, link: Ethernet, packet: Ipv4<&[u8]>) -> Verdict {
+    let reply = match packet.transport() {
+        Transport::Udp | Transport::Tcp(_) => {
+            error(port, link, packet.destination().into(), IcmpError::PortUnreachable, packet)
+        }
+        _ => build(|out| services::echo_reply(out, backwards(link), packet))
+            .map(|frame| Reply { port, frame: frame.into() }),
+    };
+    if reply.is_some() { Verdict::Local(reply) } else { DropReason::Unsupported.into() }
+}
+
+/// `None` if no error may be sent about `cause`, which a VM sent under `link`.
+pub fn error(
+    port: ObjectRef,
+    link: Ethernet,
+    from: IpAddr,
+    error: IcmpError,
+    cause: Ipv4<&[u8]>,
+) -> Option<Reply> {
+    let frame = build(|out| services::icmp_error(out, backwards(link), from, error, cause))?;
+    Some(Reply { port, frame: frame.into() })
+}
+
+/// The same for a packet that came from the outside, and has not been translated.
+pub fn error_for_outside(from: IpAddr, error: IcmpError, cause: Ipv4<&[u8]>) -> Option<Vec<u8>> {
+    let link = Ethernet::ipv4(Mac::default(), Mac::default());
+    build(|out| services::icmp_error(out, link, from, error, cause))
+}
+
+fn backwards(link: Ethernet) -> Ethernet {
+    Ethernet::ipv4(link.destination, link.source)
+}
