@@ -15,8 +15,10 @@ pub struct Format(pub u16);
 impl Format {
     /// That of release 0.1.0.
     pub const FIRST: Self = Self(1);
-    /// That of the release after it. The changelog says what it adds.
+    /// That of release 0.2.0.
     pub const SECOND: Self = Self(2);
+    /// That of release 0.3.0.
+    pub const THIRD: Self = Self(3);
 }
 
 impl fmt::Display for Format {
@@ -39,7 +41,7 @@ pub struct Formats {
 
 impl Formats {
     /// This release's. The range must overlap that of the release before.
-    pub const SUPPORTED: Self = Self { oldest: Format::FIRST, newest: Format::SECOND };
+    pub const SUPPORTED: Self = Self { oldest: Format::FIRST, newest: Format::THIRD };
 
     /// The newest format that both can speak.
     pub fn negotiate(self, peer: Self) -> Option<Format> {
