@@ -1,6 +1,6 @@
 //! Terms: who may go on without a guest's earlier flow tables, and on which NAT ports.
 
-use meshgate_model::{Id, RangeNeed, RangeRequest, RangeState, Term, TermRequest};
+use meshgate_model::{Id, Life, RangeNeed, RangeRequest, RangeState, Term, TermRequest};
 use meshgate_writer::Work;
 use serde_json::json;
 
@@ -17,13 +17,13 @@ fn vm_behind_a_router(public: &str) -> (Rig, String, String) {
 }
 
 /// From the host of the active binding, on current config.
-fn term_request(rig: &Rig, vm: &str, life: u64, nonce: u64) -> Work {
+fn term_request(rig: &Rig, vm: &str, life: u32, nonce: u64) -> Work {
     let Work::Ranges(host, ask) = request(rig, vm, RangeNeed::Grow { ports: 0 }) else { panic!() };
-    let term = Some(TermRequest { replaces: port(rig, vm).term().number, life, nonce });
+    let term = Some(TermRequest { replaces: port(rig, vm).term().number, life: Life(life), nonce });
     Work::Ranges(host, RangeRequest { term, ..ask })
 }
 
-fn draw(rig: &mut Rig, vm: &str, life: u64, nonce: u64) -> Term {
+fn draw(rig: &mut Rig, vm: &str, life: u32, nonce: u64) -> Term {
     let work = term_request(rig, vm, life, nonce);
     rig.run(0, plain(work));
     port(rig, vm).term()
@@ -34,7 +34,7 @@ fn a_term_quarantines_the_active_ranges_and_brings_a_fresh_one() {
     let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
     let before = Vec::from_iter(blocks(&ranges(&rig, &vm)));
     let term = draw(&mut rig, &vm, 7, 70);
-    assert_eq!((term.follows, term.life, term.nonce), (Id(0), 7, 70));
+    assert_eq!((term.follows, term.life, term.nonce), (Id(0), Life(7), 70));
     assert_eq!(sizes(&rig, &vm), [512, 2560, 512]);
     let mut active = ranges(&rig, &vm);
     active.retain(|range| range.state == RangeState::Active);
