@@ -143,7 +143,7 @@ bin/terraform-provider-openstack:
 openstack: build ## Run real Nova, libvirt and QEMU around Meshgate; needs root, and installs packages
 	tests/openstack/lab run $(ARGS)
 
-rehearse: product ## Go through docs/operations.md in network namespaces; needs root and `openstack`
+rehearse: product ## Go through docs/operating/install.md in network namespaces; needs root and `openstack`
 	deploy/rehearse
 
 clean: ## Remove all that was built

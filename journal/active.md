@@ -26,7 +26,7 @@ The three in bold are one rule: a host that *lacks* something finds out from its
 benchmark's churn takes an address that was freed 100 ms before. A port with allowed address pairs counts as misleading too.
 
 One case is left: a new VM whose address lies within another port's allowed address pair. A host that is behind
-goes on sending to that other port until its turn. That was [mended later](register-3-address-in-a-pair.md).
+goes on sending to that other port until its turn. That was [mended later](bugs/register-3-address-in-a-pair.md).
 
 ## Options
 

@@ -1,6 +1,6 @@
 # Letting a store member reboot while another is dead
 
-**Undone.** The notes that this entry describes could lose writes, and are gone: see [S4](S4-old-disk.md) and [S5](S5-blind-spots.md).
+**Undone.** The notes that this entry describes could lose writes, and are gone: see [S4](bugs/S4-old-disk.md) and [S5](bugs/S5-blind-spots.md).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 A security review reproduced three things. Anyone on the underlay could read every packet. `meshgate retire` shut nobody out, because
 a tenant's key was shared and never changed. And one packet from a stolen host could freeze a VM, or take its floating IP, for good.
-[docs/tunnel.md](../docs/tunnel.md) describes the result. It replaces the tag of [the earlier entry](tunnel.md).
+[docs/tunnel.md](../docs/internals/tunnel.md) describes the result. It replaces the tag of [the earlier entry](tunnel.md).
 
 ## Who shares a key
 

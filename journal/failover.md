@@ -3,7 +3,7 @@
 When half of the relays died or froze under 4,000 hosts, changes took 3.5 and 6.2 s, which breaks promise 1.
 The target for the slowest change is 400 ms after a death and 800 ms after a freeze. At 4,000 hosts and 20,000 connections a second,
 the [latest run](#at-4000-hosts-again) kept the 3 s, and met the target for five faults of six.
-[The relay](../docs/relay.md) and [the store](../docs/store.md#when-the-leader-fails) say what was kept.
+[The relay](../docs/operating/relay.md) and [the store](../docs/operating/store.md#when-the-leader-fails) say what was kept.
 
 ## Where the time went
 

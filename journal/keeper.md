@@ -2,7 +2,7 @@
 
 Bare etcd lost an acknowledged write in 3 of 3 tries when a member came back with an old or empty
 disk ([store-choice.md](store-choice.md)). The keeper must stop that, and still let an ordinary
-restart be ordinary. [docs/store.md](../docs/store.md) has the resulting rules.
+restart be ordinary. [docs/store.md](../docs/operating/store.md) has the resulting rules.
 
 ## Telling a current disk from an old one
 

@@ -9,7 +9,7 @@ fails, and the VM had no network until the store came back.
 
 QEMU broadcasts a RARP when it resumes a guest. The prepared binding now has its generation from the
 start, so the new host can freeze the old one on that frame, as it did on activation.
-[docs/datapath.md](../docs/datapath.md#live-migration) has the rules. Only this design was built; the
+[docs/datapath.md](../docs/internals/nat-state.md#live-migration) has the rules. Only this design was built; the
 options below were weighed by reasoning.
 
 | question | chosen | rejected, and why |

@@ -57,7 +57,7 @@ The first of these rules was later [replaced by a simpler one](stays.md#what-the
 report, so no late datagram can make one incomplete. The assumption `true-arrival` became the rule `first-device`, after the
 simulator had broken it three times.
 
-Two assumptions were left that a deployment can break. Both have [since been narrowed](register-2-guest-that-lingers.md).
+Two assumptions were left that a deployment can break. Both have [since been narrowed](bugs/register-2-guest-that-lingers.md).
 
 - **`kept-freeze`.** A host that has lost its guard, and hears no relay, cannot tell that it was ever frozen. Either
   it opens nothing, or every new host waits for all gateways. Both give up forwarding during an outage, so neither

@@ -31,8 +31,8 @@ Thirty more episodes play old backups over a changed fleet, two restores in a ro
 | commit | what | result |
 |---|---|---|
 | `f6896dc` | the 49 earlier episodes, seed 41 | **98 kept, 56 broken,** 14 and 97 not checked. None was starved. |
-| the same | the new ones, about 90 runs on one to eight seeds each | No wrong answer and no lost write. **17, 21, 35 and 84 broken:** [K1](K1-two-restores.md), N26 and O23. |
-| the same, and `a608fe2` | `tests/machines/rehearse` | 26 of 27 checks: [K2](K2-no-store-no-answer.md). |
+| the same | the new ones, about 90 runs on one to eight seeds each | No wrong answer and no lost write. **17, 21, 35 and 84 broken:** [K1](bugs/K1-two-restores.md), N26 and O23. |
+| the same, and `a608fe2` | `tests/machines/rehearse` | 26 of 27 checks: [K2](bugs/K2-no-store-no-answer.md). |
 | `c171190` and `45edee3`, dev profile | about 45 runs, mostly of the new ones | K1, N26 and O23 no longer show. |
 | `45edee3`, dev profile | `tests/machines/rehearse`, twice | **26 of 27 in each:** K5 and K6, below. |
 | `c4b2e58` | all 79, seed 42 | **100 kept, 56 broken.** 24 are checked in part. None was starved. |
@@ -78,7 +78,7 @@ Someone who wrote none of the code ran the release build, on 18 cores of a busy 
 Both alarms were faults of the checkers, which were mended afterwards. No limit, seed or timing was changed.
 
 - `wrong_backup_first` restores into a wiped store and repairs nothing. The relays then refuse a host that joined after the backup until it is enrolled again, as
-  [the guide](../docs/operations.md) says, but the episode counted it as connected. It followed a relay within 1.2 s of its enrolment. It now counts as cut off until then,
+  [the guide](../docs/operating/install.md) says, but the episode counted it as connected. It followed a relay within 1.2 s of its enrolment. It now counts as cut off until then,
   as in the other restores. The mended episode passed on seeds 63 and 65.
 - The scenarios' border router could route over the second gateway's link before that was there. That ended the thread that watched the first gateway's health, so the router later used
   a gateway that had withdrawn. It also happened in `rolling_upgrade` on seed 74, which passed. With a pause planted at that point, the old rig fails in the same way and the mended one passes.
@@ -114,7 +114,7 @@ Their scenarios ran at load averages of up to 344, two seeds on eight cores. 149
 
 | scenario | seeds | what failed |
 |---|---|---|
-| `restore_of_forgotten_ports` | 135 | The scenario's own race, since mended ([B292](B292-guest-that-spoke-too-late.md)). |
+| `restore_of_forgotten_ports` | 135 | The scenario's own race, since mended ([B292](bugs/B292-guest-that-spoke-too-late.md)). |
 | `two_dead_members` | 134, 135 | Writes resumed after 6.6 and 9.8 s, where 5 are allowed. The logs show the usual steps, only slower. With less load the same seeds took 1.3 and 1.6 s. |
 | `gateway_loses_underlay` | 134, 135 | Gaps of 0.65 s, where 0.5 are allowed. Traffic that crosses no gateway had such gaps at the same moments. With less load both passed. |
 | `dns_in_outage` | 135 | One query of 2,400 was dropped as `overdue`, while the recorder stalled too. |
@@ -157,7 +157,7 @@ Earlier runs broke promises. The system was fixed; those checks were not changed
 | 5 | `959037e`, seeds 2 to 4; `79db7af`, seeds 1 to 3 | About one call in six, well into an outage, got 504 and not a refusal. | `105e881` and `e4b1024` |
 
 No episode here has a host lose its rollback guard while its relay is behind the store. The simulator
-covers that; see [the datapath](../docs/datapath.md) for the rule.
+covers that; see [the datapath](../docs/internals/datapath.md) for the rule.
 
 ## What each scenario found before its fix
 
@@ -303,7 +303,7 @@ These are **open**. The first three are [known gaps](../docs/promises.md#known-g
   gateway only. With all rolled back at once and no control plane, a gateway served a NAT range that had
   been granted again in 5 of 600 seeds. No packet was seen to reach another tenant.
 - **Promise 3.** The simulator lets a VM lose its connections if a host that a move was ever prepared
-  to reboots. That is wider than [the documented limit](../docs/datapath.md#live-migration).
+  to reboots. That is wider than [the documented limit](../docs/internals/nat-state.md#live-migration).
 - **Promise 5.** In a store outage the simulator does not reboot the second host of a move that is not yet
   recorded, nor a gateway that lacks the last change when no relay is left. It cuts the power only once that change is on disk.
 - The storms of `tests/promises` with gateway restarts or restores require no UDP to the outside to work
@@ -346,16 +346,16 @@ These were left then, and are **mended**. No workload, timing or seed changed. E
 | `a_packet_is_passed_on_once_at_most` checks the receiver and the packet | Delivery to another port | passed | fails |
 
 The model takes each rule away alone again. `wait-from-arrival` is needed beside `early-tables`. So is `early-reports`, but the run that shows it needs a guest that lingers beyond the assumption `leaves-soon`.
-[C32](C32-simulator-excuses.md) no longer says that a server's first answer has its verdict checked: egress rules are not simulated.
+[C32](bugs/C32-simulator-excuses.md) no longer says that a server's first answer has its verdict checked: egress rules are not simulated.
 
 The sweeps were of seeds from 52,000,000: 30,000 ordinary and mixed ones, and then only those with a restore, about 39,000 of these kinds and 24,000 of the others.
 
 | seeds, less their kind's first | cause |
 |---|---|
-| 52065838, 52180473 (mixed), 52077275 | [N70](N70-ports-that-a-lagging-gateway-still-serves.md), fixed. |
-| 52081034 (mixed) | [N71](N71-rest-that-ended-elsewhere.md), fixed. |
-| 52194160 (mixed) | [N72](N72-missed-move-of-a-floating-ip.md), partly open. |
-| 52014836 (mixed) | `early-reuse`, under the old checks too. A lone gateway on an old disk reached one host, which had the release but had not heard that it was on every disk. That is [B73](B73-host-with-the-release.md). It is not excused, and has passed since the second fix there. |
+| 52065838, 52180473 (mixed), 52077275 | [N70](bugs/N70-ports-that-a-lagging-gateway-still-serves.md), fixed. |
+| 52081034 (mixed) | [N71](bugs/N71-rest-that-ended-elsewhere.md), fixed. |
+| 52194160 (mixed) | [N72](bugs/N72-missed-move-of-a-floating-ip.md), partly open. |
+| 52014836 (mixed) | `early-reuse`, under the old checks too. A lone gateway on an old disk reached one host, which had the release but had not heard that it was on every disk. That is [B73](bugs/B73-host-with-the-release.md). It is not excused, and has passed since the second fix there. |
 | 52000002, 52054139, 52036619 (mixed) | Mistakes in drafts of the check, each about a floating IP that its tenant had moved. It judged a packet from before its connection had an end, went by the host's epoch for the gateway's, and took one VM's epoch for another's. |
 
 With those fixes, 18,856 fresh ordinary and mixed seeds with a restore gave no wrong answer. 7 in 1,000 of them lost a connection in the restore, as before.
@@ -431,8 +431,8 @@ Someone who had not written them read each, and ran the new tests on the code fr
 | `so_does_a_udp_socket_that_it_uses_again`, `so_it_does_if_both_answers_have_nearly_the_same_number` | The same claims, which now hold, and two more numbers. |
 | `nor_because_it_had_said_before_the_reboot_that_a_later_one_never_ran` | **It demands less:** in its old history the datagram is now dropped. The old demand was wrong, since that host cannot tell the history from a lingering guest's, and promise 3 then asks for a drop. It still tests its rule: the flow passes only once host 1 has answered, by a table from before host 0's reboot, and no gateway helps. |
 | The model's checks skip doubtful datagram flows. | Right, since the datapath passes nothing by those in either direction. |
-| The model's example for `leaves-soon` is now TCP. | It was a real bug: [B51](B51-one-spare-for-two-hosts.md). |
-| `a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing` | Too narrow. Its dead gateway never meets a host that has lost its state: [B50](B50-move-back-beside-a-dead-gateway.md). |
+| The model's example for `leaves-soon` is now TCP. | It was a real bug: [B51](bugs/B51-one-spare-for-two-hosts.md). |
+| `a_move_back_that_is_given_up_beside_one_dead_machine_costs_nothing` | Too narrow. Its dead gateway never meets a host that has lost its state: [B50](bugs/B50-move-back-beside-a-dead-gateway.md). |
 
 With B50 and B51 mended, 9,000 seeds from 56,000,000 gave no wrong answer. 13 lose a connection, where 16 did before all these fixes. Two are new, with or without B50 and B51, and their cause is not known:
 3500056000885 and 5000056000797. Each loses TCP after many quick moves beside a partition.
@@ -505,7 +505,7 @@ The new calls change the rest of the run in 5 of those 11 seeds. B73's is the sa
 
 With the stricter checks, 3,000 ordinary and 9,000 mixed seeds gave no false alarm and no wrong answer.
 
-**Mixed seeds lose more connections than their ceiling assumes.** 20 of the 9,000 from 70,000,000 lost one outside a restore, where [F4](F4-simulator-bounds.md) had 4 of 8,000.
+**Mixed seeds lose more connections than their ceiling assumes.** 20 of the 9,000 from 70,000,000 lost one outside a restore, where [F4](bugs/F4-simulator-bounds.md) had 4 of 8,000.
 The first 3,000 had 11, so `make explore` fails there with its ceiling of 10. The unchanged simulator loses the same 11. Of the 20, 17 were dropped as `no_flow`, two as `unconfirmed` and one as `ingress_denied`.
 The cause of the rise is not known, and the ceiling was not changed.
 
@@ -518,7 +518,7 @@ Someone who had not written them reviewed them, and undid each part of each fix 
 | The simulator's epochs | As strict. Seeds below 100,000,000,000 in each kind draw no further random number, and keep their ceilings. The new range fails on any wrong answer or late change, but CI sets no ceiling on its lost connections. No backup there lacks a gateway, so it is no test of these leaks. |
 | `two_that_were_away_together…` | Stricter. It has the same history, and must now pass. The other's word comes from `report`, as it does on the wire. The part that stays open has an expected failure of its own. |
 | Other unit tests | Only shared functions changed. Eleven of thirteen undone parts failed a test. Of the other two, the time that a restart keeps now has one. No unit test checks that `report` is what a gateway sends. |
-| `gateways_away_for_an_epoch` | New, and it takes nothing from another. It could have passed without sending a reply, after a slow restore, and is now incomplete then. Seeds 1 to 5 pass. Two more ways leaked: [B220](B220-vouched-disks.md) and [B221](B221-answer-without-config.md). |
+| `gateways_away_for_an_epoch` | New, and it takes nothing from another. It could have passed without sending a reply, after a slow restore, and is now incomplete then. Seeds 1 to 5 pass. Two more ways leaked: [B220](bugs/B220-vouched-disks.md) and [B221](bugs/B221-answer-without-config.md). |
 
 ## The tests that changed with B150 to B154
 
@@ -568,7 +568,7 @@ Someone else reviewed that last change, by planting packets. It **is stricter**:
 Neither caught a VM's packet that also left the cloud. Now no packet for the outside may have a private address, and both do. Its reviewer made that change.
 
 `restore_of_forgotten_ports` failed in one run of three. Its guest was answered on a port from the top, so nothing rested and `status` was right.
-The scenario had a race, and was replaced ([B292](B292-guest-that-spoke-too-late.md)).
+The scenario had a race, and was replaced ([B292](bugs/B292-guest-that-spoke-too-late.md)).
 
 ## The tests that changed with R50's second fix and B200 to B203
 
@@ -585,7 +585,7 @@ Someone who had not written them reviewed them.
 | check | verdict |
 |---|---|
 | Four expected failures of B100 that now pass | Honest, but narrower. Each has its old history and one new input, the keyring's word. All four fail if the gateway ignores that. Without the word each now demands service, as after one plain restore. That case stays open: `an_epoch_that_nobody_names_is_noticed` is the old test of a lone gateway, unchanged, and now stands for all four. |
-| `gateways_away_for_an_epoch` | As strict. The first seven ways have the same faults and times. With the build from before the fixes the new ways led 1,330 and 617 replies to another tenant, and with the fixes none. The ninth waits 4 s before the gateways come back, so it does not test a late word. [B230](B230-nobody-named-the-missed-epoch.md) has runs without that wait. |
+| `gateways_away_for_an_epoch` | As strict. The first seven ways have the same faults and times. With the build from before the fixes the new ways led 1,330 and 617 replies to another tenant, and with the fixes none. The ninth waits 4 s before the gateways come back, so it does not test a late word. [B230](bugs/B230-nobody-named-the-missed-epoch.md) has runs without that wait. |
 
 ## The checks of B290 and B291
 
@@ -593,8 +593,8 @@ Someone who had not written them reviewed them.
 
 | change | verdict |
 |---|---|
-| [B290](B290-lock-in-a-forked-child.md) | Sound. Its test fails without the unlock. No two agents can share a folder: the lock ends where its file was closed before, an agent keeps it until it exits, and one that is refused unlocks nothing. |
-| [B291](B291-store-that-never-filled.md) | As strict, and deterministic: 7 MB of writes must fill 4 MiB while nothing compacts. It passed 100 of 100 runs on a busy machine. With the squeeze taken out and its warning left in, it fails with "never happened: a write is saved". It now always meets a full store, so it is no test of the squeeze at three quarters, which it never demanded. |
+| [B290](bugs/B290-lock-in-a-forked-child.md) | Sound. Its test fails without the unlock. No two agents can share a folder: the lock ends where its file was closed before, an agent keeps it until it exits, and one that is refused unlocks nothing. |
+| [B291](bugs/B291-store-that-never-filled.md) | As strict, and deterministic: 7 MB of writes must fill 4 MiB while nothing compacts. It passed 100 of 100 runs on a busy machine. With the squeeze taken out and its warning left in, it fails with "never happened: a write is saved". It now always meets a full store, so it is no test of the squeeze at three quarters, which it never demanded. |
 
 ## The simulator's guests that answer a probe (B280)
 
@@ -649,7 +649,7 @@ Someone who had not written the change reviewed it, by planting faults.
 
 `hosts_that_have_all_rebooted_still_name_the_epoch` **is as strict, with one new input**: each host gets back what the agent writes to its config disk. Real processes showed that the file is there after a power cut.
 It demands eight dark tenths of a second where the old form demanded one, after two reboots, with and without an address, and service afterwards. It fails if the note is empty, has the present epoch, or is not taken back.
-The old form stays unchanged, as the expected failure `hosts_that_have_all_lost_their_disks_still_name_the_epoch`. Like that, it reboots hosts only after they have had the second restore. The other order failed ([B440](B440-host-off-during-the-second-restore.md)).
+The old form stays unchanged, as the expected failure `hosts_that_have_all_lost_their_disks_still_name_the_epoch`. Like that, it reboots hosts only after they have had the second restore. The other order failed ([B440](bugs/B440-host-off-during-the-second-restore.md)).
 
 `so_do_hosts_that_were_switched_off_during_the_second_restore` **is stricter** than as an expected failure, by a review of someone else. Its input is the same.
 It demands eight dark tenths of a second instead of one, and service afterwards. It fails if the latest epoch is not noted or not taken back.

@@ -22,7 +22,7 @@ Only the last two were built. The others lost by argument.
 | **Ask the gateways** | Every translated packet crosses one anyway. But a gateway may be dead or new. |
 | **See that the guest has just booted** | It is free, and covers a power cut that takes the gateways too. But it does nothing for a guest that kept running. |
 
-The two cover each other's gaps, so we kept both. [The datapath](../docs/datapath.md#recovering-translations)
+The two cover each other's gaps, so we kept both. [The datapath](../docs/internals/nat-state.md#recovering-translations)
 has the rules. The gateways come first, because their word is proof and the guest's is only evidence: a
 running guest that restarts its DHCP client keeps its translations whenever they answer.
 

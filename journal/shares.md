@@ -2,7 +2,7 @@
 
 A reviewer with one member's login stopped all writes in the cloud, took an API server to 2.8 GiB, and emptied the
 public pool. Each time the member was within its quotas, because those counted resources, and what ran out was bytes,
-memory or addresses. [docs/limits.md](../docs/limits.md) lists the limits that came of this, and
+memory or addresses. [docs/limits.md](../docs/operating/fair-shares.md) lists the limits that came of this, and
 [write-overload](write-overload.md) is about the store's time.
 
 ## One rule

@@ -49,7 +49,7 @@ review found 20 wrong answers in 12,000 of them. The chains were modelled on kno
 
 Restores number their epochs in a row, while the product takes the minute. So from 100,000,000,000 into each kind (`--first 100000000000`) they mostly skip some.
 Three of four such runs also have one or two more restores, while gateways are away. No backup there lacks a gateway, so only the promise checker plays an erased one.
-4,000 of each kind from 100,071,002,500 gave no wrong answer. 84 lost a connection, 11 of them only since [B160](B160-epoch-shown-by-a-witness.md) to B164. The ceilings are for far fewer restores, and `mixed` was over its own, with 27 against 14.
+4,000 of each kind from 100,071,002,500 gave no wrong answer. 84 lost a connection, 11 of them only since [B160](bugs/B160-epoch-shown-by-a-witness.md) to B164. The ceilings are for far fewer restores, and `mixed` was over its own, with 27 against 14.
 In seeds 5100071001210, 5100071006147 and 5100071006160 a host dropped new connections as `not_here` after all had healed. In the first, the guest had run on while unbound, and was deaf until it next sent IPv4. That was not traced further.
 
 ## Complications
@@ -224,7 +224,7 @@ Later sweeps found these, while the rules for reappearing guests came in.
 | 2610945 | A gateway learned a VM's place from a last packet of a host that it had left, and kept that over the next change to its config. | What it learned counts only while it is the later binding. |
 | 3014227 | A guest booted on a host whose config was from before a restore. | Excused: the restore may have erased a later move. |
 | 3011290, 3012000, 2485767 | A guest that had just booted announced its earlier migration, which no real one does. | The model no longer does. |
-| 3023976 | A gateway missed a change before all relays died, and rebooted. It [must stay out of service](../docs/agent.md#after-a-reboot). | Such a gateway only restarts. |
+| 3023976 | A gateway missed a change before all relays died, and rebooted. It [must stay out of service](../docs/internals/reboots.md#after-a-reboot). | Such a gateway only restarts. |
 
 These still dropped packets at 615c52f, and were not fixed. None gave a wrong answer.
 
@@ -253,7 +253,7 @@ A review rejected these, and ea61921 undid them. That brought out bug 22, in one
 
 ## Known gaps
 
-- Every emulated guest numbers its runs, so [those that do not](C6-emulated-vms.md) are not explored.
+- Every emulated guest numbers its runs, so [those that do not](bugs/C6-emulated-vms.md) are not explored.
 - The fix for 7 first trusted any relay, and the scenario left out a lost witness while a relay was
   behind. Since 0084a02 such a host waits for the leader's word, and nothing is left out.
 - A reply can reach a gateway a millisecond before the grant of its NAT port does, and is dropped.

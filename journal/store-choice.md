@@ -10,7 +10,7 @@ Promises 1 and 5 need a replicated log with transactions, and a way to follow it
 
 Only etcd was measured; the others were set aside by reasoning. Packaged builds would not do. apt
 has 3.4.23, which has several known bugs that lose watch events, and PyPI has 3.5.1, whose members
-can diverge. So `etcd/` pins 3.7.5 as a Go module. It had no Go source until [Y13](Y13-strangers-at-etcd.md), and builds cold in 18 s on
+can diverge. So `etcd/` pins 3.7.5 as a Go module. It had no Go source until [Y13](bugs/Y13-strangers-at-etcd.md), and builds cold in 18 s on
 16 cores.
 
 The experiments' sources are in `journal/spike/` at commit `ebc009f`. Three members, 3 cores each,

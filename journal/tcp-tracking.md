@@ -55,7 +55,7 @@ The table tests and the simulator passed at once. Real Linux, with 3% loss and t
 
 **Still missed:** a reset that is out of order while data is in flight both ways, and one that comes before
 the VM has spoken on a new host. Each leaves one flow for its idle time, as a guest that crashes does.
-Both were [narrowed later](register-14-ignored-resets.md).
+Both were [narrowed later](bugs/register-14-ignored-resets.md).
 
 ## The last ACK
 

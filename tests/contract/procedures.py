@@ -1,4 +1,4 @@
-"""The recovery procedures of docs/operations.md, to the letter, and restores that are disturbed."""
+"""The recovery procedures of docs/operating/install.md, to the letter, and restores that are disturbed."""
 
 import os
 import re

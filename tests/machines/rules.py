@@ -15,7 +15,7 @@ from record import Call, Got, NoMajority, Sent
 from timeline import Timeline
 
 RESUME_AFTER_DEATH, RESUME_AFTER_CUT, RESUME_AFTER_OUTAGE = 2, 5, 10
-UDP_PAUSE = 30  # After a host has lost its state; see docs/operations.md.
+UDP_PAUSE = 30  # After a host has lost its state; see docs/operating/install.md.
 TIME_TO_OPEN = 1
 DRIFT = 0.05
 

@@ -1,4 +1,4 @@
-"""Decodes tunnel packets as docs/tunnel.md describes them. It shares no code or library with the agent.
+"""Decodes tunnel packets as docs/internals/tunnel.md describes them. It shares no code or library with the agent.
 
 Standard input is JSON, with all bytes in hex:
 

@@ -6,7 +6,7 @@ from .check import check, replacing
 from .connections import LASTING, established, silence, state_may_be_gone, unanswered
 from .history import is_acknowledged
 
-# A server goes on believing in the store for this long; see "Metrics" in docs/api-server.md.
+# A server goes on believing in the store for this long; see "Metrics" in docs/operating/api-server.md.
 NOTICING = 3
 WINDOW = 1.5
 

@@ -77,7 +77,7 @@ def restore(lab):
     started, tenant, backup = time.time(), lab.tenant("a"), SCRATCH / "backup"
     stayer, mover = tenant.boot(lab.hosts[0]), tenant.boot(lab.hosts[1])
     thief = lab.tenant("b").boot(lab.hosts[2])
-    time.sleep(started + GATEWAY_MEMORY + 2 - time.time())  # As docs/operations.md asks.
+    time.sleep(started + GATEWAY_MEMORY + 2 - time.time())  # As docs/operating/install.md asks.
     lab.cloud.on_store(f"backup {backup}")
 
     mover.bind(lab.hosts[2])

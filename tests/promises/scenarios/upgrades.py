@@ -1,4 +1,4 @@
-"""A rolling upgrade and its rollback, as docs/operations.md describes them."""
+"""A rolling upgrade and its rollback, as docs/operating/install.md describes them."""
 
 import time
 

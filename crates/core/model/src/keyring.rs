@@ -1,4 +1,4 @@
-//! The secrets from which agents derive their tunnel keys. `docs/tunnel.md` explains the scheme.
+//! The secrets from which agents derive their tunnel keys. `docs/internals/tunnel.md` explains the scheme.
 
 use std::fmt;
 

@@ -1,4 +1,4 @@
-//! The idle timeouts that `docs/datapath.md` promises, in microseconds.
+//! The idle timeouts that `docs/internals/datapath.md` promises, in microseconds.
 //!
 //! They are written out here and not imported, so that a wrong value in the datapath cannot excuse
 //! itself. A test in `meshgate-bench` fails when the two differ.

@@ -15,7 +15,7 @@
 //! The outside has no generation, so on the way to a gateway that word carries a [`PrivateSource`].
 //!
 //! Each pair of agents has its own key for each tenant. So a packet is worthless at any other host,
-//! even one that has taken over the address. `docs/tunnel.md` specifies all of it.
+//! even one that has taken over the address. `docs/internals/tunnel.md` specifies all of it.
 //!
 //! | file | its job |
 //! |---|---|

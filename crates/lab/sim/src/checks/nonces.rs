@@ -1,6 +1,6 @@
 //! No agent sends another two packets with the same lane, salt and sequence, under whatever key.
 //!
-//! It reads the header as `docs/tunnel.md` describes it.
+//! It reads the header as `docs/internals/tunnel.md` describes it.
 
 use std::collections::BTreeMap;
 

@@ -76,11 +76,14 @@ fn paths_and_make_targets_exist() {
 #[test]
 fn every_limit_names_a_test_that_exists() {
     let code: String = files(&root().join("crates"), ".rs").into_iter().map(|(_, it)| it).collect();
-    let page = std::fs::read_to_string(root().join("docs/limits.md")).unwrap();
+    let page = std::fs::read_to_string(root().join("docs/operating/fair-shares.md")).unwrap();
     let last_cells = page.lines().filter_map(|row| row.strip_suffix('|')?.rsplit('|').next());
     let spans = last_cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
     // Other spans are paths and commands.
     for name in spans.filter(|span| !span.contains([' ', '/', '.', ':'])) {
-        assert!(code.contains(&format!("fn {name}(")), "docs/limits.md names `{name}`");
+        assert!(
+            code.contains(&format!("fn {name}(")),
+            "docs/operating/fair-shares.md names `{name}`"
+        );
     }
 }
