@@ -81,3 +81,4 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [model-check](model-check.md): every order of events in a model of connection state, and the wrong answers that it found.
 - [promise-checks](promise-checks.md): what the outside checker found, and the reviews of changed fault tests.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.
+- [test-names](test-names.md): the tests whose names meant nothing alone, and what they are called now.

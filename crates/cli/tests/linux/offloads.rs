@@ -80,7 +80,7 @@ fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
 }
 
 #[test]
-fn so_does_its_first_one_behind_a_backlog() {
+fn an_old_guests_first_ufo_datagram_arrives_behind_a_backlog() {
     with_old_guest(|cloud, send, socket| {
         let pid = cloud.pid("host-1");
         let agent = Pid::from_raw(pid as i32).unwrap();

@@ -127,7 +127,7 @@ async fn a_strangers_idle_connections_to_etcd_keep_no_client_out() {
 
 /// They are more than etcd has descriptors, come from many addresses, and have begun to speak.
 #[tokio::test]
-async fn nor_do_they_keep_a_peer_out() {
+async fn strangers_idle_connections_to_etcd_keep_no_peer_out() {
     let mut members = Members::new(3);
     members.before_etcd("ulimit -n 200");
     members.start_all().await;
@@ -152,7 +152,7 @@ async fn nor_do_they_keep_a_peer_out() {
 }
 
 #[tokio::test]
-async fn nor_do_those_to_its_metrics_port_keep_anybody_out() {
+async fn idle_connections_to_etcds_metrics_port_keep_nobody_out() {
     let mut members = Members::new(1);
     let metrics = SocketAddr::new(members.address(0).ip(), members.address(0).port() + 5);
     members.flags = vec![format!("--etcd-metrics-listen={metrics}")];
@@ -256,7 +256,7 @@ async fn strangers_at_many_addresses_close_no_handshake_of_an_address_that_etcd_
 }
 
 #[tokio::test]
-async fn nor_the_first_handshake_of_an_address() {
+async fn strangers_close_no_first_handshake_with_etcd() {
     let is_kept = outlasts_a_crowd_at_etcd(|_| [127, 0, 0, 200].into()).await;
     expect_failure("Y2", || assert!(is_kept));
 }

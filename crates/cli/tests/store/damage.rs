@@ -252,7 +252,7 @@ async fn a_reader_that_reaches_one_member_does_not_believe_a_damaged_global_key(
 }
 
 #[tokio::test]
-async fn nor_does_it_miss_a_record_whose_key_is_damaged() {
+async fn a_reader_of_one_member_misses_no_record_whose_key_is_damaged() {
     let members = with_a_claim().await;
     let tenant = members.client().await.snapshot().await.unwrap().tenants[0].tenant;
     let folder = format!("/t/{:016x}/", tenant.0);
@@ -284,7 +284,7 @@ async fn snapshot(store: &Store) -> Snapshot {
 }
 
 #[tokio::test]
-async fn nor_is_a_write_called_refused_for_such_a_key() {
+async fn a_write_is_not_called_refused_for_a_damaged_key_without_checksum() {
     let members = with_a_claim_of_the_first_release().await;
     let leader = members.leader().await;
     let own = members.client_of(leader).await;
@@ -355,7 +355,7 @@ async fn pass_on(link: TcpListener, to: SocketAddr, is_open: watch::Receiver<boo
 }
 
 #[tokio::test]
-async fn nor_does_a_restore_keep_one() {
+async fn a_restore_keeps_no_damaged_key_of_the_first_release() {
     let (members, writer) = with_a_record().await;
     freeze_supervisors(&members).await;
     let mut write = writer.next();
@@ -458,7 +458,7 @@ async fn damage_that_was_copied_does_not_outvote_the_sound_member() {
 }
 
 #[tokio::test]
-async fn nor_does_copied_damage_in_a_global_key() {
+async fn copied_damage_in_a_global_key_does_not_win() {
     is_outvoted_by_the_sound_member(&with_a_claim().await, VALUE).await;
 }
 
@@ -498,7 +498,7 @@ async fn the_database_that_gives_way_to_it_is_kept() {
 }
 
 #[tokio::test]
-async fn nor_if_only_the_sound_members_log_has_lost_it() {
+async fn copied_damage_does_not_win_if_only_the_sound_log_has_lost_the_key() {
     let members = with_a_claim_of_the_first_release().await;
     fs::remove_file(first_segment(&members, B)).unwrap();
     [A, C].into_iter().for_each(|member| damage(&members, member, VALUE));
@@ -580,7 +580,7 @@ async fn a_log_that_only_names_a_key_does_not_vouch_for_its_empty_value() {
 
 /// One bit gives a key the name of a later one, which has the same value.
 #[tokio::test]
-async fn nor_does_the_put_of_a_neighbour_vouch_for_a_damaged_name() {
+async fn a_neighbours_put_does_not_vouch_for_a_damaged_name() {
     let members = with_a_claim_of_the_first_release().await;
     age_log_of_b(&members).await;
     put_without_checksum(&members.client().await, "a clail", VALUE).await.unwrap();
@@ -591,7 +591,7 @@ async fn nor_does_the_put_of_a_neighbour_vouch_for_a_damaged_name() {
 
 /// One bit gives a key the value that another writer wanted for it, long after the true put.
 #[tokio::test]
-async fn nor_does_a_refused_put_vouch_for_a_damaged_value() {
+async fn a_refused_put_does_not_vouch_for_a_damaged_value() {
     let members = with_a_claim_of_the_first_release().await;
     age_log_of_b(&members).await;
     let globals = claim(b"a value of its owo");
@@ -635,7 +635,7 @@ async fn one_members_own_log_does_not_overrule_two_others() {
 
 /// B sees just what a member sees that was sent a damaged database by one that is now silent.
 #[tokio::test]
-async fn nor_one_of_them_while_the_other_is_silent() {
+async fn one_members_log_does_not_overrule_another_while_the_third_is_silent() {
     let members = with_damage_that_only_its_own_log_knows().await;
     // A does not give way while two are silent, nor to B alone.
     [A, B].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
@@ -675,13 +675,13 @@ async fn copied_damage_that_hides_a_records_checksum_does_not_win() {
 }
 
 #[tokio::test]
-async fn nor_does_copied_damage_that_empties_a_record() {
+async fn copied_damage_that_empties_a_record_does_not_win() {
     copied_damage_beside_a_checksum_loses(b'/', |it| count_of_puts(it) + 1, 0x10).await;
 }
 
 /// Every write of the tenant is guarded by that count.
 #[tokio::test]
-async fn nor_does_copied_damage_in_a_heads_count_of_puts() {
+async fn copied_damage_in_a_heads_count_of_puts_does_not_win() {
     copied_damage_beside_a_checksum_loses(0x10, count_of_puts, 0x02).await;
 }
 
@@ -733,7 +733,7 @@ async fn a_log_does_not_vouch_for_a_record_whose_deletion_one_member_has_lost() 
 
 /// B looks just like a member that has lost the record's deletion.
 #[tokio::test]
-async fn not_even_if_no_log_is_whole() {
+async fn a_lost_deletion_does_not_win_if_no_log_is_whole() {
     let is_given_up = b_gives_way_to_a_lost_record(false).await;
     expect_failure("S21", || assert!(!is_given_up));
 }

@@ -152,7 +152,7 @@ async fn a_log_that_lacks_a_deletion_does_not_beat_one_that_has_it() {
 }
 
 #[tokio::test]
-async fn nor_does_it_beat_a_member_whose_log_is_old() {
+async fn a_log_that_lacks_a_deletion_does_not_beat_a_member_whose_log_is_old() {
     let mut members = with_a_deletion_that_stopped_b_lacks().await;
     [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
     members.start(B);

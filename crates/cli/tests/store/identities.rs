@@ -169,7 +169,7 @@ async fn members_that_were_given_up_do_not_replace_the_one_that_went_on_alone() 
 
 /// A's files were changed by `chmod` while it was off, so they look like a copy.
 #[tokio::test]
-async fn nor_do_they_delete_its_disk_if_that_no_longer_looks_original() {
+async fn dropped_members_delete_no_lone_disk_that_looks_like_a_copy() {
     let mut members = Members::started(3).await;
     members.kill_all();
     let writer = start_alone(&mut members).await;

@@ -151,7 +151,7 @@ async fn a_rollback_while_the_writer_of_the_guard_is_frozen_does_not_start() {
 }
 
 #[tokio::test]
-async fn nor_does_a_rollback_of_the_log_alone() {
+async fn a_member_whose_log_alone_was_rolled_back_does_not_start() {
     rollback_under_a_frozen_guard(|members| {
         members.signal(B, Signal::KILL);
         members.roll_log_back_unseen(B);
@@ -160,7 +160,7 @@ async fn nor_does_a_rollback_of_the_log_alone() {
 }
 
 #[tokio::test]
-async fn nor_does_one_while_etcd_is_frozen_too() {
+async fn a_member_rolled_back_under_a_frozen_etcd_does_not_start() {
     rollback_under_a_frozen_guard(|members| {
         members.signal(B, Signal::STOP);
         members.roll_log_back_unseen(B);
@@ -170,7 +170,7 @@ async fn nor_does_one_while_etcd_is_frozen_too() {
 }
 
 #[tokio::test]
-async fn nor_does_one_that_replaces_the_files() {
+async fn a_member_rolled_back_by_replacing_its_files_does_not_start() {
     rollback_under_a_frozen_guard(|members| {
         members.signal(B, Signal::STOP);
         members.replace_log_and_database(B);
@@ -182,7 +182,7 @@ async fn nor_does_one_that_replaces_the_files() {
 }
 
 #[tokio::test]
-async fn nor_does_one_by_a_tool_that_keeps_the_log_open() {
+async fn a_member_rolled_back_by_a_tool_that_keeps_the_log_open_does_not_start() {
     let open_log = std::cell::Cell::new(None);
     rollback_under_a_frozen_guard(|members| {
         members.signal(B, Signal::KILL);
@@ -298,7 +298,7 @@ async fn a_supervisor_that_ends_while_it_starts_etcd_restarts_beside_a_dead_memb
 
 /// Its guard proves only its log, like that of release 0.1.0.
 #[tokio::test]
-async fn so_does_one_that_ends_while_it_begins_a_probation() {
+async fn a_supervisor_that_ends_as_probation_begins_restarts_beside_a_dead_member() {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     members.kill(B);
     let guard = members.path("runtime-1/store-m1.guard");
@@ -385,7 +385,7 @@ async fn old_log_is_refused(mut members: Members, mut writer: Writer) {
 
 /// By then etcd has been let past the gate once, on the good log, but has not yet opened that.
 #[tokio::test]
-async fn nor_does_one_just_before_etcd_opens_its_log() {
+async fn a_rollback_just_before_etcd_opens_its_log_loses_nothing() {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     members.copy_disk(B);
     writer.save(3).await;
@@ -460,12 +460,12 @@ async fn rollback_at_the_end_of_probation(to_guard_writer: Signal) {
 }
 
 #[tokio::test]
-async fn nor_does_one_at_the_end_of_probation() {
+async fn a_rollback_at_the_end_of_probation_loses_nothing() {
     rollback_at_the_end_of_probation(Signal::CONT).await;
 }
 
 #[tokio::test]
-async fn nor_does_one_at_the_end_of_probation_that_only_the_supervisor_notices() {
+async fn a_late_rollback_that_only_the_supervisor_notices_loses_nothing() {
     rollback_at_the_end_of_probation(Signal::KILL).await;
 }
 
@@ -506,7 +506,7 @@ async fn rollback_on_probation_under_a_frozen_supervisor(signal: Signal, roll_ba
 }
 
 #[tokio::test]
-async fn nor_does_one_on_probation_that_only_the_writer_of_the_guard_notices() {
+async fn a_rollback_that_only_the_guards_writer_notices_loses_nothing() {
     rollback_on_probation_under_a_frozen_supervisor(Signal::CONT, |it| it.roll_log_back_unseen(B))
         .await;
 }
@@ -520,7 +520,7 @@ async fn a_rollback_on_probation_that_no_process_sees_loses_nothing() {
 
 /// The segment that etcd writes has then lost its name.
 #[tokio::test]
-async fn nor_does_an_unseen_one_that_replaces_the_files() {
+async fn an_unseen_rollback_that_replaces_the_files_loses_nothing() {
     rollback_on_probation_under_a_frozen_supervisor(Signal::KILL, |members| {
         members.replace_log_and_database(B)
     })
@@ -529,7 +529,7 @@ async fn nor_does_an_unseen_one_that_replaces_the_files() {
 
 /// The tool has yet to copy one file, so the guard's writer fails before it looks at who has written the log.
 #[tokio::test]
-async fn nor_does_one_that_is_not_finished_when_probation_ends() {
+async fn a_rollback_that_is_unfinished_when_probation_ends_loses_nothing() {
     rollback_on_probation_under_a_frozen_supervisor(Signal::CONT, |members| {
         members.roll_log_back_unseen(B);
         std::fs::remove_file(members.path("data-1/etcd/member/owner")).unwrap();

@@ -360,7 +360,7 @@ fn starved_relays_do_not_hide_one_that_is_well() {
 }
 
 #[test]
-fn nor_one_whose_replies_come_after_theirs() {
+fn starved_relays_hide_no_well_one_whose_replies_come_after_theirs() {
     for relays in [2, 3, 8] {
         let took = slowest_among_starved(relays, Relay { delay: 100, ..WELL });
         assert!(took < PROMISE, "{took:?}: {relays} relays");
@@ -374,14 +374,14 @@ fn a_starved_relay_that_alone_serves_is_found_in_time() {
 }
 
 #[test]
-fn so_is_a_well_one_whose_replies_take_400_ms() {
+fn a_well_relay_whose_replies_take_400_ms_is_found_in_time() {
     let took = slowest_among_starved(3, Relay { delay: 400, ..WELL });
     assert!(took < PROMISE, "{took:?}");
 }
 
 /// They answer probes as if they were well.
 #[test]
-fn so_is_a_slow_starved_one_beside_seven_that_reset_every_stream() {
+fn a_slow_relay_is_found_in_time_beside_seven_that_reset_every_stream() {
     let slowest_of = |seed| {
         let (taken, _) = run(8, seed, |relay, home, ms| match relay == (home + 1) % 8 {
             _ if ms < FAULT_AT => WELL,
@@ -426,7 +426,7 @@ fn among_three_starved_relays_one_that_hangs_hides_no_other() {
 
 /// Each looks like one that is working off a crowd.
 #[test]
-fn nor_do_starved_relays_that_take_connections_and_hang_among_eight() {
+fn among_eight_starved_relays_those_that_hang_hide_no_other() {
     let took = slowest_if_all_are_starved(8, Serves::Hung);
     assert!(took < JOIN_TIMEOUT * 10, "{took:?}: each must have its turn");
     meshgate_testkit::expect_failure("R50", || assert!(took < PROMISE, "{took:?}"));
@@ -500,7 +500,7 @@ fn a_hung_relay_that_is_well_again_gets_a_new_stream_in_time() {
 
 /// One that is still starved answers as it did while it hung. A distant one loses too much time on the way.
 #[test]
-fn so_does_one_that_is_still_starved_or_far_away() {
+fn a_recovered_relay_that_is_starved_or_far_away_gets_a_new_stream_in_time() {
     for (relays, delay, is_starved) in [(3, 100, true), (8, 100, true), (3, 300, false)] {
         let took = slowest_after_a_hang(relays, delay, is_starved);
         assert!(took < JOIN_TIMEOUT * (relays as u32 + 1), "{took:?}: each must have its turn");
@@ -510,7 +510,7 @@ fn so_does_one_that_is_still_starved_or_far_away() {
 
 /// B430. Each hung relay has said that it was well before, which has used up its one early try.
 #[test]
-fn so_does_one_that_said_it_was_well_while_it_hung() {
+fn a_relay_that_said_it_was_well_while_it_hung_gets_a_new_stream_in_time() {
     let slowest_of = |seed: u64| {
         let mended_at = FAULT_AT + 6_000 + seed * 370;
         let (taken, _) = run(3, 88_000_000 + seed, |relay, home, ms| {

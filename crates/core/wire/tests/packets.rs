@@ -90,7 +90,7 @@ proptest! {
     }
 
     #[test]
-    fn so_does_a_rewritten_quote((old, new) in tuples(), quoted in 28..60_usize) {
+    fn a_rewritten_quote_equals_a_new_one((old, new) in tuples(), quoted in 28..60_usize) {
         let error = |tuple| error_about(&build(tuple, 1, &[5; 32])[..quoted]);
         // A quote that ends inside TCP's checksum cannot be mended.
         prop_assume!(quoted != 37);

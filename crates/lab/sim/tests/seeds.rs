@@ -98,7 +98,7 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
 
 /// Only these can take a gateway's absence for a missed epoch.
 #[test]
-fn nor_do_those_whose_restores_skip_epochs() {
+fn seeds_whose_restores_skip_epochs_give_no_wrong_answer() {
     let mut coverage = Coverage::default();
     for kind in <Kind as clap::ValueEnum>::value_variants() {
         for seed in (kind.first_seed() + FIRST_CLOCKED_SEED..).take(CLOCKED_SEEDS) {
@@ -114,7 +114,7 @@ fn nor_do_those_whose_restores_skip_epochs() {
 
 /// Each has given one. A connection whose translation cannot be confirmed may be lost.
 #[test]
-fn nor_do_those_that_once_did() {
+fn seeds_that_once_gave_a_wrong_answer_give_none() {
     const B73: u64 = 5_000_052_014_836;
     const B150: u64 = 63_219_134;
     const C42: u64 = 3_500_043_064_509;
@@ -138,7 +138,7 @@ fn a_packet_that_waited_for_a_frame_is_judged_by_that_frame() {
 }
 
 #[test]
-fn nor_do_those_with_two_routers_on_a_subnet() {
+fn seeds_with_two_routers_on_a_subnet_give_no_wrong_answer() {
     sweep(Kind::TwoRouters, 200);
 }
 

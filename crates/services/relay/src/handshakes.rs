@@ -318,7 +318,7 @@ mod tests {
     }
 
     #[test]
-    fn so_are_thousands() {
+    fn backlog_isolates_thousands_of_flooding_addresses() {
         let is_apart = is_kept_apart(2_000);
         meshgate_testkit::expect_failure("Y2", || assert!(is_apart));
     }

@@ -290,20 +290,20 @@ fn steps_that_keep_it_shedding(lengths: &[u64]) -> Vec<(u64, u64, u64, u64)> {
 }
 
 #[test]
-fn so_it_does_whatever_the_steps_on_a_path_of_over_150_ms() {
+fn shedding_ends_whatever_the_steps_on_a_path_of_over_150_ms() {
     assert_eq!(steps_that_keep_it_shedding(&[155, 180, 250, 600]), []);
 }
 
 /// Each path is heard for one second in four, so its shedding never reaches the limit.
 #[test]
-fn so_it_does_on_long_paths_that_are_seldom_heard() {
+fn shedding_ends_on_long_paths_that_are_seldom_heard() {
     let step = |ms: u64| SplitMix::new(ms / 1_628).next_u64() % 54;
     let shed = shed_over_time(4, |_, ms| (164 + step(ms), false));
     meshgate_testkit::expect_failure("N8", || assert_eq!(shed[15..], [0; 9]));
 }
 
 #[test]
-fn so_it_does_on_a_shorter_path() {
+fn shedding_ends_on_a_shorter_path_whose_delay_steps() {
     for length in [60, 140] {
         let lasting = steps_that_keep_it_shedding(&[length]);
         meshgate_testkit::expect_failure("N8", || assert_eq!(lasting, []));

@@ -258,7 +258,7 @@ mod tests {
     }
 
     #[test]
-    fn so_do_several_surges_and_one_in_its_own_group() {
+    fn several_surges_leave_another_tenant_its_second_chances() {
         let cases = [vec![2 + TENANT_GROUPS as u64], vec![3, 4], vec![3, 4, 5], (3..23).collect()];
         let lost = |it: Vec<u64>| (490..510).map(|every| lost_beside(&it, every)).sum::<usize>();
         assert_eq!(cases.map(lost), [0; 4]);
@@ -266,7 +266,7 @@ mod tests {
 
     /// None of them has enough connections to count as surging.
     #[test]
-    fn so_does_a_surge_that_is_spread_over_a_hundred_tenants() {
+    fn a_surge_of_a_hundred_tenants_leaves_another_its_second_chances() {
         let lost = lost_beside(&Vec::from_iter(3..100), 500);
         meshgate_testkit::expect_failure("B4", || assert_eq!(lost, 0));
     }

@@ -329,7 +329,7 @@ fn a_socket_is_not_translated_from_the_table_of_a_prepared_move_that_is_long_ove
 
 /// Hosts 0 and 1 and a gateway hear only each other. They cannot tell this from the prepared move itself, in an outage.
 #[test]
-fn nor_is_one_if_a_gateway_has_missed_as_much_as_both_hosts() {
+fn an_old_table_translates_nothing_if_a_gateway_is_as_stale_as_both_hosts() {
     let (mut world, vm, all) = talking();
     world.edit(|cloud| cloud.prepare(vm, 1));
     world.wait(10);

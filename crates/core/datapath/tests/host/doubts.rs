@@ -170,14 +170,14 @@ fn goes_on_after_a_loss_of([upload, download]: [u32; 2]) -> bool {
 }
 
 #[test]
-fn so_does_one_that_has_lost_over_16_mib() {
+fn a_bulk_transfer_that_has_lost_over_16_mib_outlasts_its_old_host() {
     let goes_on = [[17_000_000, 0], [0, 17_000_000]].map(goes_on_after_a_loss_of);
     meshgate_testkit::expect_failure("register-2", || assert!(goes_on.contains(&true)));
 }
 
 /// Neither end's repeat has a number that is exactly right.
 #[test]
-fn so_does_one_that_has_lost_two_segments_each_way() {
+fn a_transfer_that_has_lost_two_segments_each_way_outlasts_its_old_host() {
     assert!(goes_on_after_a_loss_of([1_000, 1_000]));
     let goes_on = goes_on_after_a_loss_of([2_000, 2_000]);
     meshgate_testkit::expect_failure("register-2", || assert!(goes_on));
@@ -206,7 +206,7 @@ fn a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn()
 
 /// TCP Fast Open. The SYN is repeated without its data, which the server has taken and acknowledges.
 #[test]
-fn so_does_one_whose_syn_had_data() {
+fn a_handshake_whose_syn_had_data_keeps_its_port() {
     let mut stuck = Vec::new();
     for (is_answered, last) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
         let (mut world, vm, _) = talking();

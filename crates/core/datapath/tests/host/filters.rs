@@ -236,7 +236,7 @@ fn a_call_keeps_its_translation_while_the_routes_next_hop_is_away() {
 }
 
 #[test]
-fn and_when_either_host_loses_its_state() {
+fn a_call_by_a_middlebox_keeps_its_translation_when_either_host_loses_its_state() {
     for host in [1, 2] {
         for mut it in all() {
             let open = it.call_out();
@@ -248,7 +248,7 @@ fn and_when_either_host_loses_its_state() {
 
 /// Release 0.1.0 makes such flows too.
 #[test]
-fn so_does_one_that_the_filters_host_translated_before_the_route_came() {
+fn a_call_that_the_middleboxs_host_translated_keeps_its_translation() {
     for mut it in all().take(2) {
         let routes = it.world.edit(|cloud| std::mem::take(&mut cloud.router(ROUTER).routes));
         let call = it.world.packet(it.server, SERVER, Kind::Udp);
@@ -261,7 +261,7 @@ fn so_does_one_that_the_filters_host_translated_before_the_route_came() {
 }
 
 #[test]
-fn and_when_either_vm_moves() {
+fn a_call_by_a_middlebox_keeps_its_translation_when_either_vm_moves() {
     for moves_server in [true, false] {
         let mut it = all().nth(1).unwrap();
         let open = it.call_out();
@@ -318,7 +318,7 @@ fn a_reply_for_an_address_behind_router_vms_goes_where_its_route_leads() {
 }
 
 #[test]
-fn but_not_to_the_next_vm_that_has_the_address() {
+fn a_reply_by_router_vms_does_not_reach_the_next_vm_that_has_the_address() {
     let mut world = World::new();
     let vm = world.vm(1, "10.0.1.5");
     let open = world.connect(vm, SERVER, UDP).unwrap();
@@ -417,7 +417,7 @@ fn a_call_gets_no_other_translation_while_its_route_is_deleted() {
 
 /// The filter's host then has neither the route nor a flow.
 #[test]
-fn nor_if_the_vms_host_misses_that_and_the_filters_loses_its_state() {
+fn a_missed_route_deletion_and_a_loss_of_state_give_no_other_translation() {
     type Loss = fn(&mut World, ObjectRef);
     let losses: [Loss; 5] = [
         |world, _| world.restart(2, Disk::Blank),
@@ -522,7 +522,7 @@ fn a_syn_that_was_handed_back_before_a_move_displaces_no_open_connection() {
 
 /// Host 0 lags, and gets a segment of the socket's last connection. The VM comes there within 700 ms (B174).
 #[test]
-fn nor_does_another_segment_that_was_handed_back_spoil_its_numbers() {
+fn a_segment_that_was_handed_back_spoils_no_later_connection() {
     let mut it = all().next().unwrap();
     let (vm, outer) = (it.server, it.outer);
     it.world.edit(|cloud| cloud.detail(vm).floating.clear());
@@ -551,7 +551,7 @@ fn nor_does_another_segment_that_was_handed_back_spoil_its_numbers() {
 
 /// The VM's host lags, so the SYN waits for the route to the filter. Meanwhile the socket is connected anew (B174).
 #[test]
-fn nor_does_a_syn_that_was_handed_back_and_has_waited_for_config() {
+fn a_handed_back_syn_that_has_waited_for_config_displaces_no_connection() {
     let mut it = all().next().unwrap();
     let (vm, outer) = (it.server, it.outer);
     it.world.edit(|cloud| {

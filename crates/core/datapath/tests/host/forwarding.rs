@@ -43,7 +43,7 @@ fn twins(world: &mut World, host: usize, address: &str) -> [ObjectRef; 2] {
 }
 
 #[test]
-fn so_do_tenants_with_the_same_port_ids() {
+fn tenants_with_the_same_port_ids_stay_apart() {
     for host in [0, 1] {
         let mut world = World::new();
         let (clients, servers) =

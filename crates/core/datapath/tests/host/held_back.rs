@@ -62,7 +62,7 @@ fn the_last_packets_of_a_stream_are_not_delivered_late() {
 }
 
 #[test]
-fn nor_is_one_that_a_few_have_overtaken() {
+fn a_packet_that_a_few_have_overtaken_is_not_delivered_late() {
     for is_answered in [false, true] {
         for late_s in [4, 10, 60] {
             let mut stream = Stream::new(is_answered);
@@ -77,7 +77,7 @@ fn nor_is_one_that_a_few_have_overtaken() {
 }
 
 #[test]
-fn nor_is_a_stream_that_the_underlay_stalls_and_then_lets_go() {
+fn a_stream_that_the_underlay_stalls_is_not_delivered_late() {
     for (is_answered, late_s) in UNSEEN {
         let mut stream = Stream::new(is_answered);
         let held = Vec::from_iter((0..late_s).map(|_| (stream.hold(), stream.world.wait(1_000)).0));
@@ -126,7 +126,7 @@ fn a_stream_loses_no_packet_to_a_short_delay_or_after_an_outage() {
 /// The first has no echo yet, and the second's wraps. Each comes before a silence would be noticed,
 /// and what the receiver says to it is lost.
 #[test]
-fn nor_are_packets_late_that_the_underlay_lets_go_one_by_one() {
+fn packets_that_the_underlay_lets_go_one_by_one_are_not_delivered_late() {
     for (is_answered, gap_ms) in [(false, 3_000), (true, 44_000)] {
         let mut stream = Stream::new(is_answered);
         let held = [0; 3].map(|_| stream.hold());

@@ -85,7 +85,7 @@ fn a_table_from_before_a_restore_hides_no_connection_that_was_opened_since() {
 }
 
 #[test]
-fn but_it_bars_the_flow_of_a_socket_that_it_has_connected_anew() {
+fn a_table_from_before_a_restore_bars_a_socket_that_it_connected_anew() {
     let mut live = None;
     let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, it| {
         world.boot(vm, 3);
@@ -98,7 +98,7 @@ fn but_it_bars_the_flow_of_a_socket_that_it_has_connected_anew() {
 }
 
 #[test]
-fn and_hides_every_flow_once_it_has_lost_its_own() {
+fn a_table_that_has_lost_its_flows_hides_every_earlier_one() {
     let mut live = None;
     let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, it| {
         world.boot(vm, 3);
@@ -111,7 +111,7 @@ fn and_hides_every_flow_once_it_has_lost_its_own() {
 }
 
 #[test]
-fn and_no_knowledge_is_inherited_past_it_although_its_flows_have_ended() {
+fn no_knowledge_is_inherited_past_a_table_whose_flows_have_ended() {
     let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, _| {
         resume(world, vm, 1, 3);
         world.wait(200_000);
@@ -147,7 +147,7 @@ fn a_first_move_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepare
 
 /// Simulator seed 1000064015198.
 #[test]
-fn so_does_one_whose_old_host_answers_after_the_gateways() {
+fn a_first_move_keeps_tcp_if_the_old_host_answers_after_the_gateways() {
     let (mut world, vm, connection) = both_rebooted();
     part_hosts(&mut world);
     world.edit(|cloud| cloud.bind(vm, 1));
@@ -159,7 +159,7 @@ fn so_does_one_whose_old_host_answers_after_the_gateways() {
 
 /// The new host has lost a table in which that socket had another port.
 #[test]
-fn but_not_one_that_a_gateway_has_seen_the_guest_make() {
+fn a_move_that_a_gateway_has_seen_takes_no_table_after_two_reboots() {
     for is_activated in [false, true] {
         let (mut world, vm, connection) = both_rebooted();
         resume(&mut world, vm, 1, 3);
@@ -197,7 +197,7 @@ fn a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared
 
 /// What B272 costs. The gateway comes back with its record, which is too late.
 #[test]
-fn so_does_one_whose_new_host_alone_has_rebooted_while_a_gateway_is_down() {
+fn a_move_back_keeps_tcp_if_its_new_host_has_rebooted_beside_a_dead_gateway() {
     let (mut world, vm, _) = talking();
     world.edit(|cloud| cloud.bind(vm, 1));
     resume(&mut world, vm, 1, 2);
@@ -239,7 +239,7 @@ fn a_socket_that_was_used_again_after_a_boot_outlasts_a_second_loss_of_state() {
 
 /// Simulator seed 1000058000202. For all that host 0 knows, the guest may have fallen back to host 1 since.
 #[test]
-fn and_one_that_was_connected_anew_on_a_host_that_had_missed_the_move_outlasts_the_walk() {
+fn a_socket_connected_anew_on_a_host_that_missed_the_move_keeps_its_connection() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.edit(|cloud| cloud.float(vm, "198.18.0.9"));

@@ -85,7 +85,7 @@ fn heal(world: &mut World) {
 }
 
 #[test]
-fn and_if_the_port_is_bound_twice_or_the_gateways_forget_too() {
+fn a_lingering_guest_keeps_its_translation_if_bound_twice_or_gateways_forget() {
     for (hosts, reboots) in [(&[1, 2][..], false), (&[1], true), (&[1, 2], true)] {
         let (mut world, vm, _) = talking();
         linger(&mut world, vm, hosts, reboots);
@@ -133,7 +133,7 @@ fn a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation() {
 
 /// The same, but the earlier connection was closing when the new host took it.
 #[test]
-fn so_does_one_whose_earlier_connection_was_closing() {
+fn a_lingering_guests_socket_that_was_closing_keeps_its_new_translation() {
     let (mut world, vm, all) = talking();
     let Connection { request, response, .. } = &all[0];
     let bare = |packet: &Packet, kind| Packet::new(packet.from, packet.to, kind);
@@ -150,7 +150,7 @@ fn so_does_one_whose_earlier_connection_was_closing() {
 
 /// The gateways forget too. The guest reboots on its old host, and uses the socket again. Datagrams have no numbers that would tell.
 #[test]
-fn so_does_a_udp_socket_that_it_uses_again() {
+fn a_udp_socket_that_a_lingering_guest_uses_again_keeps_its_new_translation() {
     let (mut world, vm, all) = talking();
     linger(&mut world, vm, &[1], true);
     world.boot(vm, 2);
@@ -210,7 +210,7 @@ fn a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation() {
 }
 
 #[test]
-fn so_it_does_if_both_answers_have_nearly_the_same_number() {
+fn a_repeated_handshake_keeps_its_translation_if_both_answers_nearly_agree() {
     for number in [0x7000_1000, 0x7000_0001, 0x6fff_ffff] {
         assert!(keeps_second_port(&[1], true, number, false), "{number}");
     }
@@ -319,7 +319,7 @@ fn keeps_translation_with_the_same_numbers(hosts: &[usize], old_host_dies: bool)
 }
 
 #[test]
-fn so_does_a_connection_whose_numbers_repeat() {
+fn a_lingering_guests_connection_whose_numbers_repeat_keeps_its_translation() {
     for hosts in [&[1][..], &[1, 2]] {
         assert!(keeps_translation_with_the_same_numbers(hosts, false), "{hosts:?}");
     }
@@ -327,7 +327,7 @@ fn so_does_a_connection_whose_numbers_repeat() {
 
 /// The new host sees what it would of a guest that has been paused since the handover.
 #[test]
-fn even_if_its_old_host_is_silent() {
+fn a_lingering_guest_keeps_its_translation_although_its_old_host_is_silent() {
     let keeps = keeps_translation_with_the_same_numbers(&[1], true);
     meshgate_testkit::expect_failure("register-2", || assert!(keeps));
 }
@@ -379,7 +379,7 @@ fn its_new_host_gives_out_no_port_of_a_spare_range_that_the_old_one_has_turned_t
 
 /// The same with other faults of the new host, by way of a third, and with the gateways rebooting at other times.
 #[test]
-fn nor_does_it_after_other_faults() {
+fn a_new_host_gives_out_no_port_of_a_used_spare_range_after_other_faults() {
     let mut broken = Vec::new();
     for case in 0..256 {
         let [is_store_down, has_device, is_announced, is_indirect, stay_cut, reboot_again] =

@@ -41,7 +41,7 @@ fn a_gateway_refuses_an_outdated_table_although_the_other_host_has_left_the_list
 }
 
 #[test]
-fn and_although_the_port_has_been_unbound() {
+fn a_gateway_refuses_an_outdated_table_although_the_port_was_unbound() {
     assert_one_translation(|world, vm, _| {
         world.edit(|cloud| {
             let last = cloud.port(vm).binding.take();
@@ -52,7 +52,7 @@ fn and_although_the_port_has_been_unbound() {
 }
 
 #[test]
-fn and_although_a_restore_has_erased_the_other_hosts_binding() {
+fn a_gateway_refuses_an_outdated_table_although_a_restore_erased_a_binding() {
     assert_one_translation(|world, _, [_, activated]| restore(world, &activated));
     assert_one_translation(|world, vm, [unprepared, _]| {
         restore(world, &unprepared);
@@ -119,7 +119,7 @@ fn a_host_that_has_served_the_guest_under_an_erased_binding_takes_no_older_table
 }
 
 #[test]
-fn nor_does_it_in_a_prepared_move_whose_old_host_has_rebooted_too() {
+fn a_host_takes_no_older_table_in_a_move_whose_old_host_has_rebooted_too() {
     let reboot = |world: &mut World, vm| {
         prepare(world, vm);
         world.restart(0, Disk::Blank);
@@ -128,7 +128,7 @@ fn nor_does_it_in_a_prepared_move_whose_old_host_has_rebooted_too() {
 }
 
 #[test]
-fn nor_does_a_former_host_on_the_word_of_an_old_one_that_it_never_asked() {
+fn a_former_host_takes_no_older_table_from_one_that_it_never_asked() {
     for is_erased in [false, true] {
         assert_reboot_takes_no_older_table(is_erased, prepare, |_, _| {});
     }

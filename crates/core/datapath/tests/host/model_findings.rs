@@ -63,7 +63,7 @@ fn a_stay_does_not_outwait_flows_before_its_guest_has_come() {
 
 /// The device is that of a paused copy, and the guest may be running elsewhere.
 #[test]
-fn nor_because_of_a_device_that_has_been_silent() {
+fn a_silent_device_does_not_outwait_flows() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     world.connect(vm, SERVER, UDP).unwrap();

@@ -396,7 +396,7 @@ fn a_server_that_speaks_first_does_not_shut_its_client_out_of_a_forwarded_port()
 }
 
 #[test]
-fn nor_does_one_that_began_before_it_had_the_forward_or_a_floating_ip() {
+fn a_server_that_spoke_before_its_forward_does_not_shut_its_client_out() {
     for (is_floating, is_answered) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");

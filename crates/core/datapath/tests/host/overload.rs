@@ -228,7 +228,7 @@ fn a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
 }
 
 #[test]
-fn nor_is_one_from_a_peer_that_has_lost_every_packet_since() {
+fn a_packet_from_a_peer_that_has_lost_all_since_a_reboot_is_not_too_old() {
     meshgate_testkit::expect_failure("C31", || assert!(!(0..131).any(is_old_echo_too_old)));
 }
 

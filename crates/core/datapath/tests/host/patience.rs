@@ -296,7 +296,7 @@ fn a_frame_that_is_held_at_a_restore_opens_no_flow_on_the_backups_host() {
 }
 
 #[test]
-fn nor_does_one_that_was_passed_on_before_it() {
+fn a_frame_that_was_passed_on_before_a_restore_opens_no_flow() {
     keeps_translation_of_frame_from_before_a_restore(false);
 }
 

@@ -128,7 +128,7 @@ fn a_range_that_was_lost_before_a_restore_is_not_asked_for() {
 }
 
 #[test]
-fn nor_is_one_that_an_earlier_restore_took_for_good() {
+fn a_range_that_an_earlier_restore_took_for_good_is_not_asked_for() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     let connection = world.connect(vm, SERVER, TCP).unwrap();

@@ -111,7 +111,7 @@ fn a_silent_guest_is_found_after_both_hosts_of_its_unrecorded_move_have_lost_the
 }
 
 #[test]
-fn so_is_one_that_answers_no_probe() {
+fn a_silent_guest_that_answers_no_probe_is_found() {
     let (mut world, vm, _) = talking();
     let peer = world.vm(2, "10.0.0.6");
     world.edit(|cloud| cloud.prepare(vm, 1));
@@ -153,7 +153,7 @@ fn a_host_that_the_guest_never_came_to_hides_no_earlier_table_once_the_port_was_
 
 /// Simulator seed 5000070000274.
 #[test]
-fn nor_does_one_that_hears_late_of_an_earlier_unbinding() {
+fn a_host_that_hears_late_of_an_unbinding_hides_no_earlier_table() {
     let (mut world, vm, all) = talking();
     world.hosts[0].pause();
     world.cut(1, true);

@@ -256,7 +256,7 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it() {
 
 /// Its id is like a host's, so a host without VMs plays it.
 #[test]
-fn nor_can_one_that_the_first_release_enrolled_after_an_old_config_or_a_backup() {
+fn a_stolen_gateway_with_a_hosts_kind_of_id_cannot_speak_for_a_vm() {
     for is_restored in [false, true] {
         let (mut world, vms @ [_, server]) = cloud();
         let (thief, fleet) = (2, TenantId::FLEET);

@@ -129,7 +129,7 @@ fn a_syn_that_is_passed_on_displaces_no_connection_that_the_walk_has_yet_to_brin
 }
 
 #[test]
-fn nor_does_a_datagram_or_any_other_segment() {
+fn a_datagram_or_segment_that_is_passed_on_displaces_no_connection() {
     let segments = ["A", "SA", "R", "AF"].map(|flags| (0, Kind::tcp(flags, 9_999, 77)));
     for (index, kind) in segments.into_iter().chain([(1, Kind::Udp)]) {
         let (mut world, vm, all) = crate::patience::talking_from(crate::patience::RANDOM);
@@ -169,7 +169,7 @@ fn a_syn_that_is_passed_on_in_a_plain_move_leaves_once() {
 
 /// Host 1 lags, and holds the guest's own SYN. The guest goes on with that socket on host 0, and comes again.
 #[test]
-fn nor_does_a_syn_that_has_waited_on_that_host_since_an_earlier_visit() {
+fn a_syn_that_has_waited_since_an_earlier_visit_displaces_no_connection() {
     let mut broken = Vec::new();
     for case in 0..8 {
         let [is_unused, is_silent, has_late_syn] = [1, 2, 4].map(|it| case & it > 0);

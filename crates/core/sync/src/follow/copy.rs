@@ -405,7 +405,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_a_churn_that_has_just_begun_use_up_anothers_wait() {
+    fn a_churn_that_has_just_begun_does_not_use_up_anothers_wait() {
         let lost = (7..300).filter(|&count| !is_synced_after(count, |_| GREEN.to_vec(), RED));
         assert_eq!(Vec::from_iter(lost), []);
     }
@@ -417,17 +417,17 @@ mod tests {
     }
 
     #[test]
-    fn nor_the_wait_of_a_tenant_that_has_just_revoked_something_else() {
+    fn a_churn_leaves_the_wait_of_a_tenant_that_has_just_revoked_something() {
         assert_eq!([1, 2].map(|earlier| lost_after(earlier, |_| GREEN.to_vec())), [[]; 2]);
     }
 
     #[test]
-    fn nor_do_churns_that_begin_together() {
+    fn churns_that_begin_together_do_not_use_up_anothers_wait() {
         assert_eq!(lost_after(0, |it| vec![TenantId(100 + it % 2)]), []);
     }
 
     #[test]
-    fn nor_does_one_that_begins_amid_another() {
+    fn a_churn_that_begins_amid_another_does_not_use_up_anothers_wait() {
         for start in 7..100 {
             let churn = |it| vec![TenantId(100 + u64::from(it >= start))];
             assert_eq!(lost_after(0, churn), [], "{start}");
@@ -435,7 +435,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_that_of_a_tenant_that_revokes_many_things() {
+    fn a_churn_leaves_the_wait_of_a_tenant_that_revokes_many_things() {
         let lost = lost_after(3, |_| GREEN.to_vec());
         meshgate_testkit::expect_failure("K10", || assert_eq!(lost, []));
     }

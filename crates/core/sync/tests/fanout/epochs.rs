@@ -75,7 +75,7 @@ fn an_agent_that_has_part_of_a_large_change_is_not_ahead_of_a_relay_that_merely_
 }
 
 #[test]
-fn nor_does_such_a_relay_take_away_the_tenants_that_it_has_yet_to_hear_of() {
+fn a_lagging_relay_takes_away_no_tenant_that_it_has_yet_to_hear_of() {
     let (leading, lagging) = (&mut Rig::new(3), &mut Rig::new(3));
     let options = vec![DhcpOption { code: 1, value: vec![0; 9 << 20] }];
     let detail = Some(PortDetail { dhcp_options: options, ..PortDetail::default() }.into());

@@ -67,7 +67,7 @@ fn they_keep_the_last_deleted_rules_too_and_since_when_nothing_else_has_gone() {
 }
 
 #[test]
-fn and_the_ports_that_have_lost_a_group_or_more() {
+fn revocations_name_the_ports_that_have_lost_a_group_or_more() {
     let mut rig = Rig::new(2);
     let member =
         |up, groups: &[Id]| Some(Object::Port(Port { up, groups: groups.into(), ..port(1, 2) }));
@@ -86,7 +86,7 @@ fn and_the_ports_that_have_lost_a_group_or_more() {
 }
 
 #[test]
-fn and_where_lost_routes_led() {
+fn revocations_say_where_lost_routes_led() {
     let mut rig = Rig::new(2);
     let route =
         |to: &str| Route { destination: to.parse().unwrap(), nexthop: [10, 0, 0, 9].into() };
@@ -181,7 +181,7 @@ fn a_gateway_whose_log_is_from_an_older_relay_is_sent_the_rules_once() {
 }
 
 #[test]
-fn so_is_one_whose_relay_sent_rules_but_no_routes() {
+fn a_gateway_whose_relay_sent_no_routes_is_sent_them_once() {
     is_sent_all_again(true);
 }
 
@@ -347,7 +347,7 @@ fn a_relay_that_has_started_since_says_that_it_cannot_name_them() {
 
 /// B152.
 #[test]
-fn and_an_agent_says_so_for_a_relay_of_the_first_format() {
+fn an_agent_says_that_a_relay_of_the_first_format_names_no_losses() {
     let mut rig = Rig::new(2);
     rig.write(TENANT, 1, with_ranges(1, &[1024]));
     let before = moment(&mut rig);

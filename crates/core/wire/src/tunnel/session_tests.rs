@@ -288,7 +288,7 @@ fn among_many_peers_a_packet_after_a_pause_is_not_taken_seconds_late() {
 
 /// The first has no echo, and the second's has wrapped.
 #[test]
-fn nor_is_one_of_a_one_way_stream_or_one_that_is_minutes_late() {
+fn a_packet_of_a_one_way_stream_is_not_taken_seconds_or_minutes_late() {
     for (has_compared, delay) in [(false, 10 * SECOND), (true, 132 * SECOND)] {
         let (mut client, mut server) = pair_among_many();
         if has_compared {

@@ -273,7 +273,7 @@ mod tests {
     }
 
     #[test]
-    fn so_is_one_that_comes_long_after_timestamps_which_the_peer_never_took() {
+    fn an_echo_long_after_timestamps_that_the_peer_never_took_is_ignored() {
         let s = Duration::from_secs;
         for old_clock in 0..131 {
             let (mut rebooted, mut at_b) = (PeerClock::default(), PeerClock::default());

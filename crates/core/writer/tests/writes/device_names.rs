@@ -200,7 +200,7 @@ fn a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_know
 }
 
 #[test]
-fn so_is_one_in_a_tenant_from_before_the_rollback() {
+fn a_namesake_in_a_tenant_from_before_a_rollback_is_known() {
     knows_a_namesake_from_a_rollback(true);
 }
 

@@ -44,7 +44,7 @@ fn tags_count_against_a_quota_of_bytes() {
 }
 
 #[test]
-fn not_even_an_admin_makes_a_project_too_large_for_the_relays() {
+fn an_admin_cannot_make_a_project_too_large_for_the_relays() {
     let mut rig = Rig::new("198.18.0.0/24");
     let (network, _) = rig.routed_network("a");
     let bindings = format!("ports/{}/bindings", rig.vm(&network));
@@ -70,7 +70,7 @@ fn not_even_an_admin_makes_a_project_too_large_for_the_relays() {
 }
 
 #[test]
-fn nor_does_an_update_that_also_names_a_host() {
+fn an_update_that_names_a_host_cannot_make_a_project_too_large() {
     let mut rig = Rig::new("198.18.0.0/24");
     let (network, _) = rig.routed_network("a");
     let vm = format!("ports/{}", rig.vm(&network));
@@ -148,7 +148,7 @@ fn a_full_store_takes_the_note_with_which_nova_begins_a_live_migration() {
 }
 
 #[test]
-fn but_no_other_update_that_names_a_host() {
+fn a_full_store_refuses_other_updates_that_name_a_host() {
     assert_eq!(in_a_full_store(json!({"binding:host_id": "host-1"})), 200);
     assert_eq!(in_a_full_store(json!({"binding:host_id": "host-0", "name": "longer"})), 503);
 }

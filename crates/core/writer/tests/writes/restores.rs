@@ -244,7 +244,7 @@ fn a_backup_of_the_first_release_takes_receipts_back_before_the_fleet_is_written
 
 /// The fleet's own receipt may be under a later escrow, and then nothing writes the fleet.
 #[test]
-fn so_it_does_a_tenants_receipt_alone() {
+fn a_backup_of_the_first_release_takes_back_a_tenants_receipt_alone() {
     let (rig, tenant) = (&mut Rig::new("198.18.0.0/24"), TenantId::of_project("admin"));
     let backup = rig.store.clone().without_escrow();
     retire(rig, "host-0");
@@ -261,7 +261,7 @@ fn so_it_does_a_tenants_receipt_alone() {
 
 /// Agents give up their receipt for the one that comes with the keyring.
 #[test]
-fn and_it_leaves_a_receipt_for_a_second_restore() {
+fn a_backup_of_the_first_release_leaves_a_receipt_for_a_second_restore() {
     let (rig, tenant) = (&mut Rig::new("198.18.0.0/24"), TenantId::of_project("admin"));
     let backup = rig.store.clone().without_escrow();
     retire(rig, "host-0");

@@ -260,7 +260,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_has_one_that_it_got_only_later() {
+    fn a_port_that_the_caller_got_only_later_has_not_rested() {
         assert!(!may_go_elsewhere(&[(50, None)], 100));
     }
 }

@@ -6,5 +6,6 @@ mod documents;
 mod fixtures;
 mod formats;
 mod layering;
+mod names;
 mod proto;
 mod tree;

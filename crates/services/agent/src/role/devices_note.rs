@@ -131,7 +131,7 @@ mod tests {
 
     /// A folder in the place of the next copy makes every write fail until it is removed.
     #[test]
-    fn and_after_a_burst_or_a_failure() {
+    fn the_disk_gets_the_last_note_after_a_burst_or_a_failure() {
         let [data, run] = [0; 2].map(|_| tempfile::tempdir().unwrap());
         let (disk, next) =
             (ConfigDisk { dir: data.path().into() }, data.path().join("devices.next"));

@@ -124,7 +124,7 @@ async fn a_server_with_a_disk_lets_nobody_enrol_into_a_wiped_store_until_a_new_e
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_that_has_only_an_audit_log() {
+async fn a_server_with_only_an_audit_log_lets_nobody_enrol_into_a_wiped_store() {
     let (mut site, flags) = (Site::new().await, ["--listen", "127.0.0.1:9696"]);
     let api = site.server(&flags).await;
     assert_eq!(enrol(&api, "earlier").await, 200);
