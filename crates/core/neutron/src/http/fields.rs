@@ -52,6 +52,14 @@ impl<'a> Fields<'a> {
         })
     }
 
+    /// The object that a body wraps in `name`, with nothing beside it.
+    pub fn wrapped(self, name: &str) -> Result<Self> {
+        let inner = self.map.get(name).and_then(Value::as_object).ok_or_else(|| {
+            Error::bad_request(format!("Unable to find '{name}' in request body"))
+        })?;
+        self.only(&[name]).map(|_| Self::new(inner))
+    }
+
     /// A field that is present, even if null.
     pub fn get(self, name: &str) -> Option<Field<'a>> {
         let (name, value) = self.map.get_key_value(name)?;

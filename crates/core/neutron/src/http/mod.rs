@@ -3,12 +3,14 @@
 mod caller;
 mod error;
 mod fields;
+mod method;
 mod query;
 mod response;
 
 pub use caller::{Caller, Role};
 pub use error::Error;
 pub(crate) use fields::{Field, Fields, MAX_TEXT_CHARS, excerpt};
+pub use method::Method;
 pub(crate) use query::Query;
 pub use response::Response;
 pub(crate) use response::to_json;

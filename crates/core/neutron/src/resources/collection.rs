@@ -4,6 +4,7 @@ use meshgate_model::{Format, Id, ObjectRef};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
+use super::action::Action;
 use crate::{
     Caller, Cloud, Edit, Error, Tenant,
     http::{Field, Fields, Result, excerpt},
@@ -24,10 +25,16 @@ const STANDARD: [&str; 8] = [
 
 pub type Update = fn(&mut Edit<'_>, Id, Call<'_>) -> Result<()>;
 
+/// An alias in `/extensions`, and what it gives.
+pub type Extension = (&'static str, &'static str);
+
 /// A kind of resource. `serve` deals with the standard attributes and `name`.
 pub struct Collection {
     pub kind: Kind,
-    /// What wraps a list of them. With hyphens for underscores, it is the path.
+    /// What follows `/v2.0/`, or the resource that it is [`nested`](Self::nested) under. It may
+    /// have several segments, as `qos/policies` has.
+    pub path: &'static str,
+    /// What wraps a list of them.
     pub plural: &'static str,
     /// What wraps one.
     pub singular: &'static str,
@@ -44,6 +51,12 @@ pub struct Collection {
     /// The attribute that names a resource of the same tenant, which tells an admin's create
     /// which tenant it is for.
     pub parent: Option<&'static str>,
+    /// The kinds that name one and are shown inside it, and so add to the cost of showing it.
+    pub embeds: &'static [Kind],
+    /// Its further endpoints.
+    pub actions: &'static [Action],
+    /// What it adds to `/extensions`. Clients choose how to work by that list.
+    pub extensions: &'static [Extension],
     /// The format that every process must support before one can be made.
     pub since: Format,
     /// For a collection whose path lies under another resource's.
@@ -93,10 +106,6 @@ impl Collection {
     /// The object that a UUID stands for, whether or not it exists.
     pub fn parse_id(text: &str) -> Option<ObjectRef> {
         ObjectRef::from_uuid(text.parse().ok()?)
-    }
-
-    pub fn path(&self) -> String {
-        if self.nested.is_some() { self.plural.into() } else { self.plural.replace('_', "-") }
     }
 
     pub fn has_attribute(&self, name: &str) -> bool {

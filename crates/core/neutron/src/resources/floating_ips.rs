@@ -22,6 +22,7 @@ use crate::{
 
 pub static FLOATING_IPS: Collection = Collection {
     kind: Kind::FloatingIp,
+    path: "floatingips",
     plural: "floatingips",
     singular: "floatingip",
     title: "Floating IP",
@@ -30,6 +31,12 @@ pub static FLOATING_IPS: Collection = Collection {
     editable: &["port_id", "fixed_ip_address"],
     computed: &["router_id", "status", "port_details", "port_forwardings"],
     parent: Some("port_id"),
+    embeds: &[Kind::PortForwarding],
+    actions: &[],
+    extensions: &[
+        ("expose-port-forwarding-in-fip", "A floating IP shows its port forwardings"),
+        ("fip-port-details", "A floating IP shows its port"),
+    ],
     since: Format::FIRST,
     nested: None,
     create,

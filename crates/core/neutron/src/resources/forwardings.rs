@@ -20,6 +20,7 @@ type Ports = (u16, u16);
 
 pub static FORWARDINGS: Collection = Collection {
     kind: Kind::PortForwarding,
+    path: "port_forwardings",
     plural: "port_forwardings",
     singular: "port_forwarding",
     title: "Port forwarding",
@@ -36,6 +37,13 @@ pub static FORWARDINGS: Collection = Collection {
     ],
     computed: &["floatingip_id"],
     parent: None,
+    embeds: &[],
+    actions: &[],
+    extensions: &[
+        ("floating-ip-port-forwarding", "Port forwarding"),
+        ("floating-ip-port-forwarding-description", "Descriptions of port forwardings"),
+        ("floating-ip-port-forwarding-port-ranges", "Forwarding of port ranges"),
+    ],
     since: Format::FIRST,
     nested: Some(Nested {
         under: Kind::FloatingIp,

@@ -17,6 +17,7 @@ use crate::{
 
 pub static GROUPS: Collection = Collection {
     kind: Kind::Group,
+    path: "security-groups",
     plural: "security_groups",
     singular: "security_group",
     title: "Security group",
@@ -25,6 +26,9 @@ pub static GROUPS: Collection = Collection {
     editable: &["name", "stateful"],
     computed: &["security_group_rules", "shared"],
     parent: None,
+    embeds: &[Kind::Rule],
+    actions: &[],
+    extensions: &[("security-group", "Security groups")],
     since: Format::FIRST,
     nested: None,
     create,

@@ -1,9 +1,11 @@
 //! What each kind of resource means: its checks, its effects on others, and how it is shown.
 
+pub mod action;
 mod collection;
 pub mod floating_ips;
 pub mod forwardings;
 pub mod groups;
+mod listing;
 pub mod networks;
 pub mod ports;
 pub mod public;
@@ -12,7 +14,8 @@ pub mod rules;
 pub mod subnet_pools;
 pub mod subnets;
 
-pub use collection::{Call, Collection, Nested, View};
+pub use collection::{Call, Collection, Extension, Nested, View};
+pub use listing::Listing;
 
 /// Every collection.
 pub static COLLECTIONS: &[&Collection] = &[
@@ -26,3 +29,6 @@ pub static COLLECTIONS: &[&Collection] = &[
     &floating_ips::FLOATING_IPS,
     &forwardings::FORWARDINGS,
 ];
+
+/// Every listing.
+pub static LISTINGS: &[&Listing] = &[&listing::SERVICE_PROVIDERS];

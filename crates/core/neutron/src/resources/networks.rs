@@ -15,6 +15,7 @@ const MIN_MTU: u16 = 576;
 
 pub static NETWORKS: Collection = Collection {
     kind: Kind::Network,
+    path: "networks",
     plural: "networks",
     singular: "network",
     title: "Network",
@@ -30,6 +31,14 @@ pub static NETWORKS: Collection = Collection {
     ],
     computed: &["status", "subnets"],
     parent: None,
+    embeds: &[Kind::Subnet],
+    actions: &[],
+    extensions: &[
+        ("external-net", "External networks"),
+        ("net-mtu", "A network shows its MTU"),
+        ("net-mtu-writable", "A network's MTU can be set"),
+        ("tag", "Tags on networks, under the name that older clients know"),
+    ],
     since: Format::FIRST,
     nested: None,
     create,

@@ -35,6 +35,7 @@ const PROTOCOLS: [(&str, u8); 15] = [
 
 pub static RULES: Collection = Collection {
     kind: Kind::Rule,
+    path: "security-group-rules",
     plural: "security_group_rules",
     singular: "security_group_rule",
     title: "Security group rule",
@@ -53,6 +54,15 @@ pub static RULES: Collection = Collection {
     editable: &[],
     computed: &["normalized_cidr", "belongs_to_default_sg"],
     parent: Some("security_group_id"),
+    embeds: &[],
+    actions: &[],
+    extensions: &[
+        ("security-groups-normalized-cidr", "A rule shows its prefix without host bits"),
+        (
+            "security-groups-rules-belongs-to-default-sg",
+            "A rule shows if it is the default group's",
+        ),
+    ],
     since: Format::FIRST,
     nested: None,
     create,

@@ -17,6 +17,7 @@ const MAX_PREFIXES: usize = 64;
 
 pub static SUBNET_POOLS: Collection = Collection {
     kind: Kind::SubnetPool,
+    path: "subnetpools",
     plural: "subnetpools",
     singular: "subnetpool",
     title: "Subnet pool",
@@ -32,6 +33,9 @@ pub static SUBNET_POOLS: Collection = Collection {
     ],
     computed: &["ip_version", "address_scope_id", "default_quota"],
     parent: None,
+    embeds: &[],
+    actions: &[],
+    extensions: &[("subnet_allocation", "Subnet pools")],
     since: Format::FIRST,
     nested: None,
     create,

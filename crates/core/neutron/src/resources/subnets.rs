@@ -36,6 +36,7 @@ const UNUSABLE: [Ipv4Net; 3] = [
 
 pub static SUBNETS: Collection = Collection {
     kind: Kind::Subnet,
+    path: "subnets",
     plural: "subnets",
     singular: "subnet",
     title: "Subnet",
@@ -52,6 +53,12 @@ pub static SUBNETS: Collection = Collection {
     ],
     computed: &["ipv6_address_mode", "ipv6_ra_mode", "router:external", "shared"],
     parent: Some("network_id"),
+    embeds: &[],
+    actions: &[],
+    extensions: &[(
+        "subnet-external-network",
+        "The subnets of external networks are visible to all",
+    )],
     since: Format::FIRST,
     nested: None,
     create,

@@ -90,7 +90,7 @@ pub fn cost(
     let mut total = 0;
     for tenant in &tenants {
         for id in ids(reader, of, tenant, under, most) {
-            total += weight(tenant, id, most) * (1 + terms / TERMS_PER_WEIGHT);
+            total += weight(of, tenant, id, most) * (1 + terms / TERMS_PER_WEIGHT);
             if total >= most {
                 return most;
             }
@@ -304,11 +304,11 @@ fn read_marker(reader: Reader<'_>, of: &'static Collection, id: &str, by_id: boo
 fn link(reader: Reader<'_>, of: &Collection, relation: &str, marker: ObjectRef) -> Value {
     let under = match &reader.request.route {
         Route::Collection(_, Some(parent)) => {
-            format!("{}/{}/", parent.collection.path(), parent.id)
+            format!("{}/{}/", parent.collection.path, parent.id)
         }
         _ => String::new(),
     };
     let query = reader.request.query.for_page(&marker.uuid().to_string(), relation == "previous");
-    let href = format!("{}/v2.0/{under}{}?{query}", reader.cloud.base_url(), of.path());
+    let href = format!("{}/v2.0/{under}{}?{query}", reader.cloud.base_url(), of.path);
     json!({"rel": relation, "href": href})
 }

@@ -2,14 +2,10 @@
 
 use serde_json::{Map, Value, json};
 
-use super::{
-    Request, list,
-    read::Reader,
-    route::{Method, QuotaRoute},
-};
+use super::{Request, list, read::Reader, route::QuotaRoute};
 use crate::{
     Caller, Cloud, Edit, Error, Quotas, Response, Tenant,
-    http::{Field, Result},
+    http::{Field, Method, Result},
     state::{Kind, Quota, QuotaOverrides, Totals},
 };
 

@@ -5,14 +5,18 @@ use serde_json::json;
 
 use super::{
     Request, extensions, list, quotas,
-    route::{Item, Part, QuotaRoute, Route, require_under},
+    route::{Item, QuotaRoute, Route, require_under},
     tags,
 };
 use crate::{
     Cloud, Error, Response, Tenant,
     http::Result,
-    resources::{COLLECTIONS, Collection, View, ports::bindings, public},
-    state::{Key, Kind, bootstrap},
+    resources::{
+        COLLECTIONS, Collection, View,
+        action::{Action, Run},
+        public,
+    },
+    state::{Key, bootstrap},
 };
 
 /// Answers a request that is not a write.
@@ -36,9 +40,9 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
     let find = |item: &Option<Item>| item.as_ref().and_then(|item| reader.find(item).ok());
     let cost = match &request.route {
         Route::Collection(of, under) => list::cost(reader, of, find(under), COSTLY_WEIGHT),
-        Route::Item(item, _) => {
-            reader.find(item).map_or(0, |(tenant, id)| weight(&tenant, id, COSTLY_WEIGHT))
-        }
+        Route::Item(item, _) => reader
+            .find(item)
+            .map_or(0, |(tenant, id)| weight(item.collection, &tenant, id, COSTLY_WEIGHT)),
         Route::Quotas(QuotaRoute::All) => COSTLY_WEIGHT,
         _ => 0,
     };
@@ -46,9 +50,8 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
 }
 
 /// As how many ordinary resources one counts when it is shown, with those that are shown inside it.
-pub(super) fn weight(tenant: &Tenant, id: Id, most: usize) -> usize {
-    let inner = [Kind::Rule, Kind::Subnet, Kind::PortForwarding].into_iter();
-    let inner = inner.flat_map(|kind| tenant.ids(Key::Names(id, kind))).take(most);
+pub(super) fn weight(of: &Collection, tenant: &Tenant, id: Id, most: usize) -> usize {
+    let inner = of.embeds.iter().flat_map(|&kind| tenant.ids(Key::Names(id, kind))).take(most);
     inner.chain([id]).map(|id| tenant.bytes_to_write(id).div_ceil(RESOURCE_BYTES)).sum()
 }
 
@@ -65,20 +68,28 @@ impl<'a> Reader<'a> {
             Route::Index => Ok(self.index()),
             Route::Project(_) => Err(Error::no_such_path()),
             Route::Extensions(alias) => extensions::read(alias.as_deref()),
-            Route::ServiceProviders => extensions::providers(&self.request.query),
+            Route::Listing(listing) => {
+                let rows = (listing.rows)(self.cloud, &self.request.caller)?;
+                list::plain(&self.request.query, listing.plural, rows)
+            }
             Route::Quotas(route) => quotas::read(self, route),
             Route::Collection(collection, under) => {
                 let under = under.as_ref().map(|item| self.find(item)).transpose()?;
                 list::read(self, collection, under)
             }
             Route::Item(item, under) => self.show(item, under.as_ref()),
-            Route::Part(item, part) => self.show_part(item, part),
+            Route::Tags(item, tag) => {
+                let (tenant, id) = self.find(item)?;
+                let common = tenant.resource(id).and_then(|resource| resource.common());
+                tags::read(common.map_or(&[], |common| &common.tags), tag.as_ref())
+            }
+            Route::Action(item, action, segment) => self.act(item, action, segment),
         }
     }
 
     fn index(self) -> Response {
         let describe = |collection: &Collection| {
-            let href = format!("{}/v2.0/{}", self.cloud.base_url(), collection.path());
+            let href = format!("{}/v2.0/{}", self.cloud.base_url(), collection.path);
             json!({
                 "collection": collection.plural,
                 "links": [{"rel": "self", "href": href}],
@@ -103,23 +114,14 @@ impl<'a> Reader<'a> {
         Ok(Response::wrapping(200, item.collection.singular, self.request.query.select(shown)))
     }
 
-    fn show_part(self, item: &Item, part: &Part) -> Result<Response> {
+    fn act(self, item: &Item, action: &Action, segment: &str) -> Result<Response> {
         let (tenant, id) = self.find(item)?;
-        let admin = || self.request.caller.require_admin("Seeing where a port is placed");
-        match part {
-            Part::Tags | Part::Tag(_) => {
-                let common = tenant.resource(id).and_then(|resource| resource.common());
-                tags::read(common.map_or(&[], |common| &common.tags), part)
-            }
-            Part::Bindings => {
-                admin()?;
-                list::plain(&self.request.query, "bindings", bindings::show_all(&tenant, id))
-            }
-            Part::Binding(host) => {
-                admin()?;
-                Ok(Response::json(200, &bindings::show_one(&tenant, id, host)?))
-            }
-            _ => Err(Error::no_such_method()),
+        action.admin_only.map_or(Ok(()), |what| self.request.caller.require_admin(what))?;
+        let view = self.view(&tenant);
+        match action.run {
+            Run::List(name, rows) => list::plain(&self.request.query, name, rows(view, id)),
+            Run::Show(show) => Ok(Response::json(200, &show(view, id, segment)?)),
+            Run::Write(_) | Run::Update(_) => Err(Error::no_such_method()),
         }
     }
 

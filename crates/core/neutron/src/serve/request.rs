@@ -3,11 +3,14 @@
 use meshgate_model::TenantId;
 use serde_json::{Map, Value};
 
-use super::route::{Method, Part, QuotaRoute, Route};
+use super::route::{QuotaRoute, Route};
 use crate::{
     Caller, Cloud, Error, Role,
-    http::{Field, Fields, MAX_TEXT_CHARS, Query, Result},
-    resources::Collection,
+    http::{Field, Fields, MAX_TEXT_CHARS, Method, Query, Result},
+    resources::{
+        Collection,
+        action::{Action, Class},
+    },
     state::Kind,
 };
 
@@ -56,13 +59,16 @@ impl Request {
         body: &[u8],
         if_match: Option<&str>,
     ) -> Result<Self> {
-        let route = Route::parse(path).ok_or_else(Error::no_such_path)?;
         let method = Method::parse(method)?;
+        let route = Route::parse(path, method)?;
         if method != Method::Get && caller.role == Role::Reader {
             return Err(Error::forbidden("Changing a project", "the member role"));
         }
         // Tempest sends the text "null" where there is nothing to say.
-        let takes_none = matches!(route, Route::Part(_, Part::Tag(_) | Part::Activate(_)));
+        let takes_none = matches!(
+            route,
+            Route::Tags(_, Some(_)) | Route::Action(_, Action { ignores_body: true, .. }, _)
+        );
         let has_body = matches!(method, Method::Post | Method::Put) && !takes_none;
         let body = if has_body { read_body(body)? } else { Map::new() };
         let if_match = if_match.filter(|text| text.trim() != "*").map(read_if_match).transpose()?;
@@ -84,7 +90,7 @@ impl Request {
     /// migration. A VM is waiting for each of those.
     pub fn is_move(&self) -> bool {
         let places = match &self.route {
-            Route::Part(_, Part::Bindings | Part::Binding(_) | Part::Activate(_)) => true,
+            Route::Action(_, action, _) => action.class == Class::Move,
             Route::Item(..) => self.body.get("port").is_some_and(|port| {
                 let next = port.get("binding:profile").and_then(|it| it.get("migrating_to"));
                 port.get("binding:host_id").or(next).is_some()
@@ -109,7 +115,7 @@ impl Request {
     pub fn is_far_reaching(&self) -> bool {
         let router = self.body.get("router");
         let has_dependants = |kind| !matches!(kind, Kind::Port | Kind::Rule | Kind::PortForwarding);
-        matches!(self.route, Route::Part(_, Part::AddInterface | Part::RemoveInterface))
+        matches!(self.route, Route::Action(_, action, _) if action.class == Class::FarReaching)
             || matches!(&self.route, Route::Item(it, _) if self.is_delete() && has_dependants(it.collection.kind))
             || router.is_some_and(|router| router.get("external_gateway_info").is_some())
     }
@@ -167,11 +173,7 @@ impl Request {
 
     /// The object that the body wraps in `name`.
     pub(super) fn wrapped(&self, name: &str) -> Result<Fields<'_>> {
-        let inner = self.body.get(name).and_then(Value::as_object).ok_or_else(|| {
-            Error::bad_request(format!("Unable to find '{name}' in request body"))
-        })?;
-        self.body().only(&[name])?;
-        Ok(Fields::new(inner))
+        self.body().wrapped(name)
     }
 
     /// What a POST asks to create, and whether it came as a list.

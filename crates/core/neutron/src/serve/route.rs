@@ -1,34 +1,15 @@
 //! What a path names.
 
+use std::borrow::Cow;
+
 use meshgate_model::Id;
 use percent_encoding::percent_decode_str;
 
 use crate::{
     Error, Tenant,
-    http::Result,
-    resources::{COLLECTIONS, Collection},
-    state::Kind,
+    http::{Method, Result},
+    resources::{COLLECTIONS, Collection, LISTINGS, Listing, action::Action},
 };
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Method {
-    Get,
-    Post,
-    Put,
-    Delete,
-}
-
-impl Method {
-    pub fn parse(text: &str) -> Result<Self> {
-        match text {
-            "GET" | "HEAD" => Ok(Self::Get),
-            "POST" => Ok(Self::Post),
-            "PUT" => Ok(Self::Put),
-            "DELETE" => Ok(Self::Delete),
-            _ => Err(Error::no_such_method()),
-        }
-    }
-}
 
 /// One resource, by an id that is not yet known to be good.
 #[derive(Clone, Debug)]
@@ -42,7 +23,7 @@ pub struct Item {
 pub enum Route {
     Index,
     Extensions(Option<String>),
-    ServiceProviders,
+    Listing(&'static Listing),
     /// No path leads here. It is the write that gives a project what every tenant starts with.
     Project(String),
     Quotas(QuotaRoute),
@@ -50,21 +31,10 @@ pub enum Route {
     Collection(&'static Collection, Option<Item>),
     /// One member of it.
     Item(Item, Option<Item>),
-    /// Something that belongs to a resource.
-    Part(Item, Part),
-}
-
-#[derive(Clone, Debug)]
-pub enum Part {
-    Tags,
-    Tag(String),
-    Bindings,
-    Binding(String),
-    Activate(String),
-    AddInterface,
-    RemoveInterface,
-    AddRoutes,
-    RemoveRoutes,
+    /// A resource's tags, or one of them.
+    Tags(Item, Option<String>),
+    /// One of a resource's actions, with what stood for the `*` in its path.
+    Action(Item, &'static Action, String),
 }
 
 #[derive(Clone, Debug)]
@@ -78,54 +48,54 @@ pub enum QuotaRoute {
 }
 
 impl Route {
-    pub fn parse(path: &str) -> Option<Self> {
-        let rest =
-            path.strip_prefix("/v2.0").filter(|rest| rest.is_empty() || rest.starts_with('/'))?;
-        // Older clients add a format to any path. A tag may really end that way.
-        let rest = rest.strip_suffix(".json").filter(|_| !rest.contains("/tags/")).unwrap_or(rest);
-        let decoded = (rest.split('/').filter(|segment| !segment.is_empty()))
-            .map(|segment| percent_decode_str(segment).decode_utf8().ok())
-            .collect::<Option<Vec<_>>>()?;
+    pub fn parse(path: &str, method: Method) -> Result<Self> {
+        let decoded = decode(path).ok_or_else(Error::no_such_path)?;
         let segments: Vec<&str> = decoded.iter().map(AsRef::as_ref).collect();
-        Some(match segments[..] {
+        if let Some(listing) = LISTINGS.iter().find(|it| after(it.path, &segments) == Some(&[])) {
+            return Ok(Self::Listing(listing));
+        }
+        Ok(match segments[..] {
             [] => Self::Index,
             ["extensions"] => Self::Extensions(None),
             ["extensions", alias] => Self::Extensions(Some(alias.into())),
-            ["service-providers"] => Self::ServiceProviders,
             ["quotas"] => Self::Quotas(QuotaRoute::All),
             ["quotas", "tenant" | "project"] => Self::Quotas(QuotaRoute::Caller),
             ["quotas", project] => Self::Quotas(QuotaRoute::Limits(project.into())),
             ["quotas", project, "default"] => Self::Quotas(QuotaRoute::Defaults(project.into())),
             ["quotas", project, "details"] => Self::Quotas(QuotaRoute::Details(project.into())),
-            [name] => Self::Collection(collection(name, None)?, None),
-            [name, id, ref rest @ ..] => {
-                Self::below(Item { collection: collection(name, None)?, id: id.into() }, rest)?
-            }
+            _ => Self::of_resources(COLLECTIONS, None, &segments, method)?,
         })
     }
 
-    fn below(item: Item, segments: &[&str]) -> Option<Self> {
-        let part = match (item.collection.kind, segments) {
-            (_, []) => return Some(Self::Item(item, None)),
-            (_, ["tags"]) => Part::Tags,
-            (_, &["tags", tag]) => Part::Tag(tag.into()),
-            (Kind::Port, ["bindings"]) => Part::Bindings,
-            (Kind::Port, &["bindings", host]) => Part::Binding(host.into()),
-            (Kind::Port, &["bindings", host, "activate"]) => Part::Activate(host.into()),
-            (Kind::Router, ["add_router_interface"]) => Part::AddInterface,
-            (Kind::Router, ["remove_router_interface"]) => Part::RemoveInterface,
-            (Kind::Router, ["add_extraroutes"]) => Part::AddRoutes,
-            (Kind::Router, ["remove_extraroutes"]) => Part::RemoveRoutes,
-            (kind, &[name]) => {
-                return Some(Self::Collection(collection(name, Some(kind))?, Some(item)));
-            }
-            (kind, &[name, id]) => {
-                let nested = Item { collection: collection(name, Some(kind))?, id: id.into() };
-                return Some(Self::Item(nested, Some(item)));
-            }
-            _ => return None,
-        };
-        Some(Self::Part(item, part))
+    /// A path that starts with a collection, directly under `/v2.0` or `under` a resource.
+    fn of_resources(
+        collections: &[&'static Collection],
+        under: Option<Item>,
+        segments: &[&str],
+        method: Method,
+    ) -> Result<Self> {
+        let parent = under.as_ref().map(|item| item.collection.kind);
+        let (collection, rest) = (collections.iter())
+            .filter(|it| it.nested.as_ref().map(|nested| nested.under) == parent)
+            .find_map(|&it| Some((it, after(it.path, segments)?)))
+            .ok_or_else(Error::no_such_path)?;
+        let [id, below @ ..] = rest else { return Ok(Self::Collection(collection, under)) };
+        let item = Item { collection, id: (*id).into() };
+        match below {
+            [] => return Ok(Self::Item(item, under)),
+            _ if under.is_some() => return Err(Error::no_such_path()),
+            ["tags"] => return Ok(Self::Tags(item, None)),
+            &["tags", tag] => return Ok(Self::Tags(item, Some(tag.into()))),
+            _ => {}
+        }
+        let fitting = |action: &'static Action| Some((action, fit(action.path, below)?));
+        let mut actions = collection.actions.iter().filter_map(fitting).peekable();
+        if actions.peek().is_none() {
+            return Self::of_resources(collections, Some(item), below, method);
+        }
+        let (action, segment) =
+            actions.find(|(it, _)| it.method == method).ok_or_else(Error::no_such_method)?;
+        Ok(Self::Action(item, action, segment.into()))
     }
 
     /// The outermost resource in the path.
@@ -133,7 +103,7 @@ impl Route {
         match self {
             Self::Collection(_, under) => under.as_ref(),
             Self::Item(item, under) => under.as_ref().or(Some(item)),
-            Self::Part(item, _) => Some(item),
+            Self::Tags(item, _) | Self::Action(item, ..) => Some(item),
             _ => None,
         }
     }
@@ -145,9 +115,59 @@ pub(super) fn require_under(tenant: &Tenant, item: &Item, id: Id, under: Option<
     if parent == under { Ok(id) } else { Err(item.collection.not_found(&item.id)) }
 }
 
-/// The collection of this name under a kind of resource, or directly under `/v2.0`.
-fn collection(name: &str, under: Option<Kind>) -> Option<&'static Collection> {
-    let name = name.replace('-', "_");
-    let is_there = |it: &Collection| it.nested.as_ref().map(|nested| nested.under) == under;
-    COLLECTIONS.iter().copied().find(|it| it.plural == name && is_there(it))
+/// The segments after `/v2.0`.
+fn decode(path: &str) -> Option<Vec<Cow<'_, str>>> {
+    let rest =
+        path.strip_prefix("/v2.0").filter(|rest| rest.is_empty() || rest.starts_with('/'))?;
+    // Older clients add a format to any path. A tag may really end that way.
+    let rest = rest.strip_suffix(".json").filter(|_| !rest.contains("/tags/")).unwrap_or(rest);
+    (rest.split('/').filter(|segment| !segment.is_empty()))
+        .map(|segment| percent_decode_str(segment).decode_utf8().ok())
+        .collect()
+}
+
+/// What follows `path` in `segments`. Clients write hyphens and underscores alike.
+fn after<'a, 's>(path: &str, segments: &'a [&'s str]) -> Option<&'a [&'s str]> {
+    path.split('/').try_fold(segments, |segments, name| {
+        let (first, rest) = segments.split_first()?;
+        first.split(['-', '_']).eq(name.split(['-', '_'])).then_some(rest)
+    })
+}
+
+/// If `segments` are an action's `path`, the one that stands for its `*`, or else "".
+fn fit<'a>(path: &str, segments: &[&'a str]) -> Option<&'a str> {
+    let pairs = || path.split('/').zip(segments.iter().copied());
+    let fits = path.split('/').count() == segments.len()
+        && pairs().all(|(name, given)| name == "*" || name == given);
+    fits.then(|| pairs().find(|&(name, _)| name == "*").map_or("", |(_, given)| given))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::resources::{floating_ips::FLOATING_IPS, forwardings::FORWARDINGS};
+
+    #[test]
+    fn a_collection_is_found_under_a_path_of_several_segments() {
+        static POLICIES: Collection =
+            Collection { path: "qos/policies", nested: None, ..FLOATING_IPS };
+        let parse = |path: &str| {
+            let segments: Vec<_> = path.split('/').collect();
+            Route::of_resources(&[&POLICIES, &FORWARDINGS], None, &segments, Method::Get)
+        };
+        assert!(matches!(parse("qos/policies"), Ok(Route::Collection(_, None))));
+        assert!(matches!(parse("qos/policies/1"), Ok(Route::Item(it, None)) if it.id == "1"));
+        assert!(matches!(parse("qos/policies/1/tags"), Ok(Route::Tags(_, None))));
+        assert!(matches!(parse("qos/policies/1/port_forwardings/2"), Ok(Route::Item(_, Some(_)))));
+        for path in ["qos", "policies", "qos/policies/1/other", "port_forwardings"] {
+            assert_eq!(parse(path).unwrap_err().status, 404, "{path}");
+        }
+    }
+
+    #[test]
+    fn an_action_takes_only_its_own_methods() {
+        let parse = |method| Route::parse("/v2.0/ports/1/bindings/h1/activate", method);
+        assert!(matches!(parse(Method::Put), Ok(Route::Action(_, _, host)) if host == "h1"));
+        assert_eq!(parse(Method::Post).unwrap_err().status, 405);
+    }
 }

@@ -2,42 +2,39 @@
 
 use serde_json::{Value, json};
 
-use super::{
-    Request,
-    route::{Method, Part},
-};
+use super::Request;
 use crate::{
     Error, Response,
-    http::{Field, Result, excerpt},
+    http::{Field, Method, Result, excerpt},
 };
 
 /// As in Neutron.
 pub const MAX_TAGS: usize = 50;
 
-pub fn read(tags: &[String], part: &Part) -> Result<Response> {
-    match part {
-        Part::Tag(tag) if tags.contains(tag) => Ok(Response::empty(204)),
-        Part::Tag(tag) => Err(not_found(tag)),
-        _ => Ok(Response::json(200, &json!({"tags": tags}))),
+pub fn read(tags: &[String], tag: Option<&String>) -> Result<Response> {
+    match tag {
+        Some(tag) if tags.contains(tag) => Ok(Response::empty(204)),
+        Some(tag) => Err(not_found(tag)),
+        None => Ok(Response::json(200, &json!({"tags": tags}))),
     }
 }
 
-pub fn write(request: &Request, tags: &mut Vec<String>, part: &Part) -> Result<Response> {
+pub fn write(request: &Request, tags: &mut Vec<String>, tag: Option<&String>) -> Result<Response> {
     let listed = || read_list(request.body().only(&["tags"])?.require("tags")?);
-    match (part, request.method) {
-        (Part::Tags, Method::Put) => *tags = listed()?,
-        (Part::Tags, Method::Post) => add(tags, listed()?)?,
-        (Part::Tags, Method::Delete) => tags.clear(),
-        (Part::Tag(tag), Method::Put) => {
+    match (tag, request.method) {
+        (None, Method::Put) => *tags = listed()?,
+        (None, Method::Post) => add(tags, listed()?)?,
+        (None, Method::Delete) => tags.clear(),
+        (Some(tag), Method::Put) => {
             add(tags, vec![read_one(Field { name: "tag", value: &Value::from(tag.as_str()) })?])?;
             return Ok(Response::json(201, &Value::Null));
         }
-        (Part::Tag(tag), Method::Delete) => {
+        (Some(tag), Method::Delete) => {
             tags.remove(tags.binary_search(tag).map_err(|_| not_found(tag))?);
         }
         _ => return Err(Error::no_such_method()),
     }
-    if request.method == Method::Delete { Ok(Response::empty(204)) } else { read(tags, part) }
+    if request.method == Method::Delete { Ok(Response::empty(204)) } else { read(tags, tag) }
 }
 
 pub fn read_list(field: Field<'_>) -> Result<Vec<String>> {

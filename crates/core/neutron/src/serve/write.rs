@@ -1,23 +1,21 @@
 //! Carries out a write within its tenant.
 
 use meshgate_model::Id;
-use serde_json::Value;
 
 use super::{
     Request, quotas,
     read::{RESOURCE_BYTES, weight},
     request::named_project,
-    route::{Item, Method, Part, QuotaRoute, Route, require_under},
+    route::{Item, QuotaRoute, Route, require_under},
     tags,
 };
 use crate::{
     Edit, Error, Response, Steps, Tenant,
-    http::{Field, Fields, Result, excerpt, to_json},
+    http::{Field, Fields, Method, Result, excerpt, to_json},
     resources::{
         Call, Collection, View,
-        ports::bindings,
+        action::{Action, Arguments, Run},
         public,
-        routers::{ROUTERS, interfaces, routes},
     },
     state::{Common, Kind},
 };
@@ -45,11 +43,13 @@ impl Request {
     pub fn shown_bytes(&self, tenant: &Tenant, most: usize) -> usize {
         let item = match (&self.route, self.method) {
             (Route::Item(item, _), Method::Put)
-            | (Route::Part(item, Part::AddRoutes | Part::RemoveRoutes), _) => item,
+            | (Route::Action(item, Action { run: Run::Update(_), .. }, _), _) => item,
             _ => return 0,
         };
         let id = item.collection.find(tenant, &item.id);
-        id.map_or(0, |id| weight(tenant, id, most / RESOURCE_BYTES) * RESOURCE_BYTES)
+        id.map_or(0, |id| {
+            weight(item.collection, tenant, id, most / RESOURCE_BYTES) * RESOURCE_BYTES
+        })
     }
 
     fn dispatch(&self, edit: &mut Edit<'_>) -> Result<Response> {
@@ -64,12 +64,12 @@ impl Request {
                 self.revise(edit, id, |edit| self.change(edit, item.collection, id))?;
                 Ok(self.reply(edit, item.collection, id))
             }
-            (Route::Part(item, part), _) => {
+            (Route::Tags(item, tag), _) => {
                 let id = own(edit, item)?;
-                let response = self.revise(edit, id, |edit| self.change_part(edit, id, part))?;
-                let is_routes = matches!(part, Part::AddRoutes | Part::RemoveRoutes);
-                Ok(if is_routes { self.reply(edit, &ROUTERS, id) } else { response })
+                let write = |common: &mut Common| tags::write(self, &mut common.tags, tag.as_ref());
+                self.revise(edit, id, |edit| edit_common(edit, id, write))
             }
+            (Route::Action(item, action, segment), _) => self.act(edit, item, action, segment),
             (Route::Quotas(QuotaRoute::Limits(project)), Method::Put | Method::Delete) => {
                 quotas::write(self, edit, project)
             }
@@ -146,37 +146,24 @@ impl Request {
         edit_common(edit, id, |common| assign_common(common, fields))
     }
 
-    fn change_part(&self, edit: &mut Edit<'_>, id: Id, part: &Part) -> Result<Response> {
-        if matches!(part, Part::Bindings | Part::Binding(_) | Part::Activate(_)) {
-            self.caller.require_admin("Placing a port")?;
+    fn act(
+        &self,
+        edit: &mut Edit<'_>,
+        item: &Item,
+        action: &Action,
+        segment: &str,
+    ) -> Result<Response> {
+        let id = own(edit, item)?;
+        action.admin_only.map_or(Ok(()), |what| self.caller.require_admin(what))?;
+        let given = Arguments { segment, body: self.body() };
+        match action.run {
+            Run::Write(write) => self.revise(edit, id, |edit| write(edit, id, given)),
+            Run::Update(update) => {
+                self.revise(edit, id, |edit| update(edit, id, given))?;
+                Ok(self.reply(edit, item.collection, id))
+            }
+            Run::List(..) | Run::Show(_) => Err(Error::no_such_method()),
         }
-        let binding = || self.wrapped("binding");
-        let nothing = |()| Value::Null;
-        let (status, body) = match (part, self.method) {
-            (Part::Tags | Part::Tag(_), _) => {
-                return edit_common(edit, id, |common| tags::write(self, &mut common.tags, part));
-            }
-            (Part::Bindings, Method::Post) => (201, bindings::create(edit, id, binding()?)),
-            (Part::Binding(host), Method::Put) => {
-                (200, bindings::update(edit, id, host, binding()?))
-            }
-            (Part::Activate(host), Method::Put) => (200, bindings::activate(edit, id, host)),
-            (Part::Binding(host), Method::Delete) => {
-                return bindings::delete(edit, id, host).map(|()| Response::empty(204));
-            }
-            (Part::AddInterface, Method::Put) => (200, interfaces::add(edit, id, self.body())),
-            (Part::RemoveInterface, Method::Put) => {
-                (200, interfaces::remove(edit, id, self.body()))
-            }
-            (Part::AddRoutes, Method::Put) => {
-                (200, routes::add(edit, id, self.wrapped("router")?).map(nothing))
-            }
-            (Part::RemoveRoutes, Method::Put) => {
-                (200, routes::remove(edit, id, self.wrapped("router")?).map(nothing))
-            }
-            _ => return Err(Error::no_such_method()),
-        };
-        Ok(Response::json(status, &body?))
     }
 
     /// Runs `work` if `If-Match` allows, and raises the resource's revision if that changed it.

@@ -17,14 +17,44 @@ pub trait Stored: Clone + Into<Resource> {
     fn of(resource: &Resource) -> Option<&Self>;
 }
 
+/// What a row of [`resources!`] means by each of its words.
+macro_rules! column {
+    (shown, $common:expr) => {
+        Some($common)
+    };
+    (hidden, $common:expr) => {
+        None
+    };
+    (sent, $variant:ident, get $it:ident) => {
+        Some(Object::$variant($it.object.clone()))
+    };
+    (unsent, $variant:ident, get $it:ident) => {
+        None
+    };
+    (sent, $variant:ident, set $it:ident, $object:ident) => {
+        if let Object::$variant(object) = $object {
+            $it.object = object;
+            Ok(())
+        } else {
+            Err(DecodeError::Damaged)
+        }
+    };
+    (unsent, $variant:ident, set $it:ident, $object:ident) => {
+        Err(DecodeError::Damaged)
+    };
+}
+
 macro_rules! resources {
-    ($($(#[$number:meta])* $variant:ident($type:ty),)*) => {
+    ($(#[$number:meta] $variant:ident($type:ty): $shown:ident, $sent:ident, $quota:expr;)*) => {
         /// Whatever a tenant holds under an id.
         #[derive(Clone, Debug, PartialEq, Eq, Schema)]
         #[allow(missing_docs, reason = "each variant is its type")]
         #[allow(clippy::large_enum_variant, reason = "most resources are the largest kind, ports")]
         pub enum Resource {
-            $($(#[$number])* $variant($type),)*
+            /// An object with no `meta`.
+            #[schema(1)]
+            Bare(Object),
+            $(#[$number] $variant($type),)*
             /// A kind from a newer release. It is left as it is, and no request finds it.
             #[schema(unknown)]
             Unknown(Unknown),
@@ -33,137 +63,103 @@ macro_rules! resources {
         /// The variants of [`Resource`].
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         #[allow(missing_docs, reason = "each variant is its type")]
-        pub enum Kind { $($variant,)* Unknown }
+        pub enum Kind { Bare, $($variant,)* Unknown }
 
         impl Kind {
-            pub(super) const COUNT: usize = [$(Self::$variant,)* Self::Unknown].len();
-            pub(super) const ALL: [Self; Self::COUNT] = [$(Self::$variant,)* Self::Unknown];
+            pub(super) const COUNT: usize = [Self::Bare, $(Self::$variant,)* Self::Unknown].len();
+            pub(super) const ALL: [Self; Self::COUNT] = [Self::Bare, $(Self::$variant,)* Self::Unknown];
+
+            /// Its name in `/quotas`, and its limit unless an operator sets another.
+            pub(super) fn quota(self) -> Option<(&'static str, i64)> {
+                match self { $(Self::$variant => $quota,)* Self::Bare | Self::Unknown => None }
+            }
         }
 
+        #[allow(unused_variables, reason = "a kind that is hidden or unsent has nothing to read")]
         impl Resource {
             /// Which variant it is.
             pub fn kind(&self) -> Kind {
-                match self { $(Self::$variant(_) => Kind::$variant,)* Self::Unknown(_) => Kind::Unknown }
-            }
-        }
-
-        $(
-            impl From<$type> for Resource {
-                fn from(value: $type) -> Self {
-                    Self::$variant(value)
+                match self {
+                    Self::Bare(_) => Kind::Bare,
+                    $(Self::$variant(_) => Kind::$variant,)*
+                    Self::Unknown(_) => Kind::Unknown,
                 }
             }
 
-            impl Stored for $type {
-                const KIND: Kind = Kind::$variant;
-
-                fn of(resource: &Resource) -> Option<&Self> {
-                    if let Resource::$variant(value) = resource { Some(value) } else { None }
+            /// The standard attributes of a resource that clients see.
+            pub fn common(&self) -> Option<&Common> {
+                match self {
+                    $(Self::$variant(it) => column!($shown, &it.common),)*
+                    Self::Bare(_) | Self::Unknown(_) => None,
                 }
             }
-        )*
-    };
-}
 
-// `Bare` is an object with no `meta`.
-resources! {
-    #[schema(1)] Bare(Object),
-    #[schema(2)] Network(Network),
-    #[schema(3)] Subnet(Subnet),
-    #[schema(4)] Port(Port),
-    #[schema(5)] Router(Router),
-    #[schema(6)] Group(Group),
-    #[schema(7)] Rule(Rule),
-    #[schema(8)] FloatingIp(FloatingIp),
-    #[schema(9)] PortForwarding(PortForwarding),
-    #[schema(10)] Quota(QuotaOverrides),
-    #[schema(11)] NatAddress(NatAddress),
-    #[schema(12)] RetiredRanges(RetiredRanges),
-    #[schema(13)] SubnetPool(SubnetPool),
-}
-
-impl Kind {
-    /// Its name in `/quotas`, and its limit unless an operator sets another.
-    pub(super) fn quota(self) -> Option<(&'static str, i64)> {
-        Some(match self {
-            Self::Network => ("network", 1_000),
-            Self::Subnet => ("subnet", 1_000),
-            Self::SubnetPool => ("subnetpool", 100),
-            Self::Port => ("port", 10_000),
-            Self::Router => ("router", 100),
-            Self::FloatingIp => ("floatingip", 1_000),
-            Self::PortForwarding => ("port_forwarding", 10_000),
-            Self::Group => ("security_group", 1_000),
-            Self::Rule => ("security_group_rule", 10_000),
-            // No tenant's request makes these.
-            Self::Bare | Self::Quota | Self::NatAddress | Self::RetiredRanges | Self::Unknown => {
-                return None;
+            pub(crate) fn common_mut(&mut self) -> Option<&mut Common> {
+                match self {
+                    $(Self::$variant(it) => column!($shown, &mut it.common),)*
+                    Self::Bare(_) | Self::Unknown(_) => None,
+                }
             }
-        })
-    }
-}
 
-/// One list for both directions, so that no kind can be stored and then not read back.
-macro_rules! objects {
-    (sent: $($sent:ident),*; not_sent: $($not_sent:ident),*;) => {
-        impl Resource {
             /// The part of it that hosts are sent.
             pub fn object(&self) -> Option<Object> {
                 match self {
                     Self::Bare(object) => Some(object.clone()),
-                    $(Self::$sent(r) => Some(Object::$sent(r.object.clone())),)*
-                    $(Self::$not_sent(_))|* => None,
+                    $(Self::$variant(it) => column!($sent, $variant, get it),)*
+                    Self::Unknown(_) => None,
                 }
             }
 
             fn set_object(&mut self, object: Object) -> Result<(), DecodeError> {
-                match (self, object) {
-                    $((Self::$sent(r), Object::$sent(object)) => r.object = object,)*
-                    (Self::Unknown(_), _) => {}
-                    _ => return Err(DecodeError::Damaged),
+                match self {
+                    Self::Bare(_) => Err(DecodeError::Damaged),
+                    $(Self::$variant(it) => column!($sent, $variant, set it, object),)*
+                    Self::Unknown(_) => Ok(()),
                 }
-                Ok(())
             }
         }
+
+        stored!(Bare(Object) $(, $variant($type))*);
     };
 }
 
-objects! {
-    sent: Network, Subnet, Port, Router, Rule;
-    not_sent: Group, FloatingIp, PortForwarding, Quota, NatAddress, RetiredRanges, SubnetPool, Unknown;
-}
-
-macro_rules! common {
-    ($resource:expr, $($borrow:tt)+) => {
-        match $resource {
-            Resource::Network(r) => Some($($borrow)+ r.common),
-            Resource::Subnet(r) => Some($($borrow)+ r.common),
-            Resource::SubnetPool(r) => Some($($borrow)+ r.common),
-            Resource::Port(r) => Some($($borrow)+ r.common),
-            Resource::Router(r) => Some($($borrow)+ r.common),
-            Resource::Group(r) => Some($($borrow)+ r.common),
-            Resource::Rule(r) => Some($($borrow)+ r.common),
-            Resource::FloatingIp(r) => Some($($borrow)+ r.common),
-            Resource::PortForwarding(r) => Some($($borrow)+ r.common),
-            Resource::Bare(_)
-            | Resource::Quota(_)
-            | Resource::NatAddress(_)
-            | Resource::RetiredRanges(_)
-            | Resource::Unknown(_) => None,
+macro_rules! stored {
+    ($($variant:ident($type:ty)),*) => {$(
+        impl From<$type> for Resource {
+            fn from(value: $type) -> Self {
+                Self::$variant(value)
+            }
         }
-    };
+
+        impl Stored for $type {
+            const KIND: Kind = Kind::$variant;
+
+            fn of(resource: &Resource) -> Option<&Self> {
+                if let Resource::$variant(value) = resource { Some(value) } else { None }
+            }
+        }
+    )*};
+}
+
+// One row for each kind. One that is `shown` to clients has a field `common`. One that is `sent` to
+// hosts has a field `object`, for the variant of `Object` with its name. Last comes its quota, which
+// every kind needs that a tenant's request can make.
+resources! {
+    #[schema(2)] Network(Network): shown, sent, Some(("network", 1_000));
+    #[schema(3)] Subnet(Subnet): shown, sent, Some(("subnet", 1_000));
+    #[schema(4)] Port(Port): shown, sent, Some(("port", 10_000));
+    #[schema(5)] Router(Router): shown, sent, Some(("router", 100));
+    #[schema(6)] Group(Group): shown, unsent, Some(("security_group", 1_000));
+    #[schema(7)] Rule(Rule): shown, sent, Some(("security_group_rule", 10_000));
+    #[schema(8)] FloatingIp(FloatingIp): shown, unsent, Some(("floatingip", 1_000));
+    #[schema(9)] PortForwarding(PortForwarding): shown, unsent, Some(("port_forwarding", 10_000));
+    #[schema(10)] Quota(QuotaOverrides): hidden, unsent, None;
+    #[schema(11)] NatAddress(NatAddress): hidden, unsent, None;
+    #[schema(12)] RetiredRanges(RetiredRanges): hidden, unsent, None;
+    #[schema(13)] SubnetPool(SubnetPool): shown, unsent, Some(("subnetpool", 100));
 }
 
 impl Resource {
-    /// The standard attributes of a resource that clients see.
-    pub fn common(&self) -> Option<&Common> {
-        common!(self, &)
-    }
-
-    pub(crate) fn common_mut(&mut self) -> Option<&mut Common> {
-        common!(self, &mut)
-    }
-
     /// The stored form.
     pub fn to_record(&self) -> Record {
         let meta = if self.kind() == Kind::Bare { Default::default() } else { self.encode() };

@@ -7,13 +7,44 @@ use serde_json::{Value, json};
 
 use super::{owned_by_router, placement, settle};
 use crate::{
-    Edit, Error, Tenant, Whereabouts,
-    http::{Fields, Result, excerpt},
+    Edit, Error, Response, Tenant, Whereabouts,
+    http::{Fields, Method, Result, excerpt},
+    resources::action::{Action, Arguments, Class, Run},
     state::{HostBinding, Port},
 };
 
 /// Bindings that a client leaves behind are forgotten beyond this, oldest first.
 const MAX_INACTIVE: usize = 4;
+
+pub const ACTIONS: &[Action] = &[
+    reading("bindings", Run::List("bindings", |view, id| show_all(view.tenant, id))),
+    reading("bindings/*", Run::Show(|view, id, host| show_one(view.tenant, id, host))),
+    placing(Method::Post, "bindings", |edit, id, given| {
+        Ok(Response::json(201, &create(edit, id, given.body.wrapped("binding")?)?))
+    }),
+    placing(Method::Put, "bindings/*", |edit, id, given| {
+        Ok(Response::json(200, &update(edit, id, given.segment, given.body.wrapped("binding")?)?))
+    }),
+    placing(Method::Put, "bindings/*/activate", |edit, id, given| {
+        Ok(Response::json(200, &activate(edit, id, given.segment)?))
+    })
+    .ignoring_body(),
+    placing(Method::Delete, "bindings/*", |edit, id, given| {
+        delete(edit, id, given.segment).map(|()| Response::empty(204))
+    }),
+];
+
+const fn reading(path: &'static str, run: Run) -> Action {
+    Action::new(Method::Get, path, run).admin_only("Seeing where a port is placed")
+}
+
+const fn placing(
+    method: Method,
+    path: &'static str,
+    write: fn(&mut Edit<'_>, Id, Arguments<'_>) -> Result<Response>,
+) -> Action {
+    Action::new(method, path, Run::Write(write)).class(Class::Move).admin_only("Placing a port")
+}
 
 /// The first binding of a port is active at once. A further one prepares a move.
 pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> {

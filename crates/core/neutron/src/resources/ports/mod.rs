@@ -22,6 +22,7 @@ pub const ROUTER_INTERFACE: &str = "network:router_interface";
 
 pub static PORTS: Collection = Collection {
     kind: Kind::Port,
+    path: "ports",
     plural: "ports",
     singular: "port",
     title: "Port",
@@ -44,6 +45,18 @@ pub static PORTS: Collection = Collection {
     ],
     computed: &["status", "binding:vif_type", "binding:vif_details"],
     parent: Some("network_id"),
+    embeds: &[],
+    actions: bindings::ACTIONS,
+    extensions: &[
+        ("allowed-address-pairs", "Further addresses that a port may use"),
+        ("binding", "Port binding"),
+        ("binding-extended", "Several bindings for a port, for live migration"),
+        ("extra_dhcp_opt", "Extra DHCP options"),
+        ("ip-substring-filtering", "Ports filtered by a part of their address"),
+        ("port-security", "Port security can be turned off"),
+        ("port-security-groups-filtering", "Ports filtered by security group"),
+        ("tag-ports-during-bulk-creation", "Tags given when a port is created"),
+    ],
     since: Format::FIRST,
     nested: None,
     create,

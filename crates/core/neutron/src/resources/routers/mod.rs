@@ -9,16 +9,20 @@ use std::collections::BTreeSet;
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View};
+use super::{
+    Call, Collection, View,
+    action::{Action, Arguments, Class, Run},
+};
 use crate::{
-    Caller, Edit, Error,
-    http::{Field, Result},
+    Caller, Edit, Error, Response,
+    http::{Field, Method::Put, Result},
     ranges,
     state::{Common, Key, Kind, Port, Router},
 };
 
 pub static ROUTERS: Collection = Collection {
     kind: Kind::Router,
+    path: "routers",
     plural: "routers",
     singular: "router",
     title: "Router",
@@ -27,6 +31,14 @@ pub static ROUTERS: Collection = Collection {
     editable: &["name", "admin_state_up", "external_gateway_info", "routes"],
     computed: &["status"],
     parent: None,
+    embeds: &[],
+    actions: ACTIONS,
+    extensions: &[
+        ("ext-gw-mode", "Source NAT can be turned off"),
+        ("extraroute", "Static routes"),
+        ("extraroute-atomic", "Static routes added and removed one by one"),
+        ("router", "Routers and floating IPs"),
+    ],
     since: Format::FIRST,
     nested: None,
     create,
@@ -34,6 +46,22 @@ pub static ROUTERS: Collection = Collection {
     delete,
     show,
 };
+
+const ACTIONS: &[Action] = &[
+    Action::new(Put, "add_router_interface", Run::Write(add_interface)).class(Class::FarReaching),
+    Action::new(Put, "remove_router_interface", Run::Write(remove_interface))
+        .class(Class::FarReaching),
+    Action::new(Put, "add_extraroutes", Run::Update(routes::add)),
+    Action::new(Put, "remove_extraroutes", Run::Update(routes::remove)),
+];
+
+fn add_interface(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Response> {
+    Ok(Response::json(200, &interfaces::add(edit, id, given.body)?))
+}
+
+fn remove_interface(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Response> {
+    Ok(Response::json(200, &interfaces::remove(edit, id, given.body)?))
+}
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let unused_top_ports = ranges::unused_top_ports(edit);

@@ -6,7 +6,8 @@ use meshgate_model::{Id, Route};
 
 use crate::{
     Edit, Error, Tenant,
-    http::{Field, Fields, Result},
+    http::{Field, Result},
+    resources::action::Arguments,
     state::{Key, Router},
 };
 
@@ -30,10 +31,10 @@ pub(super) fn replace(tenant: &Tenant, router: Id, field: Field<'_>) -> Result<V
 }
 
 /// `add_extraroutes`. A route that exists already is no error.
-pub fn add(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<()> {
+pub fn add(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<()> {
     let mut router: Router = edit.copy(id)?;
     let mut known: BTreeSet<_> = router.object.routes.iter().copied().collect();
-    for route in read_list(fields)?.into_iter().filter(|&route| known.insert(route)) {
+    for route in read_list(given)?.into_iter().filter(|&route| known.insert(route)) {
         check_nexthop(edit, id, &route)?;
         router.object.routes.push(route);
     }
@@ -43,16 +44,16 @@ pub fn add(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<()> {
 }
 
 /// `remove_extraroutes`. A route that does not exist is no error.
-pub fn remove(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<()> {
-    let unwanted: BTreeSet<_> = read_list(fields)?.into_iter().collect();
+pub fn remove(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<()> {
+    let unwanted: BTreeSet<_> = read_list(given)?.into_iter().collect();
     let mut router: Router = edit.copy(id)?;
     router.object.routes.retain(|route| !unwanted.contains(route));
     edit.put(id, router);
     Ok(())
 }
 
-fn read_list(fields: Fields<'_>) -> Result<Vec<Route>> {
-    fields.only(&["routes"])?.require("routes")?.list(MAX_ROUTES, read)
+fn read_list(given: Arguments<'_>) -> Result<Vec<Route>> {
+    given.body.wrapped("router")?.only(&["routes"])?.require("routes")?.list(MAX_ROUTES, read)
 }
 
 fn check_nexthop(tenant: &Tenant, router: Id, route: &Route) -> Result<()> {
