@@ -16,5 +16,6 @@ mod rotations;
 mod scheduler;
 mod store;
 mod stranded;
+mod terms;
 mod witnesses;
 mod work;

@@ -1,0 +1,101 @@
+//! Terms: who may go on without a guest's earlier flow tables, and on which NAT ports.
+
+use meshgate_model::{Id, RangeNeed, RangeRequest, RangeState, Term, TermRequest};
+use meshgate_writer::Work;
+use serde_json::json;
+
+use crate::{
+    ranges::{blocks, port, ranges, request, restore, sizes},
+    rig::*,
+};
+
+fn vm_behind_a_router(public: &str) -> (Rig, String, String) {
+    let mut rig = Rig::new(public);
+    let (network, _) = rig.routed_network("a");
+    let vm = rig.vm(&network);
+    (rig, network, vm)
+}
+
+/// From the host of the active binding, on current config.
+fn term_request(rig: &Rig, vm: &str, life: u64, nonce: u64) -> Work {
+    let Work::Ranges(host, ask) = request(rig, vm, RangeNeed::Grow { ports: 0 }) else { panic!() };
+    let term = Some(TermRequest { replaces: port(rig, vm).term().number, life, nonce });
+    Work::Ranges(host, RangeRequest { term, ..ask })
+}
+
+fn draw(rig: &mut Rig, vm: &str, life: u64, nonce: u64) -> Term {
+    let work = term_request(rig, vm, life, nonce);
+    rig.run(0, plain(work));
+    port(rig, vm).term()
+}
+
+#[test]
+fn a_term_quarantines_the_active_ranges_and_brings_a_fresh_one() {
+    let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
+    let before = Vec::from_iter(blocks(&ranges(&rig, &vm)));
+    let term = draw(&mut rig, &vm, 7, 70);
+    assert_eq!((term.follows, term.life, term.nonce), (Id(0), 7, 70));
+    assert_eq!(sizes(&rig, &vm), [512, 2560, 512]);
+    let mut active = ranges(&rig, &vm);
+    active.retain(|range| range.state == RangeState::Active);
+    assert!(blocks(&active).all(|block| !before.contains(&block)));
+}
+
+#[test]
+fn a_repeated_or_late_request_gets_no_second_term() {
+    let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
+    let first = term_request(&rig, &vm, 7, 70);
+    for nonce in [70, 71] {
+        let term = draw(&mut rig, &vm, 7, nonce);
+        let revision = rig.store.revision;
+        rig.run(0, plain(first.clone()));
+        assert_eq!((port(&rig, &vm).term(), rig.store.revision), (term, revision));
+    }
+}
+
+#[test]
+fn a_term_follows_the_last_unless_that_is_known_to_be_another_lifes() {
+    let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
+    let mut last = draw(&mut rig, &vm, 7, 1);
+    for (life, follows_last) in [(7, true), (8, false), (0, true), (9, true)] {
+        let term = draw(&mut rig, &vm, life, last.nonce + 1);
+        assert!(term.number > last.number);
+        assert_eq!(term.follows, if follows_last { last.number } else { Id(0) }, "life {life}");
+        last = term;
+    }
+}
+
+#[test]
+fn only_the_active_bindings_host_gets_a_term() {
+    let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
+    let from_old = term_request(&rig, &vm, 7, 70);
+    let bindings = format!("ports/{vm}/bindings");
+    rig.call("admin", "POST", &bindings, json!({"binding": {"host": "host-1"}}));
+    let (Work::Ranges(_, ask), Some(new)) = (&from_old, port(&rig, &vm).prepared) else { panic!() };
+    let from_new = Work::Ranges(new.host.id, RangeRequest { generation: new.generation, ..*ask });
+    rig.run(0, plain(from_new.clone()));
+    assert_eq!(port(&rig, &vm).term(), Term::default(), "the move is only prepared");
+
+    rig.call("admin", "PUT", &format!("{bindings}/host-1/activate"), json!({}));
+    rig.run(0, plain(from_old));
+    assert_eq!(port(&rig, &vm).term(), Term::default(), "the port has left that host");
+    rig.run(0, plain(from_new));
+    assert_eq!(port(&rig, &vm).term().nonce, 70);
+}
+
+#[test]
+fn a_term_takes_the_spare_when_addresses_have_run_out() {
+    let (mut rig, network, vm) = vm_behind_a_router("198.18.0.0/30");
+    (0..160).for_each(|_| drop(rig.vm(&network)));
+    draw(&mut rig, &vm, 7, 70);
+    assert_eq!(sizes(&rig, &vm), [2560, 0, 512]);
+}
+
+#[test]
+fn a_restore_repeats_no_terms_number() {
+    let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
+    let backup = rig.store.clone();
+    let erased = draw(&mut rig, &vm, 7, 70);
+    restore(&mut rig, backup);
+    assert!(draw(&mut rig, &vm, 7, 71).number > erased.number);
+}
