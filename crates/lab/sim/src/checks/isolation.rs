@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, Ipv4Addr, SocketAddrV4},
+    net::{IpAddr, Ipv4Addr},
     ops::RangeInclusive,
 };
 
@@ -15,8 +15,7 @@ use meshgate_sync::timing::Now;
 use super::{Arrival, Verdict, order::Order, require};
 use crate::{
     Coverage,
-    nodes::{HOLD_DOWN, Withheld},
-    scenario::Fleet,
+    nodes::HOLD_DOWN,
     workload::{History, Side, State, is_public},
 };
 
@@ -54,10 +53,8 @@ pub struct Isolation {
     cessions: Vec<(TenantId, Option<Id>, Now, Option<Now>)>,
     epoch: meshgate_model::Epoch,
     restored_at: Option<Now>,
-    /// Until when each gateway forwards.
-    serving: BTreeMap<usize, Now>,
-    /// The claims that each does without.
-    withheld: BTreeMap<usize, Vec<Withheld>>,
+    /// The gateways that forward.
+    serving: BTreeSet<usize>,
 }
 
 impl Isolation {
@@ -67,7 +64,7 @@ impl Isolation {
     pub fn saved(
         &mut self,
         commit: &Commit,
-        (fleet, history, order): (Fleet, &History, &Order),
+        (history, order): (&History, &Order),
         now: Now,
         coverage: &mut Coverage,
     ) -> Verdict {
@@ -86,13 +83,12 @@ impl Isolation {
                 let mut recent = recent.filter(|(.., at)| Some(*at) > erased_at);
                 let rival = recent.find(|(other, old, _)| is_rival(*other, old));
                 require!(rival.is_none(), "no-rest", "{tenant} got {claim:?} just after {rival:?}");
-                let serving = fleet.gateway_agents().filter(|it| self.serving.get(it) > Some(&now));
-                let beliefs = serving.flat_map(|it| order.versions(it).map(move |held| (it, held)));
+                let serving = self.serving.iter().copied();
+                let beliefs = serving.flat_map(|it| order.versions(it));
                 let is_erased = |it: Version| erased_at.is_some() && it.epoch() < self.epoch;
-                for (gateway, (other, version)) in beliefs.filter(|(_, held)| !is_erased(held.1)) {
+                for (other, version) in beliefs.filter(|held| !is_erased(held.1)) {
                     let believed = history.at(other, version).map(claims_of).unwrap_or_default();
-                    let mut carried = believed.iter().filter(|old| !self.withholds(gateway, old));
-                    let rival = carried.find(|old| is_rival(other, old));
+                    let rival = believed.iter().find(|old| is_rival(other, old));
                     require!(
                         rival.is_none(),
                         "early-reuse",
@@ -109,26 +105,23 @@ impl Isolation {
     pub fn serves(
         &mut self,
         gateway: usize,
-        (until, withheld): (Option<Now>, Vec<Withheld>),
+        is_serving: bool,
         (history, order): (&History, &Order),
-        now: Now,
     ) -> Verdict {
-        let was_serving = self.serving.insert(gateway, until.unwrap_or_default()) > Some(now);
-        let before = self.withheld.insert(gateway, withheld).unwrap_or_default();
-        if was_serving && before.is_empty() || until <= Some(now) {
+        if !is_serving {
+            self.serving.remove(&gateway);
+        }
+        if !is_serving || !self.serving.insert(gateway) {
             return Ok(());
         }
-        let begins = |it: &Claim| {
-            !self.withholds(gateway, it) && (!was_serving || before.contains(&it.as_withheld()))
-        };
         for (other, version) in order.versions(gateway) {
             let believed = history.at(other, version).map(claims_of).unwrap_or_default();
             // What a restore has erased is not a former grant.
             let current = self.claims.iter().filter(|_| version.epoch() == self.epoch);
             for (tenant, claim) in current.flat_map(|(id, all)| all.iter().map(move |it| (*id, it)))
             {
-                let mut begun = believed.iter().filter(|old| begins(old));
-                let rival = begun.find(|old| self.are_rivals((tenant, claim), (other, old)));
+                let rival =
+                    believed.iter().find(|old| self.are_rivals((tenant, claim), (other, old)));
                 require!(
                     rival.is_none(),
                     "early-reuse",
@@ -137,60 +130,6 @@ impl Isolation {
             }
         }
         Ok(())
-    }
-
-    /// Within a batch, it may take up only claims that the store still has. The rest count as withheld until the batch ends.
-    pub fn takes_up(
-        &mut self,
-        gateway: usize,
-        (until, mut withheld): (Option<Now>, Vec<Withheld>),
-        (history, order): (&History, &Order),
-        now: Now,
-    ) -> Verdict {
-        let mut rightful = Vec::new();
-        for (tenant, version) in order.versions(gateway) {
-            let believed = history.at(tenant, version).map(claims_of).unwrap_or_default();
-            let key = |it: &Claim| (it.as_withheld(), it.range, it.holder);
-            let current = self.claims.get(&tenant).map_or(&[][..], Vec::as_slice);
-            let kept = believed.iter().filter(|old| current.iter().any(|it| key(it) == key(old)));
-            rightful.extend(kept.map(Claim::as_withheld));
-        }
-        let before = self.withheld.get(&gateway).into_iter().flatten();
-        withheld.extend(before.filter(|it| !rightful.contains(it)));
-        self.serves(gateway, (until, withheld), (history, order), now)
-    }
-
-    /// Those rules take a gateway's word for what it does without, so each of its packets is held against that.
-    /// `port` is the public one, if the packet shows it.
-    pub fn carried(&self, gateway: usize, address: Ipv4Addr, port: Option<u16>) -> Verdict {
-        let (low, high) = port.map_or((0, u16::MAX), |it| (it, it));
-        let mut all = self.withheld.get(&gateway).into_iter().flatten();
-        let found = all.find(|&&(of, (first, last))| of == address && first <= low && high <= last);
-        require!(
-            found.is_none(),
-            "early-reuse",
-            "agent {gateway} withholds {found:?}, yet carries it"
-        );
-        Ok(())
-    }
-
-    /// A port of each claim that a gateway has and withholds. Traffic seldom meets those by chance.
-    pub fn withheld_ports(
-        &self,
-        gateway: usize,
-        (history, order): (&History, &Order),
-    ) -> Vec<SocketAddrV4> {
-        let believed = order.versions(gateway).filter_map(|(id, version)| history.at(id, version));
-        let withheld = believed.flat_map(claims_of).filter(|it| self.withholds(gateway, it));
-        let port = |it: Claim| match it.address {
-            IpAddr::V4(address) => Some(SocketAddrV4::new(address, *it.ports.end())),
-            IpAddr::V6(_) => None,
-        };
-        withheld.filter_map(port).collect()
-    }
-
-    fn withholds(&self, gateway: usize, claim: &Claim) -> bool {
-        self.withheld.get(&gateway).is_some_and(|it| it.contains(&claim.as_withheld()))
     }
 
     /// One write may take ports from a VM that gateways keep off them, for the VM that had them before the
@@ -330,10 +269,6 @@ impl PartialEq for Claim {
 }
 
 impl Claim {
-    fn as_withheld(&self) -> Withheld {
-        (self.address, (*self.ports.start(), *self.ports.end()))
-    }
-
     /// The other may be a floating IP, whose ports rest too before they are a range.
     fn is_another_range_than(&self, other: &Self) -> bool {
         self.range.is_some() && self.range != other.range

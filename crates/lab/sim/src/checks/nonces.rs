@@ -18,10 +18,6 @@ impl Nonces {
         datagram: &[u8],
         coverage: &mut Coverage,
     ) -> Verdict {
-        // A witness's objection is not encrypted, and has no nonce.
-        if datagram.starts_with(b"M\xc7W1") {
-            return Ok(());
-        }
         let (keys, lane) = (datagram[2] >> 4, datagram[2] & 0xf);
         let salt = [3, 4, 5, 6].map(|at| datagram[at]);
         let sequence = datagram[7..14].iter().fold(0, |high, &byte| high << 8 | u64::from(byte));

@@ -184,7 +184,7 @@ mod tests {
     use meshgate_model::Id;
 
     use super::*;
-    use crate::workload::{Callee, OUTSIDE_SERVER, Protocol, Step};
+    use crate::workload::{Callee, Protocol, Step};
 
     const CALLER: ObjectRef = ObjectRef { tenant: TenantId(1), id: Id(1) };
     const PUBLIC: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 18, 0, 2), 1_024);
@@ -213,7 +213,7 @@ mod tests {
             until: until.map(at),
         };
         let mut rests = Rests { tenures: times.iter().map(tenure).collect(), ..Rests::default() };
-        let to = SocketAddrV4::new(OUTSIDE_SERVER, 80);
+        let to = SocketAddrV4::new(Ipv4Addr::new(203, 0, 113, 9), 80);
         let connection = Connection {
             protocol: Protocol::Udp,
             client: Some(CALLER),

@@ -32,9 +32,6 @@ pub use store::Store;
 
 use crate::scenario::{Fleet, Node};
 
-/// A public address with the first and the last port of a claim that a gateway does without.
-pub type Withheld = (std::net::IpAddr, (u16, u16));
-
 pub trait Process {
     fn receive(&mut self, from: Node, message: Message, io: &mut Io);
     fn deadline(&self) -> Now;
@@ -134,17 +131,10 @@ pub enum Observation {
     Started,
     Ready,
     Applied(AppliedFrame),
-    /// How far an agent relies on its config now, and until when a gateway forwards.
+    /// How far an agent relies on its config now, and whether it is a gateway that forwards.
     Service {
         trust: meshgate_model::Trust,
-        until: Option<Now>,
-        /// It does so for all addresses but these.
-        withheld: Vec<Withheld>,
-    },
-    /// The same within a batch, after a frame that has ended some of a gateway's doubts.
-    TakenUp {
-        until: Option<Now>,
-        withheld: Vec<Withheld>,
+        is_serving: bool,
     },
     /// An agent could not use what a relay sent.
     Rejected(String),

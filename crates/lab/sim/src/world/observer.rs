@@ -1,16 +1,16 @@
 //! Shows what processes do to the checks, and then to the users.
 
-use std::{collections::BTreeSet, net::SocketAddrV4};
+use std::collections::BTreeSet;
 
 use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Trust, Version};
 use meshgate_sync::timing::Now;
 use meshgate_wire::{
-    packet::{ETHERNET_BYTES, Ipv4, Transport, Tuple},
-    tunnel::{Header, Kind, Sealed},
+    packet::ETHERNET_BYTES,
+    tunnel::{Kind, Sealed},
 };
 use rand::Rng;
 
-use super::{World, audits::forget, events::Event, network::Envelope};
+use super::{World, audits::forget, events::Event};
 use crate::{
     Violation,
     checks::{
@@ -26,9 +26,9 @@ use crate::{
         trips::Trips,
         writes::Writes,
     },
-    nodes::{HOLD_DOWN, Message, Observation},
+    nodes::{HOLD_DOWN, Observation},
     scenario::{Fleet, Node},
-    workload::{DHCP_CLIENT_PORT, OUTSIDE_SERVER, Packet, Party, Protocol, Step, is_public},
+    workload::{DHCP_CLIENT_PORT, Packet, Party, is_public},
 };
 
 pub struct Checks {
@@ -53,8 +53,6 @@ pub struct Checks {
     /// Hosts whose new rollback guard has yet to see confirmed config. VMs placed on them until
     /// then lose their state.
     pub amnesiacs: BTreeSet<usize>,
-    /// A gateway that has just said that it withholds an address.
-    to_probe: Option<usize>,
 }
 
 impl Checks {
@@ -75,15 +73,8 @@ impl Checks {
             active: vec![ActivePorts::new(); fleet.apis],
             is_disk_intact: true,
             amnesiacs: BTreeSet::new(),
-            to_probe: None,
         }
     }
-}
-
-/// An ICMP error belongs to the flow that it quotes. A later fragment shows none.
-fn flow_of(packet: Ipv4<&[u8]>) -> Option<Tuple> {
-    let flow = packet.quoted().map_or_else(|| packet.tuple(), Tuple::reversed);
-    Some(flow).filter(|_| packet.transport() != Transport::LaterFragment)
 }
 
 impl World {
@@ -113,12 +104,7 @@ impl World {
             }
             (Node::Agent(agent), Observation::Started) => {
                 checks.order.started(agent);
-                checks.isolation.serves(
-                    agent,
-                    (None, Vec::new()),
-                    (&self.history, &checks.order),
-                    self.io.now,
-                )?;
+                checks.isolation.serves(agent, false, (&self.history, &checks.order))?;
             }
             (Node::Agent(agent), Observation::Ready) => {
                 checks.order.ready(agent, checks.is_disk_intact, &self.history)?;
@@ -130,24 +116,12 @@ impl World {
                     forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
                 }
             }
-            (Node::Agent(agent), Observation::TakenUp { until, withheld }) => {
-                let cloud = (&self.history, &checks.order);
-                checks.isolation.takes_up(agent, (until, withheld), cloud, self.io.now)?;
-            }
-            (Node::Agent(agent), Observation::Service { trust, until, withheld }) => {
+            (Node::Agent(agent), Observation::Service { trust, is_serving }) => {
                 if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
                     self.guests.end_paused_copies(agent);
                     forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
                 }
-                if until.is_some() && trust != Trust::Confirmed {
-                    self.coverage.count("gateway vouched for");
-                }
-                if until.is_some() && !withheld.is_empty() {
-                    self.coverage.count("gateway does without an address");
-                    checks.to_probe = Some(agent);
-                }
-                let cloud = (&self.history, &checks.order);
-                checks.isolation.serves(agent, (until, withheld), cloud, self.io.now)?;
+                checks.isolation.serves(agent, is_serving, (&self.history, &checks.order))?;
             }
             (_, Observation::Delivered(None, ..)) if self.machines.has_lost_uplink(node) => {}
             (Node::Agent(agent), Observation::Delivered(party, bytes, device)) => {
@@ -177,7 +151,7 @@ impl World {
         commit.changes.iter().for_each(|change| self.take_in(change, false));
         let Checks { writes, isolation, order, .. } = &mut self.checks;
         writes.saved(commit)?;
-        let cloud = (self.scenario.fleet, &self.history, &*order);
+        let cloud = (&self.history, &*order);
         isolation.saved(commit, cloud, self.io.now, &mut self.coverage)
     }
 
@@ -192,41 +166,10 @@ impl World {
         }
     }
 
-    /// Calls what a gateway withholds. The calls arrive at once, while it still does.
-    pub(super) fn probe_withheld(&mut self) -> Verdict {
-        let Some(gateway) = self.checks.to_probe.take() else { return Ok(()) };
-        let (node, cloud) = (Node::Agent(gateway), (&self.history, &self.checks.order));
-        for to in self.checks.isolation.withheld_ports(gateway, cloud) {
-            self.coverage.count("call to an address that a gateway does without");
-            let from = SocketAddrV4::new(OUTSIDE_SERVER, to.port());
-            let packet = Packet { protocol: Protocol::Udp, from, to, mark: self.guests.sent.len() };
-            let message = Message::FromOutside(packet.build(Step::Open, [0; 2]));
-            let life = self.machines.life(node);
-            let call = Envelope { from: Node::Users, to: node, life, message, stalled_at: None };
-            self.machines.receive(call, &mut self.io);
-            self.collect(node)?;
-        }
-        Ok(())
-    }
-
     /// A packet counts as given to the VM that a gateway sends it to.
-    pub(super) fn passed_by_gateway(
-        &mut self,
-        gateway: usize,
-        datagram: &[u8],
-        clear: &[u8],
-    ) -> Verdict {
+    pub(super) fn passed_by_gateway(&mut self, datagram: &[u8], clear: &[u8]) -> Verdict {
         let header = Sealed::parse(datagram).map(|sealed| *sealed.claimed());
         let Some(header) = header.ok().filter(|it| it.kind == Kind::Data) else { return Ok(()) };
-        if let Some(Ok(packet)) = clear.get(ETHERNET_BYTES..).map(Ipv4::parse) {
-            let port = flow_of(packet).map(|it| it.destination_port);
-            self.checks.isolation.carried(gateway, packet.destination(), port)?;
-            // A call from one public address to another. On a detour, another gateway may have admitted it.
-            if header.marks & Header::DETOUR == 0 {
-                let port = flow_of(packet).map(|it| it.source_port);
-                self.checks.isolation.carried(gateway, packet.source(), port)?;
-            }
-        }
         let packet = clear.get(ETHERNET_BYTES..).and_then(|inner| Packet::parse(inner).ok()?);
         let Some((mark, &sent)) =
             packet.and_then(|it| Some((it.mark, self.guests.sent.get(it.mark)?)))
@@ -245,10 +188,6 @@ impl World {
         (party, device): (Party, Option<std::num::NonZeroU32>),
         bytes: &[u8],
     ) -> Verdict {
-        if let (None, Ok(packet)) = (party, Ipv4::parse(bytes)) {
-            let port = flow_of(packet).map(|it| it.source_port);
-            self.checks.isolation.carried(agent, packet.source(), port)?;
-        }
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {

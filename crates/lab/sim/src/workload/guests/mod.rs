@@ -25,7 +25,7 @@ use rand::Rng;
 
 pub use self::{
     complications::GuestAction,
-    connection::{Callee, Connection, OUTSIDE_SERVER, Party, Sent, Side, is_public},
+    connection::{Callee, Connection, Party, Sent, Side, is_public},
 };
 use self::{taps::Use, vm::Vm};
 use super::{History, MigrationStep, migration, packet::discover};
