@@ -12,8 +12,8 @@ runs the real code, but its last wrong answers came once in 16,000 focused seeds
 | Search the real `Host` and `Gateway` | Nothing can drift. | They cannot be copied or compared, and their timers and nonces make every state differ. Not tried. |
 | **Restate the built code, function by function** | A run in the model can be read as a run of the product. | Each change of a rule must be made twice. |
 
-The third is [`crates/lab/modelcheck`](../crates/lab/modelcheck/README.md). It is plain Rust, so `make test` needs
-no other tool. It keeps a state as a hash and its last step, and builds it again by replay.
+The third was `crates/lab/modelcheck` up to release 0.2.0. It was plain Rust, so `make test` needed
+no other tool. It kept a state as a hash and its last step, and built it again by replay.
 
 ## What it found
 

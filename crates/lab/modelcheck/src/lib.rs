@@ -1,17 +1,10 @@
-//! A model of how NAT translations follow a guest from host to host. `README.md` says what it checks.
+//! A model of the rules by which NAT state follows a guest, and a search of all its states within
+//! bounds. It runs none of the datapath's code. The README has the rules and the results.
 
-mod flows;
-mod gateways;
-mod host;
-mod plan;
 mod search;
 mod setup;
-mod store;
-mod witness;
 mod world;
 
-pub use plan::{HUGE, LARGE, SMALL};
-pub use search::{Failure, Outcome, search, wander};
-pub use setup::{Fault, Protocol, Rule, Setup};
-pub use witness::Witness;
-pub use world::Harm;
+pub use search::{Failure, Outcome, search};
+pub use setup::{Budget, Clause, LARGE, Protocol, SMALL, Setup};
+pub use world::Step;

@@ -1,156 +1,185 @@
-//! What one search covers: its bounds, and the rule that it goes without.
+//! The bounds of a search, and the clauses that it can take away.
 
-use clap::{Parser, ValueEnum};
+use std::fmt;
 
-/// Something that can be taken away, to see that the check then fails.
+use clap::{Args, ValueEnum, value_parser};
+
+/// A set of runs must fit in a byte.
+pub const MOST_MOVES: u8 = 6;
+
+/// The searches of `make test`.
+pub const SMALL: [Setup; 4] = [
+    udp(1, [2, 1, 1, 1, 1]),
+    Setup { remembers: true, ..udp(1, [2, 1, 1, 1, 1]) },
+    udp(2, [1, 1, 1, 1, 0]),
+    tcp(2, [2, 1, 1, 0, 0]),
+];
+
+/// The searches of `make model`.
+pub const LARGE: [Setup; 7] = [
+    tcp(2, [3, 2, 2, 0, 0]),
+    tcp(1, [4, 2, 3, 0, 0]),
+    udp(1, [2, 2, 3, 2, 1]),
+    udp(2, [2, 1, 2, 1, 0]),
+    Setup { remembers: true, ..udp(1, [3, 1, 2, 1, 1]) },
+    udp(1, [4, 0, 2, 1, 0]),
+    udp(1, [3, 2, 2, 1, 1]),
+];
+
+/// A part of a rule, which a search can take away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Rule {
-    /// A new device begins a new stay
-    NewDevice,
-    /// So does the first device under a binding, unless a relay has confirmed the config since
-    FirstDevice,
-    /// An unplaced stay takes no table until a relay has confirmed its config
-    UnplacedWaits,
-    /// Nor does it believe the gateways until then
-    UnplacedDistrustsReports,
-    /// A device is marked only once its stay is placed or whole
-    LateMark,
-    /// An unplaced table is held until the walk has seen every table that may be later
-    UnplacedIsHeld,
-    /// An unplaced table is not released until a relay has confirmed the config
-    UnplacedIsKept,
-    /// A stay that begins while an unplaced table awaits config is unplaced too
-    LateStay,
-    /// A stay outlasts the restore that erases its binding only on the same device
-    SameDevice,
-    /// The walk passes a reboot only if the gateways have carried nothing under that binding
-    UnusedBinding,
-    /// The same for an abandoned binding, and every other that its host has had
-    UnusedAbandoned,
-    /// A host that answers a final pull stops serving
+pub enum Clause {
+    /// Only the hypervisor says that a guest has booted
+    BootReport,
+    /// Each hypervisor process has a name of its own
+    RunName,
+    /// The agent ends a run when the device's process changes, with or without a report
+    RunEnds,
+    /// The guest carries its parent's name with it
+    ParentName,
+    /// A run without a name gets no NAT
+    NoNameNoNat,
+    /// A report is used up before its table serves
+    ReportOnce,
+    /// A handover begins at the guest's first frame, never sooner
+    GuestFirst,
+    /// The parent opens nothing once it has given its table
     Freeze,
-    /// The walk waits at a silent host
-    SilentHost,
-    /// The walk ends at a host that has rebooted or has released its tables
-    ForgottenStays,
-    /// The walk ends at a table that was lost
-    LostTable,
-    /// The walk ends at a restore
-    Restore,
-    /// Only a whole table opens datagram flows
-    WholeTable,
-    /// The gateways make a table whole only if their record has no gap
+    /// The taker's own flows go first
+    NewerFirst,
+    /// A guest that speaks in a frozen run has fallen back, so the run forgets its datagram flows
+    Thaw,
+    /// A second child shows a fall back too
+    OneTaker,
+    /// Only the store's next term lets a table go on without its past
+    Grant,
+    /// Only the active binding's host gets a term
+    ActiveOnly,
+    /// A table takes a late table's datagram flows only if its own term is the very next
+    NextTerm,
+    /// A table opens a datagram flow only when it has all live ones
+    Whole,
+    /// The wait for that counts from the term
+    WaitFromTerm,
+    /// A frame that was queued earlier does not begin the wait
+    FreshFrame,
+    /// A gateway's report counts only if its record has no gap
     NoGap,
-    /// What the gateways have reported before the guest came makes no table whole
-    EarlyReports,
-    /// Nor does a table that was taken before the guest came
-    EarlyTables,
-    /// Reported flows that contradict each other are all dropped
+    /// Flows whose reports disagree are dropped
     Disputes,
-    /// A boot counts only for the binding under which it was seen
-    BootOfOneBinding,
-    /// The 191 s that make a table whole count from the guest's arrival
-    WaitFromArrival,
-    /// TCP opens only on ranges whose connections the table knows
-    KnownRanges,
-    /// A stay turns to the spare range only if that is unused
-    UnusedSpare,
-    /// A spare counts as new only if it was granted after the stay began to serve
-    DistrustSpare,
-    /// A spare from before a restore never counts as new
-    RestoredSpare,
-    /// A gateway refuses a binding once a later one has asked
+    /// Gateways refuse a lower term than a query has shown
     Fence,
-    /// A gateway refuses a datagram that a query has overtaken
-    Overtaken,
-    /// A stay has the gateways forget only a flow that no later stay can have opened
-    TimelyForget,
-    /// Under a prepared binding a host serves only once the old host has answered
-    Consent,
-    /// Assumed: a running guest never passes for one that has just booted
-    TrueBoot,
-    /// Assumed: a guest does not outlast its host's memory of a freeze, and go on running there
-    KeptFreeze,
-    /// Assumed: a guest that runs on while its port is bound elsewhere meets no reboot of a gateway together with another fault or move, nor 191 s after a rollback
-    LeavesSoon,
-    /// Assumed: a guest that has left the host of a prepared binding does not come back under it
-    OneTry,
-    /// Assumed: a live migration ends only once its new host has the prepared binding
-    ExpectedMove,
+    /// A rebooted gateway has the latest term from its config
+    FenceInStore,
+    /// Gateways file their record under the life. This only saves time
+    Life,
+    /// Gateways keep a record. This only saves time
+    Record,
 }
 
-/// They share no port, so they are searched apart.
+impl Clause {
+    /// The search that shows a wrong answer without this clause, unless it only saves time.
+    pub fn refutation(self) -> Option<Setup> {
+        use Clause::*;
+        let setup = match self {
+            RunName | ParentName | NoNameNoNat | ReportOnce | GuestFirst | NewerFirst => {
+                tcp(1, [2, 1, 1, 0, 0])
+            }
+            RunEnds => tcp(1, [3, 0, 0, 0, 0]),
+            BootReport | Freeze | Thaw | Grant | Whole | NoGap | Disputes | Fence
+            | FenceInStore => SMALL[0],
+            ActiveOnly => SMALL[1],
+            OneTaker => udp(1, [3, 0, 1, 1, 0]),
+            NextTerm => udp(1, [3, 0, 2, 1, 0]),
+            WaitFromTerm => udp(1, [2, 1, 2, 1, 0]),
+            FreshFrame => udp(1, [2, 0, 2, 1, 1]),
+            Life | Record => return None,
+        };
+        Some(Setup { without: Some(self), ..setup })
+    }
+}
+
+/// What the guest's sockets speak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Protocol {
-    /// Datagrams, behind source NAT
-    Udp,
-    /// TCP, behind source NAT
+    /// Only a SYN opens a flow
     Tcp,
+    /// Any datagram may open a flow
+    Udp,
 }
 
-/// What may cost connections.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Fault {
-    /// The store is restored from a backup
-    Restore,
-    /// A host loses its tables and its rollback guard, and may have an old disk
-    Reboot,
-    /// A host loses its tables
-    LostTables,
-    /// An old host releases its tables, whether or not they were fetched
-    Release,
-    /// A new host stops waiting for a silent one
-    GiveUp,
-    /// Datagram flows time out
-    Wait,
-    /// A gateway loses its record and its fences
-    Gateway,
-}
-
-/// The bounds of one search.
-#[derive(Clone, Copy, Debug, Parser)]
+/// One search.
+#[derive(Clone, Copy, Debug, Args)]
 pub struct Setup {
-    /// What the guest speaks
-    #[arg(long, default_value = "udp")]
+    /// What the guest's sockets speak
     pub protocol: Protocol,
-    /// Writes to the store
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=7))]
-    pub writes: u8,
-    /// How often the guest boots, resumes on a new device, or falls back to a paused copy
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=7))]
+    /// How many sockets it has
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=2))]
+    pub sockets: u8,
+    /// A guest that falls back remembers its time on the other host, which QEMU's does not. A binding is then
+    /// activated only once the source has ended, as with Nova
+    #[arg(long)]
+    pub remembers: bool,
+    /// Take this clause away
+    #[arg(long)]
+    pub without: Option<Clause>,
+    /// How much may happen
+    #[command(flatten)]
+    pub budget: Budget,
+}
+
+/// How often each costly step may be taken.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Args)]
+pub struct Budget {
+    /// Boots, migrations and falls back
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(..=i64::from(MOST_MOVES)))]
     pub moves: u8,
-    /// Faults of any kind
-    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=7))]
+    /// Losses of any set of tables, and reboots of a gateway
+    #[arg(long, default_value_t = 1)]
     pub faults: u8,
-    /// Allow only faults of this kind
-    #[arg(long)]
-    pub only: Option<Fault>,
-    /// Connections that the guest opens
-    #[arg(long, default_value_t = 2)]
-    pub connections: u8,
-    /// Restarts of an agent, lost answers, and datagrams that are late, lost or sent after the guest has left
-    #[arg(long, default_value_t = 0)]
-    pub mishaps: u8,
-    /// Clocks show the order of stays wherever they can. Without this they never do
-    #[arg(long)]
-    pub clocks: bool,
-    /// Take the assumption `leaves-soon` away too
-    #[arg(long)]
-    pub lingers: bool,
-    /// Stop after about this many states, which are those that the fewest steps reach
-    #[arg(long, default_value_t = usize::MAX, hide_default_value = true)]
-    pub states: usize,
-    /// Take this rule or assumption away
-    #[arg(long)]
-    pub without: Option<Rule>,
+    /// Terms that the store grants
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=6))]
+    pub grants: u8,
+    /// Times that UDP's idle time passes
+    #[arg(long, default_value_t = 1)]
+    pub waits: u8,
+    /// Frames that are read late, and packets that arrive late
+    #[arg(long, default_value_t = 1)]
+    pub lates: u8,
+}
+
+const fn udp(sockets: u8, [moves, faults, grants, waits, lates]: [u8; 5]) -> Setup {
+    let budget = Budget { moves, faults, grants, waits, lates };
+    Setup { protocol: Protocol::Udp, sockets, remembers: false, without: None, budget }
+}
+
+const fn tcp(sockets: u8, budget: [u8; 5]) -> Setup {
+    Setup { protocol: Protocol::Tcp, ..udp(sockets, budget) }
 }
 
 impl Setup {
-    pub(crate) fn has(&self, rule: Rule) -> bool {
-        self.without != Some(rule) && !(self.lingers && rule == Rule::LeavesSoon)
+    pub(crate) fn has(&self, clause: Clause) -> bool {
+        self.without != Some(clause)
     }
 
     pub(crate) fn is_tcp(&self) -> bool {
         self.protocol == Protocol::Tcp
+    }
+}
+
+/// As the arguments of `search`.
+impl fmt::Display for Setup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Budget { moves, faults, grants, waits, lates } = self.budget;
+        write!(f, "{} --sockets {}", if self.is_tcp() { "tcp" } else { "udp" }, self.sockets)?;
+        write!(
+            f,
+            " --moves {moves} --faults {faults} --grants {grants} --waits {waits} --lates {lates}"
+        )?;
+        if self.remembers {
+            write!(f, " --remembers")?;
+        }
+        let without = self.without.and_then(|it| it.to_possible_value());
+        without.map_or(Ok(()), |it| write!(f, " --without {}", it.get_name()))
     }
 }

@@ -1,42 +1,28 @@
 //! The part of `make model` that takes seconds.
 
 use clap::ValueEnum;
-use meshgate_modelcheck::{HUGE, Outcome, Rule, SMALL, Setup, search, wander};
+use meshgate_modelcheck::{Clause, SMALL, Setup, search};
 
-const THREADS: usize = 2;
-
-fn assert_safe(flags: &str, outcome: &Outcome) {
-    let failure = outcome.failure.as_ref().map(ToString::to_string).unwrap_or_default();
-    assert!(failure.is_empty(), "{flags}: {failure}");
-    assert!(outcome.states > 10_000, "{flags}: only {} states were reached", outcome.states);
+fn assert_safe(setup: Setup) {
+    let outcome = search(&setup);
+    assert!(outcome.failure.is_none() && outcome.states > 10_000, "{setup}: {outcome}");
 }
 
 #[test]
 fn no_state_within_small_bounds_has_a_wrong_translation() {
-    for flags in SMALL {
-        assert_safe(flags, &search(&Setup::from_flags(flags), THREADS));
+    SMALL.into_iter().for_each(assert_safe);
+}
+
+#[test]
+fn each_clause_taken_away_gives_a_wrong_translation() {
+    for setup in Clause::value_variants().iter().filter_map(|it| it.refutation()) {
+        assert!(search(&setup).failure.is_some(), "{setup} finds nothing wrong");
     }
 }
 
 #[test]
-fn no_random_run_within_large_bounds_has_a_wrong_translation() {
-    for flags in HUGE {
-        assert_safe(flags, &wander(&Setup::from_flags(flags), 0..2_000, THREADS));
+fn the_gateways_record_is_not_needed_for_a_right_answer() {
+    for clause in [Clause::Life, Clause::Record] {
+        assert_safe(Setup { without: Some(clause), ..SMALL[0] });
     }
-}
-
-#[test]
-fn the_search_fails_without_each_rule_and_for_that_reason() {
-    for &rule in Rule::value_variants() {
-        let witness = rule.witness();
-        let failure = witness.search(THREADS).failure;
-        let is_needed = failure.as_ref().is_some_and(|it| witness.is_harmless_with_all_rules(it));
-        assert!(is_needed, "{rule:?}: {failure:?}");
-    }
-}
-
-#[test]
-fn random_runs_fail_without_a_rule() {
-    let setup = Setup { without: Some(Rule::Fence), ..Setup::from_flags(HUGE[0]) };
-    assert!(wander(&setup, 0..20_000, THREADS).failure.is_some());
 }

@@ -1,257 +1,208 @@
-//! One guest, three hosts, the store and the gateways, and what each step does to them.
+//! The rules, and a hostile world around them.
+//!
+//! There are no hosts, bindings or config here, and that is on purpose: any run may be served at any
+//! time, and any step may wait for ever. So one search covers every placement, every stale config,
+//! every partition and every outage of the store. Real config can only forbid some of these steps.
 
-mod checks;
-mod network;
+mod judge;
+mod rules;
 mod steps;
 
-pub use checks::Harm;
-pub use steps::{Event, Step};
+pub use steps::Step;
 
-use self::network::Packet;
-use crate::{
-    Rule, Setup,
-    flows::{Flow, Flows},
-    gateways::Gateways,
-    host::{Context, DeviceId, Host, Silence, Stay},
-    store::{Generation, HOSTS, HostId, Rank, Store, Write},
-};
+use crate::setup::{Budget, Clause::*, MOST_MOVES, Setup};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+// Runs, ports and terms are bytes, since a search holds millions of worlds.
+/// No run, or no port.
+const NONE: u8 = 255;
+/// In place of a port: the gateways' reports of this socket disagree.
+const BARRED: u8 = 254;
+/// A run that [`World::renumber`] has forgotten.
+const GONE: u8 = 253;
+const RUNS: usize = MOST_MOVES as usize + 1;
+
+/// What the hypervisor has reported of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Start {
+    /// The report has been used up, or was "unknown".
+    Used,
+    Booted,
+    From(u8),
+    /// The host has no hook.
+    Unnamed,
+}
+
+/// One hypervisor process.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Run {
+    start: Start,
+    /// The name that its guest carries to the next run.
+    name: u8,
+}
+
+/// A run's flows.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Table {
+    /// The public port of each socket.
+    flows: [u8; 2],
+    /// Ports on which reports disagree.
+    barred: u8,
+    /// The run whose table it still lacks, and that run's child, in whose name it asks.
+    lacks: Option<(u8, u8)>,
+    /// It is frozen for this child.
+    given: Option<u8>,
+    /// A boot's table has term 0. Each grant draws the next, with a range of that number.
+    term: Option<u8>,
+    /// It has every table since the boot.
+    complete: bool,
+    /// It has every live flow of datagrams.
+    whole: bool,
+    /// The guest has written a frame since the table began, and since it got its term.
+    seen: bool,
+}
+
+/// One state of the guest, its tables, the store and the gateways.
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct World {
-    store: Store,
-    hosts: [Host; HOSTS as usize],
-    /// The newest binding that each host has handed over to, whether or not it remembers that.
-    yielded: [Rank; HOSTS as usize],
-    gateways: Gateways,
-    /// Where the guest runs.
-    guest: Device,
-    /// The copy that a live migration has left paused on the old host.
-    paused: Option<Device>,
-    /// The device that the guest has just left, whose frames may still be queued.
-    left: Option<Device>,
-    /// The guest has run on the host of the prepared binding, and has left it.
-    has_left_prepared: bool,
-    /// The store has bound the port elsewhere, and the guest has yet to leave.
-    is_lingering: bool,
-    straggler: Option<Packet>,
-    /// The truth: how the outside sees each live connection.
-    live: Flows,
-    /// There has been a fault, or an unplaced stay has got a table, which a later walk may have to distrust.
-    may_lose_flows: bool,
-    has_sent: bool,
-    has_unread_write: bool,
-    spent: Spent,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Device {
-    host: HostId,
-    id: DeviceId,
-    /// The binding under which the guest really came.
-    rank: Rank,
-    /// It has carried no RARP, and no agent has read a frame from it.
-    is_unused: bool,
-    /// An agent has seen how the guest came to it.
-    is_marked: bool,
-    /// Its host has rebooted, and the guest has yet to start again.
-    is_gone: bool,
-}
-
-/// How much of each bound has been used.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Spent {
-    moves: u8,
-    faults: u8,
-    connections: u8,
-    mishaps: u8,
+    runs: [Run; RUNS],
+    /// One for each run, at most.
+    tables: [Option<Table>; RUNS],
+    run_count: u8,
+    running: u8,
+    /// The source of a migration, to which the guest may fall back.
+    paused: u8,
+    /// A run that awaits the guest.
+    incoming: u8,
+    /// The truth: by which port the outside knows each socket's live connection.
+    live: [u8; 2],
+    /// The sockets whose connections began after the source of a migration was paused.
+    new_since_pause: u8,
+    store_term: u8,
+    /// The gateways' record: a set of ports for each socket.
+    record: [u8; 2],
+    /// A gateway has rebooted within the idle time.
+    gap: bool,
+    /// The gateways refuse lower terms.
+    fence: u8,
+    /// Its run and socket.
+    late_frame: Option<(u8, u8)>,
+    /// Its run, socket, port and term.
+    late_packet: Option<(u8, u8, u8, u8)>,
+    left: Budget,
+    /// Something has happened after which a connection may need the store, the gateways or a wait.
+    is_excused: bool,
+    pub wrong: Option<&'static str>,
 }
 
 impl World {
-    /// The guest has booted on host 0, which has settled that with the gateways.
     pub fn new(setup: &Setup) -> Self {
-        let guest = Device { rank: (0, Generation::FIRST), is_unused: true, ..Device::default() };
-        let mut world = Self { guest, ..Self::default() };
-        for event in [Event::Learn(0), Event::Attach, Event::Frame, Event::ProveBoot] {
-            _ = world.handle(0, event, setup);
-        }
-        world.hosts[0].become_whole();
-        world.hosts[0].own.stay.iter_mut().for_each(Stay::note_fenced);
+        let mut world = Self {
+            runs: [Run { start: Start::Used, name: NONE }; RUNS],
+            tables: [None; RUNS],
+            run_count: 0,
+            running: 0,
+            paused: NONE,
+            incoming: NONE,
+            live: [NONE; 2],
+            new_since_pause: 0,
+            store_term: 0,
+            record: [0; 2],
+            gap: false,
+            fence: 0,
+            late_frame: None,
+            late_packet: None,
+            left: setup.budget,
+            is_excused: false,
+            wrong: None,
+        };
+        world.add_run(Start::Booted);
         world
     }
 
-    /// Takes a step, and checks what comes of it.
-    pub fn apply(&mut self, step: Step, setup: &Setup) -> Result<(), Harm> {
-        self.spent.faults += u8::from(step.fault().is_some());
-        self.may_lose_flows |= step.fault().is_some();
-        self.spent.mishaps += u8::from(self.is_mishap(step));
-        self.has_unread_write = matches!(step, Step::Store(write) if write != Write::Rotate);
-        match step {
-            Step::Store(write) => self.write(write),
-            Step::BootOn(host) => {
-                self.start_on(host, true);
-                self.live = Flows::default();
-                (self.left, self.straggler, self.paused) = (None, None, None);
+    #[allow(clippy::expect_used, reason = "only a step of a run with a table asks")]
+    fn at(&mut self, id: u8) -> &mut Table {
+        self.tables[id as usize].as_mut().expect("a table")
+    }
+
+    fn add_run(&mut self, start: Start) -> u8 {
+        let id = self.run_count;
+        self.runs[id as usize] = Run { start, name: id };
+        self.run_count += 1;
+        id
+    }
+
+    /// A run, and those whose tables it has yet to take.
+    fn past_of(&self, run: u8) -> u8 {
+        let Some(Run { start, .. }) = self.runs.get(run as usize) else { return 0 };
+        let parent = match (self.tables[run as usize], *start) {
+            (Some(Table { lacks: Some((parent, _)), .. }), _) | (None, Start::From(parent))
+                if parent < run =>
+            {
+                parent
             }
-            Step::ResumeOn(host) => self.start_on(host, !setup.has(Rule::TrueBoot)),
-            Step::FallBack => {
-                let paused = self.paused.take().unwrap_or_default();
-                self.move_to(paused);
-            }
-            Step::Close(socket) => {
-                let closed = self.working(setup).filter(|flow| flow.socket == socket);
-                self.expire(|flow| closed.contains(flow));
-                self.live = self.live.filter(|flow| flow.socket != socket);
-            }
-            Step::StragglerArrives => {
-                self.straggler.take().map_or(Ok(()), |packet| self.forward(packet, setup))?;
-            }
-            Step::Wait(kept) => self.wait(self.live.filter(|flow| kept >> flow.socket & 1 == 1)),
-            Step::RebootGateway => {
-                self.gateways =
-                    Gateways::rebooted(self.store.newest_port(), self.store.newest_generation());
-                (self.left, self.straggler) = (None, None);
-            }
-            Step::Host(me, event) => self.handle(me, event, setup)?,
+            _ => NONE,
+        };
+        1 << run | self.past_of(parent)
+    }
+
+    fn switch_to(&mut self, run: u8) {
+        (self.paused, self.running, self.incoming, self.new_since_pause) =
+            (self.running, run, NONE, 0);
+    }
+
+    /// Forgets the runs that no step can reach any more, and numbers the rest anew.
+    fn renumber(&mut self, setup: &Setup) {
+        let reaches_any = [RunName, RunEnds, ParentName, ReportOnce, Freeze, FreshFrame];
+        // Two moves can bring any name back: a boot without the hook, and a migration.
+        if self.left.moves >= 2 || setup.without.is_some_and(|it| reaches_any.contains(&it)) {
+            return;
         }
-        self.tidy(setup);
-        self.check_table(setup)
-    }
-
-    /// Clears what no step within the bounds can read any more, so that equal states look equal.
-    fn tidy(&mut self, setup: &Setup) {
-        if self.spent.mishaps == setup.mishaps {
-            self.left = None;
-        }
-        if self.spent.moves == setup.moves {
-            self.paused = None;
-        }
-        if self.spent.faults == setup.faults {
-            self.is_lingering = false;
-            let stays = self.hosts.iter_mut().flat_map(|host| host.own.stays_mut());
-            stays.for_each(|stay| stay.has_translated = false);
-        }
-    }
-
-    fn write(&mut self, write: Write) {
-        let was_bound = self.store.latest().binding_on(self.guest.host).is_some();
-        self.store.write(write);
-        self.has_left_prepared &= write == Write::Rotate;
-        let (config, is_restore) = (self.store.latest(), matches!(write, Write::Restore(_)));
-        self.is_lingering |= was_bound && config.binding_on(self.guest.host).is_none();
-        // A restore takes far longer than an agent lets a frame wait.
-        self.left.take_if(|_| is_restore);
-        // Nobody resumes the paused copy once the store has given up its host.
-        self.paused.take_if(|it| is_restore || it.host != config.binding().host);
-    }
-
-    fn handle(&mut self, me: HostId, event: Event, setup: &Setup) -> Result<(), Harm> {
-        let mut cx = self.context(me, setup);
-        let (at, mut silence) = (usize::from(me), Silence::Short);
-        match event {
-            Event::Learn(version) | Event::Reboot(version) => {
-                if event == Event::Reboot(version) {
-                    // A host that only loses its runtime folder keeps its devices, and its disk too.
-                    let has_old_disk = version < self.hosts[at].version;
-                    self.guest.is_gone |= has_old_disk && self.guest.host == me;
-                    self.paused.take_if(|it| has_old_disk && it.host == me);
-                    self.hosts[at] = Host::rebooted();
-                }
-                cx.config = self.store.config(version);
-                self.hosts[at].apply(version, &cx);
+        let bit = |run: u8| 1u16.checked_shl(run.into()).unwrap_or(0);
+        let mut needed = bit(self.running) | bit(self.paused) | bit(self.incoming);
+        for run in (0..self.run_count).rev() {
+            let (Run { start, name }, table) = (self.runs[run as usize], self.tables[run as usize]);
+            // An agent may go on acting for a run that has ended.
+            if needed & bit(run) != 0 || table.is_some_and(|it| it.given.is_none()) {
+                needed |= bit(run)
+                    | bit(name)
+                    | if let Start::From(parent) = start { bit(parent) } else { 0 };
+                needed |= table
+                    .and_then(|it| it.lacks)
+                    .map_or(0, |(parent, child)| bit(parent) | bit(child));
             }
-            Event::Confirm => self.hosts[at].confirm(&cx),
-            Event::Attach => {
-                // A device's frames are queued only while an agent is attached to it.
-                self.left.take_if(|device| device.host == me);
-                let device = self.device_on(me).unwrap_or_default();
-                self.hosts[at].attach(device.id, (device.is_unused, device.is_marked), &cx);
-            }
-            Event::Frame => {
-                self.guest.is_unused = false;
-                self.hosts[at].on_frame(&cx);
-            }
-            Event::ProveBoot => self.hosts[at].prove_boot(),
-            Event::Send(flow) => {
-                let packet = self.send(flow, &cx);
-                self.forward(packet, setup)?;
-            }
-            Event::SendLate(flow) => self.straggler = Some(self.send(flow, &cx)),
-            Event::Pull(of) => self.pull(of, true, &cx),
-            Event::PullInVain(of) => self.pull(of, false, &cx),
-            Event::TimeOut => silence = Silence::Overdue,
-            Event::GiveUp => silence = Silence::Final,
-            Event::AskGateways => self.ask_gateways(&cx),
-            Event::TurnToSpare => self.hosts[at].turn_to_spare(&cx),
-            Event::Outwait => self.hosts[at].become_whole(),
-            Event::Restart => self.hosts[at].restart(setup),
-            Event::Release => self.hosts[at].own.release(),
-            Event::LoseTables => self.hosts[at].lose_tables(setup),
         }
-        self.hosts[at].reconcile(silence, &cx);
-        if let Some(stay) = self.serving(setup) {
-            self.guest.is_marked |=
-                !stay.is_unplaced || stay.knowledge.is_whole() || !setup.has(Rule::LateMark);
+        if needed.count_ones() == self.run_count.into() {
+            return;
         }
-        self.may_lose_flows |=
-            self.host(me).own.stay.is_some_and(|it| it.is_unplaced && !it.is_blank());
-        Ok(())
-    }
-
-    fn start_on(&mut self, host: HostId, is_unused: bool) {
-        let config = self.store.latest();
-        let generation = config.binding_on(host).map_or(Generation::NONE, |it| it.generation);
-        let active = config.binding().host;
-        let paused = Device { is_unused: false, ..self.guest };
-        self.paused = Some(paused).filter(|it| host != active && it.host == active && !it.is_gone);
-        let (id, rank) = (self.spent.moves + 1, (config.epoch, generation));
-        self.move_to(Device { host, id, rank, is_unused, ..Device::default() });
-    }
-
-    fn move_to(&mut self, device: Device) {
-        let left = std::mem::replace(&mut self.guest, device);
-        let prepared = self.store.latest().pending().map(|to| to.host);
-        self.has_left_prepared |= prepared == Some(left.host) && device.host != left.host;
-        (self.left, self.is_lingering) = (Some(left), false);
-        self.spent.moves += 1;
-    }
-
-    /// Every datagram flow but the `kept` ones times out. Other hosts keep theirs, as one does whose
-    /// agent was down meanwhile.
-    fn wait(&mut self, kept: Flows) {
-        self.expire(|flow| !kept.contains(flow));
-        (self.live, self.gateways.record, self.gateways.has_gap) = (kept, kept, false);
-        (self.left, self.straggler) = (None, None);
-        self.hosts.iter_mut().flat_map(|host| &mut host.own.stay).for_each(|it| it.is_old = true);
-    }
-
-    /// Removes flows from the table of the guest's host.
-    fn expire(&mut self, is_over: impl Fn(Flow) -> bool) {
-        if let Some(stay) = &mut self.hosts[usize::from(self.guest.host)].own.stay {
-            stay.table = stay.table.filter(|flow| !is_over(flow));
-            stay.doubtful = stay.doubtful.filter(|flow| !is_over(flow));
+        let new = |run: u8| match run {
+            NONE => NONE,
+            _ if needed & bit(run) == 0 => GONE,
+            _ => (needed & (bit(run) - 1)).count_ones() as u8,
+        };
+        let old = self.clone();
+        (self.runs, self.tables) = ([Run { start: Start::Used, name: NONE }; RUNS], [None; RUNS]);
+        for run in (0..old.run_count).filter(|&it| new(it) != GONE) {
+            let Run { start, name } = old.runs[run as usize];
+            let start =
+                if let Start::From(parent) = start { Start::From(new(parent)) } else { start };
+            self.runs[new(run) as usize] = Run { start, name: new(name) };
+            self.tables[new(run) as usize] = old.tables[run as usize].map(|it| Table {
+                lacks: it.lacks.map(|(parent, child)| (new(parent), new(child))),
+                given: it.given.map(new),
+                ..it
+            });
         }
+        self.run_count = needed.count_ones() as u8;
+        (self.running, self.paused, self.incoming) =
+            (new(old.running), new(old.paused), new(old.incoming));
+        self.late_frame = old.late_frame.map(|it| (new(it.0), it.1)).filter(|it| it.0 != GONE);
+        self.late_packet = old.late_packet.map(|it| (new(it.0), it.1, it.2, it.3));
     }
 
-    fn context<'a>(&self, me: HostId, setup: &'a Setup) -> Context<'a> {
-        let time = if setup.clocks { self.spent.moves } else { 0 };
-        Context { me, config: self.store.config(self.host(me).version), time, setup }
-    }
-
-    fn host(&self, host: HostId) -> &Host {
-        &self.hosts[usize::from(host)]
-    }
-
-    /// What that host's packets and queries carry.
-    fn rank(&self, cx: &Context) -> Rank {
-        (cx.config.epoch, self.host(cx.me).own.holds())
-    }
-
-    fn device_on(&self, host: HostId) -> Option<Device> {
-        [self.guest].into_iter().chain(self.paused).find(|it| it.host == host && !it.is_gone)
-    }
-
-    /// Whether an agent has the device that the guest runs on.
-    fn is_attached(&self) -> bool {
-        self.host(self.guest.host).attachment.device == Some(self.guest.id)
+    /// What may still happen to it, and the world without that. A world with less left shows nothing new.
+    pub fn split(&self) -> ([u8; 6], World) {
+        let Budget { moves, faults, grants, waits, lates } = self.left;
+        let rest = World { left: Budget::default(), is_excused: false, ..self.clone() };
+        ([moves, faults, grants, waits, lates, !self.is_excused as u8], rest)
     }
 }

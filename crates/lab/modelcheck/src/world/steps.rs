@@ -1,241 +1,338 @@
-//! What can happen next. Any step may wait for ever, which covers pauses, partitions and outages.
+//! Everything that can happen next.
 
-use super::World;
-use crate::{
-    Fault, Rule, Setup,
-    flows::{Flow, PORTS, SOCKETS},
-    host::Context,
-    store::{HOSTS, HostId, Version, Write},
-};
+use super::{BARRED, NONE, Start, Table, World};
+use crate::setup::{Clause::*, Setup};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// One event. Those named `Taken` or `Guessed` happen only without some clause.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "each is made in one place, under its own name")]
 pub enum Step {
-    Store(Write),
-    /// The guest starts afresh on a new device, and has no connections.
-    BootOn(HostId),
-    /// It goes on running on a new device, after a live migration or from a saved image.
-    ResumeOn(HostId),
-    /// The copy on a migration's new host is destroyed. The paused one goes on, without a RARP.
+    Boot,
+    RebootFromWithin,
+    BootWithoutHook { name: u8 },
+    BootTakenForSameRun { name: u8 },
+    StartIncoming,
+    Migrate,
+    MigrateTakenForBoot,
+    MigrateTakenForRun(u8),
+    MigrateWithGuessedParent(u8),
+    MigrateWithoutHook,
+    SourceEnds,
     FallBack,
-    /// The TCP connection of this socket ends.
-    Close(u8),
-    /// The late datagram comes to a gateway.
-    StragglerArrives,
-    /// For 191 s, only the sockets with these bits send.
-    Wait(u8),
-    RebootGateway,
-    Host(HostId, Event),
+    GuestSpeaks,
+    Freeze { asker: u8 },
+    Take { asker: u8 },
+    Grant { run: u8 },
+    Query { run: u8 },
+    Connect { socket: u8, port: u8 },
+    Send { socket: u8, port: u8 },
+    SendLost { socket: u8, port: u8 },
+    SendLate { socket: u8, port: u8 },
+    LatePacketArrives,
+    WriteFrameReadLate { socket: u8 },
+    LateFrameIsRead { port: u8 },
+    End { socket: u8 },
+    Lose { runs: u8 },
+    GatewayReboots,
+    IdleTimePasses { kept_alive: u8, others_age: bool },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// It gets this version of the config, which need not be the latest.
-    Learn(Version),
-    /// A relay says that its config is current.
-    Confirm,
-    /// The agent finds the port's device.
-    Attach,
-    /// It reads a frame from the guest.
-    Frame,
-    ProveBoot,
-    /// A datagram or a SYN leaves, and comes to a gateway at once.
-    Send(Flow),
-    /// A datagram leaves, and is late or lost.
-    SendLate(Flow),
-    /// That host answers its pull.
-    Pull(HostId),
-    /// That host takes its pull, and the answer is lost.
-    PullInVain(HostId),
-    /// Its walk has had no answer for 500 ms.
-    TimeOut,
-    /// Its walk has had no answer for two hours.
-    GiveUp,
-    AskGateways,
-    TurnToSpare,
-    /// It finds that its stay has lasted for 191 s.
-    Outwait,
-    Restart,
-    Release,
-    LoseTables,
-    /// It loses the rollback guard too, and its disk has this version. A device that it had stays.
-    Reboot(Version),
-}
-
-impl Step {
-    pub fn fault(self) -> Option<Fault> {
-        match self {
-            Self::Store(Write::Restore(_)) => Some(Fault::Restore),
-            Self::Wait(_) => Some(Fault::Wait),
-            Self::RebootGateway => Some(Fault::Gateway),
-            Self::Host(_, Event::Reboot(_)) => Some(Fault::Reboot),
-            Self::Host(_, Event::LoseTables) => Some(Fault::LostTables),
-            Self::Host(_, Event::Release) => Some(Fault::Release),
-            Self::Host(_, Event::GiveUp) => Some(Fault::GiveUp),
-            _ => None,
-        }
-    }
-}
+/// Takes a step, and the change that it makes.
+trait Try: FnMut(Step, &dyn Fn(&mut World)) {}
+impl<F: FnMut(Step, &dyn Fn(&mut World))> Try for F {}
 
 impl World {
-    /// The steps that are possible within the bounds.
-    pub fn steps(&self, setup: &Setup) -> Vec<Step> {
-        let mut steps = Vec::with_capacity(64);
-        let mut offer = |is_possible: bool, step: Step| {
-            if is_possible && self.allows(step, setup) {
-                steps.push(step);
+    /// Visits every world that one step leads to.
+    pub fn steps(&self, setup: &Setup, visit: &mut impl FnMut(Step, World)) {
+        let mut step = |step, change: &dyn Fn(&mut World)| {
+            let mut next = self.clone();
+            change(&mut next);
+            if next == *self {
+                return;
             }
+            next.judge(setup);
+            next.renumber(setup);
+            visit(step, next);
         };
-        if self.store.version() < setup.writes {
-            self.writes(setup, &mut |is_possible, write| offer(is_possible, Step::Store(write)));
-        }
-        if self.spent.moves < setup.moves {
-            self.moves(setup, &mut offer);
-        }
-        for me in 0..HOSTS {
-            let cx = self.context(me, setup);
-            self.events(&cx, &mut |is_possible, event| offer(is_possible, Step::Host(me, event)));
-        }
-        offer(true, Step::RebootGateway);
-        offer(self.straggler.is_some(), Step::StragglerArrives);
-        if setup.is_tcp() {
-            self.live.iter().for_each(|flow| offer(true, Step::Close(flow.socket)));
-        } else {
-            let working = self.working(setup).iter().fold(0, |bits, flow| bits | 1 << flow.socket);
-            (0..1 << SOCKETS).for_each(|kept| offer(kept & !working == 0, Step::Wait(kept)));
-        }
-        steps
+        self.hypervisor_steps(setup, &mut step);
+        self.agent_steps(setup, &mut step);
+        self.packet_steps(setup, &mut step);
+        self.fault_steps(setup, &mut step);
+        self.time_steps(setup, &mut step);
     }
 
-    fn allows(&self, step: Step, setup: &Setup) -> bool {
-        let takes_long = step == Step::RebootGateway && setup.faults.max(setup.moves) > 1
-            || matches!(step, Step::Wait(_)) && self.paused.is_some();
-        // A write can be put off until something reads it, which spares the search many states.
-        let reads_store = match step {
-            Step::Host(_, event) => event == Event::Learn(self.store.version()),
-            _ => matches!(step, Step::Store(_) | Step::BootOn(_) | Step::ResumeOn(_)),
-        };
-        let is_in_bounds =
-            |fault| self.spent.faults < setup.faults && setup.only.is_none_or(|only| only == fault);
-        step.fault().is_none_or(is_in_bounds)
-            && (!self.is_mishap(step) || self.spent.mishaps < setup.mishaps)
-            && (reads_store || !self.has_unread_write)
-            && !(takes_long && self.is_lingering && setup.has(Rule::LeavesSoon))
-    }
-
-    pub(super) fn is_mishap(&self, step: Step) -> bool {
-        match step {
-            Step::Host(host, Event::Send(_)) => host != self.guest.host,
-            Step::Host(_, Event::SendLate(_) | Event::PullInVain(_) | Event::Restart) => true,
-            _ => false,
+    fn hypervisor_steps(&self, setup: &Setup, step: &mut impl Try) {
+        if self.paused != NONE {
+            step(Step::SourceEnds, &|w| (w.paused, w.new_since_pause) = (NONE, 0));
         }
-    }
-
-    fn writes(&self, setup: &Setup, offer: &mut impl FnMut(bool, Write)) {
-        let config = self.store.latest();
-        // Hosts 1 and 2 are alike, so host 1 is named first.
-        let hosts = (0..HOSTS).filter(|&host| host < 2 || self.store.has_named(1));
-        for host in hosts.filter(|&host| host != config.binding().host) {
-            offer(config.binding_on(host).is_none(), Write::Prepare(host));
-            offer(
-                config.binding_on(host).is_none() || self.may_use_prepared(setup),
-                Write::Bind(host),
-            );
+        if self.incoming != NONE {
+            return step(Step::Migrate, &|w| w.switch_to(w.incoming));
         }
-        offer(config.pending().is_some(), Write::RollBack);
-        (0..self.store.version()).for_each(|version| offer(true, Write::Restore(version)));
-
-        let asks_to_rotate = |me| {
-            let cx = self.context(me, setup);
-            let stay = self.host(me).active(&cx).filter(|stay| !stay.knows_active(&cx));
-            let binding = config.binding_on(me).filter(|_| cx.config.spare == config.spare);
-            stay.zip(binding).is_some_and(|(stay, binding)| stay.generation == binding.generation)
-        };
-        let has_room = self.store.newest_port() + 1 < PORTS;
-        offer(setup.is_tcp() && has_room && (0..HOSTS).any(asks_to_rotate), Write::Rotate);
-    }
-
-    fn moves(&self, setup: &Setup, offer: &mut impl FnMut(bool, Step)) {
-        let config = self.store.latest();
-        offer(true, Step::BootOn(config.binding().host));
-        offer(true, Step::ResumeOn(config.binding().host));
-        if let Some(to) = config.pending() {
-            let known = self.context(to.host, setup).config.pending();
-            let is_expected = known.is_some_and(|it| it.generation == to.generation)
-                || !setup.has(Rule::ExpectedMove);
-            offer(is_expected && self.may_use_prepared(setup), Step::ResumeOn(to.host));
-        }
-        offer(self.paused.is_some(), Step::FallBack);
-    }
-
-    fn may_use_prepared(&self, setup: &Setup) -> bool {
-        !self.has_left_prepared || !setup.has(Rule::OneTry)
-    }
-
-    fn events(&self, cx: &Context, offer: &mut impl FnMut(bool, Event)) {
-        let (me, latest) = (cx.me, self.store.version());
-        if !self.store.has_named(me) {
+        if self.left.moves == 0 {
             return;
         }
-        let host = self.host(me);
-        let (bound, active) = (host.bound(cx), host.active(cx));
-        (host.version + 1..=latest).for_each(|version| offer(true, Event::Learn(version)));
-        let needs_relay = host.is_unconfirmed
-            || host.own.stays().any(|stay| stay.awaits_config())
-            || host.awaits_guest_on_device(cx)
-            || active.is_some_and(|stay| !stay.later.is_empty());
-        offer(needs_relay && host.version == latest, Event::Confirm);
-
-        let is_new = self.device_on(me).is_some_and(|it| host.attachment.device != Some(it.id))
-            || self.device_on(me).is_some() && host.is_orphan_bound(cx);
-        offer(is_new && cx.config.binding_on(me).is_some(), Event::Attach);
-        offer(me == self.guest.host && self.is_attached() && host.awaits_frame(cx), Event::Frame);
-        offer(host.may_prove_boot(cx), Event::ProveBoot);
-        self.packets(cx, offer);
-
-        for of in (0..HOSTS).filter(|&of| host.pull(of, cx).is_some()) {
-            offer(true, Event::Pull(of));
-            offer(true, Event::PullInVain(of));
-        }
-        offer(bound.is_some() && active.is_none(), Event::TimeOut);
-        offer(active.is_some() && host.is_asking(cx), Event::GiveUp);
-        let asks = host.needs_reports(cx) || host.is_in_doubt(cx) || host.asks_for_traffic(cx);
-        offer(asks, Event::AskGateways);
-        offer(cx.setup.is_tcp() && host.has_new_spare(cx), Event::TurnToSpare);
-        offer(
-            active.is_some_and(|stay| stay.has_outwaited(cx)) && !host.may_be_away(),
-            Event::Outwait,
-        );
-
-        offer(true, Event::Restart);
-        offer(host.may_release(cx), Event::Release);
-        offer(host.own.stays().any(|stay| stay.has_translated), Event::LoseTables);
-        (0..=host.version).for_each(|version| offer(true, Event::Reboot(version)));
-    }
-
-    fn packets(&self, cx: &Context, offer: &mut impl FnMut(bool, Event)) {
-        let (host, setup) = (self.host(cx.me), cx.setup);
-        let is_guests = cx.me == self.guest.host && self.is_attached();
-        let sender = if is_guests { Some(self.guest) } else { self.left };
-        // A frame that changes the stay is a step of its own.
-        let has_met = |device| host.has_met(device, cx);
-        if !sender.is_some_and(|device| device.host == cx.me && has_met(device.id)) {
-            return;
-        }
-        let all = (0..SOCKETS).flat_map(|socket| (0..PORTS).map(move |port| Flow { socket, port }));
-        // The sockets are alike, and so are the first two ports.
-        let is_distinct = |flow: &Flow| self.has_sent || flow.socket == 0 && flow.port != 1;
-        for flow in all.filter(is_distinct).filter(|&flow| host.may_send(flow, cx)) {
-            let is_allowed = match self.live.has_socket(flow.socket) {
-                true if self.gateways.record.contains(flow)
-                    && self.working(setup).contains(flow) =>
+        let mut moved = |name, change: &dyn Fn(&mut World)| {
+            step(name, &|w| {
+                w.left.moves -= 1;
+                change(w)
+            })
+        };
+        moved(Step::Boot, &|w| {
+            if setup.has(ParentName) && setup.has(RunName) {
+                // Nothing names an earlier life's tables.
+                let (left, record) = (w.left, w.record);
+                *w = World { left, gap: w.gap, ..World::new(setup) };
+                w.record = if setup.has(Life) { [0; 2] } else { record };
+            } else {
+                w.running = w.add_run(Start::Booted);
+                (w.paused, w.live, w.record, w.fence) = (NONE, [NONE; 2], [0; 2], 0);
+                (w.late_frame, w.late_packet) = (None, None);
+            }
+        });
+        moved(Step::RebootFromWithin, &|w| w.end_connections());
+        if self.paused != NONE {
+            return moved(Step::FallBack, &|w| {
+                for socket in
+                    (0..2).filter(|it| !setup.remembers && self.new_since_pause >> it & 1 == 1)
                 {
-                    false
+                    w.live[socket] = NONE;
                 }
-                true => !setup.is_tcp(),
-                false => self.spent.connections < setup.connections,
+                if !setup.remembers {
+                    w.late_frame.take_if(|it| it.0 == self.running);
+                    w.late_packet
+                        .iter_mut()
+                        .filter(|it| it.0 == self.running)
+                        .for_each(|it| it.0 = NONE);
+                }
+                // Once the other copy has spoken, datagrams may need the gateways.
+                w.is_excused |= !setup.is_tcp() && w.tables[w.running as usize].is_some();
+                (w.running, w.paused, w.new_since_pause) = (w.paused, NONE, 0);
+            });
+        }
+        // libvirt starts a guest from its saved XML, which may have any name that the guest ever had.
+        for name in 0..self.run_count {
+            let boot = |w: &mut World, run| {
+                w.end_connections();
+                (w.running, w.runs[run as usize].name, w.is_excused) = (run, name, true);
             };
-            offer(is_allowed, Event::Send(flow));
-            offer(is_allowed && is_guests && !setup.is_tcp(), Event::SendLate(flow));
+            moved(Step::BootWithoutHook { name }, &|w| {
+                let run = w.add_run(Start::Unnamed);
+                boot(w, run);
+            });
+            if !setup.has(RunEnds) {
+                moved(Step::BootTakenForSameRun { name }, &|w| boot(w, w.running));
+            }
+        }
+        let parent = self.runs[self.running as usize].name;
+        let migrate = |w: &mut World, start| {
+            let run = w.add_run(start);
+            w.switch_to(run);
+        };
+        moved(Step::Migrate, &|w| migrate(w, Start::From(parent)));
+        moved(Step::MigrateWithoutHook, &|w| {
+            migrate(w, Start::Unnamed);
+            w.runs[w.running as usize].name = parent;
+            w.is_excused = true;
+        });
+        if !setup.has(GuestFirst) {
+            moved(Step::StartIncoming, &|w| {
+                w.incoming = w.add_run(Start::From(parent));
+                w.table_of(w.incoming, setup);
+            });
+        }
+        if !setup.has(BootReport) {
+            moved(Step::MigrateTakenForBoot, &|w| migrate(w, Start::Booted));
+        }
+        for earlier in (0..self.run_count).filter(|&it| it != self.running) {
+            if !setup.has(ParentName) {
+                moved(Step::MigrateWithGuessedParent(earlier), &|w| {
+                    migrate(w, Start::From(earlier))
+                });
+            }
+            if !setup.has(RunName) {
+                moved(Step::MigrateTakenForRun(earlier), &|w| w.switch_to(earlier));
+            }
+        }
+    }
+
+    /// The guest has rebooted, so what it sent before belongs to no connection.
+    fn end_connections(&mut self) {
+        (self.live, self.late_frame) = ([NONE; 2], None);
+        self.late_packet.iter_mut().for_each(|it| it.0 = NONE);
+    }
+
+    fn agent_steps(&self, setup: &Setup, step: &mut impl Try) {
+        step(Step::GuestSpeaks, &|w| w.meet_guest(w.running, setup));
+        for id in 0..self.run_count {
+            let Some(table) = self.tables[id as usize].filter(|it| it.given.is_none()) else {
+                continue;
+            };
+            if table.lacks.is_some() {
+                step(Step::Freeze { asker: id }, &|w| w.freeze(id, setup));
+                step(Step::Take { asker: id }, &|w| w.take(id, setup));
+            }
+            // Nova activates a binding only once the migration's source has ended.
+            let is_prepared = self.paused != NONE && id == self.running;
+            let may_grant = !(is_prepared && setup.remembers && setup.has(ActiveOnly));
+            let needs_grant =
+                table.term.is_none() || !setup.is_tcp() && table.term < Some(self.store_term);
+            if needs_grant && table.seen && may_grant && self.left.grants > 0 {
+                step(Step::Grant { run: id }, &|w| {
+                    w.left.grants -= 1;
+                    // After a second grant, or one out of Nova's order, datagrams may need the gateways.
+                    w.is_excused |=
+                        !setup.is_tcp() && (is_prepared || id != w.running || w.store_term > 0);
+                    w.grant(id, setup);
+                });
+            }
+            let may_query = !table.whole && !setup.is_tcp() && setup.has(Record);
+            if let Some(term) = table.term.filter(|&it| it >= self.fence && may_query) {
+                step(Step::Query { run: id }, &|w| w.query(id, term, setup));
+            }
+        }
+    }
+
+    fn packet_steps(&self, setup: &Setup, step: &mut impl Try) {
+        if let Some((run, socket, port, term)) = self.late_packet {
+            step(Step::LatePacketArrives, &|w| {
+                w.late_packet = None;
+                w.reach_gateway(run, socket, port, term);
+            });
+        }
+        if let Some((id, socket)) = self.late_frame {
+            if !setup.has(FreshFrame) {
+                step(Step::LateFrameIsRead { port: NONE }, &|w| {
+                    w.late_frame = None;
+                    w.meet_guest(id, setup);
+                });
+            }
+            for port in self.datagram_ports(id, socket, setup) {
+                step(Step::LateFrameIsRead { port }, &|w| {
+                    w.late_frame = None;
+                    w.at(id).flows[socket as usize] = port;
+                    let term = w.at(id).term.unwrap_or_default();
+                    w.reach_gateway(id, socket, port, term);
+                });
+            }
+        }
+        let Some((id, table @ Table { term: Some(term), .. })) = self.serving() else { return };
+        for socket in 0..setup.sockets {
+            let at = socket as usize;
+            // A close, or the short timer of a datagram. A gateway's record may outlast it.
+            let is_under_way = self.late_packet.is_some_and(|it| it.1 == socket);
+            if table.flows[at] < BARRED && !is_under_way && (setup.is_tcp() || term >= self.fence) {
+                step(Step::End { socket }, &|w| (w.live[at], w.at(id).flows[at]) = (NONE, NONE));
+            }
+            if setup.is_tcp() {
+                let ranges = if table.complete { [0, self.store_term] } else { [term; 2] };
+                for port in ranges
+                    .into_iter()
+                    .flat_map(|it| [2 * it, 2 * it + 1])
+                    .filter(|&it| table.is_free(it))
+                {
+                    step(Step::Connect { socket, port }, &|w| {
+                        (w.live[at], w.at(id).flows[at]) = (NONE, port);
+                        w.leave_by(socket, port);
+                    });
+                }
+                continue;
+            }
+            let may_be_late = self.left.lates > 0;
+            if may_be_late && self.late_frame.is_none() {
+                step(Step::WriteFrameReadLate { socket }, &|w| {
+                    w.left.lates -= 1;
+                    w.late_frame = Some((w.running, socket));
+                });
+            }
+            for port in self.datagram_ports(id, socket, setup) {
+                step(Step::SendLost { socket, port }, &|w| w.at(id).flows[at] = port);
+                step(Step::Send { socket, port }, &|w| {
+                    w.at(id).flows[at] = port;
+                    w.reach_gateway(id, socket, port, term);
+                });
+                if may_be_late && self.late_packet.is_none() {
+                    step(Step::SendLate { socket, port }, &|w| {
+                        w.left.lates -= 1;
+                        w.at(id).flows[at] = port;
+                        w.late_packet = Some((id, socket, port, term));
+                    });
+                }
+            }
+        }
+    }
+
+    fn fault_steps(&self, setup: &Setup, step: &mut impl Try) {
+        if self.left.faults > 0 {
+            // A reboot, an empty disk or a lost runtime folder, of any hosts at once.
+            for runs in 1..1u8 << self.run_count {
+                step(Step::Lose { runs }, &|w| {
+                    w.left.faults -= 1;
+                    // Only the guest's own past counts. The host of an abandoned move may lose anything.
+                    w.is_excused |= runs & (w.past_of(w.running) | w.past_of(w.paused)) != 0;
+                    let is_hit = |run: u8| runs >> run & 1 == 1;
+                    for id in (0..w.run_count).filter(|&it| is_hit(it)) {
+                        let run = &mut w.runs[id as usize];
+                        w.tables[id as usize] = None;
+                        if setup.has(ReportOnce) && run.start != Start::Unnamed {
+                            run.start = Start::Used;
+                        }
+                    }
+                    w.late_frame.take_if(|it| is_hit(it.0) && setup.has(FreshFrame));
+                });
+            }
+            if !setup.is_tcp() {
+                step(Step::GatewayReboots, &|w| {
+                    w.left.faults -= 1;
+                    (w.record, w.gap) = ([0; 2], true);
+                    w.fence =
+                        if setup.has(FenceInStore) && setup.has(Fence) { w.store_term } else { 0 };
+                });
+            }
+        }
+    }
+
+    fn time_steps(&self, setup: &Setup, step: &mut impl Try) {
+        if self.left.waits == 0 || setup.is_tcp() {
+            return;
+        }
+        let served = self.serving().filter(|it| it.1.term >= Some(self.fence));
+        let passes = |it: usize| {
+            served.is_some_and(|(_, table)| {
+                table.flows[it] < BARRED && table.flows[it] == self.live[it]
+            })
+        };
+        for kept_alive in (0..4u8).filter(|set| (0..2).all(|it| set >> it & 1 == 0 || passes(it))) {
+            // An agent that is down or paused expires nothing.
+            for others_age in [false, true] {
+                step(Step::IdleTimePasses { kept_alive, others_age }, &|w| {
+                    w.left.waits -= 1;
+                    (w.gap, w.late_frame, w.late_packet) = (false, None, None);
+                    for socket in 0..2 {
+                        let is_kept = kept_alive >> socket & 1 == 1;
+                        w.record[socket] = if is_kept { 1 << w.live[socket] } else { 0 };
+                        w.live[socket] = if is_kept { w.live[socket] } else { NONE };
+                    }
+                    for (id, table) in w.tables.iter_mut().enumerate() {
+                        let is_serving = served.is_some_and(|it| it.0 == id as u8);
+                        let Some(table) = table.as_mut().filter(|_| is_serving || others_age)
+                        else {
+                            continue;
+                        };
+                        for socket in (0..2).filter(|it| !is_serving || kept_alive >> it & 1 == 0) {
+                            table.flows[socket] = NONE;
+                        }
+                        table.barred = 0;
+                        table.whole |= table.has_waited(setup);
+                    }
+                    // The wait of a table that the guest is on runs although it serves nothing yet.
+                    let id = w.running;
+                    if w.tables[id as usize]
+                        .is_some_and(|it| it.has_waited(setup) && it.given.is_none())
+                    {
+                        w.at(id).whole = true;
+                    }
+                });
+            }
         }
     }
 }
