@@ -1,7 +1,7 @@
 //! What outlives an agent's process: its data folder, which faults replace, and its rollback
 //! guards.
 
-use meshgate_datapath::gateway::RestoreNote;
+use meshgate_datapath::gateway::RestoreState;
 use meshgate_sync::follow::log::RollbackGuard;
 use meshgate_testkit::{GatewayFiles, HostFiles, SessionFile};
 use rand::{Rng, rngs::SmallRng};
@@ -23,7 +23,7 @@ const RECORD_BYTES: usize = 128 << 10;
 pub struct Files {
     log: Vec<u8>,
     table: Vec<u64>,
-    restore_note: RestoreNote,
+    restore_note: RestoreState,
 }
 
 pub struct Disk {
@@ -31,7 +31,7 @@ pub struct Disk {
     pub log: Vec<u8>,
     pub config: ConfigDisk,
     pub log_guard: Option<RollbackGuard>,
-    pub restore_note: RestoreNote,
+    pub restore_note: RestoreState,
     /// A gateway has none.
     flows: Option<HostFiles>,
     pub sessions: SessionFile,
@@ -45,7 +45,7 @@ impl Disk {
             log: Vec::new(),
             config: ConfigDisk::default(),
             log_guard: None,
-            restore_note: RestoreNote::default(),
+            restore_note: RestoreState::default(),
             flows: None,
             sessions: SessionFile::default(),
             gateway: None,

@@ -1,4 +1,4 @@
-//! Keeps a gateway's [`RestoreNote`]: in the runtime folder for a restart, and on the config disk for
+//! Keeps a gateway's [`RestoreState`]: in the runtime folder for a restart, and on the config disk for
 //! a reboot. A gateway that loses both carries nothing until the restore's hold-down is over.
 
 use std::{
@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_datapath::gateway::RestoreNote;
+use meshgate_datapath::gateway::RestoreState;
 use meshgate_schema::Message;
 
 use crate::{
@@ -27,7 +27,7 @@ pub struct NoteFiles {
 
 impl NoteFiles {
     /// Also gives the note that was last saved.
-    pub fn open(folders: &Folders, disk: &ConfigDisk) -> io::Result<(Self, RestoreNote)> {
+    pub fn open(folders: &Folders, disk: &ConfigDisk) -> io::Result<(Self, RestoreState)> {
         let (in_memory, on_disk) = (folders.runtime_file(NAME), disk.dir.join(NAME));
         let (to_disk, notes) = mpsc::channel();
         let saved = fs::read(&in_memory).ok().or_else(|| disk.read_file_in_time(NAME));
@@ -35,13 +35,13 @@ impl NoteFiles {
         config_disk::spawn(move || copy_to_disk(&notes, |it| it, &on_disk, true))?;
         let files = Self { in_memory, to_disk };
         // The last process may have ended before its disk had it.
-        if note != RestoreNote::default() {
+        if note != RestoreState::default() {
             files.save(&note);
         }
         Ok((files, note))
     }
 
-    pub fn save(&self, note: &RestoreNote) {
+    pub fn save(&self, note: &RestoreState) {
         let mut bytes = note.encode();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         if replace(&self.in_memory, &bytes, false).is_err() {
@@ -51,9 +51,9 @@ impl NoteFiles {
     }
 }
 
-fn decode(bytes: &[u8]) -> Option<RestoreNote> {
+fn decode(bytes: &[u8]) -> Option<RestoreState> {
     let (note, checksum) = bytes.split_last_chunk()?;
-    RestoreNote::decode(note).ok().filter(|_| crc32c::crc32c(note).to_le_bytes() == *checksum)
+    RestoreState::decode(note).ok().filter(|_| crc32c::crc32c(note).to_le_bytes() == *checksum)
 }
 
 /// Writes the latest note, again and again until the disk takes it.

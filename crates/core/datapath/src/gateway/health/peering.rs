@@ -6,10 +6,10 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
 
-use meshgate_model::{HostId, HostRef, REPORT_LIFE};
+use meshgate_model::{Epoch, HostId, HostRef, REPORT_LIFE, Revision};
 use meshgate_schema::Schema;
 
-use super::{HealthReport, slowness::Load};
+use super::{HealthReport, Position, slowness::Load};
 
 const ROUND: Duration = Duration::from_millis(100);
 
@@ -31,19 +31,43 @@ pub(in crate::gateway) struct PeerRequest {
 
 /// What a gateway says of itself.
 #[derive(Clone, Copy, Debug, Schema)]
-#[schema(skip_unknown)]
+#[schema(skip_unknown, reserved(7, 8, 9, 10))]
 pub(in crate::gateway) struct PeerReport {
     #[schema(1)]
     pub request: PeerRequest,
+    // Only release 0.2.0 reads these three.
+    #[schema(2)]
+    standing: Standing,
+    #[schema(3)]
+    on_disk: Revision,
+    #[schema(4)]
+    restore: (Epoch, Standing),
     #[schema(5)]
     pub health: HealthReport,
     #[schema(6)]
     pub load: Load,
 }
 
+/// It keeps a rebooted gateway of release 0.2.0 from serving on older config, and vouches for none.
+#[derive(Clone, Copy, Debug, Default, Schema)]
+#[schema(skip_unknown, reserved(1))]
+struct Standing {
+    #[schema(2)]
+    position: Position,
+}
+
+impl PeerReport {
+    pub fn new(request: PeerRequest, health: HealthReport, load: Load, position: Position) -> Self {
+        // This gateway never serves from its disk, so no release of an address need wait for that.
+        let on_disk = Revision(u64::MAX);
+        let (standing, restore) = (Standing { position }, Default::default());
+        Self { request, health, load, standing, on_disk, restore }
+    }
+}
+
 /// The payload of a probe with the mark [`PEERING`](meshgate_wire::tunnel::Header::PEERING).
 #[derive(Clone, Debug, Schema)]
-#[schema(skip_unknown)]
+#[schema(skip_unknown, reserved(1001, 1002, 1003, 1004))]
 pub(in crate::gateway) enum PeeringMessage {
     #[schema(1)]
     Request(PeerRequest),
@@ -173,16 +197,9 @@ mod tests {
             (1, asked - ROUND, false),
             (2, asked, false),
         ] {
-            let report = PeerReport {
-                request: PeerRequest { nonce, sent: asked },
-                health: Health::default().report(
-                    true,
-                    Default::default(),
-                    Silence::default(),
-                    asked,
-                ),
-                load: Load::default(),
-            };
+            let (request, position) = (PeerRequest { nonce, sent: asked }, Position::default());
+            let health = Health::default().report(true, position, Silence::default(), asked);
+            let report = PeerReport::new(request, health, Load::default(), position);
             let mut peering = Peering::new(1);
             assert_eq!(peering.take_report(HostId(7), report, now), counts, "{nonce} {now:?}");
             assert_eq!(peering.reports(now).count(), usize::from(counts), "{nonce} {now:?}");

@@ -100,11 +100,9 @@ impl Gateway {
                 self.detours.take_echo(by.id, now);
             }
             PeeringMessage::Request(request) => {
-                let report = PeerReport {
-                    request,
-                    health: self.health_report(now),
-                    load: self.slowness.load(self.invites_traffic(now)),
-                };
+                let load = self.slowness.load(self.invites_traffic(now));
+                let report =
+                    PeerReport::new(request, self.health_report(now), load, self.config.position);
                 self.send_to_peer(by, peer, PeeringMessage::Report(report), sink);
             }
             PeeringMessage::Report(report) => {
