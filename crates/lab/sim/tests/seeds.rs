@@ -43,6 +43,8 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "guest: reboots on its device",
         "guest: reboots on a new device",
         "guest: late RARP",
+        "guest: boots just before an audit",
+        "audit: excused, no name or no term",
         "guest: RARP without a move",
         "fault: stragglers",
         "fault: full links",
@@ -80,7 +82,12 @@ fn sweep_into(coverage: &mut Coverage, kind: Kind, seeds: u64) -> Vec<u64> {
 
 #[test]
 fn focused_seeds_give_no_wrong_answer() {
-    sweep(Kind::Focused, FOCUSED_SEEDS);
+    let coverage = sweep(Kind::Focused, FOCUSED_SEEDS);
+    for case in
+        ["audit: datagrams after the longest wait", "guest: migrates again after a fall back"]
+    {
+        assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
+    }
 }
 
 #[test]

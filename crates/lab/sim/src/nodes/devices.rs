@@ -1,7 +1,8 @@
 //! The devices of a host's VMs, and the agent's report of them.
 
-use std::{collections::BTreeMap, num::NonZeroU32};
+use std::collections::BTreeMap;
 
+use meshgate_datapath::Guest;
 use meshgate_model::{ObjectRef, Version};
 use meshgate_sync::follow::DeviceReport;
 use meshgate_wire::stream::Device;
@@ -10,18 +11,11 @@ use crate::checks::status::has_device;
 
 #[derive(Default)]
 pub struct HostDevices {
-    agent: usize,
+    pub agent: usize,
     ports: BTreeMap<ObjectRef, Version>,
-    /// Each port that is placed here, and the device that the datapath was last told of.
-    attached: BTreeMap<ObjectRef, Option<NonZeroU32>>,
+    /// The guests that the datapath was last told of.
+    attached: BTreeMap<ObjectRef, Guest>,
     pub report: DeviceReport,
-}
-
-pub enum Attach {
-    Now,
-    Already,
-    /// The agent does not know of the port.
-    NotYet,
 }
 
 impl HostDevices {
@@ -29,23 +23,17 @@ impl HostDevices {
         Self { agent, ..Self::default() }
     }
 
-    /// The agent notices a device as late as it can, which is just before it reads a frame.
-    pub fn attach(&mut self, port: ObjectRef, device: meshgate_datapath::Device) -> Attach {
-        match self.attached.get_mut(&port).map(|known| known.replace(device.id)) {
-            None => Attach::NotYet,
-            Some(known) if known == Some(device.id) => Attach::Already,
-            Some(_) => Attach::Now,
-        }
+    pub fn attached(&self, port: ObjectRef) -> Option<Guest> {
+        self.attached.get(&port).copied()
     }
 
-    pub fn attached(&self, port: ObjectRef) -> Option<NonZeroU32> {
-        *self.attached.get(&port)?
+    pub fn set_attached(&mut self, port: ObjectRef, guest: Option<Guest>) {
+        self.attached.remove(&port);
+        self.attached.extend(guest.map(|guest| (port, guest)));
     }
 
     pub fn set_placement(&mut self, port: ObjectRef, placement: Option<Version>) {
-        if placement.is_some() {
-            self.attached.entry(port).or_default();
-        } else {
+        if placement.is_none() {
             self.attached.remove(&port);
         }
         if let Some(placement) = placement.filter(|_| has_device(port, self.agent)) {

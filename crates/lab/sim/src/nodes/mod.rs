@@ -6,19 +6,17 @@ mod api;
 mod config_disk;
 mod devices;
 mod disk;
+mod hook;
 mod relay;
 mod role;
 mod store;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    num::NonZeroU32,
-    rc::Rc,
-};
+use std::{collections::BTreeMap, num::NonZeroU32, rc::Rc};
 
 pub use agent::Agent;
 pub use api::{Api, HOLD_DOWN, settings};
 pub use disk::{Disk, Files};
+pub use hook::Report;
 use meshgate_model::{
     Commit, HostId, Id, Object, ObjectRef, Outcome, RangeRequest, Revision, Snapshot, TenantId,
     Transaction, Version,
@@ -56,8 +54,7 @@ pub struct Io {
     pub waited: Now,
     pub random: SmallRng,
     pub outputs: Vec<Output>,
-    /// The devices that an agent has marked. A mark outlasts the agent.
-    pub marked_devices: BTreeSet<(ObjectRef, NonZeroU32)>,
+    pub reports: hook::Reports,
 }
 
 impl Io {
@@ -104,8 +101,10 @@ pub enum Message {
     Gone,
     // From users. An API request has its client's number.
     Request(usize, Box<Write>),
-    /// With the device that it is on. An empty frame only makes the agent notice that device.
-    FromVm(ObjectRef, Vec<u8>, Option<meshgate_datapath::Device>),
+    /// With the device that it is on.
+    FromVm(ObjectRef, Vec<u8>, NonZeroU32),
+    /// The hook has written a report of that port's guest, or its process has ended.
+    Reported(ObjectRef),
     FromOutside(Vec<u8>),
     /// A datagram, and its payload in the clear for the checks and the trace.
     Tunnel(Vec<u8>, Box<[u8]>),
@@ -127,6 +126,8 @@ pub enum Observation {
     Active(crate::checks::status::ActivePorts),
     /// A host has sent an ARP probe to that port's device.
     Probed(ObjectRef),
+    /// A host has taken up a hypervisor's report.
+    Attached(ObjectRef, meshgate_datapath::Guest),
     /// An agent started. Frames from its log follow, and then [`Ready`](Self::Ready).
     Started,
     Ready,

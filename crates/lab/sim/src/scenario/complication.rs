@@ -16,7 +16,7 @@ pub enum Complication {
     Reboots,
     /// TCP clients send more than 128 KiB
     Uploads,
-    /// A resumed guest's first frames overtake its RARP, by up to 250 ms
+    /// A resumed guest's first frames overtake its RARP, by up to a second
     LateRarps,
     /// A running guest is announced by a RARP without moving, also in the store's outage
     SelfAnnouncements,
@@ -30,11 +30,13 @@ pub enum Complication {
     EarlyDevices,
     /// One host and some gateways hear only each other, so that nothing tells them of a move
     Islands,
+    /// Some runs of a guest have no name, and some are reported with an unknown past
+    FailingHooks,
 }
 
 /// Those that one run has.
 #[derive(Clone, Copy, Debug)]
-pub struct Complications([Option<Complication>; 10]);
+pub struct Complications([Option<Complication>; 11]);
 
 impl Complications {
     pub fn draw(without: &[Complication], random: &mut SmallRng) -> Self {

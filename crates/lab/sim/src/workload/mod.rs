@@ -9,7 +9,7 @@ mod packet;
 
 pub use bootstrap::bootstrap;
 pub use changes::{ClientAction, Clients};
-pub use guests::{Callee, Connection, GuestAction, Guests, Party, Sent, Side, is_public};
+pub use guests::{Callee, Connection, GuestAction, Guests, Party, Past, Sent, Side, is_public};
 pub use history::{History, State};
 pub use migration::MigrationStep;
 pub use packet::{DHCP_CLIENT_PORT, Packet, Protocol, Step};

@@ -1,8 +1,6 @@
 //! Shows what processes do to the checks, and then to the users.
 
-use std::collections::BTreeSet;
-
-use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Trust, Version};
+use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Version};
 use meshgate_sync::timing::Now;
 use meshgate_wire::{
     packet::ETHERNET_BYTES,
@@ -10,7 +8,7 @@ use meshgate_wire::{
 };
 use rand::Rng;
 
-use super::{World, audits::forget, events::Event};
+use super::{World, events::Event};
 use crate::{
     Violation,
     checks::{
@@ -50,9 +48,6 @@ pub struct Checks {
     pub active: Vec<ActivePorts>,
     /// For the agent that is starting.
     pub is_disk_intact: bool,
-    /// Hosts whose new rollback guard has yet to see confirmed config. VMs placed on them until
-    /// then lose their state.
-    pub amnesiacs: BTreeSet<usize>,
 }
 
 impl Checks {
@@ -72,7 +67,6 @@ impl Checks {
             reached: vec![Default::default(); fleet.apis],
             active: vec![ActivePorts::new(); fleet.apis],
             is_disk_intact: true,
-            amnesiacs: BTreeSet::new(),
         }
     }
 }
@@ -111,16 +105,8 @@ impl World {
             }
             (Node::Agent(agent), Observation::Applied(frame)) => {
                 checks.order.applied(agent, frame, &self.history)?;
-                if checks.amnesiacs.contains(&agent) {
-                    self.guests.end_paused_copies(agent);
-                    forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
-                }
             }
-            (Node::Agent(agent), Observation::Service { trust, is_serving }) => {
-                if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
-                    self.guests.end_paused_copies(agent);
-                    forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
-                }
+            (Node::Agent(agent), Observation::Service { is_serving, .. }) => {
                 checks.isolation.serves(agent, is_serving, (&self.history, &checks.order))?;
             }
             (_, Observation::Delivered(None, ..)) if self.machines.has_lost_uplink(node) => {}
@@ -192,11 +178,7 @@ impl World {
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
             self.coverage.count("guest booted afresh");
-            let held = self.checks.order.held(agent, vm.tenant);
-            let epoch = self.history.latest(vm.tenant).map(|state| state.version.epoch());
-            let held = held.filter(|held| Some(held.epoch()) == epoch);
-            let port = held.and_then(|held| self.history.at(vm.tenant, held)?.port(vm.id));
-            self.guests.take_lease(vm, port.and_then(|port| port.binding), self.io.now);
+            self.guests.take_lease(vm);
             return Ok(());
         }
         let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;
@@ -216,16 +198,13 @@ impl World {
         }
         let version = party.and_then(|vm| checks.order.held(agent, vm.tenant));
         let (version, all) = (version.unwrap_or(Version::ZERO), &self.guests.connections);
-        let is_unread = party.is_some_and(|vm| {
-            self.guests.has_left(vm, agent, &self.history, now)
-                || device.is_some_and(|device| self.guests.has_closed(vm, agent, device))
-        });
+        let is_unread = party.is_some_and(|vm| self.guests.has_left(vm, agent, device));
         let arrival = Arrival { party, packet, version, sent, connection, is_unread };
         checks.isolation.arrived(&arrival)?;
         checks.rests.arrived(party, (packet.mark, sent, connection))?;
         let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
         self.coverage.count("packet delivered");
-        let is_there = party.is_none_or(|vm| self.guests.host_of(vm, now) == Some(agent));
+        let is_there = party.is_none_or(|vm| self.guests.host_of(vm) == Some(agent));
         if relation == Relation::Expected && is_there {
             self.guests.receive((party, packet), version, &self.history, &mut self.io);
         }

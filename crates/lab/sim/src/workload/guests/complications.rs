@@ -3,18 +3,13 @@
 use meshgate_model::{ObjectRef, Version};
 use rand::Rng;
 
-use super::{Connection, Guests, Side, taps::Use, vm::Rarp};
+use super::{Connection, Guests, Side};
 use crate::{
     nodes::{Io, Message},
-    scenario::{BOOT_TIME, Complication, Node, RandomExt, ms},
-    workload::{History, Protocol, Step},
+    scenario::{Complication, Node},
+    workload::{History, MigrationStep, Protocol, Step},
 };
 
-/// The most by which a guest's first frame is ahead of its RARP. QEMU announces a guest as it
-/// resumes it, and four more times within 800 ms. So this allows for the loss of all but the last.
-const LONGEST_OVERTAKING_MS: u64 = 800;
-/// A guest that has said nothing for this long after its device was made is announced all the same.
-const LONGEST_SILENCE_MS: u64 = 1_000;
 /// How many of the latest closed connections' sockets a guest takes at once, at most.
 const REUSED_SOCKETS: usize = 6;
 
@@ -32,8 +27,14 @@ pub enum GuestAction {
     LateRarp,
     /// QEMU's `announce-self`.
     AnnounceSelf,
-    /// Its host's agent finds its device, though it may have said nothing yet.
-    ShowDevice,
+    /// That host's agent looks at the hook's reports.
+    Notify(usize),
+    /// It goes where the store has moved it.
+    Arrive,
+    /// After a fall back, its hypervisor tries the same migration again.
+    MigrateAgain,
+    /// It boots with a fixed address, so that its first frame can be any packet.
+    BootAtOnce,
 }
 
 impl GuestAction {
@@ -45,7 +46,10 @@ impl GuestAction {
             Self::HardReboot => "guest: reboots on a new device",
             Self::LateRarp => "guest: late RARP",
             Self::AnnounceSelf => "guest: RARP without a move",
-            Self::ShowDevice => "guest: device found early",
+            Self::Notify(_) => "guest: report seen",
+            Self::Arrive => "guest: follows its binding",
+            Self::MigrateAgain => "guest: migrates again after a fall back",
+            Self::BootAtOnce => "guest: boots just before an audit",
         }
     }
 }
@@ -64,64 +68,23 @@ impl Guests {
         match action {
             GuestAction::Speak => self.speak(id, history, held, io),
             GuestAction::ReuseSockets => self.reuse_sockets(id, history, held, io)?,
-            // Also for a VM that has been deleted since, or the bound would not hold for its last frames.
-            GuestAction::LateRarp => self.vms.get_mut(&id)?.send_owed_rarp(io)?,
-            GuestAction::AnnounceSelf => {
-                let vm = vm.filter(|vm| !vm.needs_lease && vm.owed_rarp.is_none())?;
-                // Any sooner, it would send just what a resumed guest does whose DISCOVER overtakes its RARP.
-                let vm = Some(vm).filter(|vm| io.now >= vm.leased_at + BOOT_TIME)?;
-                let rarp = Rarp { port: id, mac: history.port(id)?.mac, host: vm.place(io.now) };
-                vm.announce(rarp, io);
-            }
-            GuestAction::ShowDevice => {
-                let (host, taps) = vm.map(|vm| (vm.host, &vm.taps))?;
-                io.send(Node::Agent(host), Message::FromVm(id, Vec::new(), taps.find(host, false)));
-            }
+            GuestAction::LateRarp => self.send_owed_rarp(id, history, io)?,
+            GuestAction::AnnounceSelf => self.announce(id, history, io)?,
+            GuestAction::Notify(host) => io.send(Node::Agent(host), Message::Reported(id)),
+            GuestAction::Arrive => self.arrive(id, history, io)?,
+            GuestAction::MigrateAgain => self.migrate(id, MigrationStep::Resume, history, io)?,
             GuestAction::SoftReboot => {
                 let vm = vm.filter(|vm| vm.has_settled(io.now) && vm.migrated_to.is_none())?;
-                vm.send_owed_rarp(io);
                 (vm.stopped_at, vm.needs_lease) = (io.now, true);
                 self.close_all(id);
             }
-            GuestAction::HardReboot => {
-                vm.filter(|vm| vm.has_settled(io.now) && vm.migrated_to.is_none())?;
-                self.boot(id, io.now);
+            GuestAction::HardReboot | GuestAction::BootAtOnce => {
+                let host = vm.filter(|vm| vm.has_settled(io.now) && vm.migrated_to.is_none())?.host;
+                self.boot(id, host, io);
+                self.vms.get_mut(&id)?.needs_lease = action == GuestAction::HardReboot;
             }
         }
         Some(())
-    }
-
-    /// A running guest comes to its host, on a new device.
-    pub(super) fn resume(&mut self, id: ObjectRef, history: &History, io: &mut Io) {
-        let (Some(vm), Some(port)) = (self.vms.get_mut(&id), history.port(id)) else { return };
-        let rarp = Rarp { port: id, mac: port.mac, host: vm.host };
-        vm.came_at = io.now;
-        let is_late = self.fleet.has(Complication::LateRarps) && !io.random.random::<bool>();
-        if self.fleet.has(Complication::EarlyDevices) {
-            self.follow_ups.push((io.random.millis(0..100), id, GuestAction::ShowDevice));
-        }
-        match (vm.awaited_under.take() == Some(vm.generation), is_late) {
-            (false, false) => return vm.taps.make(vm.host, Use::Resumed),
-            (true, false) => return vm.announce(rarp, io),
-            (false, true) => vm.taps.make(vm.host, Use::Unannounced),
-            (true, true) => {}
-        }
-        vm.owed_rarp = Some(rarp);
-        let soon = io.random.among([60, 500]);
-        self.follow_ups.push((io.random.millis(0..soon), id, GuestAction::Speak));
-        self.follow_ups.push((ms(LONGEST_SILENCE_MS), id, GuestAction::LateRarp));
-    }
-
-    /// Call it when a guest sends the first frame on an unannounced device.
-    pub(super) fn overtake_rarp(&mut self, id: ObjectRef, io: &mut Io) {
-        let longest = io.random.among([2, 50, LONGEST_OVERTAKING_MS]);
-        self.follow_ups.push((io.random.millis(0..longest), id, GuestAction::LateRarp));
-    }
-
-    /// The VM is stopped where it was, and boots on the host that it has just been bound to.
-    pub(super) fn evacuate(&mut self, id: ObjectRef, io: &Io) {
-        self.vms.entry(id).and_modify(|vm| vm.lingers = Some((vm.host, io.now)));
-        self.boot(id, io.now);
     }
 
     /// A guest calls the same servers again, from the sockets of connections that are over. For UDP

@@ -7,7 +7,7 @@ use meshgate_model::{ObjectRef, Port, Version};
 use meshgate_sync::timing::Now;
 use rand::Rng;
 
-use super::{Guests, taps::Use};
+use super::Guests;
 use crate::{
     nodes::{Io, Message},
     scenario::{Node, ms},
@@ -53,7 +53,10 @@ pub struct Connection {
     pub opened_at: Now,
     pub is_accepted: bool,
     pub is_established: bool,
+    pub established_at: Now,
     pub is_closed: bool,
+    /// Its client has fallen back to a copy that never had it.
+    pub is_undone: bool,
     /// A later connection has its client's socket, so neither end answers any more.
     pub is_replaced: bool,
     /// A disk that may have held its state was lost. Its ends do not know that.
@@ -65,6 +68,10 @@ pub struct Connection {
 }
 
 impl Connection {
+    pub fn has_end(&self, vm: ObjectRef) -> bool {
+        [self.client, self.callee.and_then(|callee| callee.party)].contains(&Some(vm))
+    }
+
     pub fn is_private(&self) -> bool {
         self.to.ip().is_private()
     }
@@ -130,7 +137,9 @@ impl Guests {
             opened_at: io.now,
             is_accepted: false,
             is_established: false,
+            established_at: io.now,
             is_closed: false,
+            is_undone: false,
             is_replaced: false,
             is_forgotten: false,
             passed_at: io.now,
@@ -161,7 +170,7 @@ impl Guests {
             }
             (Side::Client, Step::Data) if !connection.is_accepted => (Side::Server, Step::Accept),
             (Side::Client, Step::Data) if !connection.is_established => {
-                connection.is_established = true;
+                (connection.is_established, connection.established_at) = (true, io.now);
                 return self.upload(index, history, io);
             }
             (_, Step::Accept) => {
@@ -185,7 +194,7 @@ impl Guests {
         io: &mut Io,
     ) -> Option<usize> {
         let (connection, mark) = (&self.connections[index], self.sent.len());
-        if connection.is_replaced {
+        if connection.is_replaced || connection.is_undone && side == Side::Client {
             return None;
         }
         let (party, from, to) = match side {
@@ -208,11 +217,8 @@ impl Guests {
             Some(vm) if self.vms.get(&vm)?.needs_lease => return None,
             Some(vm) => {
                 let frame = [&link_header(vm, packet, history)?[..], &bytes].concat();
-                let host = self.host_of(vm, io.now)?;
-                if self.vms.get(&vm)?.taps.state(host) == Some(Use::Unannounced) {
-                    self.overtake_rarp(vm, io);
-                }
-                (host, Message::FromVm(vm, frame, self.vms.get_mut(&vm)?.taps.send(host, false)))
+                let process = self.vms.get(&vm).filter(|vm| vm.is_running)?.running;
+                (process.host, Message::FromVm(vm, frame, process.device))
             }
         };
         self.sent.push(Sent {

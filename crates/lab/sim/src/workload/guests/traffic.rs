@@ -153,7 +153,7 @@ impl Guests {
         let Connection { client, from, to, protocol, .. } = self.connections[earlier];
         let to = SocketAddrV4::new(SECOND_SERVER, to.port());
         let is_unused = self.connections.iter().all(|c| (c.from, c.to) != (from, to));
-        if is_unused && client.is_some_and(|vm| self.host_of(vm, io.now).is_some()) {
+        if is_unused && client.is_some_and(|vm| self.host_of(vm).is_some()) {
             self.open_from(from, (client, to, protocol), history, held, io);
         }
     }
