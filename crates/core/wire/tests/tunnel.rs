@@ -4,8 +4,9 @@
 
 use meshgate_model::{Generation, HostId, Id, Keyring, Secret, TenantId, Version};
 use meshgate_wire::tunnel::{
-    BadTunnel, Dealer, End, Endpoint, HEADER_BYTES, Header, Kind, PairKeys, Peers, PrivateSource,
-    Recipient, Sealed, TUNNEL_FORMAT, TenantKeys, Timestamps, for_gateways,
+    BadTunnel, BetweenHosts, Dealer, End, Endpoint, HEADER_BYTES, Header, Kind, Marks, OpenedBy,
+    PairKeys, Peers, PrivateSource, Recipient, Sealed, TUNNEL_FORMAT, TenantKeys, Timestamps,
+    for_gateways,
 };
 
 const SENDER: HostId = HostId(0x0a0b_0c00_0000_0d06);
@@ -13,7 +14,7 @@ const RECEIVER: HostId = HostId(9);
 const HEADER: Header = Header {
     kind: Kind::Data,
     forwarded: true,
-    marks: 5,
+    marks: Marks::BetweenHosts(BetweenHosts::HandedBack),
     tenant: TenantId(0x0102_0304_0506_0708),
     source: End { port: Id(2), generation: Generation(3) },
     destination: End { port: Id(4), generation: Generation(5) },
@@ -113,7 +114,8 @@ fn a_private_source_is_sent_in_place_of_the_outsides_generation() {
     let address = "10.0.0.5:4660".parse().unwrap();
     let source = PrivateSource { address, is_inbound: true, idle_s: 30 };
     for (private_source, word) in [(Some(source), "0a0000051234801e"), (None, "0000000000000000")] {
-        let header = Header { destination: End::OUTSIDE, private_source, ..HEADER };
+        let marks = Marks::ToGateway(OpenedBy::Vm);
+        let header = Header { destination: End::OUTSIDE, private_source, marks, ..HEADER };
         let bytes = seal(header, &mut share_of(SENDER), tenant(7), false);
         assert_eq!(hex::encode(&bytes[56..64]), word);
         assert_eq!(open(&bytes, &mut share_of(RECEIVER), tenant(7)), Ok(header));
@@ -122,9 +124,9 @@ fn a_private_source_is_sent_in_place_of_the_outsides_generation() {
 
 #[test]
 fn the_bytes_change_only_with_the_format() {
-    let expected = "c405030a0b0c0d000000000000080a0b0c000d06d2345678\
+    let expected = "c404030a0b0c0d000000000000080a0b0c000d06d2345678\
         010203040506070800000000000000020000000000000003\
         000000000000000400000000000000050000000000000007\
-        caf0353d73f4dc8e5c50e62b8cc66e61bfcb73f814f52e";
+        1ccec7b262a307e301d63777ac699fdd17fd22fb14f52b";
     assert_eq!((TUNNEL_FORMAT, hex::encode(datagram()).as_str()), (4, expected));
 }

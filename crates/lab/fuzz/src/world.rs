@@ -17,7 +17,7 @@ use meshgate_wire::{
     admin::Query,
     packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
     stream::{Update, UpdateKind},
-    tunnel::{End, Header, Kind, Peers, Sealed, Timestamps},
+    tunnel::{End, Header, Kind, Marks, Peers, Sealed, Timestamps},
 };
 
 use crate::{
@@ -216,7 +216,7 @@ impl World {
         let header = Header {
             kind,
             forwarded: bit(5) == 1,
-            marks: 0,
+            marks: Marks::None,
             tenant: TENANT,
             source,
             destination,

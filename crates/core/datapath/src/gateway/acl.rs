@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use meshgate_model::{Direction, Id, ObjectRef};
 use meshgate_wire::{
     packet::{Ipv4, TcpFlags, Transport, icmp},
-    tunnel::Header,
+    tunnel::{Header, Marks, OpenedBy},
 };
 
 use super::{
@@ -52,8 +52,8 @@ pub(super) fn check(
     let Some(groups) = policy.groups else { return Ok(()) };
     let tuple = packet.tuple();
     let noted = match header.marks {
-        Header::OPENED_BY_VM => Some(false),
-        Header::OPENED_BY_OUTSIDE => Some(true),
+        Marks::ToGateway(OpenedBy::Vm) => Some(false),
+        Marks::ToGateway(OpenedBy::Outside) => Some(true),
         _ => header.private_source.map(|source| source.is_inbound),
     };
     let (is_inbound, called, answering) = match packet.transport() {

@@ -6,7 +6,7 @@ use meshgate_datapath::{Counter, DropReason};
 use meshgate_model::{Generation, HostRef, Id, Object, ObjectRef, TenantId, Version};
 use meshgate_schema::{Message, Schema};
 use meshgate_testkit::{ethernet_frame, seal};
-use meshgate_wire::tunnel::{self, End, Header};
+use meshgate_wire::tunnel::{self, BetweenHosts, End, FromGateway, Header, Marks};
 
 use crate::world::*;
 
@@ -353,10 +353,13 @@ fn a_forgotten_gateway_speaks_for_no_vm_at_any_step_of_the_rotation_or_after_a_r
                 let (kind, tenant, version) = (tunnel::Kind::State, server.tenant, version(&world));
                 let header = Header { kind, tenant, destination, version, ..Header::default() };
                 send(&mut world, (2, to), header, &Lie::Query { generation: HUGE }.encode());
-                for marks in [Header::DETOUR, Header::HANDED_BACK] {
+                for (source, marks) in [
+                    (End::OUTSIDE, Marks::FromGateway(FromGateway::Detour)),
+                    (destination, Marks::BetweenHosts(BetweenHosts::HandedBack)),
+                ] {
                     let packet = world.packet(Party::Outside, "198.19.0.1:80", Kind::Udp).bytes();
                     let frame = ethernet_frame(Default::default(), Default::default(), &packet);
-                    let header = Header { kind: tunnel::Kind::Data, marks, ..header };
+                    let header = Header { kind: tunnel::Kind::Data, source, marks, ..header };
                     send(&mut world, (2, to), header, &frame);
                     assert!(world.arrival().is_none());
                 }

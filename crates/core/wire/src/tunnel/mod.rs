@@ -19,6 +19,7 @@
 //!
 //! | file | its job |
 //! |---|---|
+//! | `marks` | what the header's marks mean in each direction |
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `dealer` | what a relay gives each agent of a keyring |
 //! | `keys` | how an agent gets from that to a packet's key |
@@ -35,6 +36,7 @@ mod dealer;
 mod endpoint;
 mod escrow;
 mod keys;
+mod marks;
 mod peers;
 mod session;
 #[cfg(test)]
@@ -47,6 +49,7 @@ pub use dealer::{Dealer, for_gateways};
 pub use endpoint::{Endpoint, Outgoing, Recipient};
 pub use escrow::Escrow;
 pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
+pub use marks::{BetweenHosts, FromGateway, Marks, Notice, OpenedBy, ProbeOf};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use peers::{Peers, Refusal, Reply};
 pub use session::{Handshake, sequence_lead};
@@ -85,7 +88,8 @@ const TIMESTAMPS_AT: usize = 20;
 const WORDS_AT: usize = 24;
 const TAG_AT: usize = 72;
 
-/// What a packet carries.
+/// What a packet carries. On the wire it is a number of three bits. Of the two that are free, 6 is set
+/// aside for replicated frames, and 7 for the load balancer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Kind {
     /// A tenant's Ethernet frame.
@@ -168,8 +172,8 @@ pub struct Header {
     pub kind: Kind,
     /// Whether it has been passed on already, after which it is delivered or dropped.
     pub forwarded: bool,
-    /// Three flags, such as [`Header::WITHDRAWN`].
-    pub marks: u8,
+    /// They must be of the direction that its kind and its ends give.
+    pub marks: Marks,
     /// Whose it is.
     pub tenant: TenantId,
     /// Where it came from.
@@ -211,42 +215,20 @@ pub enum BadTunnel {
 }
 
 impl Header {
-    /// A mark on a probe between gateways. Their ids are the ports of its source and its destination,
-    /// and a host passes it on to the latter.
-    pub const PEERING: u8 = 1;
-
-    /// A mark on data from the outside that goes by way of a second gateway. Nobody else passes it on.
-    pub const DETOUR: u8 = 1;
-
-    /// A mark on a gateway's data, or on a reply that nobody asked for: it is withdrawn, so use another.
-    pub const WITHDRAWN: u8 = 2;
-
-    /// Marks on a host's data for a gateway, which say who opened the packet's flow. Release 0.1.0 sets neither.
-    pub const OPENED_BY_VM: u8 = 2;
-    /// See [`OPENED_BY_VM`](Self::OPENED_BY_VM).
-    pub const OPENED_BY_OUTSIDE: u8 = 4;
-
-    /// A mark on data between hosts: it came from the outside for the source port, whose host has translated it.
-    pub const TRANSLATED: u8 = 2;
-    /// A mark on data between hosts: it is for the outside, and the destination port's host must translate it.
-    pub const HANDED_BACK: u8 = 4;
-
-    /// A mark on a reply that nobody asked for: the gateway is starved of CPU, so send it fewer new
-    /// connections. The payload says how long its packets wait.
-    pub const STARVED: u8 = 4;
-
-    /// A mark on a probe that holds a question to a witness, or its answer. No reply has this meaning.
-    pub const WITNESS: u8 = 4;
-
     /// Appends the datagram for `receiver` to `out`. Only an [`Endpoint`] sees to it that no lane,
     /// `salt` and sequence are used twice under one key.
     pub fn seal(&self, key: &PacketKey, salt: u32, payload: &[u8], out: &mut Vec<u8>) {
         debug_assert!(self.private_source.is_none() || self.destination == End::OUTSIDE);
-        debug_assert!(self.marks <= MARKS && self.lane < LANES);
+        debug_assert!(self.lane < LANES);
+        let marks = self.marks.to_bits();
+        debug_assert_eq!(
+            Marks::from_bits(marks, self.kind, self.source, self.destination),
+            self.marks
+        );
         let KeyId { fleet, tenant, is_outside } = key.id;
         let mut bytes = [0; TAG_AT];
         bytes[0] = NOT_GENEVE | TUNNEL_FORMAT;
-        bytes[1] = self.kind.to_bits() | if is_outside { OUTSIDE_KEY } else { 0 } | self.marks;
+        bytes[1] = self.kind.to_bits() | if is_outside { OUTSIDE_KEY } else { 0 } | marks;
         bytes[2] = fleet << 6 | tenant << 4 | self.lane;
         bytes[SALT_AT..SEQUENCE_AT].copy_from_slice(&salt.to_be_bytes());
         bytes[SEQUENCE_AT..SENDER_AT].copy_from_slice(&self.sequence.to_be_bytes()[1..]);
@@ -313,12 +295,13 @@ impl Sealed {
             port if port == End::OUTSIDE.port => (End::OUTSIDE, PrivateSource::from_word(word(4))),
             port => (End { port, generation: Generation(word(4)) }, None),
         };
+        let source = End { port: Id(word(1)), generation: Generation(word(2)) };
         let claimed = Header {
             kind,
             forwarded: bits & FORWARDED != 0,
-            marks: bytes[1] & MARKS,
+            marks: Marks::from_bits(bytes[1] & MARKS, kind, source, destination),
             tenant: TenantId(word(0)),
-            source: End { port: Id(word(1)), generation: Generation(word(2)) },
+            source,
             destination,
             private_source,
             sender: HostId(((sender / HostId::PER_EPOCH) << 40) | (sender % HostId::PER_EPOCH)),

@@ -65,7 +65,7 @@ impl PeerReport {
     }
 }
 
-/// The payload of a probe with the mark [`PEERING`](meshgate_wire::tunnel::Header::PEERING).
+/// The payload of a probe with the mark [`ProbeOf::Gateway`](meshgate_wire::tunnel::ProbeOf::Gateway).
 #[derive(Clone, Debug, Schema)]
 #[schema(skip_unknown, reserved(1001, 1002, 1003, 1004))]
 pub(in crate::gateway) enum PeeringMessage {

@@ -4,7 +4,9 @@ use std::{net::SocketAddr, time::Duration};
 
 use meshgate_model::{Generation, HostId, HostRef, Id, TenantId, Trust};
 use meshgate_schema::Message;
-use meshgate_wire::tunnel::{End, HEADER_BYTES, Header, Kind, Sealed, TenantKeys};
+use meshgate_wire::tunnel::{
+    End, HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf, Sealed, TenantKeys,
+};
 
 use super::{
     HealthReport,
@@ -136,14 +138,15 @@ impl Gateway {
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {
-        let (is_withdrawn, lag) = (self.marks != 0, self.admission.lag());
+        let (is_withdrawn, lag) = (self.is_withdrawn, self.admission.lag());
         if !is_withdrawn && lag.is_none() || !self.health.take_notice_turn(host.id, now) {
             return;
         }
         let Some(lag) = lag.filter(|_| !is_withdrawn) else {
             return self.send_withdrawal(host, sink);
         };
-        let header = Header { kind: Kind::ProbeReply, marks: Header::STARVED, ..Header::default() };
+        let marks = Marks::Notice(Notice::Starved);
+        let header = Header { kind: Kind::ProbeReply, marks, ..Header::default() };
         let _ = self.send_sealed(host, header, &lag.to_bytes(), sink);
     }
 
@@ -153,8 +156,8 @@ impl Gateway {
         host: HostRef,
         sink: &mut impl GatewaySink,
     ) {
-        let header =
-            Header { kind: Kind::ProbeReply, marks: Header::WITHDRAWN, ..Header::default() };
+        let marks = Marks::Notice(Notice::Withdrawn);
+        let header = Header { kind: Kind::ProbeReply, marks, ..Header::default() };
         let _ = self.send_sealed(host, header, &[], sink);
     }
 
@@ -168,7 +171,7 @@ impl Gateway {
         let Some(me) = self.id() else { return };
         let [source, destination] =
             [me, peer].map(|id| End { port: Id(id.0), generation: Generation::NONE });
-        let (kind, marks) = (Kind::Probe, Header::PEERING);
+        let (kind, marks) = (Kind::Probe, Marks::Probe(ProbeOf::Gateway));
         let header = Header { kind, marks, source, destination, ..Header::default() };
         // It is sealed for the peer first, so that a host which passes it on cannot speak for a gateway.
         let Ok(inner) = self.seal(peer, header, &message.encode()).map(|it| it.datagram.to_vec())
@@ -184,7 +187,7 @@ impl Gateway {
         let (me, sealed) = (self.id().ok_or(DropReason::OutOfService)?, Sealed::parse(inner)?);
         let mut bytes = inner.to_vec();
         let header = self.endpoint.open(me, &TenantKeys::FLEET, &sealed, &mut bytes)?;
-        if header.sender != peer || header.marks & Header::PEERING == 0 {
+        if header.sender != peer || header.marks != Marks::Probe(ProbeOf::Gateway) {
             return Err(DropReason::Forged);
         }
         Message::decode(&bytes[HEADER_BYTES..]).map_err(|_| DropReason::MalformedTunnel)

@@ -1,7 +1,7 @@
 //! Sorts an authentic tunnel packet by its kind.
 
 use meshgate_model::{HostRef, ObjectRef, TenantId};
-use meshgate_wire::tunnel::{HEADER_BYTES, Header, Kind};
+use meshgate_wire::tunnel::{HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf};
 
 use super::Executor;
 use crate::host::{
@@ -44,8 +44,9 @@ impl Executor {
             Err(reason) => return reason.into(),
         };
         tunnel::learn(&header, &mut self.config, &mut self.gateways, self.now);
+        let is_fleets = header.tenant == TenantId::FLEET;
         match header.kind {
-            Kind::ProbeReply if header.marks & Header::STARVED != 0 => {
+            Kind::ProbeReply if header.marks == Marks::Notice(Notice::Starved) => {
                 if let Some(lag) = Lag::from_bytes(&datagram[HEADER_BYTES..]) {
                     self.output.admission.hear_gateway(header.sender, lag);
                 }
@@ -54,20 +55,18 @@ impl Executor {
             Kind::ProbeReply | Kind::Resync | Kind::Timestamp | Kind::Handshake => {
                 Verdict::Local(None)
             }
-            Kind::Probe
-                if header.tenant == TenantId::FLEET && header.marks & Header::PEERING != 0 =>
-            {
+            Kind::Probe if is_fleets && header.marks == Marks::Probe(ProbeOf::Gateway) => {
                 self.output.pass_on_probe(&self.config, &header, &datagram[HEADER_BYTES..], sink);
                 Verdict::Local(None)
             }
-            Kind::Probe if header.tenant == TenantId::FLEET && header.marks == Header::WITNESS => {
+            Kind::Probe if is_fleets && header.marks == Marks::Probe(ProbeOf::Host) => {
                 if datagram.len() == HEADER_BYTES {
                     let sender = HostRef { id: header.sender, tunnel: from };
                     self.output.ping(&self.config, sender, &[0], sink);
                 }
                 Verdict::Local(None)
             }
-            _ if header.tenant == TenantId::FLEET => DropReason::Unsupported.into(),
+            _ if is_fleets => DropReason::Unsupported.into(),
             Kind::Data => {
                 Verdict::Recirculate { entry: Entry::Port { header, from }, skip: HEADER_BYTES }
             }

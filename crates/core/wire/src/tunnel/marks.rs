@@ -1,0 +1,164 @@
+//! The header's three bits of marks. They mean something else in each direction.
+
+use super::{End, Kind};
+
+/// What a sender says of a packet, beyond its kind. Each variant is for one direction only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Marks {
+    /// Nothing. Bits that mean nothing in the packet's direction are read as this.
+    #[default]
+    None,
+    /// On data from one port to another.
+    BetweenHosts(BetweenHosts),
+    /// On data for the outside.
+    ToGateway(OpenedBy),
+    /// On data from the outside.
+    FromGateway(FromGateway),
+    /// On a probe.
+    Probe(ProbeOf),
+    /// On a probe reply that nobody asked for.
+    Notice(Notice),
+}
+
+/// A packet of an outside connection, between its VM's host and a middlebox's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BetweenHosts {
+    /// It came from the outside for the source port, whose host has translated it.
+    Translated = 2,
+    /// It is for the outside, and the destination port's host must translate it.
+    HandedBack = 4,
+}
+
+/// Who opened the packet's flow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenedBy {
+    /// The VM that sends it.
+    Vm = 2,
+    /// Its peer.
+    Outside = 4,
+}
+
+/// What a gateway says of itself, and of the packet's path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FromGateway {
+    /// The packet goes by way of a second gateway. Nobody else passes it on.
+    Detour = 1,
+    /// The gateway is withdrawn, so use another.
+    Withdrawn = 2,
+    /// Both of those.
+    WithdrawnDetour = 3,
+}
+
+/// Whom a probe is for, if not the gateway that a host uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeOf {
+    /// Another gateway. The two gateways' ids are the ports of its source and its destination, and a
+    /// host passes it on to the latter.
+    Gateway = 1,
+    /// A silent host. With a payload, it is that host's sign of life.
+    Host = 4,
+}
+
+/// What a gateway tells a host that uses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// It is withdrawn, so use another.
+    Withdrawn = 2,
+    /// It is starved of CPU, so send it fewer new connections. The payload says how long its packets wait.
+    Starved = 4,
+}
+
+impl Marks {
+    /// Those of a gateway's data.
+    pub fn from_gateway(is_withdrawn: bool, is_detour: bool) -> Self {
+        match (is_withdrawn, is_detour) {
+            (false, false) => Self::None,
+            (false, true) => Self::FromGateway(FromGateway::Detour),
+            (true, false) => Self::FromGateway(FromGateway::Withdrawn),
+            (true, true) => Self::FromGateway(FromGateway::WithdrawnDetour),
+        }
+    }
+
+    /// Whether the packet goes by way of a second gateway.
+    pub fn is_detour(self) -> bool {
+        matches!(self, Self::FromGateway(FromGateway::Detour | FromGateway::WithdrawnDetour))
+    }
+
+    /// Whether the sender is a gateway that is withdrawn.
+    pub fn is_withdrawn(self) -> bool {
+        matches!(
+            self,
+            Self::FromGateway(FromGateway::Withdrawn | FromGateway::WithdrawnDetour)
+                | Self::Notice(Notice::Withdrawn)
+        )
+    }
+
+    /// Whether the packet is [`BetweenHosts::HandedBack`].
+    pub fn is_handed_back(self) -> bool {
+        self == Self::BetweenHosts(BetweenHosts::HandedBack)
+    }
+
+    #[inline]
+    pub(super) fn to_bits(self) -> u8 {
+        match self {
+            Self::None => 0,
+            Self::BetweenHosts(it) => it as u8,
+            Self::ToGateway(it) => it as u8,
+            Self::FromGateway(it) => it as u8,
+            Self::Probe(it) => it as u8,
+            Self::Notice(it) => it as u8,
+        }
+    }
+
+    #[inline]
+    pub(super) fn from_bits(bits: u8, kind: Kind, source: End, destination: End) -> Self {
+        let among = |all: &[Self]| all.iter().copied().find(|it| it.to_bits() == bits);
+        let marks = match kind {
+            _ if bits == 0 => None,
+            Kind::Data if destination == End::OUTSIDE => {
+                among(&[OpenedBy::Vm, OpenedBy::Outside].map(Self::ToGateway))
+            }
+            Kind::Data if source == End::OUTSIDE => among(
+                &[FromGateway::Detour, FromGateway::Withdrawn, FromGateway::WithdrawnDetour]
+                    .map(Self::FromGateway),
+            ),
+            Kind::Data => {
+                among(&[BetweenHosts::Translated, BetweenHosts::HandedBack].map(Self::BetweenHosts))
+            }
+            Kind::Probe => among(&[ProbeOf::Gateway, ProbeOf::Host].map(Self::Probe)),
+            Kind::ProbeReply => among(&[Notice::Withdrawn, Notice::Starved].map(Self::Notice)),
+            Kind::State | Kind::Resync | Kind::Timestamp | Kind::Handshake => None,
+        };
+        marks.unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Generation, Id};
+
+    use super::*;
+
+    #[test]
+    fn each_direction_reads_the_bits_that_release_0_2_0_sends() {
+        let (port, outside) = (End { port: Id(7), generation: Generation(1) }, End::OUTSIDE);
+        for (kind, source, destination, meanings) in [
+            (Kind::Data, port, port, "2 BetweenHosts(Translated) 4 BetweenHosts(HandedBack)"),
+            (Kind::Data, port, outside, "2 ToGateway(Vm) 4 ToGateway(Outside)"),
+            (
+                Kind::Data,
+                outside,
+                port,
+                "1 FromGateway(Detour) 2 FromGateway(Withdrawn) 3 FromGateway(WithdrawnDetour)",
+            ),
+            (Kind::Probe, port, port, "1 Probe(Gateway) 4 Probe(Host)"),
+            (Kind::ProbeReply, outside, outside, "2 Notice(Withdrawn) 4 Notice(Starved)"),
+            (Kind::State, port, port, ""),
+        ] {
+            let read = (0..8).map(|bits| (bits, Marks::from_bits(bits, kind, source, destination)));
+            let read = read.filter(|(_, marks)| *marks != Marks::None);
+            let read: Vec<_> = read.map(|(bits, marks)| format!("{bits} {marks:?}")).collect();
+            assert_eq!(read.join(" "), meanings);
+        }
+    }
+}
