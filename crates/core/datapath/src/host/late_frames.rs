@@ -1,6 +1,6 @@
 //! Keeps a VM's frame that was held or passed on from spoiling a newer flow of its socket.
 
-use meshgate_wire::packet::{Ipv4, Tcp, TcpFlags, Transport, protocol};
+use meshgate_wire::packet::{Ip, Tcp, TcpFlags, Transport, protocol};
 
 use super::{queue::Wait, verdict::Verdict, view::HostView};
 use crate::{
@@ -21,7 +21,7 @@ pub fn check_order(
     (local, view): (&LocalPort, &View),
     (is_passed_on, came): (bool, Time),
     plan: &Plan,
-    packet: &Ipv4<&[u8]>,
+    packet: &Ip<&[u8]>,
 ) -> Option<Verdict> {
     let is_late = is_passed_on || came < host.now;
     let is_doubtful = plan.ct_state.flow().is_some_and(Flow::is_doubtful);
@@ -65,7 +65,7 @@ fn may_replace_missing_flow(local: &LocalPort, plan: &Plan) -> bool {
 }
 
 /// Nor may it pass for a segment of its socket's next connection, and spoil that flow's numbers.
-fn is_overtaken(view: &View, plan: &Plan, packet: &Ipv4<&[u8]>) -> bool {
+fn is_overtaken(view: &View, plan: &Plan, packet: &Ip<&[u8]>) -> bool {
     let (CtState::Established(found @ Found { flow, .. }), Transport::Tcp(tcp)) =
         (&plan.ct_state, packet.transport())
     else {

@@ -26,7 +26,7 @@ fn datagram(port: u16, bytes: usize) -> Vec<u8> {
 /// `new` is the number of the connection that the packet would open.
 fn sheds(agent: &mut Congestion, to: u64, packet: &[u8], new: Option<u64>, ms: u64) -> bool {
     let port = ObjectRef { id: Id(new.unwrap_or(0)), ..ObjectRef::default() };
-    let offer = Offer { port, packet: Ipv4::parse(packet).unwrap(), is_new: new.is_some() };
+    let offer = Offer { port, packet: Ipv4::parse(packet).unwrap().into(), is_new: new.is_some() };
     agent.sheds(address(to), offer, Duration::from_millis(ms))
 }
 

@@ -13,7 +13,7 @@ use std::{hash::BuildHasher, ops::Range, time::Duration};
 
 use foldhash::fast::FixedState;
 use meshgate_model::{ObjectRef, SplitMix, TokenBucket};
-use meshgate_wire::packet::{Ipv4, TcpFlags, Transport};
+use meshgate_wire::packet::{Ip, TcpFlags, Transport};
 
 use super::{controller::MAX_LEVEL, recent::Recent};
 
@@ -64,7 +64,7 @@ pub struct Pressure {
 pub struct Offer<'a> {
     /// The port that sent it, or that the outside sent it to. Tenants' addresses overlap.
     pub port: ObjectRef,
-    pub packet: Ipv4<&'a [u8]>,
+    pub packet: Ip<&'a [u8]>,
     /// It would open a connection.
     pub is_new: bool,
 }
@@ -115,10 +115,10 @@ impl Shedding {
 
     /// Whether a packet can be told to open a connection without a look at the flow table: it is a SYN,
     /// or another try of a datagram that was shed.
-    pub fn is_plainly_new(&self, port: ObjectRef, packet: Ipv4<&[u8]>) -> bool {
+    pub fn is_plainly_new(&self, port: ObjectRef, packet: Ip<&[u8]>) -> bool {
         match packet.transport() {
             Transport::Tcp(tcp) => tcp.flags.is_opening(),
-            _ => self.refused.get((port, packet.tuple())).is_some(),
+            _ => self.refused.get((port, packet.key())).is_some(),
         }
     }
 
@@ -127,7 +127,7 @@ impl Shedding {
         let (Pressure { low_level, high_level, delay }, Offer { port, packet, is_new }) =
             (pressure, offer);
         self.expire(now);
-        let (flow, now_ms) = ((port, packet.tuple()), now.as_millis() as u32);
+        let (flow, now_ms) = ((port, packet.key()), now.as_millis() as u32);
         let segment = match packet.transport() {
             Transport::Tcp(tcp) if delay >= COPIES_FROM_DELAY => {
                 let takes_room =
@@ -191,7 +191,7 @@ impl Shedding {
             // Other flows share a counter with the bulk ones in each period.
             self.flow_hasher = FixedState::with_seed(self.random.next_u64());
         }
-        let hash = self.flow_hasher.hash_one((port, packet.tuple()));
+        let hash = self.flow_hasher.hash_one((port, packet.key()));
         let bytes = &mut self.flow_bytes[hash as usize % BULK_COUNTERS];
         *bytes = bytes.saturating_add(packet.bytes().len() as u32);
         *bytes
@@ -201,6 +201,7 @@ impl Shedding {
 #[cfg(test)]
 mod tests {
     use meshgate_testkit::{Kind, Packet};
+    use meshgate_wire::packet::EtherType;
 
     use super::*;
 
@@ -214,7 +215,7 @@ mod tests {
             waiting.retain(|&port| {
                 let from = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), port);
                 let bytes = Packet::new(from, "10.0.0.2:80".parse().unwrap(), Kind::Udp).bytes();
-                let packet = Ipv4::parse(&bytes[..]).unwrap();
+                let packet = Ip::parse(EtherType::IPV4, &bytes[..]).unwrap();
                 let offer = Offer { port: ObjectRef::default(), packet, is_new: true };
                 shedding.sheds(pressure, offer, Duration::from_millis(ms))
             });
@@ -242,8 +243,10 @@ mod tests {
                 let from = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), n);
                 let bytes = Packet::new(from, "10.0.0.2:80".parse().unwrap(), Kind::Udp).bytes();
                 let tenant = meshgate_model::TenantId(tenant_of(n));
-                let (port, packet) =
-                    (ObjectRef { tenant, ..Default::default() }, Ipv4::parse(&bytes[..]).unwrap());
+                let (port, packet) = (
+                    ObjectRef { tenant, ..Default::default() },
+                    Ip::parse(EtherType::IPV4, &bytes[..]).unwrap(),
+                );
                 let now = Duration::from_millis(ms + u64::from(n) / 5);
                 shedding.sheds(pressure, Offer { port, packet, is_new: true }, now)
             });

@@ -6,6 +6,7 @@
 mod arp;
 pub mod checksum;
 mod ethernet;
+mod ip;
 mod ipv4;
 mod meta;
 mod rewrite;
@@ -13,6 +14,7 @@ mod transport;
 
 pub use arp::{ARP_BYTES, Arp, ArpOperation};
 pub use ethernet::{ETHERNET_BYTES, EtherType, Ethernet};
+pub use ip::Ip;
 pub(crate) use ipv4::fill_checksum;
 pub use ipv4::{Fragment, IPV4_BYTES, Ipv4, Ipv4Header};
 pub use meta::{FlowKey, PacketMeta};

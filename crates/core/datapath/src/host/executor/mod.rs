@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range};
 
 use meshgate_model::{Epoch, ObjectRef, Port, TenantId};
 use meshgate_wire::{
-    packet::{ETHERNET_BYTES, Ipv4},
+    packet::{ETHERNET_BYTES, Ip},
     stream::{Want, Wanted},
     tunnel::{End, Header, Peers},
 };
@@ -267,7 +267,7 @@ impl Executor {
                     self.emit(target, bytes, sink);
                     return Ok(Next::Done);
                 };
-                let packet = frame.ipv4.as_mut().ok_or(DropReason::Malformed)?;
+                let packet = frame.ip.as_mut().ok_or(DropReason::Malformed)?;
                 let pieces = rewrite.fragments_of(packet.bytes().len());
                 if pieces > 0 && self.fragments_made >= MAX_FRAGMENTS_PER_EVENT {
                     return Err(DropReason::Overloaded);
@@ -336,7 +336,7 @@ impl Executor {
         &mut self,
         update: &FlowUpdate,
         target: &Target,
-        packet: &Ipv4<&[u8]>,
+        packet: &Ip<&[u8]>,
     ) -> Result<(), DropReason> {
         let admission = &mut self.output.admission;
         let offer = Offer { port: update.port, packet: *packet, is_new: update.is_new() };
@@ -359,7 +359,7 @@ impl Executor {
     fn commit(
         &mut self,
         update: &FlowUpdate,
-        (packet, number): (&Ipv4<&[u8]>, Option<u16>),
+        (packet, number): (&Ip<&[u8]>, Option<u16>),
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
         let (port, index, now) = (update.port, update.port_index, self.now);
