@@ -1,13 +1,13 @@
 //! Many writes to one tenant, which become one stored change.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 
 use meshgate_model::{
     Change, Epoch, Format, Head, Id, Keyring, Object, ObjectRef, Record, Secret, TenantId, Version,
 };
 
 use crate::{
-    Caller, Claims, Cloud, Error, Request, Resource, Response, Tenant,
+    Caller, Claims, Cloud, Error, Request, Resource, Response, Tenant, directory,
     state::{Entry, Key, Stored, bootstrap},
 };
 
@@ -181,6 +181,13 @@ impl Edit<'_> {
              Try again once the operator has upgraded {oldest}."
         );
         Err(Error::new(409, "UpgradeInProgress", message))
+    }
+
+    /// The tenant in which to look for `uuid`: another one as it is stored, or else this one as edited.
+    pub(crate) fn owner_of(&self, uuid: &str) -> Cow<'_, Tenant> {
+        let other = directory::locate(uuid).filter(|object| object.tenant != self.id());
+        let other = other.and_then(|object| self.cloud.tenant(object.tenant));
+        other.map_or(Cow::Borrowed(&self.draft.tenant), Cow::Owned)
     }
 
     /// An id that the tenant has never used.

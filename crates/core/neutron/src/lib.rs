@@ -7,11 +7,14 @@
 //! ```text
 //! serve       what every collection shares: routing, ownership, bulk, lists, tags, quotas
 //! resources   what each kind of resource means             ranges   NAT port ranges
+//! access      who may do what with a resource              directory  whose a UUID is
 //! draft, cloud
 //! state       a tenant and its indexes                     http     fields, queries, errors
 //! ```
 
+mod access;
 mod cloud;
+mod directory;
 mod draft;
 mod http;
 pub mod ranges;

@@ -1,7 +1,5 @@
 //! Who asks.
 
-use meshgate_model::TenantId;
-
 use super::{Error, Result};
 
 /// Who asks.
@@ -25,10 +23,6 @@ pub enum Role {
 }
 
 impl Caller {
-    pub(crate) fn tenant(&self) -> TenantId {
-        TenantId::of_project(&self.project)
-    }
-
     pub(crate) fn is_admin(&self) -> bool {
         self.role == Role::Admin
     }

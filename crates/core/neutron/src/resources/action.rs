@@ -6,6 +6,7 @@ use serde_json::Value;
 use super::View;
 use crate::{
     Edit, Response,
+    access::Operation,
     http::{Fields, Method, Result},
 };
 
@@ -17,8 +18,8 @@ pub struct Action {
     pub path: &'static str,
     pub run: Run,
     pub class: Class,
-    /// If only an admin may do it, what the refusal calls it.
-    pub admin_only: Option<&'static str>,
+    /// What the caller must be allowed to do with the resource.
+    pub needs: Operation,
     /// Whatever body is sent goes unread.
     pub ignores_body: bool,
 }
@@ -56,7 +57,8 @@ pub struct Arguments<'a> {
 
 impl Action {
     pub const fn new(method: Method, path: &'static str, run: Run) -> Self {
-        Self { method, path, run, class: Class::Ordinary, admin_only: None, ignores_body: false }
+        let needs = if matches!(method, Method::Get) { Operation::See } else { Operation::Change };
+        Self { method, path, run, class: Class::Ordinary, needs, ignores_body: false }
     }
 
     pub const fn class(self, class: Class) -> Self {
@@ -68,6 +70,6 @@ impl Action {
     }
 
     pub const fn admin_only(self, what: &'static str) -> Self {
-        Self { admin_only: Some(what), ..self }
+        Self { needs: Operation::Administer(what), ..self }
     }
 }

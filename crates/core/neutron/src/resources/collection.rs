@@ -1,12 +1,12 @@
 //! The description of a kind of resource, from which `serve` provides its endpoints.
 
-use meshgate_model::{Format, Id, ObjectRef};
+use meshgate_model::{Format, Id};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
 use super::action::Action;
 use crate::{
-    Caller, Cloud, Edit, Error, Tenant,
+    Caller, Cloud, Edit, Error, Tenant, directory,
     http::{Field, Fields, Result, excerpt},
     state::{Common, Kind},
 };
@@ -103,11 +103,6 @@ impl<'a> View<'a> {
 }
 
 impl Collection {
-    /// The object that a UUID stands for, whether or not it exists.
-    pub fn parse_id(text: &str) -> Option<ObjectRef> {
-        ObjectRef::from_uuid(text.parse().ok()?)
-    }
-
     pub fn has_attribute(&self, name: &str) -> bool {
         [&STANDARD, self.fixed, self.editable, self.computed]
             .iter()
@@ -122,7 +117,7 @@ impl Collection {
     /// The resource of this kind that `text` names within `tenant`. Another tenant's is missing
     /// in just the same way as one that never existed.
     pub fn find(&self, tenant: &Tenant, text: &str) -> Result<Id> {
-        let id = Self::parse_id(text).filter(|r| r.tenant == tenant.id()).map(|r| r.id);
+        let id = directory::locate_in(tenant, text);
         id.filter(|&id| tenant.resource(id).is_some_and(|resource| resource.kind() == self.kind))
             .ok_or_else(|| self.not_found(text))
     }

@@ -48,7 +48,7 @@ pub static FLOATING_IPS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     let address = fields.optional("floating_ip_address", Field::ipv4)?;
-    let external = External::named_by(edit, fields.require("floating_network_id")?)?;
+    let external = External::named_by(edit, call.caller, fields.require("floating_network_id")?)?;
     let wish = Wish { subnet: fields.given("subnet_id"), address };
     let public = external.claim(edit, call.caller, id, wish)?;
     edit.put(id, FloatingIp { common, public, association: None, unknown: Default::default() });

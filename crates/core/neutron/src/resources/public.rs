@@ -7,7 +7,9 @@ use meshgate_model::{Id, ObjectRef};
 
 use super::{Collection, networks::NETWORKS, subnets::SUBNETS};
 use crate::{
-    Caller, ClaimError, ClaimLimits, Cloud, Edit, Error, PublicSubnet, Tenant,
+    Caller, ClaimError, ClaimLimits, Edit, Error, PublicSubnet, Tenant,
+    access::Operation,
+    directory,
     http::{Field, Result},
     state::{Key, Kind, Network, PublicAddress, Resource, Subnet},
 };
@@ -19,12 +21,6 @@ pub fn is_visible(owner: &Tenant, id: Id) -> bool {
         Some(Resource::Subnet(subnet)) => is_visible(owner, subnet.object.network),
         _ => false,
     }
-}
-
-/// Whether `text` names a resource of this collection that every tenant may see.
-pub fn names_visible(cloud: &dyn Cloud, collection: &Collection, text: &str) -> bool {
-    let owner = Collection::parse_id(text).and_then(|object| cloud.tenant(object.tenant));
-    owner.is_some_and(|owner| collection.find(&owner, text).is_ok_and(|id| is_visible(&owner, id)))
 }
 
 /// The subnet `id`, if it is on an external network.
@@ -52,16 +48,13 @@ pub struct Wish<'a> {
 
 impl External {
     /// The external network that a field names.
-    pub fn named_by(edit: &Edit<'_>, field: Field<'_>) -> Result<Self> {
+    pub fn named_by(edit: &Edit<'_>, caller: &Caller, field: Field<'_>) -> Result<Self> {
         let text = Collection::uuid_text(field)?;
-        let other = Collection::parse_id(text).filter(|object| object.tenant != edit.id());
-        let owner = other.and_then(|object| edit.cloud.tenant(object.tenant));
-        let owner = owner.unwrap_or_else(|| Tenant::clone(edit));
-        let network = NETWORKS.find(&owner, text)?;
+        let owner = edit.owner_of(text).into_owned();
+        let network = NETWORKS.find_for(caller, &owner, text, Operation::See)?;
         match owner.get::<Network>(network) {
             Some(Network { external: true, .. }) => Ok(Self { owner, network }),
-            _ if owner.id() == edit.id() => Err(field.is_not("an external network")),
-            _ => Err(NETWORKS.not_found(text)),
+            _ => Err(field.is_not("an external network")),
         }
     }
 
@@ -71,7 +64,7 @@ impl External {
 
     /// Whether an address that is held already fulfils a wish.
     pub fn satisfies(&self, held: PublicAddress, wish: Wish<'_>) -> bool {
-        let subnet = |field: Field<'_>| Collection::parse_id(field.value.as_str()?);
+        let subnet = |field: Field<'_>| directory::locate(field.value.as_str()?);
         held.network == self.id()
             && wish.subnet.is_none_or(|field| subnet(field) == Some(held.subnet))
             && wish.address.is_none_or(|address| address == held.address)

@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     Caller, Edit, Error,
+    access::Operation,
     http::{Field, Fields, Result},
     state::{Common, Key, Kind, Network, Pool, Port, Subnet},
 };
@@ -77,11 +78,8 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         (None, None) => fields.require("cidr")?.cidr()?,
     };
     check_cidr(cidr)?;
-    let network = NETWORKS.named_by(edit, fields.require("network_id")?)?;
-    if public::is_visible(edit, network) {
-        // Gateways take every tenant's packets for an external network's pools.
-        call.caller.require_admin("Changing an external network")?;
-    }
+    let network = Collection::uuid_text(fields.require("network_id")?)?;
+    let network = NETWORKS.find_for(call.caller, edit, network, Operation::Change)?;
     if edit.subnet_within(network, cidr.into()).is_some() {
         let message = format!(
             "Invalid input for operation: Requested subnet with cidr: {cidr} for network: {} \

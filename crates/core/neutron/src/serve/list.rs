@@ -15,8 +15,10 @@ use super::{
 };
 use crate::{
     Error, Response, Tenant,
+    access::{Operation, authorize, sees_all_of},
+    directory,
     http::{Query, Result, excerpt, to_json},
-    resources::{Collection, public},
+    resources::Collection,
     state::{Key, Kind},
 };
 
@@ -122,7 +124,7 @@ fn sources(reader: Reader<'_>, of: &Collection) -> Option<Vec<Tenant>> {
     } else if let Some(projects) = given(&["project_id", "tenant_id"]) {
         projects.iter().map(|project| reader.project(project)).collect()
     } else if let Some(ids) = given(&NEIGHBOURS) {
-        ids.iter().filter_map(|id| reader.tenant(Collection::parse_id(id)?.tenant)).collect()
+        ids.iter().filter_map(|id| reader.owner(id)).collect()
     } else {
         return None;
     };
@@ -149,11 +151,8 @@ fn ids(
     under: Option<Id>,
     most: usize,
 ) -> Vec<Id> {
-    let query = &reader.request.query;
-    let local = |name| {
-        let refs = query.all(name).iter().filter_map(|text| Collection::parse_id(text));
-        refs.filter(|object| object.tenant == tenant.id()).map(|object| object.id)
-    };
+    let (caller, query) = (&reader.request.caller, &reader.request.query);
+    let local = |name| query.all(name).iter().filter_map(|id| directory::locate_in(tenant, id));
     let naming = |id| tenant.ids(Key::Names(id, of.kind)).take(most);
     let by_text = |name, key: fn(&str) -> Key| -> Vec<Id> {
         let keys: BTreeSet<_> = query.all(name).iter().map(|text| key(text)).collect();
@@ -162,10 +161,10 @@ fn ids(
     let narrows = |name: &&str| narrowing(query, name).is_some();
     let mut ids: Vec<Id> = if let Some(parent) = under {
         naming(parent).collect()
-    } else if !reader.sees_all_of(tenant) {
+    } else if !sees_all_of(caller, tenant) {
         let networks = tenant.ids(Key::External);
         let ids = networks.flat_map(|network| naming(network).chain([network]));
-        ids.filter(|&id| public::is_visible(tenant, id)).collect()
+        ids.filter(|&id| authorize(caller, tenant, id, Operation::See).is_ok()).collect()
     } else if narrows(&"id") {
         local("id").collect()
     } else if narrows(&"device_id") {
@@ -293,7 +292,7 @@ fn read_order<'a>(query: &'a Query, of: &Collection) -> Result<Vec<(&'a str, boo
 
 /// In the default order a marker's id is its place, so it may have been deleted meanwhile.
 fn read_marker(reader: Reader<'_>, of: &'static Collection, id: &str, by_id: bool) -> Result<Row> {
-    let place = Collection::parse_id(id).ok_or_else(|| of.not_found(id))?;
+    let place = directory::locate(id).ok_or_else(|| of.not_found(id))?;
     if by_id {
         return Ok((place, Value::Null));
     }

@@ -1,6 +1,6 @@
 //! Answers a request that changes nothing.
 
-use meshgate_model::{Id, TenantId};
+use meshgate_model::Id;
 use serde_json::json;
 
 use super::{
@@ -10,13 +10,14 @@ use super::{
 };
 use crate::{
     Cloud, Error, Response, Tenant,
+    access::Operation,
+    directory,
     http::Result,
     resources::{
         COLLECTIONS, Collection, View,
         action::{Action, Run},
-        public,
     },
-    state::{Key, bootstrap},
+    state::Key,
 };
 
 /// Answers a request that is not a write.
@@ -115,8 +116,7 @@ impl<'a> Reader<'a> {
     }
 
     fn act(self, item: &Item, action: &Action, segment: &str) -> Result<Response> {
-        let (tenant, id) = self.find(item)?;
-        action.admin_only.map_or(Ok(()), |what| self.request.caller.require_admin(what))?;
+        let (tenant, id) = self.find_for(item, action.needs)?;
         let view = self.view(&tenant);
         match action.run {
             Run::List(name, rows) => list::plain(&self.request.query, name, rows(view, id)),
@@ -127,37 +127,27 @@ impl<'a> Reader<'a> {
 
     /// A resource that the caller may see.
     pub fn find(self, item: &Item) -> Result<(Tenant, Id)> {
-        let missing = || item.collection.not_found(&item.id);
-        let owner = Collection::parse_id(&item.id).ok_or_else(missing)?.tenant;
-        let tenant = self.tenant(owner).ok_or_else(missing)?;
-        let id = item.collection.find(&tenant, &item.id)?;
-        if self.sees_all_of(&tenant) || public::is_visible(&tenant, id) {
-            Ok((tenant, id))
-        } else {
-            Err(missing())
+        self.find_for(item, Operation::See)
+    }
+
+    fn find_for(self, item: &Item, operation: Operation) -> Result<(Tenant, Id)> {
+        let Item { collection, id } = item;
+        let owner = self.owner(id).ok_or_else(|| collection.not_found(id))?;
+        let id = collection.find_for(&self.request.caller, &owner, id, operation)?;
+        Ok((owner, id))
+    }
+
+    /// The tenant that a UUID points into. The caller's own always exists.
+    pub fn owner(self, uuid: &str) -> Option<Tenant> {
+        let own = &self.request.caller.project;
+        match directory::locate(uuid)?.tenant {
+            id if id == directory::tenant_id(own) => Some(self.project(own)),
+            id => self.cloud.tenant(id),
         }
     }
 
-    /// The project is compared, not its hash, so that a collision shows nothing.
-    pub fn sees_all_of(self, tenant: &Tenant) -> bool {
-        self.request.caller.is_admin() || tenant.head().project == self.request.caller.project
-    }
-
-    /// Any tenant but the fleet. The caller's own always exists.
-    pub fn tenant(self, id: TenantId) -> Option<Tenant> {
-        let caller = &self.request.caller;
-        if id == caller.tenant() {
-            Some(self.project(&caller.project))
-        } else {
-            self.cloud.tenant(id).filter(|_| id != TenantId::FLEET)
-        }
-    }
-
-    /// A project's tenant. Projects need no creation, so every name has one.
     pub fn project(self, project: &str) -> Tenant {
-        let stored = self.cloud.tenant(TenantId::of_project(project));
-        let stored = stored.filter(|tenant| tenant.head().project == project);
-        stored.unwrap_or_else(|| bootstrap::unwritten(project, self.cloud.now()))
+        directory::tenant(self.cloud, project)
     }
 
     pub fn view<'v>(self, tenant: &'v Tenant) -> View<'v>

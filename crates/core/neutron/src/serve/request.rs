@@ -5,7 +5,7 @@ use serde_json::{Map, Value};
 
 use super::route::{QuotaRoute, Route};
 use crate::{
-    Caller, Cloud, Error, Role,
+    Caller, Cloud, Error, Role, directory,
     http::{Field, Fields, MAX_TEXT_CHARS, Method, Query, Result},
     resources::{
         Collection,
@@ -28,12 +28,11 @@ pub struct Target {
 
 impl Target {
     fn of_project(project: &str) -> Self {
-        Self { tenant: TenantId::of_project(project), project: Some(project.to_owned()) }
+        Self { tenant: directory::tenant_id(project), project: Some(project.to_owned()) }
     }
 
     fn of_object(id: &str) -> Option<Self> {
-        let tenant = Collection::parse_id(id)?.tenant;
-        (tenant != TenantId::FLEET).then_some(Self { tenant, project: None })
+        Some(Self { tenant: directory::locate(id)?.tenant, project: None })
     }
 }
 
@@ -140,7 +139,7 @@ impl Request {
         let named = self.query.all("project_id").iter().chain(self.query.all("tenant_id"));
         let is_unwritten = |project: &&String| {
             (1..=MAX_TEXT_CHARS).contains(&project.len())
-                && cloud.tenant(TenantId::of_project(project)).is_none()
+                && cloud.tenant(directory::tenant_id(project)).is_none()
         };
         let write = |project: &String| Self {
             method: Method::Put,

@@ -11,11 +11,11 @@ use super::{
 };
 use crate::{
     Edit, Error, Response, Steps, Tenant,
+    access::Operation,
     http::{Field, Fields, Method, Result, excerpt, to_json},
     resources::{
         Call, Collection, View,
         action::{Action, Arguments, Run},
-        public,
     },
     state::{Common, Kind},
 };
@@ -53,19 +53,20 @@ impl Request {
     }
 
     fn dispatch(&self, edit: &mut Edit<'_>) -> Result<Response> {
-        let under = |item: &Option<Item>| item.as_ref().map(|item| own(edit, item)).transpose();
+        let own = |item| self.own(edit, item, Operation::Change);
         match (&self.route, self.method) {
             (Route::Collection(collection, parent), Method::Post) => {
-                let under = under(parent)?;
+                let under = parent.as_ref().map(own).transpose()?;
                 self.create_all(edit, collection, under)
             }
             (Route::Item(item, parent), Method::Put | Method::Delete) => {
-                let id = require_under(edit, item, own(edit, item)?, under(parent)?)?;
+                let id =
+                    require_under(edit, item, own(item)?, parent.as_ref().map(own).transpose()?)?;
                 self.revise(edit, id, |edit| self.change(edit, item.collection, id))?;
                 Ok(self.reply(edit, item.collection, id))
             }
             (Route::Tags(item, tag), _) => {
-                let id = own(edit, item)?;
+                let id = own(item)?;
                 let write = |common: &mut Common| tags::write(self, &mut common.tags, tag.as_ref());
                 self.revise(edit, id, |edit| edit_common(edit, id, write))
             }
@@ -153,8 +154,7 @@ impl Request {
         action: &Action,
         segment: &str,
     ) -> Result<Response> {
-        let id = own(edit, item)?;
-        action.admin_only.map_or(Ok(()), |what| self.caller.require_admin(what))?;
+        let id = self.own(edit, item, action.needs)?;
         let given = Arguments { segment, body: self.body() };
         match action.run {
             Run::Write(write) => self.revise(edit, id, |edit| write(edit, id, given)),
@@ -166,6 +166,13 @@ impl Request {
         }
     }
 
+    /// A resource of the tenant being written. Another's is refused as the caller may know of it.
+    fn own(&self, edit: &Edit<'_>, item: &Item, operation: Operation) -> Result<Id> {
+        let Item { collection, id } = item;
+        collection.find_for(&self.caller, &edit.owner_of(id), id, operation)?;
+        collection.find(edit, id)
+    }
+
     /// Runs `work` if `If-Match` allows, and raises the resource's revision if that changed it.
     fn revise<T>(
         &self,
@@ -173,10 +180,6 @@ impl Request {
         id: Id,
         work: impl FnOnce(&mut Edit<'_>) -> Result<T>,
     ) -> Result<T> {
-        if public::is_visible(edit, id) {
-            // Every tenant uses it, whichever project it is in.
-            self.caller.require_admin("Changing an external network")?;
-        }
         let before = edit.resource(id).cloned();
         let revision = before.as_ref().and_then(|r| r.common()).map_or(0, |c| c.revision);
         if self.if_match.as_ref().is_some_and(|accepted| !accepted.contains(&revision)) {
@@ -197,18 +200,6 @@ impl Request {
             None => Response::empty(204),
         }
     }
-}
-
-/// A resource of the tenant being written.
-fn own(edit: &Edit<'_>, item: &Item) -> Result<Id> {
-    item.collection.find(edit, &item.id).map_err(|missing| {
-        let elsewhere = Collection::parse_id(&item.id).is_some_and(|id| id.tenant != edit.id());
-        if elsewhere && public::names_visible(edit.cloud, item.collection, &item.id) {
-            Error::forbidden("Changing another project's external network", "an admin")
-        } else {
-            missing
-        }
-    })
 }
 
 /// Refuses attributes that are neither editable nor in `also`.

@@ -36,8 +36,8 @@ pub fn open_rule(group: Id, direction: Direction, remote: Remote, now: u64) -> R
 }
 
 /// How a project that was never written looks to a reader.
-pub fn unwritten(project: &str, now: u64) -> Tenant {
-    let mut tenant = Tenant::new(TenantId::of_project(project));
+pub fn unwritten(id: TenantId, project: &str, now: u64) -> Tenant {
+    let mut tenant = Tenant::new(id);
     project.clone_into(&mut tenant.head.project);
     for (id, resource) in default_group(IDS, now) {
         tenant.replace(id, Some(super::Entry::new(resource)));

@@ -1,6 +1,10 @@
 //! Requests against a cloud in memory. After every write the harness checks that the stored change
 //! rebuilds the same tenant, and that what hosts would be sent is consistent.
 #![allow(clippy::unwrap_used, clippy::panic, reason = "test helpers fail by panicking")]
+#![allow(
+    clippy::disallowed_methods,
+    reason = "the tests look into the tenants that requests wrote"
+)]
 
 mod cloud;
 mod consistency;

@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use super::{Call, Collection, View, floating_ips, networks::NETWORKS, public};
 use crate::{
     Caller, Edit, Error,
+    access::Operation,
     http::{Field, Fields, Result},
     ranges,
     state::{Common, Kind, Network, Port},
@@ -74,7 +75,7 @@ pub fn blank(common: Common, network: Id) -> Port {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
-    let network = read_network(edit, fields.require("network_id")?)?;
+    let network = read_network(edit, call.caller, fields.require("network_id")?)?;
     let mut port = blank(common, network);
     port.object.port_security = edit.copy::<Network>(network)?.port_security;
     if fields.given("mac_address").is_none() {
@@ -87,16 +88,13 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     save(edit, id, port, call)
 }
 
-fn read_network(edit: &Edit<'_>, field: Field<'_>) -> Result<Id> {
-    let own = NETWORKS.named_by(edit, field);
-    let external = match own {
-        Ok(id) => public::is_visible(edit, id),
-        Err(_) => public::names_visible(edit.cloud, &NETWORKS, Collection::uuid_text(field)?),
-    };
-    if external {
+fn read_network(edit: &Edit<'_>, caller: &Caller, field: Field<'_>) -> Result<Id> {
+    let text = Collection::uuid_text(field)?;
+    let owner = edit.owner_of(text);
+    if public::is_visible(&owner, NETWORKS.find_for(caller, &owner, text, Operation::See)?) {
         return Err(field.invalid("An external network has no ports; use a floating IP"));
     }
-    own
+    NETWORKS.find(edit, text)
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {

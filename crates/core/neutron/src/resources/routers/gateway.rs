@@ -26,7 +26,7 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
     let snat = fields.optional("enable_snat", Field::boolean)?.unwrap_or(true);
     let wish = fields.optional("external_fixed_ips", |list| read_wishes(edit, id, list))?;
     let wish = wish.unwrap_or_default();
-    let external = External::named_by(edit, fields.require("network_id")?)?;
+    let external = External::named_by(edit, caller, fields.require("network_id")?)?;
     let held = edit.copy::<Router>(id)?.gateway;
     let address = match held.filter(|&held| external.satisfies(held, wish)) {
         Some(held) => held,
