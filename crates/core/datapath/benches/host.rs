@@ -99,7 +99,7 @@ fn tenant(vms: u32, rules: u32) -> Vec<u8> {
             port_min,
             port_max,
             remote,
-            unknown: Default::default(),
+            ..Default::default()
         };
         put(100 + u64::from(index), Object::Rule(rule));
     }

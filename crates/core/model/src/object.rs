@@ -6,7 +6,7 @@ use ipnet::IpNet;
 use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Keyring, Port};
+use crate::{Id, Keyring, Port, Rule};
 
 /// One piece of a tenant's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -151,64 +151,6 @@ pub struct Route {
     /// Where it sends that.
     #[schema(2)]
     pub nexthop: IpAddr,
-}
-
-/// A security group rule. Rules only allow, and a group is no more than the id that they share.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
-pub struct Rule {
-    /// The group whose ports it applies to.
-    #[schema(1)]
-    pub group: Id,
-    /// Which way the connection is opened.
-    #[schema(2)]
-    pub direction: Direction,
-    /// The IP protocol number, or any.
-    #[schema(3)]
-    pub protocol: Option<u8>,
-    /// The lowest destination port; for ICMP, the type.
-    #[schema(4)]
-    pub port_min: Option<u16>,
-    /// The highest destination port; for ICMP, the code.
-    #[schema(5)]
-    pub port_max: Option<u16>,
-    /// The other end.
-    #[schema(6)]
-    pub remote: Remote,
-    /// What a newer release added.
-    #[schema(unknown)]
-    pub unknown: Unknown,
-}
-
-/// Which way a connection is opened, seen from a VM.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
-#[schema(closed)]
-pub enum Direction {
-    /// Towards the VM.
-    #[default]
-    #[schema(1)]
-    Ingress,
-    /// By the VM.
-    #[schema(2)]
-    Egress,
-}
-
-/// The other end of a connection that a rule allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
-#[schema(closed)]
-pub enum Remote {
-    /// Any address in this range; `0.0.0.0/0` for anyone.
-    #[schema(1)]
-    Cidr(IpNet),
-    /// Any address of a port in this group. A port that uses its own fixed IP goes by its id, because addresses are reused.
-    #[schema(2)]
-    Group(Id),
-}
-
-impl Default for Remote {
-    /// Anyone.
-    fn default() -> Self {
-        Self::Cidr(IpNet::default())
-    }
 }
 
 /// An enrolled machine. An agent is sent its own entry and the gateways', never the whole fleet's.

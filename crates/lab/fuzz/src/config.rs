@@ -54,7 +54,7 @@ pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
             port_min,
             port_max,
             remote,
-            unknown: Default::default(),
+            ..Default::default()
         })
     };
     let router = Router {

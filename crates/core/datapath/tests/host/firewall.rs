@@ -18,15 +18,8 @@ fn guarded() -> (World, ObjectRef, ObjectRef) {
 fn allow(world: &mut World, protocol: u8, port: u16, remote: Remote) -> Id {
     let (protocol, port_min, direction) = (Some(protocol), Some(port), Direction::Ingress);
     let port_max = port_min.filter(|_| protocol != Some(1));
-    let rule = Rule {
-        group: WEB,
-        direction,
-        protocol,
-        port_min,
-        port_max,
-        remote,
-        unknown: Default::default(),
-    };
+    let rule =
+        Rule { group: WEB, direction, protocol, port_min, port_max, remote, ..Default::default() };
     world.edit(|cloud| cloud.add(0, Object::Rule(rule)))
 }
 
@@ -65,7 +58,7 @@ fn a_port_range_takes_in_both_its_ends_and_no_more() {
                 port_min,
                 port_max,
                 remote,
-                unknown: Default::default(),
+                ..Default::default()
             };
             world.edit(|cloud| cloud.add(0, Object::Rule(rule)));
             let (client, server) = match direction {

@@ -86,7 +86,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         port_min,
         port_max,
         remote,
-        unknown: Default::default(),
+        ..Default::default()
     };
     let twin = edit.find::<Rule>(Key::rule_like(&object)).find(|(_, rule)| rule.object == object);
     if let Some((twin, _)) = twin {
