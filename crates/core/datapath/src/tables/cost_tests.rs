@@ -4,7 +4,8 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use ipnet::IpNet;
 use meshgate_model::{
-    AddressPair, FixedIp, Generation, Id, Mac, Network, Object, Port, Route, Router, Subnet,
+    AddressPair, Binding, FixedIp, Generation, HostId, HostRef, Id, Mac, Network, Object, Port,
+    Route, Router, Subnet,
 };
 use meshgate_wire::tunnel::End;
 
@@ -22,7 +23,7 @@ fn port(subnet: Id, number: u64) -> Port {
 
 /// Each port has 64 groups and 32 pairs, of which all have the first.
 #[test]
-fn a_forwarded_packet_indexes_one_address_a_port_and_finds_each_group_once() {
+fn a_forwarded_packet_finds_each_group_once() {
     const PORTS: u64 = 10_000;
     let (mut ports, mut hosts) = (Ports::new(0), Hosts::default());
     for n in 1..=PORTS {
@@ -36,7 +37,6 @@ fn a_forwarded_packet_indexes_one_address_a_port_and_finds_each_group_once() {
         ports.put(Id(n), &Port { groups, address_pairs, ..port(Id(2), n) }, &mut hosts);
     }
     let found = ports.groups_of(Id(1), address(1 << 23)).len();
-    assert!(ports.indexed_by_packets() <= PORTS as usize);
     assert!((64..=1000).contains(&found), "{found}");
     assert_eq!(ports.groups_of(Id(1), address(7))[..], Vec::from_iter((7..71).map(Id)));
     assert!(ports.groups_of(Id(1), address(1 << 23 | 900 << 8 | 5)).contains(&Id(963)));
@@ -46,6 +46,36 @@ fn a_forwarded_packet_indexes_one_address_a_port_and_finds_each_group_once() {
     (1..=PORTS).for_each(|n| assert!(ports.remove(Id(n))));
     ports.put(Id(1), &port(Id(2), 1), &mut hosts);
     assert!(ports.groups_of(Id(1), address(1 << 23)).is_empty());
+}
+
+#[test]
+fn one_address_on_many_networks_is_found_on_each_without_a_long_search() {
+    const NETWORKS: u64 = 1000;
+    let (mut ports, mut hosts) = (Ports::new(0), Hosts::default());
+    let host = HostRef { id: HostId(1), tunnel: ([127, 0, 0, 1], 1).into() };
+    let binding = Some(Binding { host, generation: Generation(1) });
+    let on = |n| Port { network: Id(n), groups: vec![Id(n)].into(), binding, ..port(Id(2), 7) };
+    let forwarder = Id(NETWORKS + 1);
+    ports.put(forwarder, &port(Id(2), 8), &mut hosts);
+    let mut expect = |ports: &mut Ports, is_there: fn(u64) -> bool| {
+        for n in 1..=NETWORKS {
+            match is_there(n) {
+                true => ports.put(Id(n), &on(n), &mut hosts),
+                false => _ = ports.remove(Id(n)),
+            }
+        }
+        for n in 1..=NETWORKS {
+            let found = ports.with_address(Id(n), address(7)).map(|it| it.id());
+            assert_eq!(found, is_there(n).then_some(Id(n)));
+        }
+        let groups = Vec::from_iter((1..=NETWORKS).filter(|&n| is_there(n)).map(Id));
+        assert_eq!(ports.groups_of(forwarder, address(7))[..], groups);
+        assert!(ports.rows_searched_for(Ipv4Addr::new(10, 0, 0, 7)) < 10);
+    };
+    expect(&mut ports, |_| true);
+    expect(&mut ports, |n| n % 3 == 0);
+    expect(&mut ports, |n| n % 2 == 1);
+    expect(&mut ports, |_| false);
 }
 
 /// 100 routers are each on 100 subnets of one network, and send everything round in a ring.

@@ -28,11 +28,6 @@ impl Members {
         }
     }
 
-    #[cfg(test)]
-    pub fn len(&self) -> usize {
-        self.counts.len()
-    }
-
     /// Those with the longest prefix come first. A class may come more than once.
     pub fn classes_of(&self, address: IpAddr) -> impl Iterator<Item = Slot> {
         let lengths = self.lengths.longest_first(any_length(address));
