@@ -11,12 +11,16 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform openstack rehearse clean help
+.PHONY: programs build product guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform openstack rehearse clean help
 
-build: bin/etcd ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
-	$(CARGO) build --release -p meshgate-cli -p meshgate-lab
+programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
+	$(MAKE) --no-print-directory bin/etcd & etcd=$$!; \
+		$(CARGO) build --release -p meshgate-cli -p meshgate-lab -p meshgate-agent && wait $$etcd
+	install $(addprefix $(TARGET)/release/,meshgate meshgate-lab meshgate-agent) bin/
+
+build: programs ## The same for benchmarks, with the agent optimised as a whole, which takes minutes more
 	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent -- $(AGENT_FLAGS)
-	install $(TARGET)/release/meshgate $(TARGET)/release/meshgate-lab $(TARGET)/agent/meshgate-agent bin/
+	install $(TARGET)/agent/meshgate-agent bin/
 
 product: bin/etcd ## Build what real machines run into bin/product/, with nothing of the lab
 	$(CARGO) build --release -p meshgate-cli
@@ -32,10 +36,10 @@ guest: bin/guest/initrd ## Build the small Linux that the QEMU tests boot, from 
 bin/guest/initrd: $(wildcard tests/qemu/*)
 	tests/qemu/image $(@D)
 
-demo: build ## Show a small cluster at work, without root
+demo: programs ## Show a small cluster at work, without root
 	@bin/meshgate demo
 
-lint: lint-fmt lint-clippy ## Check formatting and lints
+lint: lint-fmt lint-clippy lint-python ## Check formatting and lints
 
 lint-fmt:
 	$(CARGO) fmt --all --check
@@ -45,6 +49,9 @@ lint-clippy:
 	@# Again for the agent without its `lab` feature.
 	$(CARGO) clippy --profile $(PROFILE) --workspace --all-targets --no-default-features -- -D warnings
 
+lint-python:
+	tests/lint/run
+
 test: ## Run the lints and all tests, and count those that this machine cannot run
 	@tests/tally $(MAKE) --no-print-directory test-steps
 
@@ -53,6 +60,8 @@ test-steps: bin/etcd
 		if $(CARGO) $$tool --version >/dev/null 2>&1; then $(MAKE) --no-print-directory lint-$$tool || exit; \
 		else echo "SKIPPED cargo-$$tool: it needs Rust's component for \`cargo $$tool\`"; fi; \
 	done
+	@if command -v ruff >/dev/null && command -v mypy >/dev/null; then $(MAKE) --no-print-directory lint-python; \
+	else echo "SKIPPED make-lint-python: it needs the programs in tests/lint/requirements.txt"; fi
 	@if python3 -c 'import tomllib' 2>/dev/null; then $(MAKE) --no-print-directory hooks; \
 	else echo "SKIPPED make-hooks: it needs Python 3.11"; fi
 	@# Without its guest, a test that needs one says that it was skipped.
@@ -81,18 +90,18 @@ planted: bin/etcd ## The part of `mutants` that tests the benchmark; ARGS='NAME.
 schema: ## Write docs/schema.proto again, after adding a field or a kind
 	MESHGATE_WRITE_SCHEMA=1 $(CARGO) test --profile $(PROFILE) -p meshgate-tidy the_schema_only_grows
 
+RELEASES := tests/formats/releases.txt
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 TEST := $(CARGO) test --profile $(PROFILE) --workspace
-formats: bin/etcd ## Write this release's fixtures again; before the first release, also accept any change of schema
-	@! git tag | grep -qx 'v$(VERSION)' || { echo "$(VERSION) is released; raise the version first"; exit 1; }
-	git tag | grep -q '^v[0-9]' || rm -f docs/schema.proto
+formats: bin/etcd ## Write this version's fixtures, unless it is released
+	@! grep -q '^$(VERSION) ' $(RELEASES) || { echo "$(VERSION) is released; raise the version first"; exit 1; }
+	rm -rf tests/formats/$(VERSION)
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
-	MESHGATE_WRITE_SCHEMA=1 MESHGATE_WRITE_FIXTURES=1 $(TEST) --test tidy -- the_schema_only the_messages_of
-	@# These two differ at every writing, so they are written only if they are missing or unreadable.
-	$(TEST) --test tidy --test commands _of_every_release || MESHGATE_WRITE_FIXTURES=1 $(TEST) --test commands _of_every_release
+	MESHGATE_WRITE_FIXTURES=1 $(TEST) --test commands _of_every_release
+	MESHGATE_WRITE_SCHEMA=1 MESHGATE_WRITE_FIXTURES=1 $(TEST) --test tidy -- the_schema_only _of_every_release
 
 SEEDS ?= 1 2 3
-linearizability: build ## Record API histories under faults, and check them with Porcupine
+linearizability: programs ## Record API histories under faults, and check them with Porcupine
 	$(CARGO) build --release -p meshgate-histories
 	rm -rf out/histories
 	for seed in $(SEEDS); do \
@@ -101,21 +110,21 @@ linearizability: build ## Record API histories under faults, and check them with
 	done
 	cd tests/linearizability && go test . && go run . ../../out/histories/*/history.jsonl
 
-promises: build ## Check the five promises from outside, under faults; needs root
+promises: programs ## Check the five promises from outside, under faults; needs root
 	rm -rf out/promises
 	for seed in $(SEEDS); do \
 		python3 tests/promises --seed $$seed out/promises/$$seed/episodes || exit; \
 		python3 tests/promises --seed $$seed out/promises/$$seed/scenarios --scenario all || exit; \
 	done
 
-contract: build ## Check the 101 promises of tests/contract/PROMISES.md from outside, under faults; needs root
+contract: programs ## Check the 101 promises of tests/contract/PROMISES.md from outside, under faults; needs root
 	rm -rf out/contract
 	status=0; for seed in $(SEEDS); do \
 		python3 tests/contract/check.py out/contract/$$seed --seed $$seed $(ARGS) || status=1; \
 	done; exit $$status
 
-FROM ?= $(shell git describe --tags --abbrev=0 --match 'v*' 2>/dev/null || echo HEAD)
-upgrade: build ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the last release; needs root
+FROM ?= $(lastword $(file < $(RELEASES)))
+upgrade: programs ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the last release; needs root
 	rm -rf out/earlier out/upgrade && mkdir -p out/earlier
 	git archive $(FROM) | tar -xmC out/earlier
 	CARGO_TARGET_DIR=$(abspath $(TARGET))/earlier $(MAKE) -C out/earlier product
@@ -124,13 +133,13 @@ upgrade: build ## Upgrade a loaded cluster from another build and roll back; FRO
 PYTEST := .venv/bin/pytest -q -s -p no:cacheprovider -W ignore --tb=short
 PROVIDER := github.com/terraform-provider-openstack/terraform-provider-openstack/v3@v3.4.0
 
-clients: build .venv/installed bin/terraform-provider-openstack ## Test with real clients (Python 3.11)
+clients: programs .venv/installed bin/terraform-provider-openstack ## Test with real clients (Python 3.11)
 	$(PYTEST) tests/clients
 
-tempest: build .venv/installed ## Run OpenStack's own API tests
+tempest: programs .venv/installed ## Run OpenStack's own API tests
 	$(PYTEST) tests/clients/test_tempest.py
 
-terraform: build .venv/installed bin/terraform-provider-openstack ## Test with Terraform's provider
+terraform: programs .venv/installed bin/terraform-provider-openstack ## Test with Terraform's provider
 	$(PYTEST) tests/clients/test_terraform.py
 
 .venv/installed: tests/clients/requirements.txt
@@ -140,7 +149,7 @@ terraform: build .venv/installed bin/terraform-provider-openstack ## Test with T
 bin/terraform-provider-openstack:
 	GOBIN=$(CURDIR)/bin go install $(PROVIDER)
 
-openstack: build ## Run real Nova, libvirt and QEMU around Meshgate; needs root, and installs packages
+openstack: programs ## Run real Nova, libvirt and QEMU around Meshgate; needs root, and installs packages
 	tests/openstack/lab run $(ARGS)
 
 rehearse: product ## Go through docs/operating/install.md in network namespaces; needs root and `openstack`

@@ -64,7 +64,7 @@ fn the_backup_of_every_release_is_restored() {
     }
     let all = fs::read_dir(FIXTURES).unwrap().map(|entry| entry.unwrap().path());
     for release in all.filter(|path| path.is_dir()) {
-        println!("{}; before it is tagged, `make formats` writes it again", release.display());
+        println!("{}; until it is released, `make formats` writes it again", release.display());
         let then =
             serde_json::from_slice(&fs::read(release.join("listings.json")).unwrap()).unwrap();
         let cloud = Cloud::up(CLUSTER);

@@ -41,7 +41,7 @@ pub struct Formats {
 
 impl Formats {
     /// This release's. The range must overlap that of the release before.
-    pub const SUPPORTED: Self = Self { oldest: Format::FIRST, newest: Format::THIRD };
+    pub const SUPPORTED: Self = Self { oldest: Format::SECOND, newest: Format::THIRD };
 
     /// The newest format that both can speak.
     pub fn negotiate(self, peer: Self) -> Option<Format> {

@@ -6,16 +6,17 @@
 
 use std::{fmt::Write, fs, path::PathBuf};
 
+use meshgate_model::{Format, Formats};
 use meshgate_schema::{put_delimited, put_varint};
 use meshgate_sync::follow::log::{Replay, RollbackGuard};
 
 use crate::{
-    formats::described,
+    formats::{described, stored},
     proto::{Schema, parse},
     tree::root,
 };
 
-const ADVICE: &str = "Before a release is tagged, `make formats` writes its fixtures again.";
+const ADVICE: &str = "Until a version is released, `make formats` writes its fixtures again.";
 
 /// How the lines begin of messages that this release refuses, and that their senders can do without.
 /// With them 0.2.0's agents vouched for each other after a reboot or a restore.
@@ -33,6 +34,28 @@ fn releases() -> Vec<PathBuf> {
     let releases: Vec<_> = all.filter(|path| path.is_dir()).collect();
     assert!(!releases.is_empty());
     releases
+}
+
+/// The version and the format of each release, oldest first.
+fn released() -> Vec<(String, u16)> {
+    let text = fs::read_to_string(root().join("tests/formats/releases.txt")).unwrap();
+    let rows = text.lines().filter(|line| !line.starts_with('#'));
+    let rows = rows.map(|line| Vec::from_iter(line.split(' ')));
+    rows.map(|row| (row[0].to_owned(), row[1].parse().unwrap())).collect()
+}
+
+/// The folder of the release that this version must run beside.
+pub fn last_release() -> PathBuf {
+    root().join("tests/formats").join(released().pop().unwrap().0)
+}
+
+#[test]
+fn each_release_has_its_fixtures_and_the_last_ones_format_is_spoken() {
+    for (version, _) in released() {
+        assert!(root().join("tests/formats").join(version).join("backup").exists());
+    }
+    let last = Format(released().pop().unwrap().1);
+    assert!((Formats::SUPPORTED.oldest..=Formats::SUPPORTED.newest).contains(&last));
 }
 
 /// Encodings of a message that together have every field and variant, at any depth.
@@ -113,9 +136,16 @@ fn the_messages_of_every_release_are_read() {
         let folder = root().join("tests/formats").join(env!("CARGO_PKG_VERSION"));
         fs::create_dir_all(&folder).unwrap();
         fs::write(folder.join("messages.txt"), sample_lines()).unwrap();
+        fs::write(folder.join("schema.proto"), described().to_string()).unwrap();
     }
+    let stored = stored();
     for release in releases() {
-        let wrong = misread(&fs::read_to_string(release.join("messages.txt")).unwrap(), false);
+        let lines = fs::read_to_string(release.join("messages.txt")).unwrap();
+        // No earlier release runs beside this one, so only what it stored must be read.
+        let is_running = release == last_release() || release.ends_with(env!("CARGO_PKG_VERSION"));
+        let is_stored = |line: &str| stored.roots().contains_key(line.split(' ').next().unwrap());
+        let lines = Vec::from_iter(lines.lines().filter(|line| is_running || is_stored(line)));
+        let wrong = misread(&lines.join("\n"), false);
         assert!(wrong.is_empty(), "{}: {wrong:#?}\n{ADVICE}", release.display());
     }
 }

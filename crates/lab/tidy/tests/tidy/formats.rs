@@ -1,7 +1,7 @@
 //! Stored records and streams may grow, but what they hold already may not change its meaning.
 //!
 //! `docs/schema.proto` is generated from the Rust types. `make schema` writes it again, and refuses
-//! a change that the release before or after could not read.
+//! a change that the last release, whose schema is in `tests/formats`, could not work with.
 
 use std::{
     io::Write,
@@ -19,6 +19,7 @@ use meshgate_wire::stream::{
 };
 
 use crate::{
+    fixtures::last_release,
     proto::{parse, parts},
     tree::root,
 };
@@ -31,7 +32,7 @@ const HEADING: &str = "\
 
 ";
 
-fn stored() -> Proto {
+pub fn stored() -> Proto {
     let mut proto = Proto::default();
     proto.add::<Snapshot>().add::<Resource>();
     meshgate_writer::describe_global_keys(&mut proto);
@@ -63,7 +64,7 @@ fn breaks(old: &str, new: &str) -> Vec<String> {
                 Some(now) if now == was => {}
                 Some(_) => say(format!(
                     "`{text} = {number}` has changed. Give the new one a new number. \
-                     If you only renamed it, rename it in {FILE} too"
+                     If you only renamed it, rename it in the last release's schema too"
                 )),
                 None if was.note == "required" => say(format!("older readers require `{text}`")),
                 None if is_reserved => {}
@@ -92,17 +93,16 @@ fn breaks(old: &str, new: &str) -> Vec<String> {
 #[test]
 fn the_schema_only_grows() {
     let (path, new) = (root().join(FILE), format!("{HEADING}{}", described()));
-    let old = std::fs::read_to_string(&path).unwrap_or_default();
-    let breaks = breaks(&old, &new);
-    assert!(
-        breaks.is_empty(),
-        "{}\nUntil the first release is tagged, `make formats` accepts such changes.",
-        breaks.join("\n")
-    );
+    let released = last_release().join("schema.proto");
+    let breaks = breaks(&std::fs::read_to_string(&released).unwrap(), &new);
+    assert!(breaks.is_empty(), "against {}:\n{}", released.display(), breaks.join("\n"));
     if std::env::var_os("MESHGATE_WRITE_SCHEMA").is_some() {
         return std::fs::write(path, new).unwrap();
     }
-    assert!(old == new, "the schema has grown; run `make schema`");
+    assert!(
+        std::fs::read_to_string(path).unwrap() == new,
+        "the schema has grown; run `make schema`"
+    );
 }
 
 #[test]
