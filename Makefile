@@ -14,7 +14,7 @@ endif
 .PHONY: programs build product guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
-	$(MAKE) --no-print-directory bin/etcd & etcd=$$!; \
+	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
 		$(CARGO) build --release -p meshgate-cli -p meshgate-lab -p meshgate-agent && wait $$etcd
 	install $(addprefix $(TARGET)/release/,meshgate meshgate-lab meshgate-agent) bin/
 
