@@ -1,0 +1,211 @@
+//! What the creation, edit or removal of an object means for a host that has yet to hear of it.
+//!
+//! No match here has a wildcard, and no pattern a `..`. So a new kind of [`Object`], or a new field
+//! of one that is edited in place, does not compile until it is listed.
+
+#![deny(clippy::wildcard_enum_match_arm)]
+
+use std::collections::BTreeSet;
+
+use crate::{Network, Object, Port, Router, Subnet};
+
+/// What one write of an object does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Effect {
+    /// A host that lacks it could let through what the tenant has since forbidden. So receivers and
+    /// gateways apply the present rules and routes to that host's packets.
+    pub takes_away: bool,
+    /// It changes a rule, a route or a membership, which a host cannot notice for itself. The other
+    /// kind only adds, removes or moves a VM, and the hosts that talk to it will notice.
+    pub is_policy: bool,
+}
+
+impl Effect {
+    /// Of replacing `old` by a `new` that differs, each as every host sees it. `None` is no object.
+    pub fn of(old: Option<&Object>, new: Option<&Object>) -> Self {
+        let takes_away = old.zip(new).and_then(|(old, new)| old.edit_takes_away(new));
+        let takes_away = takes_away.unwrap_or_else(|| {
+            old.is_some_and(Object::removal_takes_away)
+                || new.is_some_and(Object::creation_takes_away)
+        });
+        let is_policy = match (old.map(Object::vm_port), new.map(Object::vm_port)) {
+            (Some(Some(_)), None) | (None, Some(Some(_))) => false,
+            (Some(Some(old)), Some(Some(new))) => {
+                Port { binding: new.binding, prepared: new.prepared, ..old.clone() } != *new
+            }
+            (None | Some(_), None | Some(_)) => true,
+        };
+        Self { takes_away, is_policy }
+    }
+}
+
+impl Object {
+    /// Whether gateways need it only to check stale hosts' packets, so that nothing waits for them to have it.
+    pub fn is_for_checks(&self) -> bool {
+        match self {
+            Self::Port(port) => !port.is_public(),
+            Self::Subnet(subnet) => subnet.public_pools.is_none(),
+            Self::Rule(_) | Self::Network(_) | Self::Router(_) => true,
+            Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) | Self::Unknown(_) => false,
+        }
+    }
+
+    fn creation_takes_away(&self) -> bool {
+        match self {
+            // Each of these only allows, or only describes.
+            Self::Port(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
+            Self::Rule(_) | Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
+            // A newer release's kind may forbid something.
+            Self::Unknown(_) => true,
+        }
+    }
+
+    fn removal_takes_away(&self) -> bool {
+        match self {
+            // Every current host and gateway refuses the packets of a VM that is deleted.
+            Self::Port(port) => port.router.is_some(),
+            Self::Rule(_) | Self::Unknown(_) => true,
+            // The API removes these only after their last port.
+            Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
+            Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
+        }
+    }
+
+    /// `None` counts the edit as a removal and a creation.
+    fn edit_takes_away(&self, new: &Self) -> Option<bool> {
+        match self {
+            Self::Port(old) => {
+                let Self::Port(new) = new else { return None };
+                let Port {
+                    up,
+                    port_security,
+                    router,
+                    fixed_ips,
+                    groups,
+                    address_pairs,
+                    // These never change, or not while it is bound.
+                    network: _,
+                    mac: _,
+                    // Generations and claims cover these.
+                    binding: _,
+                    prepared: _,
+                    detail: _,
+                    unknown: _,
+                } = old;
+                Some(
+                    (*up && !new.up)
+                        || (!port_security && new.port_security)
+                        || (router.is_some() && *router != new.router)
+                        || loses(fixed_ips, &new.fixed_ips)
+                        || loses(groups, &new.groups)
+                        || loses(address_pairs, &new.address_pairs),
+                )
+            }
+            Self::Network(Network { up, mtu: _, unknown: _ }) => {
+                let Self::Network(new) = new else { return None };
+                Some(*up && !new.up)
+            }
+            Self::Router(old) => {
+                let Self::Router(new) = new else { return None };
+                let Router { up, external, snat, routes, unused_top_ports: _, unknown: _ } = old;
+                let flags = [(up, new.up), (external, new.external), (snat, new.snat)];
+                Some(flags.iter().any(|&(old, new)| *old && !new) || loses(routes, &new.routes))
+            }
+            // Its network and range never change, and the rest is for DHCP and the gateways.
+            Self::Subnet(Subnet {
+                network: _,
+                cidr: _,
+                gateway: _,
+                dhcp: _,
+                dns: _,
+                host_routes: _,
+                public_pools: _,
+                unknown: _,
+            }) => None,
+            Self::Rule(_) | Self::Keyring(_) | Self::Host(_) => None,
+            Self::RetiredName(_) | Self::Unknown(_) => None,
+        }
+    }
+
+    fn vm_port(&self) -> Option<&Port> {
+        if let Self::Port(port @ Port { router: None, .. }) = self { Some(port) } else { None }
+    }
+}
+
+/// A router has up to 4,096 routes, and a relay has one core for all tenants: so not by `contains`.
+fn loses<T: Ord>(old: &[T], new: &[T]) -> bool {
+    let shared = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+    shared < old.len() && !BTreeSet::from_iter(&old[shared..]).is_subset(&BTreeSet::from_iter(new))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, cmp::Ordering};
+
+    use super::*;
+    use crate::{Id, Route, Rule, Unknown};
+
+    fn router(numbers: &[u8]) -> Object {
+        let route = |&n: &u8| Route {
+            destination: std::net::IpAddr::from([10, n, 0, 0]).into(),
+            nexthop: [10, 0, 0, 1].into(),
+        };
+        Object::Router(Router { routes: numbers.iter().map(route).collect(), ..Router::default() })
+    }
+
+    #[test]
+    fn only_a_write_that_forbids_something_takes_away() {
+        let port = |router, groups: &[u64]| {
+            let groups = groups.iter().copied().map(Id).collect();
+            Some(Object::Port(Port { router, groups, ..Port::default() }))
+        };
+        let network = |up| Some(Object::Network(Network { up, ..Network::default() }));
+        let rule = Some(Object::Rule(Rule::default()));
+        let unknown = Some(Object::Unknown(Unknown::default()));
+        let cases = [
+            (None, rule.clone(), (false, true)),
+            (rule, None, (true, true)),
+            (None, unknown.clone(), (true, true)),
+            (unknown, None, (true, true)),
+            (None, port(None, &[1]), (false, false)),
+            (port(None, &[1]), None, (false, false)),
+            (port(Some(Id(1)), &[]), None, (true, true)),
+            (port(None, &[1]), port(None, &[1, 2]), (false, true)),
+            (port(None, &[1, 2]), port(None, &[2]), (true, true)),
+            (network(false), network(true), (false, true)),
+            (network(true), network(false), (true, true)),
+            (Some(router(&[1, 2])), Some(router(&[2, 3, 1])), (false, true)),
+            (Some(router(&[1, 2])), Some(router(&[1, 3])), (true, true)),
+        ];
+        for (old, new, (takes_away, is_policy)) in cases {
+            let effect = Effect::of(old.as_ref(), new.as_ref());
+            assert_eq!(effect, Effect { takes_away, is_policy }, "{old:?} to {new:?}");
+        }
+    }
+
+    #[test]
+    fn comparing_two_lists_of_4096_takes_under_50_comparisons_an_item() {
+        thread_local!(static COMPARISONS: Cell<usize> = const { Cell::new(0) });
+        #[derive(Eq)]
+        struct Counted(u32);
+        impl Ord for Counted {
+            fn cmp(&self, other: &Self) -> Ordering {
+                COMPARISONS.set(COMPARISONS.get() + 1);
+                self.0.cmp(&other.0)
+            }
+        }
+        impl PartialOrd for Counted {
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+        impl PartialEq for Counted {
+            fn eq(&self, other: &Self) -> bool {
+                self.cmp(other).is_eq()
+            }
+        }
+        let shuffled = |step: u32| Vec::from_iter((0..4096).map(|n| Counted(n * step % 4096)));
+        assert!(!loses(&shuffled(1237), &shuffled(2711)));
+        assert!(COMPARISONS.get() < 50 * 4096, "{}", COMPARISONS.get());
+    }
+}
