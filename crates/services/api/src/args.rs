@@ -77,7 +77,8 @@ pub struct Clients {
     /// Close a connection whose reply is not read in this time, plus a second for each MiB
     #[arg(long, value_name = "S", default_value_t = 30)]
     pub reply_timeout_s: u32,
-    /// Believe X-Forwarded-For from these proxies, for the audit log and the login throttle
+    /// Believe these proxies about a client's address (X-Forwarded-For), and about the host, port and
+    /// path that it used (Forwarded, X-Forwarded-Host, -Port and -Prefix)
     #[arg(long, value_name = "CIDR,...", value_delimiter = ',')]
     pub trusted_proxies: Vec<ipnet::IpNet>,
 }

@@ -39,7 +39,8 @@ pub fn open_rule(group: Id, direction: Direction, remote: Remote, now: u64) -> R
 pub fn unwritten(id: TenantId, project: &str, now: u64) -> Tenant {
     let mut tenant = Tenant::new(id);
     project.clone_into(&mut tenant.head.project);
-    for (id, resource) in default_group(IDS, now) {
+    // A token without a project has no group.
+    for (id, resource) in default_group(IDS, now).into_iter().filter(|_| !project.is_empty()) {
         tenant.replace(id, Some(super::Entry::new(resource)));
     }
     tenant

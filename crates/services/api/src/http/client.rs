@@ -21,14 +21,22 @@ fn connection_of(parts: &Parts) -> Option<&Arc<Connection>> {
     parts.extensions.get()
 }
 
+/// The other end of the request's connection.
+pub(super) fn peer_of(parts: &Parts) -> IpAddr {
+    connection_of(parts).map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.peer)
+}
+
 impl Server {
+    pub(super) fn is_trusted_proxy(&self, address: IpAddr) -> bool {
+        self.args.clients.trusted_proxies.iter().any(|proxies| proxies.contains(&address))
+    }
+
     /// The client's address. Behind trusted proxies, it is the last that one of them added to `X-Forwarded-For`.
     pub(super) fn source(&self, parts: &Parts) -> IpAddr {
-        let connection = connection_of(parts);
-        let mut source = connection.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.peer);
+        let mut source = peer_of(parts);
         let lines = parts.headers.get_all("X-Forwarded-For").into_iter();
         let mut hops = lines.flat_map(|line| line.to_str().unwrap_or("?").split(','));
-        while self.args.clients.trusted_proxies.iter().any(|proxies| proxies.contains(&source))
+        while self.is_trusted_proxy(source)
             && let Some(Ok(hop)) = hops.next_back().map(|hop| hop.trim().parse())
         {
             source = hop;
@@ -50,7 +58,7 @@ impl Server {
     }
 
     async fn identify(&self, parts: &Parts) -> Result<Principal, Error> {
-        let principal = match Credentials::of(&parts.headers) {
+        let principal = match Credentials::of(parts) {
             None => None,
             Some(Credentials::Password { name, password }) => {
                 let user = self.check_password(parts, &name, password, |_| true).await?;

@@ -91,6 +91,7 @@ impl Server {
             .method_not_allowed_fallback(async || Reply::from(Error::no_such_method()))
             .fallback(networking::handle)
             .layer(from_fn_with_state(server.clone(), opening::hold))
+            .layer(map_response_with_state(server.clone(), discovery::name_keystone))
             .layer(map_response_with_state(server.clone(), count))
             .with_state(server)
     }

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     net::IpAddr,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -13,7 +14,11 @@ use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Principal, RoleName, users::fingerprint};
+use super::{
+    Presented, Principal, RoleName,
+    access_rules::{self, AccessRule},
+    users::fingerprint,
+};
 use crate::gate::Gate;
 
 /// How long a revoked token may still be accepted. Keystone's own middleware uses the same.
@@ -21,19 +26,28 @@ const CACHE_TIME: Duration = Duration::from_secs(300);
 const MAX_CACHED_TOKENS: usize = 100_000;
 /// Anybody can make up a token, and each costs a call. One address gets this many at a time.
 const CALLS_PER_SOURCE: usize = 32;
-/// How long Keystone or Nova may take to answer.
-const CALL_TIME: Duration = Duration::from_secs(3);
+const CONNECT_TIME: Duration = Duration::from_secs(10);
+/// A check that got no answer is sent again after each of these, as when Keystone restarts a worker.
+const RETRY_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(500)];
+/// Nobody hangs up on a service account's login, so it needs a limit of its own.
+const LOGIN_TIME: Duration = Duration::from_secs(60);
 
 /// A client for calls to other OpenStack services, which trusts the system's authorities.
+/// It waits for an answer as long as its caller does.
 pub fn openstack_client() -> anyhow::Result<reqwest::Client> {
-    Ok(reqwest::Client::builder().timeout(CALL_TIME).build()?)
+    Ok(reqwest::Client::builder().connect_timeout(CONNECT_TIME).build()?)
 }
+
+/// A token, and until when it need not be checked again.
+type Cached = (Arc<Token>, Instant);
 
 /// Checks tokens at a real Keystone.
 pub struct Keystone {
     client: reqwest::Client,
     tokens_url: String,
-    cache: Mutex<HashMap<Vec<u8>, (Principal, Instant)>>,
+    cache: Mutex<HashMap<Vec<u8>, Cached>>,
+    /// Requests with one token share one call.
+    tokens: Gate<Vec<u8>>,
     calls: Gate<IpAddr>,
 }
 
@@ -49,6 +63,12 @@ struct Token {
     #[serde(default)]
     roles: Vec<Named>,
     user: Option<Named>,
+    application_credential: Option<ApplicationCredential>,
+}
+
+#[derive(Deserialize)]
+struct ApplicationCredential {
+    access_rules: Option<Vec<AccessRule>>,
 }
 
 #[derive(Deserialize)]
@@ -62,7 +82,21 @@ struct Named {
 }
 
 impl Token {
-    fn principal(&self) -> Option<Principal> {
+    fn has_expired(&self) -> bool {
+        self.expires_at <= Timestamp::now()
+    }
+
+    fn is_services(&self) -> bool {
+        self.roles.iter().any(|role| role.name == "service")
+    }
+
+    fn allows(&self, method: &str, path: &str) -> bool {
+        let rules = self.application_credential.as_ref().and_then(|it| it.access_rules.as_ref());
+        rules.is_none_or(|rules| access_rules::allow(rules, method, path))
+    }
+
+    /// As in Neutron, roles count only within a project: a system's or a domain's admin has no rights.
+    fn principal(&self) -> Principal {
         let roles = self.roles.iter().filter_map(|role| match role.name.to_lowercase().as_str() {
             "meshgate_operator" => Some(RoleName::Operator),
             // Nova's account has both, and the admin of any one project has the first.
@@ -72,7 +106,9 @@ impl Token {
             _ => None,
         });
         let user = self.user.as_ref().map_or("", |user| &user.name);
-        Principal::new(user, &self.project.as_ref()?.id, &roles.collect::<Vec<_>>())
+        let roles: Vec<_> = roles.collect();
+        let member = self.project.as_ref().and_then(|it| Principal::new(user, &it.id, &roles));
+        member.unwrap_or_else(|| Principal::without_project(user))
     }
 }
 
@@ -84,44 +120,87 @@ impl Keystone {
             client,
             tokens_url: format!("{root}/v3/auth/tokens"),
             cache: Mutex::default(),
+            tokens: Gate::new(1),
             calls: Gate::new(CALLS_PER_SOURCE),
         }
     }
 
-    /// What a token may do, or `None` if it is no good. An error means that Keystone did not say.
-    pub async fn validate(&self, token: &str, source: IpAddr) -> anyhow::Result<Option<Principal>> {
+    /// Who makes a request, or `None` if its tokens are no good. An error means that Keystone did not say.
+    pub async fn authenticate(
+        &self,
+        request: Presented<'_>,
+        source: IpAddr,
+    ) -> anyhow::Result<Option<Principal>> {
+        if let Some(service) = request.service_token {
+            let found = self.validate(service, None, source).await?;
+            if !found.is_some_and(|token| token.is_services() && !token.has_expired()) {
+                return Ok(None);
+            }
+        }
+        // A service goes on with a user's task, and checked the user's token when that began.
+        let is_delegated = request.service_token.is_some();
+        let found = self.validate(request.token, request.service_token, source).await?;
+        let is_good = |token: &Arc<Token>| {
+            is_delegated || !token.has_expired() && token.allows(request.method, request.path)
+        };
+        Ok(found.filter(is_good).map(|token| token.principal()))
+    }
+
+    /// What Keystone knows of a token, which may have expired.
+    async fn validate(
+        &self,
+        token: &str,
+        service_token: Option<&str>,
+        source: IpAddr,
+    ) -> anyhow::Result<Option<Arc<Token>>> {
         let key = fingerprint(token);
-        if let Some(principal) = self.cached(&key) {
-            return Ok(Some(principal));
+        if let Some(found) = self.cached(&key) {
+            return Ok(Some(found));
         }
-        let place = tokio::time::timeout(CALL_TIME, self.calls.enter(source)).await;
-        let _place =
-            place.with_context(|| format!("{source} sends more new tokens than it can check"))?;
-        // Another request with the same token may have gone ahead.
-        if let Some(principal) = self.cached(&key) {
-            return Ok(Some(principal));
+        let _place = self.calls.enter(source).await;
+        let _turn = self.tokens.enter(key.clone()).await;
+        if let Some(found) = self.cached(&key) {
+            return Ok(Some(found));
         }
-        let Some(found) = self.look_up(token).await? else { return Ok(None) };
-        let life = Duration::try_from(found.expires_at.duration_since(Timestamp::now()));
-        let (Some(principal), Ok(life)) = (found.principal(), life) else { return Ok(None) };
+        let Some(found) = self.look_up(token, service_token).await?.map(Arc::new) else {
+            return Ok(None);
+        };
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_TOKENS {
             cache.clear();
         }
-        cache.insert(key, (principal.clone(), Instant::now() + life.min(CACHE_TIME)));
-        Ok(Some(principal))
+        cache.insert(key, (found.clone(), Instant::now() + CACHE_TIME));
+        Ok(Some(found))
     }
 
-    fn cached(&self, key: &[u8]) -> Option<Principal> {
+    fn cached(&self, key: &[u8]) -> Option<Arc<Token>> {
         let cache = self.cache.lock();
         cache.get(key).filter(|(_, until)| Instant::now() < *until).map(|(it, _)| it.clone())
     }
 
-    /// A token may ask about itself, so Meshgate needs no account of its own for this.
-    async fn look_up(&self, token: &str) -> anyhow::Result<Option<Token>> {
-        let request = self.client.get(format!("{}?nocatalog", self.tokens_url));
-        let reply =
-            request.header("X-Auth-Token", token).header("X-Subject-Token", token).send().await?;
+    /// A token may ask about itself, and a service's about any. So Meshgate needs no account for this.
+    async fn look_up(
+        &self,
+        token: &str,
+        service_token: Option<&str>,
+    ) -> anyhow::Result<Option<Token>> {
+        let expired_too = if service_token.is_some() { "&allow_expired=1" } else { "" };
+        let send = || {
+            let request = self.client.get(format!("{}?nocatalog{expired_too}", self.tokens_url));
+            request
+                .header("X-Auth-Token", service_token.unwrap_or(token))
+                .header("X-Subject-Token", token)
+                .header("OpenStack-Identity-Access-Rules", "1")
+                .send()
+        };
+        let mut reply = send().await;
+        for delay in RETRY_DELAYS {
+            if reply.is_err() {
+                tokio::time::sleep(delay).await;
+                reply = send().await;
+            }
+        }
+        let reply = reply?;
         if matches!(reply.status(), StatusCode::UNAUTHORIZED | StatusCode::NOT_FOUND) {
             return Ok(None);
         }
@@ -136,7 +215,8 @@ impl Keystone {
             "identity": {"methods": ["password"], "password": {"user": user}},
             "scope": {"project": {"name": account.project, "domain": domain}},
         }});
-        let reply = self.client.post(&self.tokens_url).json(&body).send().await?;
+        let reply =
+            self.client.post(&self.tokens_url).timeout(LOGIN_TIME).json(&body).send().await?;
         let reply = reply.error_for_status()?;
         let token = reply.headers().get("X-Subject-Token").context("Keystone sent no token")?;
         Ok(token.to_str()?.to_owned())
@@ -170,7 +250,7 @@ mod tests {
         {
             let roles = [json!({"name": role}), json!({"name": "member"})];
             let token = json!({"expires_at": "2030-01-01T00:00:00Z", "project": {"id": "p"}, "roles": roles});
-            let principal = serde_json::from_value::<Token>(token).unwrap().principal().unwrap();
+            let principal = serde_json::from_value::<Token>(token).unwrap().principal();
             assert_eq!(principal.is_operator, is_operator, "{role}");
         }
     }

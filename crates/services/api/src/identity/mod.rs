@@ -1,5 +1,6 @@
 //! Who is calling: a user in the users file, or the holder of a real Keystone's token.
 
+mod access_rules;
 mod keystone;
 mod logins;
 mod password;
@@ -8,7 +9,7 @@ mod users;
 
 use std::net::IpAddr;
 
-use axum::http::{HeaderMap, header};
+use axum::http::{header, request::Parts};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 pub use keystone::{Account, Keystone, openstack_client};
@@ -63,19 +64,40 @@ impl Principal {
             is_operator: roles.iter().any(|it| matches!(it, RoleName::Operator | RoleName::Admin)),
         })
     }
+
+    /// It sees what everybody may see, and changes nothing.
+    fn without_project(user: &str) -> Self {
+        let caller = Caller { project: String::new(), role: Role::Reader };
+        Self { user: user.to_owned(), caller, is_operator: false }
+    }
+}
+
+/// A token, and the request that it came with.
+#[derive(Clone, Copy)]
+pub struct Presented<'a> {
+    token: &'a str,
+    /// That of a service which acts for the user, such as Nova.
+    service_token: Option<&'a str>,
+    method: &'a str,
+    path: &'a str,
 }
 
 /// What a request's headers offer as proof.
 pub enum Credentials<'a> {
     Password { name: String, password: String },
-    Token(&'a str),
+    Token(Presented<'a>),
 }
 
 impl<'a> Credentials<'a> {
-    pub fn of(headers: &'a HeaderMap) -> Option<Self> {
-        let text = |name: &str| headers.get(name).and_then(|value| value.to_str().ok());
-        let basic = text(header::AUTHORIZATION.as_str()).and_then(|it| it.strip_prefix("Basic "));
-        let Some(basic) = basic else { return text("X-Auth-Token").map(Self::Token) };
+    /// A token comes first: a proxy in front may have asked for a password of its own.
+    pub fn of(parts: &'a Parts) -> Option<Self> {
+        let text = |name: &str| parts.headers.get(name)?.to_str().ok().filter(|it| !it.is_empty());
+        if let Some(token) = text("X-Auth-Token").or(text("X-Storage-Token")) {
+            let (method, path) = (parts.method.as_str(), parts.uri.path());
+            let service_token = text("X-Service-Token");
+            return Some(Self::Token(Presented { token, service_token, method, path }));
+        }
+        let basic = text(header::AUTHORIZATION.as_str())?.strip_prefix("Basic ")?;
         let pair = BASE64_STANDARD.decode(basic).ok()?;
         let (name, password) = str::from_utf8(&pair).ok()?.split_once(':')?;
         Some(Self::Password { name: name.into(), password: password.into() })
@@ -99,14 +121,14 @@ impl Identity {
 
     pub async fn check_token(
         &self,
-        token: &str,
+        request: Presented<'_>,
         source: IpAddr,
     ) -> Result<Option<Principal>, Error> {
-        if let Some(session) = token::verify(&self.users, token, Timestamp::now()) {
+        if let Some(session) = token::verify(&self.users, request.token, Timestamp::now()) {
             return Ok(session.user.principal());
         }
         let Some(keystone) = &self.keystone else { return Ok(None) };
-        keystone.validate(token, logins::site_of(source)).await.map_err(|error| {
+        keystone.authenticate(request, logins::site_of(source)).await.map_err(|error| {
             tracing::warn!("cannot check a token at Keystone: {error:#}");
             Error::unavailable("Keystone does not answer. Try again later.")
         })

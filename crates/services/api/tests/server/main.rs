@@ -5,5 +5,7 @@ mod callers;
 mod epochs;
 mod fleet;
 mod identity;
+mod keystone;
+mod links;
 mod site;
 mod writes;
