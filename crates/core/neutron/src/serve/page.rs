@@ -1,0 +1,142 @@
+//! The order of a list, and which page of it is sent.
+
+use std::collections::BTreeSet;
+
+use meshgate_model::ObjectRef;
+use serde_json::{Value, json};
+
+use super::{filter, read::Reader};
+use crate::{
+    Error, Response,
+    http::{Query, Result, excerpt, to_json},
+};
+
+/// A list ends after this many bytes, with a link to the rest, as it does at Neutron's
+/// `pagination_max_limit`. A member's is about 50,000 ports.
+const MEMBERS_PAGE_BYTES: usize = 64 << 20;
+const ADMINS_PAGE_BYTES: usize = 256 << 20;
+
+/// One item that passed the filters, with its place in the default order.
+pub type Row = (ObjectRef, Value);
+
+/// The order and the part of a list that was asked for.
+pub struct Page<'a> {
+    /// Each sort key, and whether it descends.
+    pub order: Vec<(&'a str, bool)>,
+    limit: Option<usize>,
+    /// The row that the page starts after.
+    pub marker: Option<Row>,
+    pub backwards: bool,
+}
+
+impl<'a> Page<'a> {
+    /// `read_marker` is also told whether the order is the default one.
+    pub fn parse(
+        query: &'a Query,
+        is_attribute: impl Fn(&str) -> bool,
+        read_marker: impl FnOnce(&str, bool) -> Result<Row>,
+    ) -> Result<Self> {
+        let limit = query.last("limit").map(str::parse).transpose();
+        let limit =
+            limit.map_err(|_| Error::invalid("limit", "It must be an integer, 0 or more"))?;
+        let backwards = query.last("page_reverse").is_some_and(|v| v.eq_ignore_ascii_case("true"));
+        let order = read_order(query, is_attribute)?;
+        let marker = query.last("marker").map(|id| read_marker(id, order.is_empty()));
+        Ok(Self { order, limit: limit.filter(|&n| n > 0), marker: marker.transpose()?, backwards })
+    }
+
+    /// The candidates that have a row after the marker, in the direction of travel. A rendered row
+    /// takes ten times the memory of its JSON, so only its sort keys are kept.
+    pub fn sorted<C>(&self, candidates: Vec<C>, row: impl Fn(&C) -> Option<Row>) -> Vec<C> {
+        type Place = (Vec<Value>, ObjectRef);
+        let place = |(id, shown): &Row| -> Place {
+            let values = self.order.iter().map(|&(key, _)| &shown[key]);
+            let is_ordered = |value: &Value| !(value.is_array() || value.is_object());
+            (values.map(|it| if is_ordered(it) { it.clone() } else { Value::Null }).collect(), *id)
+        };
+        let compare = |a: &Place, b: &Place| {
+            let mut by_keys = self.order.iter().zip(a.0.iter().zip(&b.0)).map(|(key, (a, b))| {
+                if key.1 { filter::compare(b, a) } else { filter::compare(a, b) }
+            });
+            let order = by_keys.find(|order| order.is_ne()).unwrap_or(a.1.cmp(&b.1));
+            if self.backwards { order.reverse() } else { order }
+        };
+        let marker = self.marker.as_ref().map(place);
+        let mut placed: Vec<_> = (candidates.into_iter())
+            .filter_map(|candidate| Some((place(&row(&candidate)?), candidate)))
+            .filter(|(place, _)| {
+                marker.as_ref().is_none_or(|marker| compare(place, marker).is_gt())
+            })
+            .collect();
+        placed.sort_by(|a, b| compare(&a.0, &b.0));
+        placed.into_iter().map(|(_, candidate)| candidate).collect()
+    }
+
+    /// `path` is the list's own, after `/v2.0/`.
+    pub fn respond(
+        &self,
+        reader: Reader<'_>,
+        path: &str,
+        plural: &str,
+        mut rows: impl Iterator<Item = Row>,
+    ) -> Response {
+        let is_admin = reader.request.caller.is_admin();
+        let max_bytes = if is_admin { ADMINS_PAGE_BYTES } else { MEMBERS_PAGE_BYTES };
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while bytes < max_bytes
+            && self.limit.is_none_or(|limit| page.len() < limit)
+            && let Some((id, shown)) = rows.next()
+        {
+            let json = to_json(&reader.request.query.select(shown));
+            bytes += json.len();
+            page.push((id, json));
+        }
+        let more = rows.next().is_some();
+        if self.backwards {
+            page.reverse();
+        }
+        let came_from = self.marker.is_some();
+        let (has_next, has_previous) =
+            if self.backwards { (came_from, more) } else { (more, came_from) };
+        let next = page.last().filter(|_| has_next).map(|row| link(reader, path, "next", row.0));
+        let previous =
+            page.first().filter(|_| has_previous).map(|row| link(reader, path, "previous", row.0));
+        let is_paged = self.limit.is_some() || self.backwards || more;
+        let links = is_paged.then(|| next.into_iter().chain(previous).collect());
+        Response::list(200, plural, page.into_iter().map(|(_, json)| json), links)
+    }
+}
+
+fn read_order<'a>(
+    query: &'a Query,
+    is_attribute: impl Fn(&str) -> bool,
+) -> Result<Vec<(&'a str, bool)>> {
+    let (keys, directions) = (query.all("sort_key"), query.all("sort_dir"));
+    if !directions.is_empty() && directions.len() != keys.len() {
+        return Err(Error::invalid(
+            "sort_dir",
+            "The number of sort_keys and sort_dirs must be same",
+        ));
+    }
+    let read = |(at, key): (usize, &'a String)| {
+        if !is_attribute(key) {
+            return Err(Error::invalid("sort_key", format!("'{}' is no attribute", excerpt(key))));
+        }
+        match directions.get(at).map_or("asc", String::as_str) {
+            "asc" => Ok((key.as_str(), false)),
+            "desc" => Ok((key.as_str(), true)),
+            _ => Err(Error::invalid("sort_dir", "It must be asc or desc")),
+        }
+    };
+    let mut order: Vec<_> = keys.iter().enumerate().map(read).collect::<Result<_>>()?;
+    // A key that is given again decides nothing, and would be kept again for every row.
+    let mut seen = BTreeSet::new();
+    order.retain(|&(key, _)| seen.insert(key));
+    Ok(order)
+}
+
+fn link(reader: Reader<'_>, path: &str, relation: &str, marker: ObjectRef) -> Value {
+    let query = reader.request.query.for_page(&marker.uuid().to_string(), relation == "previous");
+    let href = format!("{}/v2.0/{path}?{query}", reader.cloud.base_url());
+    json!({"rel": relation, "href": href})
+}
