@@ -254,6 +254,7 @@ impl Edit<'_> {
 
     /// A copy to edit of something that another resource names, and that therefore exists.
     pub(crate) fn copy<T: Stored>(&self, id: Id) -> Result<T, Error> {
+        self.count_copy(id);
         self.get(id).cloned().ok_or_else(Error::no_such_path)
     }
 

@@ -131,6 +131,11 @@ impl Tenant {
         self.resources.get(&id).map_or(KEY_OVERHEAD_BYTES, |entry| entry.stored_bytes)
     }
 
+    /// Counts the work of copying `id` and going through its lists, which a refused write does too.
+    pub(crate) fn count_copy(&self, id: Id) {
+        steps::take(self.bytes_to_write(id) / BYTES_PER_STEP);
+    }
+
     /// How many hosts have a port of it, and so are sent its changes.
     pub fn hosts(&self) -> usize {
         self.hosts

@@ -140,3 +140,16 @@ fn joining_a_router_to_a_subnet_costs_no_more_for_the_other_routers_there() {
     let (steps, _) = steps_of(|| rig.call("a", "PUT", &path, json!({"subnet_id": subnet})));
     assert!(steps < 20 * 2_000, "{steps} steps for 20 VMs");
 }
+
+#[test]
+fn a_refused_edit_of_a_large_router_counts_by_its_routes() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (_, router) = rig.routed_network("a");
+    let route = |n: u16, nexthop| json!({"destination": format!("10.99.{}.{}/32", n / 256, n % 256), "nexthop": nexthop});
+    let routes = Vec::from_iter((0..4000).map(|n| route(n, "10.0.0.9")));
+    rig.call("a", "PUT", &format!("routers/{router}"), json!({"router": {"routes": routes}}));
+    let path = format!("routers/{router}/add_extraroutes");
+    let refused = json!({"router": {"routes": [route(4000, "192.0.2.1")]}});
+    let (steps, answer) = steps_of(|| rig.run(0, write("a", "PUT", &path, refused, None)));
+    assert!(answer.response.status == 400 && steps > 2_000, "{steps} steps");
+}

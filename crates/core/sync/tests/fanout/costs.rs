@@ -1,0 +1,76 @@
+//! A relay has one core for all tenants, and the API limits a tenant's edits by their bytes. So the
+//! relay's work must grow no faster than those.
+
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    time::{Duration, Instant},
+};
+
+use meshgate_model::*;
+use meshgate_wire::stream::{Want, Wanted};
+
+use crate::{
+    TENANT,
+    rig::{Rig, port},
+};
+
+/// The least time that the relay takes for one of the changes. Some run undisturbed on any machine.
+fn least_time(rig: &mut Rig, records: impl Fn(u32) -> Vec<(Id, Option<Object>)>) -> Duration {
+    let time = |round| {
+        let version = rig.versions.entry(TENANT).or_default();
+        *version = version.next(Epoch(0));
+        rig.revision.0 += 1;
+        let head = Head { version: *version, ..Head::default() };
+        let record = |(id, object)| (id, Some(Record { object, ..Record::default() }));
+        let records = records(round).into_iter().map(record).collect();
+        let change = Change { tenant: TENANT, head, records };
+        let began = Instant::now();
+        rig.fanout.commit(rig.revision, vec![change], rig.now);
+        began.elapsed()
+    };
+    (0..60).map(time).skip(1).min().unwrap()
+}
+
+fn address(number: u32) -> IpAddr {
+    Ipv4Addr::from_bits(0x0a00_0000 + number).into()
+}
+
+#[test]
+fn an_edit_of_4096_routes_costs_a_relay_no_more_for_each_route_than_one_of_128() {
+    let time_per_route = |count: u32| {
+        let router = |round| {
+            let destinations = (0..count).map(|n| address((n + round) * 1237 % 8192).into());
+            let routes = destinations.map(|destination| Route { destination, nexthop: address(1) });
+            vec![(
+                Id(1),
+                Some(Object::Router(Router { routes: routes.collect(), ..Router::default() })),
+            )]
+        };
+        least_time(&mut Rig::new(2), router) / count
+    };
+    let (small, large) = (time_per_route(128), time_per_route(4096));
+    assert!(large < 5 * small, "{large:?} a route, against {small:?}");
+}
+
+#[test]
+fn a_bulk_change_costs_a_relay_no_more_while_hosts_wait_for_other_addresses() {
+    let time = |wants: u32| {
+        let mut rig = Rig::new(100);
+        for n in 2..=100 {
+            rig.write(TENANT, n, Some(Object::Port(port(n, n))));
+        }
+        rig.pass(1000);
+        for (n, k) in (2..=100).flat_map(|n| (0..wants).map(move |k| (n, k))) {
+            let want = Want { tenant: TENANT, what: Wanted::Address(address(1 << 20 | k)) };
+            rig.fanout.want(rig.agents[&n].stream.unwrap(), want, rig.now);
+        }
+        let vm = |round: u32, n: u32| {
+            let ip = |k| FixedIp { subnet: Id(0), address: address(n << 8 | k) };
+            let (fixed_ips, up) = ((0..32).map(ip).collect(), round.is_multiple_of(2));
+            (Id(1000 + u64::from(n)), Some(Object::Port(Port { fixed_ips, up, ..Port::default() })))
+        };
+        least_time(&mut rig, |round| (1..=200).map(|n| vm(round, n)).collect())
+    };
+    let (calm, waiting) = (time(0), time(64));
+    assert!(waiting < 4 * calm, "{waiting:?}, against {calm:?}");
+}
