@@ -18,6 +18,27 @@ PORT_ID, ETHERNET_HEADER = 16, 14
 SO_RCVBUFFORCE, RECEIVE_BUFFER = 33, 8 << 20
 BATCH = 2000
 SO_ATTACH_FILTER, LONGEST_MARKED = 26, 128
+BOOTED, HAS_LIFE, FROM = 1, 4, 8
+
+
+class Run:
+    """An emulated VM's time on one host. It sends no frame until that host knows how it began."""
+
+    def __init__(self, port, host, last):
+        self.host, self.number, self.is_known = host, last.number + 1 if last else 1, False
+        self.life = last.life if last else int.from_bytes(port[-2:], "big") + 1
+        self._port = port
+        self._parent = last and (last if last.is_known else last._parent)
+
+    def header(self, flags=0):
+        return self._port + struct.pack("!7xBII", HAS_LIFE | flags, self.number, self.life)
+
+    def attach(self):
+        if self.is_known:
+            return self.header()
+        if not self._parent:
+            return self.header(BOOTED)
+        return self.header(FROM) + struct.pack("!I", self._parent.number) + self._parent.host.encode()
 
 
 def _mac(text):
@@ -38,6 +59,7 @@ class Wires:
         self._neighbours = {(vm.tenant, vm.address): vm for vm in self._vms.values()}
         self._hosts = {n.name: endpoint(n.addresses["vm"]) for n in world.cluster.of("host")}
         self._host_names = {address: name for name, address in self._hosts.items()}
+        self._runs = {}
         self._inside, self._outside = self._plug_in()
 
     def _plug_in(self):
@@ -49,8 +71,15 @@ class Wires:
 
     def attach(self, vm):
         """Listens for the VM on every host, so that a delivery on the wrong one is seen too."""
-        for address in self._hosts.values():
-            self._inside.sendto(self._ids[vm.name], address)
+        run = self._run_of(vm)
+        for host, address in self._hosts.items():
+            self._inside.sendto(run.attach() if host == run.host else self._ids[vm.name], address)
+
+    def _run_of(self, vm):
+        run, host = self._runs.get(vm.name), self._world.host_of(vm)
+        if not run or run.host != host:
+            self._runs[vm.name] = Run(self._ids[vm.name], host, run)
+        return self._runs[vm.name]
 
     def send(self, sender, packet):
         packet = packet._replace(id=next(self._numbers))
@@ -67,8 +96,10 @@ class Wires:
     def _send_frame(self, vm, packet):
         peer = self._neighbours.get((vm.tenant, packet.destination[0]))
         next_hop = peer.mac if peer and peer.router_mac == vm.router_mac else vm.router_mac
-        header = self._ids[vm.name] + _mac(next_hop) + _mac(vm.mac) + IPV4.to_bytes(2, "big")
-        self._inside.sendto(header + packets.encode(packet), self._hosts[self._world.host_of(vm)])
+        run = self._run_of(vm)
+        frame = _mac(next_hop) + _mac(vm.mac) + IPV4.to_bytes(2, "big") + packets.encode(packet)
+        datagram = run.header() + frame if run.is_known else run.attach()
+        self._inside.sendto(datagram, self._hosts[run.host])
 
     def receive(self, timeout):
         """Yields (receiver, packet) for all that has arrived."""
@@ -76,6 +107,8 @@ class Wires:
             for data, origin in _drain(wire):
                 if wire is self._inside:
                     receiver, agent = self._names[data[:PORT_ID]], self._host_names[origin]
+                    if len(data) == PORT_ID and agent == self._runs[receiver].host:
+                        self._runs[receiver].is_known = True
                     data = data[PORT_ID + ETHERNET_HEADER :]
                 else:
                     receiver, agent = OUTSIDE, origin[0]

@@ -177,6 +177,8 @@ class Lab:
         with self._noted(f"{_names(machines)} off, disk {disk}"), self.killed(*machines):
             for guest in guests:
                 guest.power_off()
+            for guest, machine in itertools.product(self.guests, machines):
+                guest.unplug(machine)
             yield
             for machine in machines:
                 machine.lose_memory()

@@ -14,10 +14,13 @@ from pathlib import Path
 from live.cluster import end, family
 from live.guests import CLONE_NEWNET
 from live.sandbox import SCRATCH, sh, sysctl
+from runs import REPORTS, Run
 
 BOOT_TAKES = 1
 _LIBC = ctypes.CDLL(None, use_errno=True)
-_WITH_BOOT_ID = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+_WITH_OWN_FILES = f"""mount --bind "$0/boot_id" /proc/sys/kernel/random/boot_id &&
+    mkdir -p {REPORTS} && mount --bind "$0/runs" {REPORTS} && exec "$@"
+"""
 
 
 def _setns(file):
@@ -77,7 +80,7 @@ class Machine(Namespace):
     def start(self):
         self.started = time.time()
         clocks = f"unshare --time --monotonic={-self._booted} --boottime={-self._booted}".split()
-        shell = [*clocks, "sh", "-c", _WITH_BOOT_ID, self.folder / "boot_id"]
+        shell = [*clocks, "sh", "-c", _WITH_OWN_FILES, self.folder]
         with open(self._log, "ab") as log:
             self._process = subprocess.Popen(
                 ["ip", "netns", "exec", self.name, *shell, *self.command.split()],
@@ -111,7 +114,12 @@ class Machine(Namespace):
         """What a reboot does to a machine's files and clocks. A container has its machine's uptime."""
         self._booted = int(time.monotonic()) - uptime
         self.empty_run()
+        shutil.rmtree(self.folder / "runs", ignore_errors=True)
+        (self.folder / "runs").mkdir()
         (self.folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
+
+    def start_run(self, device, parent):
+        return Run(self.folder / "runs", self.name, self._booted, device, parent)
 
     def copy_disk(self):
         shutil.rmtree(self.folder / "copy", ignore_errors=True)

@@ -64,7 +64,16 @@ def rollback(lab):
     lab.expect("a move needs no activation", probes + fresh, 0.5)
     guest.resume_on(old)
     guest.unbind(new)
-    lab.expect("a rollback brings back the connections opened meanwhile", probes + fresh, 1)
+    lab.expect("a migration back brings the connections opened meanwhile", probes + fresh, 1)
+
+    guest.prepare(new)
+    time.sleep(1.5)
+    guest.resume_on(new)
+    probes += fresh + lab.established(lab.call_out(guest))
+    with lab.killed(new):
+        guest.fall_back_to(old)
+        guest.unbind(new)
+        lab.expect("a fall back keeps every connection without the other host", probes, 1)
 
 
 @scenario(30)

@@ -138,7 +138,8 @@ class Storm:
         else:
             guest.unbind(target)
             if guest.machine is target:
-                guest.resume_on(source)
+                falls_back = guest.can_fall_back(source) and self.random.random() < 0.5
+                (guest.fall_back_to if falls_back else guest.resume_on)(source)
 
     def _fault(self, agent):
         lab = self.lab

@@ -66,7 +66,8 @@ class Guest:
             security_groups=[tenant.group],
             **{"binding:host_id": host.name},
         )["id"]
-        self.namespace, self.floating, self._cables = None, None, set()
+        self.namespace, self.floating, self._cables = None, None, {}
+        self._run = None  # The hypervisor's process that has its memory, or had it last.
         self.running = False
 
     def socket(self, *args):
@@ -74,8 +75,9 @@ class Guest:
 
     def power_on(self, host):
         self.namespace, self.machine = Namespace(f"guest-{next(_SERIALS)}"), host
-        self.running = True
+        self.running, self._run = True, None
         self.plug(host)
+        self._run = self._cables[host]
         self.namespace.ip(
             f"link add eth0 address {self.mac} mtu 1370 up type bridge mcast_snooping 0",
             # This port keeps the NIC's carrier, and so its ARP cache, between two cables.
@@ -110,25 +112,40 @@ class Guest:
             self.unplug(host)
 
     def plug(self, host):
-        """Makes the port's device on a host, as a hypervisor does."""
+        """Starts a process that awaits the guest on a host, and makes the port's device."""
+        if host in self._cables and self._cables[host].parent is not self._run:
+            self.unplug(host)
         if host not in self._cables:
+            self._cables[host] = host.start_run(f"tap{self.port[:11]}", self._run)
             peer = f"peer name {host.name} netns {self.namespace.name}"
             host.ip(f"link add tap{self.port[:11]} up type veth {peer}")
             self.namespace.ip(f"link set {host.name} up arp off")
-            self._cables.add(host)
 
     def unplug(self, host):
-        host.ip(f"link delete tap{self.port[:11]}")
-        self._cables.remove(host)
+        if host in self._cables:
+            host.ip(f"link delete tap{self.port[:11]}")
+            self._cables.pop(host).end()
 
     def resume_on(self, host):
         """The end of a live migration."""
         self.plug(host)
-        self.tenant.lab.note(f"{self.name} resumes on {host.name}")
+        self._switch_to(host, "resumes on")
+
+    def can_fall_back(self, host):
+        return host in self._cables and self._cables[host] is self._run.parent
+
+    def fall_back_to(self, host):
+        """It goes on in its last migration's source. Unlike QEMU's guest, it forgets nothing."""
+        failed = self.machine
+        self._switch_to(host, "falls back to")
+        self.unplug(failed)
+
+    def _switch_to(self, host, how):
+        self.tenant.lab.note(f"{self.name} {how} {host.name}")
         self.namespace.ip(
             f"link set {self.machine.name} nomaster", f"link set {host.name} master eth0"
         )
-        self.machine = host
+        self.machine, self._run = host, self._cables[host]
         self.announce()
 
     def announce(self):
