@@ -73,20 +73,20 @@ def two_old_disks_of_five(run):
 
 @episode(50, hosts=4)
 def reboot_beside_dead_member(run):
-    """One member has been dead for a while, and the other two reboot. If they wait, they must say so, and lose nothing."""
+    """One member has been dead for a while, and the other two reboot. They must wait, say so, and lose nothing."""
     cloud = run.cloud
     dead = cloud.kill("s0")
     run.writes_work(10)
     time.sleep(8)
     for fault in [cloud.reboot(name) for name in ("s1", "s2")]:
         fault.end()
-    started = run.writes_work(20)
-    run.fact([56], "two members that have rebooted start within 20 s, without one that was dead before", started, True)
-    for name in () if started else ("s1", "s2"):
+    run.fact([18, 56], "two members that have rebooted start without the third, which may have what they have lost", run.writes_work(20), False)
+    for name in ("s1", "s2"):
         status, text = cloud.health(name)
-        run.fact([17], f"{name} waits, and its /healthz names the way out", [status, "force-start" in text], [503, True])
+        run.fact([17, 56], f"{name} waits, and its /healthz names the way out", [status, "force-start" in text], [503, True])
     run.expect([10], "the store waits for a dead member")
     dead.end()
+    run.store_recovers([17, 56], "After the dead member returned")
 
 
 @episode(60)

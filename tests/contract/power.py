@@ -105,9 +105,10 @@ def power_cuts(run):
         time.sleep(run.random.uniform(3, 6))
         for fault in disks.cut_power(cloud.control + agents)[len(cloud.control) :]:
             fault.end()
-        run.expect([10, 62], f"{', '.join(agents)} came back from a power cut before the control plane", within=8, hold=3)
+        run.agents_wait(agents, "which is back from a power cut before the control plane", run.calls_through())
         cloud.heal()
         run.store_recovers([1, 17, 20, 56], "After a power cut of the site")
+        run.expect([17, 62], f"the control plane is back for {', '.join(agents)}", within=8, hold=3)
 
 
 @episode(70, hosts=5)
@@ -129,7 +130,7 @@ def stalled_disks(run):
         gate.close()
         run.expect([22, 87], "config disks have stalled", hold=1)
         granted = wait_for(lambda: guests.claim(later, ADDRESS), 3 * cloud.hold_down, 0.3)
-        run.fact([49], "an address changes tenants although no gateway has its release on disk", granted, False)
+        run.fact([22, 49], "an address changes tenants while the gateways' disks have stalled", bool(granted), True)
         problems = str(cloud.status()["problems"])
         run.fact([87], "agents with a stalled disk that `status` does not name", [name for name in ("h4", *cloud.gateways) if name not in problems], [])
         run.lose_majority()

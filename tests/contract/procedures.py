@@ -34,7 +34,7 @@ def guests_notice_nothing(run, promises, what):
 
 
 def force_start(cloud, name, flags=""):
-    return cloud.command(f"force-start --member {cloud.nodes[name].ip}:2379 --credentials {WORK}/{name}/keys/credentials {flags}")
+    return cloud.command(f"force-start --member {cloud.nodes[name].ip}:2379 --credentials {WORK}/{name}/keys/credentials {cloud.fleet_flag()} {flags}")
 
 
 def store_is_closed(run, what):
@@ -103,7 +103,7 @@ def guide_all_disks(run):
         empty_store(cloud, forget)
         time.sleep(2)
         store_is_closed(run, "a wiped store")
-        cloud.command(f"restore {WORK}/backup {cloud.store_flags()}")
+        cloud.command(f"restore {WORK}/backup {cloud.rebuild_flags()}")
         event["end"] = now()
         run.store_recovers([59], "After a restore into a wiped store")
         run.fact([52], "the exit status of `meshgate wait` after a restore", cloud.command("wait", check=False).returncode, 0)
@@ -127,10 +127,8 @@ def guide_no_backup(run):
     empty_store(cloud, forget=run.seed % 2)
     run.expect([10, 28], "the store is empty", hold=5)
     run.excuse(*run.traffic.select())
-    cloud.command(f"new-epoch --epoch 1000 {cloud.store_flags()}")
+    cloud.command(f"new-epoch --epoch 1000 {cloud.rebuild_flags()}")
     wait_for(lambda: api.call("GET", "/networks").ok, 20)
-    for name in cloud.agents:
-        cloud.enrol(name)
     event["end"] = now()
     guests.public = api.create("admin", "network", **{"router:external": True})["id"]
     api.create("admin", "subnet", network_id=guests.public, cidr=POOL, ip_version=4, enable_dhcp=False)
@@ -146,7 +144,7 @@ def guide_no_backup(run):
     new_ids = {call["tenant"] for call in list(run.record.events) if call.get("op") == "bind" and "tenant" in call and call["t"] > event["end"]}
     run.fact([31], "earlier tenants whose id the new one has", sorted(old_ids & new_ids), [])
     series = [run.traffic.start(guest, target, protocol, short=True) for guest in team[1:] for target in (team[0], run.outside) for protocol in ("udp", "tcp")]
-    run.expect([17, 79], "every agent was enrolled again, and new guests have booted", series, within=20, hold=8)
+    run.expect([17, 79], "new guests have booted after a new epoch in an empty store", series, within=20, hold=8)
 
 
 @episode(110, hosts=4, key_lifetime=4)
@@ -171,7 +169,7 @@ def guide_store_went_back(run):
     for _ in range(20):
         store_is_closed(run, "a store that has gone back")
         time.sleep(0.5)
-    cloud.command(f"{f'restore {WORK}/backup --replace' if restores else 'new-epoch'} {cloud.store_flags()}")
+    cloud.command(f"{f'restore {WORK}/backup --replace' if restores else 'new-epoch'} {cloud.rebuild_flags()}")
     event["end"] = now()
     run.store_recovers([17, 59], "After a store that had gone back was opened")
     time.sleep(10)
@@ -217,7 +215,7 @@ def guide_names_used_again(run):
     run.require(series)
     for name in ("h4", "g2"):
         down = cloud.kill(name)
-        cloud.command(f"retire {name}")
+        cloud.retire(name)
         cloud.enrol(name)
         down.end()
         run.fact([17], f"{name} is healthy within 30 s of its second enrolment", wait_for(lambda: cloud.healthy(name), 30), True)
@@ -228,14 +226,14 @@ def guide_names_used_again(run):
     unknown = [Fault(cloud, "cut", name, lambda: None, others=cloud.control, way="by being unknown") for name in ("h4", "g2") * wiped]
     if wiped:
         empty_store(cloud, forget=True)
-    cloud.command(f"restore {WORK}/backup --replace --epoch 1000 {cloud.store_flags()}")
+    cloud.command(f"restore {WORK}/backup --replace --epoch 1000 {cloud.rebuild_flags() if wiped else cloud.store_flags()}")
     event["end"] = now()
-    run.store_recovers([59], "After a restore")
     time.sleep(5)
     for fault in unknown:
         name = fault.event["node"]
         cloud.enrol(name)
         fault.end()
+    run.store_recovers([59], "After a restore")
     guests.bind(guest, "h4")
     run.expect([17, 21], "a restore brought back a binding to a host's earlier self", [one for one in series if not one.short], within=20)
     run.excuse(*[one for one in series if not one.short])

@@ -3,7 +3,7 @@
 import subprocess
 import time
 
-from cloud import WORK, Fault
+from cloud import WORK
 from linux import Incomplete, now, wait_for
 from run import RECOVERY_WITH_GAP, episode
 from storms import Storm
@@ -27,7 +27,7 @@ def steal(run, host, guest):
     run.require([proof := run.traffic.start(guest, run.load.teams[0][1])])
     run.traffic.stop(proof)
     run.cloud.cut(host, run.cloud.control)
-    run.cloud.command(f"retire {host} --force")
+    run.cloud.retire(host, "--force")
 
 
 def wipe_store(run):
@@ -94,32 +94,27 @@ def restore_over_another_fleet(run, wiped):
 
     if wiped:
         event = run.record.add("restore", backup=cloud.backed_up, end=None)
-        faults = [Fault(cloud, "cut", name, lambda: None, others=cloud.control, way="by being unknown") for name in ("h7", "g3")]
+        faults = []
         wipe_store(run)
         for _ in range(10):
             reply = run.api.call("GET", "/ports", who="nova")
             run.fact([15, 20], "a wiped store tells Nova that there are no ports", reply.ok and not reply.body["ports"], False)
             time.sleep(0.5)
-        cloud.command(f"restore {WORK}/backup --replace --epoch 1000 {cloud.store_flags()}")
+        cloud.command(f"restore {WORK}/backup --replace --epoch 1000 {cloud.rebuild_flags()}")
         event["end"] = now()
         run.store_recovers([59], "After a restore into a wiped store")
     else:
         faults = [cloud.cut(name, cloud.control) for name in ("h7", "g3")]
         cloud.restore(1000)
-    for host in loot:  # the guide says to repeat retirements
-        cloud.command(f"retire {host} --force", check=False)
+        run.epoch_is_closed("beside a cut-off gateway that the backup lacks", ["g3"], cloud.hold_down)
+        run.let_epoch_open(faults)
     time.sleep(3.5 + cloud.hold_down)
     thefts = [traffic.start(guest, target, never=[63]) for guest in loot.values() for target in (run.load.teams[0][1], run.outside)]
     calls = call_owner(run, former)
-    run.expect([], "a gateway and a host that joined after the backup do not follow the restore", calls, hold=8)
+    run.expect([], "a host that joined after the backup may not have heard of the restore", calls, hold=8)
     traffic.stop(*thefts)
     for host in loot:
         cloud.stop(host)
-    if wiped:
-        for name in ("h7", "g3"):
-            down = cloud.kill(name)
-            cloud.enrol(name)
-            down.end()
     for fault in faults:
         fault.end()
     run.expect([17, 59], "every agent can follow the restore, which gave the address back", calls, within=30)
@@ -133,8 +128,54 @@ def restore_over_new_fleet(run):
 
 @episode(100, hosts=8, gateways=4, later=("h6", "h7", "g3"), key_lifetime=4)
 def restore_into_wiped_store(run):
-    """The same, but every store disk is lost. The new host and gateway are not cut off: the store does not know them."""
+    """The same, but every store disk is lost. Only the operator's list says that there is a new host and gateway, and no stolen ones."""
     restore_over_another_fleet(run, wiped=True)
+
+
+@episode(60, short=True)
+def restore_beside_cut_off_gateway(run):
+    """A restore takes an address back while a gateway hears no relay. The epoch opens when that gateway is back, or else retired."""
+    cloud, guests, traffic = run.cloud, run.guests, run.traffic
+    former, later = run.guest("h4", run.red, 20), run.guest("h5", run.green, 20)
+    guests.take_over(former, ADDRESS)
+    cloud.backup()
+    for epoch, ending in ((1000, "is back"), (1010, "is retired")):
+        guests.take_over(later, ADDRESS)
+        run.require(calls := call_owner(run, later))
+        traffic.stop(*calls)
+        cut = cloud.cut("g2", cloud.control)
+        run.expect([61, 90], "a gateway hears no relay", hold=2)
+        cloud.restore(epoch)
+        run.expect([28, 84], "a restore waits for a gateway", hold=3 * cloud.hold_down, wait=False)
+        run.epoch_is_closed("beside a cut-off gateway", ["g2"], 3 * cloud.hold_down)
+        if ending == "is retired":
+            cloud.stop("g2")
+            cloud.retire("g2")
+        cut.end()
+        run.fact([17, 59], f"writes resume within 10 s once the gateway {ending}", run.writes_work(10), True)
+        run.expect([17, 59], f"the gateway {ending}, and the restore gave the address back", calls := call_owner(run, former), within=cloud.hold_down + 8, hold=2)
+        traffic.stop(*calls)
+
+
+@episode(45, hosts=4)
+def wiped_store_stays_closed(run):
+    """Every store disk is lost, and so is all that the relays and API servers knew. Nothing but a restore with the fleet opens the store."""
+    cloud, api = run.cloud, run.api
+    cloud.backup()
+    event = run.record.add("restore", backup=cloud.backed_up, end=None)
+    wipe_store(run)
+    run.expect([10, 28], "the store is empty", hold=10, wait=False)
+    for _ in range(5):
+        time.sleep(2)
+        enrolled = cloud.command(f"enrol h9 --role host --tunnel 10.0.4.99:6081 --out {WORK}/h9", check=False)
+        run.fact([20, 59], "a wiped store enrols a host", enrolled.returncode == 0, False)
+        for method, body in (("GET", None), ("POST", {"network": {}})):
+            run.fact([15, 20, 59], f"a wiped store's answer to a {method}", api.call(method, "/networks", body).status, 503)
+    for command in (f"restore {WORK}/backup --epoch 999", "new-epoch --epoch 999"):
+        run.fact([59, 89], f"{command.split()[0]} opens a wiped store without the fleet", cloud.command(f"{command} {cloud.store_flags()}", check=False).returncode == 0, False)
+    cloud.command(f"restore {WORK}/backup --epoch 1000 {cloud.rebuild_flags()}")
+    event["end"] = now()
+    run.store_recovers([17, 59], "After a restore into a wiped store")
 
 
 @episode(90, hosts=4)
@@ -147,7 +188,7 @@ def restore_races_a_write(run):
     wipe_store(run)
     wait_for(lambda: run.api.call("GET", "/meshgate/v1/hosts").ok, 10)
     wait_for(lambda: time.time() % 60 < 52, 10)
-    restore = subprocess.Popen(f"{cloud.bin}/meshgate restore {WORK}/backup {cloud.store_flags()}".split())
+    restore = subprocess.Popen(f"{cloud.bin}/meshgate restore {WORK}/backup {cloud.rebuild_flags()}".split())
     time.sleep(2)
     if not wait_for(lambda: run.api.call("POST", "/networks", {"network": {"name": "raced"}}).ok, 5, 0.5):
         print("the write was refused", flush=True)
@@ -157,7 +198,7 @@ def restore_races_a_write(run):
     else:
         run.fact([20, 59], "networks after a restore that was refused", len(run.api.must("GET", "/networks")["networks"]), 1)
     if restore.wait(90):
-        cloud.command(f"restore {WORK}/backup --replace --epoch {int(time.time() - START_OF_2026) // 60 + 2} {cloud.store_flags()}")
+        cloud.command(f"restore {WORK}/backup --replace --epoch {int(time.time() - START_OF_2026) // 60 + 2} {cloud.rebuild_flags()}")
     event["end"] = now()
     for name in WRITERS:
         run.load.begin(name)
@@ -185,7 +226,7 @@ def forced_start_on_lagging_disk(run):
         fault.end()
     wait_for(lambda: "force-start" in cloud.health("s0")[1], 20)
     event = run.record.add("restore", backup=lagged, end=None)
-    cloud.command(f"force-start --alone --member {cloud.nodes['s0'].ip}:2379 --credentials {WORK}/s0/keys/credentials")
+    cloud.command(f"force-start --alone --member {cloud.nodes['s0'].ip}:2379 --credentials {WORK}/s0/keys/credentials {cloud.fleet_flag()}")
     event["end"] = now()
     for fault in lost:
         fault.end()

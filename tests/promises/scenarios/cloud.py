@@ -78,10 +78,8 @@ class Cloud:
         machine.command = f"""{agent} --role {role} --name {machine.name}
             --tunnel {machine.address}:6081 --relays {self._list("relay", 9697)}
             --credentials {machine.folder}/credentials --dir {machine.run}/data
-            --witness-dir {machine.run}/witness --metrics-listen {machine.address}:{METRICS_PORT}"""
-        # Earlier versions have no such flag, and the checks must be seen to fail on those.
-        if b"--config-dir" in subprocess.check_output([agent, "--help"]):
-            machine.command += f" --config-dir {machine.disk}"
+            --runtime-dir {machine.run}/runtime --metrics-listen {machine.address}:{METRICS_PORT}"""
+        machine.command += f" --config-dir {machine.disk}"
         if role == "host":
             machine.command += " --taps=link"
             with machine.entered():
@@ -114,7 +112,7 @@ class Cloud:
         if machine.role == "store":
             members = ",".join(f"{m.name}={m.address}:2379" for m in self.of("store"))
             return f"""{command} --name {machine.name} --members {members} --dir {machine.disk}
-                --witness-dir {machine.run} --etcd {self._programs}/etcd
+                --runtime-dir {machine.run} --etcd {self._programs}/etcd
                 --metrics-listen {machine.address}:{METRICS_PORT}"""
         command += f""" --store {self._list("store", 2379)}
             --store-credentials {machine.folder}/store-credentials"""

@@ -151,9 +151,9 @@ def _disk_refuses_writes(lab, fault, text):
 
     for agent in agents:
         reports(lab, agent, "config_disk_failed", FULL, wanted=False)
-    with lab.store_outage(), lab.killed(*lab.relays):
+    with lab.store_outage():
         lab.reboot(host)
-        claim = "a mended disk has the latest config again"
+        claim = "a host with a mended disk has the latest config after a reboot"
         with lab.barring(claim, [lab.call(peer, guest, port=port)]):
             lab.expect(claim, [lab.call(peer, guest)], 2, host.started)
 
@@ -222,30 +222,32 @@ def config_disk_stalled(lab):
 
 
 @scenario(35, api_flags="--hold-down-ms 1000")
-def gateway_disk_heals(lab):
+def gateway_with_full_disk(lab):
+    """An address changes tenants while the disk takes nothing. Then the gateway reboots on it."""
     former, owner = lab.tenant("a").boot(lab.hosts[0]), lab.tenant("b").boot(lab.hosts[1])
     gateway = lab.gateways[0]
     mount(lab, gateway, gateway.disk, ext4=True)
-
-    def is_granted(address, within):
-        give_up = time.time() + within
-        while not owner.claim(address) and time.time() < give_up:
-            time.sleep(0.2)
-        return owner.floating == address
-
     former.claim()
     address = former.floating
-    with full(lab, gateway.disk):
+    lab.established(lab.call_in(former))[0].stopped = True
+    time.sleep(1)
+    # The former owner's host never hears of the release, so it would take the packets.
+    with full(lab, gateway.disk), lab.cut(former.machine, "relay"):
         grow_config(owner.tenant, owner)
         former.release()
-        claim = "no address is reused until its release is on every gateway's disk"
-        lab.read(claim, address, is_granted(address, within=5), False)
-        reports(lab, gateway, "config_disk_failed", "addresses are not reused")
-    claim = "addresses are reused again once a gateway's disk has room"
-    lab.read(claim, address, is_granted(address, within=8), True)
-    reports(lab, gateway, "config_disk_failed", "addresses are not reused", wanted=False)
-    if owner.floating:
-        lab.expect(claim, [lab.call_in(owner)], PROMISE)
+        give_up = time.time() + 8
+        while not owner.claim(address) and time.time() < give_up:
+            time.sleep(0.2)
+        lab.read("a full disk holds up no address", address, owner.floating, address)
+        reports(lab, gateway, "config_disk_failed", FULL)
+        lab.cloud.border.force([gateway])
+        calls = lab.established(lab.call_in(owner, every=0.01))
+        with lab.killed(*lab.relays):
+            lab.reboot(gateway)
+            lab.expect_wait([gateway], [lab.call_in(owner)])
+        lab.expect("the gateway serves the new owner once a relay is back", calls, PROMISE)
+        lab.cloud.border.force(None)
+    reports(lab, gateway, "config_disk_failed", FULL, wanted=False)
 
 
 @scenario(40)

@@ -1,15 +1,11 @@
 """Reboots, dead machines, lost uplinks and restores."""
 
-import re
 import time
 
-from live.faults import together
 from live.sandbox import SCRATCH
 
 from .cloud import ask
-from .lab import DNS_PORT, scenario
-
-GATEWAY_MEMORY = 191
+from .lab import DNS_PORT, STORE_STARTS, scenario
 
 
 def new_udp(lab, guest):
@@ -72,12 +68,11 @@ def saved_guest(lab):
         lab.expect("a saved guest gets its UDP back", streams, 2)
 
 
-@scenario(215)
+@scenario(30)
 def restore(lab):
-    started, tenant, backup = time.time(), lab.tenant("a"), SCRATCH / "backup"
+    tenant, backup = lab.tenant("a"), SCRATCH / "backup"
     stayer, mover = tenant.boot(lab.hosts[0]), tenant.boot(lab.hosts[1])
     thief = lab.tenant("b").boot(lab.hosts[2])
-    time.sleep(started + GATEWAY_MEMORY + 2 - time.time())  # As docs/operating/install.md asks.
     lab.cloud.on_store(f"backup {backup}")
 
     mover.bind(lab.hosts[2])
@@ -115,16 +110,21 @@ def restore_gives_ports_to_another(lab):
     user.power_on(user.machine)
     user.wait_until_active()
     probes = lab.established(lab.call_out(user), lab.call_out(user, "tcp"))
+    loser.power_on(loser.machine)
     lab.restore(SCRATCH / "backup", epoch=1000)
     lab.cloud.meshgate("wait")
-    lab.expect("a guest keeps the ports that a backup gives to another", probes, 3)
-    loser.power_on(loser.machine)
-    lab.expect("that other gets new ports", [lab.call_out(loser, "tcp")], 5)
+    # Those connections end. Their server goes on answering them, and no answer may reach the other guest.
+    probes[0].paused = True
+    fresh = [lab.call_out(guest, protocol) for guest in (loser, user) for protocol in ("udp", "tcp")]
+    with lab.expecting("both guests call out once the ports' quarantine is over", fresh, 4 + 3):
+        for _ in range(100):
+            lab.probes.push(probes[0])
+            time.sleep(0.1)
 
 
-@scenario(30)
+@scenario(35, api_flags="--hold-down-ms 4000")
 def restore_after_gateways_reboot(lab):
-    """No gateway remembers what it has carried in the last minutes."""
+    """No gateway remembers what it carried before its reboot, but each was serving when the epoch began."""
     tenant = lab.tenant("a")
     old = tenant.boot(lab.hosts[0])
     lab.cloud.on_store(f"backup {SCRATCH}/backup")
@@ -133,13 +133,11 @@ def restore_after_gateways_reboot(lab):
     lab.heal()
     lab.restore(SCRATCH / "backup", epoch=1000)
     lab.cloud.meshgate("wait")
-    guests = old, tenant.boot(lab.hosts[1])
-    probes = [lab.call_out(guest, protocol) for guest in guests for protocol in ("udp", "tcp")]
-    lab.expect("old and new guests call out just after a restore", probes, 3)
-
-
-def nat_flows(host):
-    return int(re.search(r"\nmeshgate_agent_nat_flows (\d+)", ask(host, "/metrics")[1])[1])
+    probes = [lab.call_out(old, protocol) for protocol in ("udp", "tcp")]
+    with lab.expecting("an old guest calls out just after a restore", probes, 3):
+        new = tenant.boot(lab.hosts[1])
+        probes = [lab.call_out(new, protocol) for protocol in ("udp", "tcp")]
+        lab.expect("a new guest calls out once the ports' quarantine is over", probes, 4 + 3)
 
 
 @scenario(50, api_flags="--hold-down-ms 20000")
@@ -153,20 +151,16 @@ def restore_of_forgotten_ports(lab):
     time.sleep(2)
     lab.reboot(*lab.gateways)
     lab.heal()
-    # Once a new range is granted, its host moves a silent guest to that, and then nothing rests.
-    with together(lab.cut(relay, "api") for relay in lab.relays):
-        lab.restore(SCRATCH / "backup", epoch=1000)
-        others, due = nat_flows(gone.machine), time.time() + 8
-        lab.call_out(gone, "udp")
-        while nat_flows(gone.machine) <= others:
-            if time.time() > due:
-                raise TimeoutError(f"{gone.name} got no NAT port")
-            time.sleep(0.05)
+    lab.restore(SCRATCH / "backup", epoch=1000)
     lab.cloud.meshgate("wait")
-    time.sleep(max(0, due - time.time()))
+    gone.power_off()
+    gone.power_on(gone.machine)
+    early = lab.call_out(gone)
+    time.sleep(8)
+    lab.read("ports that no gateway has kept carry nothing", gone.name, early.seen_as, None)
     status = lab.cloud.meshgate("status")
-    says_so = status.returncode != 0 and "some VMs have no NAT" in status.stdout
-    lab.read("status fails while a guest's ports rest", "status", says_so, True)
+    lab.read("status says that ports are in quarantine", "status", "quarantine" in status.stdout, True)
+    lab.expect("they carry once their quarantine is over", [lab.call_out(gone)], 12 + 3)
 
 
 @scenario(20, api_flags="--hold-down-ms 1000")
@@ -271,8 +265,12 @@ def reboot_in_outage(lab):
         lab.reboot(*lab.gateways)
         lab.expect("gateways forward within 2 s of a reboot without the store", steady, 2)
         reboot_host("so do a host and all gateways together", *lab.gateways)
-        with lab.killed(*lab.relays):
-            reboot_host("so do they without any relay", *lab.gateways)
+        with lab.killed(lab.relays[0]):
+            lab.reboot(host, *lab.gateways)
+            calls = [lab.call(peer, guest), lab.call(guest, peer), lab.call_in(guest)]
+            lab.expect_wait([host, *lab.gateways], calls)
+    calls = [lab.call(peer, guest), lab.call_in(guest), lab.call_out(guest)]
+    lab.expect("they forward within 2 s of the store's return", calls + steady, STORE_STARTS + 2)
 
 
 @scenario(60, gateways=3, api_flags="--hold-down-ms 1000")

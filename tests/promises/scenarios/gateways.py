@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from live.sandbox import SCRATCH
 
 from .cloud import SERVERS, ask
-from .lab import scenario
+from .lab import STORE_STARTS, scenario
 
 FLOWS = 20
 
@@ -70,8 +70,8 @@ def gateways_lose_default_route(lab):
         lab.cloud.border.mend(lab.gateways[0])
 
 
-def _voucher_goes(lab, disk):
-    """Without the store and one relay, only the other gateway can show that one is current."""
+def _reboot_beside_dead_relay(lab, disk):
+    """Without the store and one relay, nobody can show that a gateway is current. Its peer may not."""
     guest = lab.tenant("a").boot(lab.hosts[0])
     guest.claim()
     probes = lab.established(*_out_and_in(lab, guest))
@@ -79,30 +79,29 @@ def _voucher_goes(lab, disk):
     time.sleep(1)
     with lab.store_outage(), lab.killed(lab.relays[0]):
         lab.reboot(first, disk=disk)
-        time.sleep(3)
-        with lab.powered_off(second):
-            lab.expect("a gateway stays in service when its voucher dies", probes, 1)
-            lab.restart(first)
-            lab.expect("and when its own agent then restarts", probes, 1)
-        lab.expect("the voucher's reboot stops nothing", probes, 1)
-        lab.read("the two vouch for each other in turn", disk, _health(lab), [200, 200])
-        lab.reboot(first, second)
-        lab.expect("a disk that was vouched for counts at the next reboot", probes, 2)
+        lab.expect("the other gateway carries on", probes, 1)
+        lab.read("the one that has rebooted waits", disk, _health(lab), [503, 200])
+        lab.restart(first, second)
+        lab.expect("a restart does not stop the other", probes, 1)
+        lab.read("a restart does not end the wait", disk, _health(lab), [503, 200])
+        lab.reboot(second)
+        lab.expect_wait(lab.gateways, [lab.call_in(guest) for _ in range(FLOWS)])
+    lab.expect("both serve once the store is back", probes, STORE_STARTS + 2)
 
 
 @scenario(45)
-def gateway_outlives_voucher(lab):
-    _voucher_goes(lab, "intact")
+def gateway_reboots_beside_dead_relay(lab):
+    _reboot_beside_dead_relay(lab, "intact")
 
 
 @scenario(45)
-def gateway_with_empty_disk_outlives_voucher(lab):
-    _voucher_goes(lab, "empty")
+def empty_gateway_beside_dead_relay(lab):
+    _reboot_beside_dead_relay(lab, "empty")
 
 
 @scenario(40, api_flags="--hold-down-ms 1000")
-def voucher_is_behind(lab):
-    """A gateway confirms a release, comes back with an old disk, and is vouched for by one that lags."""
+def old_gateway_beside_lagging_one(lab):
+    """A gateway confirms a release, comes back with an old disk, and hears only one that lags."""
     former, owner = lab.tenant("a").boot(lab.hosts[0]), lab.tenant("b").boot(lab.hosts[1])
     forgetful, lagging = lab.gateways
     former.claim()
@@ -117,15 +116,26 @@ def voucher_is_behind(lab):
         with lab.cut(forgetful, "relay"):
             lab.reboot(forgetful, disk="old")
             time.sleep(3)
-            lab.read("a gateway that lags can vouch", forgetful.name, ask(forgetful)[0], 200)
-            lag.close()
-            time.sleep(5)
             claim = "no address is reused while a gateway in service lacks its release"
-            is_reused = owner.claim(address)
-            lab.read(claim, address, is_reused, False)
+            lab.read(claim, address, owner.claim(address), False)
+            lag.close()
+            give_up = time.time() + 8
+            while not (is_reused := owner.claim(address)) and time.time() < give_up:
+                time.sleep(0.2)
+            lab.read("it is reused once each gateway has confirmed that", address, is_reused, True)
+            lab.cloud.border.force([forgetful])
+            lab.expect_wait([forgetful], [lab.call_in(owner)] if is_reused else [])
+            lab.cloud.border.force(None)
     while not is_reused and not owner.claim(address):
         time.sleep(0.2)
-    lab.expect("it is reused once that gateway has caught up", [lab.call_in(owner)], 3)
+    lab.expect("the new owner is reached once that gateway has caught up", [lab.call_in(owner)], 3)
+
+
+def _set_hold_down(lab, before, after):
+    for api in lab.cloud.of("api"):
+        api.command = api.command.replace(f"--hold-down-ms {before}", f"--hold-down-ms {after}")
+        lab.restart(api)
+    time.sleep(1)
 
 
 @scenario(90, api_flags="--hold-down-ms 1000")
@@ -146,10 +156,7 @@ def restore_then_gateways_reboot(lab):
     (call,) = lab.established(lab.call_out(later, source=("", 5000)))
     steady = lab.established(lab.call_out(stayer, "tcp"))
     call.paused = True
-    for api in lab.cloud.of("api"):  # From here on they have the usual hold-down.
-        api.command = api.command.replace("--hold-down-ms 1000", "")
-        lab.restart(api)
-    time.sleep(1)
+    _set_hold_down(lab, 1000, 1_200_000)
 
     def nothing_leaks(claim):
         with lab.barring(claim, [call]):
@@ -160,17 +167,15 @@ def restore_then_gateways_reboot(lab):
                     time.sleep(0.1)
         lab.cloud.border.force(None)
 
-    with lab.powered_off(*lab.gateways):
+    with lab.powered_off(lab.gateways[0]):
         lab.restore(SCRATCH / "backup", epoch=1000)
-    lab.expect("an unchanged address works after a restore and a reboot", steady, 2)
-    nothing_leaks("gateways that were off during a restore bring no tenant another's replies")
-    lab.reboot(*lab.gateways)
-    lab.expect("an unchanged address works after a restore and a reboot", steady, 2)
-    nothing_leaks("nor do gateways that reboot after it")
+    lab.expect("the gateway that ran through the restore carries on", steady, 2)
+    nothing_leaks("a gateway that was off during a restore brings no tenant another's replies")
     for disk in ("old", "empty"):
         lab.reboot(lab.gateways[0], disk=disk)
         lab.expect("the other gateway carries on", steady, 2)
         nothing_leaks(f"nor does one with an {disk} disk")
-    # Its hold-down would outlast the test.
-    lab.gateways[0].command += " --hold-down-ms 1000"
-    lab.restart(lab.gateways[0])
+    lab.reboot(*lab.gateways)
+    nothing_leaks("nor do gateways that reboot after it")
+    lab.expect("a gateway whose disk says what it has kept carries that", steady, 2)
+    _set_hold_down(lab, 1_200_000, 1000)  # It would outlast the test.

@@ -12,16 +12,16 @@ from types import SimpleNamespace
 from live import writers
 from live.client import Client
 from live.faults import HEALING_LIMIT, Nemesis, together
-from live.run import in_threads
 from record import Barred, Due, Event, Exchange, Reading
 
-from .cloud import POOL, SERVERS
+from .cloud import POOL, SERVERS, ask
 from .probes import Probes
 from .tenants import ECHO_PORT, Tenant
 
 DNS_PORT = 53
 WATCH = 3  # How long after a limit we go on looking, to tell late from dead.
 TCP_RETRY = 1
+STORE_STARTS = 3  # From the start of a majority until the relays follow it again.
 SCENARIOS = {}
 Scenario = namedtuple("Scenario", "play seconds cloud")
 
@@ -138,6 +138,17 @@ class Lab:
         for probe in probes:
             self.recorder.add(Barred(claim, probe.id, start, time.time()))
 
+    def expect_wait(self, agents, probes):
+        """The agents have rebooted, and nobody can confirm their config. Each probe needs one, and ends here."""
+        with self.barring("a rebooted agent forwards nothing until its config is confirmed", probes):
+            time.sleep(WATCH)
+        for probe in probes:
+            probe.stopped = True
+        for agent in agents:
+            status, text = ask(agent)
+            self.read("/healthz says that it waits", agent.name, [status, "relay" in text], [503, True])
+        time.sleep(1)  # Until nobody holds one of those packets.
+
     def read(self, claim, subject, got, wanted):
         self.recorder.add(Reading(claim, subject, got, wanted))
 
@@ -187,10 +198,6 @@ class Lab:
             guests = [guest for guest in guests if not guest.running]
             for guest in guests:
                 guest.power_on(guest.machine)
-        if (
-            guests and disk == "empty"
-        ):  # The agent has lost its note of the machine's last boot too.
-            in_threads([(guest.ask_for_lease,) for guest in guests])
 
     @contextmanager
     def state_lost(self, host):

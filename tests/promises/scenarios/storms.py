@@ -101,9 +101,13 @@ class Storm:
     def _restore(self, number, places):
         """One agent is away meanwhile. Then the bindings are put right, as the guide says."""
         lab = self.lab
-        with lab.cut(self.random.choice(lab.hosts + lab.gateways), "relay"):
+        away = self.random.choice(lab.hosts + lab.gateways)
+        with ExitStack() as cut:
+            cut.enter_context(lab.cut(away, "relay"))
             lab.restore(SCRATCH / f"backup-{number}", epoch=1000 + number)
             time.sleep(self.random.choice([0, 2]))
+            if away.role == "gateway":  # The epoch waits for it.
+                cut.close()
             for guest, place in places.items():
                 if guest.machine is not place:
                     guest.bind(guest.machine)
@@ -198,7 +202,7 @@ class Storm:
         self._lasting += fresh
 
     def _due(self, probes):
-        """While a gateway is new, UDP to the outside may have to wait for 180 s."""
+        """While a gateway is new, UDP to the outside may have to wait for 193 s."""
         if not (self._gateways_restart or self._restores):
             return probes
         return [p for p in probes if p.entry.protocol == "tcp" or "outside" not in p.entry]
@@ -214,7 +218,7 @@ def storm_of_hosts_and_gateways(lab):
     Storm(lab, gateways_restart=True).play()
 
 
-@scenario(150, hosts=4)
+@scenario(150, hosts=4, api_flags="--hold-down-ms 2000")
 def storm_of_restores(lab):
     Storm(lab, restores=True).play()
 
