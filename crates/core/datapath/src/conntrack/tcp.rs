@@ -11,7 +11,7 @@
 
 use meshgate_wire::packet::{Tcp, TcpFlags};
 
-use super::{ProtoState, Side, proto_state::flag::*, windows::Window};
+use super::{ProtoState, Side, proto_state::flag::*};
 
 /// A number this little behind the latest is a retransmission, or lags behind data in flight. One
 /// that is further off shows that the flow's own number is out of date.
@@ -33,33 +33,16 @@ const MAX_LAG: u32 = 1 << 24;
 const RESET_AHEAD: u32 = 1 << 17;
 const RESET_LAG: u32 = 1 << 16;
 
-/// The bit of `awaited` that is flipped in a [doubted](super::Flow::doubted) flow that has only its SYN.
-pub(super) const AWAITS_SYN: u32 = 1 << 31;
-
 const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
-
-impl Window {
-    /// Whether the VM's segment begins within 16 MiB of its own number, or repeats what the peer asks for.
-    pub(super) fn has(self, tcp: Tcp) -> bool {
-        tcp.sequence.wrapping_sub(self.own).cast_signed().unsigned_abs() <= MAX_LAG
-            || tcp.sequence == self.acknowledged
-    }
-}
 
 impl ProtoState {
     pub(super) fn vm_segment(&mut self, tcp: Tcp) {
         let (is_syn, end) = (tcp.flags.has(TcpFlags::SYN), end_of(tcp));
         let in_handshake = !self.has(PEER_ANSWERED);
-        if self.has(DOUBTFUL) && self.is_continued_by(Side::Vm, tcp) {
-            self.bits &= !RETRIED;
-        }
         if tcp.flags.has(TcpFlags::RST) {
             let challenged = if in_handshake { CHALLENGED } else { 0 };
             self.bits |= if self.is_own_reset(tcp) { RESET } else { challenged };
             return;
-        }
-        if self.has(SUSPECT) && !self.has(DOUBTFUL) && !is_syn {
-            self.bits &= !CHALLENGED;
         }
         // If the VM goes on, the reset did not end its connection. A bare ACK may only have crossed it.
         if end != tcp.sequence {
@@ -74,7 +57,7 @@ impl ProtoState {
         }
         if in_handshake {
             // A SYN is repeated without its early data, which the peer may have all the same.
-            let early = self.awaited.wrapping_sub(end) & !AWAITS_SYN;
+            let early = self.awaited.wrapping_sub(end);
             let is_repeat = self.has(EARLY_DATA) && early < MAX_EARLY_DATA;
             self.awaited = if is_repeat { end.wrapping_add(early) } else { end };
             self.bits |= if tcp.payload_len > 0 { EARLY_DATA } else { 0 };
@@ -88,13 +71,6 @@ impl ProtoState {
             self.bits |= if self.has(VM_FIN_ACKED) { LOSSY | VM_FIN } else { VM_FIN };
             self.bits &= !PENDING_FIN;
             self.awaited = end;
-        }
-    }
-
-    /// For the flow of a repeated SYN: the peer may have the data that went with the `first`.
-    pub fn keep_early_data(&mut self, first: Self) {
-        if (1..MAX_EARLY_DATA).contains(&first.awaited.wrapping_sub(self.awaited)) {
-            (self.bits, self.awaited) = (self.bits | EARLY_DATA, first.awaited);
         }
     }
 
@@ -233,78 +209,6 @@ impl ProtoState {
         lag == 0
             || distance <= MAX_DISTANCE && may_acknowledge
             || self.has(MATURE) && lag <= MAX_LAG && distance <= MAX_IN_FLIGHT
-    }
-
-    /// Whether the VM's segment has one number within 1 MiB of the flow's, and the other within 16 MiB. Random
-    /// numbers do once in 130,000 times. A bare reset has only one, and so has a flow with a pending FIN.
-    /// A whole window is allowed for where the flow has seen it: in what the VM has sent, or before the peer's FIN.
-    pub(super) fn is_near(self, tcp: Tcp) -> bool {
-        let apart = |a: u32, b: u32| a.wrapping_sub(b).cast_signed().unsigned_abs();
-        let own = (!self.has(PENDING_FIN)).then(|| apart(tcp.sequence, self.awaited));
-        let other = tcp.flags.has(TcpFlags::ACK).then(|| apart(tcp.acknowledgement, self.expected));
-        let known = [own, other].into_iter().flatten();
-        let acknowledged = tcp.acknowledgement.wrapping_sub(self.expected);
-        let is_in_window = if self.has(PENDING_FIN) {
-            is_just_before(self.expected, self.awaited)
-                && acknowledged <= self.awaited.wrapping_sub(self.expected)
-        } else if self.has(PEER_FIN) && !self.has(PEER_FIN_ACKED) && own == Some(0) {
-            is_just_before(tcp.acknowledgement, self.expected)
-        } else {
-            self.has(MATURE) && acknowledged == 0 && is_just_before(tcp.sequence, self.awaited)
-        };
-        known.clone().any(|it| it <= MAX_DISTANCE) && known.max() <= Some(MAX_LAG)
-            || tcp.flags.has(TcpFlags::ACK) && is_in_window
-    }
-
-    /// The flow's [`Window`] after the segment that has led here, from the state and the window before it.
-    pub(super) fn window_after(
-        self,
-        (old, before): (Self, Option<Window>),
-        side: Side,
-        tcp: Tcp,
-    ) -> Option<Window> {
-        if !self.has(PENDING_FIN) {
-            return None;
-        }
-        if !tcp.flags.has(TcpFlags::ACK) || tcp.flags.has(TcpFlags::SYN) {
-            return before;
-        }
-        let known = if old.has(PENDING_FIN) { before.map(|it| it.own) } else { Some(old.awaited) };
-        let (acknowledged, shown) = match side {
-            Side::Vm => (before.map_or(tcp.sequence, |it| it.acknowledged), end_of(tcp)),
-            Side::Peer => (tcp.acknowledgement, tcp.acknowledgement),
-        };
-        let own = known.filter(|&own| side == Side::Peer || is_just_before(shown, own));
-        Some(Window { acknowledged, own: own.unwrap_or(shown) })
-    }
-
-    /// Whether a segment covers or acknowledges exactly the point that the flow has got to, and its other number
-    /// is near or lags by a window. One of another connection does so at most once in 2^32 times, or in 2^24 if it is of 64 KiB.
-    pub fn is_continued_by(self, side: Side, tcp: Tcp) -> bool {
-        let [own, other] = match side {
-            Side::Vm => [self.awaited, self.expected],
-            Side::Peer => [self.expected, self.awaited],
-        };
-        let near = |number: u32, point: u32| {
-            number.wrapping_sub(point) <= MAX_DISTANCE || point.wrapping_sub(number) <= MAX_LAG
-        };
-        let covers = own.wrapping_sub(tcp.sequence) <= end_of(tcp).wrapping_sub(tcp.sequence);
-        // One SYN may have led to two connections, which only the peer's number tells apart.
-        let first_data = if self.has(EARLY_DATA) { MAX_FIRST_WINDOW } else { 0 };
-        let may_be_twin = side == Side::Vm
-            && !self.has(VM_ANSWERED)
-            && other.wrapping_sub(tcp.acknowledgement) > first_data;
-        let is_near = near(tcp.sequence, own) && near(tcp.acknowledgement, other) && !may_be_twin;
-        // A pending FIN has taken the place of the VM's own.
-        let has_one_number = side == Side::Vm && self.has(PENDING_FIN);
-        // The peer repeats its SYN-ACK if the VM's ACK was lost, and the VM may have nothing else to say.
-        let repeats_answer = side == Side::Peer
-            && tcp.acknowledgement == other
-            && own.wrapping_sub(end_of(tcp)) <= MAX_FIRST_WINDOW;
-        tcp.flags.has(TcpFlags::ACK)
-            && !self.has(BARRED)
-            && (!tcp.flags.has(TcpFlags::SYN) || repeats_answer)
-            && (covers && is_near || tcp.acknowledgement == other && (is_near || has_one_number))
     }
 
     /// Looks for a sign that the VM has ended the handshake, in a segment that has led here from `before`. A bare

@@ -32,6 +32,7 @@ const EXPIRY_STEP: Millis = Millis(50);
 pub(super) struct Outbound {
     pub header: Header,
     pub from: SocketAddr,
+    pub stamp: Option<meshgate_wire::tunnel::Stamp>,
 }
 
 #[derive(Default)]

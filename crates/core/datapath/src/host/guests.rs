@@ -1,27 +1,14 @@
 //! How the agent tells the host which run of a guest is on a port.
 
-use std::{num::NonZeroU32, time::Duration};
+use std::time::Duration;
 
-use meshgate_model::{ObjectRef, Run, Start};
+use meshgate_model::{ObjectRef, Run};
 
 use super::Host;
-use crate::{Arrival, Device, Sink};
-
-/// What is on the other side of a port's device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Guest {
-    /// Another for each hypervisor process on this machine, and the same after a restart of the agent.
-    pub device: NonZeroU32,
-    /// `None` while the process has no name. It then gets no NAT, unless its device has a table already.
-    pub run: Option<Run>,
-}
-
-impl Guest {
-    fn as_device(self) -> Device {
-        let is_unused = self.run.is_some_and(|run| run.start == Start::Booted);
-        Device { id: self.device, is_unused, is_marked: false }
-    }
-}
+use crate::{
+    Arrival, Guest, Sink,
+    ports::{Event, Phase},
+};
 
 impl Host {
     /// From now on the port's frames are this guest's. Any other run on the port has ended.
@@ -36,13 +23,16 @@ impl Host {
         now: Duration,
         sink: &mut impl Sink,
     ) -> bool {
-        self.plug(port, guest.as_device(), now, sink);
+        self.wake(now, sink);
+        self.executor.follow_guest(port, guest, sink);
+        self.executor.drain(sink);
         self.executor.ports.index_of(port).is_some()
     }
 
     /// The port's run has ended. Its table is kept for the next run, and later frames get no NAT.
-    pub fn detach(&mut self, _port: ObjectRef, now: Duration, sink: &mut impl Sink) {
-        self.wake(now, sink);
+    pub fn detach(&mut self, port: ObjectRef, now: Duration, sink: &mut impl Sink) {
+        self.executor.queues.discard_from_vm(port, None, &mut self.executor.output.stats.drops);
+        self.tell_port(port, Event::Detached, now, sink);
     }
 
     /// A run that was over before the agent could attach to it. Its child may still ask what it came from.
@@ -50,12 +40,11 @@ impl Host {
     pub fn note_past_run(
         &mut self,
         port: ObjectRef,
-        _run: Run,
+        run: Run,
         now: Duration,
         sink: &mut impl Sink,
     ) -> bool {
-        self.wake(now, sink);
-        self.executor.ports.index_of(port).is_some()
+        self.tell_port(port, Event::PastRun(run), now, sink)
     }
 
     /// A frame from an emulated guest, which [attaches](Self::attach) with each. An empty frame only attaches.
@@ -66,11 +55,30 @@ impl Host {
         arrival: Arrival,
         sink: &mut impl Sink,
     ) {
-        self.from_emulated_vm((port, guest.as_device()), frame, arrival, sink);
+        if frame.is_empty() {
+            self.attach(port, guest, arrival.now, sink);
+        } else {
+            self.take_frame((port, Some(guest)), frame, arrival, sink);
+        }
     }
 
     /// The ports whose guest has sent a frame and has no table, because its run has no name.
     pub fn ports_without_run(&self) -> impl Iterator<Item = ObjectRef> + '_ {
-        std::iter::empty()
+        let active = self.executor.ports.iter().filter(|it| it.phase() == Phase::Active);
+        active.filter(|it| it.attachment().is_nameless()).map(|it| it.id())
+    }
+
+    fn tell_port(
+        &mut self,
+        port: ObjectRef,
+        event: Event,
+        now: Duration,
+        sink: &mut dyn Sink,
+    ) -> bool {
+        self.wake(now, sink);
+        let Some(index) = self.executor.ports.index_of(port) else { return false };
+        self.executor.port_event(index, event, sink);
+        self.executor.drain(sink);
+        true
     }
 }

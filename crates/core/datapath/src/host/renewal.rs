@@ -1,8 +1,6 @@
 //! Keeps the gateways' record of a flow alive for as long as packets from the outside keep the flow.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use meshgate_model::{HostRef, ObjectRef, TenantId};
+use meshgate_model::{HostRef, Life, ObjectRef};
 use meshgate_wire::{packet::Transport, tunnel::Header};
 
 use super::{
@@ -15,69 +13,16 @@ use crate::{
     conntrack::{Flow, FlowTable, Found, NatKind, PortIndex, Renewal, Side},
     migration::Message,
     pipeline::CtState,
-    recovery::{Budget, Translation, TranslationKey},
-    time::{Millis, Time},
+    recovery::Translation,
+    time::Time,
 };
-
-/// A flow's renewal is not asked for again this soon, unless it has been answered.
-const REPEAT_GAP: Millis = Millis(50);
-
-/// A host heeds `Crowded` only after so many of a tenant's renewals in a period. Or a flood at other hosts
-/// would shut the forwarded ports here.
-const QUIET_RENEWALS: usize = 64;
-
-/// The renewals of the present period.
-#[derive(Default)]
-pub struct Renewals {
-    budget: Budget,
-    /// The tenants for which a gateway has had enough new flows, from all hosts together.
-    crowded: BTreeSet<TenantId>,
-    unanswered: BTreeMap<(ObjectRef, TranslationKey), Time>,
-}
-
-impl Renewals {
-    #[inline]
-    pub fn expire(&mut self, now: Time) {
-        if self.budget.is_over(now) {
-            *self = Self::default();
-        }
-    }
-
-    pub fn begin(&mut self, port: ObjectRef, flow: TranslationKey, now: Time) {
-        self.budget.count(port.tenant, now);
-        self.unanswered.insert((port, flow), now);
-    }
-
-    pub fn end(&mut self, port: ObjectRef, flow: TranslationKey) {
-        self.unanswered.remove(&(port, flow));
-    }
-
-    /// It lasts to the end of the period.
-    pub fn note_crowded(&mut self, tenant: TenantId) {
-        if self.budget.of(tenant) >= QUIET_RENEWALS {
-            self.crowded.insert(tenant);
-        }
-    }
-
-    fn is_under_way(&self, port: ObjectRef, flow: TranslationKey, now: Time) -> bool {
-        self.unanswered.get(&(port, flow)).is_some_and(|&asked| now < asked + REPEAT_GAP)
-    }
-
-    /// A tenant may ask for as many as are left, and for new flows half of that.
-    fn has_room(&self, tenant: TenantId, is_new: bool) -> bool {
-        match is_new {
-            true => self.budget.has_room(tenant, 3) && !self.crowded.contains(&tenant),
-            false => self.budget.has_room(tenant, 1),
-        }
-    }
-}
 
 /// Asks for a renewal if this inbound packet makes one due. Returns a verdict if the packet must wait
 /// for the answer.
 #[inline]
 pub fn request(
     host: &HostView,
-    header: &Header,
+    (header, life): (&Header, Life),
     ct_state: &CtState,
     transport: impl FnOnce() -> Transport,
     effects: &mut Vec<SideEffect>,
@@ -94,7 +39,7 @@ pub fn request(
     if renewal == Renewal::NotDue {
         return None;
     }
-    let translation = Translation::of(&flow)?;
+    let translation = Translation { life, ..Translation::of(&flow)? };
     let is_new = matches!(ct_state, CtState::New(_));
     let has_room = host.renewals.has_room(port.tenant, is_new);
     if is_new && !has_room {

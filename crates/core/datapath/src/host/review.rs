@@ -29,11 +29,11 @@ fn review_freeze(executor: &mut Executor, port: ObjectRef, sink: &mut dyn Sink) 
     let is_made_up = |it: Generation| it > newest && it.epoch() >= version.epoch();
     let own = local.ownership();
     // A port that came and went between two updates was never reconciled with its deletion.
-    if newest == Generation::NONE && own.known_at() < version {
+    if newest == Generation::NONE && own.known_at < version {
         return executor.port_event(local.index(), Event::Reconcile, sink);
     }
-    if is_made_up(own.fence()) || is_made_up(own.forgotten().newest()) || own.known_at() > version {
+    if is_made_up(own.fence()) || own.known_at > version {
         executor.output.stats.count(Counter::PeersRefuted);
-        executor.port_event(local.index(), Event::Refuted(newest, version), sink);
+        executor.port_event(local.index(), Event::Refuted(version), sink);
     }
 }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{Binding, Generation, ObjectRef};
-use meshgate_wire::packet::{EtherType, Ethernet};
+use meshgate_model::{Generation, ObjectRef};
 
 use super::view::HostView;
 use crate::{
@@ -76,16 +75,9 @@ pub fn review(
 
 /// The move that a frame from the port's own device shows to have failed: the guest is back on the
 /// host that was frozen for it.
-pub fn shown_by(
-    host: &HostView,
-    local: &LocalPort,
-    link: Ethernet,
-    came: Time,
-) -> Option<Generation> {
+pub fn shown_by(host: &HostView, local: &LocalPort, came: Time) -> Option<Generation> {
     let (pending, from) = frozen_for(host, local)?;
-    let is_guests = link.source == local.config.as_ref()?.mac
-        && matches!(link.ether_type, EtherType::RARP | EtherType::ARP | EtherType::IPV4);
-    (is_guests && came >= from).then_some(pending)
+    (came >= from).then_some(pending)
 }
 
 /// What to report if the guest speaks, on a host that is or may have been frozen for a prepared move, and from when.
@@ -106,27 +98,17 @@ pub fn frozen_for(host: &HostView, local: &LocalPort) -> Option<(Generation, Tim
 fn may_have_been_frozen(host: &HostView, local: &LocalPort) -> Option<Generation> {
     let switchover = host.switchover(local)?;
     let pending = switchover.pending().filter(|_| switchover.incoming().is_none())?;
-    let is_forgotten = pending.generation <= local.ownership().forgotten().newest();
+    let is_forgotten = pending.generation == local.ownership().forgotten_move;
     (is_forgotten && switchover.here().is_some() && !matches!(local.phase(), Phase::Away(_)))
         .then(|| pending.rollback_generation())
 }
 
-/// From when to probe a guest that may run here, but cannot be called until it has sent a frame. Either a restore has
-/// erased its binding, or this host has forgotten whether the prepared move has brought it. The answer proves no more than
-/// any other frame. It is never asked for as a device's first, which would begin the proof of a boot.
+/// From when to probe a guest that may run here, but cannot be called until it has sent a frame, because this host
+/// has forgotten whether the prepared move has brought it. The answer proves no more than any other frame.
 pub fn unheard_from(host: &HostView, local: &LocalPort) -> Option<Time> {
-    if !matches!(local.phase(), Phase::Away(_)) || local.has_unused_device() {
-        return None;
-    }
-    let (switchover, own) = (host.switchover(local)?, local.ownership());
-    let may_have_come = |to: Binding| {
-        local.device().is_some()
-            && own.fence() < to.generation
-            && to.generation <= own.forgotten().newest()
-    };
-    let is_unheard = switchover.here().is_some_and(|it| local.awaits_sign_under(it))
-        || switchover.incoming().is_some_and(may_have_come);
-    is_unheard.then(|| host.now + PROBE_GAP)
+    let (to, own) = (host.switchover(local)?.incoming()?, local.ownership());
+    let may_have_come = own.fence() < to.generation && to.generation == own.forgotten_move;
+    (may_have_come && local.attachment().guest().is_some()).then(|| host.now + PROBE_GAP)
 }
 
 /// An ARP probe for the guest's address (RFC 5227), which it answers and learns nothing from.

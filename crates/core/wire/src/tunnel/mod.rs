@@ -13,6 +13,7 @@
 //! ```
 //!
 //! The outside has no generation, so on the way to a gateway that word carries a [`PrivateSource`].
+//! Such a frame's MAC addresses carry a [`Stamp`].
 //!
 //! Each pair of agents has its own key for each tenant. So a packet is worthless at any other host,
 //! even one that has taken over the address. `docs/internals/tunnel.md` specifies all of it.
@@ -41,6 +42,7 @@ mod peers;
 mod session;
 #[cfg(test)]
 mod session_tests;
+mod stamp;
 mod timestamps;
 
 use std::net::SocketAddrV4;
@@ -53,6 +55,7 @@ pub use marks::{BetweenHosts, FromGateway, Marks, Notice, OpenedBy, ProbeOf};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use peers::{Peers, Refusal, Reply};
 pub use session::{Handshake, sequence_lead};
+pub use stamp::Stamp;
 pub use timestamps::{PathSample, Timestamps};
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};

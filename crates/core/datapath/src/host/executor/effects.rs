@@ -6,16 +6,15 @@ use super::Executor;
 use crate::host::{
     commit::cut_flow,
     gateways::Expectation,
-    queue::Entry,
-    renewal::{self},
-    sightings::{self},
+    queue::{Entry, Origin},
+    renewal, sightings,
     verdict::{Reply, SideEffect},
 };
 use crate::{
     Sink,
-    conntrack::{Holding, PortIndex, Uptime},
+    conntrack::PortIndex,
     effects::{Effect, HostParts},
-    migration::{self, Cursor, Message, Pull},
+    migration::{self, Cursor, Holding, Message, Pull},
     ports::Event,
 };
 
@@ -45,8 +44,8 @@ impl Executor {
                     output.state_message(config, to, port, &Message::Locate, sink);
                 }
             }
-            SideEffect::Relayed(port, frame) => {
-                self.enqueue(Entry::Vm { port, relayed: true, run: None }, frame)
+            SideEffect::Relayed(port, run, frame) => {
+                self.enqueue(Entry::Vm { port, origin: Origin::OldHost(run) }, frame)
             }
             SideEffect::Want(tenant, what) => output.want(tenant, what, *now, sink),
             SideEffect::Hint(hint, to, port, message) => {
@@ -83,10 +82,16 @@ impl Executor {
         }
     }
 
-    fn answer_pull(&mut self, port: ObjectRef, pull: Pull, version: Version, sink: &mut dyn Sink) {
+    fn answer_pull(
+        &mut self,
+        port: ObjectRef,
+        pull: Box<Pull>,
+        version: Version,
+        sink: &mut dyn Sink,
+    ) {
         if pull.freeze.is_some() && self.ports.has_room_for_unknown(port.tenant) {
             // Config that has yet to come may bind the port here, so even an unknown port is frozen.
-            self.ports.find_or_add((port, version), &self.flows, self.nonces.draw());
+            self.ports.find_or_add((port, version), None, &self.flows, self.nonces.draw());
         }
         if let Some(index) = self.ports.index_of(port) {
             if pull.freeze.is_some() {
@@ -94,10 +99,9 @@ impl Executor {
             }
             self.port_event(index, Event::Pull(pull), sink);
         } else if pull.freeze.is_none() {
-            let holding =
-                Holding { forgotten: self.flows.guard.forgotten(port), ..Holding::default() };
+            let holding = Holding { host: Some(self.config.tag), ..Holding::default() };
             let cursor = Cursor { sync_epoch: 0, time: self.now };
-            for chunk in migration::answer(&pull, holding, |_| false, &self.flows, cursor) {
+            for chunk in migration::chunks(&pull, holding, |_| false, &self.flows, cursor) {
                 self.output.state_message(
                     &self.config,
                     pull.asker,
@@ -111,23 +115,19 @@ impl Executor {
 
     /// Gives an event to a port's state machine, and carries out the effects that it returns.
     pub fn port_event(&mut self, index: PortIndex, event: Event, sink: &mut dyn Sink) {
+        let uptime = self.uptime(self.now);
         let Some(local) = self.ports.get_mut(index) else { return };
         let port = local.id();
         let host = HostParts {
             me: self.config.fleet.me,
             tenant: self.config.tenant(port.tenant),
             gateways: &self.config.fleet.gateways,
-            is_config_unconfirmed: self.config.is_unconfirmed(&self.flows),
+            tag: self.config.tag,
             config_current_at: self.config.freshness.current_at(),
             flows: &mut self.flows,
             nonces: &mut self.nonces,
             now: self.now,
-            awake_since: self.awake_since,
-            waited: (self.output.admission.now() - self.output.admission.came()).into(),
-            uptime: Uptime {
-                now: self.uptime.now + self.now.since(self.awake_since),
-                ..self.uptime
-            },
+            uptime,
         };
         let mut is_removed = false;
         for effect in local.handle(event, host) {
@@ -137,10 +137,12 @@ impl Executor {
                 }
                 Effect::RequestRanges(request) => sink.ask_ranges(request),
                 Effect::SetPlacement(placement) => sink.port_placed(port, placement),
-                Effect::MarkDevice(device) => sink.mark_device(port, device),
+                Effect::ProbeGuest => {
+                    let probe = self.ports.get(index).and_then(sightings::probe);
+                    probe.inspect(|probe| sink.probe_guest(port, probe));
+                }
                 Effect::FollowMove(generation) => self.config.follow_move(port, generation),
                 Effect::RetryPackets => self.queues.retry_port(port),
-                Effect::ConfirmAfter(time) => self.config.freshness.need_after(time),
                 Effect::WakeAt(time) => self.wake_ports_at(time),
                 // Last, because the tenant's key may go with it.
                 Effect::Remove => is_removed = true,
@@ -159,7 +161,7 @@ impl Executor {
         let (local, host) = (index.and_then(|index| self.ports.get(index)), self.view());
         let sighting = local.and_then(|it| sightings::review(&host, it, self.sightings.get(port)));
         let frozen = local
-            .filter(|it| it.device().is_some())
+            .filter(|it| it.attachment().guest().is_some())
             .and_then(|it| sightings::frozen_for(&host, it));
         let unheard = local.and_then(|it| sightings::unheard_from(&host, it));
         self.sightings.set(port, sighting);
@@ -175,10 +177,6 @@ impl Executor {
     }
 
     fn remove_port(&mut self, port: ObjectRef, index: PortIndex) {
-        // If the port came back before its next device, these would pass for an emulated VM's frames.
-        if self.ports.get(index).is_some_and(|local| local.device().is_some()) {
-            self.queues.discard_from_vm(port, None, &mut self.output.stats.drops);
-        }
         self.fragments.forget(index);
         self.ports.remove(port);
         if !self.waiting.is_empty() {

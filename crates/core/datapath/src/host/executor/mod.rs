@@ -7,7 +7,7 @@ mod peers;
 
 use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range};
 
-use meshgate_model::{Epoch, ObjectRef, Port, TenantId};
+use meshgate_model::{ObjectRef, Port, TenantId};
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ip},
     stream::{Want, Wanted},
@@ -15,30 +15,30 @@ use meshgate_wire::{
 };
 
 use super::{
-    apply,
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
     egress,
     gateways::Gateways,
-    guest_signs, ingress,
+    ingress,
     output::Output,
-    queue::{Entry, Queues, Wait, Work},
+    queue::{Entry, Origin, Queues, Wait, Work},
     reach::Reach,
-    renewal::Renewals,
+    recovery,
     sightings::Sightings,
     tunnel,
     verdict::{Action, Reply, SideEffect, Target, Verdict},
     view::{Frame, HostView},
 };
 use crate::{
-    Counter, Device, DropReason, Sink,
-    conntrack::{FlowTable, Forgotten, NatKind, Uptime},
+    Counter, DropReason, Guest, Sink,
+    conntrack::{FlowTable, NatKind, UNNAMED},
     effects::Nonces,
     migration::Message,
     overload::Offer,
     pipeline::Fragments,
     ports::{Event, LocalPort, LocalPorts},
-    time::Time,
+    recovery::Renewals,
+    time::{Millis, Time},
 };
 
 /// More than any packet needs: its sender's egress twice, and then a local port's ingress.
@@ -50,11 +50,9 @@ const MAX_FRAGMENTS_PER_EVENT: usize = 512;
 
 pub struct Executor {
     pub config: Config,
-    /// The latest that any update has had.
-    pub epoch: Option<Epoch>,
     pub ports: LocalPorts,
     /// The ports of the config that should be among those, but found no room.
-    pub waiting: BTreeMap<ObjectRef, (Port, Option<Forgotten>)>,
+    pub waiting: BTreeMap<ObjectRef, Port>,
     pub flows: FlowTable,
     pub queues: Queues,
     pub gateways: Gateways,
@@ -63,8 +61,8 @@ pub struct Executor {
     pub now: Time,
     /// Since when the clock has run without a restart or a pause.
     pub awake_since: Time,
-    /// As it was at that time.
-    pub uptime: Uptime,
+    /// The machine's clock at that time.
+    pub uptime_on_waking: Time,
     fragments: Fragments,
     /// How many the present event has made.
     fragments_made: usize,
@@ -88,7 +86,6 @@ impl Executor {
     pub fn new(config: Config, flows: FlowTable, peers: Peers, seed: u64, now: Time) -> Self {
         Self {
             config,
-            epoch: None,
             ports: LocalPorts::restore(&flows, seed),
             waiting: BTreeMap::new(),
             flows,
@@ -98,7 +95,7 @@ impl Executor {
             nonces: Nonces::new(seed),
             now,
             awake_since: now,
-            uptime: Uptime::default(),
+            uptime_on_waking: Time::ZERO,
             fragments: Fragments::new(seed),
             fragments_made: 0,
             renewals: Renewals::default(),
@@ -140,8 +137,35 @@ impl Executor {
         for index in self.ports.iter().map(LocalPort::index).collect::<Vec<_>>() {
             self.port_event(index, Event::Reconcile, sink);
         }
-        apply::admit_waiting(self, sink);
+        self.admit_waiting(sink);
         self.drain(sink);
+    }
+
+    /// Adds the ports that found no room in the rollback guard, as far as there is some now.
+    fn admit_waiting(&mut self, sink: &mut dyn Sink) {
+        let mut is_full = false;
+        for (port, config) in mem::take(&mut self.waiting) {
+            let version = self.config.tenant(port.tenant).map(|tenant| tenant.version);
+            let added = version.filter(|_| !is_full).and_then(|version| {
+                self.ports.find_or_add(
+                    (port, version),
+                    Some(&config),
+                    &self.flows,
+                    self.nonces.draw(),
+                )
+            });
+            // Another host's pull may have added it meanwhile.
+            let Some(index) = added.or_else(|| self.ports.index_of(port)) else {
+                is_full = true;
+                self.waiting.insert(port, config);
+                continue;
+            };
+            self.ports
+                .get_mut(index)
+                .into_iter()
+                .for_each(|local| local.config = Some(config.clone()));
+            self.port_event(index, Event::Reconcile, sink);
+        }
     }
 
     /// Retries the packets that have waited for a check of the gateway, if that is over.
@@ -221,14 +245,19 @@ impl Executor {
         let (mut effects, length) = (mem::take(&mut self.side_effects), bytes.len());
         let mut frame = Frame::default();
         let mut verdict = match *entry {
-            Entry::Vm { port, relayed, run } => {
+            Entry::Vm { port, origin } => {
                 frame = Frame::parse(bytes);
-                if let Some(run) = run {
-                    self.follow_run(port, run, sink);
+                if let Origin::Device(Some(guest)) = origin {
+                    self.follow_guest(port, guest, sink);
                 }
                 let index = self.ports.index_of(port);
-                if let Some(local) = index.and_then(|it| self.ports.get(it)).filter(|_| !relayed) {
-                    guest_signs::observe(&self.view(), local, &frame, came, &mut effects);
+                if let Origin::Device(_) = origin
+                    && let Some((local, link)) =
+                        index.and_then(|it| self.ports.get(it)).zip(frame.link)
+                {
+                    let admission = &self.output.admission;
+                    let waited = Millis::from(admission.now() - admission.came());
+                    recovery::before(&self.view(), local, link, (came, waited), &mut effects);
                     self.apply_side_effects(&mut effects, sink);
                 }
                 let local = index.and_then(|index| self.ports.get(index));
@@ -239,7 +268,7 @@ impl Executor {
                         &self.view(),
                         port,
                         local,
-                        (relayed, came),
+                        (origin, came),
                         &frame,
                         &mut effects,
                     ),
@@ -306,7 +335,7 @@ impl Executor {
                     self.output.stats.count(Counter::Held);
                 }
                 let work = Work { entry: *entry, bytes: bytes.to_vec(), came };
-                self.queues.defer(work, (wait, port), reason, self.now);
+                self.queues.defer(work, (wait, port), reason);
             }
             Verdict::Defer(Wait::Migration, ..) => return Err(DropReason::HoldFull),
             Verdict::Defer(_, _, reason) | Verdict::Drop(reason) => return Err(reason),
@@ -318,16 +347,17 @@ impl Executor {
         Ok(Next::Done)
     }
 
-    /// Each run of an emulated VM is another device.
+    /// The port's frames are this guest's. Those of any other that are pending must not pass for them.
     #[inline]
-    pub fn follow_run(&mut self, port: ObjectRef, run: Device, sink: &mut dyn Sink) {
-        let Some(local) = self.ports.find(port).filter(|it| it.device() != Some(run.id)) else {
-            return;
-        };
-        if local.device().is_some() {
-            self.queues.discard_from_vm(port, Some(run), &mut self.output.stats.drops);
+    pub fn follow_guest(&mut self, port: ObjectRef, guest: Guest, sink: &mut dyn Sink) {
+        let Some(local) = self.ports.find(port) else { return };
+        let (index, before) = (local.index(), local.attachment().guest());
+        if before != Some(guest) {
+            if before.is_none_or(|it| it.device != guest.device) {
+                self.queues.discard_from_vm(port, Some(guest), &mut self.output.stats.drops);
+            }
+            self.port_event(index, Event::Attached(guest), sink);
         }
-        self.port_event(local.index(), Event::Plugged(run, None), sink);
     }
 
     /// Sheds a packet that this host, or its path through the underlay, has no room for.
@@ -363,7 +393,7 @@ impl Executor {
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
         let (port, index, now) = (update.port, update.port_index, self.now);
-        let changed = update.commit(packet, &mut self.flows, &mut self.ports, now)?;
+        let changed = update.commit(packet, &mut self.flows, now)?;
         if is_first_fragment(packet) {
             update.remember_fragment((packet, number), &mut self.fragments, now);
             self.queues.retry_fragments(port);
@@ -404,7 +434,11 @@ impl Executor {
                 }
             }
             Target::Successor(to, port) => {
-                let message = Message::InFlightPacket(frame.to_vec());
+                let table = self.ports.find(port).and_then(LocalPort::table);
+                let message = match table.map_or(UNNAMED, |it| it.run) {
+                    UNNAMED => Message::InFlightPacket(frame.to_vec()),
+                    run => Message::InFlight(run, frame.to_vec()),
+                };
                 self.output.state_message(&self.config, to, port, &message, sink);
             }
             Target::Gateway(..) => debug_assert!(false, "no gateway has been chosen"),
@@ -419,6 +453,11 @@ impl Executor {
 
     pub fn wake_ports_at(&mut self, time: Time) {
         self.ports_due = self.ports_due.min(time);
+    }
+
+    /// The machine's clock when the host's shows `now`.
+    pub fn uptime(&self, now: Time) -> Time {
+        self.uptime_on_waking + now.since(self.awake_since)
     }
 
     pub fn view(&self) -> HostView<'_> {

@@ -6,15 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{
-    Epoch, Generation, Id, MAX_PREVIOUS_BINDINGS, Port, RangeState, TenantId, Version,
-};
+use meshgate_model::{Epoch, Generation, Id, MAX_PREVIOUS_BINDINGS, Port, TenantId, Version};
 
 use super::lifetime;
-use crate::{
-    conntrack::{DATAGRAM_IDLE, ESTABLISHED_IDLE},
-    time::Time,
-};
+use crate::{conntrack::DATAGRAM_IDLE, time::Time};
 
 /// The ids that date a port.
 #[derive(Clone, Copy, Default)]
@@ -23,16 +18,12 @@ pub struct PortIds {
     oldest_range: Option<Id>,
     /// Of its ranges and its bindings.
     pub newest: Id,
-    /// The newest spare, which stands for those of all its routers.
-    pub spare: Option<Id>,
-    pub oldest_spare: Id,
 }
 
 impl PortIds {
     pub fn of(port: &Port) -> Self {
         let Some(detail) = &port.detail else { return Self::default() };
         let ranges = || detail.ranges.iter().map(|range| range.id);
-        let spares = detail.ranges.iter().filter(|range| range.state == RangeState::Spare);
         let first = detail.previous.last().or(port.binding.as_ref());
         let bindings = port.binding.iter().chain(&port.prepared).chain(detail.previous.first());
         let is_remembered = detail.previous.len() < MAX_PREVIOUS_BINDINGS;
@@ -43,48 +34,26 @@ impl PortIds {
                 .chain(bindings.map(|it| Id(it.generation.0)))
                 .max()
                 .unwrap_or_default(),
-            spare: spares.clone().map(|range| range.id).max(),
-            oldest_spare: spares.map(|range| range.id).min().unwrap_or_default(),
         }
     }
-}
-
-/// How far the record of one port is known to be complete.
-#[derive(Clone, Copy, Default)]
-pub struct Covered {
-    /// A flow from before the record began may be alive until then.
-    pub unrecorded_until: Time,
-    /// Its newest spare range, if the record has seen every connection that could still be using a spare.
-    pub spare: Option<Id>,
-    pub oldest_spare: Id,
-    /// It has seen every packet that a later binding than this has sent.
-    pub bindings_after: Option<Generation>,
-    /// This process has seen every packet since then.
-    pub watched_since: Time,
 }
 
 /// Where the record began. A later process can go on from this, if it has the record too.
 pub struct Origin {
     pub began: Time,
-    pub restored_at: Time,
     /// Of each tenant that existed then, the newest id of a range or of a public port's binding.
     pub newest_ids: Vec<(TenantId, Id)>,
-    /// The release that began it noted which bindings had sent packets.
-    pub has_bindings: bool,
 }
 
 impl Origin {
     pub fn new(newest: impl Iterator<Item = (TenantId, Id)>, began: Time) -> Self {
-        Self { began, restored_at: Time::ZERO, newest_ids: newest.collect(), has_bindings: true }
+        Self { began, newest_ids: newest.collect() }
     }
 }
 
 pub struct Coverage {
     /// Flows may have passed unrecorded until then.
     began: Time,
-    has_bindings: bool,
-    /// When a restore was last seen. It can turn a range that has been used into a spare again.
-    restored_at: Time,
     /// The tenants that existed at the beginning.
     tenants: BTreeMap<TenantId, Ranges>,
 }
@@ -95,14 +64,10 @@ struct Ranges {
 }
 
 impl Coverage {
-    pub fn new(Origin { began, restored_at, newest_ids, has_bindings }: Origin) -> Self {
+    pub fn new(Origin { began, newest_ids }: Origin) -> Self {
         let ranges = |(id, newest_before)| (id, Ranges { newest_before, oldest_after: None });
         let tenants = newest_ids.into_iter().map(ranges).collect();
-        Self { began, has_bindings, restored_at, tenants }
-    }
-
-    pub fn note_restore(&mut self, now: Time) {
-        self.restored_at = now;
+        Self { began, tenants }
     }
 
     /// A port has been written, in this epoch.
@@ -113,7 +78,8 @@ impl Coverage {
         }
     }
 
-    pub fn of(&self, tenant: TenantId, ids: PortIds, epoch: Epoch, now: Time) -> Covered {
+    /// Until when a flow of the port from before the record began may be alive.
+    pub fn unrecorded_until(&self, tenant: TenantId, ids: PortIds) -> Time {
         // A binding draws its generation just before its ranges.
         let came_later = self.tenants.get(&tenant).is_none_or(|ranges| {
             let pair = ids.first_generation.zip(ranges.oldest_after);
@@ -121,23 +87,7 @@ impl Coverage {
                 generation >= Generation(range.0.saturating_sub(1))
             })
         });
-        let has_watched = now > self.began.max(self.restored_at) + lifetime(ESTABLISHED_IDLE);
-        let newest_before = self.tenants.get(&tenant).map_or(Id(0), |it| it.newest_before);
-        // The bindings of a port that was not public then are not among those ids.
-        let is_dated = came_later || ids.oldest_range.is_some_and(|it| it <= newest_before);
-        Covered {
-            watched_since: self.began,
-            bindings_after: (self.has_bindings && is_dated).then_some(Generation(newest_before.0)),
-            unrecorded_until: if came_later {
-                Time::ZERO
-            } else {
-                self.began + lifetime(DATAGRAM_IDLE)
-            },
-            spare: ids
-                .spare
-                .filter(|_| has_watched || self.is_new(tenant, ids.oldest_spare, epoch)),
-            oldest_spare: ids.oldest_spare,
-        }
+        if came_later { Time::ZERO } else { self.began + lifetime(DATAGRAM_IDLE) }
     }
 
     /// Whether a range was granted after the record began. One from an earlier epoch may have been
@@ -155,14 +105,8 @@ mod tests {
     const TENANT: TenantId = TenantId(1);
 
     fn bound_at(generation: u64, range: u64) -> PortIds {
-        let (oldest_range, spare) = (Some(Id(range)), Some(Id(range + 1)));
-        PortIds {
-            first_generation: Some(Generation(generation)),
-            oldest_range,
-            spare,
-            oldest_spare: Id(range + 1),
-            ..PortIds::default()
-        }
+        let (first_generation, oldest_range) = (Some(Generation(generation)), Some(Id(range)));
+        PortIds { first_generation, oldest_range, ..PortIds::default() }
     }
 
     #[test]
@@ -173,9 +117,7 @@ mod tests {
         ports.iter().for_each(|&ids| coverage.note_port(TENANT, ids, Epoch(0)));
         // A restore brings back a range that was given up before the beginning.
         coverage.note_port(TENANT, bound_at(25, 26), Epoch(1));
-        let of = |epoch| ports.map(|ids| coverage.of(TENANT, ids, Epoch(epoch), Time::ZERO));
-        assert_eq!(of(1).map(|it| it.unrecorded_until == Time::ZERO), [false, false, true, true]);
-        assert_eq!(of(0).map(|it| it.spare.is_some()), [false, true, true, true]);
-        assert_eq!(of(1).map(|it| it.spare.is_some()), [false; 4]);
+        let is_covered = ports.map(|ids| coverage.unrecorded_until(TENANT, ids) == Time::ZERO);
+        assert_eq!(is_covered, [false, false, true, true]);
     }
 }

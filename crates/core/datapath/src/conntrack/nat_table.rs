@@ -1,0 +1,196 @@
+//! What is known about the translations of one run of a guest.
+//!
+//! The rules are those of `docs/internals/nat-state.md`, and `crates/lab/modelcheck` checks them.
+//! Change no clause here without changing the model first.
+
+use std::num::NonZeroU32;
+
+use meshgate_model::{Epoch, HostTag, Id, Life, Run, Start, Term, Version};
+use meshgate_schema::Schema;
+
+use crate::time::Time;
+
+/// One run's table, without its flows. Those are the ones that [belong to a run](super::Flow::belongs_to_run).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct NatTable {
+    /// The id in the run's name, or [`UNNAMED`].
+    #[schema(1)]
+    pub run: u64,
+    #[schema(2)]
+    pub life: Life,
+    /// `None` if the run ended before the agent attached to it.
+    #[schema(3)]
+    pub device: Option<NonZeroU32>,
+    /// The port's frames come from this run.
+    #[schema(4)]
+    pub is_attached: bool,
+    /// The guest has sent a frame in this run.
+    #[schema(5)]
+    pub has_met_guest: bool,
+    /// The last child that has asked for it.
+    #[schema(6)]
+    pub child: Option<u64>,
+    /// It does not change, and serves nothing, until its guest speaks here again.
+    #[schema(7)]
+    pub is_frozen: bool,
+    #[schema(8)]
+    pub past: Past,
+    /// When it got its term, by this host's clock.
+    #[schema(9)]
+    pub term_since: Time,
+    /// When any flow of datagrams that it lacks will have expired, by the machine's clock.
+    #[schema(10)]
+    pub whole_at: Option<Time>,
+    /// The run began with a boot.
+    #[schema(11)]
+    pub is_booted: bool,
+}
+
+/// In place of a run's id, for a guest that release 0.2.0 has served.
+pub const UNNAMED: u64 = 0;
+
+/// How much of its guest's past a table has. A child inherits it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Past {
+    /// The newest earlier table that it has yet to take.
+    #[schema(1)]
+    pub lacks: Option<Parent>,
+    /// It opens nothing without one. A boot's is zero.
+    #[schema(2)]
+    pub term: Option<Id>,
+    /// The term before that, if the store can vouch for it.
+    #[schema(3)]
+    pub follows: Option<Id>,
+    /// It has every TCP connection since the boot.
+    #[schema(4)]
+    pub is_complete: bool,
+    #[schema(5)]
+    pub datagrams: Coverage,
+    /// It has forgotten its datagrams once, so those of any earlier table are outdated.
+    #[schema(6)]
+    pub has_forgotten: bool,
+}
+
+/// A table that is asked for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Parent {
+    #[schema(1)]
+    pub host: HostTag,
+    #[schema(2)]
+    pub run: u64,
+    /// The run that came from it, in whose name a later one asks too.
+    #[schema(3)]
+    pub child: u64,
+}
+
+/// Which of its guest's live flows other than TCP a table has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
+#[schema(closed)]
+pub enum Coverage {
+    /// None, and it may have none before it gets a term.
+    #[default]
+    #[schema(1)]
+    Barred,
+    /// Those that it has are right, but it opens no other.
+    #[schema(2)]
+    Partial,
+    #[schema(3)]
+    Whole,
+}
+
+impl Past {
+    /// Rule 2.
+    pub const BOOT: Self = Self {
+        lacks: None,
+        term: Some(Id(0)),
+        follows: None,
+        is_complete: true,
+        datagrams: Coverage::Whole,
+        has_forgotten: false,
+    };
+
+    /// Rule 5: under any term but the very next, datagrams may have left that neither table has.
+    pub fn takes_datagrams_of(&self, parent: &Self) -> bool {
+        let is_next = self.term.is_none() || self.follows == parent.term;
+        is_next && !self.has_forgotten && parent.datagrams != Coverage::Barred
+    }
+
+    /// Rule 3, once all the flows that it may take are in its table.
+    pub fn inherit(&mut self, parent: &Self) {
+        if self.takes_datagrams_of(parent) {
+            self.datagrams = self.datagrams.max(parent.datagrams);
+        }
+        if self.term.is_none() {
+            (self.term, self.follows) = (parent.term, parent.follows);
+        }
+        self.lacks = parent.lacks;
+        self.is_complete |= parent.is_complete;
+        self.has_forgotten |= parent.has_forgotten;
+    }
+
+    /// Whether it knows every TCP connection on the active ranges of a port whose config has this term.
+    pub fn knows_active_ranges(&self, latest: Term) -> bool {
+        self.is_complete || self.term == Some(latest.number) && latest.number != Id(0)
+    }
+}
+
+impl NatTable {
+    /// Rules 1 and 2.
+    pub fn of(Run { name, start }: Run) -> Self {
+        let past = match start {
+            Start::Booted => Past::BOOT,
+            Start::From(parent) => {
+                let lacks = Some(Parent { host: parent.host, run: parent.id, child: name.id });
+                Past { lacks, ..Past::default() }
+            }
+            Start::Unknown => Past::default(),
+        };
+        Self {
+            run: name.id,
+            life: name.life,
+            past,
+            is_booted: start == Start::Booted,
+            ..Self::default()
+        }
+    }
+
+    /// Whether its guest runs here, as far as this host can know. Only then is it used, or added to.
+    pub fn is_serving(&self) -> bool {
+        self.is_attached && self.has_met_guest && !self.is_frozen
+    }
+
+    /// Whether another table of its life has drawn a later term, and so may have had the guest.
+    pub fn is_overtaken(&self, latest: Term) -> bool {
+        latest.life == self.life && self.past.term.is_some_and(|own| own < latest.number)
+    }
+
+    /// Rule 5, for config of that epoch with that term.
+    pub fn needs_term(&self, latest: Term, epoch: Epoch) -> bool {
+        let is_ahead = |own: Id| own > latest.number && Version(own.0).epoch() >= epoch;
+        self.past.datagrams == Coverage::Barred
+            || self.is_overtaken(latest)
+            || !self.past.knows_active_ranges(latest) && !self.past.term.is_some_and(is_ahead)
+    }
+
+    /// Rule 5. Its flows of datagrams must be gone.
+    pub fn begin_term(&mut self, number: Id, follows: Option<Id>, now: Time) {
+        debug_assert_eq!(self.past.datagrams, Coverage::Barred);
+        (self.past.term, self.past.follows) = (Some(number), follows);
+        (self.past.datagrams, self.term_since) = (Coverage::Partial, now);
+    }
+
+    /// Rule 4. The flows themselves must go next.
+    pub fn forget_datagrams(&mut self) {
+        (self.past.datagrams, self.past.has_forgotten) = (Coverage::Barred, true);
+        self.whole_at = None;
+    }
+
+    /// What is left of it without its flows. They were later than any earlier table's, so it takes none.
+    #[must_use]
+    pub fn lost(self) -> Self {
+        Self { past: Past::default(), whole_at: None, ..self }
+    }
+}

@@ -1,0 +1,176 @@
+//! All that a packet has to do with moves and lost state: one call [`before`] the pipeline, and one [`after`].
+//!
+//! A stage of the pipeline need know none of it. Any flow that it opens and that
+//! [belongs to a run](Flow::belongs_to_run) follows the guest, and is used only while that is right.
+
+use meshgate_model::Port;
+use meshgate_wire::{
+    packet::{EtherType, Ethernet, Ip, protocol},
+    tunnel::{End, Header},
+};
+
+use super::{
+    queue::Wait,
+    renewal, sightings,
+    verdict::{SideEffect, Verdict},
+    view::HostView,
+};
+use crate::{
+    DropReason,
+    conntrack::{Flow, Found, Side, State},
+    pipeline::{CtState, FILTERED, FollowUp, Plan, Rejection},
+    ports::{Event, LocalPort, Phase},
+    time::{Millis, Time},
+};
+
+/// How a packet has come to a port's pipeline.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    /// From its guest, and first to this host at that time.
+    Guest(Time),
+    /// From its guest in that run, by way of its old host.
+    OldHost(u64),
+    /// From another port, or from the outside.
+    Peer(&'a Header),
+}
+
+/// What a frame from a port's own device shows about its guest. The port must hear that before the frame
+/// is decided. It first `came` here at that time, and has `waited` in the agent's queues.
+#[inline]
+pub fn before(
+    host: &HostView,
+    local: &LocalPort,
+    link: Ethernet,
+    (came, waited): (Time, Millis),
+    effects: &mut Vec<SideEffect>,
+) {
+    let Some(port) = local.config.as_ref().filter(|port| is_from_guest(port, link)) else { return };
+    let mut has_arrived = false;
+    if port.prepared.is_some() {
+        if let Some(during) = sightings::shown_by(host, local, came) {
+            effects.push(SideEffect::GuestIsBack(local.id(), during));
+        }
+        let since = local.expected_since().unwrap_or(host.now);
+        let after = (came >= since).then(|| came - since);
+        let switchover = host.switchover(local).filter(|_| matches!(local.phase(), Phase::Away(_)));
+        if let Some(binding) = switchover.and_then(|it| it.started_by(link, after)) {
+            effects.push(SideEffect::Port(local.index(), Event::GuestArrived(binding.generation)));
+            has_arrived = true;
+        }
+    }
+    // A frame that has been held has been judged, and how long it had waited by then is forgotten.
+    let queued = if came == host.now { came.saturating_sub(waited) } else { Time::ZERO };
+    if local.attachment().awaits(local.table(), queued, host.awake_since) {
+        effects.push(SideEffect::Port(local.index(), Event::GuestSpoke));
+    } else if has_arrived {
+        effects.push(SideEffect::Port(local.index(), Event::Reconcile));
+    }
+}
+
+/// The host's own kernel sends on a TAP device too, but from another MAC address, or only IPv6.
+#[inline]
+fn is_from_guest(port: &Port, link: Ethernet) -> bool {
+    matches!(link.ether_type, EtherType::IPV4 | EtherType::ARP | EtherType::RARP)
+        && (link.source == port.mac || port.address_pairs.iter().any(|it| it.mac == link.source))
+}
+
+/// The verdict that takes the place of the pipeline's `decision`, if the packet must wait or be dropped.
+#[inline]
+pub fn after(
+    host: &HostView,
+    local: &LocalPort,
+    (source, packet): (Source, &Ip<&[u8]>),
+    decision: &Result<Plan, Rejection>,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Verdict> {
+    let ct_state = match decision {
+        Ok(plan) => &plan.ct_state,
+        Err(Rejection { reason, follow_up: FollowUp::None }) => {
+            return hold(host, local, source, *reason, effects);
+        }
+        Err(Rejection { reason, follow_up: FollowUp::Grow(_) })
+            if !local.snat_pool().knows_connections =>
+        {
+            return hold(host, local, source, *reason, effects);
+        }
+        Err(_) => return None,
+    };
+    let flow = ct_state.flow()?;
+    let refusal = match source {
+        _ if !local.may_use(flow) => DropReason::Unconfirmed,
+        Source::Peer(header) => {
+            return renewal::request(
+                host,
+                (header, local.life()),
+                ct_state,
+                || packet.transport(),
+                effects,
+            );
+        }
+        Source::Guest(came) if came == host.now => return None,
+        _ if replaces_open_flow(host, ct_state) => return Some(DropReason::NoFlow.into()),
+        Source::OldHost(run)
+            if flow.belongs_to_run() && may_be_outdated(host, local, run, ct_state) =>
+        {
+            return Some(DropReason::NoFlow.into());
+        }
+        Source::Guest(_) | Source::OldHost(_) => return None,
+    };
+    hold(host, local, source, refusal, effects).or(Some(refusal.into()))
+}
+
+/// Holds a refused packet whose flow may be about to come.
+fn hold(
+    host: &HostView,
+    local: &LocalPort,
+    source: Source,
+    reason: DropReason,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Verdict> {
+    let may_pass = match source {
+        Source::Peer(header) if header.source != End::OUTSIDE => local.expects_flows(host.now),
+        Source::Peer(_) if local.attachment().should_probe(local.table(), host.now) => {
+            effects.push(SideEffect::Port(local.index(), Event::Called));
+            true
+        }
+        Source::Peer(_) => local.is_recovering(host.now),
+        Source::Guest(_) | Source::OldHost(_) => match reason {
+            DropReason::Unconfirmed | DropReason::NatExhausted => local.is_recovering(host.now),
+            DropReason::NoFlow => local.expects_flows(host.now),
+            _ => false,
+        },
+    };
+    may_pass.then_some(Verdict::Defer(Wait::Table, local.id(), reason))
+}
+
+/// Later frames may have overtaken one that was held, or that the old host has passed on. So such a
+/// frame must not take a tuple from a connection that is open.
+fn replaces_open_flow(host: &HostView, ct_state: &CtState) -> bool {
+    let CtState::New(new) = ct_state else { return false };
+    let held = host.flows.find(new.port_index, new.sent_by(Side::Vm), host.now);
+    // What a middlebox hands back meets the flow that it has opened itself, on its way there.
+    let is_own = |held: &Flow| match new.protocol() {
+        protocol::TCP => held.state() == State::HalfOpen && held.opening == new.opening,
+        _ => !held.is_translated(),
+    };
+    held.is_some_and(|Found { flow, .. }| {
+        flow.state() != State::Closed && !(new.peer == FILTERED && is_own(&flow))
+    })
+}
+
+/// Whether a frame from that run may be older than its socket's connection: one that this run has begun,
+/// or one in a table that has yet to come. A frame from any run but the parent belongs to neither.
+fn may_be_outdated(host: &HostView, local: &LocalPort, run: u64, ct_state: &CtState) -> bool {
+    let may_be_later = match ct_state {
+        CtState::New(flow) => {
+            flow.protocol() == protocol::TCP
+                && local.table().is_some_and(|it| it.past.lacks.is_some())
+        }
+        CtState::Established(Found { flow, .. }) => {
+            flow.protocol() == protocol::TCP
+                && flow.changed > host.flows.exact_since(flow.port_index)
+        }
+        _ => false,
+    };
+    may_be_later || !local.attachment().follows(run)
+}

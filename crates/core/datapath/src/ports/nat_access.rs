@@ -1,0 +1,133 @@
+//! What a port's table lets its packets do.
+
+use meshgate_model::{Id, Life, Port};
+use meshgate_wire::{packet::protocol, tunnel::Stamp};
+
+use super::LocalPort;
+use crate::{
+    conntrack::{Coverage, Flow, NatTable},
+    pipeline::Missing,
+    recovery::WHOLE_AFTER,
+    time::{Millis, Time},
+};
+
+/// For this long after its table's last progress, a port holds the packets that more would let pass.
+const HOLD_TIME: Millis = Millis(900);
+
+impl LocalPort {
+    /// That of the attached run.
+    #[inline]
+    pub fn table(&self) -> Option<&NatTable> {
+        self.ownership().table.as_ref().filter(|table| table.is_attached)
+    }
+
+    #[inline]
+    fn serving(&self) -> Option<&NatTable> {
+        self.table().filter(|table| table.is_serving())
+    }
+
+    #[inline]
+    fn datagrams(&self, table: &NatTable) -> Coverage {
+        let is_overtaken = self.config.as_ref().is_some_and(|it| table.is_overtaken(it.term()));
+        if is_overtaken { Coverage::Barred } else { table.past.datagrams }
+    }
+
+    /// Whether a packet may pass by this flow.
+    #[inline]
+    pub fn may_use(&self, flow: &Flow) -> bool {
+        let is_usable =
+            |table| flow.protocol() == protocol::TCP || self.datagrams(table) != Coverage::Barred;
+        !flow.belongs_to_run() || self.serving().is_some_and(is_usable)
+    }
+
+    /// The live translations that the table may lack, and that a new flow might therefore belong to.
+    #[inline]
+    pub fn missing(&self, now: Time) -> Missing<'_> {
+        let Some(table) = self.serving().filter(|it| it.past.term.is_some()) else {
+            return Missing::Anything;
+        };
+        match (self.datagrams(table), &self.machine.recovery) {
+            (Coverage::Whole, _) => Missing::Nothing,
+            (Coverage::Partial, it) => {
+                it.only_missing(now).map_or(Missing::Datagrams, Missing::Disputed)
+            }
+            (Coverage::Barred, _) => Missing::Datagrams,
+        }
+    }
+
+    /// Whether flows may be about to come from an earlier host.
+    pub fn expects_flows(&self, now: Time) -> bool {
+        self.machine.import.expects_parent(now)
+    }
+
+    /// Whether a packet that NAT has no flow or port for may be about to get one.
+    pub fn is_recovering(&self, now: Time) -> bool {
+        let lacks_nothing = |table: &NatTable| {
+            !table.is_frozen
+                && self.datagrams(table) == Coverage::Whole
+                && self.snat_pool().knows_connections
+        };
+        let is_lacking = self.config.as_ref().is_some_and(Port::is_public)
+            && !self.table().is_some_and(lacks_nothing);
+        is_lacking && now < self.machine.changed_at + HOLD_TIME || self.expects_flows(now)
+    }
+
+    /// What a gateway is told with a datagram of this flow.
+    pub fn stamp(&self, flow: &Flow) -> Stamp {
+        // Config alone translates what the outside has opened, so no term outdates that.
+        let term = self.table().filter(|_| flow.belongs_to_run()).and_then(|it| it.past.term);
+        Stamp { life: self.life(), term: term.unwrap_or(Id(u64::MAX)) }
+    }
+
+    pub fn life(&self) -> Life {
+        self.table().map_or(Life::UNNAMED, |table| table.life)
+    }
+
+    /// No gateway has a record of the datagrams that a middlebox hands back. So only a port that has lost
+    /// nothing since its boot knows them all, until those from before its term have timed out.
+    #[inline]
+    pub fn knows_handed_back_from(&self) -> Time {
+        match self.table() {
+            Some(table) if table.past.term == Some(Id(0)) => Time::ZERO,
+            Some(table) => table.term_since + WHOLE_AFTER,
+            None => Time::NEVER,
+        }
+    }
+
+    /// Why a packet through NAT is dropped as unconfirmed, and what to do about it.
+    pub fn explain_missing(&self, now: Time, uptime: Time) -> String {
+        let Some(table) = self.table() else {
+            return "the guest's run has no name. Install the libvirt hook on this host".into();
+        };
+        if !table.is_serving() {
+            return "the guest has sent no frame on this host since it came or left".into();
+        }
+        let reason = match (
+            self.datagrams(table),
+            self.missing(now),
+            self.machine.recovery.obstacles(now),
+        ) {
+            (Coverage::Barred, ..) => {
+                return "this host lacks the guest's translations, and the store has yet to give it a term. \
+                        Check that the binding is active, and that the host reaches the store".into();
+            }
+            (_, Missing::Nothing, _) => return "a gateway has yet to confirm this flow".into(),
+            (_, Missing::Disputed(_), _) => "the gateways disagree about this one".into(),
+            (.., (silent, _)) if !silent.is_empty() => {
+                let ids = Vec::from_iter(silent.iter().map(|id| id.0.to_string())).join(", ");
+                format!(
+                    "the gateways with these ids have not reported: {ids}. Start or retire them"
+                )
+            }
+            (.., (_, true)) => {
+                "a gateway has lately rebooted or joined, so its record has a gap".into()
+            }
+            _ => "it has yet to hear from the gateways".into(),
+        };
+        let end = match table.whole_at {
+            Some(at) => format!("within {} s", at.since(uptime).ceil_secs()),
+            None => format!("{} s after the guest's next frame", WHOLE_AFTER.ceil_secs()),
+        };
+        format!("this host may have lost translations, and {reason}. The wait ends {end}")
+    }
+}

@@ -1,0 +1,187 @@
+//! Which run is on a port's device, and what its frames show.
+
+use std::num::NonZeroU32;
+
+use meshgate_model::{Run, Start};
+
+use super::handover;
+use crate::{
+    conntrack::{Coverage, NatTable, Parent, PortIndex, UNNAMED},
+    effects::{Context, Effect},
+    recovery::WHOLE_AFTER,
+    time::{Millis, Time},
+};
+
+/// The most tables of ended runs that a port keeps. One more takes the place of the oldest.
+const MAX_ASIDE: usize = 32;
+
+/// No frame takes longer than this to get from its guest into a queue of the agent.
+const MAX_LATENESS: Millis = Millis(1_000);
+
+const PROBE_GAP: Millis = Millis(1_000);
+
+/// What is on the other side of a port's device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Guest {
+    /// Another for each hypervisor process on this machine, and the same after a restart of the agent.
+    pub device: NonZeroU32,
+    /// `None` while the process has no name. It then gets no NAT, unless its device has a table already.
+    pub run: Option<Run>,
+}
+
+/// None of it is saved.
+#[derive(Debug, Default)]
+pub struct Attachment {
+    guest: Option<Guest>,
+    /// The run that the attached one came from.
+    parent: Option<u64>,
+    /// A guest without a table has sent a frame.
+    is_nameless: bool,
+    /// When the attached run's table was last frozen.
+    frozen_at: Time,
+    next_probe: Time,
+}
+
+impl Attachment {
+    pub fn guest(&self) -> Option<Guest> {
+        self.guest
+    }
+
+    pub fn is_nameless(&self) -> bool {
+        self.is_nameless
+    }
+
+    /// Whether the attached run has the memory of that one, and so may send its last frames.
+    pub fn follows(&self, run: u64) -> bool {
+        self.parent.is_some_and(|parent| parent == run || run == UNNAMED)
+    }
+
+    pub fn attach(&mut self, guest @ Guest { device, run }: Guest, cx: &mut Context) {
+        if self.guest.replace(guest).is_none_or(|before| before.device != device) {
+            self.is_nameless = false;
+        }
+        let named = cx.tables().find(|(_, table)| run.is_some_and(|it| it.name.id == table.run));
+        // A process may be named late, or anew. One that release 0.2.0 has served is older than any report.
+        let is_same_process = |table: &NatTable| {
+            table.device == Some(device)
+                && (table.run == UNNAMED || run.is_none_or(|it| it.start == Start::Unknown))
+        };
+        match (named, run) {
+            (Some((index, _)), _) if index == cx.index => {}
+            (Some((index, table)), _) => {
+                self.parent = None;
+                cx.update_table(index, |it| *it = it.lost());
+                replace(table.lost(), Some(index), cx);
+                cx.host.flows.move_run(index, cx.index);
+                cx.update_ownership(|it| it.table = Some(table));
+                cx.drop_table(index);
+            }
+            _ if cx.ownership().table.as_ref().is_some_and(is_same_process) => {}
+            (None, Some(run)) => self.begin(run, cx),
+            (None, None) => return cx.update_table(cx.index, |it| it.is_attached = false),
+        }
+        self.is_nameless = false;
+        cx.update_table(cx.index, |table| {
+            (table.device, table.is_attached) = (Some(device), true);
+            if let Some(Run { name, .. }) = run {
+                (table.run, table.life) = (name.id, name.life);
+            }
+        });
+    }
+
+    pub fn detach(&mut self, cx: &mut Context) {
+        (self.guest, self.is_nameless) = (None, false);
+        cx.update_table(cx.index, |table| table.is_attached = false);
+    }
+
+    /// Its table has no flows, but says what the run came from.
+    pub fn note_past_run(run: Run, cx: &mut Context) {
+        if cx.tables().all(|(_, table)| table.run != run.name.id) {
+            make_room(None, cx);
+            cx.add_aside(NatTable::of(run));
+        }
+    }
+
+    fn begin(&mut self, run: Run, cx: &mut Context) {
+        let mut table = NatTable::of(run);
+        // Release 0.2.0 names no run, so only the bindings can say where such a guest comes from.
+        if run.start == Start::Unknown && cx.ownership().expects_guest {
+            table.past.lacks = Some(Parent { child: table.run, ..Parent::default() });
+        }
+        self.parent = table.past.lacks.map(|parent| parent.run);
+        replace(table, None, cx);
+        if run.start == Start::Booted {
+            cx.drop_aside();
+        }
+    }
+
+    pub fn note_freeze(&mut self, now: Time) {
+        self.frozen_at = now;
+    }
+
+    /// Whether a frame that was queued for the agent at that time would change anything.
+    #[inline]
+    pub fn awaits(&self, table: Option<&NatTable>, queued: Time, awake_since: Time) -> bool {
+        let Some(table) = table.filter(|it| it.is_attached) else { return !self.is_nameless };
+        // An earlier frame may have been written before its guest left.
+        let is_later_than = |time: Time| queued >= time.max(awake_since) + MAX_LATENESS;
+        let awaits_wait = table.past.datagrams == Coverage::Partial && table.whole_at.is_none();
+        match table.is_frozen {
+            true => is_later_than(self.frozen_at),
+            false => !table.has_met_guest || awaits_wait && is_later_than(table.term_since),
+        }
+    }
+
+    /// The guest has sent a frame that the port [awaits](Self::awaits).
+    pub fn meet_guest(&mut self, cx: &mut Context) {
+        cx.update_ownership(|it| it.expects_guest = false);
+        let Some(table) = cx.ownership().table.filter(|it| it.is_attached) else {
+            self.is_nameless = true;
+            return;
+        };
+        if table.is_frozen {
+            handover::thaw(cx);
+        } else if table.has_met_guest {
+            let whole_at = Some(cx.host.uptime + WHOLE_AFTER);
+            cx.update_table(cx.index, |table| table.whole_at = whole_at);
+        }
+        cx.update_table(cx.index, |table| table.has_met_guest = true);
+    }
+
+    /// Whether the table waits for a frame, which a guest that only listens has no reason to send.
+    pub fn should_probe(&self, table: Option<&NatTable>, now: Time) -> bool {
+        let is_waiting =
+            |it: &NatTable| it.is_attached && (it.is_frozen || !it.has_met_guest && !it.is_booted);
+        now >= self.next_probe && table.is_some_and(is_waiting)
+    }
+
+    pub fn probe(&mut self, cx: &mut Context) {
+        self.next_probe = cx.host.now + PROBE_GAP;
+        cx.emit(Effect::ProbeGuest);
+    }
+}
+
+/// Makes `new` the port's table, without flows, and sets the last one aside for its child.
+fn replace(new: NatTable, spared: Option<PortIndex>, cx: &mut Context) {
+    if let Some(old) = cx.ownership().table.filter(|it| it.run != UNNAMED) {
+        let old = NatTable { is_attached: false, ..old };
+        make_room(spared, cx);
+        // A kill while the flows are in two places must leave neither half to be trusted.
+        cx.update_ownership(|it| it.table = Some(old.lost()));
+        if let Some(index) = cx.add_aside(old.lost()) {
+            cx.host.flows.move_run(cx.index, index);
+            cx.update_ownership(|it| it.table = None);
+            cx.update_table(index, |table| *table = old);
+        }
+    }
+    cx.drop_table(cx.index);
+    cx.update_ownership(|it| it.table = Some(new));
+    cx.invalidate_copies();
+}
+
+fn make_room(spared: Option<PortIndex>, cx: &mut Context) {
+    let oldest = cx.tables().map(|(index, _)| index).find(|&it| Some(it) != spared);
+    if let Some(oldest) = oldest.filter(|_| cx.tables().count() > MAX_ASIDE) {
+        cx.drop_table(oldest);
+    }
+}

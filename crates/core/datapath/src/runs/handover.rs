@@ -1,0 +1,97 @@
+//! Rules 3 and 4: what a parent gives, and what its child takes. [`crate::migration`] carries the flows.
+
+use meshgate_schema::Schema;
+use meshgate_wire::packet::protocol;
+
+use crate::{
+    Counter,
+    conntrack::{Coverage, Flow, NatTable, Past, PortIndex, UNNAMED},
+    effects::{Context, Effect},
+    time::Millis,
+};
+
+/// What goes with a frozen table's flows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Handover {
+    #[schema(1)]
+    pub past: Past,
+    /// What is left of the wait of rule 6, if that has begun.
+    #[schema(2)]
+    pub whole_in: Option<Millis>,
+}
+
+/// Freezes a table for that child.
+pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context) -> Handover {
+    // A second child shows that the guest has fallen back from the first.
+    if table.is_frozen && table.child != Some(child) {
+        forget_datagrams(index, cx);
+    }
+    let (mut handover, uptime) = (Handover::default(), cx.host.uptime);
+    cx.update_table(index, |table| {
+        (table.child, table.is_frozen) = (Some(child), true);
+        let lacks = table.past.lacks.filter(|it| it.run != UNNAMED);
+        let whole_in = table.whole_at.map(|at| at.since(uptime));
+        handover = Handover { past: Past { lacks, ..table.past }, whole_in };
+    });
+    handover
+}
+
+/// The guest has spoken in a run that was frozen.
+pub fn thaw(cx: &mut Context) {
+    cx.emit(Effect::Count(Counter::GuestsReappeared));
+    forget_datagrams(cx.index, cx);
+    cx.update_table(cx.index, |table| table.is_frozen = false);
+}
+
+/// The guest's other copy may have kept some alive that expire here, and opened others.
+pub fn forget_datagrams(index: PortIndex, cx: &mut Context) {
+    cx.update_table(index, NatTable::forget_datagrams);
+    remove_datagrams(index, cx);
+}
+
+pub fn remove_datagrams(index: PortIndex, cx: &mut Context) {
+    cx.host.flows.retain(index, |flow| !flow.belongs_to_run() || flow.protocol() == protocol::TCP);
+    cx.invalidate_copies();
+}
+
+/// Takes the table that the serving one lacks. With `None`, its host no longer has that.
+pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow>, cx: &mut Context) {
+    let Some(own) = cx.serving() else { return };
+    let is_taken = |parent: &Handover| {
+        let takes_datagrams = own.past.takes_datagrams_of(&parent.past);
+        let is_wanted = |it: &Flow| takes_datagrams || it.protocol() == protocol::TCP;
+        import(flows.filter(Flow::belongs_to_run).filter(is_wanted), cx)
+    };
+    // A flow that found no room is later than any of an older table, which must not stand in for it.
+    let (parent, now, uptime) = (parent.filter(is_taken), cx.host.now, cx.host.uptime);
+    cx.update_table(cx.index, |table| {
+        table.past.lacks = None;
+        let Some(Handover { past, whole_in }) = parent else { return };
+        table.past.inherit(&past);
+        if own.past.term.is_none() {
+            let is_waiting = table.past.datagrams == Coverage::Partial;
+            table.whole_at = whole_in.filter(|_| is_waiting).map(|it| uptime.saturating_add(it));
+            table.term_since = now;
+        }
+    });
+    if cx.serving().is_some_and(|table| table.past.lacks.is_none()) {
+        cx.drop_aside();
+    }
+}
+
+/// Puts flows into the port's table, behind its own. Returns whether all found room.
+#[must_use]
+pub fn import(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> bool {
+    let mut has_room = true;
+    for flow in flows {
+        if let Err(reason) =
+            cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, cx.host.now)
+        {
+            cx.emit(Effect::CountDrop(reason));
+            has_room = false;
+        }
+    }
+    cx.invalidate_copies();
+    has_room
+}

@@ -1,0 +1,81 @@
+//! Rule 5: asking the store for leave to go on without the past.
+
+use meshgate_model::{Id, RangeRequest, Term, TermRequest, Version};
+
+use super::handover;
+use crate::{
+    Counter,
+    conntrack::{Coverage, NatTable},
+    effects::{Context, Effect},
+    time::{Millis, Time},
+};
+
+/// A request is repeated after this, and then half as often each time.
+const FIRST_REPEAT: Millis = Millis(100);
+const LAST_REPEAT: Millis = Millis(1_000);
+
+/// It is not saved. After a restart, a table that still needs a term draws another.
+#[derive(Debug, Default)]
+pub struct TermRequests(Option<Request>);
+
+#[derive(Clone, Copy, Debug)]
+struct Request {
+    run: u64,
+    nonce: u64,
+    replaces: Id,
+    repeat_at: Time,
+    gap: Millis,
+}
+
+impl TermRequests {
+    /// The term of a request that is under way will belong to no table.
+    pub fn cancel(&mut self) {
+        self.0 = None;
+    }
+
+    /// For an active port. It does not ask while it `expects_parent`, whose table would make that needless.
+    pub fn poll(&mut self, expects_parent: bool, cx: &mut Context) {
+        let Some((table, port)) = cx.serving().zip(cx.config) else { return self.cancel() };
+        let latest = port.term();
+        self.0.take_if(|it| it.run != table.run);
+        if self.0.take_if(|it| it.nonce == latest.nonce).is_some() {
+            return begin(table, latest, cx);
+        }
+        // A guest under a prepared binding may yet fall back, so the store would refuse.
+        let is_activated = port.binding.is_some_and(|it| it.generation == cx.ownership().holds);
+        let may_ask = port.is_public() && is_activated && !expects_parent;
+        if may_ask && table.needs_term(latest, cx.epoch()) {
+            self.ask(table, latest.number, cx);
+        }
+    }
+
+    fn ask(&mut self, table: NatTable, replaces: Id, cx: &mut Context) {
+        let now = cx.host.now;
+        self.0.take_if(|it| it.replaces != replaces);
+        let request = self.0.get_or_insert_with(|| {
+            let nonce = cx.host.nonces.draw();
+            Request { run: table.run, nonce, replaces, repeat_at: now, gap: Millis::ZERO }
+        });
+        if now >= request.repeat_at {
+            request.gap = (request.gap * 2).clamp(FIRST_REPEAT, LAST_REPEAT);
+            request.repeat_at = now + request.gap;
+            let term = Some(TermRequest { replaces, life: table.life, nonce: request.nonce });
+            cx.emit(Effect::RequestRanges(RangeRequest { term, ..cx.request() }));
+        }
+        cx.emit(Effect::WakeAt(request.repeat_at));
+    }
+}
+
+fn begin(table: NatTable, Term { number, follows, .. }: Term, cx: &mut Context) {
+    match table.past.datagrams {
+        // A kill in the middle of a handover may have left some.
+        Coverage::Barred => handover::remove_datagrams(cx.index, cx),
+        Coverage::Partial | Coverage::Whole => handover::forget_datagrams(cx.index, cx),
+    }
+    // A restore may have erased a term in between. Ids only rise, so the port's own dates a boot's term.
+    let epoch = |id: Id| Version(id.0).epoch();
+    let is_vouched = epoch(follows.max(cx.ownership().port.id)) == epoch(number);
+    let now = cx.host.now;
+    cx.update_table(cx.index, |it| it.begin_term(number, is_vouched.then_some(follows), now));
+    cx.emit(Effect::Count(Counter::TermsBegun));
+}
