@@ -203,7 +203,7 @@ fn subscribe(hosts: impl Iterator<Item = (usize, SocketAddr)>) -> ! {
             rustls::ClientConnection::new(credentials.client_config(), control_name()).unwrap();
         let (socket, token) = (TcpStream::connect(relay).unwrap(), Token(streams.len()));
         let mut channel = Channel::open(socket, tls.into(), poll.registry(), token).unwrap();
-        channel.send(&resumed.hello(Duration::ZERO)).unwrap();
+        channel.send(&resumed.hello()).unwrap();
         streams.push((channel, resumed.clone(), 0));
     }
     let (mut events, mut scratch) = (Events::with_capacity(1024), vec![0; SCRATCH_BYTES]);

@@ -18,6 +18,7 @@ impl fmt::Debug for Secret {
 
 /// A tenant's or the fleet's keys: one, or two while they rotate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(reserved(10, 11))]
 pub struct Keyring {
     /// Oldest first. A packet is accepted under any of them.
     #[schema(1)]
@@ -47,13 +48,6 @@ pub struct Keyring {
     /// a thief among them. Set from a retirement until the keys from before the restore are gone.
     #[schema(9)]
     pub forgotten: Vec<(HostId, HostId)>,
-    /// Only in the fleet's, as relays deal it.
-    #[schema(10)]
-    pub attestation: Option<Attestation>,
-    /// Only in the fleet's: the latest epoch before the store's that is known to have had agents. A gateway
-    /// whose config was older has missed that one.
-    #[schema(11)]
-    pub earlier_epoch: Option<Epoch>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -70,24 +64,6 @@ pub struct Receipt {
     /// A nonce, a tag and the ciphertext.
     #[schema(2)]
     pub sealed: Vec<u8>,
-}
-
-/// The control plane's word that the fleet's earlier keys are gone. It stays true, so anyone may repeat it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(closed)]
-pub struct Attestation {
-    /// The store's.
-    #[schema(1)]
-    pub epoch: Epoch,
-    /// The number of the oldest key that is left.
-    #[schema(2)]
-    pub oldest: u32,
-    /// Of those two, by Ed25519.
-    #[schema(3)]
-    pub signature: Vec<u8>,
-    /// The public key, which is the same all through a cloud's life.
-    #[schema(4)]
-    pub signer: Vec<u8>,
 }
 
 /// What a keyring has from before the store's epoch.
@@ -173,11 +149,6 @@ impl Keyring {
     pub fn set_restored(&mut self, knows: Version) {
         let knows = knows.max(self.restored.unwrap_or_default().knows);
         self.restored = Some(Restored { knows, key: self.keys.last().map_or(0, |key| key.number) });
-    }
-
-    /// Notes that agents were served in this earlier epoch. No gateway can have missed the first.
-    pub fn note_earlier(&mut self, epoch: Option<Epoch>) {
-        self.earlier_epoch = self.earlier_epoch.max(epoch.filter(|&it| it > Epoch(0)));
     }
 
     /// Whether all its keys are from before a restore, so that agents that the store has forgotten have them.

@@ -119,6 +119,7 @@ pub struct PublicPools {
 
 /// A router. Its interfaces are the ports that name it in [`Port::router`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(reserved(5))]
 pub struct Router {
     /// A router that is down forwards nothing.
     #[schema(1)]
@@ -132,10 +133,6 @@ pub struct Router {
     /// Static routes. A next hop is a VM or another router, on a connected subnet.
     #[schema(4)]
     pub routes: Vec<Route>,
-    /// No VM of the tenant has lately given up one of so many highest NAT ports, on any address. After a
-    /// restore, a gateway that has restarted can carry those at once.
-    #[schema(5)]
-    pub unused_top_ports: u16,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -26,9 +26,6 @@ pub fn merge(mut backup: Vec<Change>, live: &[Change], epoch: Epoch, mark: u64) 
     // A store that was founded again has keys and ids that mean nothing to the backup's agents.
     let escrows = backup.first().and_then(|it| it.head.escrow.zip(live_fleet?.head.escrow));
     let is_same_cloud = escrows.is_none_or(|(then, now)| then == now);
-    let fleets = backup.first().filter(|it| it.tenant == TenantId::FLEET);
-    let in_use = fleets.into_iter().chain(live_fleet).flat_map(epochs_in_use);
-    let earlier = in_use.filter(|&it| it < epoch).max();
     for tenant in &mut backup {
         let in_use = live.get(&tenant.tenant).filter(|_| is_same_cloud);
         let in_use = in_use.and_then(|it| objects(it).find(|(id, _)| *id == Id::SECRET));
@@ -45,20 +42,10 @@ pub fn merge(mut backup: Vec<Change>, live: &[Change], epoch: Epoch, mark: u64) 
     if let Some(fleet) = backup.first_mut().filter(|it| it.tenant == TenantId::FLEET) {
         if let Some(keyring) = keyring_mut(fleet) {
             keyring.mark = mark;
-            keyring.note_earlier(earlier);
         }
         live_fleet.into_iter().for_each(|live| merge_fleets(fleet, live, is_same_cloud, epoch));
     }
     backup
-}
-
-/// A store that has never had an agent has given no address to anyone.
-fn epochs_in_use(fleet: &Change) -> impl Iterator<Item = Epoch> {
-    objects(fleet).filter_map(|(_, object)| match object {
-        Object::Host(_) | Object::RetiredName(_) => Some(fleet.head.version.epoch()),
-        Object::Keyring(it) => it.earlier_epoch,
-        _ => None,
-    })
 }
 
 fn written(keyring: &Keyring) -> Version {

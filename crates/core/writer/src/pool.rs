@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 
 use imbl::{OrdMap, OrdSet};
-use meshgate_model::{Epoch, Id, Revision, TenantId, Version};
+use meshgate_model::{Id, Revision, TenantId, Version};
 use meshgate_neutron::state::{Pool, Runs};
 
 use crate::global::Claim;
@@ -63,14 +63,6 @@ impl PublicPool {
     /// How many of those count against one tenant's quota.
     pub fn charged_to(&self, tenant: TenantId) -> usize {
         self.charged.get(&tenant).copied().unwrap_or_default()
-    }
-
-    /// Each address that is held, or was released in this epoch, and its tenant.
-    pub fn tenants_in(&self, epoch: Epoch) -> impl Iterator<Item = (Ipv4Addr, TenantId)> {
-        self.claims.iter().filter_map(move |(&address, &claim)| match claim {
-            Claim::Released(_, at) if at.epoch() < epoch => None,
-            _ => Some((address, claim.tenant()?)),
-        })
     }
 
     pub fn any_held(&self, first: Ipv4Addr, last: Ipv4Addr) -> bool {

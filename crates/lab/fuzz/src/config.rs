@@ -58,7 +58,6 @@ pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
         })
     };
     let router = Router {
-        unused_top_ports: 0,
         up: true,
         external: true,
         snat: true,

@@ -85,11 +85,7 @@ pub fn stream(input: &[u8]) {
         put_record(&mut log, &batch);
     }
     log.extend(input);
-    let guard = RollbackGuard {
-        log: 1,
-        revision: Revision::ZERO,
-        stage: meshgate_sync::follow::log::Stage::Confirmed,
-    };
+    let guard = RollbackGuard { log: 1, revision: Revision::ZERO, is_confirmed: true };
     black_box(Replay::read(&log, guard).map(|replay| replay.checkpoint(1)).is_ok());
 }
 

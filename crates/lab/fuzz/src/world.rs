@@ -8,7 +8,7 @@ use std::{
 };
 
 use meshgate_datapath::{Arrival, Settings, gateway::GatewaySettings};
-use meshgate_model::{Generation, ObjectRef, TenantId, Trust, Version};
+use meshgate_model::{Generation, ObjectRef, TenantId, Version};
 use meshgate_testkit::{
     Agent, GatewayFiles, HostFiles, Output, Outputs, Party, introduced, open, reseal, seal,
     snapshot,
@@ -126,7 +126,7 @@ impl World {
         let gateway = GatewayFiles::new(4096, 4096).start(settings, peers);
         let mut gateway = Agent::Gateway(gateway.into());
         self.load_config(GATEWAY, &mut gateway);
-        gateway.set_trust(Trust::Confirmed);
+        gateway.set_current(true);
         gateway
     }
 

@@ -6,7 +6,7 @@ use meshgate_datapath::{
     Arrival, Host, Sink,
     gateway::{Gateway, GatewaySink},
 };
-use meshgate_model::{Revocations, Trust};
+use meshgate_model::{TenantId, Version};
 use meshgate_wire::stream::Update;
 
 /// The real datapath of one agent. Match on it for what only one role does.
@@ -32,16 +32,16 @@ impl Agent {
         Ok(())
     }
 
-    /// Says how far its config can be relied on.
-    pub fn set_trust(&mut self, trust: Trust) {
+    /// Says whether its config is confirmed, and in use.
+    pub fn set_current(&mut self, is_current: bool) {
         match self {
-            Self::Host(host) => host.set_current(trust == Trust::Confirmed),
-            Self::Gateway(gateway) => gateway.set_trust(trust),
+            Self::Host(host) => host.set_current(is_current),
+            Self::Gateway(gateway) => gateway.set_current(is_current),
         }
     }
 
     /// Says what its config has taken away.
-    pub fn learn_revocations(&mut self, news: &Revocations) {
+    pub fn learn_revocations(&mut self, news: &[(TenantId, Version)]) {
         match self {
             Self::Host(host) => host.learn_revocations(news),
             Self::Gateway(gateway) => gateway.learn_revocations(news),

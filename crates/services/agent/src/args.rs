@@ -121,10 +121,9 @@ pub struct Args {
     #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
     pub private_outside: Vec<IpNet>,
 
-    /// How long a public address carries nothing after a restore has taken it from another tenant;
-    /// give the API servers' value
-    #[arg(long, help_heading = "Gateway", value_name = "MS", default_value_t = 1_200_000)]
-    pub hold_down_ms: u32,
+    /// Ignored: the API servers time the hold-down. Release 0.2.0's command lines have it
+    #[arg(long, hide = true, value_name = "MS")]
+    pub hold_down_ms: Option<u32>,
 
     /// Take offers of shared-memory rings, a short cut for the peers of --vm-listen or
     /// --outside-listen, on this Unix socket
@@ -257,28 +256,8 @@ impl Args {
             disk: self.config_disk(),
             role: self.role,
             sync: !self.no_config_sync,
-            waits_for_disk: self.has_real_devices(),
             runtime_dir: self.runtime_dir.clone(),
             apply_log: self.apply_log.clone(),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_agent_with_real_devices_waits_for_its_disk() {
-        let common = "agent --name a --dir d --runtime-dir r --credentials c \
-            --tunnel 10.0.0.1:1 --relays 10.0.0.2:1";
-        for (flags, waits) in [
-            ("--role host --taps=link", true),
-            ("--role gateway --outside-tun tun0", true),
-            ("--role host --vm-listen 127.0.0.1:1", false),
-        ] {
-            let args = Args::parse_from(format!("{common} {flags}").split_whitespace());
-            assert_eq!(args.control().waits_for_disk, waits, "{flags}");
         }
     }
 }

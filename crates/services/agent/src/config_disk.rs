@@ -18,10 +18,6 @@ const READ_WAIT: Duration = Duration::from_secs(2);
 const WRITE_WAIT: Duration = Duration::from_millis(500);
 const SHORT_WAIT: Duration = Duration::from_millis(100);
 
-/// A copy that cannot be read is tried so often, for an hour.
-const READ_PAUSE: Duration = Duration::from_secs(1);
-const MAX_READS: usize = 3_600;
-
 const STACK_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Debug)]
@@ -55,21 +51,6 @@ impl ConfigDisk {
             tracing::error!(dir = %self.dir.display(), "the config disk does not answer; starting without it");
             Saved::default()
         })
-    }
-
-    /// Reads the copy of the log, however long that takes, and again after an error that may pass.
-    pub fn read_log_patiently(&self) -> io::Result<mpsc::Receiver<Vec<u8>>> {
-        let (path, (done, result)) = (self.log_path(), mpsc::sync_channel(1));
-        spawn(move || {
-            for _ in 0..MAX_READS {
-                match fs::read(&path) {
-                    Ok(log) => return drop(done.send(log)),
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => return,
-                    Err(_) => thread::sleep(READ_PAUSE),
-                }
-            }
-        })?;
-        Ok(result)
     }
 
     /// Another file of that folder.

@@ -27,7 +27,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use meshgate_model::Trust;
+use meshgate_model::ClearedEpochs;
 use meshgate_wire::stream::{Devices, FromAgent, Update};
 use mio::{Events, Poll, Registry, Waker};
 
@@ -201,23 +201,24 @@ impl Workers for RemoteWorker {
 struct OwnedConfig {
     /// Each update without its entries, and then those.
     updates: Vec<(Update<'static>, Vec<u8>)>,
-    trust: Trust,
+    is_current: bool,
+    cleared: ClearedEpochs,
     freshness: Option<Freshness>,
 }
 
 impl OwnedConfig {
-    fn copy(Config { updates, trust, freshness }: Config<'_>) -> Self {
+    fn copy(Config { updates, is_current, cleared, freshness }: Config<'_>) -> Self {
         let copy = |&Update { tenant, kind, version, entries }: &Update<'_>| {
             (Update { tenant, kind, version, entries: &[] }, entries.to_vec())
         };
-        Self { updates: updates.iter().map(copy).collect(), trust, freshness }
+        Self { updates: updates.iter().map(copy).collect(), is_current, cleared, freshness }
     }
 
     fn apply_to(&self, worker: &mut impl Workers) {
-        let Self { ref updates, trust, freshness } = *self;
+        let Self { ref updates, is_current, cleared, freshness } = *self;
         let updates: Vec<_> =
             updates.iter().map(|(head, entries)| Update { entries, ..*head }).collect();
-        worker.apply(Config { updates: &updates, trust, freshness });
+        worker.apply(Config { updates: &updates, is_current, cleared, freshness });
     }
 }
 

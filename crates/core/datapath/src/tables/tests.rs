@@ -92,7 +92,6 @@ fn edit() -> impl Strategy<Value = (Id, Option<Object>)> {
         (
             ROUTER,
             Some(Object::Router(Router {
-                unused_top_ports: 0,
                 up: true,
                 external: true,
                 snat: true,

@@ -1,6 +1,6 @@
 //! A host that has missed the loss of a path sends by it, to hosts and gateways that have not.
 
-use meshgate_model::{AddressPair, Id, Object, Revocations, Router, TenantId};
+use meshgate_model::{AddressPair, Id, Object, Router, TenantId};
 
 use crate::world::*;
 
@@ -11,8 +11,7 @@ fn behind_its_back(world: &mut World, edit: impl FnOnce(&mut Cloud)) {
     world.cut(0, true);
     world.edit(edit);
     let revoked = vec![(TenantId(1), world.cloud.tenants[&TenantId(1)].0)];
-    let news = Revocations { revoked, ..Revocations::default() };
-    world.gateways.iter_mut().for_each(|node| node.gateway.learn_revocations(&news));
+    world.gateways.iter_mut().for_each(|node| node.gateway.learn_revocations(&revoked));
 }
 
 /// A router of its own for `10.0.3.0/24`, which reaches the rest by static routes. Returns its interface there.

@@ -257,24 +257,13 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_to_one_that_has_not_heard_of_it() {
 /// Its id is like a host's, so a host without VMs plays it.
 #[test]
 fn a_stolen_gateway_with_a_hosts_kind_of_id_cannot_speak_for_a_vm() {
-    for is_restored in [false, true] {
-        let (mut world, vms @ [_, server]) = cloud();
-        let (thief, fleet) = (2, TenantId::FLEET);
-        if is_restored {
-            world.edit(|cloud| match cloud.objects(fleet).get_mut(&Id::SECRET) {
-                Some(Object::Keyring(keyring)) => keyring.set_restored(Version::ZERO),
-                _ => unreachable!(),
-            });
-        } else {
-            world.gateways[0].gateway.learn_revocations(&meshgate_model::Revocations {
-                revoked: vec![(fleet, Version(1))],
-                without_rules: [fleet].into(),
-                ..Default::default()
-            });
-        }
-        assert!(!speaks_for(&mut world, [thief, GATEWAYS[0]], server), "{is_restored}");
-        assert!(all_works(&mut world, vms));
-    }
+    let (mut world, vms @ [_, server]) = cloud();
+    world.edit(|cloud| match cloud.objects(TenantId::FLEET).get_mut(&Id::SECRET) {
+        Some(Object::Keyring(keyring)) => keyring.set_restored(Version::ZERO),
+        _ => unreachable!(),
+    });
+    assert!(!speaks_for(&mut world, [2, GATEWAYS[0]], server));
+    assert!(all_works(&mut world, vms));
 }
 
 #[test]

@@ -23,8 +23,8 @@ const ENROLMENT_GRACE: Duration = Duration::from_secs(10);
 const RETIRED: &str =
     "was retired; to bring it back, run `meshgate enrol` and give it the new credentials";
 
-const ERASED: &str = "is not in the backup that the store was restored from, and carries no public \
-                      address; run `meshgate enrol` for it, or stop it";
+const ERASED: &str = "is neither in the backup that the store was restored from, nor in the fleet \
+                      file; stop it at once, or run `meshgate enrol` for it";
 
 /// An erased agent calls every few seconds. It is reported for this long after, and so many at most.
 const ERASED_LIFE: Duration = Duration::from_secs(15);
@@ -68,6 +68,7 @@ impl Fanout {
         let Some(subscriber) = self.subscribers.remove(&stream) else { return };
         self.wheel.remove(stream);
         self.waiting.remove(&stream);
+        self.unconfirmed.remove(&stream);
         self.awaiting_confirmation.remove(&stream);
         if self.waits.advance(stream, self.catalog.revision) {
             self.news.get_or_insert_default();
@@ -89,7 +90,6 @@ impl Fanout {
         }
         let old = std::mem::replace(&mut self.catalog, Catalog::from_snapshot(revision, tenants));
         let before = old.revision;
-        self.catalog.succeed(&old);
         self.expel_removed();
         if before.epoch() < revision.epoch() {
             self.begin_epoch(&old);
@@ -109,7 +109,6 @@ impl Fanout {
 
     pub(super) fn admit(&mut self, stream: StreamId, now: Now) {
         let Some(subscriber) = self.subscribers.get(&stream) else { return };
-        self.catalog.note_epoch_in(&subscriber.receipts);
         if self.is_retired(subscriber) {
             return self.refuse(stream, RETIRED);
         }
@@ -120,7 +119,6 @@ impl Fanout {
             if self.erased.len() < MAX_ERASED || self.erased.contains_key(&subscriber.name) {
                 self.erased.insert(subscriber.name.clone(), now);
             }
-            self.erased_streams.insert(stream);
             return self.refuse(stream, ERASED);
         }
         let Some((host, role)) = self.catalog.enrolled(&subscriber.name) else {
@@ -129,12 +127,11 @@ impl Fanout {
             }
             return;
         };
-        let awaits_leader = subscriber.reboot.is_some_and(|it| it.is_waiting(self.fresh_at, now));
-        if self.catalog.revision < subscriber.floor || awaits_leader {
+        if self.catalog.revision < subscriber.floor {
             return;
         }
         let is_of_another_life = self.is_of_another_life(subscriber);
-        if !self.is_confirmed_since_hello(subscriber)
+        if !subscriber.is_confirmed_since_hello(self.fresh_at)
             && (is_of_another_life || self.holds_unknown_tenant(subscriber))
         {
             return;
@@ -147,6 +144,7 @@ impl Fanout {
         let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
         subscriber.identity = Some((host, role));
         let backlog = Backlog { after: subscriber.floor, since: now };
+        self.unconfirmed.extend(subscriber.is_unconfirmed.then_some(stream));
         if let Some(earlier) = self.stream_of(host) {
             self.refuse(
                 earlier,
@@ -183,7 +181,7 @@ impl Fanout {
         subscriber.lingering.clear();
         let mut known: Vec<_> = subscriber.held.keys().copied().collect();
         // A host that has lost its memory must learn which VMs have left it, to answer for them.
-        if subscriber.reboot.is_some() {
+        if subscriber.is_unconfirmed {
             let named = self.catalog.tenants.iter().filter(|(_, tenant)| tenant.names(host));
             known.extend(named.map(|(id, _)| id));
         }

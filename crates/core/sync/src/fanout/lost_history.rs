@@ -59,19 +59,14 @@ impl Fanout {
         held.any(|(id, held)| held.epoch() >= revision.epoch() && !tenants.contains_key(id))
     }
 
-    /// Until then this relay may only be behind. Even the agent's revision does not show that, if it has
-    /// had only the first batches of a large change.
-    pub(super) fn is_confirmed_since_hello(&self, subscriber: &Subscriber) -> bool {
-        self.fresh_at > Some(subscriber.opened)
-    }
-
     /// Notes a waiting agent that holds a history which the store lacks.
     pub(super) fn note_if_ahead(&mut self, stream: StreamId, now: Now) {
         let Some(subscriber) = self.subscribers.get(&stream) else { return };
         let has_more = subscriber.floor > self.catalog.revision
             || self.catalog.is_blank() && !subscriber.held.is_empty()
             || self.is_of_another_life(subscriber);
-        let is_ahead = has_more && self.is_confirmed_since_hello(subscriber);
+        // Until then this relay may only be behind.
+        let is_ahead = has_more && subscriber.is_confirmed_since_hello(self.fresh_at);
         let is_known = self.catalog.enrolled(&subscriber.name).is_some();
         let is_sure = is_ahead && !is_stale(self.stale_ms(now));
         if is_sure && is_known && subscriber.floor > Revision::ZERO {

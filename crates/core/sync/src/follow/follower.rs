@@ -1,21 +1,13 @@
 //! Keeps a host's versions in order, whatever a relay sends.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::BTreeMap;
 
 use meshgate_model::{
-    DeletedRules, Formats, GivenUp, GivenUpList, HostRole, Id, Keyring, Object, Receipt, Revision,
-    Revocations, TenantId, Trust, Version,
+    ClearedEpochs, Formats, Id, Keyring, Object, Receipt, Revision, TenantId, Version,
 };
 use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, Update, UpdateKind};
 
-use super::{
-    held_ids::HeldIds,
-    log::{RollbackGuard, Stage},
-};
-use crate::timing::whole_ms;
+use super::{held_ids::HeldIds, log::RollbackGuard};
 
 /// Why a batch must not be used. Reconnecting repairs each: the new hello says what is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,118 +33,60 @@ pub struct Follower {
     /// Those of its keyrings, and the mark of the fleet's.
     receipts: BTreeMap<TenantId, Receipt>,
     mark: u64,
-    /// See [`Revocations`].
-    released: Revision,
+    /// Each tenant's last version that may have taken a permission away.
     revoked: BTreeMap<TenantId, Version>,
-    without_rules: BTreeSet<TenantId>,
-    deleted_rules: BTreeMap<TenantId, DeletedRules>,
-    given_up: GivenUpList,
+    cleared: ClearedEpochs,
     /// How far it had got before it lost its log.
     lost_at: Revision,
     /// It is known never to have held more than its floor. A reboot loses that knowledge.
     pub(super) is_confirmed: bool,
-    /// Other gateways have shown since the boot that it is current.
-    pub(super) is_vouched_for: bool,
-    /// One of the batches that it holds was current when it came, or was vouched for.
+    /// One of the batches that it holds was current when it came.
     pub(super) was_current: bool,
 }
 
 impl Follower {
     /// One that holds nothing, but whose rollback guard says how far it once had got.
     pub fn after_loss(guard: RollbackGuard) -> Self {
-        let is_confirmed = guard.stage == Stage::Confirmed;
-        Self { lost_at: guard.revision, is_confirmed, ..Self::default() }
+        Self { lost_at: guard.revision, is_confirmed: guard.is_confirmed, ..Self::default() }
     }
 
-    /// How far its config can be relied on.
-    pub fn trust(&self) -> Trust {
-        match (self.was_current, self.is_confirmed) {
-            (true, true) => Trust::Confirmed,
-            (true, false) if self.is_vouched_for => Trust::Vouched,
-            (true, false) => Trust::Saved,
-            (false, _) if self.held.is_empty() => Trust::Empty,
-            (false, _) => Trust::Unconfirmed,
-        }
-    }
-
-    /// Notes that other gateways have vouched for its config. Gives the batch that says so in the log.
-    pub fn vouch(&mut self) -> Batch<'static> {
-        (self.is_vouched_for, self.was_current) = (true, true);
-        Batch { revision: self.revision, current: true, ..Batch::default() }
+    /// Whether its config is whole, and no older than any that this agent has ever held. Until then none of
+    /// it may be used: batches are only logged and confirmed.
+    pub fn is_current(&self) -> bool {
+        self.was_current && self.is_confirmed
     }
 
     /// Whether a batch changes anything that must outlive the process.
-    pub fn must_log(&self, batch: &Batch, role: HostRole) -> bool {
-        // After a reboot, a gateway's log must show every revision that it has said is on its disk.
-        let is_further = role == HostRole::Gateway && batch.revision > self.revision;
+    pub fn must_log(&self, batch: &Batch) -> bool {
         !batch.updates.is_empty()
-            || (batch.current && self.trust() != Trust::Confirmed)
-            || batch.released > self.released
-            || is_further
+            || (batch.current && !self.is_current())
+            || self.cleared_after(batch) != self.cleared
     }
 
-    /// The tenants of which a batch may take away a permission that is held. Ask before [`advance`](Self::advance).
-    pub fn revokers(&self, batch: &Batch) -> Vec<TenantId> {
-        let revoking = revoked_in(batch).filter(|&(update, revoked)| {
-            let held = self.held.get(&update.tenant);
-            update.kind != UpdateKind::Leave && held.is_some_and(|held| *held < revoked)
-        });
-        revoking.map(|(update, _)| update.tenant).collect()
+    /// The epochs whose quarantines are over.
+    pub fn cleared_epochs(&self) -> ClearedEpochs {
+        self.cleared
     }
 
-    /// The batch that notes a relay's [`Erased`](meshgate_wire::stream::ToAgent::Erased), unless that is
-    /// known already or nothing is held.
-    pub fn note_of_erasure(&self, released: Revision) -> Option<Batch<'static>> {
-        (self.revision > Revision::ZERO && released > self.released).then(|| Batch {
-            revision: self.revision,
-            released,
-            ..Batch::default()
-        })
-    }
-
-    /// All that it knows to have been taken away.
-    pub fn revocations(&self) -> Revocations {
-        let revoked = self.revoked.iter().map(|(tenant, version)| (*tenant, *version)).collect();
-        Revocations {
-            revision: self.revision,
-            released: self.released,
-            revoked,
-            without_rules: self.without_rules.clone(),
-            deleted_rules: self.deleted_rules.clone().into_iter().collect(),
-            given_up: self.given_up.iter().copied().collect(),
+    fn cleared_after(&self, batch: &Batch) -> ClearedEpochs {
+        ClearedEpochs {
+            ports: self.cleared.ports.max(batch.ports_rested_epoch),
+            addresses: self.cleared.addresses.max(batch.rested_epoch),
         }
     }
 
-    /// What the datapath must be told of that after `batch`, if anything. Ask before [`advance`](Self::advance).
-    pub fn new_revocations(&self, batch: &Batch) -> Option<Revocations> {
-        let is_news = |(update, revoked): &(&Update, Version)| match update.kind {
-            UpdateKind::Delta(_) => {
-                batch.revoked.is_empty() || self.revoked.get(&update.tenant) != Some(revoked)
-            }
-            kind => kind == UpdateKind::Snapshot,
-        };
-        let revoked: Vec<_> =
-            revoked_in(batch).filter(is_news).map(|(update, at)| (update.tenant, at)).collect();
-        let without_rules = batch.updates.iter().filter(|it| self.lacks_rules_after(it, batch));
-        let without_rules = without_rules.map(|update| update.tenant).collect();
-        let (revision, released) =
-            (self.revision.max(batch.revision), self.released.max(batch.released));
-        let may_be_behind = self.trust() != Trust::Confirmed || self.revision < self.released;
-        let given_up = Vec::from_iter(given_up_in(batch));
-        let has_losses = !revoked.is_empty() || !given_up.is_empty();
-        (may_be_behind || released > self.released || has_losses).then_some(Revocations {
-            revision,
-            released,
-            revoked,
-            without_rules,
-            deleted_rules: batch.deleted_rules.clone(),
-            given_up,
-        })
+    /// Each tenant held, with its last version that may have taken a permission away.
+    pub fn revocations(&self) -> Vec<(TenantId, Version)> {
+        self.revoked.iter().map(|(tenant, version)| (*tenant, *version)).collect()
     }
 
-    fn lacks_rules_after(&self, update: &Update, batch: &Batch) -> bool {
-        let is_delta = matches!(update.kind, UpdateKind::Delta(_));
-        !batch.has_routes || is_delta && self.without_rules.contains(&update.tenant)
+    /// Those that the datapath must be told of after `batch`. Ask before [`advance`](Self::advance).
+    pub fn new_revocations(&self, batch: &Batch) -> Vec<(TenantId, Version)> {
+        let is_news = |(update, revoked): &(&Update, Version)| match update.kind {
+            UpdateKind::Delta(_) => self.revoked.get(&update.tenant) != Some(revoked),
+            kind => kind == UpdateKind::Snapshot,
+        };
+        revoked_in(batch).filter(is_news).map(|(update, at)| (update.tenant, at)).collect()
     }
 
     /// A relay that is behind this could take a version back, so it is of no use.
@@ -175,8 +109,8 @@ impl Follower {
         self.objects.values().map(HeldIds::len).sum()
     }
 
-    /// The message that opens a stream, for an agent that has been running for `uptime`.
-    pub fn hello(&self, uptime: Duration) -> FromAgent {
+    /// The message that opens a stream.
+    pub fn hello(&self) -> FromAgent {
         let (mut objects, mut room) = (Vec::new(), MAX_UP_BYTES / 2);
         for (tenant, ids) in &self.objects {
             let ids = ids.to_set();
@@ -185,19 +119,19 @@ impl Follower {
                 room = left;
             }
         }
-        self.hello_listing(objects, uptime)
+        self.hello_listing(objects)
     }
 
     /// The same for a standby stream. Its relay has followed the store since that was opened, and so
     /// knows what was deleted without a list of the agent's objects, which is most of a hello's cost.
     /// If it does not after all, it sends a snapshot.
-    pub fn hello_on_standby(&self, uptime: Duration) -> FromAgent {
-        self.hello_listing(Vec::new(), uptime)
+    pub fn hello_on_standby(&self) -> FromAgent {
+        self.hello_listing(Vec::new())
     }
 
-    fn hello_listing(&self, objects: Vec<(TenantId, IdSet)>, uptime: Duration) -> FromAgent {
+    fn hello_listing(&self, objects: Vec<(TenantId, IdSet)>) -> FromAgent {
         let held = self.held.iter().map(|(tenant, version)| (*tenant, *version)).collect();
-        let unconfirmed_ms = (!self.is_confirmed).then(|| whole_ms(uptime));
+        let unconfirmed_ms = (!self.is_confirmed).then_some(0);
         let mut bytes = 0;
         let receipts = self.receipts.iter().take_while(|(_, receipt)| {
             bytes += size_of::<Receipt>() + receipt.sealed.len();
@@ -205,7 +139,6 @@ impl Follower {
         });
         let receipts = receipts.map(|(tenant, receipt)| (*tenant, receipt.clone())).collect();
         let (revision, mark) = (self.floor(), self.mark);
-        let without_rules = self.without_rules.iter().copied().collect();
         let resume = Resume {
             revision,
             held,
@@ -213,8 +146,8 @@ impl Follower {
             unconfirmed_ms,
             mark,
             receipts,
-            without_rules,
             takes_long_batches: true,
+            waits_after_boot: true,
         };
         FromAgent::Hello { formats: Formats::SUPPORTED, resume }
     }
@@ -244,15 +177,10 @@ impl Follower {
         self.revision = self.revision.max(batch.revision);
         self.is_confirmed |= batch.current;
         self.was_current |= batch.current;
-        self.released = self.released.max(batch.released);
+        self.cleared = self.cleared_after(batch);
         for (update, revoked) in revoked_in(batch) {
-            match update.kind != UpdateKind::Leave && self.lacks_rules_after(update, batch) {
-                true => self.without_rules.insert(update.tenant),
-                false => self.without_rules.remove(&update.tenant),
-            };
             if !matches!(update.kind, UpdateKind::Delta(_)) {
                 self.revoked.remove(&update.tenant);
-                self.deleted_rules.remove(&update.tenant);
                 self.held.remove(&update.tenant);
                 self.objects.remove(&update.tenant);
                 self.receipts.remove(&update.tenant);
@@ -271,10 +199,6 @@ impl Follower {
                 }
             }
         }
-        self.without_rules.extend(&batch.without_rules);
-        self.given_up.extend(given_up_in(batch));
-        self.given_up.forget_up_to(self.released);
-        self.deleted_rules.extend(batch.deleted_rules.iter().cloned());
     }
 
     fn note_keyring(&mut self, tenant: TenantId, keyring: Keyring) {
@@ -284,14 +208,6 @@ impl Follower {
             self.mark = keyring.mark;
         }
     }
-}
-
-/// A relay of the first format names nothing, so any of its updates may have taken ports away.
-fn given_up_in(batch: &Batch) -> impl Iterator<Item = GivenUp> {
-    let unseen =
-        batch.updates.iter().filter(|it| !batch.has_routes && it.tenant != TenantId::FLEET);
-    let unseen = unseen.map(|it| GivenUp::unseen(batch.revision, it.tenant, it.version));
-    batch.given_up.iter().copied().chain(unseen)
 }
 
 fn revoked_in<'a>(batch: &'a Batch) -> impl Iterator<Item = (&'a Update<'a>, Version)> {
@@ -342,11 +258,9 @@ mod tests {
         let follower = Follower::after_loss(RollbackGuard {
             log: 1,
             revision: Revision(50),
-            stage: Stage::Confirmed,
+            is_confirmed: true,
         });
-        let FromAgent::Hello { resume, .. } = follower.hello(Duration::ZERO) else {
-            unreachable!()
-        };
+        let FromAgent::Hello { resume, .. } = follower.hello() else { unreachable!() };
         assert_eq!(resume.revision, Revision(50));
         let snapshot = |revision| follower.check(&batch(revision, UpdateKind::Snapshot, 5, &[]));
         assert_eq!([snapshot(49), snapshot(50)], [Err(Rejected::Older(TENANT)), Ok(())]);

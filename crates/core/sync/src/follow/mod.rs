@@ -4,7 +4,6 @@
 mod attempts;
 mod copy;
 mod devices;
-mod echoes;
 mod follower;
 mod held_ids;
 mod last_resort;
@@ -16,7 +15,6 @@ mod starved;
 
 pub use copy::{LogCopy, LogEnd, Step};
 pub use devices::DeviceReport;
-pub use echoes::Echoes;
 pub use follower::{Follower, Rejected};
 pub use rivals::{Offer, Rivals, ends_race};
 pub use selector::{Action, Reason, RelaySelector};

@@ -150,10 +150,8 @@ fn a_huge_edit_does_not_go_in_the_queue_of_other_tenants_prompt_changes() {
 
 /// The API refuses to make one, but release 0.1.0 did not.
 #[test]
-fn a_tenant_of_over_192_mib_is_withheld_only_from_an_agent_that_could_not_take_it() {
+fn a_tenant_of_over_192_mib_is_served() {
     let mut rig = Rig::new(3);
-    rig.agents.get_mut(&3).unwrap().is_old = true;
-    rig.connect(3);
     let dhcp_options = vec![DhcpOption { code: 1, value: vec![0; 193 << 20] }];
     let detail = Some(PortDetail { dhcp_options, ..PortDetail::default() }.into());
     rig.write(TENANT, 1, Some(Object::Port(port(1, 3))));
@@ -161,7 +159,7 @@ fn a_tenant_of_over_192_mib_is_withheld_only_from_an_agent_that_could_not_take_i
     rig.write(TENANT, 3, Some(Object::Port(Port { binding: None, detail, ..port(3, 2) })));
     rig.pass(1_000);
     let has_it = [2, 3].map(|n| rig.current(TENANT).contains(&n));
-    assert_eq!(has_it, [true, false]);
+    assert_eq!(has_it, [true, true]);
 }
 
 #[test]

@@ -223,38 +223,3 @@ fn no_report_after_a_restore_names_anybody_whatever_the_order() {
         }
     }
 }
-
-/// B230. The gateway is away for epoch 5. Epoch 9 begins in a wiped store, which knows nothing of that.
-#[test]
-fn a_relay_names_the_earlier_epoch_that_it_had_or_that_a_receipt_proves() {
-    for (relay_restarts, is_genuine, expected) in
-        [(false, false, Some(Epoch(5))), (true, true, Some(Epoch(5))), (true, false, None)]
-    {
-        let rig = &mut Rig::new(2);
-        rig.escrow = Some(Secret([1; 16]));
-        put_keyring(rig, Keyring::default());
-        rig.disconnect(1);
-        let backup = rig.store.clone();
-        let restore = |rig: &mut Rig, epoch| {
-            (rig.store, rig.revision) = (backup.clone(), Revision::new(Epoch(epoch), 1));
-            rig.versions.insert(FLEET, Version::new(Epoch(epoch), 1));
-            rig.reload();
-            rig.pass(400);
-        };
-        restore(rig, 5);
-        let written = Version::new(Epoch(5), 2);
-        let receipt = Escrow(Secret([is_genuine.into(); 16])).seal(FLEET, written, vec![1]);
-        put_keyring(rig, Keyring { receipt: Some(receipt), ..Keyring::default() });
-        if relay_restarts {
-            rig.fanout = Fanout::default();
-            rig.connect(2);
-        }
-        restore(rig, 9);
-        rig.connect(1);
-        rig.pass(400);
-        let Object::Keyring(share) = &rig.agents[&1].restored()[&FLEET][&Id::SECRET] else {
-            unreachable!()
-        };
-        assert_eq!(share.earlier_epoch, expected, "{relay_restarts} {is_genuine}");
-    }
-}

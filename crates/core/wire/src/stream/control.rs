@@ -116,7 +116,7 @@ pub struct Progress {
     /// If some of them support a newer one: the names of a few that do not.
     #[schema(8)]
     pub held_back_by: Vec<String>,
-    /// All the gateways have had this revision on disk at the same time.
+    /// `gateways` count only up to this. Only a relay of release 0.2.0 says less than `revision`.
     #[schema(9)]
     pub on_every_disk: Revision,
     /// The ports that were placed up to `revision` wait for no agent here. But in these tenants that
@@ -150,7 +150,7 @@ pub struct HostLag {
     /// What it says an operator should mend.
     #[schema(5)]
     pub warnings: Warnings,
-    /// It answers other hosts' probes, as release 0.1.0 does not, and has run for as long as they remember.
+    /// It has been connected for as long as other hosts remember that it did not answer their probes.
     #[schema(6)]
     pub answers_probes: bool,
 }

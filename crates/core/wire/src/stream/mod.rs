@@ -24,9 +24,6 @@ pub use update::{Entries, Entry, EntryList, Update, UpdateKind, put_entry};
 /// below this, but never a tenant's update.
 pub const MAX_DOWN_BYTES: usize = u32::MAX as usize - PREFIX_BYTES;
 
-/// The longest that an agent of release 0.1.0 takes.
-pub const FIRST_MAX_DOWN_BYTES: usize = 256 << 20;
-
 /// The longest message to a relay.
 pub const MAX_UP_BYTES: usize = 4 << 20;
 

@@ -1,9 +1,6 @@
 //! Receipts: what agents keep for a store that may lose its keys, without being able to read or change it.
 
-use ed25519_compact::{KeyPair, PublicKey, Seed, Signature};
-use meshgate_model::{
-    Attestation, Epoch, Head, KeyMaterial, Keyring, Receipt, Secret, TenantId, Version,
-};
+use meshgate_model::{Head, KeyMaterial, Keyring, Receipt, Secret, TenantId, Version};
 
 use super::{cipher::Cipher, dealer::derive};
 
@@ -33,24 +30,6 @@ impl Escrow {
         u128::from_le_bytes(derive(&[&self.0.0, b"meshgate mark"]).0) as u64
     }
 
-    /// Signs how far the fleet's keyring has got. Use the first escrow, which never changes.
-    pub fn attest(self, epoch: Epoch, fleets: &Keyring) -> Option<Attestation> {
-        let seed = [b"1", b"2"].map(|half| derive(&[&self.0.0, half, b"meshgate signer"]).0);
-        let pair = KeyPair::from_seed(Seed::from_slice(seed.as_flattened()).ok()?);
-        let oldest = fleets.keys.first()?.number;
-        let signature = pair.sk.sign(statement(epoch, oldest), None).to_vec();
-        Some(Attestation { epoch, oldest, signature, signer: pair.pk.to_vec() })
-    }
-
-    /// Whether the signer of `known` has also signed `shown`.
-    pub fn has_attested(known: &Attestation, shown: &Attestation) -> bool {
-        let verify = |signer: PublicKey| {
-            let signature = Signature::from_slice(&shown.signature)?;
-            signer.verify(statement(shown.epoch, shown.oldest), &signature)
-        };
-        PublicKey::from_slice(&known.signer).and_then(verify).is_ok()
-    }
-
     /// Seals what a tenant's version wrote.
     pub fn seal(self, tenant: TenantId, written: Version, mut contents: Vec<u8>) -> Receipt {
         let header = header(tenant, written);
@@ -68,10 +47,6 @@ impl Escrow {
         let (header, mut contents) = (header(tenant, receipt.written), contents.to_vec());
         Cipher::new(self.0).decrypt(nonce, &header, &mut contents, tag).then_some(contents)
     }
-}
-
-fn statement(epoch: Epoch, oldest: u32) -> [u8; 8] {
-    (u64::from(epoch.0) << 32 | u64::from(oldest)).to_be_bytes()
 }
 
 fn header(tenant: TenantId, written: Version) -> [u8; 16] {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Attestation, Epoch, HostId, Key, KeyMaterial, Keyring, Secret};
+use meshgate_model::{HostId, Key, KeyMaterial, Keyring, Secret};
 
 use super::{
     BadTunnel,
@@ -71,14 +71,6 @@ pub struct PacketKey {
 pub struct PairKeys {
     shares: Vec<(u8, Box<[[u8; 16]]>)>,
     sending: u8,
-    /// The whole number of that key.
-    pub number: u32,
-    /// That of the keyring.
-    pub attestation: Option<Attestation>,
-    /// The last one of an earlier epoch, which a gateway may have missed.
-    pub earlier: Option<Attestation>,
-    /// What was [`latest`](Self::latest) for an earlier process. A later epoch makes it the earlier one.
-    pub recalled: Option<Attestation>,
     retired: BTreeSet<HostId>,
     forgotten: Vec<(HostId, HostId)>,
     /// Each key has one place, and takes it from any other. A miss costs about as much as a packet.
@@ -96,9 +88,8 @@ impl PairKeys {
     /// With no share yet, and room for about `cached` packet keys.
     pub fn new(cached: usize) -> Self {
         let cache = (0..cached.next_power_of_two()).map(|_| None).collect();
-        let (shares, sending, number, retired, forgotten) = Default::default();
-        let (attestation, earlier, recalled) = Default::default();
-        Self { shares, sending, number, attestation, earlier, recalled, retired, forgotten, cache }
+        let (shares, sending, retired, forgotten) = Default::default();
+        Self { shares, sending, retired, forgotten, cache }
     }
 
     /// Takes the fleet's keyring, as a relay has dealt it to this agent.
@@ -110,24 +101,10 @@ impl PairKeys {
             _ => None,
         };
         self.shares = keyring.keys.iter().filter_map(share).collect();
-        (self.sending, self.number) = (low_bits(keyring.sending), keyring.sending);
+        self.sending = low_bits(keyring.sending);
         self.retired = keyring.keys.iter().flat_map(|key| &key.retired).copied().collect();
         self.forgotten.clone_from(&keyring.forgotten);
-        let last = std::mem::replace(&mut self.attestation, keyring.attestation.clone());
-        // A relay of the first format attests nothing.
-        let is_earlier =
-            |last: &Attestation| self.attestation.as_ref().is_none_or(|it| last.epoch < it.epoch);
-        // The log may be older than the note that `earlier` came from.
-        let known = self.earlier.take().into_iter().chain(last.filter(is_earlier));
-        let recalled = self.recalled.take_if(|it| self.attestation.is_some() && is_earlier(it));
-        self.earlier = known.chain(recalled).max_by_key(|it| it.epoch);
         self.cache.fill_with(|| None);
-    }
-
-    /// That of the latest epoch that it knows, unless that is the first, which no gateway can have missed.
-    pub fn latest(&self) -> Option<&Attestation> {
-        let known = self.recalled.iter().chain(&self.attestation);
-        known.max_by_key(|it| it.epoch).filter(|it| it.epoch > Epoch(0))
     }
 
     /// Whether nobody speaks with this agent any more.

@@ -41,15 +41,13 @@ pub(super) struct Addresses<'a> {
     pool: PublicPool,
     edits: OrdMap<Ipv4Addr, Claim>,
     relied_on_disuse: Cell<bool>,
-    has_cleared_ranges: Cell<bool>,
 }
 
 impl<'a> Addresses<'a> {
     /// For the change that takes `tenant` to `version`.
     pub fn new(context: RequestContext<'a>, tenant: TenantId, version: Version) -> Self {
         let (pool, edits) = (context.view.pool.clone(), OrdMap::new());
-        let (relied_on_disuse, has_cleared_ranges) = Default::default();
-        Self { context, tenant, version, pool, edits, relied_on_disuse, has_cleared_ranges }
+        Self { context, tenant, version, pool, edits, relied_on_disuse: Cell::default() }
     }
 
     /// Adds the writes, and guards on all that was assumed. Returns what it wrote.
@@ -63,14 +61,6 @@ impl<'a> Addresses<'a> {
                 transaction.global_guards.push(key.holding(before));
                 took_any = true;
             }
-        }
-        // With a short hold-down, the upkeep may not have recorded the release yet.
-        let was_anothers = |address: &Ipv4Addr| matches!(view.pool.get(*address), Some(Claim::Released(by, _)) if *by != self.tenant);
-        let addresses = self.edits.keys().any(was_anothers).then_some(&view.hold_downs.addresses);
-        let ranges = self.has_cleared_ranges.get().then_some(&view.hold_downs.ranges);
-        let passed = addresses.into_iter().chain(ranges).map(|it| it.passed.revision).max();
-        if let Some(passed) = passed.filter(|&passed| view.released < passed) {
-            transaction.globals.push(GlobalKey::Released.holding(Some(&passed)));
         }
         if took_any {
             transaction
@@ -219,14 +209,10 @@ impl Claims for Addresses<'_> {
     }
 
     fn claim_back(&mut self, address: Ipv4Addr, owner: ObjectRef) -> bool {
-        let erased = self.context.view.forgotten_tenants.get(&address);
         let is_free = match self.pool.get(address) {
-            _ if erased.is_some_and(|&by| by != self.tenant) => false,
             Some(Claim::Held(_)) => false,
             Some(&Claim::Released(by, at)) => {
-                // The gateway may have missed an epoch that has not rested.
-                let was_seen = at.epoch() <= self.context.view.rested_epoch;
-                by == self.tenant || at.epoch() < self.version.epoch() && was_seen
+                by == self.tenant || at.epoch() < self.version.epoch()
             }
             _ => true,
         };
@@ -256,9 +242,7 @@ impl Claims for Addresses<'_> {
     }
 
     fn is_cleared(&self, released: Version) -> bool {
-        let is_cleared = self.context.view.hold_downs.ranges.passed.covers(self.tenant, released);
-        self.has_cleared_ranges.update(|has| has || is_cleared);
-        is_cleared
+        self.context.view.hold_downs.ranges.passed.covers(self.tenant, released)
     }
 
     fn range_sizes(&self) -> RangeSizes {

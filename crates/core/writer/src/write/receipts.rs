@@ -114,9 +114,6 @@ pub(super) fn take_back(edit: &mut Edit<'_>, view: &View, receipt: &Receipt) {
         ..lost.keyring
     };
     keyring.set_restored(receipt.written);
-    if edit.id() == TenantId::FLEET {
-        keyring.note_earlier(own.earlier_epoch.max(Some(receipt.written.epoch())));
-    }
     let mut shut_out: Vec<_> = own.keys.into_iter().flat_map(|key| key.retired).collect();
     let mut news = Vec::new();
     for retirement in lost.retirements {

@@ -285,25 +285,3 @@ fn an_agents_id_shows_whether_it_is_a_gateway() {
     assert!(view.hosts().all(|(id, host)| id.is_gateways() == (host.role == HostRole::Gateway)));
     assert_eq!(view.first_host_after_gap(), None);
 }
-
-/// B230.
-#[test]
-fn the_fleets_keyring_names_the_epoch_before_a_restore() {
-    for is_wiped in [false, true] {
-        let rig = &mut Rig::new("198.18.0.0/24");
-        let mut backup = rig.store.clone();
-        rig.store = backup.clone().restored_over(None);
-        watch(rig, 100, 0, Agents::Confirm);
-        let between = fleet_keys(rig);
-        assert_eq!(between.earlier_epoch, None);
-
-        backup.revision = rig.store.revision;
-        rig.store = backup.restored_over(Some(&rig.store).filter(|_| !is_wiped));
-        rig.feed(0);
-        if is_wiped {
-            hand_back(rig, TenantId::FLEET, &between.receipt.unwrap());
-        }
-        (0..3).for_each(|_| _ = watch(rig, 100, 0, Agents::Confirm));
-        assert_eq!(fleet_keys(rig).earlier_epoch, Some(Epoch(1)), "wiped: {is_wiped}");
-    }
-}

@@ -1,7 +1,7 @@
 //! An agent's config disk, which may be full, read-only or stalled, and the thread that copies the
 //! config log to it.
 
-use meshgate_model::{HostRole, Revision};
+use meshgate_model::Revision;
 use meshgate_sync::{
     follow::{LogCopy, LogEnd, Step},
     timing::Now,
@@ -65,8 +65,8 @@ pub struct Copier {
 }
 
 impl Copier {
-    pub fn new(role: HostRole, end: LogEnd, now: Now) -> Self {
-        let mut copy = LogCopy::new(role, true, now);
+    pub fn new(end: LogEnd, now: Now) -> Self {
+        let mut copy = LogCopy::new(true, now);
         copy.logged(end);
         Self { copy, busy: None }
     }

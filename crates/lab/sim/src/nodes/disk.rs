@@ -23,7 +23,7 @@ const RECORD_BYTES: usize = 128 << 10;
 pub struct Files {
     log: Vec<u8>,
     table: Vec<u64>,
-    restore_note: RestoreState,
+    restore_state: RestoreState,
 }
 
 pub struct Disk {
@@ -31,7 +31,7 @@ pub struct Disk {
     pub log: Vec<u8>,
     pub config: ConfigDisk,
     pub log_guard: Option<RollbackGuard>,
-    pub restore_note: RestoreState,
+    pub restore_state: RestoreState,
     /// A gateway has none.
     flows: Option<HostFiles>,
     pub sessions: SessionFile,
@@ -45,7 +45,7 @@ impl Disk {
             log: Vec::new(),
             config: ConfigDisk::default(),
             log_guard: None,
-            restore_note: RestoreState::default(),
+            restore_state: RestoreState::default(),
             flows: None,
             sessions: SessionFile::default(),
             gateway: None,
@@ -66,7 +66,7 @@ impl Disk {
         Files {
             log: self.config.bytes.clone(),
             table: self.flows.as_ref().map(HostFiles::copy_table).unwrap_or_default(),
-            restore_note: self.restore_note.clone(),
+            restore_state: self.restore_state.clone(),
         }
     }
 
@@ -75,7 +75,7 @@ impl Disk {
     pub fn replace(&mut self, files: Files) {
         self.flows.iter().for_each(|flows| flows.replace_table(&files.table));
         self.config.replace(files.log.clone());
-        (self.log, self.restore_note) = (files.log, files.restore_note);
+        (self.log, self.restore_state) = (files.log, files.restore_state);
     }
 
     /// The files as a power loss leaves them: the flows are gone, and so may the log's unsynced end
@@ -86,7 +86,7 @@ impl Disk {
         Files {
             log: bytes[..length].to_vec(),
             table: Vec::new(),
-            restore_note: self.restore_note.clone(),
+            restore_state: self.restore_state.clone(),
         }
     }
 

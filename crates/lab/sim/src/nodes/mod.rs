@@ -131,9 +131,9 @@ pub enum Observation {
     Started,
     Ready,
     Applied(AppliedFrame),
-    /// How far an agent relies on its config now, and whether it is a gateway that forwards.
+    /// Whether an agent uses its config now, and whether it is a gateway that forwards.
     Service {
-        trust: meshgate_model::Trust,
+        is_current: bool,
         is_serving: bool,
     },
     /// An agent could not use what a relay sent.

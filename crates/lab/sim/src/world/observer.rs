@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Trust, Version};
+use meshgate_model::{Change, Commit, ObjectRef, Revision, Snapshot, Version};
 use meshgate_sync::timing::Now;
 use meshgate_wire::{
     packet::ETHERNET_BYTES,
@@ -116,8 +116,8 @@ impl World {
                     forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
                 }
             }
-            (Node::Agent(agent), Observation::Service { trust, is_serving }) => {
-                if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
+            (Node::Agent(agent), Observation::Service { is_current, is_serving }) => {
+                if is_current && checks.amnesiacs.remove(&agent) {
                     self.guests.end_paused_copies(agent);
                     forget(&mut self.guests, agent, (&self.scenario, &self.history), self.io.now);
                 }

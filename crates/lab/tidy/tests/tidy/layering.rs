@@ -11,7 +11,6 @@ const FLOORS: [&str; 4] = ["core", "services", "cli", "lab"];
 const PURE_LIBRARIES: &[&str] = &[
     "aegis",
     "crc32c",
-    "ed25519-compact",
     "foldhash",
     "form_urlencoded",
     "hashbrown",

@@ -3,7 +3,7 @@
 //! Parsing and formatting happen here, on the control side. A worker is asked only for the values.
 
 use meshgate_datapath::{FlowCursor, FlowPage};
-use meshgate_model::{HostRole, ObjectRef, Trust};
+use meshgate_model::{HostRole, ObjectRef};
 use meshgate_wire::admin::{Answer, Counters, Flows, Query, Versions};
 use uuid::Uuid;
 
@@ -117,7 +117,7 @@ impl Handler {
             host: role.id(),
             connected: status.is_connected,
             in_service: role.why_out_of_service().is_none(),
-            trouble: role.why_unhealthy(now()),
+            trouble: status.waits_for.or_else(|| role.why_unhealthy(now())),
             revision: status.revision,
             tenants: role.versions(),
         })
@@ -146,7 +146,8 @@ fn serve_http(head: &str, status: RelayStatus, workers: &mut impl Workers) -> St
             ("200 OK", metrics::render(collect_metrics(status, workers)))
         }
         (Some("GET"), Some("/healthz")) => {
-            match workers.inspect(|role, _| role.why_unhealthy(now())) {
+            match status.waits_for.or_else(|| workers.inspect(|role, _| role.why_unhealthy(now())))
+            {
                 None => ("200 OK", "ok\n".into()),
                 Some(why) => ("503 Service Unavailable", format!("{why}\n")),
             }
@@ -166,8 +167,15 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         tunnel.report(&mut counters);
         (counters, role.why_unhealthy(now()).is_none())
     });
-    let RelayStatus { revision, is_connected, stale_ms, trust, received_bytes, rejected, .. } =
-        status;
+    let RelayStatus {
+        revision,
+        is_connected,
+        stale_ms,
+        ref waits_for,
+        received_bytes,
+        rejected,
+        ..
+    } = status;
     counters.counter(
         "control_received_bytes",
         "Bytes of config and heartbeats from relays",
@@ -188,7 +196,7 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
     counters.gauge(
         "config_confirmed",
         "1 if the config is known to be no older than before the last reboot",
-        (trust == Trust::Confirmed).into(),
+        waits_for.is_none().into(),
     );
     counters.gauge(
         "config_disk_failed",

@@ -23,6 +23,8 @@ pub(super) struct RollCall {
     channels: Vec<Channel>,
     ends: Option<Instant>,
     relays: usize,
+    /// The most relays that any has heard of. An old disk can bring back a `--relays` that lacks some.
+    pub most_relays: usize,
     /// What each relay's process holds. One that has yet to read the store does not count.
     answers: BTreeMap<u64, Revision>,
 }
@@ -33,8 +35,9 @@ impl RollCall {
     }
 
     /// `channels` has the question on its way to each of the `relays`, as far as it could be opened.
-    pub fn begin(channels: Vec<Channel>, relays: usize) -> Self {
-        Self { channels, ends: Some(Instant::now() + PATIENCE), relays, answers: BTreeMap::new() }
+    pub fn begin(&mut self, channels: Vec<Channel>, relays: usize) {
+        let (ends, answers) = (Some(Instant::now() + PATIENCE), BTreeMap::new());
+        *self = Self { channels, ends, relays, answers, most_relays: self.most_relays };
     }
 
     pub fn listen(&mut self, scratch: &mut [u8]) {
@@ -44,7 +47,10 @@ impl RollCall {
             let answer =
                 take_message(channel.inbox(), MAX_ANSWER_BYTES).map_err(io::Error::other)?;
             match answer {
-                Some((ToAgent::Present { process, revision }, _)) if revision > Revision::ZERO => {
+                Some((ToAgent::Present { process, revision, relays }, _))
+                    if revision > Revision::ZERO =>
+                {
+                    self.most_relays = self.most_relays.max(relays as usize);
                     self.answers.insert(process, revision);
                 }
                 Some(_) => {}
@@ -57,6 +63,7 @@ impl RollCall {
 
     /// Whether every relay has answered, and none had more than `revision`.
     pub fn confirms(&self, revision: Revision) -> bool {
-        self.answers.len() == self.relays.max(1) && self.answers.values().all(|it| *it <= revision)
+        self.answers.len() == self.relays.max(self.most_relays).max(1)
+            && self.answers.values().all(|it| *it <= revision)
     }
 }

@@ -4,7 +4,7 @@ use std::{fs::File, io, net::SocketAddr, os::fd::OwnedFd};
 
 use clap::Parser;
 use meshgate_datapath::{Arrival, overload::Authenticated};
-use meshgate_model::{HostId, ObjectRef, Revocations, TenantId, Trust, Version};
+use meshgate_model::{HostId, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
     digest::Digests,
@@ -37,7 +37,7 @@ impl Role for Dying {
     fn read_losses(&mut self) -> &mut Losses { &mut self.losses }
 
     fn apply(&mut self, _: &Update<'_>, _: Duration, _: &mut Uplink) {}
-    fn set_trust(&mut self, _: Trust) {}
+    fn set_current(&mut self, _: bool) {}
     fn heard_relay(&mut self, _: Freshness, _: Duration) {}
     fn rings(&mut self) -> Option<&mut Rings> { None }
     fn owner(&self, _: &Origin, _: &[u8]) -> Option<ObjectRef> { None }
@@ -54,7 +54,7 @@ impl Role for Dying {
 impl Inspect for Dying {
     fn id(&self) -> Option<HostId> { None }
     fn why_out_of_service(&self) -> Option<&'static str> { None }
-    fn learn_revocations(&mut self, _: &Revocations) {}
+    fn learn_revocations(&mut self, _: &[(TenantId, Version)]) {}
     fn versions(&self) -> Vec<(TenantId, Version)> { Vec::new() }
     fn has_unreadable_config(&self) -> bool { false }
     fn digests(&self) -> Vec<(TenantId, Digests)> { Vec::new() }

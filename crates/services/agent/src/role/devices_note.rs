@@ -14,7 +14,7 @@ use std::{
 
 use meshgate_wire::stream::Starts;
 
-use super::restore_note::copy_to_disk;
+use super::restore_state::copy_to_disk;
 use crate::config_disk::{self, ConfigDisk, overwrite};
 
 pub const NAME: &str = "devices.note";

@@ -13,7 +13,7 @@ pub(super) mod slowness;
 
 use std::time::Duration;
 
-use meshgate_model::{HostId, REPORT_LIFE};
+use meshgate_model::HostId;
 use meshgate_schema::Schema;
 
 use self::peering::Silence;
@@ -242,7 +242,7 @@ impl Health {
         now: Duration,
     ) {
         match own.gives_way_to(report) {
-            Some(why) => self.better = Some((other, why, now + REPORT_LIFE)),
+            Some(why) => self.better = Some((other, why, now + peering::REPORT_LIFE)),
             None => self.better = self.better.filter(|&(better, ..)| better != other),
         }
     }

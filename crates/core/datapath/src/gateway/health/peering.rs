@@ -6,12 +6,15 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
 
-use meshgate_model::{Epoch, HostId, HostRef, REPORT_LIFE, Revision};
+use meshgate_model::{Epoch, HostId, HostRef, Revision};
 use meshgate_schema::Schema;
 
 use super::{HealthReport, Position, slowness::Load};
 
 const ROUND: Duration = Duration::from_millis(100);
+
+/// How long one gateway's report counts for another, from when it was asked for. It outlasts three lost probes.
+pub(super) const REPORT_LIFE: Duration = Duration::from_millis(450);
 
 /// A gateway that has no trouble asks the others only in one round of this many.
 const QUIET_ROUNDS: u32 = 5;

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::{Generation, HostId, HostRef, Id, TenantId, Trust};
+use meshgate_model::{Generation, HostId, HostRef, Id, TenantId};
 use meshgate_schema::Message;
 use meshgate_wire::tunnel::{
     End, HEADER_BYTES, Header, Kind, Marks, Notice, ProbeOf, Sealed, TenantKeys,
@@ -26,7 +26,7 @@ impl Gateway {
     /// When the next round of probes is due. A gateway that is alone has nobody to compare itself with.
     pub(in crate::gateway) fn next_round(&self) -> Option<Duration> {
         let has_peers = self.id().is_some() && self.config.gateways.len() > 1;
-        (has_peers && self.trust > Trust::Empty).then_some(self.peering.next_round)
+        (has_peers && self.is_current).then_some(self.peering.next_round)
     }
 
     pub(in crate::gateway) fn probe_peers(&mut self, now: Duration, sink: &mut impl GatewaySink) {

@@ -64,8 +64,7 @@ fn remove_interface(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result
 }
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    let unused_top_ports = ranges::unused_top_ports(edit);
-    let object = model::Router { up: true, unused_top_ports, ..Default::default() };
+    let object = model::Router { up: true, ..Default::default() };
     edit.put(id, Router { common, object, gateway: None, unknown: Default::default() });
     update(edit, id, call)
 }

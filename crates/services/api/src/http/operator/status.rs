@@ -192,8 +192,8 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
     }
     problems.extend(view.erased_agents().iter().map(|name| {
         format!(
-            "{name} runs, but is not in the backup that was restored, and carries no public \
-             address: run `meshgate enrol` for it, or stop it"
+            "{name} runs, but was neither in the restored backup nor in the fleet file: stop it at \
+             once, or run `meshgate enrol` for it"
         )
     }));
     for member in status.store.iter().filter(|m| !m.healthy || m.problem.is_some()) {
@@ -229,27 +229,14 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
 
 fn warnings(status: &Status) -> impl Iterator<Item = String> {
     let (gateways, hosts) = (&status.gateways, &status.hosts);
-    let (failed, stalled) = ("config disk full or read-only", "config disk stalled");
-    let no_reuse = "so released public addresses are not reused until it is mended";
-    let no_reboot = "so a reboot without a relay may bring older config back";
     let all = || gateways.iter().chain(hosts);
     let lines = [
         name(
-            gateways.iter().filter(|it| it.warnings.config_disk_failed),
-            &format!("{failed}, {no_reuse}"),
+            hosts.iter().filter(|it| it.warnings.config_unconfirmed),
+            "rebooted, and carrying nothing until the store has a majority or every relay answers",
         ),
-        name(
-            gateways.iter().filter(|it| it.warnings.config_disk_stalled),
-            &format!("{stalled}, {no_reuse}"),
-        ),
-        name(
-            hosts.iter().filter(|it| it.warnings.config_disk_failed),
-            &format!("{failed}, {no_reboot}"),
-        ),
-        name(
-            hosts.iter().filter(|it| it.warnings.config_disk_stalled),
-            &format!("{stalled}, {no_reboot}"),
-        ),
+        name(all().filter(|it| it.warnings.config_disk_failed), "config disk full or read-only"),
+        name(all().filter(|it| it.warnings.config_disk_stalled), "config disk stalled"),
         name(
             all().filter(|it| it.warnings.state_unsaved),
             "no room in --dir or --runtime-dir; make some, or a restart will lose connections",
@@ -262,16 +249,6 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
             hosts.iter().filter(|it| it.warnings.reaches_no_gateway),
             "reaching no gateway, so VMs have no way out; check that one is enrolled and in \
              service, and that the underlay passes the tunnels' UDP",
-        ),
-        name(
-            gateways.iter().filter(|it| it.warnings.awaits_forgotten_gateway),
-            "resting addresses for a gateway that a restore has forgotten, which their logs name; \
-             enrol it again, and retire it if it is gone",
-        ),
-        name(
-            gateways.iter().filter(|it| it.warnings.rests_forgotten_range),
-            "unsure of the time before a restore, as after a restart, so some VMs have no NAT until 4 \
-             minutes after that start, or for the whole hold-down on an address that was not in use",
         ),
     ];
     let cuts = hosts.iter().filter_map(|from| {

@@ -17,32 +17,32 @@ use crate::{
     folders::Folders,
 };
 
-const NAME: &str = "restore.note";
+const NAME: &str = "restore.state";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-pub struct NoteFiles {
+pub struct StateFiles {
     in_memory: PathBuf,
     to_disk: Sender<Vec<u8>>,
 }
 
-impl NoteFiles {
-    /// Also gives the note that was last saved.
+impl StateFiles {
+    /// Also gives the state that was last saved.
     pub fn open(folders: &Folders, disk: &ConfigDisk) -> io::Result<(Self, RestoreState)> {
         let (in_memory, on_disk) = (folders.runtime_file(NAME), disk.dir.join(NAME));
-        let (to_disk, notes) = mpsc::channel();
+        let (to_disk, states) = mpsc::channel();
         let saved = fs::read(&in_memory).ok().or_else(|| disk.read_file_in_time(NAME));
-        let note = saved.as_deref().and_then(decode).unwrap_or_default();
-        config_disk::spawn(move || copy_to_disk(&notes, |it| it, &on_disk, true))?;
+        let state = saved.as_deref().and_then(decode).unwrap_or_default();
+        config_disk::spawn(move || copy_to_disk(&states, |it| it, &on_disk, true))?;
         let files = Self { in_memory, to_disk };
         // The last process may have ended before its disk had it.
-        if note != RestoreState::default() {
-            files.save(&note);
+        if state != RestoreState::default() {
+            files.save(&state);
         }
-        Ok((files, note))
+        Ok((files, state))
     }
 
-    pub fn save(&self, note: &RestoreState) {
-        let mut bytes = note.encode();
+    pub fn save(&self, state: &RestoreState) {
+        let mut bytes = state.encode();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
         if replace(&self.in_memory, &bytes, false).is_err() {
             let _ = fs::remove_file(&self.in_memory);
@@ -52,20 +52,20 @@ impl NoteFiles {
 }
 
 fn decode(bytes: &[u8]) -> Option<RestoreState> {
-    let (note, checksum) = bytes.split_last_chunk()?;
-    RestoreState::decode(note).ok().filter(|_| crc32c::crc32c(note).to_le_bytes() == *checksum)
+    let (state, checksum) = bytes.split_last_chunk()?;
+    RestoreState::decode(state).ok().filter(|_| crc32c::crc32c(state).to_le_bytes() == *checksum)
 }
 
-/// Writes the latest note, again and again until the disk takes it.
-pub fn copy_to_disk<T>(notes: &Receiver<T>, read: impl Fn(T) -> Vec<u8>, path: &Path, sync: bool) {
+/// Writes the latest state, again and again until the disk takes it.
+pub fn copy_to_disk<T>(states: &Receiver<T>, read: impl Fn(T) -> Vec<u8>, path: &Path, sync: bool) {
     let mut unsaved = None;
     loop {
-        match notes.recv_timeout(if unsaved.is_some() { RETRY_PAUSE } else { Duration::MAX }) {
-            Ok(note) => unsaved = Some(read(note)),
+        match states.recv_timeout(if unsaved.is_some() { RETRY_PAUSE } else { Duration::MAX }) {
+            Ok(state) => unsaved = Some(read(state)),
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
-        unsaved.take_if(|note| replace(path, note, sync).is_ok());
+        unsaved.take_if(|state| replace(path, state, sync).is_ok());
     }
 }
 
