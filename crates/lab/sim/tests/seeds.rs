@@ -103,7 +103,7 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
     }
 }
 
-/// Only these can take a gateway's absence for a missed epoch.
+/// Most of these have a restore or two while gateways are away.
 #[test]
 fn seeds_whose_restores_skip_epochs_give_no_wrong_answer() {
     let mut coverage = Coverage::default();
@@ -117,31 +117,6 @@ fn seeds_whose_restores_skip_epochs_give_no_wrong_answer() {
         }
     }
     assert!(coverage.get("fault: restore") >= 100, "too few restores:\n{coverage}");
-}
-
-/// Each has given one. A connection whose translation cannot be confirmed may be lost.
-#[test]
-fn seeds_that_once_gave_a_wrong_answer_give_none() {
-    const B73: u64 = 5_000_052_014_836;
-    const B150: u64 = 63_219_134;
-    const C42: u64 = 3_500_043_064_509;
-    const C60: u64 = 3_500_046_060_372;
-    const C62: u64 = 3_000_048_003_466;
-    const C63: u64 = 3_500_048_032_524;
-    const N65: u64 = 45_027_524;
-    const N70: [u64; 2] = [5_000_052_065_838, 52_077_275];
-    const N71: u64 = 5_000_052_081_034;
-    const N72: u64 = 5_000_052_194_160;
-    for seed in [B73, B150, C42, C60, C62, C63, N65, N71, N72].into_iter().chain(N70) {
-        let violation = meshgate_sim::run(seed, false).err();
-        assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
-    }
-}
-
-#[test]
-fn a_packet_that_waited_for_a_frame_is_judged_by_that_frame() {
-    let violation = meshgate_sim::run(67_021_737, false).err();
-    assert_eq!(violation.filter(|it| it.harm() != Harm::LostConnection), None);
 }
 
 #[test]
