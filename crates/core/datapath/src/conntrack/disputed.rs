@@ -46,10 +46,6 @@ impl DisputedTuples {
         self.until.get(&(side, tuple)).is_some_and(|&until| now <= until)
     }
 
-    pub fn add(&mut self, flow: &Flow) {
-        self.keep(SIDES.map(|side| (side, *flow.sent_by(side))), flow.expiry());
-    }
-
     pub fn involves(&self, flow: &Flow) -> bool {
         !self.is_empty()
             && SIDES.iter().any(|&side| self.until.contains_key(&(side, *flow.sent_by(side))))

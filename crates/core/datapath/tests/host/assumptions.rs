@@ -93,7 +93,7 @@ fn a_resumed_guest_keeps_its_translation_without_a_timely_rarp() {
     for (rarp_after, discovers) in [(400, false), (500, false), (1, true), (5_000, true)] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         let request = world.packet(vm, SERVER, Kind::Udp);
         let live = seen_as(&mut world, vm, &request).unwrap();
@@ -118,7 +118,7 @@ fn a_resumed_guest_keeps_its_translation_without_a_timely_rarp() {
 fn keeps_translation_with_no_witness(rarp_after: u64, discovers: bool) -> bool {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(2_000);
     let request = world.packet(vm, SERVER, Kind::Udp);
     let live = seen_as(&mut world, vm, &request).unwrap();
@@ -190,7 +190,7 @@ fn a_guest_that_fell_back_keeps_its_translation_if_its_host_loses_its_run_folder
     for loses_run_folder in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         world.edit(|cloud| cloud.prepare(vm, 1));
         world.wait(100);
@@ -223,7 +223,7 @@ fn an_evacuation_from_a_host_that_is_only_cut_off_shares_no_public_port() {
     for is_fenced in [true, false] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         let old = Vec::from_iter((0..20).map(|_| world.connect(vm, SERVER, TCP).unwrap()));
         world.cut(0, true);
@@ -232,7 +232,7 @@ fn an_evacuation_from_a_host_that_is_only_cut_off_shares_no_public_port() {
             world.hosts[0].kill();
         }
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(2_000);
         let new = Vec::from_iter((0..60).filter_map(|_| world.connect(vm, SERVER, TCP)));
 
@@ -307,7 +307,7 @@ fn a_socket_is_not_translated_from_the_table_of_a_prepared_move_that_is_long_ove
             world.edit(|cloud| cloud.bind(vm, 1));
         }
         world.edit(|cloud| cloud.bind(vm, 2));
-        world.boot(vm, 2);
+        world.boot(vm);
         world.wait(2_000);
         let syn = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..all[0].request.clone() };
         let live = seen_as(&mut world, vm, &syn).unwrap();
@@ -338,7 +338,7 @@ fn an_old_table_translates_nothing_if_a_gateway_is_as_stale_as_both_hosts() {
     let is_apart = |agent| agent < 2 || agent == HOSTS;
     world.network = Box::new(move |it| (usize::from(is_apart(it.from) == is_apart(it.to)), false));
     world.edit(|cloud| cloud.bind(vm, 2));
-    world.boot(vm, 2);
+    world.boot(vm);
     world.wait(2_000);
     let live = seen_as(&mut world, vm, &all[1].request).unwrap();
     assert_ne!(live, all[1].response.to);

@@ -425,13 +425,13 @@ fn a_missed_route_deletion_and_a_loss_of_state_give_no_other_translation() {
         |world, filter| {
             world.restart(2, Disk::Empty);
             world.restart(2, Disk::Kept);
-            world.boot(filter, 7);
+            world.boot(filter);
         },
         |world, _| [1, 2].into_iter().for_each(|host| world.restart(host, Disk::Blank)),
         |world, filter| {
             world.hosts[2].kill();
             world.edit(|cloud| cloud.bind(filter, 3));
-            world.boot(filter, 7);
+            world.boot(filter);
         },
     ];
     let mut broken = Vec::new();

@@ -45,7 +45,7 @@ fn returned_to_a_host_that_missed_a_restore(
     let mut world = World::new();
     world.first_number = RANDOM;
     let vm = world.vm(1, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(2_000);
     world.cut(1, true);
     world.gateways[0].is_cut = true;
@@ -54,7 +54,7 @@ fn returned_to_a_host_that_missed_a_restore(
     world.edit(|cloud| cloud.bind(vm, 0));
     let backup = world.cloud.clone();
     restore(&mut world, &backup);
-    world.boot(vm, 2);
+    world.boot(vm);
     world.wait(3_000);
     let connect = |_| {
         world.wait(300);
@@ -88,7 +88,7 @@ fn a_table_from_before_a_restore_hides_no_connection_that_was_opened_since() {
 fn a_table_from_before_a_restore_bars_a_socket_that_it_connected_anew() {
     let mut live = None;
     let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, it| {
-        world.boot(vm, 3);
+        world.boot(vm);
         let kind = Kind::tcp("S", RANDOM + 99, 0);
         live = seen_as(world, vm, &Packet { kind, data: vec![], ..it.request.clone() });
     });
@@ -101,7 +101,7 @@ fn a_table_from_before_a_restore_bars_a_socket_that_it_connected_anew() {
 fn a_table_that_has_lost_its_flows_hides_every_earlier_one() {
     let mut live = None;
     let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, it| {
-        world.boot(vm, 3);
+        world.boot(vm);
         let kind = Kind::tcp("S", RANDOM + 99, 0);
         live = seen_as(world, vm, &Packet { kind, data: vec![], ..it.request.clone() });
         world.restart(1, Disk::Empty);
@@ -131,7 +131,7 @@ fn both_rebooted() -> (World, ObjectRef, Connection) {
     world.edit(|cloud| cloud.prepare(vm, 1));
     world.wait(10);
     [0, 1].into_iter().for_each(|host| world.restart(host, Disk::Blank));
-    world.boot(vm, 2);
+    world.boot(vm);
     world.wait(2_000);
     let connection = world.connect(vm, SERVER, TCP).unwrap();
     (world, vm, connection)
@@ -188,7 +188,7 @@ fn a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared
     world.edit(|cloud| cloud.prepare(vm, 0));
     world.wait(10);
     [1, 0].into_iter().for_each(|host| world.restart(host, Disk::Blank));
-    world.boot(vm, 3);
+    world.boot(vm);
     world.wait(2_000);
     let connection = world.connect(vm, SERVER, TCP).unwrap();
     resume(&mut world, vm, 0, 4);
@@ -225,7 +225,7 @@ fn a_socket_that_was_used_again_after_a_boot_outlasts_a_second_loss_of_state() {
     world.network =
         Box::new(move |it| (usize::from(it.from != carrier && it.to != carrier), false));
     world.restart(0, Disk::Blank);
-    world.boot(vm, 2);
+    world.boot(vm);
     world.wait(2_000);
     let live = seen_as(&mut world, vm, &all[1].request).unwrap();
     assert_ne!(live, all[1].response.to);
@@ -243,7 +243,7 @@ fn a_socket_connected_anew_on_a_host_that_missed_the_move_keeps_its_connection()
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(2_000);
     maroon(&mut world);
     world.edit(|cloud| {

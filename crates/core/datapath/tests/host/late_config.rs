@@ -39,13 +39,13 @@ fn a_batch_from_before_a_guest_came_does_not_place_its_stay() {
     for comes_through in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         maroon(&mut world);
         let old_batch = world.hosts[0].write_batch(&world.cloud);
 
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.boot(vm, 1);
+        world.boot(vm);
         let request = world.packet(vm, SERVER, Kind::Udp);
         let live = seen_as(&mut world, vm, &request).unwrap();
 
@@ -68,7 +68,7 @@ fn a_batch_from_before_a_move_does_not_hide_a_loss_of_state_on_the_new_host() {
     for comes_through in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         world.gateways[0].is_dead = true;
         world.cut(0, true);
@@ -76,7 +76,7 @@ fn a_batch_from_before_a_move_does_not_hide_a_loss_of_state_on_the_new_host() {
         let old_batch = world.hosts[0].write_batch(&world.cloud);
 
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.boot(vm, 1);
+        world.boot(vm);
         let request = world.packet(vm, SERVER, Kind::Udp);
         let live = seen_as(&mut world, vm, &request).unwrap();
         world.cut(1, true);
@@ -102,7 +102,7 @@ fn a_batch_from_before_a_move_does_not_hide_a_loss_of_state_on_the_new_host() {
 fn batches_that_lag_do_not_refute_an_honest_move() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(1_000);
     world.cut(0, true);
     let old_batch = world.hosts[0].write_batch(&world.cloud);
@@ -135,7 +135,7 @@ fn a_stay_for_a_binding_that_is_over_does_not_hide_an_unplaced_table_from_the_wa
     for comes_in_steps in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         maroon(&mut world);
         world.edit(|cloud| cloud.bind(vm, 1));
@@ -145,7 +145,7 @@ fn a_stay_for_a_binding_that_is_over_does_not_hide_an_unplaced_table_from_the_wa
         let request = world.packet(vm, SERVER, Kind::Udp);
         let [dead, live] = [1, 0].map(|host| {
             world.edit(|cloud| cloud.bind(vm, host));
-            world.boot(vm, 2);
+            world.boot(vm);
             world.wait(1_000);
             seen_as(&mut world, vm, &request).unwrap()
         });

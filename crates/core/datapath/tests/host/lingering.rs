@@ -13,7 +13,7 @@ use crate::{
 fn keeps_translation([forgets_after, sends_after]: [u64; 2], speaks: bool, restarts: bool) -> bool {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(2_000);
     let earlier = world.connect(vm, SERVER, UDP).unwrap();
     world.cut(0, true);
@@ -153,7 +153,7 @@ fn a_lingering_guests_socket_that_was_closing_keeps_its_new_translation() {
 fn a_udp_socket_that_a_lingering_guest_uses_again_keeps_its_new_translation() {
     let (mut world, vm, all) = talking();
     linger(&mut world, vm, &[1], true);
-    world.boot(vm, 2);
+    world.boot(vm);
     world.wait(2_000);
     let live = seen_as(&mut world, vm, &all[1].request).unwrap();
     heal(&mut world);
@@ -229,7 +229,7 @@ enum OldHost {
 fn keeps_datagrams_apart(hosts: &[usize], old: OldHost, restarts: bool) -> bool {
     let (mut world, vm, all) = talking();
     linger(&mut world, vm, hosts, true);
-    world.boot(vm, 2);
+    world.boot(vm);
     world.wait(2_000);
     let other = world.packet(vm, SERVER, Kind::Udp);
     let requests = [other, all[1].request.clone()];

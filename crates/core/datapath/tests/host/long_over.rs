@@ -20,7 +20,7 @@ fn assert_one_translation(afterwards: impl Fn(&mut World, ObjectRef, [Cloud; 2])
     world.edit(|cloud| cloud.bind(vm, 1));
     let activated = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 2));
-    world.boot(vm, 2);
+    world.boot(vm);
     world.wait(2_000);
     let syn = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..all[0].request.clone() };
     let live = seen_as(&mut world, vm, &syn).unwrap();
@@ -82,7 +82,7 @@ fn assert_reboot_takes_no_older_table(
     }
     world.cloud.runs_on.insert(vm, 0);
     before_the_connection(&mut world, vm);
-    world.boot(vm, 3);
+    world.boot(vm);
     world.wait(3_000);
     let connect = |_| {
         world.wait(300);
@@ -92,7 +92,7 @@ fn assert_reboot_takes_no_older_table(
 
     after_it(&mut world, vm);
     world.cloud.runs_on.insert(vm, 1);
-    world.boot(vm, 4);
+    world.boot(vm);
     world.wait(2_000);
     let syn = Packet { kind: Kind::tcp("S", 99, 0), data: vec![], ..dead.request.clone() };
     let live = seen_as(&mut world, vm, &syn).unwrap();

@@ -10,20 +10,20 @@ use crate::{late_config::seen_as, world::*};
 fn a_late_pull_does_not_date_an_unplaced_stay() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.cut(0, true);
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
 
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(1_000);
     let request = world.packet(vm, SERVER, Kind::Udp);
     let dead = world.send(vm, &request).unwrap().1.from;
 
     world.cut(1, true);
     world.edit(|cloud| cloud.bind(vm, 0));
-    world.boot(vm, 2);
+    world.boot(vm);
     world.connect(vm, SERVER, UDP);
     let live = world.send(vm, &request).unwrap().1.from;
     assert_ne!(live, dead);
@@ -41,7 +41,7 @@ fn a_late_pull_does_not_date_an_unplaced_stay() {
 fn a_stay_does_not_outwait_flows_before_its_guest_has_come() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.connect(vm, SERVER, UDP);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     world.cut(0, true);
@@ -108,7 +108,7 @@ fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdat
     for comes_before_the_reboot in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         let old_disk = world.hosts[0].copy_disk();
         world.cut(0, true);
@@ -150,7 +150,7 @@ fn a_stay_that_is_over_does_not_have_the_gateways_forget_a_later_stays_flow() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.ignore_queries();
-    world.boot(vm, 1);
+    world.boot(vm);
     let request = world.packet(vm, SERVER, Kind::Udp);
     let dead = world.send(vm, &request).unwrap().1.from;
     world.cut(0, true);
@@ -160,7 +160,7 @@ fn a_stay_that_is_over_does_not_have_the_gateways_forget_a_later_stays_flow() {
 
     world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.boot(vm, 1);
+    world.boot(vm);
     world.connect(vm, SERVER, UDP).unwrap();
     let live = world.send(vm, &request).unwrap().1.from;
     assert_ne!(live, dead);
@@ -186,11 +186,11 @@ fn a_host_does_not_take_an_arrival_for_the_one_that_it_awaits_without_a_relays_w
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(600);
 
     world.edit(|cloud| cloud.bind(vm, 0));
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(1_000);
     let streams = [(); 2].map(|()| world.connect(vm, SERVER, UDP).unwrap());
     world.network = Box::new(|_| (1, false));
@@ -212,7 +212,7 @@ fn a_first_device_gets_no_table_that_was_taken_for_an_earlier_binding() {
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
     world.edit(|cloud| cloud.bind(vm, 0));
-    world.boot(vm, 1);
+    world.boot(vm);
 
     world.edit(|cloud| cloud.bind(vm, 1));
     world.plug(vm, 1, false);
@@ -231,10 +231,10 @@ fn a_first_device_gets_no_table_that_was_taken_for_an_earlier_binding() {
 fn a_boot_under_a_prepared_binding_is_left_over_from_an_earlier_stay() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.edit(|cloud| cloud.prepare(vm, 1));
     world.cloud.runs_on.insert(vm, 1);
-    world.boot(vm, 1);
+    world.boot(vm);
     world.cloud.runs_on.insert(vm, 0);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
 
@@ -306,7 +306,7 @@ fn a_guests_first_datagram_in_an_outage_is_held_until_its_boot_is_proved() {
 fn what_the_gateways_have_reported_before_a_guest_came_makes_no_table_whole() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(2_000);
     world.cut(0, true);
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
@@ -333,7 +333,7 @@ fn what_the_gateways_have_reported_before_a_guest_came_makes_no_table_whole() {
 fn keeps_translation_after_a_forgotten_handover(reaches_gateways: bool) {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(2_000);
     world.cut(0, true);
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);

@@ -20,7 +20,7 @@ pub fn talking_from(first_number: u32) -> (World, ObjectRef, Vec<Connection>) {
     let mut world = World::new();
     world.first_number = first_number;
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.wait(2_000);
     let all = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
     (world, vm, all.into())
@@ -95,7 +95,7 @@ fn a_guest_that_stays_on_its_device_outlasts_two_restores_in_a_row() {
         world.vm(1, "10.0.0.6");
         let mut backups = vec![world.cloud.clone()];
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         backups.push(world.cloud.clone());
         world.edit(|cloud| cloud.bind(vm, 1));
         resume(&mut world, vm, 1, 1);
@@ -141,7 +141,7 @@ fn a_table_from_before_a_restore_is_not_kept_for_another_device() {
     world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
     restore(&mut world, &backup);
     world.cloud.runs_on.insert(vm, 0);
-    world.boot(vm, 2);
+    world.boot(vm);
     world.wait(2_000);
     let live = seen_as(&mut world, vm, &all[1].request).unwrap();
     assert_ne!(live, all[1].response.to);
@@ -211,7 +211,7 @@ fn a_host_that_has_served_the_guest_before_its_reboot_takes_no_older_table() {
         let (mut world, vm, all) = talking();
         world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(2_000);
         let syn = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..all[0].request.clone() };
         let live = seen_as(&mut world, vm, &syn).unwrap();
@@ -390,13 +390,13 @@ fn a_host_that_has_served_the_guest_under_an_old_binding_takes_no_older_table() 
         let (mut world, vm, _) = talking();
         maroon(&mut world);
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(4_000);
         let dead = world.connect(vm, SERVER, TCP).unwrap();
         world.wait(2_000);
 
         world.edit(|cloud| cloud.bind(vm, 0));
-        world.boot(vm, 2);
+        world.boot(vm);
         world.wait(2_000);
         let syn = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..dead.request.clone() };
         let live = (0..3).find_map(|_| {

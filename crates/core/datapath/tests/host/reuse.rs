@@ -117,11 +117,11 @@ fn an_older_flow_does_not_take_the_place_of_one_that_the_walk_could_not_insert()
     for has_late_syns in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         (0..20).for_each(|_| drop(world.connect(vm, SERVER, TCP)));
         world.store_down = true;
-        world.boot(vm, 2);
+        world.boot(vm);
         let live = Vec::from_iter((0..60).filter_map(|_| world.connect(vm, SERVER, TCP)));
 
         world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));

@@ -13,8 +13,8 @@ fn a_table_that_may_belong_to_a_prepared_move_is_kept_for_it() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.store_down = true;
-    world.boot(vm, 1);
-    world.boot(vm, 2);
+    world.boot(vm);
+    world.boot(vm);
     let connection = world.connect(vm, SERVER, TCP).unwrap();
     world.edit(|cloud| cloud.bind(vm, 1));
     world.edit(|cloud| cloud.prepare(vm, 0));
@@ -32,14 +32,14 @@ fn a_table_that_may_belong_to_a_prepared_move_is_kept_for_it() {
 fn of_two_boots_that_disagree_about_a_socket_the_later_one_counts() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
+    world.boot(vm);
     world.cut(0, true);
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
     let request = world.packet(vm, SERVER, Kind::Udp);
     let [dead, live] = [(1, 1), (0, 2)].map(|(host, device)| {
         world.edit(|cloud| cloud.bind(vm, host));
-        world.boot(vm, device);
+        world.boot(vm);
         world.wait(1_000);
         world.send(vm, &request).unwrap().1.from
     });
@@ -59,15 +59,15 @@ fn a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table() 
         let mut world = World::without_recovery();
         let vm = world.vm(0, "10.0.0.5");
         world.store_down = true;
-        world.boot(vm, 1);
-        world.boot(vm, 2);
+        world.boot(vm);
+        world.boot(vm);
         let request = world.packet(vm, SERVER, kind);
         let dead = world.send(vm, &request).unwrap().1.from;
         world.cut(0, true);
         world.store_down = false;
         world.network = Box::new(|it| (usize::from(it.from != 0 && it.to != 0), false));
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.boot(vm, 1);
+        world.boot(vm);
         world.wait(1_000);
         let live = world.send(vm, &request).unwrap().1.from;
         assert_ne!(live, dead);

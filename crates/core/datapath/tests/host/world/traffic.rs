@@ -53,6 +53,7 @@ impl World {
         match from.into() {
             Party::Vm(vm) => self.inject_at(self.cloud.runs_on[&vm], vm, packet),
             Party::Outside => {
+                self.follow_guests();
                 let arrival = self.arrival_now();
                 let gateway = self.gateways.iter_mut().rfind(|node| !node.is_dead).unwrap();
                 gateway.take_from_outside(packet, arrival);
@@ -61,53 +62,7 @@ impl World {
     }
 
     pub fn inject_at(&mut self, host: usize, vm: ObjectRef, packet: &[u8]) {
-        let (frame, arrival) = (self.frame(vm, packet), self.arrival_now());
-        self.hosts[host].send(vm, frame, arrival);
-    }
-
-    /// The VM's host attaches to the device with that number.
-    pub fn plug(&mut self, vm: ObjectRef, id: u32, is_unused: bool) {
-        let host = self.cloud.runs_on[&vm];
-        let (node, is_marked) = (&mut self.hosts[host], self.marks.contains(&(host, vm, id)));
-        let device = meshgate_datapath::Device { id: id.try_into().unwrap(), is_unused, is_marked };
-        node.host.as_mut().unwrap().plug(vm, device, self.now, &mut node.outputs);
-        self.has_new_device = true;
-        self.settle();
-    }
-
-    /// The same for a guest's first device, and a relay has confirmed the config since.
-    pub fn plug_ahead(&mut self, vm: ObjectRef, id: u32) {
-        self.plug(vm, id, true);
-        self.wait(100);
-    }
-
-    /// The guest starts afresh, on the device with that number.
-    pub fn boot(&mut self, vm: ObjectRef, device: u32) {
-        self.plug(vm, device, true);
-        self.discover(vm);
-    }
-
-    /// Its DHCP client starts, and the time passes in which a RARP could follow. No relay speaks.
-    pub fn discover(&mut self, vm: ObjectRef) {
-        self.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
-        self.settle();
-        self.run_until(self.now + std::time::Duration::from_secs(1));
-    }
-
-    /// From now on it is an emulated VM that has this run on its host.
-    pub fn begin_run(&mut self, vm: ObjectRef, id: u32, is_unused: bool) {
-        let host = self.cloud.runs_on[&vm];
-        let is_marked = self.marks.contains(&(host, vm, id));
-        let run = meshgate_datapath::Device { id: id.try_into().unwrap(), is_unused, is_marked };
-        self.hosts[host].runs.insert(vm, run);
-        self.has_new_device = true;
-    }
-
-    /// As QEMU does for a guest that it has resumed.
-    pub fn send_rarp(&mut self, vm: ObjectRef) {
-        let frame = [&[0xff; 6][..], &self.cloud.read(vm).mac.0, &[0x80, 0x35], &[0; 46]].concat();
-        self.hosts[self.cloud.runs_on[&vm]].send(vm, frame, self.now);
-        self.settle();
+        self.send_frame(host, vm, self.frame(vm, packet));
     }
 
     /// The one packet that has arrived since the last look, if any.

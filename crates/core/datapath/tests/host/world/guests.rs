@@ -1,0 +1,179 @@
+//! The hypervisors: which process has each guest's memory, and what their hooks report.
+//!
+//! A guest is wherever [`Cloud::runs_on`](super::Cloud::runs_on) says. If that is its last host, and the store has
+//! yet to activate the move or the guest has not spoken since, it has fallen back. Otherwise it has migrated.
+
+use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
+
+use meshgate_datapath::{Guest, Host};
+use meshgate_model::{HostTag, Life, ObjectRef, Run, RunName, Start};
+use meshgate_testkit::Outputs;
+
+use super::{Packet, World, host_ref};
+
+/// A migration's source ends this long after the guest has left it, once the store has activated the move.
+const SOURCE_LINGERS: Duration = Duration::from_secs(2);
+
+/// One host's.
+#[derive(Default)]
+pub struct Hypervisor {
+    /// Without it, no new process gets a name.
+    pub lacks_hook: bool,
+    processes: BTreeMap<ObjectRef, Process>,
+    /// The processes that have ended, each with its report if the agent has yet to take that.
+    ended: Vec<(ObjectRef, Option<Run>)>,
+    /// The agent has something to look at.
+    pub has_news: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Process {
+    guest: Guest,
+    /// What the guest carries to the next process.
+    name: RunName,
+    has_spoken: bool,
+}
+
+/// Where a guest runs.
+#[derive(Clone, Copy)]
+pub struct Place {
+    host: usize,
+    since: Duration,
+    is_activated: bool,
+    /// The host that has its paused copy.
+    source: Option<usize>,
+}
+
+impl Hypervisor {
+    /// What an agent does about its hook's reports.
+    pub fn report(&mut self, host: &mut Host, now: Duration, outputs: &mut Outputs) {
+        if !std::mem::take(&mut self.has_news) {
+            return;
+        }
+        self.ended.retain(|&(vm, run)| {
+            if !self.processes.contains_key(&vm) {
+                host.detach(vm, now, outputs);
+            }
+            run.is_some_and(|run| !host.note_past_run(vm, run, now, outputs))
+        });
+        for (&vm, Process { guest, .. }) in &mut self.processes {
+            if host.attach(vm, *guest, now, outputs) {
+                guest.run.iter_mut().for_each(|run| run.start = Start::Unknown);
+            }
+        }
+    }
+
+    /// The process that is about to send a frame.
+    pub fn sender(&mut self, vm: ObjectRef) -> Option<Guest> {
+        let process = self.processes.get_mut(&vm)?;
+        process.has_spoken = true;
+        Some(process.guest)
+    }
+
+    fn end(&mut self, vm: ObjectRef) {
+        if let Some(Process { guest, .. }) = self.processes.remove(&vm) {
+            self.ended.push((vm, guest.run.filter(|it| it.start != Start::Unknown)));
+            self.has_news = true;
+        }
+    }
+}
+
+impl World {
+    /// The guest starts afresh, and its DHCP client asks for an address. No relay speaks.
+    pub fn boot(&mut self, vm: ObjectRef) {
+        self.power_on(vm);
+        self.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
+        self.settle();
+    }
+
+    /// The same, before its first frame.
+    pub fn power_on(&mut self, vm: ObjectRef) {
+        self.hosts.iter_mut().for_each(|node| node.hypervisor.end(vm));
+        self.places.remove(&vm);
+        self.start_process(vm, self.cloud.runs_on[&vm], |_| Start::Booted);
+    }
+
+    /// The guest goes on in a new process on that host, which may be the same. It has yet to send a frame.
+    pub fn migrate(&mut self, vm: ObjectRef, host: usize) {
+        self.start_process(vm, host, Start::From);
+    }
+
+    /// The same, if the hook cannot tell where it comes from.
+    pub fn revert(&mut self, vm: ObjectRef, host: usize) {
+        self.start_process(vm, host, |_| Start::Unknown);
+    }
+
+    /// The guest's new process is destroyed, and its paused copy runs on.
+    pub fn fall_back(&mut self, vm: ObjectRef) {
+        let Place { host, source, .. } = self.places[&vm];
+        self.hosts[host].hypervisor.end(vm);
+        self.place(vm, source.expect("it has no paused copy"), None);
+    }
+
+    /// As QEMU does for a guest that it has resumed.
+    pub fn send_rarp(&mut self, vm: ObjectRef) {
+        let frame = [&[0xff; 6][..], &self.cloud.read(vm).mac.0, &[0x80, 0x35], &[0; 46]].concat();
+        self.send_frame(self.cloud.runs_on[&vm], vm, frame);
+        self.settle();
+    }
+
+    /// A frame from the guest's process on that host, which may be a late one from its paused copy.
+    pub fn send_frame(&mut self, host: usize, vm: ObjectRef, frame: Vec<u8>) {
+        self.follow_guests();
+        let arrival = self.arrival_now();
+        self.hosts[host].send(vm, frame, arrival);
+    }
+
+    pub(super) fn answer_probe(&mut self, host: usize, vm: ObjectRef, probe: &[u8]) {
+        if self.answers_probes && self.places.get(&vm).is_some_and(|it| it.host == host) {
+            let (guest, prober, address) = (&probe[..6], &probe[6..12], &probe[38..42]);
+            let reply = [prober, guest, &[8, 6, 0, 1, 8, 0, 6, 4, 0, 2], guest, address, prober, &[0; 4]];
+            self.send_frame(host, vm, reply.concat());
+        }
+    }
+
+    /// Brings the processes in line with the cloud.
+    pub(super) fn follow_guests(&mut self) {
+        let is_settled = |vm, host| self.places.get(vm).is_some_and(|it| it.host == host && it.source.is_none());
+        let unsettled = self.cloud.runs_on.iter().filter(|&(vm, &host)| !is_settled(vm, host));
+        for (vm, host) in Vec::from_iter(unsettled.map(|(&vm, &host)| (vm, host))) {
+            let Some(place) = self.places.get_mut(&vm) else {
+                self.start_process(vm, host, |_| Start::Booted);
+                continue;
+            };
+            place.is_activated |= self.cloud.binding(vm).is_some_and(|it| it.host == host_ref(place.host));
+            let has_spoken = self.hosts[place.host].hypervisor.processes[&vm].has_spoken;
+            if place.source == Some(host) && !(place.is_activated && has_spoken) {
+                self.fall_back(vm);
+            } else if place.host != host {
+                self.migrate(vm, host);
+            } else if place.is_activated && has_spoken && self.now >= place.since + SOURCE_LINGERS {
+                place.source.take().into_iter().for_each(|it| self.hosts[it].hypervisor.end(vm));
+            }
+        }
+    }
+
+    fn start_process(&mut self, vm: ObjectRef, host: usize, start: impl FnOnce(RunName) -> Start) {
+        let last = self.places.get(&vm).copied();
+        let carried = last.map(|it| self.hosts[it.host].hypervisor.processes[&vm].name);
+        for ended in last.and_then(|it| it.source).into_iter().chain([host]) {
+            self.hosts[ended].hypervisor.end(vm);
+        }
+        self.last_process += 1;
+        let (id, hypervisor) = (self.last_process, &mut self.hosts[host].hypervisor);
+        let life = carried.map_or(Life::draw(id.into()), |it| it.life);
+        let name = RunName { life, host: HostTag::of(&format!("agent-{host}")), id: id.into() };
+        let run = (!hypervisor.lacks_hook).then(|| Run { name, start: start(carried.unwrap_or_default()) });
+        let guest = Guest { device: NonZeroU32::new(id).unwrap(), run };
+        let name = if run.is_some() { name } else { carried.unwrap_or_default() };
+        hypervisor.processes.insert(vm, Process { guest, name, has_spoken: false });
+        hypervisor.has_news = true;
+        self.place(vm, host, last.map(|it| it.host).filter(|&it| it != host));
+    }
+
+    fn place(&mut self, vm: ObjectRef, host: usize, source: Option<usize>) {
+        let is_activated = self.cloud.binding(vm).is_some_and(|it| it.host == host_ref(host));
+        self.places.insert(vm, Place { host, since: self.now, is_activated, source });
+        self.cloud.runs_on.insert(vm, host);
+    }
+}
