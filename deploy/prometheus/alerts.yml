@@ -145,6 +145,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} ports on {{ $labels.instance }} have no device, and carry nothing. `meshgate status` lists them."
+      - alert: MeshgateHookMissing
+        expr: meshgate_agent_hook_missing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "libvirt on {{ $labels.instance }} runs without Meshgate's hook. New guests there have no NAT, and new bindings fail."
+      - alert: MeshgateGuestUnreported
+        expr: meshgate_agent_ports_without_run > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} ports on {{ $labels.instance }} have no NAT, because nothing has reported how their guests started."
       - alert: MeshgateMoveStuck
         expr: max(meshgate_api_moves_stuck) > 0
         for: 2m

@@ -2,7 +2,7 @@
 for HOST in $HYPERVISORS; do
   ADDRESS=$(address_of "$HOST") HOST_UUID=$(</proc/sys/kernel/random/uuid)
   export HOST ADDRESS HOST_UUID
-  for folder in /etc/libvirt /run/libvirt /var/{cache,lib,log}/libvirt /var/lib/nova; do
+  for folder in /etc/{libvirt,meshgate} /run/libvirt /var/{cache,lib,log}/libvirt /var/lib/nova; do
     mkdir -p "$folder" "$HOST$folder"
     on "$HOST" mount --bind "$STATE/$HOST$folder" "$folder"
   done
@@ -10,6 +10,10 @@ for HOST in $HYPERVISORS; do
   render libvirtd.conf "$HOST/etc/libvirt"
   render qemu.conf "$HOST/etc/libvirt"
   render nova-compute.conf "$HOST"
+  render meshgate.env "$HOST/etc/meshgate"
+  for hook in daemon qemu; do
+    install -D "$HERE/../../deploy/libvirt/meshgate" "$HOST/etc/libvirt/hooks/$hook.d/meshgate"
+  done
 
   daemon start "$HOST.libvirtd" on "$HOST" libvirtd --listen --pid-file /run/libvirt/libvirtd.pid
   eventually on "$HOST" virsh version

@@ -30,7 +30,7 @@ agent() {
 
 for host in $HYPERVISORS; do
   on "$host" nft --file "$HERE/../../deploy/taps.nft"
-  agent "$host" host --taps=link
+  agent "$host" host --taps=link --runs "/run/$host/runs"
 done
 
 on gateway-0 sysctl net.ipv4.ip_forward=1

@@ -40,6 +40,11 @@ pub trait Cloud {
         false
     }
 
+    /// Whether this host has said that libvirt runs there without the hook.
+    fn lacks_hook(&self, _host: HostId) -> bool {
+        false
+    }
+
     /// The enrolled host of this name. A gateway is not one: it runs no VMs.
     fn host(&self, name: &str) -> Option<HostRef>;
 

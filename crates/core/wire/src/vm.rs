@@ -1,9 +1,9 @@
 //! The datagram sockets of emulated VMs and of an emulated outside.
 
-use std::{net::Ipv4Addr, num::NonZeroU32};
+use std::{mem, net::Ipv4Addr, num::NonZeroU32};
 
 use ipnet::Ipv4Net;
-use meshgate_model::ObjectRef;
+use meshgate_model::{HostTag, Life, ObjectRef, Run, RunName, Start};
 use uuid::Uuid;
 
 /// The bytes of the port's UUID that start each datagram on a VM socket.
@@ -14,49 +14,96 @@ pub const TAG_BYTES: usize = 16;
 pub struct VmDatagram<'a> {
     /// The VM's port.
     pub port: ObjectRef,
-    /// `None` from a VM that does not number its runs, and with each frame for a VM.
-    pub run: Option<Run>,
+    /// `None` from a VM that names no run, and with each frame for a VM.
+    pub run: Option<VmRun<'a>>,
     /// An Ethernet frame. An empty one attaches: the agent answers with the UUID alone, and from then
     /// on sends the port's frames to where it came from.
     pub frame: &'a [u8],
 }
 
 impl<'a> VmDatagram<'a> {
-    /// `None` unless it starts with a port's UUID.
+    /// `None` unless it starts with a port's UUID, and any run after that is whole.
     pub fn parse(datagram: &'a [u8]) -> Option<Self> {
         let (tag, rest) = datagram.split_first_chunk::<TAG_BYTES>()?;
-        let run = rest.first_chunk().and_then(Run::parse);
-        let frame = if run.is_some() { &rest[Run::BYTES..] } else { rest };
-        Some(Self { port: ObjectRef::from_uuid(Uuid::from_bytes(*tag))?, run, frame })
+        let port = ObjectRef::from_uuid(Uuid::from_bytes(*tag))?;
+        let Some(run) = rest.strip_prefix(&RUN_MARK) else {
+            return Some(Self { port, run: None, frame: rest });
+        };
+        VmRun::parse(run).map(|(run, frame)| Self { port, run: Some(run), frame })
     }
 }
 
-/// One unbroken run of an emulated VM on one host: what a real VM's device would show. It comes between
-/// the UUID and the frame, and begins with zeroes, as no frame from a VM does.
+/// What a run begins with, and no frame from a VM does.
+const RUN_MARK: [u8; 7] = [0; 7];
+
+const BOOTED: u8 = 1;
+const HAS_LIFE: u8 = 4;
+const HAS_PARENT: u8 = 8;
+
+/// An emulated VM's report of its run, which comes between the UUID and the frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Run {
+pub struct VmRun<'a> {
     /// Another after each boot and each move.
     pub number: NonZeroU32,
-    /// The VM has booted in this run, and has yet to use an address.
-    pub is_booting: bool,
-    /// Its host has seen how it came. An agent says so with this flag and no frame, and the VM repeats it.
-    pub is_marked: bool,
+    /// Another after each boot.
+    pub life: Life,
+    /// Once the VM has sent a frame in this run, it must say [`VmStart::Unknown`].
+    pub start: VmStart<'a>,
 }
 
-impl Run {
-    /// Seven zeroes, the flags, and the number.
-    pub const BYTES: usize = 12;
+/// See [`Start`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VmStart<'a> {
+    /// The VM has no connections.
+    Booted,
+    /// It has come from the run of this number, on the host of this name. No frame can follow.
+    From(NonZeroU32, &'a str),
+    /// It may have any connections.
+    Unknown,
+}
 
-    fn parse(bytes: &[u8; Self::BYTES]) -> Option<Self> {
-        let &[0, 0, 0, 0, 0, 0, 0, flags, a, b, c, d] = bytes else { return None };
-        let number = NonZeroU32::new(u32::from_be_bytes([a, b, c, d]))?;
-        Some(Self { number, is_booting: flags & 1 != 0, is_marked: flags & 2 != 0 })
+impl<'a> VmRun<'a> {
+    fn parse(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (&flags, mut rest) = bytes.split_first()?;
+        let mut word = || Some(u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?));
+        let number = NonZeroU32::new(word()?)?;
+        let life = if flags & HAS_LIFE == 0 { Life::UNNAMED } else { Life(word()?) };
+        let start = match (flags & BOOTED != 0, flags & HAS_PARENT != 0) {
+            (false, false) => VmStart::Unknown,
+            (true, false) => VmStart::Booted,
+            (false, true) => {
+                let parent = NonZeroU32::new(word()?)?;
+                VmStart::From(parent, str::from_utf8(mem::take(&mut rest)).ok()?)
+            }
+            (true, true) => return None,
+        };
+        (life.0 >> Life::BITS == 0).then_some((Self { number, life, start }, rest))
     }
 
-    /// As it is sent.
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        let [a, b, c, d] = self.number.get().to_be_bytes();
-        [0, 0, 0, 0, 0, 0, 0, u8::from(self.is_booting) | u8::from(self.is_marked) << 1, a, b, c, d]
+    /// Appends it to a port's [`tag`].
+    pub fn write(self, out: &mut Vec<u8>) {
+        let flag = match self.start {
+            VmStart::Booted => BOOTED,
+            VmStart::From(..) => HAS_PARENT,
+            VmStart::Unknown => 0,
+        };
+        out.extend(RUN_MARK.into_iter().chain([HAS_LIFE | flag]));
+        out.extend([self.number.get(), self.life.0].into_iter().flat_map(u32::to_be_bytes));
+        if let VmStart::From(number, host) = self.start {
+            out.extend(number.get().to_be_bytes().into_iter().chain(host.bytes()));
+        }
+    }
+
+    /// The run, for the host that it was reported to.
+    pub fn on(self, host: HostTag) -> Run {
+        let name =
+            |host, number: NonZeroU32| RunName { life: self.life, host, id: number.get().into() };
+        let start = match self.start {
+            VmStart::Booted => Start::Booted,
+            VmStart::From(number, host) => Start::From(name(HostTag::of(host), number)),
+            VmStart::Unknown => Start::Unknown,
+        };
+        Run { name: name(host, self.number), start }
     }
 }
 
@@ -81,5 +128,39 @@ impl Announcement {
     pub fn to_bytes(self) -> [u8; 8] {
         let [a, b, c, d] = self.0.addr().octets();
         [0, 0, 0, self.0.prefix_len(), a, b, c, d]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NUMBER: NonZeroU32 = NonZeroU32::MAX;
+
+    #[test]
+    fn each_start_is_read_as_it_was_written_and_no_part_of_a_run_is_a_frame() {
+        let port = ObjectRef::default();
+        for start in [VmStart::Booted, VmStart::From(NonZeroU32::MIN, "h"), VmStart::Unknown] {
+            let (run, mut bytes) =
+                (VmRun { number: NUMBER, life: Life(7), start }, tag(port).to_vec());
+            run.write(&mut bytes);
+            assert_eq!(
+                VmDatagram::parse(&bytes),
+                Some(VmDatagram { port, run: Some(run), frame: &[] })
+            );
+            assert_eq!(VmDatagram::parse(&bytes[..TAG_BYTES + 15]), None);
+        }
+    }
+
+    #[test]
+    fn a_run_without_a_life_is_followed_by_its_frame() {
+        let bytes =
+            [&tag(ObjectRef::default())[..], &RUN_MARK, &[BOOTED], &[255; 4], b"frame"].concat();
+        let VmDatagram { run, frame, .. } = VmDatagram::parse(&bytes).unwrap();
+        assert_eq!(
+            run,
+            Some(VmRun { number: NUMBER, life: Life::UNNAMED, start: VmStart::Booted })
+        );
+        assert_eq!(frame, b"frame");
     }
 }

@@ -109,7 +109,7 @@ async fn follow(
         {
             let socket = vm_socket(manifest, &latest)?;
             guest.attach(socket).await?;
-            guest.resume_on(socket);
+            guest.resume_on(lookup::host_of(&latest)?, socket);
             println!("{} has moved to {}", latest.label(), lookup::host_of(&latest)?);
             port = latest;
         }

@@ -13,7 +13,7 @@ use meshgate_datapath::FlowMemory;
 use meshgate_model::HostRole;
 use tracing::level_filters::LevelFilter;
 
-use crate::{config_disk::ConfigDisk, control::ControlOptions};
+use crate::{config_disk::ConfigDisk, control::ControlOptions, runs};
 
 /// Without the `lab` feature, its flags are hidden and refused.
 const HAS_LAB: bool = cfg!(feature = "lab");
@@ -25,7 +25,9 @@ Examples:
       --dir /var/lib/meshgate --runtime-dir /run/meshgate
   meshgate-agent --name gateway-0 --role gateway --tunnel 10.0.8.1:6081 --outside-tun meshgate0 \\
       --relays 10.0.9.1:7100,10.0.9.2:7100 --credentials /etc/meshgate/gateway-0 \\
-      --dir /var/lib/meshgate --runtime-dir /run/meshgate --protect 10.0.0.0/16";
+      --dir /var/lib/meshgate --runtime-dir /run/meshgate --protect 10.0.0.0/16
+
+libvirt calls `meshgate-agent hook`, which has a --help of its own.";
 
 /// Forwards the packets of one Meshgate host or gateway.
 #[derive(Clone, Debug, Parser)]
@@ -76,6 +78,10 @@ pub struct Args {
     /// Whoever is root in one of them can then pose as any port
     #[arg(long, help_heading = "Host", value_name = "DIR", requires = "taps")]
     pub tap_namespaces: Option<PathBuf>,
+
+    /// Where hypervisors report how each guest has started; in memory, and outside the other folders
+    #[arg(long, help_heading = "Host", value_name = "DIR", default_value = runs::DEFAULT_FOLDER)]
+    pub runs: PathBuf,
 
     /// Serve emulated VMs on this UDP address. Whoever can reach it can pose as any port
     #[arg(long, help_heading = "Host", value_name = "ADDR")]

@@ -1,12 +1,17 @@
 //! `meshgate-agent`.
 
-use std::process::ExitCode;
+use std::{env, process::ExitCode};
 
 use clap::Parser;
-use meshgate_agent::Args;
+use meshgate_agent::{Args, HookArgs};
 
 fn main() -> ExitCode {
-    let Err(error) = meshgate_agent::run(Args::parse());
+    let result = if env::args_os().nth(1).is_some_and(|word| word == "hook") {
+        meshgate_agent::hook(&HookArgs::parse_from(env::args_os().skip(1)))
+    } else {
+        meshgate_agent::run(Args::parse()).map(drop)
+    };
+    let Err(error) = result else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     ExitCode::FAILURE
 }

@@ -1,8 +1,6 @@
 //! The kernel's news of the network devices in this namespace.
 
 use std::{
-    collections::BTreeMap,
-    fs,
     io::{self, ErrorKind, Read},
     mem,
     os::fd::{AsRawFd, RawFd},
@@ -28,34 +26,6 @@ pub struct Link {
     pub ifindex: u32,
     /// Whether it is up and has carrier, which a TAP has while some program holds its file.
     pub carrier: bool,
-}
-
-/// How many frames a device has carried since it was made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FrameCounts {
-    /// What the kernel has taken from it.
-    pub received: u64,
-    /// What it would have received, had a TAP been up or the kernel known the protocol.
-    pub dropped: u64,
-    /// A TAP counts a frame once a program has read it.
-    pub sent: u64,
-}
-
-impl FrameCounts {
-    /// By name, in the calling thread's namespace. Empty if `/proc` cannot be read.
-    pub fn of_all_devices() -> BTreeMap<String, Self> {
-        let table = fs::read_to_string("/proc/thread-self/net/dev").unwrap_or_default();
-        table.lines().filter_map(Self::parse).collect()
-    }
-
-    fn parse(line: &str) -> Option<(String, Self)> {
-        let (name, columns) = line.split_once(':')?;
-        let column = |at| columns.split_whitespace().nth(at)?.parse::<u64>().ok();
-        Some((
-            name.trim().to_owned(),
-            Self { received: column(1)?, dropped: column(3)?, sent: column(9)? },
-        ))
-    }
 }
 
 /// What the kernel reports.

@@ -103,22 +103,26 @@ impl Starts {
 
 /// All the devices of one host, sorted by port. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Devices(Arc<[Device]>);
+pub struct Devices {
+    all: Arc<[Device]>,
+    /// libvirt runs on the host without the hook, so a guest that started there would have no NAT.
+    pub hook_missing: bool,
+}
 
 impl Devices {
     /// The device of this port.
     pub fn get(&self, port: ObjectRef) -> Option<&Device> {
-        self.0.get(self.0.binary_search_by_key(&port, |device| device.port).ok()?)
+        self.all.get(self.all.binary_search_by_key(&port, |device| device.port).ok()?)
     }
 
     /// All of them.
     pub fn iter(&self) -> impl Iterator<Item = &Device> {
-        self.0.iter()
+        self.all.iter()
     }
 
     /// Whether one is a clone of the other, which is quicker to tell than equality.
     pub fn is_clone_of(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        Arc::ptr_eq(&self.all, &other.all) && self.hook_missing == other.hook_missing
     }
 }
 
@@ -127,7 +131,7 @@ impl From<Vec<Device>> for Devices {
         devices.sort_by_key(|device| device.port);
         devices.dedup_by_key(|device| device.port);
         devices.truncate(MAX_DEVICES);
-        Self(devices.into())
+        Self { all: devices.into(), hook_missing: false }
     }
 }
 
@@ -137,15 +141,18 @@ impl From<Vec<Device>> for Devices {
 struct DeviceList {
     #[schema(1)]
     devices: Vec<Device>,
+    #[schema(2)]
+    hook_missing: bool,
 }
 
 impl Value<'_> for Devices {
     fn put(&self, number: u32, out: &mut Vec<u8>) {
-        DeviceList { devices: self.0.to_vec() }.put(number, out);
+        DeviceList { devices: self.all.to_vec(), hook_missing: self.hook_missing }.put(number, out);
     }
 
     fn take(raw: Raw<'_>) -> Result<Self, Error> {
-        Ok(DeviceList::take(raw)?.devices.into())
+        let DeviceList { devices, hook_missing } = DeviceList::take(raw)?;
+        Ok(Self { hook_missing, ..devices.into() })
     }
 
     fn describe(proto: &mut Proto) -> String {
@@ -165,7 +172,7 @@ mod tests {
         let port = |id| ObjectRef { tenant: TenantId(1), id: Id(id) };
         let ids = (0..2 * MAX_DEVICES as u64).rev().chain([7]);
         let sent: Vec<_> = ids.map(|id| Device { port: port(id), ..Device::default() }).collect();
-        let sent = DeviceList { devices: sent }.encode();
+        let sent = DeviceList { devices: sent, hook_missing: false }.encode();
         let devices = Devices::take(Raw::Bytes(&sent)).unwrap();
         assert_eq!(devices.iter().count(), MAX_DEVICES);
         assert!((0..MAX_DEVICES as u64).all(|id| devices.get(port(id)).is_some()));

@@ -5,7 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::time::UNIX_EPOCH;
 
-use meshgate_wire::vm::{Announcement, Run, VmDatagram};
+use meshgate_model::Life;
+use meshgate_wire::vm::{Announcement, VmRun, VmStart};
 use smoltcp::phy::{Device, DeviceCapabilities, Medium, RxToken, TxToken};
 use smoltcp::time::Instant;
 use smoltcp::wire::{EthernetFrame, EthernetProtocol};
@@ -33,37 +34,48 @@ pub(super) struct Link {
     medium: Medium,
 }
 
+/// The VM's present run.
+struct Run {
+    number: NonZeroU32,
+    life: Life,
+    host: String,
+}
+
+impl Run {
+    fn next_number(&self) -> NonZeroU32 {
+        self.number.checked_add(1).unwrap_or(NonZeroU32::MIN)
+    }
+}
+
 impl Link {
-    pub fn of_vm(port: Uuid, host: SocketAddr) -> Self {
+    pub fn of_vm(port: Uuid, host: &str, agent: SocketAddr) -> Self {
         let tag = port.as_bytes().to_vec();
         // An earlier process may have had the same port.
-        let number = NonZeroU32::MIN | UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u32;
-        let run = Some(Run { number, is_booting: true, is_marked: false });
-        Self { run, ..Self::new(host, tag.clone(), tag, Medium::Ethernet) }
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let number = NonZeroU32::MIN | time as u32;
+        let run = Some(Run { number, life: Life::draw(time), host: host.to_owned() });
+        Self { run, ..Self::new(agent, tag.clone(), tag, Medium::Ethernet) }
     }
 
-    /// The datagram that makes that agent send this guest's frames here.
+    /// The datagram that makes that agent send this guest's frames here. It reports a VM's boot on its
+    /// own host, and its move to any other, so it must be answered before the VM's first frame there.
     pub fn attach_to(&self, agent: SocketAddr) -> Vec<u8> {
-        let run = self.run_on(agent).into_iter().flat_map(Run::to_bytes);
-        self.attach.iter().copied().chain(run).collect()
+        let mut datagram = self.attach.clone();
+        if let Some(run) = &self.run {
+            let (number, start) = match agent == self.agent {
+                true => (run.number, VmStart::Booted),
+                false => (run.next_number(), VmStart::From(run.number, &run.host)),
+            };
+            VmRun { number, life: run.life, start }.write(&mut datagram);
+        }
+        datagram
     }
 
-    pub fn move_to(&mut self, agent: SocketAddr) {
-        (self.run, self.agent) = (self.run_on(agent), agent);
-    }
-
-    pub fn end_boot(&mut self) {
-        self.run.iter_mut().for_each(|run| run.is_booting = false);
-    }
-
-    fn run_on(&self, agent: SocketAddr) -> Option<Run> {
-        let run = self.run?;
-        let number = run.number.checked_add(1).unwrap_or(NonZeroU32::MIN);
-        Some(if agent == self.agent {
-            run
-        } else {
-            Run { number, is_booting: false, is_marked: false }
-        })
+    pub fn move_to(&mut self, host: &str, agent: SocketAddr) {
+        self.agent = agent;
+        if let Some(run) = &mut self.run {
+            (run.number, run.host) = (run.next_number(), host.to_owned());
+        }
     }
 
     pub fn of_outside(address: Ipv4Addr, gateway: SocketAddr) -> Self {
@@ -87,10 +99,6 @@ impl Link {
     pub fn accept(&mut self, datagram: &[u8], from: SocketAddr) {
         if datagram == self.attach {
             self.attached_to = Some(from);
-        } else if let Some(run) = &mut self.run
-            && let Some(mark) = VmDatagram::parse(datagram).and_then(|it| it.run)
-        {
-            run.is_marked |= mark.number == run.number;
         } else if let Some(frame) = datagram.strip_prefix(self.tag.as_slice()) {
             self.incoming.push_back(frame.to_vec());
             if self.medium == Medium::Ip {
@@ -138,7 +146,9 @@ impl TxToken for Sender<'_> {
     fn consume<R, F: FnOnce(&mut [u8]) -> R>(self, length: usize, fill: F) -> R {
         let Self(link) = self;
         let mut datagram = link.tag.clone();
-        datagram.extend(link.run.into_iter().flat_map(Run::to_bytes));
+        if let Some(Run { number, life, .. }) = link.run {
+            VmRun { number, life, start: VmStart::Unknown }.write(&mut datagram);
+        }
         let start = datagram.len();
         datagram.resize(start + length, 0);
         let result = fill(&mut datagram[start..]);

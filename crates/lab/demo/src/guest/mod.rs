@@ -52,7 +52,8 @@ impl Guest {
         let mac = port.mac_address.split(':').map(|byte| u8::from_str_radix(byte, 16).ok());
         let mac = mac.collect::<Option<Vec<_>>>().and_then(|bytes| bytes.try_into().ok());
         let mac = EthernetAddress(mac.context("the port has no MAC address")?);
-        let guest = Self::start(Stack::new(name, Link::of_vm(port.id, host), mac.into())).await?;
+        let link = Link::of_vm(port.id, port.host().context("the port is on no host")?, host);
+        let guest = Self::start(Stack::new(name, link, mac.into())).await?;
         guest.attach(host).await?;
         guest.shared.change(Stack::start_dhcp);
         let leased = timeout(TIMEOUT, guest.shared.until(|stack| stack.address())).await;
@@ -98,8 +99,8 @@ impl Guest {
     }
 
     /// Sends its frames to this host from now on: a moving VM resumes there.
-    pub fn resume_on(&self, host: SocketAddr) {
-        self.shared.change(|stack| stack.link.move_to(host));
+    pub fn resume_on(&self, host: &str, agent: SocketAddr) {
+        self.shared.change(|stack| stack.link.move_to(host, agent));
     }
 
     /// Its IP address.

@@ -120,7 +120,6 @@ impl Stack {
         if let Some(dhcpv4::Event::Configured(lease)) = event {
             let (address, router) = (lease.address, lease.router);
             self.set_address(address, router);
-            self.link.end_boot();
         }
     }
 

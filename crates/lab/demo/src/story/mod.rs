@@ -145,7 +145,7 @@ async fn migrate(cluster: &Cluster, vm: &Vm, mut connection: Connection) -> Resu
 
     let began = Instant::now();
     admin.activate_binding(vm.port.id, &name).await?;
-    vm.guest.resume_on(host.edge());
+    vm.guest.resume_on(&name, host.edge());
     let after = timeout(TIMEOUT, connection.greet()).await.context("the connection broke")??;
     took("the binding is activated, and the same connection answers again", began);
     ensure!(after == before, "the translation changed from {} to {}", before.caller, after.caller);

@@ -21,31 +21,44 @@ pub(super) struct Attachments {
     cursor: (VmIx, HostIx),
 }
 
-impl Attachments {
-    pub fn confirm(&mut self, vm: VmIx, host: HostIx) {
-        self.unconfirmed.remove(&(vm, host));
-    }
-}
-
 impl Shard {
     pub(super) fn attach(&mut self, vm: VmIx, host: HostIx) {
-        let guest = &self.guests[vm];
         // A VM whose boot was refused has no port.
-        if guest.state == State::Off || guest.tag == Tag::default() {
+        if self.guests[vm].tag == Tag::default() {
             return;
         }
         self.attachments.unconfirmed.insert((vm, host));
         if self.attachments.unconfirmed.len() <= MAX_ATTACHES_PER_ROUND {
-            self.out.push(host, |out| guest.write_attach(host, out));
+            self.send_attach(vm, host);
+        }
+    }
+
+    fn send_attach(&mut self, vm: VmIx, host: HostIx) {
+        let Some(run) = self.guests[vm].run_on(host).copied() else {
+            self.attachments.unconfirmed.remove(&(vm, host));
+            return;
+        };
+        self.out.push(host, |out| {
+            out.extend_from_slice(&self.guests[vm].tag);
+            run.write_report(&self.world.plan, out);
+        });
+    }
+
+    pub(super) fn confirm_attach(&mut self, vm: VmIx, host: HostIx) {
+        let guest = &mut self.guests[vm];
+        if self.attachments.unconfirmed.remove(&(vm, host))
+            && let Some(run) = guest.run_on(host)
+        {
+            run.is_reported = true;
         }
     }
 
     pub fn repeat_attaches(&mut self) {
-        let Attachments { unconfirmed, cursor } = &mut self.attachments;
+        let Attachments { unconfirmed, cursor } = &self.attachments;
         let round = unconfirmed.range(*cursor..).chain(unconfirmed.range(..*cursor));
-        for &(vm, host) in round.take(MAX_ATTACHES_PER_ROUND) {
-            self.out.push(host, |out| self.guests[vm].write_attach(host, out));
-            *cursor = (vm, host);
+        for (vm, host) in Vec::from_iter(round.take(MAX_ATTACHES_PER_ROUND).copied()) {
+            self.send_attach(vm, host);
+            self.attachments.cursor = (vm, host);
         }
     }
 

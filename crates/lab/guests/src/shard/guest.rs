@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use meshgate_workload::{HostIx, Network, VmIx};
 use uuid::Uuid;
 
-use super::migration::MoveState;
+use super::{migration::MoveState, run::Run};
 use crate::{
     call::Party,
     packet::{Segment, ethernet::Mac},
@@ -19,9 +19,6 @@ use crate::{
 
 /// A paused VM's queue, which is finite as a real one is.
 const MAX_QUEUED: usize = 16_384;
-
-/// The flag of a run whose host has seen how the VM came.
-pub(super) const MARKED: u8 = 2;
 
 /// A port's UUID, which starts each of its datagrams.
 pub(super) type Tag = [u8; 16];
@@ -46,10 +43,9 @@ pub(super) struct Guest {
     pub host: HostIx,
     /// See [`World::placement`].
     pub placement: u8,
-    /// That of its next run, once a move is prepared.
-    pub next_placement: u8,
-    /// The run that a host has marked.
-    pub marked: Option<u8>,
+    pub run: Run,
+    /// On a host of this shard's, once a move there is prepared.
+    pub next_run: Option<Run>,
     pub state: State,
     /// Frames that its new host delivered before it resumed.
     pub queue: Vec<Segment>,
@@ -62,16 +58,21 @@ pub(super) struct Guest {
 impl Guest {
     /// Writes what precedes each of its frames.
     pub fn write_prefix(&self, out: &mut Vec<u8>) {
-        self.write_attach(self.host, out);
+        out.extend_from_slice(&self.tag);
+        self.run.write_name(out);
     }
 
-    /// Its port, and the run that it has or is to have on that host. It never claims to have just booted.
-    pub fn write_attach(&self, host: HostIx, out: &mut Vec<u8>) {
-        let is_there = host == self.host && self.state != State::Away;
-        let run = if is_there { self.placement } else { self.next_placement };
-        let flags = if self.marked == Some(run) { MARKED } else { 0 };
-        out.extend_from_slice(&self.tag);
-        out.extend_from_slice(&[0, 0, 0, 0, 0, 0, 0, flags, 0, 0, 1, run]);
+    /// The run that it has or is to have on that host.
+    pub fn run_on(&mut self, host: HostIx) -> Option<&mut Run> {
+        match self.state {
+            State::Off => None,
+            State::Running | State::Paused if self.run.host == host => Some(&mut self.run),
+            _ => self.next_run.as_mut().filter(|run| run.host == host),
+        }
+    }
+
+    pub fn may_send(&self) -> bool {
+        self.state == State::Running && self.run.is_reported
     }
 
     pub fn stop(&mut self) {
@@ -112,8 +113,8 @@ impl Guests {
                 router_mac: None,
                 host: vm.host,
                 placement: 0,
-                next_placement: 0,
-                marked: None,
+                run: Run::boot(index, vm.host),
+                next_run: None,
                 state: if is_own(vm.host) { State::Off } else { State::Away },
                 stream: None,
                 move_state: None,

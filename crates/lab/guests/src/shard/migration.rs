@@ -12,6 +12,7 @@ use super::{
     connection::{Connection, Role, Slot},
     guest::State,
     probes::{Prober, ProberId},
+    run::Run,
     timers::Timer,
 };
 use crate::{
@@ -59,7 +60,8 @@ impl MoveState {
 struct Snapshot {
     vm: VmIx,
     change: ChangeIx,
-    host: HostIx,
+    /// The one that it is to resume in.
+    run: Run,
     resume_at: Time,
     router_mac: Option<Mac>,
     neighbours: Vec<(Ipv4Addr, Mac)>,
@@ -89,8 +91,14 @@ impl Shard {
         move_state.recent.get_or_insert_default();
         if self.world.shard_map.shard_of_host(to) == self.index {
             move_state.destination = Some(to);
-            self.guests[vm].next_placement = self.world.placement(vm, change);
-            self.attach(vm, to);
+            let moves = self.oracle.facts.moves(vm).take_while(|&(it, _)| it <= change);
+            let boot = Run::boot(vm, self.world.plan.vm(vm).host);
+            let run = moves.fold(boot, |run, (change, to)| run.next(change, to));
+            let guest = &mut self.guests[vm];
+            guest.next_run = guest.next_run.filter(|it| it.number == run.number).or(Some(run));
+            if guest.run_on(to).is_some_and(|it| it.number == run.number) {
+                self.attach(vm, to);
+            }
         }
     }
 
@@ -157,7 +165,7 @@ impl Shard {
         Snapshot {
             vm,
             change,
-            host,
+            run: self.guests[vm].run.next(change, host),
             resume_at: self.oracle.facts.outcome(change).sent.unwrap_or(self.now),
             router_mac: self.guests[vm].router_mac,
             neighbours: peers
@@ -195,11 +203,16 @@ impl Shard {
         let (vm, change) = (snapshot.vm, snapshot.change);
         self.timers.set(snapshot.resume_at, Timer::Resume(vm));
         let guest = &mut self.guests[vm];
-        (guest.state, guest.host) = (State::Paused, snapshot.host);
+        (guest.state, guest.host) = (State::Paused, snapshot.run.host);
+        let expected = guest.next_run.take_if(|it| it.number == snapshot.run.number);
+        guest.run = expected.unwrap_or(snapshot.run);
         (guest.placement, guest.router_mac) =
             (self.world.placement(vm, change), snapshot.router_mac);
         let move_state = guest.move_state.get_or_insert_default();
         (move_state.moved_by, move_state.arrived) = (Some(change), Some(snapshot));
+        if !guest.run.is_reported {
+            self.attach(vm, self.guests[vm].host);
+        }
     }
 
     pub(super) fn resume(&mut self, vm: VmIx) {
@@ -260,11 +273,13 @@ impl Shard {
         if guest.state != State::Running {
             return;
         }
-        self.oracle.stats.work.frames_sent += 1;
-        self.out.push(guest.host, |out| {
-            guest.write_prefix(out);
-            ethernet::write_announcement(out, guest.mac);
-        });
+        if guest.may_send() {
+            self.oracle.stats.work.frames_sent += 1;
+            self.out.push(guest.host, |out| {
+                guest.write_prefix(out);
+                ethernet::write_announcement(out, guest.mac);
+            });
+        }
         if let Some(gap) = ANNOUNCE_GAPS.get(usize::from(nth)) {
             self.timers.set(self.now + gap * MILLISECOND, Timer::Announce(vm, nth + 1));
         }

@@ -22,6 +22,7 @@ mod neighbours;
 mod offers;
 mod pace;
 mod probes;
+mod run;
 mod spot_checks;
 mod time_wait;
 mod timers;

@@ -9,7 +9,6 @@ use rand::seq::IteratorRandom;
 use super::{
     Shard,
     connection::{Connection, Message, Role, Slot},
-    guest::State,
 };
 use crate::{
     SpotCheck,
@@ -67,7 +66,7 @@ impl Shard {
 
     fn renew_lease(&mut self, vm: VmIx, transaction: u32) {
         let guest = &self.guests[vm];
-        if guest.state == State::Running {
+        if guest.may_send() {
             self.oracle.stats.work.frames_sent += 1;
             self.out.push(guest.host, |out| {
                 guest.write_prefix(out);

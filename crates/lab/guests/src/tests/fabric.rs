@@ -198,8 +198,8 @@ impl<'a> Fabric<'a> {
         let is_host = agent < self.world.plan.spec.fleet.hosts;
         assert!(!is_host || shard == self.world.shard_map.shard_of_host(agent), "played from afar");
         if is_host {
-            // Its run.
-            bytes.drain(16..28);
+            // Its run, to the end if that names a parent.
+            bytes.drain(16..if bytes[23] & 8 == 0 { 32 } else { bytes.len() });
         }
         if is_host && bytes.get(28..30) == Some(&[0x80, 0x35]) {
             return (self.on_announcement)(now, agent, &bytes[16..]);

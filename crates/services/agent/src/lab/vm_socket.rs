@@ -1,11 +1,12 @@
 //! The socket that a host's emulated VMs share.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     net::{SocketAddr, UdpSocket},
     rc::Rc,
 };
 
+use meshgate_datapath::Guest;
 use meshgate_model::ObjectRef;
 use meshgate_wire::vm::VmDatagram;
 use mio::Registry;
@@ -17,11 +18,15 @@ use crate::{Args, folders::Folders, net::Losses};
 /// How many of the ports that have left this host are still known to be attached.
 const MAX_DEPARTED: usize = 64;
 
+/// How many reports are kept for ports that have yet to come.
+const MAX_EARLY: usize = 4096;
+
 pub struct VmSocket {
     socket: EdgeSocket,
     attached: AddressBook<Uuid>,
     /// Ports that have left, oldest first. Their VMs may be back before the config says so.
     departed: VecDeque<ObjectRef>,
+    early: BTreeMap<ObjectRef, Guest>,
     changed: bool,
 }
 
@@ -37,6 +42,7 @@ impl VmSocket {
             socket: EdgeSocket::open(address, "--vm-listen", args, registry)?,
             attached: AddressBook::open(folders.runtime_file("vms.addresses"))?,
             departed: VecDeque::new(),
+            early: BTreeMap::new(),
             changed: false,
         }))
     }
@@ -50,17 +56,26 @@ impl VmSocket {
         self.socket.rings.as_mut()
     }
 
-    /// Notes where a VM is, and answers if it attaches.
+    /// Notes where a VM is.
     pub fn accept<'a>(&mut self, from: SocketAddr, bytes: &'a [u8]) -> Option<VmDatagram<'a>> {
         let Some(datagram) = VmDatagram::parse(bytes) else {
             self.socket.losses_mut().malformed += 1;
             return None;
         };
         self.changed |= self.attached.set(datagram.port.uuid(), from);
-        if datagram.frame.is_empty() {
-            self.socket.send(from, &[datagram.port.uuid().as_bytes()]);
-        }
         Some(datagram)
+    }
+
+    /// Keeps a VM's report until its port is here. The VM repeats it too, but only now and then.
+    pub fn keep_early(&mut self, port: ObjectRef, guest: Guest) {
+        if self.early.len() >= MAX_EARLY {
+            self.early.pop_first();
+        }
+        self.early.insert(port, guest);
+    }
+
+    pub fn take_early(&mut self, port: ObjectRef) -> Option<Guest> {
+        self.early.remove(&port)
     }
 
     /// Notes that a port has come to this host or left it, and forgets those that left long ago.

@@ -14,7 +14,7 @@ use netlink_packet_core::{
 use netlink_packet_route::{
     AddressFamily, RouteNetlinkMessage as Message,
     address::{AddressAttribute, AddressMessage},
-    link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage},
+    link::{InfoKind, LinkAttribute, LinkFlags, LinkInfo, LinkLayerType, LinkMessage},
     neighbour::{
         NeighbourAddress, NeighbourAttribute, NeighbourFlags, NeighbourMessage, NeighbourState,
     },
@@ -48,6 +48,7 @@ pub struct Link {
     /// How often it has lost its carrier since it was made.
     pub carrier_losses: u32,
     pub is_tun: bool,
+    pub is_veth: bool,
     pub alias: String,
 }
 
@@ -228,8 +229,12 @@ impl Kernel {
     fn ask_link(&self, request: LinkMessage) -> Option<Link> {
         let Message::NewLink(reply) = self.ask(Message::GetLink(request), 0)? else { return None };
         let (mut name, mut alias, mut carrier_losses) = (String::new(), String::new(), 0);
+        let mut is_veth = false;
         for attribute in reply.attributes {
             match attribute {
+                LinkAttribute::LinkInfo(it) => {
+                    is_veth = it.contains(&LinkInfo::Kind(InfoKind::Veth))
+                }
                 LinkAttribute::IfName(it) => name = it,
                 LinkAttribute::IfAlias(it) => alias = it,
                 LinkAttribute::CarrierDownCount(it) => carrier_losses = it,
@@ -241,6 +246,7 @@ impl Kernel {
             name,
             alias,
             carrier_losses,
+            is_veth,
             is_up: reply.header.flags.contains(LinkFlags::Up),
             has_carrier: reply.header.flags.contains(LinkFlags::LowerUp),
             is_tun: reply.header.link_layer_type == LinkLayerType::None,

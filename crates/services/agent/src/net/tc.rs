@@ -16,7 +16,6 @@ const TCA_BPF_OPS: u16 = 5;
 const TCA_BPF_FLAGS: u16 = 8;
 const TCA_BPF_FLAG_ACT_DIRECT: u32 = 1;
 pub const TC_ACT_UNSPEC: u32 = u32::MAX;
-pub const TC_ACT_OK: u32 = 0;
 pub const TC_ACT_SHOT: u32 = 2;
 
 const ETH_P_ALL: u16 = 3;

@@ -141,6 +141,9 @@ pub fn settle(edit: &mut Edit<'_>, id: Id, mut port: Port) {
 
 fn assign_device(port: &mut Port, fields: Fields<'_>) -> Result<()> {
     fields.assign("device_id", &mut port.device_id, Field::text)?;
+    if port.object.router.is_none() {
+        port.detail_mut().server = port.device_id.parse().ok();
+    }
     fields.assign("device_owner", &mut port.device_owner, Field::text)?;
     if port.object.router.is_none() && port.device_owner.starts_with("network:router") {
         return Err(Error::invalid("device_owner", "Use add_router_interface to give it a router"));

@@ -37,6 +37,7 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
             unbind(edit, port);
         } else {
             let host = read_host(edit, field)?;
+            require_hook(edit, port, &name, host)?;
             // Naming the host that it has calls off a move whose new host is gone.
             let is_same = port.object.binding.is_some_and(|binding| binding.host == host);
             if is_same && edit.cloud.whereabouts(id, port) == Whereabouts::Unheard {
@@ -67,6 +68,20 @@ pub fn read_profile(field: Field<'_>) -> Result<String> {
 /// Neutron would accept an unknown host and cut the VM off. A typing error should change nothing.
 pub fn read_host(edit: &Edit<'_>, field: Field<'_>) -> Result<HostRef> {
     edit.cloud.host(field.str()?).ok_or_else(|| field.is_not("an enrolled host; enrol it first"))
+}
+
+/// Keeps new guests off a hypervisor where they would have no NAT. One that may run there already is not refused.
+pub fn require_hook(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef) -> Result<()> {
+    let is_known = port.object.placed_on().any(|placed| placed == host.id)
+        || port.inactive.iter().any(|binding| binding.host == name);
+    if is_known || !edit.cloud.lacks_hook(host.id) {
+        return Ok(());
+    }
+    let message = format!(
+        "libvirt on {name} runs without Meshgate's hook, so a guest there would have no NAT. \
+         Install the hook, and restart libvirtd."
+    );
+    Err(Error::conflict("PortBindingError", message))
 }
 
 /// A host knows a VM's device only by its name, so no two of its ports may have the same.

@@ -16,18 +16,10 @@ use std::{
 
 use crate::net::{
     routes::Kernel,
-    tc::{Hook, Instruction, TC_ACT_OK, TC_ACT_SHOT, install},
+    tc::{Hook, Instruction, TC_ACT_SHOT, install},
 };
 
-const ETH_P_RARP: u32 = 0x8035;
-
-/// RARP passes, because the kernel does nothing with it and [`History`](super::history) listens for it.
-const PROGRAM: [Instruction; 4] = [
-    (0x20, 0, 0, 0xffff_f000), // ld proto
-    (0x15, 0, 1, ETH_P_RARP),  // jeq
-    (0x06, 0, 0, TC_ACT_OK),   // ret
-    (0x06, 0, 0, TC_ACT_SHOT), // ret
-];
+const PROGRAM: [Instruction; 1] = [(0x06, 0, 0, TC_ACT_SHOT)]; // ret
 
 /// Installs filters from a thread of its own, because netlink can block.
 pub(super) struct Filters {

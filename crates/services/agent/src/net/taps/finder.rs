@@ -15,7 +15,6 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::ObjectRef;
 use meshgate_sys::{
     Keeper,
     links::{Link, Links},
@@ -30,8 +29,8 @@ use crate::{
 
 pub(super) enum Job {
     Search(Wanted),
-    /// The device of this number and interface index seems closed by its hypervisor. The last is [`Found::opened_as`].
-    Identify(usize, ObjectRef, u32, Option<NonZeroU32>),
+    /// The device of this number and interface index seems closed by its hypervisor.
+    Identify(usize, u32),
     /// Events have been lost. It carries how many had been seen.
     Query(Vec<String>, u64),
 }
@@ -39,8 +38,8 @@ pub(super) enum Job {
 pub(super) enum Answer {
     /// Each with its state, if it is in the agent's own namespace.
     Found(Vec<(Found, Option<Link>)>),
-    /// `None` if it has not been closed after all.
-    Identified(usize, Option<meshgate_datapath::Device>),
+    /// Its [id](Found::id) now.
+    Identified(usize, NonZeroU32),
     Links(Vec<Link>, u64),
 }
 
@@ -74,10 +73,7 @@ impl Finder {
                 });
                 Answer::Found(found.collect())
             }
-            Job::Identify(number, port, ifindex, opened_as) => {
-                let device = search::after_carrier_loss(&port.tap_name(), ifindex, opened_as);
-                Answer::Identified(number, device)
-            }
+            Job::Identify(number, ifindex) => Answer::Identified(number, search::id_now(ifindex)),
             Job::Query(names, seen) => {
                 Answer::Links(names.iter().filter_map(|name| links.query(name)).collect(), seen)
             }

@@ -4,10 +4,10 @@
 //! and detaches when the port leaves. A device is known by its open file from then on, so a name
 //! that is used again can never lead to the earlier port.
 
+mod alias;
 mod filter;
 mod finder;
-mod history;
-mod mark;
+mod guests;
 mod owners;
 mod search;
 #[cfg(test)]
@@ -15,9 +15,8 @@ mod tests;
 mod writer;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     io, mem,
-    num::NonZeroU32,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -31,16 +30,17 @@ use meshgate_sys::links::{Link, LinkEvent, Links};
 use meshgate_wire::stream::Device;
 use mio::Registry;
 
+pub use self::guests::GuestChange;
 use self::{
     filter::Filters,
     finder::{Answer, Finder, Job},
-    mark::Marks,
+    guests::Attached,
     owners::Owners,
-    search::{Found, Search, Wanted},
+    search::{Found, Peer, Search, Wanted},
     writer::Writer,
 };
 use super::{Losses, Source};
-use crate::{Args, args::TapSide, clock, folders::LastStart};
+use crate::{Args, args::TapSide, clock, runs::Reports};
 
 /// The kernel sends no event for a device in another namespace, nor when another process closes a
 /// TAP. So while a port lacks its device the search is repeated, with a backoff: each pause is a
@@ -52,9 +52,6 @@ const MAX_RETRY: Duration = Duration::from_secs(1);
 /// How many events are kept during a search. Beyond that the kernel is asked again afterwards.
 const MAX_EVENTS: usize = 4096;
 
-/// A port's device, and how long its guest is known to have run.
-type Plugged = (ObjectRef, (meshgate_datapath::Device, Option<Duration>));
-
 pub struct Taps {
     finder: Finder,
     answers: Vec<Answer>,
@@ -62,14 +59,11 @@ pub struct Taps {
     searching: Option<Vec<LinkEvent>>,
     has_ever_searched: bool,
     events_seen: u64,
-    /// The devices that are not read until it is known which guest they lead to, once for each question.
-    unidentified: Vec<usize>,
-    marks: Marks,
     filter_failures: Arc<AtomicU64>,
     registry: Registry,
     links: Arc<Links>,
     /// By a number that is never used again, so a late event cannot name another port's device.
-    devices: BTreeMap<usize, (ObjectRef, super::Device)>,
+    devices: BTreeMap<usize, Attached>,
     numbers: BTreeMap<ObjectRef, usize>,
     /// The state of each attached device, as the API servers are told it.
     states: BTreeMap<ObjectRef, Device>,
@@ -81,28 +75,28 @@ pub struct Taps {
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
     owners: Owners,
-    /// The ports whose device has its carrier from another process, each with its [`Found::opened_as`].
-    behind_hypervisors: BTreeMap<ObjectRef, Option<NonZeroU32>>,
-    /// The devices that have just been attached, or closed by their hypervisors. The owner takes them before it reads any.
-    plugged: VecDeque<Plugged>,
+    reports: Reports,
+    is_hook_missing: bool,
+    /// `None` if this agent serves no hypervisor.
+    next_hook_check: Option<Duration>,
+    /// A report, a device or a port has come since they were last matched.
+    must_match_reports: bool,
+    /// The ports that have lost their devices, of which the datapath has yet to be told.
+    lost: Vec<ObjectRef>,
     searching_since: Duration,
     next_search: Duration,
     writer: Writer,
 }
 
 impl Taps {
-    pub fn open(
-        args: &Args,
-        side: TapSide,
-        last_start: LastStart,
-        registry: &Registry,
-    ) -> anyhow::Result<Self> {
+    pub fn open(args: &Args, side: TapSide, registry: &Registry) -> anyhow::Result<Self> {
         let links = Links::watch().context("cannot watch for devices")?;
         Source::Links.watch(&links, registry)?;
         let filters = Filters::start().context("cannot open a netlink socket")?;
-        let marks = Marks::start().context("cannot start a thread")?;
+        let reports =
+            Reports::open(&args.runs, &args.name, registry).context("cannot watch --runs")?;
         let (filter_failures, links) = (filters.failures(), Arc::new(links));
-        let search = Search::new(side, args.tap_namespaces.clone(), last_start, filters);
+        let search = Search::new(args, side, filters);
         Ok(Self {
             finder: Finder::start(search, links.clone(), registry)
                 .context("cannot start a thread")?,
@@ -110,8 +104,6 @@ impl Taps {
             searching: None,
             has_ever_searched: false,
             events_seen: 0,
-            unidentified: Vec::new(),
-            marks,
             filter_failures,
             has_new_port: false,
             registry: registry.try_clone()?,
@@ -124,8 +116,11 @@ impl Taps {
             next_number: 0,
             missing: BTreeSet::new(),
             owners: Owners::default(),
-            behind_hypervisors: BTreeMap::new(),
-            plugged: VecDeque::new(),
+            reports,
+            is_hook_missing: false,
+            next_hook_check: (side == TapSide::Link).then_some(Duration::ZERO),
+            must_match_reports: false,
+            lost: Vec::new(),
             searching_since: Duration::ZERO,
             next_search: Duration::ZERO,
             writer: Writer::start().context("cannot start a thread")?,
@@ -138,12 +133,14 @@ impl Taps {
             self.detach(port);
         } else if !self.numbers.contains_key(&port) && self.missing.insert(port) {
             (self.has_new_port, self.has_yet_to_search) = (true, true);
+            self.must_match_reports = true;
             self.search_soon(now);
         }
     }
 
-    /// Some device has come, gone or changed, or the finder has answered.
+    /// Some device or run has come, gone or changed, or the finder has answered.
     pub fn on_link_event(&mut self, now: Duration) {
+        self.follow_runs(now);
         self.answers.extend(self.finder.answers());
         while let Some(event) = self.links.next_event() {
             self.events_seen += 1;
@@ -167,12 +164,13 @@ impl Taps {
             tracing::info!(device = state.port.tap_name(), carrier, "carrier changed");
             *state = Device { carrier, since: clock::unix_seconds(), ..*state };
             self.changed = true;
+            // Without a report, only this tells that a hypervisor has ended.
             if !carrier
-                && let Some(&opened_as) = self.behind_hypervisors.get(&state.port)
                 && let Some(&number) = self.numbers.get(&state.port)
+                && let Some(device) = self.devices.get(&number)
+                && matches!(device.peer, Peer::Hypervisor { .. })
             {
-                self.unidentified.push(number);
-                self.finder.ask(Job::Identify(number, state.port, ifindex, opened_as));
+                self.finder.ask(Job::Identify(number, ifindex));
             }
         }
     }
@@ -181,21 +179,24 @@ impl Taps {
     pub fn on_failure(&mut self, port: ObjectRef, error: &io::Error, now: Duration) {
         tracing::info!(device = port.tap_name(), %error, "lost a device");
         self.detach(port);
+        self.lost.push(port);
         self.missing.insert(port);
+        // A device that is still there must not be listed as missing meanwhile.
+        (self.has_new_port, self.has_yet_to_search) = (true, true);
         self.search_soon(now + MIN_RETRY);
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
-        match self.plugged.is_empty() && self.answers.is_empty() {
-            true => {
-                (!self.missing.is_empty() && self.searching.is_none()).then_some(self.next_search)
-            }
-            false => Some(Duration::ZERO),
+        if self.has_guest_changes() || !self.answers.is_empty() {
+            return Some(Duration::ZERO);
         }
+        let may_search = !self.missing.is_empty() && self.searching.is_none();
+        may_search.then_some(self.next_search).into_iter().chain(self.next_hook_check).min()
     }
 
     pub fn on_timer(&mut self, now: Duration) {
-        mem::take(&mut self.answers).into_iter().for_each(|answer| self.take_answer(answer));
+        self.check_hook(now);
+        mem::take(&mut self.answers).into_iter().for_each(|answer| self.take_answer(answer, now));
         if self.missing.is_empty() || self.searching.is_some() || now < self.next_search {
             return;
         }
@@ -208,13 +209,8 @@ impl Taps {
         if !mem::replace(&mut self.has_ever_searched, true)
             && let Some(answer) = self.finder.wait_for_answer()
         {
-            self.take_answer(answer);
+            self.take_answer(answer, now);
         }
-    }
-
-    /// Oldest first, so that the latest word about a device is the one that stands.
-    pub fn next_plugged(&mut self) -> Option<Plugged> {
-        self.plugged.pop_front()
     }
 
     fn wanted(&mut self) -> Wanted {
@@ -222,7 +218,7 @@ impl Taps {
         self.owners.wanted(attached, missing, meshgate_sys::tun::index)
     }
 
-    fn take_answer(&mut self, answer: Answer) {
+    fn take_answer(&mut self, answer: Answer, now: Duration) {
         match answer {
             Answer::Found(all) => {
                 self.has_yet_to_search = self.has_new_port;
@@ -241,11 +237,10 @@ impl Taps {
                     self.take_event(event, |port| ports.contains(port));
                 }
             }
-            Answer::Identified(number, device) => {
-                self.unidentified.extract_if(.., |it| *it == number).next();
-                if let Some((port, file)) = self.devices.get(&number) {
-                    self.plugged.extend(device.map(|device| (*port, (device, None))));
-                    let _ = Source::Device(number).watch_again(&*file.file, &self.registry);
+            Answer::Identified(number, id) => {
+                // The news may be older than the file, as that of the device's making is.
+                if let Some(device) = self.devices.get(&number).filter(|device| device.id != id) {
+                    self.on_failure(device.port, &io::Error::other("it has been closed"), now);
                 }
             }
             Answer::Links(_, seen) if seen != self.events_seen => {
@@ -259,18 +254,9 @@ impl Taps {
         }
     }
 
-    /// The file of a device that is attached, and may be read.
-    pub fn readable(&self, number: usize) -> Option<&super::Device> {
-        self.devices.get(&number).filter(|_| !self.unidentified.contains(&number)).map(|it| &it.1)
-    }
-
-    /// The port and the file of a device that is still attached.
-    pub fn device(&self, number: usize) -> Option<&(ObjectRef, super::Device)> {
-        self.devices.get(&number)
-    }
-
-    pub fn mark(&self, port: ObjectRef, device: NonZeroU32) {
-        self.marks.write(port, device);
+    /// The port of a device that is still attached.
+    pub fn port_of(&self, number: usize) -> Option<ObjectRef> {
+        self.devices.get(&number).map(|device| device.port)
     }
 
     /// `None` if the port has no device.
@@ -286,7 +272,7 @@ impl Taps {
     /// Returns `false` if the port has no device.
     pub fn send(&mut self, port: ObjectRef, frame: &[u8]) -> bool {
         let device = self.numbers.get(&port).and_then(|number| self.devices.get(number));
-        device.map(|(_, device)| self.writer.push(&device.file, frame)).is_some()
+        device.map(|device| self.writer.push(&device.file.file, frame)).is_some()
     }
 
     pub fn flush(&mut self) {
@@ -307,7 +293,7 @@ impl Taps {
     }
 
     fn attach(&mut self, found: Found, link: Option<Link>) {
-        let Found { port, file, side, device, has_run_for, handle, opened_as } = found;
+        let Found { port, file, ifindex, id, peer, .. } = found;
         let number = self.next_number;
         self.next_number += 1;
         if let Err(error) = Source::Device(number).watch(&*file.file, &self.registry) {
@@ -315,9 +301,8 @@ impl Taps {
             return tracing::warn!(device = port.tap_name(), %error, "cannot watch a device");
         }
         tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
-        self.behind_hypervisors.extend((side == TapSide::Link).then_some((port, opened_as)));
-        self.plugged.push_back((port, (device, has_run_for)));
-        handle.into_iter().for_each(|handle| self.marks.attach(port, handle));
+        self.devices.insert(number, Attached { port, file, ifindex, id, peer, told: None });
+        self.must_match_reports = true;
         self.missing.remove(&port);
         self.numbers.insert(port, number);
         // The kernel says nothing of a device in another namespace, so its carrier is assumed.
@@ -327,17 +312,14 @@ impl Taps {
         let since = clock::unix_seconds();
         self.states.insert(port, Device { port, ifindex, carrier, since, ..Device::default() });
         self.changed = true;
-        self.devices.insert(number, (port, file));
     }
 
     fn detach(&mut self, port: ObjectRef) {
-        self.marks.detach(port);
         if let Some(number) = self.numbers.remove(&port) {
-            if let Some((_, device)) = self.devices.remove(&number) {
-                self.finder.close(device);
+            if let Some(device) = self.devices.remove(&number) {
+                self.finder.close(device.file);
             }
             self.states.remove(&port);
-            self.behind_hypervisors.remove(&port);
             self.changed = true;
         }
     }

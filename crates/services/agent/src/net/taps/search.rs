@@ -8,28 +8,18 @@ use std::{
     num::NonZeroU32,
     os::{fd::AsFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
     thread,
-    time::Duration,
 };
 
-use meshgate_datapath::Device;
-use meshgate_model::ObjectRef;
-use meshgate_sys::{
-    links::FrameCounts,
-    tun::{self, Kind},
-};
+use meshgate_model::{ObjectRef, Run};
+use meshgate_sys::tun::{self, Kind};
 use meshgate_wire::offload::Framing;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use super::{
-    filter::Filters,
-    history::History,
-    mark::{self, Handle},
-};
+use super::{alias, filter::Filters};
 use crate::{
+    Args,
     args::TapSide,
-    folders::LastStart,
     net::{
         self,
         routes::{Kernel, Link},
@@ -37,10 +27,9 @@ use crate::{
 };
 
 pub(super) struct Search {
+    host: String,
     side: TapSide,
     namespaces: Option<PathBuf>,
-    /// Of the devices in the agent's own namespace.
-    history: History,
     filters: Filters,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
@@ -52,22 +41,28 @@ pub(super) struct Found {
     pub port: ObjectRef,
     pub file: net::Device,
     pub side: TapSide,
-    pub device: Device,
-    pub has_run_for: Option<Duration>,
-    pub handle: Option<Handle>,
-    /// The device's id from before its file was opened, so that no frame in the file is of an earlier run.
-    pub opened_as: Option<NonZeroU32>,
+    /// In its own namespace.
+    pub ifindex: u32,
+    /// See [`Guest::device`](meshgate_datapath::Guest::device).
+    pub id: NonZeroU32,
+    pub peer: Peer,
+}
+
+/// What is at a device's other end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Peer {
+    /// With its run, unless the device refused the alias.
+    Namespace(Option<Run>),
+    Hypervisor {
+        /// An agent may have passed its frames without taking its report.
+        was_served: bool,
+    },
 }
 
 impl Search {
-    pub fn new(
-        side: TapSide,
-        namespaces: Option<PathBuf>,
-        last_start: LastStart,
-        filters: Filters,
-    ) -> Self {
-        let history = History::start(last_start);
-        Self { side, namespaces, history, filters, last_problem: None }
+    pub fn new(args: &Args, side: TapSide, filters: Filters) -> Self {
+        let (host, namespaces) = (args.name.clone(), args.tap_namespaces.clone());
+        Self { host, side, namespaces, filters, last_problem: None }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
@@ -89,7 +84,7 @@ impl Search {
             let kind = Some(LinkNameSpaceType::Network);
             Ok(move_into_link_name_space(File::open(path)?.as_fd(), kind)?)
         };
-        // The folder may list the agent's own namespace, whose devices need a filter and have a history.
+        // The folder may list the agent's own namespace, whose devices need a filter.
         let identity = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino())).ok();
         let own = identity("/proc/thread-self/ns/net".as_ref());
         for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
@@ -100,49 +95,48 @@ impl Search {
     }
 
     fn here(&mut self, is_own_namespace: bool, wanted: &mut Wanted, found: &mut Vec<Found>) {
-        let mut attached = Vec::new();
-        let kernel = LazyCell::new(|| Kernel::open().ok().map(Arc::new));
-        wanted.retain(|name, port| {
+        let kernel = LazyCell::new(Kernel::open);
+        wanted.retain(|name, &mut port| {
             let Some(ifindex) = tun::index(name) else { return true };
-            let link = kernel.as_ref().and_then(|kernel| kernel.link(ifindex));
-            let opened_as = link.map(|link| identify(ifindex, TapSide::Link, Some(&link)));
-            match self.attach(name) {
-                Ok(file) => file.map(|file| attached.push((*port, file, opened_as))).is_none(),
+            let Ok(kernel) = &*kernel else { return true };
+            let (file, side) = match self.attach(name) {
+                Ok(Some(attached)) => attached,
+                Ok(None) => return true,
                 Err(error) => {
                     self.complain(name, &error);
-                    false
+                    return false;
                 }
-            }
-        });
-        if attached.is_empty() {
-            return;
-        }
-        // Read after attaching, so that each frame is either counted or will be read.
-        let counts = FrameCounts::of_all_devices();
-        for (port, (file, side), opened_as) in attached {
-            let name = port.tap_name();
-            let ifindex = tun::index(&name).unwrap_or(0);
-            let link = kernel.as_ref().and_then(|kernel| kernel.link(ifindex));
-            let id = identify(ifindex, side, link.as_ref());
-            let is_marked = link.is_some_and(|link| link.alias == mark::alias(id));
-            let is_unused = counts.get(&name).is_some_and(|&counts| match side {
-                TapSide::Link => {
-                    // A mark shows that an agent has served it in this boot, whatever the disk says.
-                    is_own_namespace && self.history.take_unused(ifindex, counts) && !is_marked
-                        || (counts.received, counts.dropped) == (0, 0)
-                }
-                TapSide::File => counts.sent == 0,
-            });
-            let handle = kernel.clone().map(|kernel| (kernel, ifindex));
+            };
+            // Otherwise the file may be that of another device, which has taken the name meanwhile.
+            let Some(link) = kernel.link_named(name).filter(|it| it.index == ifindex) else {
+                return true;
+            };
             if side == TapSide::Link && is_own_namespace {
-                self.filters.add(name, ifindex);
+                self.filters.add(name.clone(), ifindex);
             }
-            let (file, device) =
-                (net::Device::new(file, Framing::Ethernet), Device { id, is_unused, is_marked });
-            let is_watched = side == TapSide::Link && is_own_namespace;
-            let has_run_for = self.history.has_run_for(ifindex).filter(|_| is_watched);
-            found.push(Found { port, file, side, device, has_run_for, handle, opened_as });
+            let id = identify(ifindex, side, Some(&link));
+            let peer = if side == TapSide::File || link.is_veth {
+                Peer::Namespace(self.name_run(kernel, &link))
+            } else {
+                Peer::Hypervisor {
+                    was_served: alias::is_served_by_earlier_release(&link.alias, id),
+                }
+            };
+            let file = net::Device::new(file, Framing::Ethernet);
+            found.push(Found { port, file, side, ifindex, id, peer });
+            false
+        });
+    }
+
+    fn name_run(&self, kernel: &Kernel, link: &Link) -> Option<Run> {
+        let (run, alias) = alias::run_of(&link.alias, &self.host);
+        if alias != link.alias
+            && let Err(error) = kernel.set_alias(link.index, alias)
+        {
+            tracing::warn!(device = link.name, %error, "cannot set its alias, so it gets no NAT");
+            return None;
         }
+        Some(run)
     }
 
     fn attach(&self, name: &str) -> io::Result<Option<(File, TapSide)>> {
@@ -168,22 +162,10 @@ impl Search {
     }
 }
 
-/// A device whose hypervisor has just closed it. Whoever opens it next may bring a guest from elsewhere.
-///
-/// `None` if the news is older than the agent's file, as that of the device's making is: the kernel has
-/// counted no loss of carrier since then, and no frame that came while the device was down.
-pub(super) fn after_carrier_loss(
-    name: &str,
-    ifindex: u32,
-    opened_as: Option<NonZeroU32>,
-) -> Option<Device> {
-    let counts = FrameCounts::of_all_devices().remove(name);
-    let is_unused = counts.is_some_and(|counts| (counts.received, counts.dropped) == (0, 0));
+/// The [id](Found::id) of a hypervisor's device in the agent's own namespace.
+pub(super) fn id_now(ifindex: u32) -> NonZeroU32 {
     let link = Kernel::open().ok().and_then(|kernel| kernel.link(ifindex));
-    let id = identify(ifindex, TapSide::Link, link.as_ref());
-    let is_same_run = link.is_some_and(|link| link.has_carrier) && opened_as == Some(id);
-    let is_old_news = is_same_run && counts.is_some_and(|counts| counts.dropped == 0);
-    (!is_old_news).then_some(Device { id, is_unused, is_marked: false })
+    identify(ifindex, TapSide::Link, link.as_ref())
 }
 
 /// A number that differs for each run of a guest on this machine, and outlasts a restart of the agent.

@@ -1,19 +1,27 @@
-//! The steps of a search in a fixed order, on a real TAP.
+//! Which run is behind a real device, with the steps of the agent in a fixed order.
 
 use std::{
     fs::File,
     io::Write,
     os::fd::AsFd,
-    process::{self, Command},
+    process::{self, Child, Command},
 };
 
 use clap::Parser;
-use meshgate_model::{Id, TenantId};
-use meshgate_sys::tun::{self, Kind};
+use meshgate_datapath::Guest;
+use meshgate_model::{Id, Run, Start, TenantId};
+use meshgate_sys::{
+    tun::{self, Kind},
+    udp::Inbox,
+};
 use meshgate_testkit::skip;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::*;
+use crate::{
+    net::DeviceReader,
+    runs::{Name, Origin, Process, Report, ReportedDevice},
+};
 
 fn ip(words: &str) -> bool {
     Command::new("ip").args(words.split(' ')).output().is_ok_and(|it| it.status.success())
@@ -36,100 +44,204 @@ fn enter_namespace(case: &str) -> bool {
     can_run
 }
 
-/// A virtio header and a broadcast of that protocol.
-fn frame(ether_type: u16) -> Vec<u8> {
-    [&[0; 10][..], &[0xff; 6], &[2; 6], &ether_type.to_be_bytes(), &[0; 46]].concat()
+struct Site {
+    taps: Taps,
+    /// The name of the one port's device.
+    name: String,
+    now: Duration,
+    poll: mio::Poll,
+    runs: tempfile::TempDir,
 }
 
-/// Also gives the name of that device.
-fn looking_for_a_device() -> (Taps, mio::Poll, String) {
+/// A process that holds the TAP, as QEMU does.
+struct Hypervisor(Child, File);
+
+impl Drop for Hypervisor {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+impl Hypervisor {
+    /// A virtio header and a broadcast.
+    fn send_frame(&self) {
+        (&self.1)
+            .write_all(&[&[0; 10][..], &[0xff; 6], &[2; 6], &[8, 6], &[0; 46]].concat())
+            .unwrap();
+    }
+}
+
+fn start_agent(runs: &tempfile::TempDir, poll: &mio::Poll) -> (Taps, String) {
     let flags = "agent --name a --dir d --runtime-dir r --credentials c \
-        --tunnel 10.0.0.1:1 --relays 10.0.0.2:1 --role host --taps=link";
-    let (args, poll) = (Args::parse_from(flags.split_whitespace()), mio::Poll::new().unwrap());
-    let mut taps = Taps::open(&args, TapSide::Link, LastStart::ThisBoot, poll.registry()).unwrap();
+        --tunnel 10.0.0.1:1 --relays 10.0.0.2:1 --role host --taps=link --runs";
+    let args = Args::parse_from(flags.split_whitespace().chain(runs.path().to_str()));
+    let mut taps = Taps::open(&args, TapSide::Link, poll.registry()).unwrap();
     let port = ObjectRef { tenant: TenantId::of_project("a"), id: Id(1) };
     taps.set_present(port, true, Duration::ZERO);
-    (taps, poll, port.tap_name())
+    (taps, port.tap_name())
 }
 
-/// A TAP is made during a search, and its guest speaks. Once the finder has opened it, `meanwhile` happens,
-/// and only then is the answer taken. Returns whether it counts as unused, each time that it is plugged.
-fn plugs(meanwhile: impl FnOnce(&str, &File)) -> Vec<bool> {
-    let (mut taps, _poll, name) = looking_for_a_device();
-    taps.searching = Some(Vec::new());
-
-    let hypervisor = tun::attach(&name, Kind::Tap).unwrap();
-    assert!(ip(&format!("link set {name} up")));
-    (&hypervisor).write_all(&frame(0x0806)).unwrap();
-    taps.on_link_event(Duration::ZERO);
-    let wanted = taps.wanted();
-    taps.finder.ask(Job::Search(wanted));
-    let found = taps.finder.wait_for_answer().unwrap();
-    meanwhile(&name, &hypervisor);
-    taps.take_answer(found);
-
-    assert!(taps.readable(0).is_none(), "it was made without a carrier, so it is in question");
-    while taps.readable(0).is_none() {
-        let answer = taps.finder.wait_for_answer().unwrap();
-        taps.take_answer(answer);
+impl Site {
+    /// The device is of this kind, and outlives its hypervisors.
+    fn new(case: &str, kind: &str) -> Option<Self> {
+        enter_namespace(case).then(|| {
+            let (runs, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
+            let (taps, name) = start_agent(&runs, &poll);
+            assert!(ip(&kind.replace("NAME", &name)) && ip(&format!("link set {name} up")));
+            Self { taps, name, now: Duration::ZERO, poll, runs }
+        })
     }
-    std::iter::from_fn(|| taps.next_plugged()).map(|(_, (device, _))| device.is_unused).collect()
-}
 
-#[test]
-fn the_news_of_its_making_does_not_make_a_device_a_used_one() {
-    if enter_namespace("made") {
-        assert_eq!(plugs(|_, _| {}), [true]);
+    fn with_tap(case: &str) -> Option<Self> {
+        Self::new(case, "tuntap add NAME mode tap")
     }
-}
 
-#[test]
-fn a_device_that_loses_its_carrier_during_a_search_is_a_used_one() {
-    // The kernel counts this as it does a hypervisor's closing and another's opening.
-    let reopen = |name: &str, _: &File| {
-        assert!(ip(&format!("link set {name} carrier off")));
-        assert!(ip(&format!("link set {name} carrier on")));
-    };
-    if enter_namespace("reopened") {
-        assert_eq!(plugs(reopen), [true, false]);
+    fn restart(&mut self) {
+        self.taps = start_agent(&self.runs, &self.poll).0;
     }
-}
 
-#[test]
-fn a_device_that_is_down_for_a_rarp_during_a_search_is_a_used_one() {
-    let lose_rarp = |name: &str, mut hypervisor: &File| {
-        assert!(ip(&format!("link set {name} down")));
-        hypervisor.write_all(&frame(0x8035)).unwrap_err();
-        assert!(ip(&format!("link set {name} up")));
-    };
-    if enter_namespace("down") {
-        assert_eq!(plugs(lose_rarp), [true, false]);
+    fn start_hypervisor(&self) -> Hypervisor {
+        let process = Command::new("sleep").arg("600").spawn().unwrap();
+        // A program that another test is starting has a copy of the last file until its `exec`.
+        let mut files = std::iter::repeat_with(|| tun::attach(&self.name, Kind::Tap));
+        Hypervisor(process, files.find_map(Result::ok).unwrap())
     }
-}
 
-/// Two hypervisors close it in turn, and the agent takes both answers in one turn (B171).
-#[test]
-fn the_later_of_two_answers_about_a_device_stands() {
-    if !enter_namespace("twice") {
-        return;
+    fn report(&self, hypervisor: &Hypervisor, start: Origin) -> Run {
+        let devices = vec![ReportedDevice { name: self.name.clone(), ifindex: None, taken: false }];
+        let process = Process::with_pid(hypervisor.0.id()).unwrap();
+        let report = Report { run: Name::first("a"), start, process, devices, server: None };
+        report.submit(self.runs.path()).unwrap();
+        Run { name: report.run.for_datapath(), start: report.start.for_datapath() }
     }
-    let (mut taps, _poll, name) = looking_for_a_device();
-    let _hypervisor = tun::attach(&name, Kind::Tap).unwrap();
-    assert!(ip(&format!("link set {name} up")));
-    taps.on_timer(Duration::ZERO);
-    let (port, _) = taps.next_plugged().unwrap();
-    let (ifindex, mut runs) = (tun::index(&name).unwrap(), Vec::new());
-    for _ in 0..2 {
-        assert!(ip(&format!("link set {name} carrier off")));
-        assert!(ip(&format!("link set {name} carrier on")));
-        for carrier in [false, true] {
-            taps.take_event(LinkEvent::Changed(Link { ifindex, carrier }), |_| true);
+
+    fn changes(&mut self) -> Vec<GuestChange> {
+        self.taps.guest_changes(|_| None).into_iter().map(|(_, change)| change).collect()
+    }
+
+    /// Lets the agent work until it attaches a guest. Also gives the changes before that.
+    fn next_guest(&mut self) -> (Vec<GuestChange>, Guest) {
+        let mut changes = Vec::new();
+        for _ in 0..60_000 {
+            self.now += Duration::from_millis(1);
+            self.taps.on_link_event(self.now);
+            self.taps.on_timer(self.now);
+            changes.extend(self.changes());
+            if let Some(&GuestChange::Attached(guest)) = changes.last() {
+                return (changes[..changes.len() - 1].to_vec(), guest);
+            }
+            std::thread::sleep(Duration::from_millis(1));
         }
-        taps.answers.extend(taps.finder.wait_for_answer());
-        runs.push((port, search::after_carrier_loss(&name, ifindex, None).unwrap().id));
+        panic!("no guest has come after {changes:?}")
     }
-    taps.on_timer(Duration::ZERO);
-    let plugged = std::iter::from_fn(|| taps.next_plugged()).map(|(port, (it, _))| (port, it.id));
-    assert_ne!(runs[0], runs[1]);
-    assert_eq!(Vec::from_iter(plugged), runs);
+
+    /// How many frames the first device gives.
+    fn read(&mut self) -> io::Result<usize> {
+        let (device, mut frames) = (self.taps.readable(0).unwrap().clone(), 0);
+        let read = DeviceReader::default().read(&device, &mut Inbox::default(), |_, _| frames += 1);
+        assert!(read.is_ok() || frames == 0);
+        read.map(|_| frames)
+    }
+}
+
+#[test]
+fn a_hypervisors_guest_has_no_run_until_its_report_which_is_read_before_its_frame() {
+    let Some(mut site) = Site::with_tap("first") else { return };
+    let qemu = site.start_hypervisor();
+    let (_, unnamed) = site.next_guest();
+    assert_eq!(unnamed.run, None);
+
+    let run = Some(site.report(&qemu, Origin::From(Name::first("b"))));
+    qemu.send_frame();
+    assert_eq!(site.read().unwrap(), 1);
+    assert_eq!(site.changes(), [GuestChange::Attached(Guest { run, ..unnamed })]);
+}
+
+#[test]
+fn an_agent_that_was_paused_reads_no_frame_of_the_next_process_as_the_last_runs() {
+    let Some(mut site) = Site::with_tap("paused") else { return };
+    let first = site.start_hypervisor();
+    let run = site.report(&first, Origin::Booted);
+    let (_, before) = site.next_guest();
+    assert_eq!(before.run, Some(run));
+
+    drop(first);
+    let second = site.start_hypervisor();
+    second.send_frame();
+    assert!(site.read().is_err());
+    let (changes, after) = site.next_guest();
+    assert_eq!((changes, after.run), (vec![GuestChange::Detached], None), "the hook is lost");
+    assert_ne!(after.device, before.device);
+}
+
+#[test]
+fn a_tap_that_is_closed_without_a_report_leads_to_another_guest() {
+    let Some(mut site) = Site::with_tap("closed") else { return };
+    let qemu = site.start_hypervisor();
+    let (_, before) = site.next_guest();
+    drop(qemu);
+    let (changes, after) = site.next_guest();
+    assert_eq!(changes, [GuestChange::Detached]);
+    assert_ne!(after.device, before.device);
+}
+
+#[test]
+fn old_news_of_a_lost_carrier_ends_no_run() {
+    let Some(mut site) = Site::with_tap("news") else { return };
+    let qemu = site.start_hypervisor();
+    site.report(&qemu, Origin::Booted);
+    site.next_guest();
+    let ifindex = tun::index(&site.name).unwrap();
+    for carrier in [true, false, true] {
+        site.taps.take_event(LinkEvent::Changed(Link { ifindex, carrier }), |_| true);
+    }
+    let answer = site.taps.finder.wait_for_answer().unwrap();
+    assert!(matches!(answer, Answer::Identified(..)));
+    site.taps.take_answer(answer, site.now);
+    assert_eq!(site.changes(), []);
+}
+
+#[test]
+fn runs_that_came_and_went_while_the_agent_was_down_are_told_in_order() {
+    let Some(mut site) = Site::with_tap("past") else { return };
+    let past = [0, 1].map(|_| {
+        // A process's start is known to 10 ms.
+        std::thread::sleep(Duration::from_millis(20));
+        GuestChange::Past(site.report(&site.start_hypervisor(), Origin::From(Name::first("b"))))
+    });
+    let qemu = site.start_hypervisor();
+    let run = site.report(&qemu, Origin::Booted);
+    site.restart();
+    let (changes, guest) = site.next_guest();
+    assert_eq!((changes, guest.run), (past.to_vec(), Some(run)));
+}
+
+#[test]
+fn a_boot_that_the_earlier_release_has_served_counts_as_unknown() {
+    let Some(mut site) = Site::with_tap("upgrade") else { return };
+    let qemu = site.start_hypervisor();
+    let device = site.next_guest().1.device;
+    let run = site.report(&qemu, Origin::Booted);
+    let alias = format!("meshgate: guest {device} has arrived");
+    assert!(
+        Command::new("ip")
+            .args(["link", "set", &site.name, "alias", &alias])
+            .status()
+            .unwrap()
+            .success()
+    );
+    site.restart();
+    assert_eq!(
+        site.next_guest().1,
+        Guest { device, run: Some(Run { start: Start::Unknown, ..run }) }
+    );
+}
+
+#[test]
+fn a_namespace_boots_once_without_a_report() {
+    let Some(mut site) = Site::new("veth", "link add NAME type veth peer eth0") else { return };
+    let run = site.next_guest().1.run.unwrap();
+    assert_eq!(run.start, Start::Booted);
+    site.restart();
+    assert_eq!(site.next_guest().1.run, Some(Run { start: Start::Unknown, ..run }));
 }

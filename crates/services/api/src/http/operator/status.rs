@@ -273,6 +273,12 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
             "unsure of the time before a restore, as after a restart, so some VMs have no NAT until 4 \
              minutes after that start, or for the whole hold-down on an address that was not in use",
         ),
+        name(
+            hosts.iter().filter(|it| it.warnings.hook_missing),
+            "running libvirt without Meshgate's hook, so new guests have no NAT and new bindings \
+             fail; install it as docs/operating/hypervisors.md says",
+        ),
+        unreported_guests(hosts),
     ];
     let cuts = hosts.iter().filter_map(|from| {
         let to = from.warnings.unreached_host?;
@@ -285,6 +291,20 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
         format!("reaching no host that their VMs send to; {advice}: {}", cuts.join(", "))
     });
     lines.into_iter().chain([cuts]).flatten()
+}
+
+fn unreported_guests(hosts: &[Agent]) -> Option<String> {
+    let describe = |host: &Agent| {
+        Some(format!("port {} on {}", host.warnings.port_without_run?.uuid(), host.name))
+    };
+    let ports = Vec::from_iter(hosts.iter().filter_map(describe).take(MAX_NAMES));
+    let advice = "see docs/operating/hypervisors.md. One port of each host";
+    (!ports.is_empty()).then(|| {
+        format!(
+            "guests without NAT, because nothing has reported how they started; {advice}: {}",
+            ports.join(", ")
+        )
+    })
 }
 
 fn name<'a>(agents: impl Iterator<Item = &'a Agent>, what: &str) -> Option<String> {

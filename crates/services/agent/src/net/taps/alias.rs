@@ -1,0 +1,53 @@
+//! The runs of guests that are network namespaces.
+//!
+//! No hypervisor reports those. Their run's name is the device's alias, so it lasts as long as the
+//! device does, and goes with it to another host. To make a device without one is to boot a guest.
+
+use std::num::NonZeroU32;
+
+use meshgate_model::Run;
+
+use crate::runs::{Name, Origin};
+
+const OURS: &str = "meshgate:";
+const RUN: &str = "meshgate: run ";
+
+/// The run on a device that has this alias, and the alias that it must have before a frame passes.
+pub(super) fn run_of(alias: &str, host: &str) -> (Run, String) {
+    let (name, origin) = match alias.strip_prefix(RUN).and_then(|it| it.parse::<Name>().ok()) {
+        Some(own) if own.host == host => (own, Origin::Unknown),
+        Some(last) => (Name::after(Some(&last), host), Origin::From(last)),
+        None if alias.starts_with(OURS) => (Name::after(None, host), Origin::Unknown),
+        None => (Name::first(host), Origin::Booted),
+    };
+    (Run { name: name.for_datapath(), start: origin.for_datapath() }, format!("{RUN}{name}"))
+}
+
+/// Whether an agent of release 0.2.0, which takes no reports, has served this opening of a device.
+pub(super) fn is_served_by_earlier_release(alias: &str, device: NonZeroU32) -> bool {
+    alias == format!("{OURS} guest {device} has arrived")
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Life, Start};
+
+    use super::*;
+
+    #[test]
+    fn a_new_device_boots_once_and_carries_its_name_to_the_next_host() {
+        let (booted, alias) = run_of("", "a");
+        assert_eq!(booted.start, Start::Booted);
+        assert_eq!(run_of(&alias, "a"), (Run { start: Start::Unknown, ..booted }, alias.clone()));
+        let (moved, _) = run_of(&alias, "b");
+        assert_eq!((moved.start, moved.name.life), (Start::From(booted.name), booted.name.life));
+    }
+
+    #[test]
+    fn an_alias_of_ours_without_a_name_is_no_boot() {
+        for alias in ["meshgate: unknown", "meshgate: guest 7 has arrived", "meshgate: run x"] {
+            let (run, _) = run_of(alias, "a");
+            assert_eq!((run.start, run.name.life), (Start::Unknown, Life::UNNAMED), "{alias}");
+        }
+    }
+}

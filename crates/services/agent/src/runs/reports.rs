@@ -1,0 +1,177 @@
+//! The agent's view of the folder of reports. The folder is in memory, so no call here waits.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    io::{self, ErrorKind},
+    os::fd::OwnedFd,
+    path::{Path, PathBuf},
+    time::{Duration, Instant, SystemTime},
+};
+
+use meshgate_model::{Run, RunName, Start};
+use mio::Registry;
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use uuid::Uuid;
+
+use super::{ProcessHandle, Report, ReportedDevice};
+use crate::net::Source;
+
+/// The report of a run that has ended waits this long for its ports, which may never come to this host.
+const PATIENCE: Duration = Duration::from_secs(3600);
+
+pub struct Reports {
+    folder: PathBuf,
+    host: String,
+    /// This and each live process signal as [`Source::Links`].
+    changes: OwnedFd,
+    registry: Registry,
+    entries: BTreeMap<PathBuf, Entry>,
+    /// The files that are of no use, so that each is logged once.
+    refused: BTreeSet<PathBuf>,
+}
+
+struct Entry {
+    report: Report,
+    written: SystemTime,
+    /// `None` once it has ended.
+    process: Option<ProcessHandle>,
+    read_at: Instant,
+}
+
+/// A device that a hypervisor holds.
+#[derive(Clone, Copy)]
+pub struct Nic<'a> {
+    pub name: &'a str,
+    pub ifindex: u32,
+    /// Its port's `device_id`.
+    pub server: Option<Uuid>,
+}
+
+impl Reports {
+    pub fn open(folder: &Path, host: &str, registry: &Registry) -> io::Result<Self> {
+        let changes = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+        Source::Links.watch(&changes, registry)?;
+        let mut reports = Self {
+            folder: folder.to_owned(),
+            host: host.to_owned(),
+            changes,
+            registry: registry.try_clone()?,
+            entries: BTreeMap::new(),
+            refused: BTreeSet::new(),
+        };
+        reports.read_folder();
+        Ok(reports)
+    }
+
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
+    /// Returns whether the folder has changed. If it has not, this is one system call.
+    pub fn read_new(&mut self) -> bool {
+        let mut has_changed = false;
+        while rustix::io::read(&self.changes, &mut [0; 1024]).is_ok() {
+            has_changed = true;
+        }
+        if has_changed {
+            self.read_folder();
+        }
+        has_changed
+    }
+
+    fn read_folder(&mut self) {
+        // Each time, since the folder may have been deleted.
+        let events = WatchFlags::MOVED_TO | WatchFlags::CLOSE_WRITE | WatchFlags::DELETE_SELF;
+        let watch = fs::create_dir_all(&self.folder)
+            .and_then(|()| Ok(inotify::add_watch(&self.changes, &self.folder, events)?));
+        if let Err(error) = watch {
+            let folder = self.folder.display();
+            tracing::warn!(%folder, %error, "cannot watch --runs; hypervisors' guests get no NAT");
+        }
+        let mut refused = BTreeSet::new();
+        for path in Vec::from_iter(Report::files_in(&self.folder)) {
+            if !self.entries.contains_key(&path)
+                && let Err(error) = self.read(&path)
+                && error.kind() != ErrorKind::NotFound
+            {
+                if !self.refused.contains(&path) {
+                    tracing::warn!(path = %path.display(), %error, "cannot use a run's report");
+                }
+                refused.insert(path);
+            }
+        }
+        self.refused = refused;
+    }
+
+    fn read(&mut self, path: &Path) -> io::Result<()> {
+        let (report, written) = (Report::read(path)?, fs::metadata(path)?.modified()?);
+        if report.run.host != self.host {
+            let (theirs, own) = (&report.run.host, &self.host);
+            return Err(io::Error::other(format!("it names the host {theirs}, and this is {own}")));
+        }
+        let process = report.process.open()?;
+        process.iter().try_for_each(|it| Source::Links.watch(it, &self.registry))?;
+        let entry = Entry { report, written, process, read_at: Instant::now() };
+        self.entries.insert(path.to_owned(), entry);
+        Ok(())
+    }
+
+    /// Notes which runs have ended, and deletes their reports unless a port may still need them.
+    pub fn tidy(&mut self) {
+        self.entries.retain(|path, entry| {
+            entry.process.take_if(|process| process.has_ended());
+            let is_awaited = entry.report.devices.iter().any(|device| !device.taken)
+                && entry.read_at.elapsed() < PATIENCE;
+            let is_needed = entry.process.is_some() || is_awaited;
+            if !is_needed {
+                let _ = fs::remove_file(path);
+            }
+            is_needed
+        });
+    }
+
+    /// Takes the report of the live run on this device, unless that is the `known` one.
+    pub fn take(&mut self, nic: Nic<'_>, known: Option<RunName>) -> Option<(Run, ProcessHandle)> {
+        let is_it = |device: &ReportedDevice| {
+            device.name == nic.name && device.ifindex.is_none_or(|it| it == nic.ifindex)
+        };
+        let lists_it = |entry: &Entry| entry.report.devices.iter().any(is_it);
+        let has_it = |entry: &Entry| {
+            (lists_it(entry) || nic.server.is_some() && entry.report.server == nic.server)
+                && entry.process.as_ref().is_some_and(|process| !process.has_ended())
+        };
+        let candidates = self.entries.iter_mut().filter(|(_, entry)| has_it(entry));
+        let (path, entry) = candidates.max_by_key(|(_, entry)| (lists_it(entry), entry.written))?;
+        let process = entry.process.clone()?;
+        (known != Some(entry.report.run.for_datapath())).then(|| (entry.take(path, is_it), process))
+    }
+
+    /// Takes the reports of runs that began and ended on a device of this name without the agent, oldest first.
+    pub fn take_past(&mut self, name: &str) -> Vec<Run> {
+        let is_it = |device: &ReportedDevice| device.name == name && !device.taken;
+        let mut past = Vec::from_iter(self.entries.iter_mut().filter(|(_, entry)| {
+            entry.process.is_none() && entry.report.devices.iter().any(is_it)
+        }));
+        past.sort_by_key(|(_, entry)| entry.report.process.start);
+        past.into_iter().map(|(path, entry)| entry.take(path, is_it)).collect()
+    }
+}
+
+impl Entry {
+    /// Gives the start only the first time, and only once the file says that it has been taken.
+    fn take(&mut self, path: &Path, is_it: impl Fn(&ReportedDevice) -> bool) -> Run {
+        let device = self.report.devices.iter_mut().find(|device| is_it(device));
+        let is_first = device.is_some_and(|device| !std::mem::replace(&mut device.taken, true));
+        let complain = |error: &io::Error| {
+            tracing::warn!(path = %path.display(), %error, "cannot take a report; check --runs");
+        };
+        let counts = is_first && self.report.write(path).inspect_err(complain).is_ok();
+        let start = if counts { self.report.start.for_datapath() } else { Start::Unknown };
+        Run { name: self.report.run.for_datapath(), start }
+    }
+}
+
+#[cfg(test)]
+#[path = "reports_tests.rs"]
+mod tests;
