@@ -20,7 +20,7 @@ fn an_emulated_vm_that_comes_back_keeps_its_translation() {
     for has_device in [true, false] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        let plug = |world: &mut World, id| has_device.then(|| world.plug(vm, id, true));
+        let plug = |world: &mut World, id| has_device.then(|| world.resume(vm));
         plug(&mut world, 1);
         discover(&mut world, vm);
         world.wait(1_000);
@@ -99,7 +99,7 @@ fn a_resumed_guest_keeps_its_translation_without_a_timely_rarp() {
         let live = seen_as(&mut world, vm, &request).unwrap();
         world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
         world.store_down = true;
-        world.plug(vm, 2, true);
+        world.resume(vm);
         if discovers {
             discover(&mut world, vm);
         }
@@ -125,7 +125,7 @@ fn keeps_translation_with_no_witness(rarp_after: u64, discovers: bool) -> bool {
     world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
     world.store_down = true;
     world.restart(0, Disk::Blank);
-    world.plug(vm, 2, true);
+    world.resume(vm);
     if discovers {
         discover(&mut world, vm);
     }
@@ -161,7 +161,7 @@ fn a_segment_of_an_open_connection_is_as_good_as_an_announcement() {
         world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
         world.store_down = true;
         world.restart(0, Disk::Blank);
-        world.plug(vm, 2, true);
+        world.resume(vm);
         let request = world.packet(vm, SERVER, Kind::Udp);
         for _ in 0..3 {
             world.inject(vm, &request.bytes());
@@ -196,14 +196,13 @@ fn a_guest_that_fell_back_keeps_its_translation_if_its_host_loses_its_run_folder
         world.wait(100);
         world.network = Box::new(|it| (usize::from(it.from != 1 || it.to < HOSTS), false));
         world.cloud.runs_on.insert(vm, 1);
-        world.plug(vm, 1, true);
+        world.resume(vm);
         world.send_rarp(vm);
 
         world.network = Box::new(|it| (usize::from(it.from != 1 && it.to != 1), false));
         world.cloud.runs_on.insert(vm, 0);
         if loses_run_folder {
             world.restart(0, Disk::Blank);
-            world.plug(vm, 1, false);
         }
         world.wait(2_000);
         let request = world.packet(vm, SERVER, Kind::Udp);
@@ -282,13 +281,13 @@ fn an_emulated_vm_gets_its_flows_back_without_the_store_only_in_a_run_that_was_m
     for run in [1, 2] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        world.begin_run(vm, 1, true);
+        world.power_on(vm);
         world.discover(vm);
         world.wait(1_000);
         let stream = world.connect(vm, SERVER, UDP).unwrap();
         world.store_down = true;
         world.restart(0, Disk::Blank);
-        world.begin_run(vm, run, false);
+        world.resume(vm);
         let seen = seen_as(&mut world, vm, &stream.request);
         assert_eq!(seen, (run == 1).then_some(stream.response.to));
     }
@@ -314,14 +313,14 @@ fn a_socket_is_not_translated_from_the_table_of_a_prepared_move_that_is_long_ove
         assert_ne!(live, all[0].response.to);
 
         world.edit(|cloud| cloud.bind(vm, 1));
-        resume(&mut world, vm, 1, 3);
+        resume(&mut world, vm, 1);
         let segment = Packet { kind: Kind::tcp("A", 10_000, 7_000), ..syn.clone() };
         let later = seen_as(&mut world, vm, &segment);
         assert!(later.is_none_or(|it| it == live), "{later:?} was {live}: {is_activated}");
 
         world.network = Box::new(|_| (1, false));
         [0, 1].into_iter().for_each(|host| world.cut(host, false));
-        world.plug(vm, 3, false);
+        world.resume(vm);
         world.wait(2_000);
         assert_eq!(seen_as(&mut world, vm, &syn), Some(live), "{is_activated}");
     }
@@ -344,7 +343,7 @@ fn an_old_table_translates_nothing_if_a_gateway_is_as_stale_as_both_hosts() {
     assert_ne!(live, all[1].response.to);
 
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 3);
+    resume(&mut world, vm, 1);
     let later = seen_as(&mut world, vm, &all[1].request);
     let is_kept = later.is_none_or(|it| it == live);
     meshgate_testkit::expect_failure("B185", || assert!(is_kept, "{later:?} was {live}"));

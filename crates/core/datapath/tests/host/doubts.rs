@@ -94,7 +94,7 @@ fn late_guest() -> (World, ObjectRef, Vec<Connection>) {
     world.edit(|cloud| cloud.bind(vm, 1));
     world.wait(2_000);
     world.hosts[0].kill();
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     (world, vm, all)
 }
 
@@ -139,7 +139,7 @@ fn a_bulk_transfer_goes_on_although_the_old_host_has_died_since_it_handed_over()
             world.send(Party::Outside, &full(response, 500 + at, 110));
         }
         world.hosts[0].kill();
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         assert!(is_upload || world.send(Party::Outside, &full(response, 500, 110)).is_some());
         assert_eq!(seen_as(&mut world, vm, &full(request, 110, 500)), Some(response.to));
     }
@@ -164,7 +164,7 @@ fn goes_on_after_a_loss_of([upload, download]: [u32; 2]) -> bool {
         world.send(Party::Outside, &full(response, 500 + at, 110));
     }
     world.hosts[0].kill();
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     let is_heard = download == 0 || world.send(Party::Outside, &full(response, 500, 110)).is_some();
     is_heard && seen_as(&mut world, vm, &full(request, 110, 500)) == Some(response.to)
 }
@@ -194,7 +194,7 @@ fn a_handshake_that_is_under_way_keeps_its_port_and_needs_at_most_one_more_syn()
         world.edit(|cloud| cloud.bind(vm, 1));
         world.wait(2_000);
         world.hosts[0].kill();
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         if !has_heard {
             assert_eq!(seen_as(&mut world, vm, &syn), Some(seen.from), "{is_answered}");
             assert!(world.send(Party::Outside, &answer).is_some());
@@ -219,7 +219,7 @@ fn a_handshake_whose_syn_had_data_keeps_its_port() {
             world.wait(2_000);
         }
         world.hosts[0].kill();
-        resume(&mut world, vm, last, 1);
+        resume(&mut world, vm, last);
         let syn = Packet { data: Vec::new(), ..syn };
         assert_eq!(seen_as(&mut world, vm, &syn), Some(seen.from));
         let is_heard = world.send(Party::Outside, &answer).is_some();
@@ -248,7 +248,7 @@ fn a_guest_that_waits_for_a_greeting_hears_the_servers_repeated_answer() {
         if dies {
             world.hosts[0].kill();
         }
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         let is_heard = world.send(Party::Outside, &answer).is_some();
         if !is_heard || seen_as(&mut world, vm, &ack) != Some(seen.from) {
             stuck.push((dies, is_ack_seen));
@@ -267,7 +267,7 @@ fn no_other_answer_passes_a_doubtful_handshake() {
     world.edit(|cloud| cloud.bind(vm, 1));
     world.wait(2_000);
     world.hosts[0].kill();
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     for (number, acknowledged) in [(500_000, 100), (400_000, 100), (499_999, 101), (499_999, 99)] {
         let other = seen.reply(Kind::tcp("SA", number, acknowledged));
         assert!(world.send(Party::Outside, &other).is_none(), "{number} {acknowledged}");
@@ -293,13 +293,13 @@ fn a_handshake_ends_on_its_port_whatever_its_numbers() {
                 world.edit(|cloud| cloud.bind(vm, 1));
                 world.wait(2_000);
                 world.hosts[0].kill();
-                resume(&mut world, vm, 1, 1);
+                resume(&mut world, vm, 1);
                 if last == 1 {
                     world.restart(1, Disk::Kept);
                 } else {
                     world.edit(|cloud| cloud.bind(vm, 2));
                     world.wait(2_000);
-                    resume(&mut world, vm, 2, 2);
+                    resume(&mut world, vm, 2);
                 }
                 let syn = Packet { data: Vec::new(), ..syn };
                 let keeps = (0..2).all(|_| seen_as(&mut world, vm, &syn) == Some(seen.from));
@@ -324,7 +324,7 @@ fn a_first_ack_may_lag_by_a_whole_first_window() {
     world.edit(|cloud| cloud.bind(vm, 1));
     world.wait(2_000);
     world.hosts[0].kill();
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     for at in (0..65_535).step_by(1_285) {
         let data = Packet { data: vec![1; 1_285], ..seen.reply(Kind::tcp("A", 500 + at, 150)) };
         assert!(world.send(Party::Outside, &data).is_some());
@@ -346,7 +346,7 @@ fn a_doubt_outlasts_a_restart_and_another_move_and_ends_with_the_guests_proof() 
     assert!(world.server_speaks(&all[0]));
     assert!(!trusts(&mut world, &all[0]));
     world.edit(|cloud| cloud.bind(vm, 2));
-    resume(&mut world, vm, 2, 2);
+    resume(&mut world, vm, 2);
     assert!(!trusts(&mut world, &all[0]));
     assert!(world.works(&all[0]));
     assert!(trusts(&mut world, &all[0]));
@@ -370,7 +370,7 @@ fn a_forged_fin_does_not_keep_a_connection_from_proving_itself() {
     world.edit(|cloud| cloud.bind(vm, 1));
     world.wait(2_000);
     world.hosts[0].kill();
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     assert!(!trusts(&mut world, &all[0]));
     assert!(world.client_speaks(&all[0]));
 }
@@ -394,14 +394,14 @@ fn a_repeated_answer_passes_after_any_further_fault_and_ends_no_doubt() {
                 world.edit(|cloud| cloud.bind(vm, 1));
                 world.wait(2_000);
                 world.hosts[0].kill();
-                resume(&mut world, vm, 1, 1);
+                resume(&mut world, vm, 1);
                 let mut is_heard = world.send(Party::Outside, &answer).is_some();
                 if last == 1 {
                     world.restart(1, Disk::Kept);
                 } else {
                     world.edit(|cloud| cloud.bind(vm, 2));
                     world.wait(2_000);
-                    resume(&mut world, vm, 2, 2);
+                    resume(&mut world, vm, 2);
                 }
                 is_heard &= world.send(Party::Outside, &answer).is_some();
                 let ack = |number| Packet { kind: Kind::tcp("A", next, number), ..syn.clone() };

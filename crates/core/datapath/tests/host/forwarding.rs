@@ -9,7 +9,7 @@ fn arp(world: &mut World, vm: ObjectRef, target: &str) -> Option<Vec<u8>> {
     let (mac, own) = (world.cloud.read(vm).mac.0, world.cloud.address(vm).octets());
     let head = [8, 6, 0, 1, 8, 0, 6, 4, 0, 1];
     let frame = [&[0xff; 6][..], &mac, &head, &mac, &own, &[0; 6], &ip(target).octets()].concat();
-    world.hosts[world.cloud.runs_on[&vm]].send(vm, frame, world.now);
+    world.send_frame(world.cloud.runs_on[&vm], vm, frame);
     world.settle();
     world.arrived.pop().map(|(.., reply)| reply[22..28].to_vec())
 }

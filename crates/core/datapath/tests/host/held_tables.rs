@@ -24,7 +24,7 @@ fn a_guest_that_is_bound_again_during_a_walk_has_its_own_hosts_flows_confirmed()
     let (mut world, vm, all) = talking_from(RANDOM);
     part_hosts(&mut world);
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 2);
+    resume(&mut world, vm, 1);
     let connection = world.connect(vm, SERVER, TCP).unwrap();
     world.edit(|cloud| cloud.bind(vm, 1));
     world.send_rarp(vm);
@@ -67,7 +67,7 @@ fn returned_to_a_host_that_missed_a_restore(
     world.gateways[0].is_cut = false;
     world.network = Box::new(|_| (1, false));
     world.cut(1, false);
-    world.plug(vm, 3, false);
+    world.resume(vm);
     world.wait(3_000);
     (world, vm, connection)
 }
@@ -76,7 +76,7 @@ fn returned_to_a_host_that_missed_a_restore(
 #[test]
 fn a_table_from_before_a_restore_hides_no_connection_that_was_opened_since() {
     let (mut world, _, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, _| {
-        resume(world, vm, 1, 3);
+        resume(world, vm, 1);
         world.wait(200_000);
         let request = world.packet(vm, SERVER, Kind::Udp);
         seen_as(world, vm, &request).unwrap();
@@ -113,7 +113,7 @@ fn a_table_that_has_lost_its_flows_hides_every_earlier_one() {
 #[test]
 fn no_knowledge_is_inherited_past_a_table_whose_flows_have_ended() {
     let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, _| {
-        resume(world, vm, 1, 3);
+        resume(world, vm, 1);
         world.wait(200_000);
         let request = world.packet(vm, SERVER, Kind::Udp);
         seen_as(world, vm, &request).unwrap();
@@ -141,7 +141,7 @@ fn both_rebooted() -> (World, ObjectRef, Connection) {
 #[test]
 fn a_first_move_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared() {
     let (mut world, vm, connection) = both_rebooted();
-    resume(&mut world, vm, 1, 3);
+    resume(&mut world, vm, 1);
     assert!(world.works(&connection));
 }
 
@@ -151,7 +151,7 @@ fn a_first_move_keeps_tcp_if_the_old_host_answers_after_the_gateways() {
     let (mut world, vm, connection) = both_rebooted();
     part_hosts(&mut world);
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 3);
+    resume(&mut world, vm, 1);
     world.connect(vm, SERVER, TCP).unwrap();
     heal(&mut world);
     assert!(world.works(&connection));
@@ -162,7 +162,7 @@ fn a_first_move_keeps_tcp_if_the_old_host_answers_after_the_gateways() {
 fn a_move_that_a_gateway_has_seen_takes_no_table_after_two_reboots() {
     for is_activated in [false, true] {
         let (mut world, vm, connection) = both_rebooted();
-        resume(&mut world, vm, 1, 3);
+        resume(&mut world, vm, 1);
         world.close(&connection);
         world.wait(20_000);
         let syn =
@@ -173,7 +173,7 @@ fn a_move_that_a_gateway_has_seen_takes_no_table_after_two_reboots() {
         if is_activated {
             world.edit(|cloud| cloud.bind(vm, 1));
         }
-        resume(&mut world, vm, 1, 4);
+        resume(&mut world, vm, 1);
         heal(&mut world);
         assert_eq!(seen_as(&mut world, vm, &connection.request), None, "{is_activated}");
     }
@@ -184,14 +184,14 @@ fn a_move_that_a_gateway_has_seen_takes_no_table_after_two_reboots() {
 fn a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared() {
     let (mut world, vm, _) = talking();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 2);
+    resume(&mut world, vm, 1);
     world.edit(|cloud| cloud.prepare(vm, 0));
     world.wait(10);
     [1, 0].into_iter().for_each(|host| world.restart(host, Disk::Blank));
     world.boot(vm);
     world.wait(2_000);
     let connection = world.connect(vm, SERVER, TCP).unwrap();
-    resume(&mut world, vm, 0, 4);
+    resume(&mut world, vm, 0);
     expect_failure("B183", || assert!(world.works(&connection)));
 }
 
@@ -200,14 +200,14 @@ fn a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared
 fn a_move_back_keeps_tcp_if_its_new_host_has_rebooted_beside_a_dead_gateway() {
     let (mut world, vm, _) = talking();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 2);
+    resume(&mut world, vm, 1);
     let connection = world.connect(vm, SERVER, TCP).unwrap();
     world.gateways[0].is_dead = true;
     world.edit(|cloud| cloud.prepare(vm, 0));
     world.wait(10);
     world.restart(0, Disk::Blank);
     world.wait(1_000);
-    resume(&mut world, vm, 0, 3);
+    resume(&mut world, vm, 0);
     world.edit(|cloud| cloud.bind(vm, 0));
     world.wait(60_000);
     world.gateways[0].restart_with_record(world.now);
@@ -230,7 +230,6 @@ fn a_socket_that_was_used_again_after_a_boot_outlasts_a_second_loss_of_state() {
     let live = seen_as(&mut world, vm, &all[1].request).unwrap();
     assert_ne!(live, all[1].response.to);
     world.restart(0, Disk::Blank);
-    world.plug(vm, 2, false);
     heal(&mut world);
     let later = seen_as(&mut world, vm, &all[1].request);
     assert!(later.is_none_or(|it| it == live), "{later:?} was {live}");
@@ -250,11 +249,11 @@ fn a_socket_connected_anew_on_a_host_that_missed_the_move_keeps_its_connection()
         cloud.detail(vm).floating.clear();
         cloud.bind(vm, 1);
     });
-    resume(&mut world, vm, 1, 2);
+    resume(&mut world, vm, 1);
     let syn = world.packet(vm, SERVER, Kind::tcp("S", 9_999, 0));
     let dead = seen_as(&mut world, vm, &syn).unwrap();
     world.edit(|cloud| cloud.bind(vm, 0));
-    resume(&mut world, vm, 0, 3);
+    resume(&mut world, vm, 0);
     let live = seen_as(&mut world, vm, &Packet { kind: Kind::tcp("S", 99, 0), ..syn.clone() });
     assert_ne!(live.unwrap(), dead);
 
@@ -262,7 +261,7 @@ fn a_socket_connected_anew_on_a_host_that_missed_the_move_keeps_its_connection()
     world.gateways[0].is_cut = false;
     world.network = Box::new(|_| (1, false));
     world.cut(0, false);
-    world.plug(vm, 3, false);
+    world.resume(vm);
     world.wait(2_000);
     let later = seen_as(&mut world, vm, &Packet { kind: Kind::tcp("A", 100, 500), ..syn });
     assert!(later.is_none() || later == live, "{later:?} was {live:?}");

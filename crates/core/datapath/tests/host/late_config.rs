@@ -50,7 +50,7 @@ fn a_batch_from_before_a_guest_came_does_not_place_its_stay() {
         let live = seen_as(&mut world, vm, &request).unwrap();
 
         world.edit(|cloud| cloud.bind(vm, 0));
-        world.plug(vm, 2, true);
+        world.resume(vm);
         world.send_rarp(vm);
         world.wait(100);
         if comes_through {
@@ -90,7 +90,6 @@ fn a_batch_from_before_a_move_does_not_hide_a_loss_of_state_on_the_new_host() {
         world.network = Box::new(|_| (1, false));
         world.cut(0, false);
         world.cut(1, false);
-        world.plug(vm, 1, false);
         world.wait(2_000);
         let seen = seen_as(&mut world, vm, &request);
         assert!(seen.is_none_or(|it| it == live), "{seen:?} was {live}, {comes_through}");

@@ -30,7 +30,6 @@ fn keeps_translation([forgets_after, sends_after]: [u64; 2], speaks: bool, resta
     world.wait(forgets_after);
 
     world.hosts[0].reboot_on(disk, world.now);
-    world.plug(vm, 1, false);
     world.wait(sends_after);
     let request = world.packet(vm, SERVER, Kind::Udp);
     let live = seen_as(&mut world, vm, &request);
@@ -38,7 +37,8 @@ fn keeps_translation([forgets_after, sends_after]: [u64; 2], speaks: bool, resta
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
     world.publish();
     world.cloud.runs_on.insert(vm, 1);
-    world.plug_ahead(vm, 1);
+    world.resume(vm);
+    world.wait(100);
     world.send_rarp(vm);
     seen_as(&mut world, vm, &request).zip(live).is_none_or(|(seen, live)| seen == live)
 }
@@ -74,7 +74,6 @@ fn linger(world: &mut World, vm: ObjectRef, hosts: &[usize], reboots: bool) {
     }
     world.cloud.runs_on.insert(vm, 0);
     world.hosts[0].reboot_on(disk, world.now);
-    world.plug(vm, 1, false);
     world.wait(2_000);
 }
 
@@ -112,7 +111,7 @@ fn a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways() {
         if is_host_dead {
             world.hosts[0].kill();
         }
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         assert!(all.iter().all(|it| world.client_speaks(it)));
         assert!(world.connect(vm, SERVER, UDP).is_some(), "{is_host_dead}");
     }
@@ -126,7 +125,7 @@ fn a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation() {
     let segment = |kind| Packet { kind, ..all[0].request.clone() };
     let live = seen_as(&mut world, vm, &segment(Kind::tcp("S", 7, 0))).unwrap();
     heal(&mut world);
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     let seen = seen_as(&mut world, vm, &segment(Kind::tcp("A", 8, 1)));
     assert!(seen.is_none_or(|it| it == live));
 }
@@ -143,7 +142,7 @@ fn a_lingering_guests_socket_that_was_closing_keeps_its_new_translation() {
     let live = seen_as(&mut world, vm, &bare(request, Kind::tcp("S", 7, 0))).unwrap();
     assert_ne!(live, response.to);
     heal(&mut world);
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     let seen = seen_as(&mut world, vm, &bare(request, Kind::tcp("A", 8, 1)));
     assert!(seen.is_none_or(|it| it == live));
 }
@@ -157,7 +156,7 @@ fn a_udp_socket_that_a_lingering_guest_uses_again_keeps_its_new_translation() {
     world.wait(2_000);
     let live = seen_as(&mut world, vm, &all[1].request).unwrap();
     heal(&mut world);
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     let seen = seen_as(&mut world, vm, &all[1].request);
     assert!(seen.is_none_or(|it| it == live));
 }
@@ -183,7 +182,7 @@ fn keeps_second_port(hosts: &[usize], is_answer_early: bool, number: u32, restar
         world.send(Party::Outside, &answer(first.from, number));
     }
     let last = hosts[hosts.len() - 1];
-    resume(&mut world, vm, last, 1);
+    resume(&mut world, vm, last);
     if restarts {
         world.restart(last, Disk::Kept);
         world.wait(2_000);
@@ -246,7 +245,7 @@ fn keeps_datagrams_apart(hosts: &[usize], old: OldHost, restarts: bool) -> bool 
     heal(&mut world);
     let last = hosts[hosts.len() - 1];
     world.cloud.runs_on.insert(vm, last);
-    world.plug(vm, 1, true);
+    world.resume(vm);
     world.send_rarp(vm);
     let mut is_kept = true;
     for pause in [0, 100, 2_000, 20_000] {
@@ -283,7 +282,7 @@ fn a_late_guests_first_datagram_is_held_until_its_flow_is_confirmed() {
         let (mut world, vm, all) = talking();
         world.network = Box::new(move |it| (usize::from(is_host_dead || it.to != HOSTS), false));
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.plug(vm, 1, true);
+        world.resume(vm);
         world.wait(2_000);
         if is_host_dead {
             world.hosts[0].kill();
@@ -310,7 +309,7 @@ fn keeps_translation_with_the_same_numbers(hosts: &[usize], old_host_dies: bool)
     heal(&mut world);
     world.cut(0, false);
     world.cloud.runs_on.insert(vm, hosts[hosts.len() - 1]);
-    world.plug(vm, 1, true);
+    world.resume(vm);
     world.wait(100);
     [0, 2_000].into_iter().all(|pause| {
         world.wait(pause);
@@ -344,7 +343,6 @@ fn its_new_host_gives_out_no_port_of_a_spare_range_that_the_old_one_has_turned_t
         world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
         let disk = world.hosts[0].copy_disk();
         world.hosts[0].reboot_on(disk, world.now);
-        world.plug(vm, 1, false);
         let syn = |world: &mut World| {
             let request = world.packet(vm, SERVER, Kind::tcp("S", RANDOM, 0));
             seen_as(world, vm, &request)
@@ -354,7 +352,7 @@ fn its_new_host_gives_out_no_port_of_a_spare_range_that_the_old_one_has_turned_t
         world.edit(|cloud| cloud.bind(vm, 1));
         world.store_down = is_store_down;
         if has_device {
-            world.plug(vm, 1, true);
+            world.resume(vm);
         }
         world.wait(5_000);
         if restarts {
@@ -366,7 +364,7 @@ fn its_new_host_gives_out_no_port_of_a_spare_range_that_the_old_one_has_turned_t
         let live = Vec::from_iter((0..40).filter_map(|_| world.connect(vm, SERVER, TCP)));
         world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
         world.publish();
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         world.wait(3_000);
         let new = Vec::from_iter((0..40).filter_map(|_| syn(&mut world)));
         assert!(live.len() == 40 && (is_store_down || new.len() == 40), "{case}");
@@ -395,7 +393,6 @@ fn a_new_host_gives_out_no_port_of_a_used_spare_range_after_other_faults() {
         });
         let old = world.hosts[0].copy_disk();
         world.hosts[0].reboot_on(old, world.now);
-        world.plug(vm, 1, false);
         world.send(vm, &all[1].request);
         world.wait(5_000);
         if is_indirect {
@@ -409,7 +406,7 @@ fn a_new_host_gives_out_no_port_of_a_used_spare_range_after_other_faults() {
         }
         world.store_down = is_store_down;
         if has_device {
-            world.plug(vm, 1, true);
+            world.resume(vm);
         }
         world.wait(5_000);
         world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
@@ -424,7 +421,7 @@ fn a_new_host_gives_out_no_port_of_a_used_spare_range_after_other_faults() {
         world.publish();
         world.cloud.runs_on.insert(vm, 1);
         if !has_device {
-            world.plug(vm, 1, true);
+            world.resume(vm);
         }
         if is_announced {
             world.send_rarp(vm);

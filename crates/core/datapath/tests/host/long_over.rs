@@ -27,7 +27,7 @@ fn assert_one_translation(afterwards: impl Fn(&mut World, ObjectRef, [Cloud; 2])
     assert_ne!(live, all[0].response.to);
 
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 3);
+    resume(&mut world, vm, 1);
     afterwards(&mut world, vm, [unprepared, activated]);
     let later = seen_as(&mut world, vm, &Packet { kind: Kind::tcp("A", 10_000, 7_000), ..syn });
     assert!(later.is_none_or(|it| it == live), "{later:?} was {live}");
@@ -70,7 +70,7 @@ fn assert_reboot_takes_no_older_table(
     let (mut world, vm, _) = talking_from(RANDOM);
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 2);
+    resume(&mut world, vm, 1);
     world.cut(1, true);
     world.gateways[0].is_cut = true;
     let is_apart = |agent| agent == 1 || agent == HOSTS;
@@ -102,7 +102,7 @@ fn assert_reboot_takes_no_older_table(
     world.network = Box::new(|_| (1, false));
     world.restart(1, Disk::Blank);
     world.cut(1, false);
-    resume(&mut world, vm, 1, 5);
+    resume(&mut world, vm, 1);
     let later = seen_as(&mut world, vm, &Packet { kind: Kind::tcp("A", 100, 7_000), ..syn });
     assert!(later.is_none_or(|it| it == live), "{later:?} was {live}");
 }

@@ -56,7 +56,7 @@ fn a_stay_does_not_outwait_flows_before_its_guest_has_come() {
 
     world.network = Box::new(|it| (usize::from(it.to != 0), false));
     world.cloud.runs_on.insert(vm, 1);
-    world.plug(vm, 1, true);
+    world.resume(vm);
     world.send_rarp(vm);
     world.client_speaks(&stream);
 }
@@ -68,7 +68,6 @@ fn a_silent_device_does_not_outwait_flows() {
     let vm = world.vm(0, "10.0.0.5");
     world.connect(vm, SERVER, UDP).unwrap();
     world.restart(0, Disk::Blank);
-    world.plug(vm, 1, false);
     world.wait(200_000);
     world.edit(|cloud| cloud.bind(vm, 1));
     assert!(world.connect(vm, SERVER, UDP).is_none());
@@ -83,7 +82,7 @@ fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
     // A loss makes the spare active. After a boot, the table knows every range again.
     world.restart(0, Disk::Empty);
     world.wait(2_000);
-    world.plug(vm, 1, true);
+    world.resume(vm);
     world.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
     world.wait(2_000);
     world.restart(0, Disk::Kept);
@@ -125,10 +124,9 @@ fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdat
         world.hosts[1].kill();
         world.edit(|cloud| cloud.bind(vm, 0));
         if comes_before_the_reboot {
-            world.plug(vm, 2, false);
+            world.resume(vm);
         }
         world.hosts[0].reboot_on(old_disk, world.now);
-        world.plug(vm, 2, false);
         assert!(world.connect(vm, SERVER, UDP).is_none() && world.send(vm, &request).is_none());
         world.receive(late);
         let live = world.arrival().unwrap().1.from;
@@ -137,7 +135,7 @@ fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdat
         world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
         world.cut(0, false);
         world.hosts[0].confirm_config();
-        world.plug(vm, 2, false);
+        world.resume(vm);
         world.wait(2_000);
         assert_eq!(world.send(vm, &request).unwrap().1.from, live);
     }
@@ -195,7 +193,6 @@ fn a_host_does_not_take_an_arrival_for_the_one_that_it_awaits_without_a_relays_w
     let streams = [(); 2].map(|()| world.connect(vm, SERVER, UDP).unwrap());
     world.network = Box::new(|_| (1, false));
     world.cut(0, false);
-    world.plug(vm, 1, false);
     world.wait(2_000);
     assert!(streams.iter().all(|stream| world.works(stream)));
 }
@@ -215,7 +212,6 @@ fn a_first_device_gets_no_table_that_was_taken_for_an_earlier_binding() {
     world.boot(vm);
 
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.plug(vm, 1, false);
     assert!(world.connect(vm, SERVER, UDP).is_none(), "the flow may be open on host 0");
     world.network = Box::new(|_| (1, false));
     world.cut(1, false);
@@ -249,12 +245,12 @@ fn a_boot_under_a_prepared_binding_is_left_over_from_an_earlier_stay() {
 fn a_guest_on_a_marked_device_gets_its_flows_back_from_the_gateways_without_a_relay() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    world.plug_ahead(vm, 1);
+    world.resume(vm);
+    world.wait(100);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     world.store_down = true;
     let disk = world.hosts[0].copy_disk();
     world.hosts[0].reboot_on(disk, world.now);
-    world.plug(vm, 1, false);
     world.wait(100);
     assert!(world.works(&stream) && world.connect(vm, SERVER, UDP).is_some());
 }
@@ -263,13 +259,14 @@ fn a_guest_on_a_marked_device_gets_its_flows_back_from_the_gateways_without_a_re
 fn a_prepared_move_onto_a_new_device_needs_no_relay() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
-    world.plug_ahead(vm, 1);
+    world.resume(vm);
+    world.wait(100);
     let streams = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
     world.edit(|cloud| cloud.prepare(vm, 1));
     world.store_down = true;
     world.wait(100);
     world.cloud.runs_on.insert(vm, 1);
-    world.plug(vm, 2, true);
+    world.resume(vm);
     world.send_rarp(vm);
     assert!(streams.iter().all(|stream| world.works(stream)));
 }
@@ -279,10 +276,8 @@ fn a_device_that_came_while_its_host_heard_no_relay_is_not_marked() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.cut(0, true);
-    world.plug(vm, 1, false);
     let disk = world.hosts[0].copy_disk();
     world.hosts[0].reboot_on(disk, world.now);
-    world.plug(vm, 1, false);
     world.wait(100);
     assert!(world.connect(vm, SERVER, UDP).is_none());
 }
@@ -292,7 +287,7 @@ fn a_guests_first_datagram_in_an_outage_is_held_until_its_boot_is_proved() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.store_down = true;
-    world.plug(vm, 1, true);
+    world.resume(vm);
     world.wait(2_000);
     let request = world.packet(vm, SERVER, Kind::Udp);
     assert!(world.send(vm, &request).is_none());
@@ -322,7 +317,8 @@ fn what_the_gateways_have_reported_before_a_guest_came_makes_no_table_whole() {
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
     world.publish();
     world.cloud.runs_on.insert(vm, 1);
-    world.plug_ahead(vm, 1);
+    world.resume(vm);
+    world.wait(100);
     world.send_rarp(vm);
     let seen = seen_as(&mut world, vm, &request);
     assert!(seen.is_none_or(|it| it == live), "{seen:?} was {live}");
@@ -345,7 +341,6 @@ fn keeps_translation_after_a_forgotten_handover(reaches_gateways: bool) {
 
     world.cloud.runs_on.insert(vm, 0);
     world.hosts[0].reboot_on(disk, world.now);
-    world.plug(vm, 1, false);
     world.wait(2_000);
     let request = world.packet(vm, SERVER, Kind::Udp);
     let live = seen_as(&mut world, vm, &request);
@@ -354,7 +349,8 @@ fn keeps_translation_after_a_forgotten_handover(reaches_gateways: bool) {
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
     world.publish();
     world.cloud.runs_on.insert(vm, 1);
-    world.plug_ahead(vm, 1);
+    world.resume(vm);
+    world.wait(100);
     world.send_rarp(vm);
     let seen = seen_as(&mut world, vm, &request);
     assert!(seen.zip(live).is_none_or(|(seen, live)| seen == live), "{seen:?} was {live:?}");

@@ -7,7 +7,7 @@ use crate::{
     world::*,
 };
 
-/// A guest on device 1 of host 0, with a connection of each kind.
+/// A guest on host 0, with a connection of each kind.
 pub fn talking() -> (World, ObjectRef, Vec<Connection>) {
     talking_from(0)
 }
@@ -26,10 +26,10 @@ pub fn talking_from(first_number: u32) -> (World, ObjectRef, Vec<Connection>) {
     (world, vm, all.into())
 }
 
-/// The running guest comes to that host, on that device.
-pub fn resume(world: &mut World, vm: ObjectRef, host: usize, device: u32) {
+/// The running guest comes to that host, in a new process.
+pub fn resume(world: &mut World, vm: ObjectRef, host: usize) {
     world.cloud.runs_on.insert(vm, host);
-    world.plug(vm, device, true);
+    world.resume(vm);
     world.send_rarp(vm);
     world.wait(2_000);
 }
@@ -54,7 +54,7 @@ fn an_old_host_that_is_silent_for_an_hour_still_hands_over() {
         }
         world.network = Box::new(|it| (usize::from(it.from != 0 && it.to != 0), false));
         world.edit(|cloud| cloud.bind(vm, 1));
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         world.wait(3_600_000);
         world.network = Box::new(|_| (1, false));
         world.hosts[0].resume(world.now);
@@ -70,7 +70,7 @@ fn a_guest_that_stays_on_its_device_outlasts_a_restore_that_erases_its_move() {
         let (mut world, vm, mut all) = talking();
         let backup = world.cloud.clone();
         world.edit(|cloud| cloud.bind(vm, 1));
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         all.push(world.connect(vm, SERVER, TCP).unwrap());
         world.cut(1, misses_restore);
         restore(&mut world, &backup);
@@ -80,7 +80,6 @@ fn a_guest_that_stays_on_its_device_outlasts_a_restore_that_erases_its_move() {
         }
         world.edit(|cloud| cloud.bind(vm, 1));
         world.cut(1, false);
-        world.plug(vm, 1, false);
         world.wait(2_000);
         assert!(all.iter().all(|it| world.works(it)), "{misses_restore} {restarts}");
         assert!(world.connect(vm, SERVER, UDP).is_some());
@@ -98,7 +97,7 @@ fn a_guest_that_stays_on_its_device_outlasts_two_restores_in_a_row() {
         world.boot(vm);
         backups.push(world.cloud.clone());
         world.edit(|cloud| cloud.bind(vm, 1));
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         let all = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
         backups.push(world.cloud.clone());
         for backup in pair {
@@ -108,7 +107,6 @@ fn a_guest_that_stays_on_its_device_outlasts_two_restores_in_a_row() {
         if pair[1] == 1 {
             world.edit(|cloud| cloud.bind(vm, 1));
         }
-        world.plug(vm, 1, false);
         world.wait(2_000);
         assert!(all.iter().all(|it| world.works(it)), "{pair:?}");
         assert!(world.connect(vm, SERVER, UDP).is_some(), "{pair:?}");
@@ -121,12 +119,11 @@ fn a_table_is_not_kept_through_a_second_restore_if_another_host_may_have_had_the
     let (mut world, vm, all) = talking();
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     restore(&mut world, &backup);
     world.edit(|cloud| cloud.prepare(vm, 2));
     restore(&mut world, &backup);
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.plug(vm, 1, false);
     world.wait(2_000);
     assert!(!world.server_speaks(&all[0]));
 }
@@ -137,7 +134,7 @@ fn a_table_from_before_a_restore_is_not_kept_for_another_device() {
     let (mut world, vm, all) = talking();
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
     restore(&mut world, &backup);
     world.cloud.runs_on.insert(vm, 0);
@@ -147,7 +144,7 @@ fn a_table_from_before_a_restore_is_not_kept_for_another_device() {
     assert_ne!(live, all[1].response.to);
 
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 2);
+    resume(&mut world, vm, 1);
     assert_eq!(seen_as(&mut world, vm, &all[1].request), Some(live));
 }
 
@@ -157,15 +154,15 @@ fn a_held_frame_does_not_show_that_a_guest_has_stayed() {
     let (mut world, vm, all) = talking();
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     restore(&mut world, &backup);
     world.inject(vm, &all[1].request.bytes());
     world.cloud.runs_on.insert(vm, 0);
-    world.plug(vm, 2, false);
+    world.resume(vm);
     world.wait(100);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 2);
+    resume(&mut world, vm, 1);
     assert!(world.client_speaks(&stream));
 }
 
@@ -199,7 +196,7 @@ fn a_guest_keeps_its_connections_if_it_is_bound_to_a_host_that_is_rebooting() {
             world.gateways[0].restart_with_record(world.now);
         }
         world.restart(1, Disk::Blank);
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         assert!(all.iter().all(|it| world.works(it)), "{restarts_gateway}");
     }
 }
@@ -227,7 +224,7 @@ fn a_host_that_has_served_the_guest_before_its_reboot_takes_no_older_table() {
         }
         world.network = Box::new(|_| (1, false));
         world.restart(1, Disk::Blank);
-        resume(&mut world, vm, 1, 2);
+        resume(&mut world, vm, 1);
         assert_eq!(seen_as(&mut world, vm, &all[0].request), None, "{gateways_lose}");
     }
 }
@@ -238,14 +235,13 @@ fn frames_that_follow_a_restore_open_no_flow_on_the_backups_host() {
     let (mut world, vm, _) = talking();
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     restore(&mut world, &backup);
     world.wait(600);
     let request = world.packet(vm, SERVER, Kind::Udp);
     let first = seen_as(&mut world, vm, &request);
     world.wait(2_000);
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.plug(vm, 1, false);
     world.wait(2_000);
     let later = seen_as(&mut world, vm, &request).unwrap();
     assert!(first.is_none_or(|it| it == later), "{later} was {first:?}");
@@ -256,10 +252,10 @@ fn frames_that_follow_a_restore_open_no_flow_on_the_backups_host() {
 fn keeps_translation_of_frame_from_before_a_restore(is_held: bool) {
     let (mut world, vm, _) = talking();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     let arrive = |world: &mut World, host| {
         world.edit(|cloud| cloud.bind(vm, host));
-        world.plug(vm, 2, true);
+        world.resume(vm);
         world.send_rarp(vm);
         world.wait(50);
     };
@@ -284,7 +280,7 @@ fn keeps_translation_of_frame_from_before_a_restore(is_held: bool) {
     world.wait(2_000);
     let first = last_source(&mut world);
     world.edit(|cloud| cloud.bind(vm, 2));
-    world.plug(vm, 2, false);
+    world.resume(vm);
     world.wait(2_000);
     let later = seen_as(&mut world, vm, &request).unwrap();
     assert!(first.is_none_or(|it| it == later), "{later} was {first:?}");
@@ -307,15 +303,15 @@ fn a_frame_from_a_backlog_does_not_show_that_a_guest_has_stayed() {
         let (mut world, vm, all) = talking();
         let backup = world.cloud.clone();
         world.edit(|cloud| cloud.bind(vm, 1));
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         restore(&mut world, &backup);
         if names_run {
             world.restart(1, Disk::Kept);
-            world.begin_run(vm, 1, false);
+            world.resume(vm);
         }
         let sent_at = world.now;
         world.cloud.runs_on.insert(vm, 0);
-        world.plug(vm, 2, false);
+        world.resume(vm);
         world.wait(100);
         let stream = world.connect(vm, SERVER, UDP).unwrap();
         world.edit(|cloud| cloud.bind(vm, 1));
@@ -326,7 +322,7 @@ fn a_frame_from_a_backlog_does_not_show_that_a_guest_has_stayed() {
         world.inject(vm, &all[1].request.bytes());
         world.waited = Default::default();
         world.hosts[1].runs.clear();
-        resume(&mut world, vm, 1, 2);
+        resume(&mut world, vm, 1);
         assert!(world.client_speaks(&stream), "{pause} {names_run}");
     }
 }
@@ -337,7 +333,7 @@ fn an_emulated_vm_outlasts_a_restore_that_erases_its_move() {
     let (mut world, vm, all) = talking();
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.begin_run(vm, 2, false);
+    world.resume(vm);
     world.send_rarp(vm);
     world.wait(2_000);
     restore(&mut world, &backup);
@@ -353,16 +349,15 @@ fn a_guest_that_has_fallen_back_since_a_restore_keeps_its_translation() {
     let (mut world, vm, _) = talking();
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     restore(&mut world, &backup);
     world.wait(2_000);
     world.edit(|cloud| cloud.prepare(vm, 2));
     world.wait(100);
-    resume(&mut world, vm, 2, 1);
+    resume(&mut world, vm, 2);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
 
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.plug(vm, 1, false);
     world.wait(2_000);
     assert!(world.client_speaks(&stream));
 }
@@ -372,13 +367,13 @@ fn a_guest_that_has_fallen_back_since_a_restore_keeps_its_translation() {
 fn a_guest_keeps_its_connections_if_it_returns_to_a_host_that_is_rebooting() {
     let (mut world, vm, mut all) = talking();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     all.push(world.connect(vm, SERVER, TCP).unwrap());
     world.hosts[0].kill();
     world.edit(|cloud| cloud.bind(vm, 0));
     world.wait(1_000);
     world.restart(0, Disk::Blank);
-    resume(&mut world, vm, 0, 2);
+    resume(&mut world, vm, 0);
     assert!(all.iter().all(|it| world.works(it)));
 }
 
@@ -413,7 +408,7 @@ fn a_host_that_has_served_the_guest_under_an_old_binding_takes_no_older_table() 
         world.network = Box::new(|_| (1, false));
         world.hosts[0].is_cut = false;
         world.restart(0, Disk::Blank);
-        resume(&mut world, vm, 0, 3);
+        resume(&mut world, vm, 0);
         assert_eq!(seen_as(&mut world, vm, &dead.request), None, "{restarts_gateway}");
     }
 }

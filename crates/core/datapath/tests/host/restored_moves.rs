@@ -14,7 +14,7 @@ fn what_it_sends_just_after_the_restore_gets_no_translation_from_the_backups_hos
         let (mut world, vm, _) = talking();
         let backup = world.cloud.clone();
         world.edit(|cloud| cloud.bind(vm, 1));
-        resume(&mut world, vm, 1, 1);
+        resume(&mut world, vm, 1);
         let request = world.packet(vm, SERVER, Kind::Udp);
         world.cut(0, is_late);
         restore(&mut world, &backup);
@@ -26,7 +26,6 @@ fn what_it_sends_just_after_the_restore_gets_no_translation_from_the_backups_hos
         world.wait(2_000);
         let first = last_source(&mut world);
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.plug(vm, 1, false);
         world.wait(2_000);
         let later = seen_as(&mut world, vm, &request).unwrap();
         assert!(first.is_none_or(|it| it == later), "{later} was {first:?}: {wait} {is_late}");
@@ -38,10 +37,10 @@ fn a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections() {
     let (mut world, vm, all) = talking();
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
-    resume(&mut world, vm, 1, 1);
+    resume(&mut world, vm, 1);
     assert!(world.works(&all[0]));
     restore(&mut world, &backup);
-    resume(&mut world, vm, 0, 2);
+    resume(&mut world, vm, 0);
     meshgate_testkit::expect_failure("C40", || assert!(world.works(&all[0])));
 }
 
@@ -54,7 +53,7 @@ fn listen(world: &mut World, vm: ObjectRef, millis: u64) -> usize {
         for probe in std::mem::take(&mut world.probes) {
             let reply = [8, 6, 0, 1, 8, 0, 6, 4, 0, 2];
             let frame = [&probe[6..12], &mac, &reply, &mac, &probe[38..], &probe[22..32]].concat();
-            world.hosts[world.cloud.runs_on[&vm]].send(vm, frame, world.now);
+            world.send_frame(world.cloud.runs_on[&vm], vm, frame);
             world.settle();
             answered += 1;
         }
@@ -69,7 +68,7 @@ fn a_silent_guest_that_is_bound_again_after_a_restore_is_asked_and_keeps_its_con
         let (mut world, vm, all) = talking();
         let (peer, backup) = (world.vm(2, "10.0.0.6"), world.cloud.clone());
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.begin_run(vm, 2, false);
+        world.resume(vm);
         world.send_rarp(vm);
         world.wait(2_000);
         restore(&mut world, &backup);
@@ -93,12 +92,12 @@ fn a_silent_guest_is_found_after_both_hosts_of_its_unrecorded_move_have_lost_the
         world.edit(|cloud| cloud.prepare(vm, 1));
         world.wait(10);
         if has_moved {
-            resume(&mut world, vm, 1, 2);
+            resume(&mut world, vm, 1);
         }
         [0, 1, 2].into_iter().for_each(|host| world.restart(host, Disk::Blank));
         for host in if has_moved { vec![1] } else { vec![1, 0] } {
             world.cloud.runs_on.insert(vm, host);
-            world.plug(vm, 1 + host as u32, false);
+            world.resume(vm);
         }
         listen(&mut world, vm, 6_000);
         let syn = world.packet(peer, "10.0.0.5:80", Kind::tcp("S", 99, 0));
@@ -116,9 +115,8 @@ fn a_silent_guest_that_answers_no_probe_is_found() {
     let peer = world.vm(2, "10.0.0.6");
     world.edit(|cloud| cloud.prepare(vm, 1));
     world.wait(10);
-    resume(&mut world, vm, 1, 2);
+    resume(&mut world, vm, 1);
     [0, 1, 2].into_iter().for_each(|host| world.restart(host, Disk::Blank));
-    world.plug(vm, 2, false);
     world.wait(6_000);
     let syn = world.packet(peer, "10.0.0.5:80", Kind::tcp("S", 99, 0));
     world.arrived.clear();
@@ -144,7 +142,7 @@ fn a_host_that_the_guest_never_came_to_hides_no_earlier_table_once_the_port_was_
     world.cut(1, false);
     world.wait(100);
     world.edit(|cloud| cloud.bind(vm, 3));
-    resume(&mut world, vm, 3, 2);
+    resume(&mut world, vm, 3);
     world.hosts[0].resume(world.now);
     world.publish();
     world.wait(3_000);
@@ -168,7 +166,7 @@ fn a_host_that_hears_late_of_an_unbinding_hides_no_earlier_table() {
     world.hosts[1].apply_batch(&batch, world.now);
     world.cut(1, false);
     world.edit(|cloud| cloud.bind(vm, 3));
-    resume(&mut world, vm, 3, 2);
+    resume(&mut world, vm, 3);
     world.hosts[0].resume(world.now);
     world.publish();
     world.wait(3_000);
@@ -209,7 +207,7 @@ fn probes_end_when_the_port_is_deleted_unbound_or_bound_elsewhere() {
         let (mut world, vm, _) = talking();
         let backup = world.cloud.clone();
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.begin_run(vm, 2, false);
+        world.resume(vm);
         world.send_rarp(vm);
         world.wait(2_000);
         restore(&mut world, &backup);
@@ -268,7 +266,7 @@ fn an_answer_to_a_probe_revives_no_table_and_no_copy() {
             world.wait(10);
             world.cloud.runs_on.insert(vm, 1);
         }
-        world.begin_run(vm, run, false);
+        world.resume(vm);
         world.send_rarp(vm);
         world.wait(2_000);
         let mut known = Vec::new();
@@ -300,7 +298,7 @@ fn an_answer_to_a_probe_revives_no_table_and_no_copy() {
                     {
                         world.cloud.runs_on.insert(vm, 1 - here);
                         run += 1;
-                        world.begin_run(vm, run, false);
+                        world.resume(vm);
                         world.send_rarp(vm);
                         if here == 1 {
                             // An API server calls off a move whose guest is back.
@@ -313,7 +311,6 @@ fn an_answer_to_a_probe_revives_no_table_and_no_copy() {
                 4 => world.restart(here, Disk::Kept),
                 5 => {
                     [0, 1].into_iter().for_each(|host| world.restart(host, Disk::Blank));
-                    world.plug(vm, run, false);
                 }
                 6 => world.cut(1 - here, true),
                 _ => restore(&mut world, &backup),

@@ -13,8 +13,7 @@ fn reboot_and_reuse_a_socket(world: &mut World, vm: ObjectRef) -> [Connection; 2
     let old = world.connect(vm, SERVER, UDP).unwrap();
     world.ignore_queries();
     world.restart(0, Disk::Blank);
-    world.plug(vm, 1, true);
-    send_discover(world, vm);
+    world.boot(vm);
     let (_, seen) = world.send(vm, &old.request).unwrap();
     assert_ne!(seen.from, old.response.to, "the socket needs another translation for this test");
     let reused = Connection { response: Packet { to: seen.from, ..old.response.clone() }, ..old };
@@ -127,7 +126,6 @@ fn an_older_flow_does_not_take_the_place_of_one_that_the_walk_could_not_insert()
         world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
         world.edit(|cloud| cloud.bind(vm, 1));
         world.store_down = false;
-        world.plug(vm, 1, false);
         world.wait(2_000);
         for Connection { request, .. } in live.iter().filter(|_| has_late_syns) {
             world.send(vm, &Packet::new(request.from, request.to, Kind::tcp("S", 7, 0)));

@@ -117,7 +117,7 @@ fn a_syn_that_is_passed_on_displaces_no_connection_that_the_walk_has_yet_to_brin
     world.edit(|cloud| cloud.bind(vm, 1));
     world.cut(1, true);
     world.cloud.runs_on.insert(vm, 1);
-    world.plug(vm, 2, true);
+    world.resume(vm);
     world.send_rarp(vm);
     let late = Packet { kind: Kind::tcp("S", 9_999, 0), data: vec![], ..all[0].request.clone() };
     world.inject_at(0, vm, &late.bytes());
@@ -137,7 +137,7 @@ fn a_datagram_or_segment_that_is_passed_on_displaces_no_connection() {
         world.edit(|cloud| cloud.bind(vm, 1));
         world.cut(1, true);
         world.cloud.runs_on.insert(vm, 1);
-        world.plug(vm, 2, true);
+        world.resume(vm);
         world.send_rarp(vm);
         let late = Packet { kind, data: vec![], ..all[index].request.clone() };
         world.inject_at(0, vm, &late.bytes());
@@ -157,7 +157,7 @@ fn a_syn_that_is_passed_on_in_a_plain_move_leaves_once() {
         world.edit(|cloud| if is_prepared { cloud.prepare(vm, 1) } else { cloud.bind(vm, 1) });
         world.wait(100);
         world.cloud.runs_on.insert(vm, 1);
-        world.plug(vm, 2, true);
+        world.resume(vm);
         world.send_rarp(vm);
         let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
         world.arrived.clear();
@@ -187,7 +187,7 @@ fn a_syn_that_has_waited_since_an_earlier_visit_displaces_no_connection() {
         world.edit(|cloud| cloud.bind(vm, 1));
         world.network = Box::new(move |it| (usize::from(!is_silent || it.from != 0), false));
         world.cut(1, false);
-        world.plug(vm, 2, is_unused);
+        world.resume(vm);
         world.send_rarp(vm);
         world.wait(1_000);
         world.network = Box::new(|_| (1, false));

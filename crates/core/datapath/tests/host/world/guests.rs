@@ -1,7 +1,7 @@
 //! The hypervisors: which process has each guest's memory, and what their hooks report.
 //!
-//! A guest is wherever [`Cloud::runs_on`](super::Cloud::runs_on) says. If that is its last host, and the store has
-//! yet to activate the move or the guest has not spoken since, it has fallen back. Otherwise it has migrated.
+//! A guest is wherever [`Cloud::runs_on`](super::Cloud::runs_on) says. If that host has its paused copy, it has
+//! fallen back, unless it has spoken elsewhere and been bound there anew. Otherwise it has migrated.
 
 use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
@@ -82,11 +82,15 @@ impl World {
     /// The guest starts afresh, and its DHCP client asks for an address. No relay speaks.
     pub fn boot(&mut self, vm: ObjectRef) {
         self.power_on(vm);
+        self.discover(vm);
+    }
+
+    pub fn discover(&mut self, vm: ObjectRef) {
         self.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
         self.settle();
     }
 
-    /// The same, before its first frame.
+    /// It starts afresh, and has yet to send a frame.
     pub fn power_on(&mut self, vm: ObjectRef) {
         self.hosts.iter_mut().for_each(|node| node.hypervisor.end(vm));
         self.places.remove(&vm);
@@ -96,6 +100,15 @@ impl World {
     /// The guest goes on in a new process on that host, which may be the same. It has yet to send a frame.
     pub fn migrate(&mut self, vm: ObjectRef, host: usize) {
         self.start_process(vm, host, Start::From);
+    }
+
+    /// The same on the host where it is to run, unless a process there has yet to run it.
+    pub fn resume(&mut self, vm: ObjectRef) {
+        let (host, last) = (self.cloud.runs_on[&vm], self.places[&vm].host);
+        if host != last || self.hosts[host].hypervisor.processes[&vm].has_spoken {
+            self.migrate(vm, host);
+        }
+        self.settle();
     }
 
     /// The same, if the hook cannot tell where it comes from.
@@ -143,7 +156,7 @@ impl World {
             };
             place.is_activated |= self.cloud.binding(vm).is_some_and(|it| it.host == host_ref(place.host));
             let has_spoken = self.hosts[place.host].hypervisor.processes[&vm].has_spoken;
-            if place.source == Some(host) && !(place.is_activated && has_spoken) {
+            if place.source == Some(host) && !(has_spoken && self.cloud.rebound.contains(&vm)) {
                 self.fall_back(vm);
             } else if place.host != host {
                 self.migrate(vm, host);
@@ -151,6 +164,7 @@ impl World {
                 place.source.take().into_iter().for_each(|it| self.hosts[it].hypervisor.end(vm));
             }
         }
+        self.cloud.rebound.clear();
     }
 
     fn start_process(&mut self, vm: ObjectRef, host: usize, start: impl FnOnce(RunName) -> Start) {
