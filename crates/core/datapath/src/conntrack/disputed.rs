@@ -70,12 +70,12 @@ impl DisputedTuples {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+mod tests {
     use super::*;
     use crate::conntrack::{NatKind, PortIndex};
 
     /// A flow from a private port to one server, translated to a public port.
-    pub fn source_nat_flow(protocol: u8, private: u16, public: u16) -> Flow {
+    fn source_nat_flow(protocol: u8, private: u16, public: u16) -> Flow {
         let from = |source: [u8; 4], source_port| {
             let (source, destination) = (source.into(), [9; 4].into());
             FlowKey { protocol, source, source_port, destination, destination_port: 7 }

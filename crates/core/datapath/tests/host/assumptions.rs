@@ -1,42 +1,26 @@
 //! Guests and hypervisors that do not behave as they usually do. Each test first passes with its trigger
 //! left out.
 
-use meshgate_model::ObjectRef;
-
 use crate::{
     late_config::{last_source, maroon, seen_as},
     patience::{resume, talking},
     world::*,
 };
 
-fn discover(world: &mut World, vm: ObjectRef) {
-    world.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
-    world.settle();
-}
-
 /// It leaves a host that is cut off together with one gateway, and comes back.
 #[test]
 fn an_emulated_vm_that_comes_back_keeps_its_translation() {
-    for has_device in [true, false] {
-        let mut world = World::new();
-        let vm = world.vm(0, "10.0.0.5");
-        let plug = |world: &mut World, id| has_device.then(|| world.resume(vm));
-        plug(&mut world, 1);
-        discover(&mut world, vm);
-        world.wait(1_000);
-        maroon(&mut world);
-        world.edit(|cloud| cloud.bind(vm, 1));
-        plug(&mut world, 1);
-        world.discover(vm);
-        let request = world.packet(vm, SERVER, Kind::Udp);
-        let live = seen_as(&mut world, vm, &request).unwrap();
+    let (mut world, vm, _) = talking();
+    maroon(&mut world);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let live = seen_as(&mut world, vm, &request).unwrap();
 
-        world.edit(|cloud| cloud.bind(vm, 0));
-        plug(&mut world, 2);
-        world.send_rarp(vm);
-        let seen = seen_as(&mut world, vm, &request);
-        assert!(seen.is_none_or(|it| it == live), "{seen:?} was {live}, {has_device}");
-    }
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.send_rarp(vm);
+    let seen = seen_as(&mut world, vm, &request);
+    assert!(seen.is_none_or(|it| it == live), "{seen:?} was {live}");
 }
 
 /// Simulator seed 83001370. Host 0 has missed the port altogether, and then reads its whole history.
@@ -72,12 +56,12 @@ fn an_emulated_vms_dhcp_client_does_not_pass_for_a_boot() {
     for restarts_client in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        discover(&mut world, vm);
+        world.discover(vm);
         let live = Vec::from_iter((0..20).map(|_| world.connect(vm, SERVER, TCP).unwrap()));
         world.store_down = true;
         world.restart(0, Disk::Blank);
         if restarts_client {
-            discover(&mut world, vm);
+            world.discover(vm);
         }
         world.wait(1_000);
         for fresh in (0..60).filter_map(|_| world.connect(vm, SERVER, TCP)) {
@@ -101,7 +85,7 @@ fn a_resumed_guest_keeps_its_translation_without_a_timely_rarp() {
         world.store_down = true;
         world.resume(vm);
         if discovers {
-            discover(&mut world, vm);
+            world.discover(vm);
         }
         world.arrived.clear();
         world.inject(vm, &request.bytes());
@@ -127,7 +111,7 @@ fn keeps_translation_with_no_witness(rarp_after: u64, discovers: bool) -> bool {
     world.restart(0, Disk::Blank);
     world.resume(vm);
     if discovers {
-        discover(&mut world, vm);
+        world.discover(vm);
     }
     world.arrived.clear();
     world.inject(vm, &request.bytes());
@@ -243,37 +227,23 @@ fn an_evacuation_from_a_host_that_is_only_cut_off_shares_no_public_port() {
     }
 }
 
-/// The same as the first test, but no RARP comes.
-fn emulated_vm_keeps_translation_unannounced(numbers_runs: bool) -> bool {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    let begin =
-        |world: &mut World, run, boots| numbers_runs.then(|| world.begin_run(vm, run, boots));
-    begin(&mut world, 1, true);
-    world.discover(vm);
-    maroon(&mut world);
-    world.edit(|cloud| cloud.bind(vm, 1));
-    begin(&mut world, 2, true);
-    world.discover(vm);
-    let request = world.packet(vm, SERVER, Kind::Udp);
-    let live = seen_as(&mut world, vm, &request).unwrap();
-
-    world.edit(|cloud| cloud.bind(vm, 0));
-    begin(&mut world, 3, false);
-    seen_as(&mut world, vm, &request).is_none_or(|it| it == live)
-}
-
+/// The same as the first test, but no RARP comes. Without the hook, its host sees no sign that it was away.
 #[test]
-fn an_emulated_vm_that_numbers_its_runs_needs_no_rarp() {
-    assert!(emulated_vm_keeps_translation_unannounced(true));
-}
+fn a_guest_that_comes_back_unannounced_gets_no_second_translation_with_or_without_a_name() {
+    for lacks_hook in [false, true] {
+        let (mut world, vm, _) = talking();
+        maroon(&mut world);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.boot(vm);
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        seen_as(&mut world, vm, &request).unwrap();
 
-/// Its host sees exactly what it would if the VM had stayed.
-#[test]
-fn an_emulated_vm_that_neither_numbers_its_runs_nor_is_announced_keeps_its_translation() {
-    meshgate_testkit::expect_failure("C6", || {
-        assert!(emulated_vm_keeps_translation_unannounced(false));
-    });
+        world.hosts[0].hypervisor.lacks_hook = lacks_hook;
+        world.edit(|cloud| cloud.bind(vm, 0));
+        assert_eq!(seen_as(&mut world, vm, &request), None);
+        let nameless = world.hosts[0].host.as_ref().unwrap().ports_without_run();
+        assert_eq!(nameless.count(), usize::from(lacks_hook));
+    }
 }
 
 #[test]

@@ -95,7 +95,7 @@ fn a_lingering_guest_keeps_its_translation_if_bound_twice_or_gateways_forget() {
         });
         assert!(live.is_some());
         heal(&mut world);
-        resume(&mut world, vm, hosts[hosts.len() - 1], 1);
+        resume(&mut world, vm, hosts[hosts.len() - 1]);
         let seen = seen_as(&mut world, vm, &request);
         assert!(seen.is_none() || seen == live, "{seen:?} was {live:?}: {hosts:?} {reboots}");
     }

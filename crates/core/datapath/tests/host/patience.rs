@@ -321,7 +321,6 @@ fn a_frame_from_a_backlog_does_not_show_that_a_guest_has_stayed() {
         world.waited = world.now - sent_at;
         world.inject(vm, &all[1].request.bytes());
         world.waited = Default::default();
-        world.hosts[1].runs.clear();
         resume(&mut world, vm, 1);
         assert!(world.client_speaks(&stream), "{pause} {names_run}");
     }

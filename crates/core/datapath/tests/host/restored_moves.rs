@@ -258,7 +258,6 @@ fn an_answer_to_a_probe_revives_no_table_and_no_copy() {
     for history in (0..8_usize.pow(3) * 2).step_by(5) {
         let (mut world, vm, _) = talking();
         let (peer, backup) = (world.vm(2, "10.0.0.6"), world.cloud.clone());
-        let mut run = 2;
         if history % 2 == 0 {
             world.edit(|cloud| cloud.bind(vm, 1));
         } else {
@@ -297,7 +296,6 @@ fn an_answer_to_a_probe_revives_no_table_and_no_copy() {
                         .any(|it| it.host == host_ref(1 - here))
                     {
                         world.cloud.runs_on.insert(vm, 1 - here);
-                        run += 1;
                         world.resume(vm);
                         world.send_rarp(vm);
                         if here == 1 {

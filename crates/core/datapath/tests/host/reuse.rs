@@ -2,10 +2,7 @@
 
 use meshgate_model::ObjectRef;
 
-use crate::{
-    recovery::{LONGEST_WAIT, send_discover},
-    world::*,
-};
+use crate::{recovery::LONGEST_WAIT, world::*};
 
 /// The host reboots and its guest boots. Before any gateway has answered, one of the guest's sockets
 /// calls the server again. Returns that new connection, and another from after the boot.

@@ -37,7 +37,7 @@ fn of_two_boots_that_disagree_about_a_socket_the_later_one_counts() {
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
     let request = world.packet(vm, SERVER, Kind::Udp);
-    let [dead, live] = [(1, 1), (0, 2)].map(|(host, device)| {
+    let [dead, live] = [1, 0].map(|host| {
         world.edit(|cloud| cloud.bind(vm, host));
         world.boot(vm);
         world.wait(1_000);
@@ -171,8 +171,8 @@ fn a_syn_that_is_passed_on_in_a_plain_move_leaves_once() {
 #[test]
 fn a_syn_that_has_waited_since_an_earlier_visit_displaces_no_connection() {
     let mut broken = Vec::new();
-    for case in 0..8 {
-        let [is_unused, is_silent, has_late_syn] = [1, 2, 4].map(|it| case & it > 0);
+    for case in 0..4 {
+        let [is_silent, has_late_syn] = [1, 2].map(|it| case & it > 0);
         let (mut world, vm, _) = crate::patience::talking();
         world.cut(1, true);
         world.edit(|cloud| cloud.bind(vm, 1));

@@ -17,7 +17,14 @@ impl Bench {
             sequence: self.sequence,
             ..Header::default()
         };
-        let payload = Message::Query(Query { generation, round: 1, after: None }).encode();
+        let payload = Message::Query(Query {
+            generation,
+            round: 1,
+            after: None,
+            life: Default::default(),
+            term: Id(0),
+        })
+        .encode();
         self.gateway.handle_state_message(
             &header,
             host.tunnel,

@@ -140,21 +140,24 @@ impl World {
     pub(super) fn answer_probe(&mut self, host: usize, vm: ObjectRef, probe: &[u8]) {
         if self.answers_probes && self.places.get(&vm).is_some_and(|it| it.host == host) {
             let (guest, prober, address) = (&probe[..6], &probe[6..12], &probe[38..42]);
-            let reply = [prober, guest, &[8, 6, 0, 1, 8, 0, 6, 4, 0, 2], guest, address, prober, &[0; 4]];
+            let reply =
+                [prober, guest, &[8, 6, 0, 1, 8, 0, 6, 4, 0, 2], guest, address, prober, &[0; 4]];
             self.send_frame(host, vm, reply.concat());
         }
     }
 
     /// Brings the processes in line with the cloud.
     pub(super) fn follow_guests(&mut self) {
-        let is_settled = |vm, host| self.places.get(vm).is_some_and(|it| it.host == host && it.source.is_none());
+        let is_settled =
+            |vm, host| self.places.get(vm).is_some_and(|it| it.host == host && it.source.is_none());
         let unsettled = self.cloud.runs_on.iter().filter(|&(vm, &host)| !is_settled(vm, host));
         for (vm, host) in Vec::from_iter(unsettled.map(|(&vm, &host)| (vm, host))) {
             let Some(place) = self.places.get_mut(&vm) else {
                 self.start_process(vm, host, |_| Start::Booted);
                 continue;
             };
-            place.is_activated |= self.cloud.binding(vm).is_some_and(|it| it.host == host_ref(place.host));
+            place.is_activated |=
+                self.cloud.binding(vm).is_some_and(|it| it.host == host_ref(place.host));
             let has_spoken = self.hosts[place.host].hypervisor.processes[&vm].has_spoken;
             if place.source == Some(host) && !(has_spoken && self.cloud.rebound.contains(&vm)) {
                 self.fall_back(vm);
@@ -177,7 +180,8 @@ impl World {
         let (id, hypervisor) = (self.last_process, &mut self.hosts[host].hypervisor);
         let life = carried.map_or(Life::draw(id.into()), |it| it.life);
         let name = RunName { life, host: HostTag::of(&format!("agent-{host}")), id: id.into() };
-        let run = (!hypervisor.lacks_hook).then(|| Run { name, start: start(carried.unwrap_or_default()) });
+        let run = (!hypervisor.lacks_hook)
+            .then(|| Run { name, start: start(carried.unwrap_or_default()) });
         let guest = Guest { device: NonZeroU32::new(id).unwrap(), run };
         let name = if run.is_some() { name } else { carried.unwrap_or_default() };
         hypervisor.processes.insert(vm, Process { guest, name, has_spoken: false });
