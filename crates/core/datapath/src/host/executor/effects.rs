@@ -89,15 +89,21 @@ impl Executor {
         version: Version,
         sink: &mut dyn Sink,
     ) {
-        if pull.freeze.is_some() && self.ports.has_room_for_unknown(port.tenant) {
-            // Config that has yet to come may bind the port here, so even an unknown port is frozen.
+        // A guest may have crossed this host while its config lacked the port.
+        let asked = pull.wants.and_then(|it| it.parent).filter(|it| it.host == self.config.tag);
+        let is_known = |run| self.ports.find(port).is_some_and(|it| it.has_table_of(run));
+        let report =
+            asked.filter(|it| !is_known(it.run)).and_then(|it| sink.take_report(port, it.run));
+        // Config that has yet to come may bind the port here, so even an unknown port is frozen.
+        if report.is_some() || pull.freeze.is_some() && self.ports.has_room_for_unknown(port.tenant)
+        {
             self.ports.find_or_add((port, version), None, &self.flows, self.nonces.draw());
         }
         if let Some(index) = self.ports.index_of(port) {
             if pull.freeze.is_some() {
                 self.config.provisional.note(port, self.now);
             }
-            self.port_event(index, Event::Pull(pull), sink);
+            self.port_event(index, Event::Pull(pull, report), sink);
         } else if pull.freeze.is_none() {
             let holding = Holding { host: Some(self.config.tag), ..Holding::default() };
             let cursor = Cursor { sync_epoch: 0, time: self.now };

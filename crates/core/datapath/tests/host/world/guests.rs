@@ -3,11 +3,12 @@
 //! A guest is wherever [`Cloud::runs_on`](super::Cloud::runs_on) says. If that host has its paused copy, it has
 //! fallen back, unless it has spoken elsewhere and been bound there anew. Otherwise it has migrated.
 
-use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, num::NonZeroU32, time::Duration};
 
-use meshgate_datapath::{Guest, Host};
-use meshgate_model::{HostTag, Life, ObjectRef, Run, RunName, Start};
+use meshgate_datapath::{Guest, Host, Sink};
+use meshgate_model::{HostTag, Life, ObjectRef, RangeRequest, Run, RunName, Start, Version};
 use meshgate_testkit::Outputs;
+use meshgate_wire::{stream::Want, tunnel::Outgoing};
 
 use super::{Packet, World, host_ref};
 
@@ -75,6 +76,34 @@ impl Hypervisor {
             self.ended.push((vm, guest.run.filter(|it| it.start != Start::Unknown)));
             self.has_news = true;
         }
+    }
+}
+
+/// A sink that has the hook's reports too.
+pub struct Agent<'a>(pub &'a mut Outputs, pub &'a mut Hypervisor);
+
+impl Sink for Agent<'_> {
+    fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
+        self.0.deliver(port, frame);
+    }
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
+        self.0.tunnel(to, packet);
+    }
+    fn want(&mut self, want: Want) {
+        self.0.want(want);
+    }
+    fn ask_ranges(&mut self, ask: RangeRequest) {
+        self.0.ask_ranges(ask);
+    }
+    fn port_placed(&mut self, _: ObjectRef, _: Option<Version>) {}
+    fn probe_device(&mut self, port: ObjectRef, frame: &[u8]) {
+        self.0.probe_device(port, frame);
+    }
+    fn take_report(&mut self, _: ObjectRef, id: u64) -> Option<Run> {
+        let running = self.1.processes.values_mut().map(|it| &mut it.guest.run);
+        let mut reports = running.chain(self.1.ended.iter_mut().map(|it| &mut it.1)).flatten();
+        let run = reports.find(|it| it.name.id == id)?;
+        Some(Run { start: std::mem::replace(&mut run.start, Start::Unknown), ..*run })
     }
 }
 
