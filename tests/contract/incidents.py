@@ -243,7 +243,7 @@ def rolling_upgrade(run):
     """The previous release is upgraded in the guide's order while guests move, and then rolled back."""
     cloud = run.cloud
     run.load.begin_moves()
-    order = sorted(cloud.stores, key=cloud.leader().__eq__) + cloud.relays + cloud.apis + cloud.gateways + cloud.hosts
+    order = sorted(cloud.stores, key=cloud.leader().__eq__) + cloud.relays + cloud.apis + cloud.hosts + cloud.gateways
     for what, programs, names in (("upgraded", f"{cloud.project}/bin", order), ("rolled back", PREVIOUS, order[::-1])):
         cloud.bin = programs
         for name in names:
