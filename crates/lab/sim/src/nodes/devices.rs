@@ -1,6 +1,6 @@
 //! The devices of a host's VMs, and the agent's report of them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU32};
 
 use meshgate_datapath::Guest;
 use meshgate_model::{ObjectRef, Version};
@@ -13,7 +13,9 @@ use crate::checks::status::has_device;
 pub struct HostDevices {
     pub agent: usize,
     ports: BTreeMap<ObjectRef, Version>,
-    /// The guests that the datapath was last told of.
+    /// The device that each port's frames go to, or went to last.
+    open: BTreeMap<ObjectRef, NonZeroU32>,
+    /// The guests that the datapath has been told of, since their ports were last placed here.
     attached: BTreeMap<ObjectRef, Guest>,
     pub report: DeviceReport,
 }
@@ -23,13 +25,23 @@ impl HostDevices {
         Self { agent, ..Self::default() }
     }
 
-    pub fn attached(&self, port: ObjectRef) -> Option<Guest> {
-        self.attached.get(&port).copied()
+    pub fn open_device(&self, port: ObjectRef) -> Option<NonZeroU32> {
+        self.open.get(&port).copied()
     }
 
-    pub fn set_attached(&mut self, port: ObjectRef, guest: Option<Guest>) {
+    pub fn is_attached(&self, port: ObjectRef, guest: Guest) -> bool {
+        self.attached.get(&port) == Some(&guest)
+    }
+
+    pub fn attach(&mut self, port: ObjectRef, guest: Guest) {
+        self.open.insert(port, guest.device);
+        self.attached.insert(port, guest);
+    }
+
+    /// Returns whether the port has ever had a guest.
+    pub fn detach(&mut self, port: ObjectRef) -> bool {
         self.attached.remove(&port);
-        self.attached.extend(guest.map(|guest| (port, guest)));
+        self.open.contains_key(&port)
     }
 
     pub fn set_placement(&mut self, port: ObjectRef, placement: Option<Version>) {

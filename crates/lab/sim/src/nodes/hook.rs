@@ -17,29 +17,31 @@ pub struct Report {
 /// By host and port, oldest first. They outlast an agent, but not its runtime folder.
 pub type Reports = BTreeMap<(usize, ObjectRef), Vec<Report>>;
 
-/// Takes up the reports of a port's processes as far as that on `device`, and returns its guest.
-/// Returns `None` if the agent has taken up a later one, so that the device is gone.
+/// Takes up the reports of a port's processes as far as that on `device`, and returns its guest if the
+/// datapath has attached to that. Frames of any other are lost.
 pub fn take_up(
     host: &mut Host,
     (port, device): (ObjectRef, NonZeroU32),
     out: &mut Outputs,
 ) -> Option<Guest> {
-    let (key, now) = ((out.devices.borrow().agent, port), out.io.now);
+    let key = (out.devices.borrow().agent, port);
     let mut reports = out.io.reports.remove(&key).unwrap_or_default();
     reports.retain(|it| it.guest.device >= device || !note_past(host, port, it.guest, out));
-    let attached = out.devices.borrow().attached(port);
-    let current = reports.iter_mut().map(|it| &mut it.guest).find(|it| it.device == device);
-    let current = current.filter(|_| attached.is_none_or(|it| it.device <= device));
-    let guest = current.map(|guest| {
-        if attached != Some(*guest) && host.attach(port, *guest, now, out) {
-            out.io.show(Observation::Attached(port, *guest));
-            guest.run.iter_mut().for_each(|run| run.start = Start::Unknown);
-            out.devices.borrow_mut().set_attached(port, Some(*guest));
-        }
-        *guest
-    });
+    let found = reports.iter().map(|it| it.guest).find(|it| it.device == device);
     out.io.reports.insert(key, reports);
-    guest
+    let open = out.devices.borrow().open_device(port);
+    let mut guest = found.filter(|_| open <= Some(device))?;
+    if !out.devices.borrow().is_attached(port, guest) {
+        if !host.attach(port, guest, out.io.now, out) {
+            return None;
+        }
+        out.io.show(Observation::Attached(port, guest));
+        guest.run.iter_mut().for_each(|run| run.start = Start::Unknown);
+        let reports = out.io.reports.get_mut(&key)?.iter_mut();
+        reports.filter(|it| it.guest.device == device).for_each(|it| it.guest = guest);
+        out.devices.borrow_mut().attach(port, guest);
+    }
+    Some(guest)
 }
 
 /// Takes up all of a port's reports.
@@ -51,8 +53,7 @@ pub fn look(host: &mut Host, port: ObjectRef, out: &mut Outputs) {
         return;
     }
     take_up(host, (port, NonZeroU32::MAX), out);
-    if out.devices.borrow().attached(port).is_some() {
-        out.devices.borrow_mut().set_attached(port, None);
+    if out.devices.borrow_mut().detach(port) {
         host.detach(port, out.io.now, out);
     }
 }
