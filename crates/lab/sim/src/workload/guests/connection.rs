@@ -15,6 +15,7 @@ use crate::{
 };
 
 pub const OUTSIDE_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
+pub const SECOND_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 10);
 const OUTSIDE_CLIENT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 7);
 /// How much sooner than its hosts a guest gives up on a silent connection.
 const IDLE_MARGIN_MS: u64 = 5_000;
@@ -78,7 +79,7 @@ impl Connection {
 
     /// Whether gateways keep a record of all that it needs: a VM's datagrams to the outside.
     pub fn is_on_record(&self) -> bool {
-        self.protocol != Protocol::Tcp && *self.to.ip() == OUTSIDE_SERVER
+        self.protocol != Protocol::Tcp && [OUTSIDE_SERVER, SECOND_SERVER].contains(self.to.ip())
     }
 
     /// Whether its ends still count on it.

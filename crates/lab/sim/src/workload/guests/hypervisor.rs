@@ -13,7 +13,7 @@ use super::{
 use crate::{
     nodes::{Io, Report},
     scenario::{Complication, Fleet, RandomExt},
-    workload::{History, MigrationStep, migration},
+    workload::{History, MigrationStep, Protocol, migration},
 };
 
 /// A guest that has said nothing for this long after it was resumed is announced all the same.
@@ -140,7 +140,8 @@ impl Guests {
         let vm = self.vms.get_mut(&id)?;
         let old = std::mem::replace(&mut vm.running, new);
         (vm.incoming, vm.paused, vm.stale_name) = (None, Some(old), old.name);
-        vm.moved_at = Some(io.now);
+        (vm.moved_at, vm.term_at_move) =
+            (Some(io.now), history.port(id).map(|it| it.term().number));
         vm.hosts.insert(host);
         if self.fleet.has(Complication::LateRarps) && io.random.random() {
             vm.owes_rarp = true;
@@ -174,7 +175,10 @@ impl Guests {
             // Its old table has not seen all of that handshake.
             connection.is_forgotten |=
                 !connection.is_established || connection.established_at >= paused_at;
-            connection.is_forgotten |= connection.is_on_record();
+            // Nor does that table keep the datagram flows that it had translated.
+            connection.is_forgotten |= connection.client == Some(id)
+                && connection.protocol != Protocol::Tcp
+                && !connection.is_private();
         }
         self.end(id, other, io);
         Some(())
@@ -215,8 +219,8 @@ impl Guests {
         self.announce(id, history, io)
     }
 
-    /// This host has lost its runtime folder, perhaps in a reboot. Its reports are gone, and so are the processes
-    /// in which no guest ran. Each guest boots afresh, was saved and is resumed, or runs on with an unknown past.
+    /// This host has lost its runtime folder, perhaps in a reboot. Its reports are gone, and so are the migrations
+    /// that it had a part in. Each guest boots afresh, was saved and is resumed, or runs on with an unknown past.
     pub fn lose_runtime_folder(&mut self, host: usize, history: &History, io: &mut Io) {
         self.rebooted_hosts.insert(host);
         io.reports.retain(|&(on, _), _| on != host);
@@ -228,6 +232,8 @@ impl Guests {
             if vm.running.host != host {
                 continue;
             }
+            self.end_incoming(id, io);
+            let Some(vm) = self.vms.get_mut(&id) else { continue };
             if do_all_boot && vm.has_settled(io.now) {
                 self.boot(id, host, io);
                 continue;

@@ -42,6 +42,8 @@ pub struct Past {
     /// When a table of it was last lost, unless it has booted since.
     pub lost_at: Option<Now>,
     pub has_fallen_back: bool,
+    /// The store has drawn a term for it since its last move, which may be for the table that it has left.
+    pub has_later_term: bool,
     pub has_active_binding: bool,
 }
 
@@ -223,12 +225,13 @@ impl Guests {
     }
 
     /// What a VM's table may lack.
-    pub fn past_of(&self, vm: ObjectRef) -> Option<Past> {
-        let vm = self.vms.get(&vm)?;
+    pub fn past_of(&self, id: ObjectRef, history: &History) -> Option<Past> {
+        let (vm, term) = (self.vms.get(&id)?, history.port(id).map(|it| it.term().number));
         Some(Past {
             has_name: vm.running.has_hook,
             lost_at: vm.lost_past_at,
             has_fallen_back: vm.has_fallen_back,
+            has_later_term: vm.term_at_move.is_some() && vm.term_at_move != term,
             has_active_binding: !vm.is_adrift && vm.migrated_to.is_none(),
         })
     }

@@ -7,7 +7,7 @@ use rand::Rng;
 
 use super::{
     Connection, Guests, Party, Side,
-    connection::{OUTSIDE_SERVER, address_of, v4},
+    connection::{OUTSIDE_SERVER, SECOND_SERVER, address_of, v4},
 };
 use crate::{
     nodes::Io,
@@ -18,7 +18,6 @@ use crate::{
     },
 };
 
-const SECOND_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 10);
 /// More than half of a NAT range, so that its host asks for another.
 const BURST_CONNECTIONS: usize = 40;
 /// How many connections speak in one [`Guests::probe`].

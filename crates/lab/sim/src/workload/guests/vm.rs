@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, num::NonZeroU32};
 
-use meshgate_model::{Binding, ObjectRef, RunName};
+use meshgate_model::{Binding, Id, ObjectRef, RunName};
 use meshgate_sync::timing::Now;
 
 use crate::{
@@ -37,6 +37,8 @@ pub struct Vm {
     pub stale_name: Option<RunName>,
     /// When it last came to another process while it ran.
     pub moved_at: Option<Now>,
+    /// The store's latest term for it then.
+    pub term_at_move: Option<Id>,
     /// The hosts whose tables may have some of its connections.
     pub hosts: BTreeSet<usize>,
     /// When it last stopped. A restore may bring its port back, but not its connections.
@@ -73,6 +75,7 @@ impl Vm {
             incoming: None,
             stale_name: None,
             moved_at: None,
+            term_at_move: None,
             hosts: BTreeSet::from([running.host]),
             stopped_at: Now::ZERO,
             is_running: true,
