@@ -53,6 +53,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
 - [reappearing-guests](reappearing-guests.md): how a stale host can tell that a VM has been away, and what proves a boot.
 - [stays](stays.md): one table for each run of a guest, in place of rules for merging; the rival that kept them.
+- [hook](hook.md): how the hypervisor says where a guest came from; namespaces; what a missing hook looks like.
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
 - [encryption](encryption.md): keys for each pair without a handshake, AEGIS against AES-GCM, rotation, and stolen hosts.

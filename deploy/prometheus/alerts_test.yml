@@ -23,3 +23,14 @@ tests:
         eval_time: 16m
         exp_samples:
           - {labels: 'ALERTS{agent="host-7", alertname="MeshgateRotationWaits", alertstate="firing", severity="warning"}', value: 1}
+  # libvirtd is restarted without the hook, and two guests are rebooted there.
+  - interval: 1m
+    input_series:
+      - {series: meshgate_agent_hook_missing, values: 0 1x5}
+      - {series: meshgate_agent_ports_without_run, values: 0 0 2x4}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 4m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="MeshgateHookMissing", alertstate="firing", severity="critical"}', value: 1}
+          - {labels: 'ALERTS{alertname="MeshgateGuestUnreported", alertstate="firing", severity="critical"}', value: 1}

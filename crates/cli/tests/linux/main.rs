@@ -31,6 +31,7 @@ mod qemu;
 mod reboots;
 mod recovery;
 mod restores;
+mod runs;
 mod spoofing;
 mod stalls;
 mod tcp;

@@ -61,7 +61,7 @@ impl Site {
         let (path, to) = (format!("/v2.0/ports/{}/bindings", id(&self.vm.port)), &self.hosts[1]);
         self.cloud.call(Request::post(path, &json!({"binding": {"host": to.name}})));
         self.cloud.settle();
-        let target = to.receive(&self.vm.port);
+        let target = to.receive(&self.vm);
         eventually("the new host has the TAP", || {
             self.figure(1, "gauges", "devices_attached") == 1
         });

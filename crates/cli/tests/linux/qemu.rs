@@ -20,7 +20,7 @@ use meshgate_testkit::{has_programs, skip};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{PATIENCE, cloud::Cloud, eventually, namespace::Namespace, tenant::id};
+use crate::{PATIENCE, cloud::Cloud, eventually, namespace::Namespace, runs::Runs, tenant::id};
 
 const PROGRAM: &str = "qemu-system-x86_64";
 const IMAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../bin/guest");
@@ -47,6 +47,7 @@ pub struct Hypervisor {
     /// Further arguments for each QEMU.
     pub options: Vec<String>,
     namespaces: &'static str,
+    runs: Runs,
 }
 
 impl Hypervisor {
@@ -56,7 +57,8 @@ impl Hypervisor {
         fs::create_dir(&folder).unwrap();
         symlink(Path::new("/run/netns").join(&namespace.name), folder.join("vms")).unwrap();
         let namespaces = folder.display().to_string().leak();
-        let hypervisor = Self { name, namespace, options: Vec::new(), namespaces };
+        let runs = Runs::of(cloud, name);
+        let hypervisor = Self { name, namespace, options: Vec::new(), namespaces, runs };
         cloud.kill(name);
         hypervisor.start_agent(cloud);
         hypervisor
@@ -73,18 +75,18 @@ impl Hypervisor {
 
     /// Returns once the guest has its address by DHCP.
     pub fn boot(&self, port: &Value) -> Qemu {
-        let mut qemu = self.launch(port, false);
+        let mut qemu = self.launch(port, None);
         qemu.execute("cont", json!({}));
         qemu.output().unwrap();
         qemu
     }
 
-    /// A QEMU that waits for a guest from [`Qemu::migrate_to`].
-    pub fn receive(&self, port: &Value) -> Qemu {
-        self.launch(port, true)
+    /// A QEMU that waits for the guest of `source`, from [`Qemu::migrate_to`].
+    pub fn receive(&self, source: &Qemu) -> Qemu {
+        self.launch(&source.port, Some(&source.run))
     }
 
-    fn launch(&self, port: &Value, is_incoming: bool) -> Qemu {
+    fn launch(&self, port: &Value, parent: Option<&str>) -> Qemu {
         let (device, mac) = (format!("tap{:.11}", id(port)), port["mac_address"].as_str().unwrap());
         let folder = tempfile::tempdir().unwrap();
         let socket = |name: &str| format!("unix:{}", folder.path().join(name).display());
@@ -101,7 +103,7 @@ impl Hypervisor {
             .args(["-netdev", &format!("tap,id=nic,ifname={device},script=no,downscript=no")])
             .args(["-device", &format!("virtio-net-pci,netdev=nic,mac={mac},romfile=")])
             .args(&self.options);
-        if is_incoming {
+        if parent.is_some() {
             command.args(["-incoming", &socket("incoming")]);
         } else {
             // It waits to be started, so that nothing on its console is missed.
@@ -115,8 +117,9 @@ impl Hypervisor {
         ));
         let process = die_with_parent(&mut command).spawn().unwrap();
         let [console, monitor] = ["console", "monitor"].map(|it| connect(&folder.path().join(it)));
+        let run = self.runs.report(process.id(), &device, parent);
         let (events, port) = (Vec::new(), port.clone());
-        let mut qemu = Qemu { port, device, process, console, monitor, events, folder };
+        let mut qemu = Qemu { port, device, run, process, console, monitor, events, folder };
         qemu.execute("qmp_capabilities", json!({}));
         qemu
     }
@@ -137,6 +140,8 @@ fn connect(path: &Path) -> BufReader<UnixStream> {
 pub struct Qemu {
     pub port: Value,
     pub device: String,
+    /// Its name, which the next QEMU's report gives as its parent.
+    run: String,
     process: Child,
     console: BufReader<UnixStream>,
     monitor: BufReader<UnixStream>,

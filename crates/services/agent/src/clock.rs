@@ -23,7 +23,7 @@ pub fn slewed() -> Duration {
 }
 
 /// Goes on from the offset of an earlier agent of this boot, and returns the one in use. Without one it
-/// begins at the usual clock, by which release 0.1.0 has dated its files.
+/// begins at the usual clock, so an agent that has lost only the offset is nearly right about its files.
 pub fn resume(offset: Option<i64>) -> i64 {
     let offset = offset.unwrap_or_else(|| nanos(ClockId::Monotonic) - nanos(ClockId::MonotonicRaw));
     OFFSET.store(offset, Relaxed);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use imbl::ordmap::DiffItem;
 use meshgate_model::{HostId, ObjectRef, Version};
 use meshgate_neutron::{Tenant, state::Port};
-use meshgate_wire::stream::{Device, Devices};
+use meshgate_wire::stream::Devices;
 use uuid::Uuid;
 
 use super::{
@@ -71,11 +71,6 @@ impl Plugs {
             };
             let old = self.devices.insert(host, list.clone());
             new_hosts.extend(old.is_none().then_some(host));
-            if let Some(old) = &old {
-                let changed = list.iter().filter(|it| has_started_anew(before, host, old, it));
-                restarted.extend(changed.map(|device| ((host, device.port), device.placement)));
-            }
-            // A host of release 0.1.0 does not say so itself.
             let started = list.iter().filter(|device| device.has_started_anew);
             restarted.extend(started.map(|device| ((host, device.port), device.placement)));
             let old = old.unwrap_or_default();
@@ -168,21 +163,6 @@ fn may_await_move(port: &Port) -> bool {
         })
     });
     object.prepared.is_some() || is_called_off && !inactive.is_empty()
-}
-
-/// Whether a device is known to have been made, or to have got carrier, since the port was last placed.
-/// A server that has been behind sees earlier changes late, so the `old` list must be from after that too.
-fn has_started_anew(before: &View, host: HostId, old: &Devices, device: &Device) -> bool {
-    match old.get(device.port) {
-        Some(was) => {
-            was.placement == device.placement
-                && (was.ifindex, was.carrier) != (device.ifindex, device.carrier)
-        }
-        None => {
-            before.devices(host).is_some()
-                && before.is_ready(host, device.port.tenant, device.placement)
-        }
-    }
 }
 
 /// The resources that differ between two views.

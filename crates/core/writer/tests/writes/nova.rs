@@ -1,10 +1,10 @@
 //! What Nova is told, and when.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Generation, Host, ObjectRef};
+use meshgate_model::{Generation, Host, HostId, ObjectRef};
 use meshgate_neutron::state::Port;
-use meshgate_wire::stream::{Device, Progress, Starts};
+use meshgate_wire::stream::{Device, Devices, Progress, Starts};
 use meshgate_writer::{
     Delivery,
     EventName::{self, *},
@@ -24,6 +24,8 @@ struct Vm {
     network: String,
     port: ObjectRef,
     path: String,
+    /// What each host remembers from one list of devices to the next.
+    starts: BTreeMap<HostId, Starts>,
 }
 
 impl Vm {
@@ -32,7 +34,8 @@ impl Vm {
         let (network, _) = rig.routed_network("a");
         let port = ObjectRef::from_uuid(rig.vm(&network).parse().unwrap()).unwrap();
         let path = format!("ports/{}", port.uuid());
-        let mut vm = Self { rig, notifier: Notifier::new(0, 0), network, port, path };
+        let (notifier, starts) = (Notifier::new(0, 0), BTreeMap::new());
+        let mut vm = Self { rig, notifier, network, port, path, starts };
         vm.edit(json!({"device_id": SERVER, "device_owner": "compute:nova"}));
         vm.report("host-0", None);
         vm
@@ -61,18 +64,17 @@ impl Vm {
         has_guest_during: Option<Generation>,
     ) {
         let (host, port) = (self.rig.agent(host), self.port);
-        self.rig.feed(0);
-        let placement = self.rig.servers[0].cache.view().version(port.tenant);
+        let placement = self.record().object.placement();
         let tap = tap.map(|(ifindex, carrier)| Device {
             port,
             ifindex,
             carrier,
             since: 1000,
-            placement,
             has_guest_during,
             ..Device::default()
         });
-        let (presence, devices) = (vec![(host, true)], vec![(host, Vec::from_iter(tap).into())]);
+        let list = self.starts.entry(host).or_default().list([(port, placement, tap)]);
+        let (presence, devices) = (vec![(host, true)], vec![(host, list)]);
         let applied = self.rig.store.revision;
         self.progress(Progress { applied, presence, devices, ..Progress::default() });
     }
@@ -450,8 +452,9 @@ fn a_server_that_was_behind_sends_no_plug_from_before_the_move() {
     let (host, now) = (vm.rig.agent("host-0"), vm.rig.now + Duration::from_secs(1));
     let cache = &mut vm.rig.servers[0].cache;
     let device = *cache.view().devices(host).unwrap().get(vm.port).unwrap();
-    let placement = device.placement.next(device.placement.epoch());
-    let devices = vec![(host, vec![Device { placement, ..device }].into())];
+    let placement = cache.view().version(vm.port.tenant).next(device.placement.epoch());
+    let list = vm.starts.entry(host).or_default().list([(vm.port, placement, Some(device))]);
+    let devices = vec![(host, list)];
     cache.on_progress(0, &Progress { devices, ..Progress::default() }, now);
     vm.notifier.observe(cache.view(), now);
     assert_eq!(vm.notifier.due(9, now), []);
@@ -618,4 +621,31 @@ fn a_move_that_is_tried_again_after_a_call_off_gets_only_the_new_hosts_plug() {
     assert_eq!(vm.told(), NOTHING);
     vm.report("host-1", Some((1, false)));
     assert_eq!(vm.told(), [Plugged]);
+}
+
+#[test]
+fn a_hypervisor_without_the_hook_gets_no_new_binding_and_keeps_those_that_it_has() {
+    let set_hook_missing = |vm: &mut Vm, host| {
+        let (host, mut list) = (vm.rig.agent(host), Devices::default());
+        list.hook_missing = true;
+        let (presence, devices) = (vec![(host, true)], vec![(host, list)]);
+        vm.progress(Progress { presence, devices, ..Progress::default() });
+    };
+    let mut vm = Vm::running();
+    set_hook_missing(&mut vm, "host-1");
+    for (method, path, body) in [
+        ("POST", format!("{}/bindings", vm.path), json!({"binding": {"host": "host-1"}})),
+        ("PUT", vm.path.clone(), json!({"port": {"binding:host_id": "host-1"}})),
+    ] {
+        let refusal = vm.rig.run(0, write("admin", method, &path, body, None)).response;
+        assert_eq!(refusal.status, 409);
+        assert!(String::from_utf8_lossy(&refusal.body).contains("libvirt on host-1 runs without"));
+    }
+
+    vm.report("host-1", None);
+    vm.prepare("host-1");
+    ["host-0", "host-1"].into_iter().for_each(|host| set_hook_missing(&mut vm, host));
+    assert_eq!(vm.on_binding("PUT", "host-1/activate"), 200);
+    vm.edit(json!({"binding:host_id": "host-1"}));
+    vm.edit(json!({"binding:host_id": "host-0"}));
 }
