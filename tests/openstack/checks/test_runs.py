@@ -10,7 +10,7 @@ import socket
 import openstack
 import pytest
 import requests
-from cloud import OUTSIDE, eventually, meshgate, run
+from cloud import OUTSIDE, eventually, log, meshgate, run
 
 
 class Guest:
@@ -56,6 +56,12 @@ class Guest:
     def reboot(self, kind):
         before = self.boot_id()
         self.server.act("reboot", type=kind)
+        if kind == "SOFT":
+            # The guest ignores the power button, and Nova would resort to a hard reboot.
+            has_logged = lambda text: f"{self.server.id}] {text}" in log(f"{self.server.host}.nova-compute")
+            eventually("Nova reboots it", lambda: has_logged("Rebooting instance"))
+            self.shell("sleep 2; poweroff -f")
+            eventually("Nova has started it again", lambda: has_logged("Instance soft rebooted successfully"), 60)
         self.server.settles_as("ACTIVE")
         eventually("the guest has booted again", lambda: self.boot_id() not in ([], before), 120)
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use meshgate_datapath::Guest;
-use meshgate_model::ObjectRef;
+use meshgate_model::{ObjectRef, Run};
 use meshgate_wire::vm::VmDatagram;
 use mio::Registry;
 use uuid::Uuid;
@@ -76,6 +76,11 @@ impl VmSocket {
 
     pub fn take_early(&mut self, port: ObjectRef) -> Option<Guest> {
         self.early.remove(&port)
+    }
+
+    /// The VM has had no answer to that report, so it has sent no frame, and the report stays true.
+    pub fn early_run(&self, port: ObjectRef) -> Option<Run> {
+        self.early.get(&port)?.run
     }
 
     /// Notes that a port has come to this host or left it, and forgets those that left long ago.

@@ -17,8 +17,9 @@ use uuid::Uuid;
 use super::{ProcessHandle, Report, ReportedDevice};
 use crate::net::Source;
 
-/// The report of a run that has ended waits this long for its ports, which may never come to this host.
-const PATIENCE: Duration = Duration::from_secs(3600);
+/// The report of a run that has ended waits this long to be taken. The guest's TCP connections, to which it
+/// may be the only way, have expired by then.
+const PATIENCE: Duration = Duration::from_secs(124 * 60);
 
 pub struct Reports {
     folder: PathBuf,
@@ -155,6 +156,15 @@ impl Reports {
         }));
         past.sort_by_key(|(_, entry)| entry.report.process.start);
         past.into_iter().map(|(path, entry)| entry.take(path, is_it)).collect()
+    }
+
+    /// Takes the report with this run's id for a device of this name, unless that has been done.
+    pub fn take_by_id(&mut self, name: &str, id: u64) -> Option<Run> {
+        let is_it = |device: &ReportedDevice| device.name == name && !device.taken;
+        let (path, entry) = self.entries.iter_mut().find(|(_, Entry { report, .. })| {
+            report.run.for_datapath().id == id && report.devices.iter().any(is_it)
+        })?;
+        Some(entry.take(path, is_it))
     }
 }
 

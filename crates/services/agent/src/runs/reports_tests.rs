@@ -125,3 +125,15 @@ fn another_hosts_report_is_left_alone() {
     assert_eq!(take(&mut other, NIC), None);
     assert_eq!(take(&mut site.start_agent(), NIC), Some(run));
 }
+
+#[test]
+fn a_report_that_a_later_host_asks_for_is_taken_once() {
+    let site = Site::new();
+    let run = site.report(Origin::From(Name::first("b")), process::id());
+    let mut reports = site.start_agent();
+    assert_eq!(reports.take_by_id("tap1", run.name.id ^ 1), None);
+    assert_eq!(reports.take_by_id("tap3", run.name.id), None);
+    assert_eq!(reports.take_by_id("tap1", run.name.id), Some(run));
+    assert_eq!(reports.take_by_id("tap1", run.name.id), None);
+    assert_eq!(take(&mut site.start_agent(), NIC), unknown(run));
+}

@@ -60,6 +60,12 @@ impl Taps {
         changes
     }
 
+    /// See [`Sink::take_report`](meshgate_datapath::Sink::take_report).
+    pub fn take_report(&mut self, port: ObjectRef, id: u64) -> Option<Run> {
+        self.must_match_reports |= self.reports.read_new();
+        self.reports.take_by_id(&port.tap_name(), id)
+    }
+
     /// A port's `device_id` may have changed, and so lead to a report.
     pub fn on_config(&mut self) {
         self.must_match_reports |= self.devices.values().any(|device| device.told == Some(None));
