@@ -77,6 +77,10 @@ impl Connection {
         self.to.ip().is_private()
     }
 
+    pub fn is_translated_datagram(&self) -> bool {
+        self.protocol != Protocol::Tcp && !self.is_private()
+    }
+
     /// Whether gateways keep a record of all that it needs: a VM's datagrams to the outside.
     pub fn is_on_record(&self) -> bool {
         self.protocol != Protocol::Tcp && [OUTSIDE_SERVER, SECOND_SERVER].contains(self.to.ip())

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     nodes::{Io, Report},
     scenario::{Complication, Fleet, RandomExt},
-    workload::{History, MigrationStep, Protocol, migration},
+    workload::{History, MigrationStep, migration},
 };
 
 /// A guest that has said nothing for this long after it was resumed is announced all the same.
@@ -176,9 +176,8 @@ impl Guests {
             connection.is_forgotten |=
                 !connection.is_established || connection.established_at >= paused_at;
             // Nor does that table keep the datagram flows that it had translated.
-            connection.is_forgotten |= connection.client == Some(id)
-                && connection.protocol != Protocol::Tcp
-                && !connection.is_private();
+            connection.is_forgotten |=
+                connection.client == Some(id) && connection.is_translated_datagram();
         }
         self.end(id, other, io);
         Some(())
