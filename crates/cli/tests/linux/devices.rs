@@ -4,19 +4,25 @@ use std::{
     fs::File,
     io::{Read, Write},
     net::UdpSocket,
+    process::{Child, Command},
     sync::Arc,
     thread,
     time::Duration,
 };
 
 use meshgate_client::Request;
-use meshgate_sys::tun::{self, Kind};
+use meshgate_sys::{
+    die_with_parent,
+    tun::{self, Kind},
+};
 use serde_json::json;
 
 use crate::{
-    cloud::{BORDER, Cloud},
+    cloud::{BORDER, Cloud, SERVER},
     eventually,
     guest::Guest,
+    migration::assert_alive,
+    runs::Runs,
     tenant::{Tenant, id},
 };
 
@@ -134,41 +140,67 @@ fn a_port_is_active_while_a_hypervisor_holds_its_tap() {
     eventually("it is DOWN", || reads(&cloud, "DOWN") && has(&cloud, "devices_missing"));
 }
 
+/// A process that stands for QEMU, and the TAP that it holds.
+struct Hypervisor(Child, #[allow(dead_code, reason = "it keeps the shuttles alive")] Arc<File>);
+
+impl Hypervisor {
+    fn start(guest: &Guest, nic: &Arc<File>) -> Self {
+        let process = die_with_parent(Command::new("sleep").arg("600")).spawn().unwrap();
+        // A program that another test is starting has a copy of the last file until its `exec`.
+        let mut tap = None;
+        eventually("the TAP is free", || {
+            tap = tun::attach(&guest.device(), Kind::Tap).ok();
+            tap.is_some()
+        });
+        let tap = Arc::new(tap.unwrap());
+        shuttle(&tap, nic);
+        shuttle(nic, &tap);
+        Self(process, tap)
+    }
+}
+
+impl Drop for Hypervisor {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
 #[test]
-fn a_tap_that_another_hypervisor_opens_counts_as_another_device() {
+fn a_run_ends_with_its_process_although_the_tap_stays_and_the_next_has_nat_only_if_reported() {
     let Some(mut cloud) = Cloud::start() else { return };
     restart_on_link_side(&mut cloud);
-    let guest = Guest::new(Tenant::new(&cloud, "a").port(&cloud, "10.1.0.11", "host-1"));
-    let device = guest.device();
-    let figure = |cloud: &Cloud, kind, name| {
-        cloud.counters("host-1").unwrap_or_default()[kind][name].clone()
-    };
-    let reappearances = |cloud: &Cloud| {
-        eventually("the agent has the TAP", || figure(cloud, "gauges", "devices_attached") == 1);
-        figure(cloud, "counters", "guests_reappeared")
-    };
-    // `ip` itself opens and closes the TAP, so that gets its name only afterwards.
-    cloud.fleet.run(&format!("ip tuntap add new mode tap; ip link set new name {device} up"));
-    let hypervisor = tun::attach(&device, Kind::Tap).unwrap();
-    assert_eq!(reappearances(&cloud), 0);
+    let tenant = Tenant::new(&cloud, "a");
+    let peer = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let guest = Guest::new(tenant.port(&cloud, "10.1.0.11", "host-1"));
+    let (device, runs) = (guest.device(), Runs::of(&cloud, "host-1"));
+    let nic = Arc::new(guest.inside(|| tun::attach("eth0", Kind::Tap).unwrap()));
+    cloud.fleet.run(&format!("ip tuntap add {device} mode tap; ip link set {device} up"));
+    let mut hypervisor = Hypervisor::start(&guest, &nic);
+    let mut run = runs.report(hypervisor.0.id(), &device, None);
+    guest.configure("eth0");
+    let connection = [guest.call(SERVER, &cloud.internet).0];
     restart_on_link_side(&mut cloud);
-    assert_eq!(reappearances(&cloud), 0, "a restart of the agent ends no stay");
+    assert_alive(&connection, "after a restart of the agent");
 
-    drop(hypervisor);
-    eventually("the agent notices", || reappearances(&cloud) == 1);
-    let hypervisor = tun::attach(&device, Kind::Tap).unwrap();
-    restart_on_link_side(&mut cloud);
-    assert_eq!(reappearances(&cloud), 0);
+    let is_named = |cloud: &Cloud| {
+        let problems = cloud.call(Request::get("/meshgate/v1/status"))["problems"].to_string();
+        problems.contains(&format!("port {} on host-1", id(&guest.port)))
+    };
+    for is_agent_down in [false, true] {
+        is_agent_down.then(|| cloud.kill("host-1"));
+        drop(hypervisor);
+        hypervisor = Hypervisor::start(&guest, &nic);
+        is_agent_down.then(|| start_on_link_side(&mut cloud));
+        guest.exchange(peer.address(), &peer);
+        assert!(guest.try_run(&format!("ping -c 2 -i 0.2 -W 0.5 {SERVER}")).is_err());
+        eventually("status names the port", || is_named(&cloud));
 
-    cloud.kill("host-1");
-    drop(hypervisor);
-    // A program that another test is starting has a copy of the file until its `exec`.
-    let hypervisor = std::cell::OnceCell::new();
-    eventually("the TAP is free", || {
-        tun::attach(&device, Kind::Tap).is_ok_and(|file| hypervisor.set(file).is_ok())
-    });
-    start_on_link_side(&mut cloud);
-    assert_eq!(reappearances(&cloud), 1, "the agent was down, and the kernel has counted");
+        run = runs.report(hypervisor.0.id(), &device, Some(&run));
+        assert_alive(&connection, "after a resume");
+        guest.ping(SERVER, "");
+        eventually("status is content", || !is_named(&cloud));
+    }
+    assert_eq!(cloud.counters("host-1").unwrap()["counters"]["terms_begun"], 0);
 }
 
 /// What a hypervisor does between its TAP and its guest. It ends when the test drops them.

@@ -106,7 +106,7 @@ impl Site {
 }
 
 #[track_caller]
-fn assert_alive(connections: &[TcpStream], when: &str) {
+pub fn assert_alive(connections: &[TcpStream], when: &str) {
     for mut stream in connections {
         let mut echoed = vec![0; when.len()];
         stream.set_read_timeout(Some(PATIENCE)).unwrap();

@@ -139,6 +139,19 @@ fn opens_new_connections(cloud: &Cloud, guest: &Guest, after: &str) {
     println!("after {after}, new UDP took {udp:.0?}, and new TCP too {:.0?}", began.elapsed());
 }
 
+/// Returns once the host has refused some of the sender's datagrams, and the server has seen none.
+#[track_caller]
+fn is_refused(cloud: &Cloud, host: &str, sender: &mut Sender) {
+    // The answers that were on their way.
+    sender.is_answered();
+    let refusals = || cloud.drops(host, &["unconfirmed"]).unwrap_or(0);
+    let before = refusals();
+    eventually("its flow is refused", || {
+        assert!(!sender.is_answered(), "it was translated: {:?}", sender.seen_as);
+        refusals() > before
+    });
+}
+
 /// What a reboot does to an agent. Its guests are the test's business.
 fn kill_and_empty_run(cloud: &mut Cloud, agent: &str) {
     cloud.kill(agent);
@@ -191,8 +204,9 @@ fn a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_
     eventually("the port is back", || {
         cloud.counters("host-0").is_some_and(|it| it["gauges"]["local_ports"] == 1)
     });
-    check(&cloud, "the same without the store");
+    is_refused(&cloud, "host-0", &mut Sender::on_port(&guest, 0));
     cloud.restart("store-0");
+    check(&cloud, "the same while the store was down");
 
     cloud.kill("host-0");
     bind(&cloud, &guest, "host-1");
@@ -216,7 +230,6 @@ fn gateways_that_have_just_restarted_still_give_a_running_guest_its_translations
     let mut sender = Sender::on_port(&guest, 500);
     sender.is_heard_as_before("the start");
 
-    // Without the store, new TCP needs the gateways' word that the spare range is unused.
     cloud.kill("store-0");
     for gateway in ["gateway-0", "gateway-1"] {
         cloud.kill(gateway);
@@ -224,6 +237,8 @@ fn gateways_that_have_just_restarted_still_give_a_running_guest_its_translations
     }
     kill_and_empty_run(&mut cloud, "host-0");
     cloud.restart("host-0");
+    is_refused(&cloud, "host-0", &mut sender);
+    cloud.restart("store-0");
     opens_new_connections(&cloud, &guest, "the gateways restarted");
     sender.is_heard_as_before("the gateways restarted");
 }
@@ -298,8 +313,14 @@ fn a_guest_that_was_resumed_before_its_agent_came_back_is_not_taken_for_a_new_on
     kill_and_empty_run(&mut cloud, "gateway-1");
     cloud.restart("gateway-1");
     let (device, mac, address) = (guest.device(), &guest.port["mac_address"], guest.address());
+    let old: Value =
+        serde_json::from_str(&guest.run(&format!("ip -json link show {device}"))).unwrap();
     guest.run(&format!("ip link delete {device}"));
-    cloud.fleet.run(&format!("ip link add {device} up type veth peer eth0 netns {}", guest.name));
+    cloud.fleet.run(&format!(
+        "ip link add {device} up type veth peer eth0 netns {}
+         ip link set {device} alias {}",
+        guest.name, old[0]["ifalias"]
+    ));
     guest.run(&format!(
         "ip link set eth0 address {mac} mtu 1370 up
          ip address add {address}/24 dev eth0
@@ -315,10 +336,8 @@ fn a_guest_that_was_resumed_before_its_agent_came_back_is_not_taken_for_a_new_on
     guest.run("ip neighbour flush all");
     cloud.restart("host-0");
     guest.run("udhcpc --interface eth0 --script /bin/true --foreground --quit --now -t 60 -T 1");
-    eventually("its flow is refused", || {
-        assert!(!sender.is_answered(), "a second translation: {:?}", sender.seen_as);
-        cloud.counters("host-0").unwrap_or_default()["drops"]["unconfirmed"].as_u64() > Some(0)
-    });
+    is_refused(&cloud, "host-0", &mut sender);
+    assert_eq!(sender.seen_as.len(), 1);
 }
 
 #[test]
@@ -347,11 +366,7 @@ fn a_host_that_hears_only_gateways_gives_a_returning_guests_flow_no_second_trans
     let relays = flag(&cloud, "host-0", "--relays");
     cloud.restart_with("host-0", |word| if word == relays { "127.0.0.1:9" } else { word });
 
-    let sent = || cloud.counters("host-0").unwrap_or_default()["counters"]["tunnel_sent"].as_u64();
-    eventually("the stale host has sent the flow's packets on", || {
-        newer.is_answered();
-        sent() > Some(10)
-    });
+    is_refused(&cloud, "host-0", &mut newer);
 
     cloud.fleet.run("nft delete table ip cut");
     cloud.kill("host-0");
@@ -362,27 +377,37 @@ fn a_host_that_hears_only_gateways_gives_a_returning_guests_flow_no_second_trans
 }
 
 #[test]
-fn an_emulated_vm_is_not_taken_for_a_new_guest_because_it_has_no_tap() {
+fn an_emulated_vm_has_nat_only_in_a_named_run_and_is_believed_to_boot_only_once() {
     let Some(mut cloud) = Cloud::start() else { return };
     let port = Tenant::new(&cloud, "a").port(&cloud, "10.1.0.10", "host-0");
     let routers = cloud.call(Request::get("/v2.0/ports?fixed_ips=ip_address=10.1.0.1"));
     let mac = |port: &Value| port["mac_address"].as_str().unwrap().parse().unwrap();
     let (source, destination) = ([10, 1, 0, 10].into(), SERVER);
-    let datagram = [
-        &id(&port).parse::<uuid::Uuid>().unwrap().into_bytes()[..],
-        &Ethernet::ipv4(mac(&port), mac(&routers["ports"][0])).to_bytes(),
+    let frame = [
+        &Ethernet::ipv4(mac(&port), mac(&routers["ports"][0])).to_bytes()[..],
         &Ipv4Header { source, destination, protocol: protocol::UDP, ttl: 64 }.to_bytes(8),
         [500, ECHO_PORT, 8, 0].map(u16::to_be_bytes).as_flattened(),
     ]
     .concat();
+    let tag = id(&port).parse::<uuid::Uuid>().unwrap().into_bytes();
+    let run = |flags| [0, 0, 0, 0, 0, 0, 0, flags, 0, 0, 0, 9, 0, 0, 0, 7];
+    let (booted, named) = (run(4 | 1), run(4));
     let vm = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let agent = cloud.process("host-0")["addresses"]["vm"].as_str().unwrap().to_owned();
-    let speak = |cloud: &Cloud, (section, figure): (&str, &str)| {
-        drop(vm.send_to(&datagram, &agent));
+    vm.connect(cloud.process("host-0")["addresses"]["vm"].as_str().unwrap()).unwrap();
+    let speak = |cloud: &Cloud, run: &[u8], (section, figure): (&str, &str)| {
+        drop(vm.send(&[&tag, run, &frame].concat()));
         cloud.counters("host-0").unwrap_or_default()[section][figure].as_u64() > Some(0)
     };
     let is_translated = ("counters", "tunnel_sent");
-    eventually("its flow is translated", || speak(&cloud, is_translated));
+    let is_refused = |cloud: &Cloud, run| {
+        eventually("its flow is refused", || {
+            assert!(!speak(cloud, run, is_translated), "it was translated");
+            speak(cloud, run, ("drops", "unconfirmed"))
+        });
+    };
+    is_refused(&cloud, &[]);
+    vm.send(&[tag, booted].concat()).unwrap();
+    eventually("its flow is translated", || speak(&cloud, &named, is_translated));
 
     for agent in ["host-0", "gateway-0", "gateway-1"] {
         kill_and_empty_run(&mut cloud, agent);
@@ -390,8 +415,5 @@ fn an_emulated_vm_is_not_taken_for_a_new_guest_because_it_has_no_tap() {
     ["gateway-0", "gateway-1", "host-0"].into_iter().for_each(|agent| cloud.restart(agent));
     let has_port = || cloud.counters("host-0").is_some_and(|it| it["gauges"]["local_ports"] == 1);
     (0..2).for_each(|_| eventually("the agent has looked for a TAP", has_port));
-    eventually("its flow is refused", || {
-        assert!(!speak(&cloud, is_translated), "a second translation");
-        speak(&cloud, ("drops", "unconfirmed"))
-    });
+    is_refused(&cloud, &named);
 }
