@@ -25,7 +25,7 @@ pub struct NatTable {
     /// The port's frames come from this run.
     #[schema(4)]
     pub is_attached: bool,
-    /// The guest has sent a frame in this run.
+    /// The guest has booted in this run, or has sent a frame in it.
     #[schema(5)]
     pub has_met_guest: bool,
     /// The last child that has asked for it.
@@ -36,7 +36,7 @@ pub struct NatTable {
     pub is_frozen: bool,
     #[schema(8)]
     pub past: Past,
-    /// When it got its term, by this host's clock.
+    /// When it got its term, by this host's clock. Zero if no guest has used the port before.
     #[schema(9)]
     pub term_since: Time,
     /// When any flow of datagrams that it lacks will have expired, by the machine's clock.
@@ -148,11 +148,13 @@ impl NatTable {
             }
             Start::Unknown => Past::default(),
         };
+        let is_booted = start == Start::Booted;
         Self {
             run: name.id,
             life: name.life,
             past,
-            is_booted: start == Start::Booted,
+            is_booted,
+            has_met_guest: is_booted,
             ..Self::default()
         }
     }

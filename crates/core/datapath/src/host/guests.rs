@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshgate_model::{ObjectRef, Run};
+use meshgate_model::{ObjectRef, Run, Start};
 
 use super::Host;
 use crate::{
@@ -55,9 +55,13 @@ impl Host {
         arrival: Arrival,
         sink: &mut impl Sink,
     ) {
-        if frame.is_empty() {
+        let has_start = guest.run.is_some_and(|it| it.start != Start::Unknown);
+        if has_start || frame.is_empty() {
             self.attach(port, guest, arrival.now, sink);
-        } else {
+        }
+        if !frame.is_empty() {
+            // The frame may be held, and a report counts only once.
+            let guest = Guest { run: guest.run.filter(|_| !has_start), ..guest };
             self.take_frame((port, Some(guest)), frame, arrival, sink);
         }
     }

@@ -5,7 +5,7 @@
 
 use meshgate_model::Port;
 use meshgate_wire::{
-    packet::{EtherType, Ethernet, Ip, protocol},
+    packet::{EtherType, Ethernet, Ip, Transport, protocol},
     tunnel::{End, Header},
 };
 
@@ -30,6 +30,8 @@ pub enum Source<'a> {
     Guest(Time),
     /// From its guest in that run, by way of its old host.
     OldHost(u64),
+    /// From its guest at any time, by way of a middlebox and then its old host.
+    Detour,
     /// From another port, or from the outside.
     Peer(&'a Header),
 }
@@ -84,6 +86,12 @@ pub fn after(
     effects: &mut Vec<SideEffect>,
 ) -> Option<Verdict> {
     let ct_state = match decision {
+        Ok(plan)
+            if matches!(source, Source::OldHost(_))
+                && may_open_translation(host, local, plan, packet) =>
+        {
+            return Some(DropReason::NoFlow.into());
+        }
         Ok(plan) => &plan.ct_state,
         Err(Rejection { reason, follow_up: FollowUp::None }) => {
             return hold(host, local, source, *reason, effects);
@@ -114,7 +122,8 @@ pub fn after(
         {
             return Some(DropReason::NoFlow.into());
         }
-        Source::Guest(_) | Source::OldHost(_) => return None,
+        Source::Detour if may_displace(local, ct_state) => return Some(DropReason::NoFlow.into()),
+        Source::Guest(_) | Source::OldHost(_) | Source::Detour => return None,
     };
     hold(host, local, source, refusal, effects).or(Some(refusal.into()))
 }
@@ -127,18 +136,18 @@ fn hold(
     reason: DropReason,
     effects: &mut Vec<SideEffect>,
 ) -> Option<Verdict> {
-    let may_pass = match source {
-        Source::Peer(header) if header.source != End::OUTSIDE => local.expects_flows(host.now),
-        Source::Peer(_) if local.attachment().should_probe(local.table(), host.now) => {
-            effects.push(SideEffect::Port(local.index(), Event::Called));
-            true
-        }
-        Source::Peer(_) => local.is_recovering(host.now),
-        Source::Guest(_) | Source::OldHost(_) => match reason {
-            DropReason::Unconfirmed | DropReason::NatExhausted => local.is_recovering(host.now),
-            DropReason::NoFlow => local.expects_flows(host.now),
-            _ => false,
-        },
+    let needs_table = match source {
+        Source::Peer(header) => header.source == End::OUTSIDE,
+        _ => matches!(reason, DropReason::Unconfirmed | DropReason::NatExhausted),
+    };
+    let may_pass = if !needs_table {
+        let may_lack_flow = matches!(source, Source::Peer(_)) || reason == DropReason::NoFlow;
+        may_lack_flow && local.expects_flows(host.now)
+    } else if local.attachment().should_probe(local.table(), host.now) {
+        effects.push(SideEffect::Port(local.index(), Event::Called));
+        true
+    } else {
+        local.is_recovering(host.now)
     };
     may_pass.then_some(Verdict::Defer(Wait::Table, local.id(), reason))
 }
@@ -158,19 +167,31 @@ fn replaces_open_flow(host: &HostView, ct_state: &CtState) -> bool {
     })
 }
 
-/// Whether a frame from that run may be older than its socket's connection: one that this run has begun,
-/// or one in a table that has yet to come. A frame from any run but the parent belongs to neither.
+/// Whether a frame from that run may be older than its socket's connection. One from any run but the parent is.
 fn may_be_outdated(host: &HostView, local: &LocalPort, run: u64, ct_state: &CtState) -> bool {
-    let may_be_later = match ct_state {
-        CtState::New(flow) => {
-            flow.protocol() == protocol::TCP
-                && local.table().is_some_and(|it| it.past.lacks.is_some())
-        }
-        CtState::Established(Found { flow, .. }) => {
-            flow.protocol() == protocol::TCP
-                && flow.changed > host.flows.exact_since(flow.port_index)
-        }
-        _ => false,
-    };
-    may_be_later || !local.attachment().follows(run)
+    let has_gone_on = matches!(ct_state, CtState::Established(Found { flow, .. })
+        if flow.protocol() == protocol::TCP && flow.changed > host.flows.exact_since(flow.port_index));
+    has_gone_on || !local.attachment().follows(run)
+}
+
+/// Whether it is a SYN that may be translated, here or by way of a middlebox. A guest that has fallen back
+/// to its old host may have sent it, and that host would give the same public port out again.
+fn may_open_translation(
+    host: &HostView,
+    local: &LocalPort,
+    plan: &Plan,
+    packet: &Ip<&[u8]>,
+) -> bool {
+    let tenant = host.config.tenant(local.id().tenant);
+    let ends_there =
+        |peer| tenant.is_some_and(|it| it.ports.has_address(peer, packet.key().destination));
+    matches!(packet.transport(), Transport::Tcp(tcp) if tcp.flags.is_opening())
+        && (plan.ct_state.flow().is_some_and(Flow::belongs_to_run)
+            || !plan.path.destination.peer().is_some_and(ends_there))
+}
+
+/// Whether a late SYN would take the socket of a connection in a table that has yet to come.
+fn may_displace(local: &LocalPort, ct_state: &CtState) -> bool {
+    matches!(ct_state, CtState::New(flow) if flow.protocol() == protocol::TCP && flow.belongs_to_run())
+        && local.table().is_some_and(|it| it.past.lacks.is_some())
 }

@@ -83,12 +83,14 @@ impl LocalPort {
         self.table().map_or(Life::UNNAMED, |table| table.life)
     }
 
-    /// No gateway has a record of the datagrams that a middlebox hands back. So only a port that has lost
-    /// nothing since its boot knows them all, until those from before its term have timed out.
+    /// No gateway has a record of the datagrams that a middlebox hands back, and they outlast its boot. So only
+    /// a port's first run knows them all, and any other once those from before its term have timed out.
     #[inline]
     pub fn knows_handed_back_from(&self) -> Time {
         match self.table() {
-            Some(table) if table.past.term == Some(Id(0)) => Time::ZERO,
+            Some(table) if table.term_since == Time::ZERO && table.past.term.is_some() => {
+                Time::ZERO
+            }
             Some(table) => table.term_since + WHOLE_AFTER,
             None => Time::NEVER,
         }

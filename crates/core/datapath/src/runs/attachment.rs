@@ -109,6 +109,13 @@ impl Attachment {
             table.past.lacks = Some(Parent { child: table.run, ..Parent::default() });
         }
         self.parent = table.past.lacks.map(|parent| parent.run);
+        if run.start == Start::Booted {
+            let has_moved = cx.switchover().is_none_or(|it| it.previous().next().is_some());
+            if has_moved || !cx.ownership().expects_guest {
+                table.term_since = cx.host.now;
+            }
+            cx.update_ownership(|it| it.expects_guest = false);
+        }
         replace(table, None, cx);
         if run.start == Start::Booted {
             cx.drop_aside();
@@ -150,9 +157,7 @@ impl Attachment {
 
     /// Whether the table waits for a frame, which a guest that only listens has no reason to send.
     pub fn should_probe(&self, table: Option<&NatTable>, now: Time) -> bool {
-        let is_waiting =
-            |it: &NatTable| it.is_attached && (it.is_frozen || !it.has_met_guest && !it.is_booted);
-        now >= self.next_probe && table.is_some_and(is_waiting)
+        now >= self.next_probe && table.is_some_and(|it| !it.is_serving())
     }
 
     pub fn probe(&mut self, cx: &mut Context) {

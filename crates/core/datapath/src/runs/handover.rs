@@ -75,9 +75,6 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow>, cx: &mu
             table.term_since = now;
         }
     });
-    if cx.serving().is_some_and(|table| table.past.lacks.is_none()) {
-        cx.drop_aside();
-    }
 }
 
 /// Puts flows into the port's table, behind its own. Returns whether all found room.

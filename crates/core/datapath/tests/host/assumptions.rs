@@ -1,5 +1,4 @@
-//! Guests and hypervisors that do not behave as they usually do. Each test first passes with its trigger
-//! left out.
+//! Guests and hypervisors that do not behave as they usually do.
 
 use crate::{
     late_config::{last_source, maroon, seen_as},
@@ -17,8 +16,7 @@ fn an_emulated_vm_that_comes_back_keeps_its_translation() {
     let request = world.packet(vm, SERVER, Kind::Udp);
     let live = seen_as(&mut world, vm, &request).unwrap();
 
-    world.edit(|cloud| cloud.bind(vm, 0));
-    world.send_rarp(vm);
+    world.move_to(vm, 0);
     let seen = seen_as(&mut world, vm, &request);
     assert!(seen.is_none_or(|it| it == live), "{seen:?} was {live}");
 }
@@ -34,7 +32,7 @@ fn an_emulated_vms_frame_that_was_held_opens_nothing_under_a_binding_from_before
         maroon(&mut world);
 
         world.edit(|cloud| cloud.bind(vm, 1));
-        world.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
+        world.boot(vm);
         let request = world.packet(vm, SERVER, Kind::Udp);
         let live = seen_as(&mut world, vm, &request).unwrap();
 
@@ -133,39 +131,8 @@ fn the_last_of_qemus_announcements_is_enough() {
 }
 
 #[test]
-fn a_segment_of_an_open_connection_is_as_good_as_an_announcement() {
-    for (flags, has_booted) in [
-        (&["A"][..], false),
-        (&["R", "AF"], false),
-        (&["RA"], true),
-        (&["S", "A"], true),
-        (&["SA", "A"], true),
-    ] {
-        let (mut world, vm, _) = talking();
-        world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
-        world.store_down = true;
-        world.restart(0, Disk::Blank);
-        world.resume(vm);
-        let request = world.packet(vm, SERVER, Kind::Udp);
-        for _ in 0..3 {
-            world.inject(vm, &request.bytes());
-            world.wait(200);
-        }
-        for flags in flags {
-            world.inject(vm, &Packet { kind: Kind::tcp(flags, 7, 1), ..request.clone() }.bytes());
-        }
-        world.wait(3_000);
-        world.arrived.clear();
-        assert_eq!(seen_as(&mut world, vm, &request).is_some(), has_booted, "{flags:?}");
-    }
-}
-
-/// No node can tell this from a guest that has booted after a power failure, which must get NAT.
-#[test]
 fn a_resumed_guest_that_nobody_announces_or_remembers_keeps_its_translation() {
-    meshgate_testkit::expect_failure("C9", || {
-        assert!(keeps_translation_with_no_witness(5_000, false));
-    });
+    assert!(keeps_translation_with_no_witness(5_000, false));
 }
 
 /// The guest is announced on host 1, and falls back. Host 1 then reaches nobody until the rollback.
@@ -247,19 +214,23 @@ fn a_guest_that_comes_back_unannounced_gets_no_second_translation_with_or_withou
 }
 
 #[test]
-fn an_emulated_vm_gets_its_flows_back_without_the_store_only_in_a_run_that_was_marked() {
-    for run in [1, 2] {
-        let mut world = World::new();
-        let vm = world.vm(0, "10.0.0.5");
-        world.power_on(vm);
-        world.discover(vm);
-        world.wait(1_000);
-        let stream = world.connect(vm, SERVER, UDP).unwrap();
+fn a_guest_whose_table_is_lost_has_no_nat_until_the_store_is_back() {
+    for is_resumed in [false, true] {
+        let (mut world, vm, all) = talking();
+        world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
         world.store_down = true;
         world.restart(0, Disk::Blank);
-        world.resume(vm);
-        let seen = seen_as(&mut world, vm, &stream.request);
-        assert_eq!(seen, (run == 1).then_some(stream.response.to));
+        if is_resumed {
+            world.resume(vm);
+        }
+        assert_eq!(seen_as(&mut world, vm, &all[1].request), None);
+        assert!(world.connect(vm, SERVER, TCP).is_none());
+        world.wait(400_000);
+        assert_eq!(seen_as(&mut world, vm, &all[1].request), None);
+        assert!(world.connect(Party::Outside, "198.19.0.1:22", TCP).is_some());
+        world.store_down = false;
+        world.wait(1_100);
+        assert!([TCP, UDP].iter().all(|&it| world.connect(vm, SERVER, it).is_some()));
     }
 }
 
@@ -314,7 +285,5 @@ fn an_old_table_translates_nothing_if_a_gateway_is_as_stale_as_both_hosts() {
 
     world.edit(|cloud| cloud.bind(vm, 1));
     resume(&mut world, vm, 1);
-    let later = seen_as(&mut world, vm, &all[1].request);
-    let is_kept = later.is_none_or(|it| it == live);
-    meshgate_testkit::expect_failure("B185", || assert!(is_kept, "{later:?} was {live}"));
+    assert_eq!(seen_as(&mut world, vm, &all[1].request), None);
 }

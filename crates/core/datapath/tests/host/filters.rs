@@ -579,8 +579,7 @@ fn a_vm_that_has_moved_calls_through_a_filter_whose_host_lags() {
         world.edit(|cloud| cloud.detail(vm).floating.retain(|_| is_floating));
         world.wait(2_000);
         world.cut(2, true);
-        world.edit(|cloud| cloud.bind(vm, 0));
-        world.send_rarp(vm);
+        world.move_to(vm, 0);
         world.wait(2_000);
         let [from, to] = [vm, inner].map(|vm| world.cloud.read(vm).mac);
         let call = world.packet(vm, SERVER, kinds(is_tcp)[0].clone());

@@ -1,7 +1,6 @@
-//! Tables that a healthy host holds, and that the walk once threw away although it could confirm them.
+//! Tables that a healthy host holds, after restores and reboots of the others.
 
 use meshgate_model::ObjectRef;
-use meshgate_testkit::expect_failure;
 
 use crate::{
     late_config::{maroon, seen_as},
@@ -18,19 +17,17 @@ fn heal(world: &mut World) {
     world.wait(2_000);
 }
 
-/// Simulator seed 5000046092575. Host 0 is silent, so the second stay on host 1 has heard only itself when it meets the guest.
+/// Simulator seed 5000046092575.
 #[test]
-fn a_guest_that_is_bound_again_during_a_walk_has_its_own_hosts_flows_confirmed() {
+fn a_guest_that_is_bound_again_before_its_parent_answers_keeps_the_flows_of_both() {
     let (mut world, vm, all) = talking_from(RANDOM);
     part_hosts(&mut world);
     world.edit(|cloud| cloud.bind(vm, 1));
     resume(&mut world, vm, 1);
     let connection = world.connect(vm, SERVER, TCP).unwrap();
-    world.edit(|cloud| cloud.bind(vm, 1));
-    world.send_rarp(vm);
+    world.move_to(vm, 1);
     heal(&mut world);
 
-    // A doubtful flow would not pass a segment that is not the very next.
     let kind = Kind::tcp("A", RANDOM + 50_000_000, 500);
     let request = Packet { kind, ..connection.request.clone() };
     assert_eq!(seen_as(&mut world, vm, &request), Some(connection.response.to));
@@ -38,7 +35,7 @@ fn a_guest_that_is_bound_again_during_a_walk_has_its_own_hosts_flows_confirmed()
 }
 
 /// The guest opens a connection on host 0 after a restore, and then returns to host 1. That and a gateway
-/// have missed the restore and both moves, so they translate what it sends there.
+/// have missed the restore and both moves.
 fn returned_to_a_host_that_missed_a_restore(
     meanwhile: impl FnOnce(&mut World, ObjectRef, &Connection),
 ) -> (World, ObjectRef, Connection) {
@@ -79,7 +76,7 @@ fn a_table_from_before_a_restore_hides_no_connection_that_was_opened_since() {
         resume(world, vm, 1);
         world.wait(200_000);
         let request = world.packet(vm, SERVER, Kind::Udp);
-        seen_as(world, vm, &request).unwrap();
+        assert_eq!(seen_as(world, vm, &request), None);
     });
     assert!(world.works(&connection));
 }
@@ -111,18 +108,13 @@ fn a_table_that_has_lost_its_flows_hides_every_earlier_one() {
 }
 
 #[test]
-fn no_knowledge_is_inherited_past_a_table_whose_flows_have_ended() {
+fn a_table_that_comes_ten_minutes_late_lets_the_guest_open_flows_without_the_gateways() {
     let (mut world, vm, connection) = returned_to_a_host_that_missed_a_restore(|world, vm, _| {
         resume(world, vm, 1);
-        world.wait(200_000);
-        let request = world.packet(vm, SERVER, Kind::Udp);
-        seen_as(world, vm, &request).unwrap();
-        world.wait(400_000);
+        world.wait(600_000);
         world.ignore_queries();
     });
-    assert!(world.works(&connection));
-    let request = world.packet(vm, SERVER, Kind::Udp);
-    assert_eq!(seen_as(&mut world, vm, &request), None, "only the gateways can say what it lacks");
+    assert!(world.works(&connection) && world.connect(vm, SERVER, UDP).is_some());
 }
 
 /// Both hosts of a prepared move lose their state, so neither can say that the guest never made it.
@@ -179,7 +171,7 @@ fn a_move_that_a_gateway_has_seen_takes_no_table_after_two_reboots() {
     }
 }
 
-/// Simulator seed 1000043095143. A former host might have sent under its earlier binding.
+/// Simulator seed 1000043095143.
 #[test]
 fn a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared() {
     let (mut world, vm, _) = talking();
@@ -192,10 +184,9 @@ fn a_move_back_keeps_tcp_although_both_hosts_have_rebooted_since_it_was_prepared
     world.wait(2_000);
     let connection = world.connect(vm, SERVER, TCP).unwrap();
     resume(&mut world, vm, 0);
-    expect_failure("B183", || assert!(world.works(&connection)));
+    assert!(world.works(&connection));
 }
 
-/// What B272 costs. The gateway comes back with its record, which is too late.
 #[test]
 fn a_move_back_keeps_tcp_if_its_new_host_has_rebooted_beside_a_dead_gateway() {
     let (mut world, vm, _) = talking();
@@ -214,10 +205,10 @@ fn a_move_back_keeps_tcp_if_its_new_host_has_rebooted_beside_a_dead_gateway() {
     world.publish();
     world.wait(10_000);
     assert!(world.connect(vm, SERVER, TCP).is_some());
-    expect_failure("B183", || assert!(world.works(&connection)));
+    assert!(world.works(&connection));
 }
 
-/// Simulator seed 3000043002299. Only a table can tell the silent gateway that its flow has ended.
+/// Simulator seed 3000043002299. The silent gateway still has the flow from before the boot.
 #[test]
 fn a_socket_that_was_used_again_after_a_boot_outlasts_a_second_loss_of_state() {
     let (mut world, vm, all) = talking();
@@ -232,13 +223,12 @@ fn a_socket_that_was_used_again_after_a_boot_outlasts_a_second_loss_of_state() {
     world.restart(0, Disk::Blank);
     heal(&mut world);
     let later = seen_as(&mut world, vm, &all[1].request);
-    assert!(later.is_none_or(|it| it == live), "{later:?} was {live}");
-    expect_failure("B184", || assert_eq!(later, Some(live)));
+    assert_eq!(later, Some(live));
 }
 
-/// Simulator seed 1000058000202. For all that host 0 knows, the guest may have fallen back to host 1 since.
+/// Simulator seed 1000058000202.
 #[test]
-fn a_socket_connected_anew_on_a_host_that_missed_the_move_keeps_its_connection() {
+fn a_socket_is_connected_anew_once_its_host_has_heard_of_the_move() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
@@ -254,8 +244,8 @@ fn a_socket_connected_anew_on_a_host_that_missed_the_move_keeps_its_connection()
     let dead = seen_as(&mut world, vm, &syn).unwrap();
     world.edit(|cloud| cloud.bind(vm, 0));
     resume(&mut world, vm, 0);
-    let live = seen_as(&mut world, vm, &Packet { kind: Kind::tcp("S", 99, 0), ..syn.clone() });
-    assert_ne!(live.unwrap(), dead);
+    let again = Packet { kind: Kind::tcp("S", RANDOM + 99, 0), ..syn };
+    assert_eq!(seen_as(&mut world, vm, &again), None);
 
     world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
     world.gateways[0].is_cut = false;
@@ -263,7 +253,11 @@ fn a_socket_connected_anew_on_a_host_that_missed_the_move_keeps_its_connection()
     world.cut(0, false);
     world.resume(vm);
     world.wait(2_000);
-    let later = seen_as(&mut world, vm, &Packet { kind: Kind::tcp("A", 100, 500), ..syn });
-    assert!(later.is_none() || later == live, "{later:?} was {live:?}");
-    expect_failure("B184", || assert_eq!(later, live));
+    let live = seen_as(&mut world, vm, &again).unwrap();
+    assert_ne!(live, dead);
+    world
+        .send(Party::Outside, &Packet::new(again.to, live, Kind::tcp("SA", 499, RANDOM + 100)))
+        .unwrap();
+    let segment = Packet { kind: Kind::tcp("A", RANDOM + 100, 500), ..again };
+    assert_eq!(seen_as(&mut world, vm, &segment), Some(live));
 }

@@ -74,6 +74,8 @@ fn a_trace_says_why_a_datagram_waits_and_for_how_long() {
     world.connect(vm, SERVER, UDP).unwrap();
     world.gateways[1].is_dead = true;
     world.restart(0, Disk::Empty);
+    world.wait(1_000);
+    world.connect(vm, SERVER, UDP);
     world.wait(60_000);
     let found = trace(&world, 0, &TraceQuery { protocol: 17, ..from(vm, "203.0.113.9") });
     let detail = &found.steps.last().unwrap().detail;

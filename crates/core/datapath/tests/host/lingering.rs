@@ -1,4 +1,4 @@
-//! A guest that runs on after its port was bound elsewhere, while its host forgets the handover (register-2).
+//! A guest that runs on after its port was bound elsewhere, while its host forgets the handover.
 
 use meshgate_model::ObjectRef;
 
@@ -84,25 +84,25 @@ fn heal(world: &mut World) {
 }
 
 #[test]
-fn a_lingering_guest_keeps_its_translation_if_bound_twice_or_gateways_forget() {
+fn a_lingering_guest_whose_host_has_forgotten_it_opens_nothing_until_it_has_moved() {
     for (hosts, reboots) in [(&[1, 2][..], false), (&[1], true), (&[1, 2], true)] {
         let (mut world, vm, _) = talking();
         linger(&mut world, vm, hosts, reboots);
         let request = world.packet(vm, SERVER, Kind::Udp);
-        let live = (0..30).find_map(|_| {
+        for _ in 0..30 {
             world.wait(10_000);
-            seen_as(&mut world, vm, &request)
-        });
-        assert!(live.is_some());
+            assert_eq!(seen_as(&mut world, vm, &request), None, "{hosts:?} {reboots}");
+        }
         heal(&mut world);
         resume(&mut world, vm, hosts[hosts.len() - 1]);
-        let seen = seen_as(&mut world, vm, &request);
-        assert!(seen.is_none() || seen == live, "{seen:?} was {live:?}: {hosts:?} {reboots}");
+        assert!(world.connect(vm, SERVER, TCP).is_some(), "{hosts:?} {reboots}");
     }
 }
 
+/// No table is taken before its guest has come, so TCP then needs the old host.
 #[test]
-fn a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways() {
+fn a_guest_that_comes_late_has_udp_from_its_old_host_or_the_gateways_and_tcp_once_that_host_answers()
+ {
     for is_host_dead in [false, true] {
         let (mut world, vm, all) = talking();
         world.network = Box::new(move |it| (usize::from(is_host_dead || it.to != HOSTS), false));
@@ -112,39 +112,12 @@ fn a_guest_that_comes_late_needs_only_its_old_host_or_only_the_gateways() {
             world.hosts[0].kill();
         }
         resume(&mut world, vm, 1);
-        assert!(all.iter().all(|it| world.client_speaks(it)));
-        assert!(world.connect(vm, SERVER, UDP).is_some(), "{is_host_dead}");
+        assert_eq!(world.client_speaks(&all[0]), !is_host_dead);
+        assert!(world.client_speaks(&all[1]) && world.connect(vm, SERVER, UDP).is_some());
+        world.restart(0, Disk::Kept);
+        world.wait(1_100);
+        assert!(all.iter().all(|it| world.works(it)), "{is_host_dead}");
     }
-}
-
-/// The new host has the socket's earlier connection, and cannot ask the old one before it passes a segment.
-#[test]
-fn a_socket_that_a_lingering_guest_connects_anew_keeps_its_new_translation() {
-    let (mut world, vm, all) = talking();
-    linger(&mut world, vm, &[1], false);
-    let segment = |kind| Packet { kind, ..all[0].request.clone() };
-    let live = seen_as(&mut world, vm, &segment(Kind::tcp("S", 7, 0))).unwrap();
-    heal(&mut world);
-    resume(&mut world, vm, 1);
-    let seen = seen_as(&mut world, vm, &segment(Kind::tcp("A", 8, 1)));
-    assert!(seen.is_none_or(|it| it == live));
-}
-
-/// The same, but the earlier connection was closing when the new host took it.
-#[test]
-fn a_lingering_guests_socket_that_was_closing_keeps_its_new_translation() {
-    let (mut world, vm, all) = talking();
-    let Connection { request, response, .. } = &all[0];
-    let bare = |packet: &Packet, kind| Packet::new(packet.from, packet.to, kind);
-    world.send(vm, &bare(request, Kind::tcp("AF", 110, 500))).unwrap();
-    world.send(Party::Outside, &bare(response, Kind::tcp("AF", 500, 111))).unwrap();
-    linger(&mut world, vm, &[1], false);
-    let live = seen_as(&mut world, vm, &bare(request, Kind::tcp("S", 7, 0))).unwrap();
-    assert_ne!(live, response.to);
-    heal(&mut world);
-    resume(&mut world, vm, 1);
-    let seen = seen_as(&mut world, vm, &bare(request, Kind::tcp("A", 8, 1)));
-    assert!(seen.is_none_or(|it| it == live));
 }
 
 /// The gateways forget too. The guest reboots on its old host, and uses the socket again. Datagrams have no numbers that would tell.
@@ -161,57 +134,41 @@ fn a_udp_socket_that_a_lingering_guest_uses_again_keeps_its_new_translation() {
     assert!(seen.is_none_or(|it| it == live));
 }
 
-/// The new host takes a flow that has only its SYN. The guest repeats that on the old host, and connects by another port.
-/// The server goes on answering the first, with that number, until the guest has come or just after.
-fn keeps_second_port(hosts: &[usize], is_answer_early: bool, number: u32, restarts: bool) -> bool {
-    let (mut world, vm, _) = talking();
-    let syn = world.packet(vm, SERVER, Kind::tcp("S", RANDOM, 0));
-    let (_, first) = world.send(vm, &syn).unwrap();
-    linger(&mut world, vm, hosts, false);
-    let live = seen_as(&mut world, vm, &syn).unwrap();
-    assert_ne!(live, first.from);
-    let answer = |to, number| Packet::new(syn.to, to, Kind::tcp("SA", number, RANDOM + 1));
-    let request = Packet { kind: Kind::tcp("A", RANDOM + 1, 0x7000_0001), ..syn.clone() };
-    world.send(Party::Outside, &answer(live, 0x7000_0000)).unwrap();
-    assert_eq!(seen_as(&mut world, vm, &request), Some(live));
-
-    world.hosts[0].kill();
-    heal(&mut world);
-    world.wait(1_000);
-    if is_answer_early {
-        world.send(Party::Outside, &answer(first.from, number));
-    }
-    let last = hosts[hosts.len() - 1];
-    resume(&mut world, vm, last);
-    if restarts {
-        world.restart(last, Disk::Kept);
-        world.wait(2_000);
-    }
-    world.send(Party::Outside, &answer(first.from, number));
-    seen_as(&mut world, vm, &request).is_none_or(|it| it == live)
-}
-
+/// The socket's last connection was open, closing, or had only its SYN. The guest reboots on its old host, and
+/// connects it anew with the same numbers. That host may be dead when the guest comes to the last of `hosts`.
 #[test]
-fn a_handshake_that_a_lingering_guest_repeats_keeps_its_new_translation() {
-    let mut broken = Vec::new();
-    for (hosts, is_answer_early) in
-        [(&[1][..], true), (&[1], false), (&[1, 2], true), (&[1, 2], false)]
-    {
-        for (number, restarts) in
-            [(499, false), (499, true), (0x7080_0000, false), (0x6ffe_0000, false)]
-        {
-            if !keeps_second_port(hosts, is_answer_early, number, restarts) {
-                broken.push((hosts, is_answer_early, number, restarts));
-            }
+fn a_socket_that_a_lingering_guest_connects_anew_gets_no_earlier_translation() {
+    for case in 0..24 {
+        let [is_indirect, old_host_dies, boots] = [1, 2, 4].map(|it| case & it > 0);
+        let hosts = if is_indirect { &[1, 2][..] } else { &[1] };
+        let (mut world, vm, all) = talking();
+        let Connection { request, response, .. } = &all[0];
+        let bare = |packet: &Packet, kind| Packet::new(packet.from, packet.to, kind);
+        let syn = bare(request, Kind::tcp("S", 99, 0));
+        if case / 8 == 1 {
+            world.send(vm, &bare(request, Kind::tcp("AF", 110, 500))).unwrap();
+            world.send(Party::Outside, &bare(response, Kind::tcp("AF", 500, 111))).unwrap();
+        } else if case / 8 == 2 {
+            world.close(&all[0]);
+            world.send(vm, &syn).unwrap();
         }
-    }
-    assert_eq!(broken, []);
-}
-
-#[test]
-fn a_repeated_handshake_keeps_its_translation_if_both_answers_nearly_agree() {
-    for number in [0x7000_1000, 0x7000_0001, 0x6fff_ffff] {
-        assert!(keeps_second_port(&[1], true, number, false), "{number}");
+        linger(&mut world, vm, hosts, false);
+        if boots {
+            world.boot(vm);
+        }
+        let live = seen_as(&mut world, vm, &syn);
+        assert_eq!(live.is_some(), boots, "{case}");
+        let accept = |to| Packet::new(syn.to, to, Kind::tcp("SA", 499, 100));
+        assert!(live.is_none_or(|it| world.send(Party::Outside, &accept(it)).is_some()));
+        if old_host_dies {
+            world.hosts[0].kill();
+        }
+        heal(&mut world);
+        world.cut(0, false);
+        resume(&mut world, vm, hosts[hosts.len() - 1]);
+        world.send(Party::Outside, &accept(response.to));
+        let seen = seen_as(&mut world, vm, &bare(request, Kind::tcp("A", 100, 500)));
+        assert_eq!(seen, live.filter(|_| !old_host_dies), "{case}");
     }
 }
 
@@ -264,7 +221,7 @@ fn keeps_datagrams_apart(hosts: &[usize], old: OldHost, restarts: bool) -> bool 
 }
 
 #[test]
-fn whatever_has_become_of_its_old_host() {
+fn a_lingering_guests_datagrams_stay_apart_whatever_has_become_of_its_old_host() {
     let mut broken = Vec::new();
     for old in [OldHost::Alive, OldHost::Dead, OldHost::Blank] {
         for (hosts, restarts) in [(&[1][..], false), (&[1], true), (&[1, 2], false)] {
@@ -289,95 +246,15 @@ fn a_late_guests_first_datagram_is_held_until_its_flow_is_confirmed() {
         }
         world.arrived.clear();
         world.inject(vm, &all[1].request.bytes());
-        world.wait(100);
+        world.wait(600);
         let seen = world.arrival().map(|(_, it)| it.from);
         assert_eq!(seen, Some(all[1].response.to), "{is_host_dead}");
     }
 }
 
-/// The guest connects its socket anew on its old host, and both ends count as they did before.
-fn keeps_translation_with_the_same_numbers(hosts: &[usize], old_host_dies: bool) -> bool {
-    let (mut world, vm, all) = talking();
-    linger(&mut world, vm, hosts, false);
-    let segment = |kind| Packet { kind, ..all[0].request.clone() };
-    let syn = Packet { data: Vec::new(), ..segment(Kind::tcp("S", 99, 0)) };
-    let live = seen_as(&mut world, vm, &syn).unwrap();
-    assert_ne!(live, all[0].response.to);
-    if old_host_dies {
-        world.hosts[0].kill();
-    }
-    heal(&mut world);
-    world.cut(0, false);
-    world.cloud.runs_on.insert(vm, hosts[hosts.len() - 1]);
-    world.resume(vm);
-    world.wait(100);
-    [0, 2_000].into_iter().all(|pause| {
-        world.wait(pause);
-        seen_as(&mut world, vm, &segment(Kind::tcp("A", 100, 500))).is_none_or(|it| it == live)
-    })
-}
-
+/// The guest reboots on its old host, and connects there under the old binding.
 #[test]
-fn a_lingering_guests_connection_whose_numbers_repeat_keeps_its_translation() {
-    for hosts in [&[1][..], &[1, 2]] {
-        assert!(keeps_translation_with_the_same_numbers(hosts, false), "{hosts:?}");
-    }
-}
-
-/// The new host sees what it would of a guest that has been paused since the handover.
-#[test]
-fn a_lingering_guest_keeps_its_translation_although_its_old_host_is_silent() {
-    let keeps = keeps_translation_with_the_same_numbers(&[1], true);
-    meshgate_testkit::expect_failure("register-2", || assert!(keeps));
-}
-
-/// The model's history without `leaves-soon`. Both hosts hear from the gateways that the spare range is unused (B51).
-#[test]
-fn its_new_host_gives_out_no_port_of_a_spare_range_that_the_old_one_has_turned_to() {
-    let mut broken = Vec::new();
-    for case in 0..8 {
-        let [is_store_down, has_device, restarts] = [1, 2, 4].map(|it| case & it > 0);
-        let (mut world, vm, all) = talking();
-        world.cut(0, true);
-        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
-        world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
-        let disk = world.hosts[0].copy_disk();
-        world.hosts[0].reboot_on(disk, world.now);
-        let syn = |world: &mut World| {
-            let request = world.packet(vm, SERVER, Kind::tcp("S", RANDOM, 0));
-            seen_as(world, vm, &request)
-        };
-        world.send(vm, &all[1].request);
-        world.wait(5_000);
-        world.edit(|cloud| cloud.bind(vm, 1));
-        world.store_down = is_store_down;
-        if has_device {
-            world.resume(vm);
-        }
-        world.wait(5_000);
-        if restarts {
-            world.restart(1, Disk::Kept);
-            world.wait(2_000);
-        }
-        world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
-        world.cloud.runs_on.insert(vm, 0);
-        let live = Vec::from_iter((0..40).filter_map(|_| world.connect(vm, SERVER, TCP)));
-        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
-        world.publish();
-        resume(&mut world, vm, 1);
-        world.wait(3_000);
-        let new = Vec::from_iter((0..40).filter_map(|_| syn(&mut world)));
-        assert!(live.len() == 40 && (is_store_down || new.len() == 40), "{case}");
-        if live.iter().any(|it| new.contains(&it.response.to)) {
-            broken.push(case);
-        }
-    }
-    assert_eq!(broken, []);
-}
-
-/// The same with other faults of the new host, by way of a third, and with the gateways rebooting at other times.
-#[test]
-fn a_new_host_gives_out_no_port_of_a_used_spare_range_after_other_faults() {
+fn a_new_host_gives_out_no_port_that_a_lingering_guest_has_taken() {
     let mut broken = Vec::new();
     for case in 0..256 {
         let [is_store_down, has_device, is_announced, is_indirect, stay_cut, reboot_again] =
@@ -411,6 +288,7 @@ fn a_new_host_gives_out_no_port_of_a_used_spare_range_after_other_faults() {
         world.wait(5_000);
         world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
         world.cloud.runs_on.insert(vm, 0);
+        world.boot(vm);
         let live = Vec::from_iter((0..20).filter_map(|_| world.connect(vm, SERVER, TCP)));
         for gateway in &mut world.gateways {
             if reboot_again {

@@ -7,7 +7,7 @@ use crate::{late_config::seen_as, world::*};
 /// The guest boots on host 1 and then on host 0 again, unknown to host 0 and the gateways. Host 1's pull
 /// comes last of all.
 #[test]
-fn a_late_pull_does_not_date_an_unplaced_stay() {
+fn a_late_pull_gives_no_socket_the_translation_of_an_earlier_boot() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     world.boot(vm);
@@ -38,7 +38,7 @@ fn a_late_pull_does_not_date_an_unplaced_stay() {
 
 /// The port is bound to host 1, which reaches nobody, while the guest runs on under the old binding.
 #[test]
-fn a_stay_does_not_outwait_flows_before_its_guest_has_come() {
+fn a_host_does_not_outwait_flows_before_its_guest_has_come() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.boot(vm);
@@ -103,7 +103,7 @@ fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
 
 /// The guest goes to host 1 and back, unknown to host 0 and the gateways. Host 0 reboots meanwhile.
 #[test]
-fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdate() {
+fn a_host_without_a_term_believes_no_reports_that_a_late_datagram_may_yet_outdate() {
     for comes_before_the_reboot in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
@@ -116,8 +116,7 @@ fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdat
         let request = world.packet(vm, SERVER, Kind::Udp);
         let is_late = |it: &Datagram| it.from == 1 && it.to >= HOSTS && it.is_data();
         world.network = Box::new(move |it| (usize::from(!is_late(it)), false));
-        world.edit(|cloud| cloud.bind(vm, 1));
-        world.send_rarp(vm);
+        world.move_to(vm, 1);
         world.send(vm, &request);
         let late = world.capture.drain(..).find(is_late).unwrap();
 
@@ -144,7 +143,7 @@ fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdat
 /// The guest boots on host 0 and then on host 1, unknown to host 0, whose queries come late. Host 1's never
 /// come, and the gateways restart with config from before the move.
 #[test]
-fn a_stay_that_is_over_does_not_have_the_gateways_forget_a_later_stays_flow() {
+fn a_run_that_is_over_does_not_have_the_gateways_forget_a_later_runs_flow() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.ignore_queries();
@@ -182,7 +181,8 @@ fn a_host_does_not_take_an_arrival_for_the_one_that_it_awaits_without_a_relays_w
     let vm = world.vm(0, "10.0.0.5");
     world.cut(0, true);
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
-    world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
+    world.network =
+        Box::new(|it| (usize::from(it.from != 1 && it.from.max(it.to) >= HOSTS), false));
     world.edit(|cloud| cloud.bind(vm, 1));
     world.boot(vm);
     world.wait(600);
@@ -224,7 +224,7 @@ fn a_first_device_gets_no_table_that_was_taken_for_an_earlier_binding() {
 /// The guest boots on host 1 and migrates to host 0. Host 1 reads its first frame only once the move
 /// back is prepared.
 #[test]
-fn a_boot_under_a_prepared_binding_is_left_over_from_an_earlier_stay() {
+fn a_boot_under_a_prepared_binding_does_not_count_for_a_later_run() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     world.boot(vm);
@@ -239,20 +239,6 @@ fn a_boot_under_a_prepared_binding_is_left_over_from_an_earlier_stay() {
     world.inject(vm, &stream.request.bytes());
     world.wait(1_000);
     assert!(world.connect(vm, SERVER, UDP).is_none());
-}
-
-#[test]
-fn a_guest_on_a_marked_device_gets_its_flows_back_from_the_gateways_without_a_relay() {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    world.resume(vm);
-    world.wait(100);
-    let stream = world.connect(vm, SERVER, UDP).unwrap();
-    world.store_down = true;
-    let disk = world.hosts[0].copy_disk();
-    world.hosts[0].reboot_on(disk, world.now);
-    world.wait(100);
-    assert!(world.works(&stream) && world.connect(vm, SERVER, UDP).is_some());
 }
 
 #[test]
@@ -272,27 +258,22 @@ fn a_prepared_move_onto_a_new_device_needs_no_relay() {
 }
 
 #[test]
-fn a_device_that_came_while_its_host_heard_no_relay_is_not_marked() {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    world.cut(0, true);
-    let disk = world.hosts[0].copy_disk();
-    world.hosts[0].reboot_on(disk, world.now);
-    world.wait(100);
-    assert!(world.connect(vm, SERVER, UDP).is_none());
-}
-
-#[test]
-fn a_guests_first_datagram_in_an_outage_is_held_until_its_boot_is_proved() {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    world.store_down = true;
-    world.resume(vm);
-    world.wait(2_000);
-    let request = world.packet(vm, SERVER, Kind::Udp);
-    assert!(world.send(vm, &request).is_none());
-    world.wait(1_050);
-    assert!(world.arrival().is_some());
+fn a_booted_guests_first_packet_needs_no_store_gateways_report_or_wait() {
+    for (kind, is_evacuated) in [Kind::Udp, Kind::tcp("S", 99, 0)]
+        .into_iter()
+        .flat_map(|it| [(it.clone(), false), (it, true)])
+    {
+        let mut world = World::without_recovery();
+        let vm = world.vm(0, "10.0.0.5");
+        if is_evacuated {
+            world.hosts[0].kill();
+            world.edit(|cloud| cloud.bind(vm, 1));
+        }
+        world.store_down = true;
+        world.power_on(vm);
+        let request = world.packet(vm, SERVER, kind);
+        assert!(world.send(vm, &request).is_some(), "{request:?} {is_evacuated}");
+    }
 }
 
 /// The port is bound to host 1, which asks the gateways. Host 0 and the gateways miss that, the gateways

@@ -113,9 +113,9 @@ fn a_guest_that_stays_on_its_device_outlasts_two_restores_in_a_row() {
     }
 }
 
-/// Between them it runs on another host, and falls back. The second restore erases that move.
+/// The second restore erases a move that was prepared between them.
 #[test]
-fn a_table_is_not_kept_through_a_second_restore_if_another_host_may_have_had_the_guest() {
+fn a_table_is_kept_through_a_second_restore() {
     let (mut world, vm, all) = talking();
     let backup = world.cloud.clone();
     world.edit(|cloud| cloud.bind(vm, 1));
@@ -125,7 +125,7 @@ fn a_table_is_not_kept_through_a_second_restore_if_another_host_may_have_had_the
     restore(&mut world, &backup);
     world.edit(|cloud| cloud.bind(vm, 1));
     world.wait(2_000);
-    assert!(!world.server_speaks(&all[0]));
+    assert!(world.works(&all[0]));
 }
 
 /// A restore erases its move, but it does go where the backup has it, boots there, and uses its socket again.
@@ -159,7 +159,8 @@ fn a_held_frame_does_not_show_that_a_guest_has_stayed() {
     world.inject(vm, &all[1].request.bytes());
     world.cloud.runs_on.insert(vm, 0);
     world.resume(vm);
-    world.wait(100);
+    world.send_rarp(vm);
+    world.wait(600);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     world.edit(|cloud| cloud.bind(vm, 1));
     resume(&mut world, vm, 1);
@@ -299,20 +300,20 @@ fn a_frame_that_was_passed_on_before_a_restore_opens_no_flow() {
 /// Its last frame on host 1 waits in a socket, and the agent is paused just after it has read the binding.
 #[test]
 fn a_frame_from_a_backlog_does_not_show_that_a_guest_has_stayed() {
-    for (pause, names_run) in [(0, false), (200, false), (20_000, false), (0, true)] {
+    for (pause, restarts) in [(0, false), (200, false), (20_000, false), (0, true)] {
         let (mut world, vm, all) = talking();
         let backup = world.cloud.clone();
         world.edit(|cloud| cloud.bind(vm, 1));
         resume(&mut world, vm, 1);
         restore(&mut world, &backup);
-        if names_run {
+        if restarts {
             world.restart(1, Disk::Kept);
-            world.resume(vm);
         }
         let sent_at = world.now;
         world.cloud.runs_on.insert(vm, 0);
         world.resume(vm);
-        world.wait(100);
+        world.send_rarp(vm);
+        world.wait(600);
         let stream = world.connect(vm, SERVER, UDP).unwrap();
         world.edit(|cloud| cloud.bind(vm, 1));
         world.hosts[1].pause();
@@ -322,7 +323,7 @@ fn a_frame_from_a_backlog_does_not_show_that_a_guest_has_stayed() {
         world.inject(vm, &all[1].request.bytes());
         world.waited = Default::default();
         resume(&mut world, vm, 1);
-        assert!(world.client_speaks(&stream), "{pause} {names_run}");
+        assert!(world.client_speaks(&stream), "{pause} {restarts}");
     }
 }
 
@@ -353,9 +354,14 @@ fn a_guest_that_has_fallen_back_since_a_restore_keeps_its_translation() {
     world.wait(2_000);
     world.edit(|cloud| cloud.prepare(vm, 2));
     world.wait(100);
-    resume(&mut world, vm, 2);
+    world.migrate(vm, 2);
+    world.send_rarp(vm);
+    world.wait(1_000);
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.wait(100);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
 
+    world.fall_back(vm);
     world.edit(|cloud| cloud.bind(vm, 1));
     world.wait(2_000);
     assert!(world.client_speaks(&stream));

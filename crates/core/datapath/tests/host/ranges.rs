@@ -63,7 +63,7 @@ fn a_vm_grows_ahead_of_need_and_only_on_the_router_that_it_uses() {
 }
 
 #[test]
-fn lost_state_without_the_store_leaves_a_spare_on_every_router() {
+fn a_term_brings_fresh_ports_whichever_routers_the_vm_has() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     add_unused_router(&mut world, vm, 64);
@@ -75,28 +75,14 @@ fn lost_state_without_the_store_leaves_a_spare_on_every_router() {
     };
     assert_eq!(opens(&mut world), 20);
     world.store_down = true;
-    for expected in [20, 0] {
+    for _ in 0..2 {
         world.restart(0, Disk::Empty);
         world.wait(2_000);
-        assert_eq!(opens(&mut world), expected);
+        assert_eq!(opens(&mut world), 0);
     }
     world.store_down = false;
     world.wait(5_000);
     assert_eq!(opens(&mut world), 20);
-}
-
-#[test]
-fn a_vm_without_a_spare_has_tcp_again_once_its_lost_connections_have_expired() {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    world.edit(|cloud| cloud.detail(vm).ranges.truncate(1));
-    world.connect(vm, SERVER, TCP).unwrap();
-    world.store_down = true;
-    world.restart(0, Disk::Empty);
-    for (wait, works) in [(1_000, false), (7_400_000, false), (600_000, true)] {
-        world.wait(wait);
-        assert_eq!(world.connect(vm, SERVER, TCP).is_some(), works, "after {wait} ms more");
-    }
 }
 
 #[test]
@@ -121,7 +107,7 @@ fn a_range_that_was_lost_before_a_restore_is_not_asked_for() {
     let vm = world.vm(0, "10.0.0.5");
     let connection = world.connect(vm, SERVER, TCP).unwrap();
     world.edit(|cloud| cloud.detail(vm).ranges[0] = cloud.grant(64, RangeState::Active));
-    world.edit(|cloud| cloud.bind(vm, 1));
+    world.move_to(vm, 1);
     world.edit(|cloud| cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0));
     world.wait(1_000);
     assert!(world.is_dead(&connection));

@@ -1,7 +1,5 @@
 //! A guest that runs on through a restore which binds its port to the host that it has left.
 
-use meshgate_model::ObjectRef;
-
 use crate::{
     late_config::{last_source, seen_as},
     patience::{restore, resume, talking},
@@ -41,29 +39,21 @@ fn a_guest_that_is_moved_back_to_the_backups_host_keeps_its_connections() {
     assert!(world.works(&all[0]));
     restore(&mut world, &backup);
     resume(&mut world, vm, 0);
-    meshgate_testkit::expect_failure("C40", || assert!(world.works(&all[0])));
+    meshgate_testkit::expect_failure("restore-erases-the-last-host", || {
+        assert!(world.works(&all[0]))
+    });
 }
 
-/// The guest sends nothing by itself, but answers the ARP probes for its address. Returns how many there were.
-fn listen(world: &mut World, vm: ObjectRef, millis: u64) -> usize {
-    let (mac, mut answered) = (world.cloud.read(vm).mac.0, 0);
+/// The guest sends nothing by itself. Returns how many ARP probes it has been sent.
+fn listen(world: &mut World, millis: u64) -> usize {
     world.probes.clear();
-    for _ in 0..millis / 100 {
-        world.wait(100);
-        for probe in std::mem::take(&mut world.probes) {
-            let reply = [8, 6, 0, 1, 8, 0, 6, 4, 0, 2];
-            let frame = [&probe[6..12], &mac, &reply, &mac, &probe[38..], &probe[22..32]].concat();
-            world.send_frame(world.cloud.runs_on[&vm], vm, frame);
-            world.settle();
-            answered += 1;
-        }
-    }
-    answered
+    world.wait(millis);
+    world.probes.len()
 }
 
-/// Simulator seed 5100071001210. No agent attaches to an emulated VM afresh, as it does to a TAP.
+/// Simulator seed 5100071001210.
 #[test]
-fn a_silent_guest_that_is_bound_again_after_a_restore_is_asked_and_keeps_its_connections() {
+fn a_silent_guest_that_is_bound_again_after_a_restore_keeps_its_connections() {
     for restarts in [false, true] {
         let (mut world, vm, all) = talking();
         let (peer, backup) = (world.vm(2, "10.0.0.6"), world.cloud.clone());
@@ -77,7 +67,7 @@ fn a_silent_guest_that_is_bound_again_after_a_restore_is_asked_and_keeps_its_con
         if restarts {
             world.restart(1, Disk::Kept);
         }
-        assert_eq!(listen(&mut world, vm, 5_000), 1, "{restarts}");
+        assert_eq!(listen(&mut world, 5_000), 0, "{restarts}");
         assert!(world.connect(peer, "10.0.0.5:80", TCP).is_some(), "{restarts}");
         assert!(all.iter().all(|it| world.client_speaks(it) && world.works(it)), "{restarts}");
     }
@@ -95,11 +85,7 @@ fn a_silent_guest_is_found_after_both_hosts_of_its_unrecorded_move_have_lost_the
             resume(&mut world, vm, 1);
         }
         [0, 1, 2].into_iter().for_each(|host| world.restart(host, Disk::Blank));
-        for host in if has_moved { vec![1] } else { vec![1, 0] } {
-            world.cloud.runs_on.insert(vm, host);
-            world.resume(vm);
-        }
-        listen(&mut world, vm, 6_000);
+        listen(&mut world, 6_000);
         let syn = world.packet(peer, "10.0.0.5:80", Kind::tcp("S", 99, 0));
         world.arrived.clear();
         world.inject(peer, &syn.bytes());
@@ -112,6 +98,7 @@ fn a_silent_guest_is_found_after_both_hosts_of_its_unrecorded_move_have_lost_the
 #[test]
 fn a_silent_guest_that_answers_no_probe_is_found() {
     let (mut world, vm, _) = talking();
+    world.answers_probes = false;
     let peer = world.vm(2, "10.0.0.6");
     world.edit(|cloud| cloud.prepare(vm, 1));
     world.wait(10);
@@ -123,10 +110,10 @@ fn a_silent_guest_that_answers_no_probe_is_found() {
     world.inject(peer, &syn.bytes());
     world.wait(1_000);
     let has_come = world.arrived.iter().any(|&(_, host, _)| host == 1);
-    meshgate_testkit::expect_failure("B282", || assert!(has_come));
+    meshgate_testkit::expect_failure("silent-guest-after-two-losses", || assert!(has_come));
 }
 
-/// Simulator seed 5000070000235. Host 1 never had the guest, and must not end the walk before it reaches host 0.
+/// Simulator seed 5000070000235. Host 1 never had the guest, and hides nothing.
 #[test]
 fn a_host_that_the_guest_never_came_to_hides_no_earlier_table_once_the_port_was_unbound() {
     let (mut world, vm, all) = talking();
@@ -173,58 +160,7 @@ fn a_host_that_hears_late_of_an_unbinding_hides_no_earlier_table() {
     assert!(all.iter().all(|it| world.client_speaks(it) && world.works(it)));
 }
 
-/// Such a VM may be written for 0.1.0, which sent none.
-#[test]
-fn moves_restarts_and_reboots_bring_no_probe_to_a_vm_without_runs() {
-    for history in 0..6_usize.pow(3) {
-        let mut world = World::new();
-        let vm = world.vm(0, "10.0.0.5");
-        world.discover(vm);
-        for step in [0, history % 6, history / 6 % 6, history / 36] {
-            let here = world.cloud.runs_on[&vm];
-            let to = world.cloud.read(vm).prepared.map(|it| usize::from(it.host == host_ref(1)));
-            match step {
-                0 => world.edit(|cloud| cloud.prepare(vm, 1 - here)),
-                1 => world.edit(|cloud| cloud.bind(vm, to.unwrap_or(1 - here))),
-                2 => _ = world.cloud.runs_on.insert(vm, to.unwrap_or(here)),
-                3 => world.restart(here, Disk::Kept),
-                4 => world.restart(here, Disk::Blank),
-                _ => world.restart(1 - here, Disk::Blank),
-            }
-            world.wait(100);
-            if world.cloud.runs_on[&vm] != here {
-                world.send_rarp(vm);
-            }
-            world.wait(1_500);
-        }
-        assert!(world.probes.is_empty(), "{history}");
-    }
-}
-
-#[test]
-fn probes_end_when_the_port_is_deleted_unbound_or_bound_elsewhere() {
-    for end in 0..3 {
-        let (mut world, vm, _) = talking();
-        let backup = world.cloud.clone();
-        world.edit(|cloud| cloud.bind(vm, 1));
-        world.resume(vm);
-        world.send_rarp(vm);
-        world.wait(2_000);
-        restore(&mut world, &backup);
-        world.edit(|cloud| cloud.bind(vm, 1));
-        world.wait(3_500);
-        assert_eq!(std::mem::take(&mut world.probes).len(), 3);
-        world.edit(|cloud| match end {
-            0 => cloud.delete(vm.id),
-            1 => cloud.port(vm).binding = None,
-            _ => cloud.bind(vm, 2),
-        });
-        world.wait(5_000);
-        assert!(world.probes.is_empty(), "{end}");
-    }
-}
-
-/// The record that B281 keeps takes a place on a full host, but not for good.
+/// Its record takes a place on a full host, but not for good.
 #[test]
 fn an_unbound_port_that_never_came_gives_its_place_back() {
     for is_deleted in [false, true] {
@@ -232,8 +168,8 @@ fn an_unbound_port_that_never_came_gives_its_place_back() {
         let [_, client, vm] = [0, 1, 3].map(|host| world.vm(host, &format!("10.0.0.2{host}")));
         world.cut(0, true);
         world.edit(|cloud| cloud.bind(vm, 0));
-        world.edit(|cloud| cloud.bind(vm, 2));
-        world.wait(100);
+        world.move_to(vm, 2);
+        world.wait(3_000);
         world.edit(|cloud| {
             let last = cloud.port(vm).binding.take().unwrap();
             cloud.detail(vm).previous.insert(0, last);
@@ -313,7 +249,7 @@ fn an_answer_to_a_probe_revives_no_table_and_no_copy() {
                 6 => world.cut(1 - here, true),
                 _ => restore(&mut world, &backup),
             }
-            asked += listen(&mut world, vm, 2_500);
+            asked += listen(&mut world, 2_500);
         }
         let syn = world.packet(peer, "10.0.0.5:80", Kind::tcp("S", 99, 0));
         world.arrived.clear();

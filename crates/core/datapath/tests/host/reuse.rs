@@ -4,39 +4,38 @@ use meshgate_model::ObjectRef;
 
 use crate::{recovery::LONGEST_WAIT, world::*};
 
-/// The host reboots and its guest boots. Before any gateway has answered, one of the guest's sockets
-/// calls the server again. Returns that new connection, and another from after the boot.
-fn reboot_and_reuse_a_socket(world: &mut World, vm: ObjectRef) -> [Connection; 2] {
-    let old = world.connect(vm, SERVER, UDP).unwrap();
-    world.ignore_queries();
-    world.restart(0, Disk::Blank);
-    world.boot(vm);
-    let (_, seen) = world.send(vm, &old.request).unwrap();
-    assert_ne!(seen.from, old.response.to, "the socket needs another translation for this test");
-    let reused = Connection { response: Packet { to: seen.from, ..old.response.clone() }, ..old };
+/// One of the guest's sockets calls the server again after `lose`, by another port. Returns that new connection, and
+/// another from after it.
+fn reuse_a_socket(
+    world: &mut World,
+    vm: ObjectRef,
+    lose: fn(&mut World, ObjectRef),
+) -> [Connection; 2] {
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let (_, old) = world.send(vm, &request).unwrap();
+    lose(world, vm);
+    let other = world.connect(vm, SERVER, UDP).unwrap();
+    let (_, seen) = world.send(vm, &request).unwrap();
+    assert_ne!(seen.from, old.from, "the socket needs another translation for this test");
+    let reused = Connection { request, response: seen.reply(Kind::Udp), ..other.clone() };
     assert!(world.works(&reused));
-    [reused, world.connect(vm, SERVER, UDP).unwrap()]
-}
-
-fn answer_queries(world: &mut World) {
-    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    [reused, other]
 }
 
 #[test]
 fn a_flow_on_which_reports_disagree_is_dropped_until_it_has_expired_and_no_other_is() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    let [reused, other] = reboot_and_reuse_a_socket(&mut world, vm);
-    world.hosts[0].kill();
-    answer_queries(&mut world);
+    // An unanswered flow expires on its host long before it leaves the record.
+    let [reused, other] = reuse_a_socket(&mut world, vm, |world, _| {
+        world.wait(60_000);
+        world.restart(0, Disk::Kept);
+    });
     world.restart(0, Disk::Empty);
     assert!(world.count("flows_disputed") >= 2);
     // A dispute is not saved, so the next process and the next host must find it for themselves.
-    let steps: [fn(&mut World, ObjectRef); 3] = [
-        |_, _| {},
-        |world, _| world.restart(0, Disk::Kept),
-        |world, vm| world.edit(|cloud| cloud.bind(vm, 1)),
-    ];
+    let steps: [fn(&mut World, ObjectRef); 3] =
+        [|_, _| {}, |world, _| world.restart(0, Disk::Kept), |world, vm| world.move_to(vm, 1)];
     for step in steps {
         step(&mut world, vm);
         world.wait(1_000);
@@ -49,11 +48,13 @@ fn a_flow_on_which_reports_disagree_is_dropped_until_it_has_expired_and_no_other
 }
 
 #[test]
-fn after_a_boot_the_gateways_forget_a_flow_whose_socket_has_another_translation() {
+fn the_gateways_report_no_flow_from_before_a_boot() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    let all = reboot_and_reuse_a_socket(&mut world, vm);
-    answer_queries(&mut world);
+    let all = reuse_a_socket(&mut world, vm, |world, vm| {
+        world.restart(0, Disk::Blank);
+        world.boot(vm);
+    });
     world.wait(1_000);
     world.restart(0, Disk::Empty);
     assert!(all.iter().all(|connection| world.works(connection)));
@@ -90,12 +91,12 @@ fn a_handshake_does_not_carry_the_segments_of_another_connection_from_its_socket
 }
 
 #[test]
-fn a_flow_of_a_floating_ip_from_an_earlier_stay_is_not_used_while_the_host_between_is_silent() {
+fn a_flow_of_a_floating_ip_from_an_earlier_run_is_not_used_while_the_host_between_is_silent() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.edit(|cloud| cloud.float(vm, "198.18.1.1"));
     let connection = world.connect(vm, SERVER, TCP).unwrap();
-    world.edit(|cloud| cloud.bind(vm, 1));
+    world.move_to(vm, 1);
     world.hosts[1].pause();
     world.edit(|cloud| cloud.bind(vm, 0));
     world.wait(600);
@@ -106,10 +107,10 @@ fn a_flow_of_a_floating_ip_from_an_earlier_stay_is_not_used_while_the_host_betwe
     assert!(world.works(&connection));
 }
 
-/// SYNs from before a boot come late to the next host, ahead of its walk. They take the sockets of the
+/// SYNs from before a boot come late to the next host, ahead of the table. They take the sockets of the
 /// live connections. The dead ones from before the boot must not get those connections' public ports.
 #[test]
-fn an_older_flow_does_not_take_the_place_of_one_that_the_walk_could_not_insert() {
+fn an_older_flow_does_not_take_the_place_of_one_that_could_not_be_inserted() {
     for has_late_syns in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");

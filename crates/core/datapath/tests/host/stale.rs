@@ -109,12 +109,9 @@ fn is_passed_on_once(has_guest_come: bool) {
     }
     world.cut(0, true);
     world.edit(|cloud| cloud.bind(vm, 2));
-    // If the guest never came to host 1, host 2 has asked host 0 for its table, and so told it the way.
     let call = world.packet(client, "10.0.0.6:53", Kind::Udp);
-    let arrival = world.send(client, &call);
-    assert_eq!(arrival, (!has_guest_come).then_some((vm.into(), call)));
-    let drops = world.drops(DropReason::AlreadyForwarded);
-    assert_eq!((world.count("redirected"), drops), (1, has_guest_come.into()));
+    assert_eq!(world.send(client, &call), None);
+    assert_eq!((world.count("redirected"), world.drops(DropReason::AlreadyForwarded)), (1, 1));
 }
 
 #[test]

@@ -145,6 +145,12 @@ impl World {
         self.start_process(vm, host, |_| Start::Unknown);
     }
 
+    /// The port is bound to that host with no move prepared, and the guest is announced there at once.
+    pub fn move_to(&mut self, vm: ObjectRef, host: usize) {
+        self.edit(|cloud| cloud.bind(vm, host));
+        self.send_rarp(vm);
+    }
+
     /// The guest's new process is destroyed, and its paused copy runs on.
     pub fn fall_back(&mut self, vm: ObjectRef) {
         let Place { host, source, .. } = self.places[&vm];

@@ -7,7 +7,6 @@ fn hear_relay(world: &mut World, host: usize) {
     world.wait(100);
 }
 
-/// Host 0 learns of its table's place only when a move back to it is already prepared.
 #[test]
 fn a_table_that_may_belong_to_a_prepared_move_is_kept_for_it() {
     let mut world = World::new();
@@ -52,7 +51,7 @@ fn of_two_boots_that_disagree_about_a_socket_the_later_one_counts() {
     assert_eq!(world.send(vm, &request).map(|(_, seen)| seen.from), Some(live));
 }
 
-/// Host 0 is bound again later, so the walk meets its table first. But the guest never came back there.
+/// Host 0 is bound again later, but the guest never came back there.
 #[test]
 fn a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table() {
     for kind in [Kind::Udp, Kind::tcp("S", 99, 0)] {
@@ -82,11 +81,9 @@ fn a_table_that_may_belong_to_a_later_binding_does_not_displace_a_later_table() 
     }
 }
 
-/// A binding from before the reboot may have served the guest there, unknown to the old host.
 #[test]
-fn a_move_to_a_wiped_host_keeps_tcp_if_it_was_made_after_that_host_started() {
+fn a_move_to_a_wiped_host_keeps_tcp_whenever_that_host_started() {
     for is_made_after in [true, false] {
-        // The gateways could say whether it did.
         let mut world = World::without_recovery();
         let vm = world.vm(0, "10.0.0.5");
         let connection = world.connect(vm, SERVER, TCP).unwrap();
@@ -105,13 +102,13 @@ fn a_move_to_a_wiped_host_keeps_tcp_if_it_was_made_after_that_host_started() {
         world.hosts[1].confirm_config();
         world.send_rarp(vm);
         world.wait(2_000);
-        assert_eq!(world.works(&connection), is_made_after);
+        assert!(world.works(&connection), "{is_made_after}");
     }
 }
 
 /// The SYN is that of the socket's last connection. A floating IP would let it open a flow before any table has come.
 #[test]
-fn a_syn_that_is_passed_on_displaces_no_connection_that_the_walk_has_yet_to_bring() {
+fn a_syn_that_is_passed_on_displaces_no_connection() {
     let (mut world, vm, all) = crate::patience::talking_from(crate::patience::RANDOM);
     world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
     world.edit(|cloud| cloud.bind(vm, 1));
@@ -142,28 +139,60 @@ fn a_datagram_or_segment_that_is_passed_on_displaces_no_connection() {
         let late = Packet { kind, data: vec![], ..all[index].request.clone() };
         world.inject_at(0, vm, &late.bytes());
         world.wait(100);
-        assert_eq!(world.arrival(), None);
+        assert!(world.arrival().is_none_or(|(_, seen)| seen.from == all[index].response.to));
         world.cut(1, false);
         world.wait(2_000);
-        assert!(world.works(&all[index]), "{late:?}");
+        assert!(world.client_speaks(&all[index]) && world.works(&all[index]), "{late:?}");
     }
 }
 
+/// The old host passes the SYN on, as it would a late one.
 #[test]
-fn a_syn_that_is_passed_on_in_a_plain_move_leaves_once() {
-    for is_prepared in [true, false] {
-        let (mut world, vm, _) = crate::patience::talking();
-        world.edit(|cloud| cloud.float(vm, "198.18.0.9"));
-        world.edit(|cloud| if is_prepared { cloud.prepare(vm, 1) } else { cloud.bind(vm, 1) });
-        world.wait(100);
-        world.cloud.runs_on.insert(vm, 1);
-        world.resume(vm);
-        world.send_rarp(vm);
-        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
-        world.arrived.clear();
+fn a_guest_that_falls_back_at_once_opens_no_connection_on_the_host_that_it_has_left() {
+    let (mut world, vm, all) = crate::patience::talking();
+    let neighbour = world.vm(2, "10.0.0.6");
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.migrate(vm, 1);
+    world.send_rarp(vm);
+    for (to, arrives_at) in [(SERVER, None), ("10.0.0.6:80", Some(neighbour.into()))] {
+        let syn = world.packet(vm, to, Kind::tcp("S", 99, 0));
         world.inject_at(0, vm, &syn.bytes());
-        world.wait(1_000);
-        assert_eq!(world.arrival().map(|(_, seen)| *seen.from.ip()), Some(ip("198.18.0.9")));
+        assert_eq!(world.arrival().map(|(party, _)| party), arrives_at);
+    }
+    world.inject_at(0, vm, &all[0].request.bytes());
+    assert_eq!(world.arrival().unwrap().1.from, all[0].response.to);
+}
+
+/// Host 2 has taken the tables of both, under a move that is then given up.
+#[test]
+fn a_guest_that_falls_back_to_a_run_that_lacks_its_parent_still_gets_that() {
+    let (mut world, vm, all) = crate::patience::talking();
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.move_to(vm, 1);
+    world.wait(3_000);
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    crate::patience::resume(&mut world, vm, 2);
+    assert!(world.works(&all[0]));
+    world.wait(3_000);
+    world.fall_back(vm);
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.network = Box::new(|_| (1, false));
+    world.wait(1_100);
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
+#[test]
+fn a_gateway_that_hears_no_relay_finds_a_guest_that_is_evacuated_from_a_dead_host() {
+    let (mut world, vm, _) = crate::patience::talking();
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    world.hosts[0].kill();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let (_, seen) = world.send(vm, &request).unwrap();
+    for gateway in 0..2 {
+        world.gateways[gateway].take_from_outside(&seen.reply(Kind::Udp).bytes(), world.now);
+        assert_eq!(world.arrival().map(|(party, _)| party), Some(vm.into()), "{gateway}");
     }
 }
 
