@@ -129,7 +129,8 @@ fn files() -> HostFiles {
 }
 
 fn start(index: u32, files: HostFiles, entries: &[u8]) -> Host {
-    let settings = Settings { name: "me".into(), seed: 7 + u64::from(index) };
+    let settings =
+        Settings { name: "me".into(), seed: 7 + u64::from(index), ..Settings::default() };
     let mut host = files.start(settings, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
     let me = agent_record("me", HostRole::Host, host_ref(index));
     let fleet = meshgate_testkit::entries([me, host_keys(TenantId::FLEET, host_ref(index).id)]);

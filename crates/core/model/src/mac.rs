@@ -1,8 +1,10 @@
 //! Ethernet addresses.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, net::IpAddr, str::FromStr};
 
 use meshgate_schema::Schema;
+
+use crate::{ObjectRef, SplitMix};
 
 /// An Ethernet address.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
@@ -11,6 +13,24 @@ pub struct Mac(pub [u8; 6]);
 impl Mac {
     /// Every station.
     pub const BROADCAST: Self = Self([0xff; 6]);
+
+    /// One under OpenStack's prefix.
+    pub fn openstack([d, e, f]: [u8; 3]) -> Self {
+        Self([0xfa, 0x16, 0x3e, d, e, f])
+    }
+
+    /// That of whichever router has this address on this network, so that guests' caches stay right
+    /// when it changes. API servers and hosts of all releases must agree on it.
+    pub fn of_gateway(network: ObjectRef, address: IpAddr) -> Self {
+        let bits = match address {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        let words = [network.tenant.0, network.id.0, (bits >> 64) as u64, bits as u64];
+        let hash = words.iter().fold(0, |hash, word| SplitMix::new(hash ^ word).next_u64());
+        let [d, e, f, ..] = hash.to_be_bytes();
+        Self::openstack([d, e, f])
+    }
 
     /// Whether this names one station.
     pub fn is_unicast(self) -> bool {

@@ -112,7 +112,8 @@ impl World {
     }
 
     fn start_host(&mut self, index: usize) -> Agent {
-        let settings = Settings { name: (index + 1).to_string(), seed: index as u64 };
+        let settings =
+            Settings { name: (index + 1).to_string(), seed: index as u64, ..Settings::default() };
         let peers = introduced(Peers::in_memory(8, self.now.as_nanos() as u64), [agent(4).id.0]);
         let mut host = Agent::Host(self.files[index].start(settings, peers, self.now).into());
         self.load_config(index as u8 + 1, &mut host);

@@ -77,6 +77,10 @@ pub struct Args {
     #[arg(long, help_heading = "Host", value_name = "DIR", requires = "taps")]
     pub tap_namespaces: Option<PathBuf>,
 
+    /// The name servers that DHCP announces on subnets without dns_nameservers; give every host the same
+    #[arg(long, help_heading = "Host", value_name = "IP,...", value_delimiter = ',')]
+    pub dns_servers: Vec<Ipv4Addr>,
+
     /// Serve emulated VMs on this UDP address. Whoever can reach it can pose as any port
     #[arg(long, help_heading = "Host", value_name = "ADDR")]
     #[arg(hide = !HAS_LAB)]
@@ -223,6 +227,7 @@ impl Args {
         } else {
             ensure!(has_outside, "a gateway needs --outside-tun or --outside-listen");
             ensure!(!has_vms, "--taps and --vm-listen need --role host");
+            ensure!(self.dns_servers.is_empty(), "--dns-servers needs --role host");
         }
         Ok(())
     }

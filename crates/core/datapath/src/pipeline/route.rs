@@ -50,9 +50,7 @@ pub fn from_vm<'a>(
 /// goes to the port on this network that has its IP address.
 fn correct_stale_mac(view: &View, link: Ethernet, address: IpAddr) -> Option<Ethernet> {
     let (tenant, network) = (view.tenant, view.port.network);
-    if tenant.interfaces.with_mac(network, link.destination, address).is_some()
-        || tenant.ports.has_mac(network, link.destination)
-    {
+    if tenant.has_mac(network, link.destination, address) {
         return None;
     }
     let port = tenant.ports.with_address(network, address)?;

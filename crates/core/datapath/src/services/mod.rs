@@ -5,6 +5,8 @@
 pub mod dhcp;
 mod icmp;
 
+use std::net::Ipv4Addr;
+
 use meshgate_model::Mac;
 use meshgate_wire::packet::{ARP_BYTES, Arp, ArpOperation, ETHERNET_BYTES, EtherType, Ethernet};
 
@@ -16,7 +18,6 @@ const TTL: u8 = 64;
 /// The frame that says `mac` has the address that `request` asked for.
 pub fn arp_reply(request: &Arp, mac: Mac) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
     let to = request.sender_mac;
-    let link = Ethernet { destination: to, source: mac, ether_type: EtherType::ARP };
     let reply = Arp {
         operation: ArpOperation::Reply,
         sender_mac: mac,
@@ -24,8 +25,25 @@ pub fn arp_reply(request: &Arp, mac: Mac) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
         target_mac: to,
         target_ip: request.sender_ip,
     };
+    arp_frame(to, &reply)
+}
+
+/// The frame that says so unasked (RFC 5227, 2.3). It changes a cache that has the address.
+pub fn arp_announcement(address: Ipv4Addr, mac: Mac) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
+    let announcement = Arp {
+        operation: ArpOperation::Request,
+        sender_mac: mac,
+        sender_ip: address,
+        target_mac: Mac::default(),
+        target_ip: address,
+    };
+    arp_frame(Mac::BROADCAST, &announcement)
+}
+
+fn arp_frame(destination: Mac, arp: &Arp) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
+    let link = Ethernet { destination, source: arp.sender_mac, ether_type: EtherType::ARP };
     let mut frame = [0; _];
     frame[..ETHERNET_BYTES].copy_from_slice(&link.to_bytes());
-    frame[ETHERNET_BYTES..].copy_from_slice(&reply.to_bytes());
+    frame[ETHERNET_BYTES..].copy_from_slice(&arp.to_bytes());
     frame
 }

@@ -222,6 +222,12 @@ impl Tenant {
         })
     }
 
+    /// Whether a router or a port on a network has this MAC, for packets of `destination`'s family.
+    pub fn has_mac(&self, network: Id, mac: Mac, destination: IpAddr) -> bool {
+        self.interfaces.with_mac(network, mac, destination).is_some()
+            || self.ports.has_mac(network, mac)
+    }
+
     /// The port that has `address` as a fixed IP, on one of the router's own subnets.
     pub fn connected_port(&self, router: Id, address: IpAddr) -> Option<PortEntry<'_>> {
         self.ports.with_address(self.interface_towards(router, address)?.network, address)

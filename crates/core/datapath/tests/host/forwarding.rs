@@ -5,7 +5,7 @@ use meshgate_model::{AddressPair, FixedIp, Id, Object, ObjectRef, Router};
 
 use crate::world::*;
 
-fn arp(world: &mut World, vm: ObjectRef, target: &str) -> Option<Vec<u8>> {
+pub fn arp(world: &mut World, vm: ObjectRef, target: &str) -> Option<Vec<u8>> {
     let (mac, own) = (world.cloud.read(vm).mac.0, world.cloud.address(vm).octets());
     let head = [8, 6, 0, 1, 8, 0, 6, 4, 0, 1];
     let frame = [&[0xff; 6][..], &mac, &head, &mac, &own, &[0; 6], &ip(target).octets()].concat();

@@ -125,6 +125,29 @@ fn dhcp_options_are_merged_and_sent_as_bytes() {
 }
 
 #[test]
+fn dhcp_options_are_withheld_in_neutrons_ways_and_read_back_as_written() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    for (name, value, sent) in [
+        ("router", "", Some((3, vec![]))),
+        ("classless-static-route", "", Some((121, vec![]))),
+        ("dhcp_disabled", "True", Some((0, vec![1]))),
+        ("dhcp_disabled", "false", None),
+        ("lease-time", "4294967295", Some((51, vec![255; 4]))),
+    ] {
+        let port = api.port(&network);
+        let options = json!([{"opt_name": name, "opt_value": value, "ip_version": 4}]);
+        let shown = api.set("port", &port, json!({"extra_dhcp_opts": options}));
+        assert_eq!(shown["extra_dhcp_opts"], options);
+        let options = api.sent(&port).1.dhcp_options.into_iter().map(|o| (o.code, o.value));
+        assert_eq!(Vec::from_iter(options), Vec::from_iter(sent), "{name}");
+    }
+    let port = api.port(&network);
+    let empty = json!({"port": {"extra_dhcp_opts": [{"opt_name": "dns-server", "opt_value": ""}]}});
+    api.refused(&format!("PUT ports/{port}"), empty, 400, "dns-server");
+}
+
+#[test]
 fn port_security_goes_off_only_without_groups() {
     let mut api = Api::new();
     let network = api.create("network", json!({}));

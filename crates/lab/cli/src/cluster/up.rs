@@ -44,6 +44,9 @@ pub struct UpArgs {
     /// Give the gateways TUN devices NAME0, NAME1, ... as their outside (needs root)
     #[arg(long, value_name = "NAME")]
     outside_tun: Option<String>,
+    /// The name servers that DHCP announces on subnets without dns_nameservers
+    #[arg(long, value_name = "IP,...", value_delimiter = ',')]
+    dns_servers: Vec<std::net::Ipv4Addr>,
     /// Let the agents' admin sockets take the faults `cut` and `lose`
     #[arg(long)]
     allow_faults: bool,
@@ -77,6 +80,7 @@ pub async fn up(args: UpArgs) -> Result<()> {
         tls: !args.no_tls,
         taps: args.taps,
         outside_tun: args.outside_tun,
+        dns_servers: args.dns_servers,
         agent_metrics: true,
         agent_faults: args.allow_faults,
         apply_logs: args.apply_logs,

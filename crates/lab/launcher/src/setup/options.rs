@@ -61,6 +61,8 @@ pub struct Options {
     pub taps: bool,
     /// Gateway `i` reaches the outside by the TUN device with this name plus `i`, not by socket.
     pub outside_tun: Option<String>,
+    /// The hosts' default name servers.
+    pub dns_servers: Vec<std::net::Ipv4Addr>,
     /// Whether agents take offers of shared-memory rings from emulated guests.
     pub rings: bool,
     /// Whether agents serve `/metrics`. The control plane always does.
@@ -99,6 +101,7 @@ impl Options {
             tls: true,
             taps: false,
             outside_tun: None,
+            dns_servers: Vec::new(),
             rings: false,
             agent_metrics: false,
             apply_logs: false,

@@ -1,48 +1,83 @@
-//! Answers a VM's ARP requests.
+//! Answers a VM's ARP requests, and corrects its cache.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
+use ipnet::IpNet;
 use meshgate_model::Mac;
 use meshgate_wire::{
-    packet::{Arp, ArpOperation, Ethernet},
+    packet::{Arp, ArpOperation},
     stream::Wanted,
 };
 
-use crate::host::{
-    queue::Wait,
-    verdict::{Reply, SideEffect, Verdict},
-    view::HostView,
-};
+use super::{Request, Service, dhcp};
 use crate::{
     DropReason,
+    host::{
+        queue::Wait,
+        verdict::{SideEffect, Verdict},
+    },
     pipeline::View,
-    ports::LocalPort,
-    services::{self},
+    services,
+    tables::v4,
 };
 
-/// The MAC that a VM is told for an address on its network.
+pub const SERVICE: Service = Service { name: "arp", answer };
+
+/// One stale frame brings its sender the addresses of at most so many routers, besides its next hop's.
+const MAX_ANNOUNCED_ROUTERS: usize = 4;
+
+/// The MAC of the router or the bound port that has an address on a VM's network.
 pub fn resolve(view: &View<'_>, address: Ipv4Addr) -> Option<Mac> {
     let (tenant, network, address) = (view.tenant, view.port.network, address.into());
     if let Some(interface) = tenant.interfaces.with_address(network, address) {
         return Some(interface.mac);
     }
-    let mut subnets = view.port.fixed_ips.iter().filter_map(|ip| tenant.cidr(ip.subnet));
-    let length = subnets.find(|cidr| cidr.contains(&address)).map_or(31, |cidr| cidr.prefix_len());
+    let length = subnet_with(view, address).map_or(31, |cidr| cidr.prefix_len());
     tenant.ports.resolve(network, address, length).map(|(_, mac)| mac)
 }
 
-pub fn answer(
-    host: &HostView,
-    local: &LocalPort,
-    link: Ethernet,
-    payload: &[u8],
-    effects: &mut Vec<SideEffect>,
-) -> Verdict {
-    let Ok(arp) = Arp::parse(payload) else { return DropReason::Malformed.into() };
-    let view = match host.of_port(local) {
-        Ok(view) => view,
-        Err(reason) => return Verdict::Drop(reason),
-    };
+/// The address that a guest resolves to reach `destination`, if it has its subnets' routes.
+pub fn next_hop(view: &View<'_>, destination: IpAddr) -> Option<Ipv4Addr> {
+    let subnets = view.port.fixed_ips.iter();
+    let subnets = subnets.filter_map(|ip| view.tenant.subnet(ip.subnet, view.port.network));
+    let routes = subnets.flat_map(|subnet| {
+        let default = subnet.gateway.map(|gateway| (IpNet::default(), gateway));
+        let given = subnet.host_routes.into_iter().map(|route| (route.destination, route.nexthop));
+        default.into_iter().chain(given).chain([(subnet.cidr, destination)])
+    });
+    let routes = routes.filter(|(net, _)| net.contains(&destination));
+    routes.max_by_key(|(net, _)| net.prefix_len()).and_then(|(_, next)| v4(next))
+}
+
+/// For a packet that had nowhere to go. If nobody has its MAC, the guest is told who has its next
+/// hop now. The packet itself must not go there: the guest may have meant a firewall that is gone.
+pub fn correct_cache(request: &Request, destination: IpAddr, effects: &mut Vec<SideEffect>) {
+    let (view, network) = (request.view, request.view.port.network);
+    if view.tenant.has_mac(network, request.link.destination, destination) {
+        return;
+    }
+    let (next_hop, is_routed) =
+        (next_hop(view, destination), subnet_with(view, destination).is_none());
+    // The guest may have routes of its own.
+    let routers = view.tenant.interfaces.ipv4_on(network).take_while(|_| is_routed);
+    let routers = routers.filter(|it| subnet_with(view, it.address).is_some());
+    let routers = routers.filter_map(|it| v4(it.address)).filter(|&it| Some(it) != next_hop);
+    for address in next_hop.into_iter().chain(routers.take(MAX_ANNOUNCED_ROUTERS)) {
+        if let Some(mac) = resolve(view, address).filter(|&mac| mac != view.port.mac) {
+            let frame = services::arp_announcement(address, mac);
+            effects.push(SideEffect::ReportToVm(request.reply(&frame)));
+        }
+    }
+}
+
+fn subnet_with(view: &View<'_>, address: IpAddr) -> Option<IpNet> {
+    let mut subnets = view.port.fixed_ips.iter().filter_map(|ip| view.tenant.cidr(ip.subnet));
+    subnets.find(|cidr| cidr.contains(&address))
+}
+
+fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
+    let Request { port, view, link, .. } = *request;
+    let Ok(arp) = Arp::parse(request.frame.payload()) else { return DropReason::Malformed.into() };
     let is_probe = arp.sender_ip.is_unspecified();
     if link.source != arp.sender_mac || !(is_probe || view.may_send_as(link.source, arp.sender_ip))
     {
@@ -52,10 +87,10 @@ pub fn answer(
     if arp.operation == ArpOperation::Reply || is_probe || arp.sender_ip == arp.target_ip {
         return Verdict::Local(None);
     }
-    let port = local.id();
-    let Some(mac) = resolve(&view, arp.target_ip) else {
+    let mac = resolve(view, arp.target_ip).or_else(|| dhcp::server_mac(request, arp.target_ip));
+    let Some(mac) = mac else {
         effects.push(SideEffect::Want(port.tenant, Wanted::Address(arp.target_ip.into())));
         return Verdict::Defer(Wait::Config, port, DropReason::NoSuchAddress);
     };
-    Verdict::Local(Some(Reply { port, frame: services::arp_reply(&arp, mac)[..].into() }))
+    Verdict::Local(Some(request.reply(&services::arp_reply(&arp, mac))))
 }

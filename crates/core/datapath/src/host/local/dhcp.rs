@@ -1,35 +1,60 @@
 //! Answers a VM's DHCP requests.
 
-use super::{arp::resolve, build};
+use std::net::Ipv4Addr;
 
 use meshgate_model::{Mac, ObjectRef};
-use meshgate_wire::packet::Ethernet;
+use meshgate_wire::packet::{Ip, Ipv4};
 
-use crate::host::verdict::{Reply, Verdict};
-use crate::{DropReason, pipeline::View, services::dhcp, tables::v4};
+use super::{Request, Service, arp, build};
+use crate::{
+    DropReason,
+    host::verdict::{SideEffect, Verdict},
+    services::dhcp::{self, Lease},
+};
 
-/// Answers DHCP on a network without a router. Locally administered, and outside Neutron's prefix.
-const DHCP_MAC: Mac = Mac([0x02, 0x4d, 0x47, 0, 0, 0x43]);
+pub const SERVICE: Service = Service { name: "dhcp", answer };
 
-pub fn answer(
-    view: &View,
-    id: ObjectRef,
-    link: Ethernet,
-    request: &dhcp::Request<'_>,
-) -> Result<Verdict, DropReason> {
-    let View { tenant, port, .. } = *view;
-    if link.source != port.mac {
-        return Err(DropReason::Spoofed);
+/// Whether a packet is for this server. A tenant may run another, and a guest may have guests.
+#[inline]
+pub fn takes(request: &Request, packet: Ipv4<&[u8]>) -> bool {
+    dhcp::is_from_client(&packet) && is_for_us(request, packet)
+}
+
+fn is_for_us(request: &Request, packet: Ipv4<&[u8]>) -> bool {
+    let (tenant, port, to) = (request.view.tenant, request.view.port, packet.destination());
+    // The gateway of a subnet that the port has left was the server of the lease that is being renewed.
+    let is_routers = || tenant.interfaces.with_address(port.network, to.into()).is_some();
+    lease(request).is_some_and(|it| it.is_broadcast(to) || it.server == to || is_routers())
+        && dhcp::Request::parse(&packet).is_none_or(|it| it.client() == port.mac)
+}
+
+/// What ARP says of the server's address while no router and no VM has that.
+pub fn server_mac(request: &Request, address: Ipv4Addr) -> Option<Mac> {
+    lease(request).is_some_and(|it| it.server == address).then(|| spare_mac(request, address))
+}
+
+/// A router that takes the address later gets the same, so guests have nothing to relearn.
+fn spare_mac(request: &Request, address: Ipv4Addr) -> Mac {
+    Mac::of_gateway(ObjectRef { id: request.view.port.network, ..request.port }, address.into())
+}
+
+/// That of the port's first address with DHCP on.
+fn lease<'a>(Request { view, resolvers, .. }: &Request<'a>) -> Option<Lease<'a>> {
+    let (port, mtu) = (view.port, view.tenant.mtu(view.port.network)?);
+    port.fixed_ips.iter().find_map(|ip| {
+        Lease::new(port, (ip.address, view.tenant.subnet(ip.subnet, port.network)?), mtu, resolvers)
+    })
+}
+
+fn answer(request: &Request, _: &mut Vec<SideEffect>) -> Verdict {
+    let message = request.frame.ip.as_ref().and_then(|Ip::V4(it)| dhcp::Request::parse(it));
+    let Some((message, lease)) = message.zip(lease(request)) else {
+        return DropReason::Malformed.into();
+    };
+    if request.link.source != request.view.port.mac {
+        return DropReason::Spoofed.into();
     }
-    let offer = port.fixed_ips.iter().find_map(|ip| {
-        let subnet = tenant.subnet(ip.subnet, port.network).filter(|subnet| subnet.dhcp)?;
-        Some((v4(ip.address)?, subnet))
-    });
-    let (address, subnet) = offer.ok_or(DropReason::Unsupported)?;
-    let options = port.detail.as_ref().map_or(&[][..], |detail| &detail.dhcp_options);
-    let mtu = tenant.mtu(port.network).ok_or(DropReason::AdminDown)?;
-    let lease = dhcp::Lease { address, subnet: &subnet, mtu, options };
-    let server = resolve(view, lease.server()).unwrap_or(DHCP_MAC);
-    let frame = build(|out| request.reply(out, server, &lease));
-    Ok(Verdict::Local(frame.map(|frame| Reply { port: id, frame: frame.into() })))
+    let mac = arp::resolve(request.view, lease.server);
+    let mac = mac.unwrap_or_else(|| spare_mac(request, lease.server));
+    Verdict::Local(build(|out| message.reply(out, mac, &lease)).map(|it| request.reply(&it)))
 }

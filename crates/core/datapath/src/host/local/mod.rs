@@ -1,8 +1,52 @@
-//! The stages for what a host answers by itself.
+//! What a host answers by itself. A service is one file here, and one arm in [`classify`].
 
 pub mod arp;
-pub mod dhcp;
+mod dhcp;
 pub mod icmp;
+
+use std::net::Ipv4Addr;
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::packet::{EtherType, Ethernet, Ip};
+
+use super::{
+    verdict::{Reply, SideEffect, Verdict},
+    view::Frame,
+};
+use crate::pipeline::View;
+
+/// A frame from a VM whose port is up. Nothing has checked its source addresses.
+pub struct Request<'a> {
+    pub port: ObjectRef,
+    pub view: &'a View<'a>,
+    pub link: Ethernet,
+    pub frame: &'a Frame<'a>,
+    /// The operator's, for a subnet that names none.
+    pub resolvers: &'a [Ipv4Addr],
+}
+
+/// Takes a VM's frames ahead of the pipeline, so its port's groups have no say.
+pub struct Service {
+    /// For `trace`.
+    pub name: &'static str,
+    pub answer: fn(&Request, &mut Vec<SideEffect>) -> Verdict,
+}
+
+/// The service that a frame is for, if any.
+#[inline]
+pub fn classify(request: &Request) -> Option<&'static Service> {
+    match (request.link.ether_type, &request.frame.ip) {
+        (EtherType::ARP, _) => Some(&arp::SERVICE),
+        (_, Some(Ip::V4(packet))) if dhcp::takes(request, packet.view()) => Some(&dhcp::SERVICE),
+        _ => None,
+    }
+}
+
+impl Request<'_> {
+    fn reply(&self, frame: &[u8]) -> Reply {
+        Reply { port: self.port, frame: frame.into() }
+    }
+}
 
 /// The frame that `write` makes, if it says that it has made one.
 fn build(write: impl FnOnce(&mut Vec<u8>) -> bool) -> Option<Vec<u8>> {

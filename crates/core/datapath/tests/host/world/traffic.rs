@@ -89,7 +89,7 @@ impl World {
 
     /// Its DHCP client starts, and the time passes in which a RARP could follow. No relay speaks.
     pub fn discover(&mut self, vm: ObjectRef) {
-        self.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
+        self.inject(vm, &Packet::dhcp_discover(self.cloud.read(vm).mac).bytes());
         self.settle();
         self.run_until(self.now + std::time::Duration::from_secs(1));
     }

@@ -13,9 +13,6 @@ use crate::{
 
 const MAX_FIXED_IPS: usize = 32;
 
-/// OpenStack's prefix, which guests and operators recognise.
-const MAC_PREFIX: [u8; 3] = [0xfa, 0x16, 0x3e];
-
 /// Each try fails with a chance of under 1% on a network of 100,000 ports.
 const MAC_TRIES: usize = 16;
 
@@ -49,9 +46,8 @@ fn set_mac(edit: &Edit<'_>, id: Id, port: &mut Port, mac: Mac) -> Result<()> {
 }
 
 pub fn free_mac(edit: &Edit<'_>, network: Id) -> Result<Mac> {
-    let [a, b, c] = MAC_PREFIX;
     let draws = std::iter::repeat_with(|| edit.cloud.random()).take(MAC_TRIES);
-    let mut macs = draws.map(|[d, e, f, ..]| Mac([a, b, c, d, e, f]));
+    let mut macs = draws.map(|[d, e, f, ..]| Mac::openstack([d, e, f]));
     macs.find(|&mac| edit.ids(Key::Mac(network, mac)).next().is_none()).ok_or_else(|| {
         let message = format!("Unable to generate unique mac on network {}.", edit.uuid(network));
         Error::new(503, "MacAddressGenerationFailure", message)

@@ -14,7 +14,7 @@ use crate::{
 const FIELD: &str = "extra_dhcp_opts";
 const MAX_OPTIONS: usize = 32;
 
-/// With the subnet's own options, a reply then fits in one packet.
+/// With the subnet's own options, a reply then fits in 1,200 bytes.
 const MAX_OPTION_BYTES: usize = 600;
 
 #[derive(Clone, Copy)]
@@ -28,10 +28,12 @@ enum Format {
     Domains,
     /// Pairs of a prefix and a next hop, RFC 3442.
     Routes,
+    /// `true` or `false`.
+    Switch,
 }
 
 /// The options that a tenant may set, from RFC 2132 and its successors.
-const OPTIONS: [(&str, u8, Format); 26] = [
+const OPTIONS: [(&str, u8, Format); 30] = [
     ("router", 3, Format::Addresses),
     ("dns-server", 6, Format::Addresses),
     ("log-server", 7, Format::Addresses),
@@ -46,6 +48,9 @@ const OPTIONS: [(&str, u8, Format); 26] = [
     ("nis-server", 41, Format::Addresses),
     ("ntp-server", 42, Format::Addresses),
     ("netbios-ns", 44, Format::Addresses),
+    ("lease-time", 51, Format::Number(4)),
+    ("T1", 58, Format::Number(4)),
+    ("T2", 59, Format::Number(4)),
     ("vendor-class", 60, Format::Text),
     ("tftp-server", 66, Format::Text),
     ("bootfile-name", 67, Format::Text),
@@ -58,7 +63,11 @@ const OPTIONS: [(&str, u8, Format); 26] = [
     ("ms-classless-static-route", 249, Format::Routes),
     ("wpad", 252, Format::Text),
     ("server-ip-address", model::DhcpOption::NEXT_SERVER, Format::Address),
+    ("dhcp_disabled", model::DhcpOption::DISABLED, Format::Switch),
 ];
+
+/// As in Neutron, an empty value withholds the router or the routes, and is an error elsewhere.
+const MAY_BE_EMPTY: [u8; 2] = [3, 121];
 
 /// As in Neutron, options that are not named stay, and a null value removes one.
 pub fn assign(port: &mut Port, fields: Fields<'_>) -> Result<()> {
@@ -68,7 +77,8 @@ pub fn assign(port: &mut Port, fields: Fields<'_>) -> Result<()> {
         port.dhcp_options.retain(|option| lookup(&option.name).is_ok_and(|old| old.0 != code));
         port.dhcp_options.extend(value.map(|value| DhcpOption { name, value }));
     }
-    let encoded = port.dhcp_options.iter().map(encode).collect::<Result<Vec<_>>>()?;
+    let mut encoded = port.dhcp_options.iter().map(encode).collect::<Result<Vec<_>>>()?;
+    encoded.retain(|it| it.code != model::DhcpOption::DISABLED || it.value == [1]);
     if encoded.iter().map(|option| 2 + option.value.len()).sum::<usize>() > MAX_OPTION_BYTES {
         return Err(field.invalid(format_args!("They may take {MAX_OPTION_BYTES} bytes in all")));
     }
@@ -92,6 +102,9 @@ fn lookup(name: &str) -> Result<(u8, Format)> {
 
 fn encode(option: &DhcpOption) -> Result<model::DhcpOption> {
     let (code, format) = lookup(&option.name)?;
+    if option.value.is_empty() && MAY_BE_EMPTY.contains(&code) {
+        return Ok(model::DhcpOption { code, value: Vec::new() });
+    }
     let value = bytes(&option.value, format).filter(|bytes| (1..=255).contains(&bytes.len()));
     value.map(|value| model::DhcpOption { code, value }).ok_or_else(|| {
         let shown = excerpt(&option.value);
@@ -106,9 +119,10 @@ fn bytes(text: &str, format: Format) -> Option<Vec<u8>> {
         Format::Text => return Some(text.as_bytes().to_vec()),
         Format::Address => return address(text),
         Format::Number(size) => {
-            let number = text.parse::<u32>().ok().filter(|number| number >> (8 * size) == 0)?;
-            return Some(number.to_be_bytes()[4 - size..].to_vec());
+            let number = text.parse::<u64>().ok().filter(|number| number >> (8 * size) == 0)?;
+            return Some(number.to_be_bytes()[8 - size..].to_vec());
         }
+        Format::Switch => return Some(vec![text.to_lowercase().parse::<bool>().ok()?.into()]),
         Format::Addresses => items.into_iter().map(address).collect(),
         Format::Domains => items.into_iter().map(domain).collect(),
         Format::Routes => (items.chunks(2))

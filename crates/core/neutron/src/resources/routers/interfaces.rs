@@ -1,6 +1,6 @@
 //! A router's interfaces: ports that it owns, each with one address.
 
-use meshgate_model::{FixedIp, Id};
+use meshgate_model::{FixedIp, Id, Mac};
 use serde_json::{Value, json};
 
 use super::settle_subnets;
@@ -91,7 +91,9 @@ fn gateway_port(edit: &Edit<'_>, id: Id) -> Result<Port> {
         Error::senseless("router", "Subnet for router interface must have a gateway IP")
     })?;
     let mut port = ports::blank(Common::new(edit.cloud.now()), subnet.network);
-    port.object.mac = addresses::free_mac(edit, subnet.network)?;
+    let mac = Mac::of_gateway(edit.object_ref(subnet.network), address);
+    let is_free = edit.ids(Key::Mac(subnet.network, mac)).next().is_none();
+    port.object.mac = if is_free { mac } else { addresses::free_mac(edit, subnet.network)? };
     port.object.fixed_ips.push(FixedIp { subnet: id, address });
     Ok(port)
 }

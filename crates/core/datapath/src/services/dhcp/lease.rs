@@ -1,0 +1,148 @@
+//! What a port is given: its own options, or else its subnet's, or else the operator's.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use ipnet::IpNet;
+use meshgate_model::{DhcpOption, Port, Route, Subnet};
+
+use super::option;
+use crate::tables::v4;
+
+/// Neutron's default.
+const LEASE_SECONDS: u32 = 86_400;
+
+const TIMES: [u8; 3] = [option::LEASE_TIME, option::RENEWAL_TIME, option::REBINDING_TIME];
+
+/// A port's address, and all that goes with it.
+#[derive(Clone, Debug)]
+pub struct Lease<'a> {
+    /// Its fixed IP on the subnet.
+    pub address: Ipv4Addr,
+    /// The address that answers come from, and that the client sends its renewals to.
+    pub server: Ipv4Addr,
+    /// The network's MTU.
+    pub mtu: u16,
+    subnet: Subnet,
+    options: &'a [DhcpOption],
+    resolvers: &'a [Ipv4Addr],
+}
+
+impl<'a> Lease<'a> {
+    /// For the port's `address` on `subnet`. `None` if either has DHCP off. The `resolvers` are
+    /// for a subnet that names none.
+    pub fn new(
+        port: &'a Port,
+        (address, subnet): (IpAddr, Subnet),
+        mtu: u16,
+        resolvers: &'a [Ipv4Addr],
+    ) -> Option<Self> {
+        let options = port.detail.as_ref().map_or(&[][..], |detail| &detail.dhcp_options);
+        if !subnet.dhcp || options.iter().any(|it| it.code == DhcpOption::DISABLED) {
+            return None;
+        }
+        let (address, server) = (v4(address)?, v4(server_address(port, &subnet))?);
+        Some(Self { address, server, mtu, subnet, options, resolvers })
+    }
+
+    /// Whether a packet for this address is for every station of the subnet.
+    pub fn is_broadcast(&self, address: Ipv4Addr) -> bool {
+        address.is_broadcast() || self.subnet.cidr.broadcast() == address
+    }
+
+    /// The server to boot from, or zeros.
+    pub(super) fn next_server(&self) -> [u8; 4] {
+        self.own(DhcpOption::NEXT_SERVER).and_then(|it| it.try_into().ok()).unwrap_or_default()
+    }
+
+    /// The options that say how long it lasts.
+    pub(super) fn times(&self) -> impl Iterator<Item = (u8, Vec<u8>)> {
+        let default =
+            |code| (code == option::LEASE_TIME).then(|| LEASE_SECONDS.to_be_bytes().into());
+        let time =
+            move |code| Some((code, self.own(code).map(Vec::from).or_else(|| default(code))?));
+        TIMES.into_iter().filter_map(time)
+    }
+
+    /// All its other options. An empty one is withheld.
+    pub(super) fn settings(&self) -> Vec<(u8, Vec<u8>)> {
+        let routers = self.routers();
+        let routes = self.own(option::CLASSLESS_ROUTES).map(Vec::from);
+        let mtu = self.own(option::MTU).map_or(self.mtu.to_be_bytes().into(), Vec::from);
+        let mut all = vec![
+            (option::NETMASK, octets(v4(self.subnet.cidr.netmask()))),
+            (option::ROUTER, octets(routers.iter().copied())),
+            (option::DNS, octets(self.name_servers())),
+            (option::MTU, mtu),
+            (option::CLASSLESS_ROUTES, routes.unwrap_or_else(|| self.routes(routers.first()))),
+        ];
+        for DhcpOption { code, value } in self.options {
+            let is_special = *code == DhcpOption::NEXT_SERVER || TIMES.contains(code);
+            if !is_special && all.iter().all(|it| it.0 != *code) {
+                all.push((*code, value.clone()));
+            }
+        }
+        all
+    }
+
+    fn own(&self, code: u8) -> Option<&'a [u8]> {
+        self.options.iter().find(|own| own.code == code).map(|own| &own.value[..])
+    }
+
+    /// The port's own list, or else `others`. In Neutron, 0.0.0.0 stands for none.
+    fn addresses(&self, code: u8, others: impl Iterator<Item = IpAddr>) -> Vec<Ipv4Addr> {
+        let mut all: Vec<_> = match self.own(code) {
+            Some(bytes) => bytes.as_chunks::<4>().0.iter().map(|&it| it.into()).collect(),
+            None => others.filter_map(v4).collect(),
+        };
+        all.retain(|it: &Ipv4Addr| !it.is_unspecified());
+        all
+    }
+
+    fn routers(&self) -> Vec<Ipv4Addr> {
+        let by_route = self.subnet.host_routes.iter().find(|it| is_default(it));
+        let router = self.subnet.gateway.or(by_route.map(|route| route.nexthop));
+        self.addresses(option::ROUTER, router.into_iter())
+    }
+
+    fn name_servers(&self) -> Vec<Ipv4Addr> {
+        let defaults = if self.subnet.dns.is_empty() { self.resolvers } else { &[] };
+        let defaults = defaults.iter().map(|&it| it.into());
+        self.addresses(option::DNS, self.subnet.dns.iter().copied().chain(defaults))
+    }
+
+    /// A client that gets these ignores the router option, so they repeat the default route (RFC 3442).
+    fn routes(&self, router: Option<&Ipv4Addr>) -> Vec<u8> {
+        let routes = &self.subnet.host_routes;
+        let router = router.filter(|_| !routes.is_empty() && !routes.iter().any(is_default));
+        let default = router.map(|&it| Route { destination: IpNet::default(), nexthop: it.into() });
+        let mut value = Vec::new();
+        for route in routes.iter().chain(&default) {
+            if let (IpNet::V4(net), Some(nexthop)) = (route.destination, v4(route.nexthop)) {
+                value.push(net.prefix_len());
+                value.extend(&net.network().octets()[..net.prefix_len().div_ceil(8).into()]);
+                value.extend(nexthop.octets());
+            }
+        }
+        value
+    }
+}
+
+/// The subnet's gateway, or else its first address. Any will do that the guest can reach and does not
+/// have itself, because the guest's own host takes the renewals that are sent there.
+fn server_address(port: &Port, subnet: &Subnet) -> IpAddr {
+    let is_ports = |address: &IpAddr| {
+        port.fixed_ips.iter().any(|ip| ip.address == *address)
+            || port.address_pairs.iter().any(|pair| pair.cidr == IpNet::from(*address))
+    };
+    let gateway = subnet.gateway.filter(|it| subnet.cidr.contains(it));
+    let mut all = gateway.into_iter().chain(subnet.cidr.hosts());
+    all.find(|it| !is_ports(it)).unwrap_or(subnet.cidr.network())
+}
+
+fn is_default(route: &Route) -> bool {
+    route.destination.prefix_len() == 0
+}
+
+fn octets(addresses: impl IntoIterator<Item = Ipv4Addr>) -> Vec<u8> {
+    addresses.into_iter().flat_map(|it| it.octets()).collect()
+}
