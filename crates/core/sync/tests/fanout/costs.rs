@@ -49,7 +49,7 @@ fn an_edit_of_4096_routes_costs_a_relay_no_more_for_each_route_than_one_of_128()
         least_time(&mut Rig::new(2), router) / count
     };
     let (small, large) = (time_per_route(128), time_per_route(4096));
-    assert!(large < 5 * small, "{large:?} a route, against {small:?}");
+    assert!(large < 3 * small, "{large:?} a route, against {small:?}");
 }
 
 #[test]
