@@ -2,7 +2,7 @@
 
 use std::{net::Ipv4Addr, time::Duration};
 
-use meshgate_model::{Format, Formats, HostId, HostRef, ObjectRef, TenantId, Version};
+use meshgate_model::{Format, Formats, Host, HostId, HostRef, ObjectRef, TenantId, Version};
 
 use crate::{
     ranges::RangeSizes,
@@ -42,6 +42,12 @@ pub trait Cloud {
 
     /// The enrolled host of this name. A gateway is not one: it runs no VMs.
     fn host(&self, name: &str) -> Option<HostRef>;
+
+    /// Every enrolled host and gateway.
+    fn agents(&self) -> Vec<Agent>;
+
+    /// The public addresses in this range that some tenant holds. Those that rest are not among them.
+    fn held_addresses(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vec<Ipv4Addr>;
 
     /// Whether the hosts that need this bound port have applied [`Port::placed_at`], and its own
     /// host has its device.
@@ -87,6 +93,17 @@ pub trait Cloud {
 
     /// Where clients reach this API, without `/v2.0`, for links.
     fn base_url(&self) -> String;
+}
+
+/// An enrolled host or gateway.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Agent {
+    /// Which.
+    pub id: HostId,
+    /// How it was enrolled.
+    pub host: Host,
+    /// Whether a relay has it, or it is changing relays.
+    pub is_connected: bool,
 }
 
 /// Where the guest of a port with a prepared move is.

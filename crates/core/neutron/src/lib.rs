@@ -6,6 +6,7 @@
 //!
 //! ```text
 //! serve       what every collection shares: routing, ownership, bulk, lists, tags, quotas
+//! services    endpoints without a stored resource: agents, zones, address counts
 //! resources   what each kind of resource means             ranges   NAT port ranges
 //! access      who may do what with a resource              directory  whose a UUID is
 //! draft, cloud
@@ -20,10 +21,11 @@ mod http;
 pub mod ranges;
 mod resources;
 mod serve;
+mod services;
 pub mod state;
 mod steps;
 
-pub use cloud::{ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet, Whereabouts};
+pub use cloud::{Agent, ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet, Whereabouts};
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
 pub use resources::ports::bindings::{end_move, rebind};

@@ -65,8 +65,9 @@ impl PublicPool {
         self.charged.get(&tenant).copied().unwrap_or_default()
     }
 
-    pub fn any_held(&self, first: Ipv4Addr, last: Ipv4Addr) -> bool {
-        self.claims.range(first..=last).any(|(_, claim)| matches!(claim, Claim::Held(_)))
+    pub fn held(&self, first: Ipv4Addr, last: Ipv4Addr) -> impl Iterator<Item = Ipv4Addr> {
+        let claims = self.claims.range(first..=last);
+        claims.filter(|(_, claim)| matches!(claim, Claim::Held(_))).map(|(&address, _)| address)
     }
 
     /// Each resting address, after the change that released it.

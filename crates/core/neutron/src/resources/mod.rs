@@ -5,9 +5,9 @@ mod collection;
 pub mod floating_ips;
 pub mod forwardings;
 pub mod groups;
-mod listing;
 pub mod networks;
 pub mod ports;
+pub mod provider;
 pub mod public;
 pub mod routers;
 pub mod rules;
@@ -15,7 +15,6 @@ pub mod subnet_pools;
 pub mod subnets;
 
 pub use collection::{Call, Collection, Extension, Nested, View};
-pub use listing::Listing;
 
 /// Every collection.
 pub static COLLECTIONS: &[&Collection] = &[
@@ -29,6 +28,3 @@ pub static COLLECTIONS: &[&Collection] = &[
     &floating_ips::FLOATING_IPS,
     &forwardings::FORWARDINGS,
 ];
-
-/// Every listing.
-pub static LISTINGS: &[&Listing] = &[&listing::SERVICE_PROVIDERS];

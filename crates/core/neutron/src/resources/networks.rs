@@ -3,10 +3,11 @@
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, subnets};
+use super::{Call, Collection, View, provider, subnets};
 use crate::{
     Caller, Edit, Error,
     http::{Field, Result},
+    services::zones,
     state::{Common, Key, Kind, Network},
 };
 
@@ -20,16 +21,20 @@ pub static NETWORKS: Collection = Collection {
     singular: "network",
     title: "Network",
     missing: "NetworkNotFound",
-    fixed: &[],
+    fixed: &["availability_zone_hints"],
     editable: &[
         "name",
         "admin_state_up",
+        "is_default",
         "mtu",
         "port_security_enabled",
+        "provider:network_type",
+        "provider:physical_network",
+        "provider:segmentation_id",
         "router:external",
         "shared",
     ],
-    computed: &["status", "subnets"],
+    computed: &["availability_zones", "status", "subnets"],
     parent: None,
     embeds: &[Kind::Subnet],
     actions: &[],
@@ -37,6 +42,7 @@ pub static NETWORKS: Collection = Collection {
         ("external-net", "External networks"),
         ("net-mtu", "A network shows its MTU"),
         ("net-mtu-writable", "A network's MTU can be set"),
+        ("provider", "The type of a network: an overlay, or a flat external one"),
         ("tag", "Tags on networks, under the name that older clients know"),
     ],
     since: Format::FIRST,
@@ -50,18 +56,9 @@ pub static NETWORKS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let object =
         model::Network { up: true, mtu: edit.cloud.tunnel_mtu(), unknown: Default::default() };
-    save(
-        edit,
-        id,
-        Network {
-            common,
-            object,
-            external: false,
-            port_security: true,
-            unknown: Default::default(),
-        },
-        call,
-    )
+    let zone_hints = zones::read_hints(call.fields)?;
+    let network = Network { common, object, port_security: true, zone_hints, ..Network::default() };
+    save(edit, id, network, call)
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
@@ -87,6 +84,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
     if network.external && !network.object.up {
         return Err(Error::invalid("admin_state_up", "An external network cannot be taken down"));
     }
+    provider::assign(edit, id, &mut network, call)?;
     edit.put(id, network);
     if changes_role {
         for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {
@@ -120,13 +118,22 @@ fn require_unused(edit: &Edit<'_>, id: Id) -> Result<()> {
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let network = view.tenant.get::<Network>(id)?;
-    Some(json!({
+    let mut shown = json!({
         "admin_state_up": network.object.up,
+        "availability_zone_hints": network.zone_hints,
+        "availability_zones": [zones::ZONE],
         "mtu": network.object.mtu,
         "port_security_enabled": network.port_security,
         "router:external": network.external,
         "shared": false,
         "status": if network.object.up { "ACTIVE" } else { "DOWN" },
         "subnets": view.uuids(view.tenant.ids(Key::Names(id, Kind::Subnet))),
-    }))
+    });
+    if network.external {
+        shown["is_default"] = network.is_default.into();
+    }
+    if view.caller.is_admin() {
+        shown.as_object_mut()?.append(provider::show(network).as_object_mut()?);
+    }
+    Some(shown)
 }

@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use crate::{
     Error, Response,
     http::{Result, excerpt},
-    resources::{COLLECTIONS, Extension, LISTINGS},
+    resources::{COLLECTIONS, Extension},
+    services::SERVICES,
 };
 
 /// Those that `serve` itself provides.
@@ -32,8 +33,8 @@ const SHARED: &[Extension] = &[
 /// In order of alias.
 fn all() -> BTreeSet<&'static Extension> {
     let collections = COLLECTIONS.iter().flat_map(|it| it.extensions);
-    let listings = LISTINGS.iter().flat_map(|it| it.extensions);
-    SHARED.iter().chain(collections).chain(listings).collect()
+    let services = SERVICES.iter().flat_map(|it| it.extensions);
+    SHARED.iter().chain(collections).chain(services).collect()
 }
 
 pub fn read(alias: Option<&str>) -> Result<Response> {

@@ -3,6 +3,7 @@
 mod extensions;
 mod filter;
 mod list;
+mod listing;
 mod page;
 mod quotas;
 mod read;

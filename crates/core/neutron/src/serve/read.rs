@@ -4,7 +4,7 @@ use meshgate_model::Id;
 use serde_json::json;
 
 use super::{
-    Request, extensions, list, quotas,
+    Request, extensions, list, listing, quotas,
     route::{Item, QuotaRoute, Route, require_under},
     tags,
 };
@@ -17,6 +17,7 @@ use crate::{
         COLLECTIONS, Collection, View,
         action::{Action, Run},
     },
+    services::{Asked, Endpoint, Serve},
     state::Key,
 };
 
@@ -44,7 +45,7 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
         Route::Item(item, _) => reader
             .find(item)
             .map_or(0, |(tenant, id)| weight(item.collection, &tenant, id, COSTLY_WEIGHT)),
-        Route::Quotas(QuotaRoute::All) => COSTLY_WEIGHT,
+        Route::Quotas(QuotaRoute::All) | Route::Service(..) => COSTLY_WEIGHT,
         _ => 0,
     };
     cost >= COSTLY_WEIGHT
@@ -69,10 +70,7 @@ impl<'a> Reader<'a> {
             Route::Index => Ok(self.index()),
             Route::Project(_) => Err(Error::no_such_path()),
             Route::Extensions(alias) => extensions::read(alias.as_deref()),
-            Route::Listing(listing) => {
-                let rows = (listing.rows)(self.cloud, &self.request.caller)?;
-                list::plain(&self.request.query, listing.plural, rows)
-            }
+            Route::Service(endpoint, segment) => self.serve(endpoint, segment),
             Route::Quotas(route) => quotas::read(self, route),
             Route::Collection(collection, under) => {
                 let under = under.as_ref().map(|item| self.find(item)).transpose()?;
@@ -85,6 +83,16 @@ impl<'a> Reader<'a> {
                 tags::read(common.map_or(&[], |common| &common.tags), tag.as_ref())
             }
             Route::Action(item, action, segment) => self.act(item, action, segment),
+        }
+    }
+
+    fn serve(self, endpoint: &Endpoint, segment: &str) -> Result<Response> {
+        let Request { caller, query, .. } = self.request;
+        let asked = Asked { cloud: self.cloud, caller, segment, query, body: self.request.body() };
+        match endpoint.serve {
+            Serve::List(of) => listing::read(self, endpoint.path, of, asked),
+            Serve::Read(read) => read(asked),
+            Serve::Write(_) => Err(Error::no_such_method()),
         }
     }
 

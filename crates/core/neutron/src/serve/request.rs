@@ -11,6 +11,7 @@ use crate::{
         Collection,
         action::{Action, Class},
     },
+    services::{Serve, project_in},
     state::Kind,
 };
 
@@ -58,8 +59,8 @@ impl Request {
         body: &[u8],
         if_match: Option<&str>,
     ) -> Result<Self> {
-        let method = Method::parse(method)?;
-        let route = Route::parse(path, method)?;
+        let (method, query) = (Method::parse(method)?, Query::parse(query)?);
+        let route = Route::parse(path, method, &query)?;
         if method != Method::Get && caller.role == Role::Reader {
             return Err(Error::forbidden("Changing a project", "the member role"));
         }
@@ -71,13 +72,16 @@ impl Request {
         let has_body = matches!(method, Method::Post | Method::Put) && !takes_none;
         let body = if has_body { read_body(body)? } else { Map::new() };
         let if_match = if_match.filter(|text| text.trim() != "*").map(read_if_match).transpose()?;
-        Ok(Self { caller, method, route, query: Query::parse(query)?, body, if_match })
+        Ok(Self { caller, method, route, query, body, if_match })
     }
 
     /// Whether it goes to [`Draft::write`](crate::Draft::write), not to
     /// [`read`](crate::read).
     pub fn is_write(&self) -> bool {
-        self.method != Method::Get
+        match self.route {
+            Route::Service(endpoint, _) => matches!(endpoint.serve, Serve::Write(_)),
+            _ => self.method != Method::Get,
+        }
     }
 
     /// Whether it is a DELETE.
@@ -114,7 +118,8 @@ impl Request {
     pub fn is_far_reaching(&self) -> bool {
         let router = self.body.get("router");
         let has_dependants = |kind| !matches!(kind, Kind::Port | Kind::Rule | Kind::PortForwarding);
-        matches!(self.route, Route::Action(_, action, _) if action.class == Class::FarReaching)
+        matches!(self.route, Route::Service(..))
+            || matches!(self.route, Route::Action(_, action, _) if action.class == Class::FarReaching)
             || matches!(&self.route, Route::Item(it, _) if self.is_delete() && has_dependants(it.collection.kind))
             || router.is_some_and(|router| router.get("external_gateway_info").is_some())
     }
@@ -155,6 +160,9 @@ impl Request {
             (_, Some(owner)) => Target::of_object(&owner.id),
             (Route::Quotas(QuotaRoute::Limits(project)) | Route::Project(project), _) => {
                 (project.len() <= MAX_TEXT_CHARS).then(|| Target::of_project(project))
+            }
+            (Route::Service(_, segment), _) => {
+                project_in(segment, &self.caller).ok().map(Target::of_project)
             }
             (Route::Collection(collection, _), _) => {
                 let first = *self.new_resources(collection).ok()?.0.first()?;

@@ -7,8 +7,9 @@ use percent_encoding::percent_decode_str;
 
 use crate::{
     Error, Tenant,
-    http::{Method, Result},
-    resources::{COLLECTIONS, Collection, LISTINGS, Listing, action::Action},
+    http::{Method, Query, Result},
+    resources::{COLLECTIONS, Collection, action::Action},
+    services::{Endpoint, SERVICES},
 };
 
 /// One resource, by an id that is not yet known to be good.
@@ -23,7 +24,8 @@ pub struct Item {
 pub enum Route {
     Index,
     Extensions(Option<String>),
-    Listing(&'static Listing),
+    /// One of a service's endpoints, with what stood for the `*` in its path.
+    Service(&'static Endpoint, String),
     /// No path leads here. It is the write that gives a project what every tenant starts with.
     Project(String),
     Quotas(QuotaRoute),
@@ -48,11 +50,15 @@ pub enum QuotaRoute {
 }
 
 impl Route {
-    pub fn parse(path: &str, method: Method) -> Result<Self> {
+    pub fn parse(path: &str, method: Method, query: &Query) -> Result<Self> {
         let decoded = decode(path).ok_or_else(Error::no_such_path)?;
         let segments: Vec<&str> = decoded.iter().map(AsRef::as_ref).collect();
-        if let Some(listing) = LISTINGS.iter().find(|it| after(it.path, &segments) == Some(&[])) {
-            return Ok(Self::Listing(listing));
+        let endpoints = SERVICES.iter().flat_map(|service| service.endpoints);
+        let takes = |it: &Endpoint| {
+            it.method == method && it.parameter.is_none_or(|name| !query.all(name).is_empty())
+        };
+        if let Some((endpoint, segment)) = choose(endpoints, |it| it.path, &segments, takes)? {
+            return Ok(Self::Service(endpoint, segment));
         }
         Ok(match segments[..] {
             [] => Self::Index,
@@ -88,14 +94,10 @@ impl Route {
             &["tags", tag] => return Ok(Self::Tags(item, Some(tag.into()))),
             _ => {}
         }
-        let fitting = |action: &'static Action| Some((action, fit(action.path, below)?));
-        let mut actions = collection.actions.iter().filter_map(fitting).peekable();
-        if actions.peek().is_none() {
-            return Self::of_resources(collections, Some(item), below, method);
+        match choose(collection.actions.iter(), |it| it.path, below, |it| it.method == method)? {
+            Some((action, segment)) => Ok(Self::Action(item, action, segment)),
+            None => Self::of_resources(collections, Some(item), below, method),
         }
-        let (action, segment) =
-            actions.find(|(it, _)| it.method == method).ok_or_else(Error::no_such_method)?;
-        Ok(Self::Action(item, action, segment.into()))
     }
 
     /// The outermost resource in the path.
@@ -126,19 +128,40 @@ fn decode(path: &str) -> Option<Vec<Cow<'_, str>>> {
         .collect()
 }
 
-/// What follows `path` in `segments`. Clients write hyphens and underscores alike.
+/// Clients write hyphens and underscores alike.
+fn is_same(name: &str, given: &str) -> bool {
+    given.split(['-', '_']).eq(name.split(['-', '_']))
+}
+
+/// The first candidate at this path that `takes` the request, and what stands for its `*`.
+/// `None` if there is none at this path.
+fn choose<T>(
+    candidates: impl Iterator<Item = &'static T>,
+    path_of: impl Fn(&T) -> &str,
+    segments: &[&str],
+    takes: impl Fn(&T) -> bool,
+) -> Result<Option<(&'static T, String)>> {
+    let mut there = candidates.filter_map(|it| Some((it, fit(path_of(it), segments)?))).peekable();
+    if there.peek().is_none() {
+        return Ok(None);
+    }
+    let (chosen, segment) = there.find(|(it, _)| takes(it)).ok_or_else(Error::no_such_method)?;
+    Ok(Some((chosen, segment.into())))
+}
+
+/// What follows `path` in `segments`.
 fn after<'a, 's>(path: &str, segments: &'a [&'s str]) -> Option<&'a [&'s str]> {
     path.split('/').try_fold(segments, |segments, name| {
         let (first, rest) = segments.split_first()?;
-        first.split(['-', '_']).eq(name.split(['-', '_'])).then_some(rest)
+        is_same(name, first).then_some(rest)
     })
 }
 
-/// If `segments` are an action's `path`, the one that stands for its `*`, or else "".
+/// If `segments` are `path`, the one that stands for its `*`, or else "".
 fn fit<'a>(path: &str, segments: &[&'a str]) -> Option<&'a str> {
     let pairs = || path.split('/').zip(segments.iter().copied());
     let fits = path.split('/').count() == segments.len()
-        && pairs().all(|(name, given)| name == "*" || name == given);
+        && pairs().all(|(name, given)| name == "*" || is_same(name, given));
     fits.then(|| pairs().find(|&(name, _)| name == "*").map_or("", |(_, given)| given))
 }
 
@@ -166,7 +189,8 @@ mod tests {
 
     #[test]
     fn an_action_takes_only_its_own_methods() {
-        let parse = |method| Route::parse("/v2.0/ports/1/bindings/h1/activate", method);
+        let parse =
+            |method| Route::parse("/v2.0/ports/1/bindings/h1/activate", method, &Query::default());
         assert!(matches!(parse(Method::Put), Ok(Route::Action(_, _, host)) if host == "h1"));
         assert_eq!(parse(Method::Post).unwrap_err().status, 405);
     }

@@ -17,6 +17,7 @@ use crate::{
         Call, Collection, View,
         action::{Action, Arguments, Run},
     },
+    services::{Endpoint, Serve, project_in},
     state::{Common, Kind},
 };
 
@@ -73,6 +74,10 @@ impl Request {
             (Route::Action(item, action, segment), _) => self.act(edit, item, action, segment),
             (Route::Quotas(QuotaRoute::Limits(project)), Method::Put | Method::Delete) => {
                 quotas::write(self, edit, project)
+            }
+            (Route::Service(Endpoint { serve: Serve::Write(write), .. }, segment), _) => {
+                project_in(segment, &self.caller)?;
+                write(edit, &self.caller)
             }
             (Route::Project(_), _) => Ok(Response::empty(204)),
             _ => Err(Error::no_such_method()),

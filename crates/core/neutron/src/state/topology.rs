@@ -51,6 +51,12 @@ impl Tenant {
         self.scan(Key::Address(subnet, LOWEST)..=Key::Address(subnet, HIGHEST)).map(|(_, id)| id)
     }
 
+    /// Those addresses.
+    pub(crate) fn addresses_on(&self, subnet: Id) -> impl Iterator<Item = IpAddr> + '_ {
+        let keys = self.scan(Key::Address(subnet, LOWEST)..=Key::Address(subnet, HIGHEST));
+        keys.filter_map(|(key, _)| if let Key::Address(_, it) = key { Some(it) } else { None })
+    }
+
     /// A router's interfaces, each of which has exactly one address.
     pub fn interfaces(&self, router: Id) -> impl Iterator<Item = (Id, &Port)> {
         self.scan(Key::Interface(router, LOWEST)..=Key::Interface(router, HIGHEST))

@@ -54,6 +54,35 @@ pub struct Network {
     /// What its new ports start with.
     #[schema(3)]
     pub port_security: bool,
+    /// The `provider` attributes, if any were given.
+    #[schema(10)]
+    pub provider: Option<Provider>,
+    /// Whether it is the external network that automatic topologies are routed to.
+    #[schema(11)]
+    pub is_default: bool,
+    /// If it is its project's automatic topology, the router that was made with it.
+    #[schema(12)]
+    pub auto_router: Option<Id>,
+    /// Its `availability_zone_hints`.
+    #[schema(13)]
+    pub zone_hints: Vec<String>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
+/// A network's `provider` attributes. Hosts never hear of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct Provider {
+    /// As it was given.
+    #[schema(1)]
+    pub network_type: String,
+    /// Only a flat network has one.
+    #[schema(2)]
+    pub physical_network: Option<String>,
+    /// Only an overlay may have one.
+    #[schema(3)]
+    pub segmentation_id: Option<u32>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -163,6 +192,9 @@ pub struct Port {
     /// No other port had its device name when it was made. Release 0.1.0 did not see to that.
     #[schema(9)]
     pub had_unique_name: bool,
+    /// It was made with an empty list of addresses, so Nova must not demand one.
+    #[schema(20)]
+    pub is_unaddressed: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -237,6 +269,9 @@ pub struct Router {
     /// Its address on an external network.
     #[schema(2)]
     pub gateway: Option<PublicAddress>,
+    /// Its `availability_zone_hints`.
+    #[schema(10)]
+    pub zone_hints: Vec<String>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -3,13 +3,17 @@
 use std::{cell::Cell, collections::BTreeMap, net::Ipv4Addr};
 
 use meshgate_model::{Format, Formats, HostId, HostRef, ObjectRef, TenantId};
-use meshgate_neutron::{ClaimError, Claims, Cloud, PublicSubnet, Quotas, Tenant, state::Port};
+use meshgate_neutron::{
+    Agent, ClaimError, Claims, Cloud, PublicSubnet, Quotas, Tenant, state::Port,
+};
 
 #[derive(Default)]
 pub struct Memory {
     pub tenants: BTreeMap<TenantId, Tenant>,
     /// Set while some process is too old for this release's features.
     pub old_format: Option<Format>,
+    pub agents: Vec<Agent>,
+    pub addresses: Addresses,
     draws: Cell<u128>,
 }
 
@@ -38,6 +42,14 @@ impl Cloud for Memory {
     fn host(&self, name: &str) -> Option<HostRef> {
         let number: u16 = name.strip_prefix("host-")?.parse().ok()?;
         Some(HostRef { id: HostId(number.into()), tunnel: (Ipv4Addr::LOCALHOST, number).into() })
+    }
+
+    fn agents(&self) -> Vec<Agent> {
+        self.agents.clone()
+    }
+
+    fn held_addresses(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vec<Ipv4Addr> {
+        self.addresses.0.range(first..=last).map(|it| *it.0).collect()
     }
 
     fn is_active(&self, _: ObjectRef, _: &Port) -> bool {

@@ -76,7 +76,14 @@ fn check_ports(tenant: &Tenant) {
             detail.abandoned.iter().all(|&g| detail.previous.iter().any(|b| b.generation == g))
         );
         let ranged: BTreeSet<_> = detail.ranges.iter().map(|range| range.router).collect();
-        assert!(ranged.iter().all(|router| tenant.snat_routers(port).contains(router)));
+        // A router with static routes may translate for a port beyond its own subnets.
+        let serves_afar = |id| {
+            let router = &tenant.get::<Router>(id).unwrap().object;
+            router.external && router.snat && !router.routes.is_empty()
+        };
+        assert!(
+            ranged.iter().all(|&id| tenant.snat_routers(port).contains(&id) || serves_afar(id))
+        );
     }
 }
 

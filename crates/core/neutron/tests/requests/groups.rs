@@ -84,6 +84,9 @@ fn a_write_keeps_one_old_copy_of_what_it_edits_many_times() {
     );
     let request =
         Request::parse(caller, "POST", "/v2.0/security-group-rules", "", body.as_bytes(), None);
-    assert_eq!(draft.write(&request.unwrap(), &api.cloud, &mut api.addresses).status, 201);
+    assert_eq!(
+        draft.write(&request.unwrap(), &api.cloud, &mut api.cloud.addresses.clone()).status,
+        201
+    );
     assert_eq!(draft.replaced(0).count(), 1);
 }

@@ -4,14 +4,10 @@ use meshgate_model::{self as model, Change, Epoch, ObjectRef};
 use meshgate_neutron::{Caller, Cloud, Draft, Request, Response, Role, Tenant, read, state::Port};
 use serde_json::{Value, json};
 
-use crate::{
-    cloud::{Addresses, Memory},
-    consistency,
-};
+use crate::{cloud::Memory, consistency};
 
 pub struct Api {
     pub cloud: Memory,
-    pub addresses: Addresses,
     /// The id of the external network.
     pub public: String,
     /// What the last request stored.
@@ -32,7 +28,6 @@ impl Api {
     pub fn new() -> Self {
         let mut api = Self {
             cloud: Memory::default(),
-            addresses: Addresses::default(),
             public: String::new(),
             change: None,
             if_match: None,
@@ -80,7 +75,7 @@ impl Api {
         let id = request.target().tenant;
         let mut stored = self.cloud.tenant(id).unwrap_or_else(|| Tenant::new(id));
         let mut draft = Draft::begin(stored.clone(), Epoch(0));
-        let mut addresses = self.addresses.clone();
+        let mut addresses = self.cloud.addresses.clone();
         let response = draft.write(request, &self.cloud, &mut addresses);
         let (written, change) = draft.finish();
         if let Some(change) = &change {
@@ -89,7 +84,7 @@ impl Api {
             assert!(stored == written, "the change does not rebuild the tenant: {request:?}");
             consistency::check(&stored, &addresses);
             self.cloud.tenants.insert(id, stored);
-            self.addresses = addresses;
+            self.cloud.addresses = addresses;
         }
         self.change = change;
         response

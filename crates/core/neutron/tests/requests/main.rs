@@ -17,4 +17,5 @@ mod lists;
 mod moves;
 mod ports;
 mod routers;
+mod services;
 mod standard;

@@ -44,7 +44,7 @@ fn routes_are_set_whole_or_one_by_one_and_pin_their_interface() {
     api.refused(&format!("DELETE routers/{router}"), json!(null), 409, "RouterInUse");
     api.ok(&detach, json!({"subnet_id": subnet}));
     api.delete(&format!("routers/{router}"));
-    assert!(api.addresses.0.is_empty());
+    assert!(api.cloud.addresses.0.is_empty());
 }
 
 #[test]
@@ -69,11 +69,11 @@ fn ranges_come_and_go_with_the_way_outside() {
     assert!(!has_ranges(&api));
     api.sign_in("admin").set("port", &port, json!({"binding:host_id": "host-1"}));
     assert!(has_ranges(&api));
-    let held = api.addresses.0.clone();
+    let held = api.cloud.addresses.0.clone();
     for snat in [false, true] {
         let gateway = json!({"network_id": api.public, "enable_snat": snat});
         api.set("router", &router, json!({"external_gateway_info": gateway}));
-        assert_eq!((has_ranges(&api), &api.addresses.0), (snat, &held));
+        assert_eq!((has_ranges(&api), &api.cloud.addresses.0), (snat, &held));
     }
     for (action, expected) in [("remove", false), ("add", true)] {
         let line = format!("PUT routers/{router}/{action}_router_interface");
@@ -81,7 +81,7 @@ fn ranges_come_and_go_with_the_way_outside() {
         assert_eq!(has_ranges(&api), expected);
     }
     api.set("router", &router, json!({"external_gateway_info": {}}));
-    assert!(!has_ranges(&api) && api.addresses.0.is_empty());
+    assert!(!has_ranges(&api) && api.cloud.addresses.0.is_empty());
 }
 
 #[test]
@@ -95,5 +95,5 @@ fn a_busy_router_shows_its_further_addresses_and_gives_them_back() {
     api.set("router", &router, json!({"external_gateway_info": gateway}));
     assert_eq!(api.records(), 0);
     api.set("router", &router, json!({"external_gateway_info": null}));
-    assert!(api.addresses.0.is_empty());
+    assert!(api.cloud.addresses.0.is_empty());
 }

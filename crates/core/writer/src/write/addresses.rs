@@ -228,7 +228,7 @@ impl Claims for Addresses<'_> {
 
     fn in_use(&self, subnet: &PublicSubnet) -> bool {
         self.relied_on_disuse.set(true);
-        self.pool.any_held(subnet.cidr.network(), subnet.cidr.broadcast())
+        self.pool.held(subnet.cidr.network(), subnet.cidr.broadcast()).next().is_some()
     }
 
     fn may_grant(&self) -> bool {

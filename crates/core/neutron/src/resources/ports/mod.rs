@@ -44,7 +44,7 @@ pub static PORTS: Collection = Collection {
         "binding:profile",
         "binding:vnic_type",
     ],
-    computed: &["status", "binding:vif_type", "binding:vif_details"],
+    computed: &["ip_allocation", "status", "binding:vif_type", "binding:vif_details"],
     parent: Some("network_id"),
     embeds: &[],
     actions: bindings::ACTIONS,
@@ -53,6 +53,7 @@ pub static PORTS: Collection = Collection {
         ("binding", "Port binding"),
         ("binding-extended", "Several bindings for a port, for live migration"),
         ("extra_dhcp_opt", "Extra DHCP options"),
+        ("ip_allocation", "A port shows whether it was made without an address"),
         ("ip-substring-filtering", "Ports filtered by a part of their address"),
         ("port-security", "Port security can be turned off"),
         ("port-security-groups-filtering", "Ports filtered by security group"),
@@ -84,6 +85,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     if fields.given("fixed_ips").is_none() {
         port.object.fixed_ips.extend(addresses::any_address(edit, network)?);
     }
+    port.is_unaddressed = fields.given("fixed_ips").is_some_and(|ips| *ips.value == json!([]));
     security::join_default_group(edit, &mut port, fields)?;
     save(edit, id, port, call)
 }
@@ -188,6 +190,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "device_owner": port.device_owner,
         "extra_dhcp_opts": dhcp::show(port),
         "fixed_ips": fixed_ips.collect::<Value>(),
+        "ip_allocation": if port.is_unaddressed { "none" } else { "immediate" },
         "mac_address": object.mac.to_string(),
         "network_id": view.tenant.uuid(object.network),
         "port_security_enabled": object.port_security,

@@ -17,6 +17,7 @@ use crate::{
     Caller, Edit, Error, Response,
     http::{Field, Method::Put, Result},
     ranges,
+    services::zones,
     state::{Common, Key, Kind, Port, Router},
 };
 
@@ -27,9 +28,9 @@ pub static ROUTERS: Collection = Collection {
     singular: "router",
     title: "Router",
     missing: "RouterNotFound",
-    fixed: &[],
+    fixed: &["availability_zone_hints"],
     editable: &["name", "admin_state_up", "external_gateway_info", "routes"],
-    computed: &["status"],
+    computed: &["availability_zones", "status"],
     parent: None,
     embeds: &[],
     actions: ACTIONS,
@@ -65,7 +66,8 @@ fn remove_interface(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let object = model::Router { up: true, ..Default::default() };
-    edit.put(id, Router { common, object, gateway: None, unknown: Default::default() });
+    let zone_hints = zones::read_hints(call.fields)?;
+    edit.put(id, Router { common, object, zone_hints, ..Router::default() });
     update(edit, id, call)
 }
 
@@ -109,6 +111,8 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let router = view.tenant.get::<Router>(id)?;
     Some(json!({
         "admin_state_up": router.object.up,
+        "availability_zone_hints": router.zone_hints,
+        "availability_zones": [zones::ZONE],
         "external_gateway_info": gateway::show(view.tenant, id, router),
         "routes": router.object.routes,
         "status": "ACTIVE",
