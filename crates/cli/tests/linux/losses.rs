@@ -1,6 +1,6 @@
 //! Datagrams that nobody sends again, on a machine that may be busy.
 //!
-//! An agent that gets no CPU for 100 ms must drop what has waited for it, so a packet that meets such a
+//! A busy agent that gets no CPU for 100 ms drops what has waited for it, so a packet that meets such a
 //! stall proves nothing. That takes two witnesses: the kernel must show the stall while this very packet
 //! was under way, and the agent must have counted a drop for it. Any other loss fails the test.
 

@@ -18,7 +18,7 @@ use crate::{
     eventually,
     losses::{Losses, next_datagram, timed},
     namespace::Namespace,
-    stalls::MAX_WAIT,
+    stalls::{MAX_AGE, MAX_WAIT},
     tenant::{OPEN_PORT, Tenant},
 };
 
@@ -40,7 +40,7 @@ fn a_stall_excuses_only_the_packet_that_met_it() {
     signal(&cloud, "host-0", Signal::STOP);
     sleep(2 * MAX_WAIT);
     let during = [timed(send)];
-    sleep(2 * MAX_WAIT);
+    sleep(MAX_AGE + MAX_WAIT);
     signal(&cloud, "host-0", Signal::CONT);
     assert_eq!(next_datagram(&server), None);
     assert!(!losses.are_excused(&cloud, &[before]));
@@ -48,7 +48,25 @@ fn a_stall_excuses_only_the_packet_that_met_it() {
     assert!(!losses.are_excused(&cloud, &during), "one drop has excused two losses");
 }
 
-/// No pause lasts 100 ms, and the agent runs too briefly between them to empty the TAP.
+#[test]
+fn a_short_stall_of_an_agent_with_a_light_load_loses_nothing() {
+    let Some(cloud) = Cloud::start() else { return };
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    guest.ping(SERVER, "");
+    let server = cloud.internet.inside(|| UdpSocket::bind((SERVER, OPEN_PORT)).unwrap());
+    for _ in 0..10 {
+        let client = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
+        signal(&cloud, "host-0", Signal::STOP);
+        let sent = timed(|| _ = client.send_to(b"?", (SERVER, OPEN_PORT)).unwrap());
+        sleep(2 * MAX_WAIT);
+        signal(&cloud, "host-0", Signal::CONT);
+        // A busy machine may have made the stall a long one.
+        let was_short = sent.start.elapsed() < MAX_AGE / 2;
+        assert!(next_datagram(&server).is_some() || !was_short);
+    }
+}
+
+/// No pause lasts a second, and the agent runs too briefly between them to empty the TAP.
 #[test]
 fn short_pauses_add_up_for_the_frames_that_wait_through_them() {
     /// What the agent may have decided on in time and not yet written: nine batches, and a little.
@@ -77,7 +95,7 @@ fn short_pauses_add_up_for_the_frames_that_wait_through_them() {
         // Each is longer than the last, so that no two are written as one.
         (1..=900).for_each(|length| _ = send(&vec![round; length]));
         for _ in 0..2 {
-            sleep(MAX_WAIT * 3 / 5);
+            sleep(MAX_AGE * 3 / 5);
             arrivals(round);
             kill_process(agent, Signal::CONT).unwrap();
             let end = Instant::now() + MAX_WAIT / 20;

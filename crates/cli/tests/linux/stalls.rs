@@ -8,8 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// An agent must drop what may have waited longer than this. It is the documents' figure, not the code's.
+/// A busy agent drops what may have waited longer than the first, and any agent must after the second.
+/// They are the documents' figures, not the code's.
 pub const MAX_WAIT: Duration = Duration::from_millis(100);
+pub const MAX_AGE: Duration = Duration::from_secs(1);
 
 const SAMPLE_GAP: Duration = Duration::from_millis(10);
 

@@ -106,7 +106,7 @@ reasons! {
     AlreadyForwarded = "already_forwarded",
     /// It had to wait, and there was no room.
     HoldFull = "hold_full",
-    /// It waited for this agent for more than 100 ms.
+    /// It waited for this agent for more than 1 s, or for 100 ms while that was busy.
     Overdue = "overdue",
     /// It would open a connection, and this agent has fallen behind.
     Overloaded = "overloaded",

@@ -52,7 +52,7 @@ pub fn open(
     Ok(Opened { sealed, from, came: admission.came(), is_retry: false })
 }
 
-/// The next step. The sender may be owed a word about its session or its clock, which `reply` then gets.
+/// The next step. The sender may be owed a reply about its session or its clock, which `reply` then gets.
 #[inline]
 pub fn accept(
     (endpoint, admission): (&mut Endpoint, &mut Admission),
@@ -74,7 +74,6 @@ pub fn accept(
         // Its sender has answered for another session.
         Err(Refusal::Unproved) if *is_retry => return Err(DropReason::Replayed),
         Err(Refusal::Unproved) => Ok(Taken::Held(Opened { is_retry: true, ..*opened })),
-        Err(Refusal::Unprovable) => Err(DropReason::Unproved),
         Err(Refusal::Replayed) => Err(DropReason::Replayed),
     };
     if let Some(owed) = owed {

@@ -7,6 +7,7 @@ use std::{
     collections::VecDeque, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
 };
 
+use meshgate_datapath::overload::CpuUse;
 use meshgate_datapath::{Arrival, Settings, gateway::GatewaySettings};
 use meshgate_model::{Generation, ObjectRef, TenantId, Version};
 use meshgate_testkit::{
@@ -142,6 +143,9 @@ impl World {
         self.now += Duration::from_millis(1);
         let (index, now) = (usize::from(choice & 1), self.now);
         let arrival = Arrival { now, waited: self.waited };
+        if !self.waited.is_zero() {
+            self.agents.iter_mut().for_each(|it| it.load().note_cpu(CpuUse::FULL, now));
+        }
         let port = ObjectRef { tenant: TENANT, id: if choice & 2 == 0 { MOVER } else { STAYER } };
         let Ok([Agent::Host(host), Agent::Gateway(gateway)]) =
             self.agents.get_disjoint_mut([index, 2])

@@ -5,6 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use meshgate_datapath::{
     Arrival, Host, Sink,
     gateway::{Gateway, GatewaySink},
+    overload::Load,
 };
 use meshgate_model::{TenantId, Version};
 use meshgate_wire::stream::Update;
@@ -45,6 +46,14 @@ impl Agent {
         match self {
             Self::Host(host) => host.learn_revocations(news),
             Self::Gateway(gateway) => gateway.learn_revocations(news),
+        }
+    }
+
+    /// Where to say how much of its CPU and its link it uses.
+    pub fn load(&mut self) -> &mut Load {
+        match self {
+            Self::Host(host) => host.load(),
+            Self::Gateway(gateway) => gateway.load(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
-    num::NonZeroU16,
+    num::{NonZeroU16, NonZeroU32},
     path::PathBuf,
 };
 
@@ -58,6 +58,11 @@ pub struct Args {
     /// The UDP address that it was enrolled with, where other agents reach it
     #[arg(long, value_name = "ADDR")]
     pub tunnel: SocketAddr,
+
+    /// What the way to other agents carries, if that is less than its device does, as under a hypervisor's
+    /// limit [default: the device's speed or tbf rate; 10000 if it states neither]
+    #[arg(long, value_name = "MBIT_S")]
+    pub link_mbit_s: Option<NonZeroU32>,
 
     /// Every relay
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
@@ -139,6 +144,11 @@ pub struct Args {
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     #[arg(hide = !HAS_LAB)]
     pub moderation_us: u16,
+
+    /// How many agents share this machine's cores and link; each sheds only if it uses a real part of its share
+    #[arg(long, value_name = "N", default_value = "1")]
+    #[arg(hide = !HAS_LAB)]
+    pub agents_on_machine: NonZeroU16,
 
     /// Serve /metrics and /healthz on this address
     #[arg(long, help_heading = "Watching", value_name = "ADDR")]

@@ -22,6 +22,11 @@ pub fn slewed() -> Duration {
     Duration::from_nanos(nanos(ClockId::Monotonic).try_into().unwrap_or_default())
 }
 
+/// What the calling thread has used.
+pub fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 /// Goes on from the offset of an earlier agent of this boot, and returns the one in use. Without one it
 /// begins at the usual clock, by which release 0.1.0 has dated its files.
 pub fn resume(offset: Option<i64>) -> i64 {

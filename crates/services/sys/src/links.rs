@@ -16,7 +16,11 @@ use crate::{
 };
 
 /// From `linux/ethtool.h`.
+const ETHTOOL_GSET: u32 = 0x1;
 const ETHTOOL_GLINK: u32 = 0xa;
+
+/// The size of an `ethtool_cmd`, which is the longer of their replies.
+const ETHTOOL_WORDS: usize = 11;
 
 /// A `nlmsghdr` and an `ifinfomsg`. The attributes that follow them are not needed.
 const EVENT_BYTES: usize = 32;
@@ -106,17 +110,9 @@ impl Links {
     /// The device of this name, if there is one.
     pub fn query(&self, name: &str) -> Option<Link> {
         let ifindex = index(name)?;
-        let mut value = [ETHTOOL_GLINK, 0];
-        // SAFETY: `ifreq` is plain C data, for which zeros are valid.
-        let mut request: libc::ifreq = unsafe { mem::zeroed() };
-        for (to, from) in request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(name.bytes()) {
-            *to = from as libc::c_char;
-        }
-        request.ifr_ifru.ifru_data = value.as_mut_ptr().cast();
-        let fd = self.0.as_raw_fd();
-        // SAFETY: this reads one `ifreq`, whose name ends in a zero, and writes to the
-        // `ethtool_value` that it points at: two `u32`s that outlive the call.
-        let asked = check(unsafe { libc::ioctl(fd, libc::SIOCETHTOOL as _, &raw mut request) });
+        let mut value = [0; ETHTOOL_WORDS];
+        value[0] = ETHTOOL_GLINK;
+        let asked = ethtool(&self.0, name, &mut value);
         // A driver that cannot say is taken to have carrier, as the kernel does.
         Some(Link { ifindex, carrier: asked.is_err() || value[1] != 0 })
     }
@@ -126,6 +122,32 @@ impl AsRawFd for Links {
     fn as_raw_fd(&self) -> RawFd {
         self.0.as_raw_fd()
     }
+}
+
+/// The speed of the device of this name, if its driver knows it.
+pub fn speed_mbit_s(name: &str) -> Option<u32> {
+    let mut value = [0; ETHTOOL_WORDS];
+    value[0] = ETHTOOL_GSET;
+    ethtool(&Socket::new(Domain::UNIX, Type::DGRAM, None).ok()?, name, &mut value).ok()?;
+    let first_half = |word: u32| {
+        let [a, b, ..] = word.to_ne_bytes();
+        u32::from(u16::from_ne_bytes([a, b]))
+    };
+    // These are `speed_hi` and `speed`.
+    Some(first_half(value[7]) << 16 | first_half(value[3])).filter(|it| (1..u32::MAX).contains(it))
+}
+
+/// The first word of `value` must be one of the commands above.
+fn ethtool(socket: &Socket, name: &str, value: &mut [u32; ETHTOOL_WORDS]) -> io::Result<usize> {
+    // SAFETY: `ifreq` is plain C data, for which zeros are valid.
+    let mut request: libc::ifreq = unsafe { mem::zeroed() };
+    for (to, from) in request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(name.bytes()) {
+        *to = from as libc::c_char;
+    }
+    request.ifr_ifru.ifru_data = value.as_mut_ptr().cast();
+    // SAFETY: this reads one `ifreq`, whose name ends in a zero, and writes the command's reply to
+    // `value`, which is long enough and outlives the call.
+    check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &raw mut request) })
 }
 
 fn parse(bytes: [u8; EVENT_BYTES]) -> Link {

@@ -7,12 +7,11 @@
 //!
 //! A connection's first try goes before others' retries. Then most of those that get through are not
 //! delayed at all, and the backlog of retries does not prolong an overload that has ended.
-//! But on a starved agent a few old ones count as first tries again, or a short stall could end them for good.
 
 use std::{hash::BuildHasher, ops::Range, time::Duration};
 
 use foldhash::fast::FixedState;
-use meshgate_model::{ObjectRef, SplitMix, TokenBucket};
+use meshgate_model::{ObjectRef, SplitMix};
 use meshgate_wire::packet::{Ip, TcpFlags, Transport};
 
 use super::{controller::MAX_LEVEL, recent::Recent};
@@ -27,18 +26,6 @@ const BULK_COUNTERS: usize = 1_024;
 
 /// How long a connection that has been shed is known again, at least.
 const RETRY_MEMORY: Duration = Duration::from_secs(4);
-
-/// After this many milliseconds its tries count as first ones again: so many a second, and in a burst.
-const LONG_REFUSED_MS: u32 = 2_500;
-const SECOND_CHANCES: (usize, usize) = (10, 30);
-
-/// That is for each of so many groups of tenants. Together they get twice that, so one's surge leaves the rest theirs.
-const TENANT_GROUPS: usize = 61;
-
-/// Each connection that is shed is worth this long of its tenant's second chances. A tenant surges while it is owed
-/// more than the range's start. All that surge form one further group.
-const SECOND_CHANCE_MS: u32 = 1_000 / SECOND_CHANCES.0 as u32;
-const SURGE_MS: Range<u32> = 10_000..30_000;
 
 /// Segments are compared with earlier ones from this round trip on, in seconds, and for this long.
 /// No TCP sends one again sooner than 200 ms.
@@ -70,12 +57,8 @@ pub struct Offer<'a> {
 }
 
 pub struct Shedding {
-    /// The connections that have been shed, each with the millisecond of its first try.
+    /// The connections that have been shed.
     refused: Recent,
-    /// Those of all tenants, and of each group.
-    second_chances: Option<(TokenBucket, Vec<TokenBucket>)>,
-    /// The millisecond by which those would have made up for what each tenant has had shed.
-    owed_until: Recent,
     /// The millisecond in which each TCP segment was sent.
     sent: Recent,
     /// The bytes that flows have sent in this period, by a hash of their tuples.
@@ -90,8 +73,6 @@ impl Shedding {
     pub fn new(seed: u64) -> Self {
         Self {
             refused: Recent::new(RETRY_MEMORY, seed),
-            second_chances: None,
-            owed_until: Recent::new(RETRY_MEMORY, seed),
             sent: Recent::new(COPY_MEMORY, seed),
             flow_bytes: Vec::new(),
             flow_hasher: FixedState::default(),
@@ -101,15 +82,8 @@ impl Shedding {
         }
     }
 
-    /// For an agent's own CPU. On a link, the second chances of all its agents would add up.
-    pub fn with_second_chances(seed: u64) -> Self {
-        let groups = (0..=TENANT_GROUPS).map(|_| TokenBucket::default()).collect();
-        Self { second_chances: Some((TokenBucket::default(), groups)), ..Self::new(seed) }
-    }
-
     pub fn expire(&mut self, now: Duration) {
         self.refused.expire(now);
-        self.owed_until.expire(now);
         self.sent.expire(now);
     }
 
@@ -140,20 +114,8 @@ impl Shedding {
         if sent_ms.is_some_and(|sent_ms| (now_ms.wrapping_sub(sent_ms) as f32) < delay * 1e3) {
             return true;
         }
-        let refused_ms = is_new.then(|| self.refused.get(flow)).flatten();
-        let (is_retry, (per_s, burst)) = (refused_ms.is_some(), SECOND_CHANCES);
-        let counts = is_new && self.second_chances.is_some();
-        let until = counts.then(|| self.owed_until.get(port.tenant)).flatten();
-        let owed_ms = until.map_or(0, |ms| (ms.wrapping_sub(now_ms) as i32).max(0) as u32);
-        let has_second_chance = refused_ms
-            .is_some_and(|ms| now_ms.wrapping_sub(ms) >= LONG_REFUSED_MS)
-            && self.second_chances.as_mut().is_some_and(|(all, groups)| {
-                let own = port.tenant.0 as usize % TENANT_GROUPS;
-                groups[if owed_ms > SURGE_MS.start { TENANT_GROUPS } else { own }]
-                    .take(1, per_s, burst, now)
-                    && all.take(1, 2 * per_s, 2 * burst, now)
-            });
-        let share = if is_retry && !has_second_chance {
+        let is_retry = is_new && self.refused.get(flow).is_some();
+        let share = if is_retry {
             (-low_level).exp()
         } else if is_new {
             (-high_level).exp()
@@ -168,11 +130,7 @@ impl Shedding {
         let is_shed = f32::from(self.random.next_u64() as u16) >= share.max(LEAST_SHARE) * 65_536.0;
         if is_new && is_shed {
             self.first_tries_shed += u64::from(!is_retry);
-            self.refused.set(flow, refused_ms.unwrap_or(now_ms));
-            if counts {
-                let owed_ms = (owed_ms + SECOND_CHANCE_MS * u32::from(!is_retry)).min(SURGE_MS.end);
-                self.owed_until.set(port.tenant, now_ms.wrapping_add(owed_ms));
-            }
+            self.refused.set(flow, 0);
         } else if is_retry {
             self.refused.remove(flow);
         }
@@ -195,82 +153,5 @@ impl Shedding {
         let bytes = &mut self.flow_bytes[hash as usize % BULK_COUNTERS];
         *bytes = bytes.saturating_add(packet.bytes().len() as u32);
         *bytes
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use meshgate_testkit::{Kind, Packet};
-    use meshgate_wire::packet::EtherType;
-
-    use super::*;
-
-    /// Of so many connections that a stall has had shed, how many are shed at every further try too.
-    fn lost(connections: u16) -> usize {
-        let mut shedding = Shedding::with_second_chances(1);
-        let stall = Pressure { low_level: 20.0, high_level: 20.0, delay: 0.0 };
-        let mut waiting = Vec::from_iter(1..=connections);
-        for ms in [0, 200, 600, 1_400, 3_000, 6_200] {
-            let pressure = if ms == 0 { stall } else { Pressure { high_level: 0.0, ..stall } };
-            waiting.retain(|&port| {
-                let from = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), port);
-                let bytes = Packet::new(from, "10.0.0.2:80".parse().unwrap(), Kind::Udp).bytes();
-                let packet = Ip::parse(EtherType::IPV4, &bytes[..]).unwrap();
-                let offer = Offer { port: ObjectRef::default(), packet, is_new: true };
-                shedding.sheds(pressure, offer, Duration::from_millis(ms))
-            });
-        }
-        waiting.len()
-    }
-
-    #[test]
-    fn the_connections_of_a_stall_get_in_with_new_ones_but_those_of_a_surge_do_not() {
-        assert_eq!(lost(50), 0);
-        assert!(lost(5_000) > 4_500);
-    }
-
-    /// Tenant 2 has ten connections shed in the same stall as thousands of `surging`, whose tries go on.
-    /// Returns how many of the ten never get in.
-    fn lost_beside(surging: &[u64], every: u16) -> usize {
-        let mut shedding = Shedding::with_second_chances(1);
-        let stall = Pressure { low_level: 20.0, high_level: 20.0, delay: 0.0 };
-        let tenant_of =
-            |n: u16| if n % every == 250 { 2 } else { surging[usize::from(n) % surging.len()] };
-        let mut waiting = Vec::from_iter(1..=5_000_u16);
-        for ms in [0, 1_000, 3_000, 7_000] {
-            let pressure = if ms == 0 { stall } else { Pressure { high_level: 0.0, ..stall } };
-            waiting.retain(|&n| {
-                let from = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), n);
-                let bytes = Packet::new(from, "10.0.0.2:80".parse().unwrap(), Kind::Udp).bytes();
-                let tenant = meshgate_model::TenantId(tenant_of(n));
-                let (port, packet) = (
-                    ObjectRef { tenant, ..Default::default() },
-                    Ip::parse(EtherType::IPV4, &bytes[..]).unwrap(),
-                );
-                let now = Duration::from_millis(ms + u64::from(n) / 5);
-                shedding.sheds(pressure, Offer { port, packet, is_new: true }, now)
-            });
-        }
-        assert!(waiting.len() > 4_500);
-        waiting.iter().filter(|&&n| tenant_of(n) == 2).count()
-    }
-
-    #[test]
-    fn one_tenants_surge_leaves_another_its_second_chances() {
-        assert_eq!(lost_beside(&[1], 500), 0);
-    }
-
-    #[test]
-    fn several_surges_leave_another_tenant_its_second_chances() {
-        let cases = [vec![2 + TENANT_GROUPS as u64], vec![3, 4], vec![3, 4, 5], (3..23).collect()];
-        let lost = |it: Vec<u64>| (490..510).map(|every| lost_beside(&it, every)).sum::<usize>();
-        assert_eq!(cases.map(lost), [0; 4]);
-    }
-
-    /// None of them has enough connections to count as surging.
-    #[test]
-    fn a_surge_of_a_hundred_tenants_leaves_another_its_second_chances() {
-        let lost = lost_beside(&Vec::from_iter(3..100), 500);
-        meshgate_testkit::expect_failure("B4", || assert_eq!(lost, 0));
     }
 }

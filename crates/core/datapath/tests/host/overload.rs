@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use meshgate_datapath::{Arrival, DropReason};
+use meshgate_datapath::{
+    Arrival, DropReason,
+    overload::{CpuUse, LinkUse, Load},
+};
 
 use crate::world::{
     Connection, Datagram, Disk, Kind, Node, Packet, Party, SERVER, TCP, UDP, World,
@@ -32,11 +35,27 @@ fn arrives_after(world: &mut World, datagram: Datagram, millis: u64) -> bool {
     world.arrival().is_some()
 }
 
+fn for_each_load(world: &mut World, note: impl Fn(&mut Load, Duration)) {
+    let hosts = world.hosts.iter_mut().filter_map(|node| node.host.as_mut().map(|it| it.load()));
+    let gateways = world.gateways.iter_mut().map(|node| node.gateway.load());
+    hosts.chain(gateways).for_each(|load| note(load, world.now));
+}
+
+/// For the next second, every agent's own work fills its CPU.
+fn keep_busy(world: &mut World) {
+    for_each_load(world, |load, now| load.note_cpu(CpuUse::FULL, now));
+}
+
 #[test]
-fn no_packet_passes_that_has_waited_for_over_100_ms() {
+fn a_packet_is_overdue_after_100_ms_in_a_busy_agent_and_after_a_second_in_any() {
     let (mut world, inside) = two_vms();
     let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
-    for (waited, passes) in [(100, true), (101, false)] {
+    for (waited, is_busy, passes) in
+        [(1_000, false, true), (1_001, false, false), (100, true, true), (101, true, false)]
+    {
+        if is_busy {
+            keep_busy(&mut world);
+        }
         world.waited = waited * MS;
         assert_eq!(world.client_speaks(&inside), passes, "from a VM");
         world.waited = Duration::ZERO;
@@ -70,6 +89,8 @@ fn an_agent_that_is_behind_sheds_new_connections_and_keeps_established_ones() {
         world.wait(50);
         assert!(world.works(&inside) && world.works(&outbound));
     }
+    assert!(world.connect(inside.client, "10.0.1.6:80", TCP).is_some(), "it is only slow");
+    keep_busy(&mut world);
     assert!(world.connect(inside.client, "10.0.1.6:80", TCP).is_none());
     assert_eq!((world.drops(DropReason::Overloaded), world.count("overloaded")), (1, 2));
     let syn = world.packet(Party::Outside, &outbound.response.to.to_string(), Kind::tcp("S", 1, 0));
@@ -107,24 +128,28 @@ fn one_late_packet_costs_the_other_direction_nothing() {
 }
 
 #[test]
-fn a_full_path_sheds_new_connections_and_a_slow_peer_does_not() {
-    for is_path in [true, false] {
+fn a_sender_sheds_for_a_peers_full_link_and_not_for_a_slow_link_or_a_slow_peer() {
+    for (is_path, is_full) in [(true, true), (true, false), (false, true)] {
         let (mut world, inside) = two_vms();
         world.vm(2, "10.0.1.7");
         for _ in 0..20 {
+            if is_full {
+                world.hosts[1].host.as_mut().unwrap().load().note_link(LinkUse::FULL, world.now);
+            }
             for (from, packet) in
                 [(inside.client, &inside.request), (inside.server, &inside.response)]
             {
                 let datagram = intercept(&mut world, |world| world.inject(from, &packet.bytes()));
-                world.waited = if is_path { Duration::ZERO } else { 90 * MS };
-                assert!(arrives_after(&mut world, datagram, 90));
+                world.waited = if is_path { Duration::ZERO } else { 150 * MS };
+                assert!(arrives_after(&mut world, datagram, 150));
+                world.settle();
                 world.waited = Duration::ZERO;
             }
         }
         let mut shed =
             |to| (0..20).filter(|_| world.connect(inside.client, to, TCP).is_none()).count();
-        assert_eq!((shed("10.0.1.7:80"), shed("10.0.1.6:80") > 15), (0, is_path));
-        assert_eq!(world.drops(DropReason::Congested) > 15, is_path);
+        assert_eq!((shed("10.0.1.7:80"), shed("10.0.1.6:80") > 15), (0, is_path && is_full));
+        assert_eq!(world.drops(DropReason::Congested) > 15, is_path && is_full);
     }
 }
 
@@ -134,6 +159,7 @@ fn a_path_so_full_that_nothing_is_answered_is_still_shed_for() {
     let mut link = VecDeque::new();
     for _ in 0..60 {
         let send = |world: &mut World| world.inject(inside.client, &inside.request.bytes());
+        for_each_load(&mut world, |load, now| load.note_link(LinkUse::FULL, now));
         let shed = world.drops(DropReason::Congested);
         let datagram = intercept(&mut world, send);
         link.push_back((world.drops(DropReason::Congested) == shed).then_some(datagram));
@@ -167,12 +193,16 @@ fn packets_that_are_authenticated_in_order_may_be_served_in_any() {
 
 #[test]
 fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_waited() {
-    for (lag_ms, is_starved) in [(60, false), (95, true)] {
+    for (lag_ms, is_busy, is_starved) in [(60, true, false), (95, true, true), (500, false, false)]
+    {
         let (mut world, inside) = two_vms();
         let mut run = |lag_ms, seconds| {
             // It catches up each time that it runs.
             for _ in 0..20 * seconds {
                 world.wait(50);
+                if is_busy {
+                    keep_busy(&mut world);
+                }
                 let host = world.hosts[0].host.as_mut().unwrap();
                 host.note_lag(Arrival { now: world.now, waited: lag_ms * MS });
                 host.note_lag(world.now.into());
@@ -182,7 +212,7 @@ fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_wait
         };
         let shed = run(lag_ms, 10);
         assert!(if is_starved { shed > 35 } else { shed == 0 }, "{shed}");
-        assert_eq!(run(0, 3), 0);
+        assert_eq!(run(45, 3), 0, "shorter waits may be the machine's");
     }
 }
 
@@ -193,6 +223,7 @@ fn hosts_shed_for_a_starved_gateway_only_what_would_cross_it() {
     let mut run = |lag_ms| {
         for _ in 0..100 {
             world.wait(50);
+            keep_busy(&mut world);
             let oldest = Arrival { now: world.now, waited: lag_ms * MS };
             world.gateways.iter_mut().for_each(|node| node.gateway.note_lag(oldest));
             assert!(world.works(&outbound));

@@ -93,6 +93,12 @@ impl Arrivals {
         since(self.asked_ms, now) > SILENCE_MS
     }
 
+    /// Whether the packet before this one is missing. Those of every kind share one sequence.
+    pub fn skips_to(&self, sequence: u64) -> bool {
+        self.has_begun != 0
+            && is_before(self.newest.sequence.get().wrapping_add(1), sequence as u32)
+    }
+
     /// Whether a later packet came seconds ago.
     pub fn is_overtaken(&self, sequence: u64) -> bool {
         self.has_begun != 0 && is_before(sequence as u32, self.late_below.get())

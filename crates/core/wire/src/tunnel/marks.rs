@@ -18,6 +18,8 @@ pub enum Marks {
     Probe(ProbeOf),
     /// On a probe reply that nobody asked for.
     Notice(Notice),
+    /// On a timestamp: the tunnel has filled its sender's link, so send fewer new connections there.
+    LinkFull,
 }
 
 /// A packet of an outside connection, between its VM's host and a middlebox's.
@@ -102,6 +104,7 @@ impl Marks {
     pub(super) fn to_bits(self) -> u8 {
         match self {
             Self::None => 0,
+            Self::LinkFull => 1,
             Self::BetweenHosts(it) => it as u8,
             Self::ToGateway(it) => it as u8,
             Self::FromGateway(it) => it as u8,
@@ -127,7 +130,8 @@ impl Marks {
             }
             Kind::Probe => among(&[ProbeOf::Gateway, ProbeOf::Host].map(Self::Probe)),
             Kind::ProbeReply => among(&[Notice::Withdrawn, Notice::Starved].map(Self::Notice)),
-            Kind::State | Kind::Resync | Kind::Timestamp | Kind::Handshake => None,
+            Kind::Timestamp => among(&[Self::LinkFull]),
+            Kind::State | Kind::Resync | Kind::Handshake => None,
         };
         marks.unwrap_or_default()
     }

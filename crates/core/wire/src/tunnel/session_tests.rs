@@ -76,6 +76,23 @@ fn each_sequence_is_accepted_once_in_any_order_within_the_window() {
 }
 
 #[test]
+fn only_a_lost_packet_counts_as_a_gap_and_no_handshake_does() {
+    let (mut one, mut other) = pair();
+    let sees_gap = |receiver: &mut Agent, sender: &mut Agent| {
+        let packet = sender.data(receiver);
+        assert!(receiver.takes(&packet, sender));
+        receiver.peers.measure(&packet.header, receiver.now).follows_gap
+    };
+    // Each pause ends both sessions.
+    for pause in [0, 0, 3, 0, 0, 5, 3, 0] {
+        (one.now, other.now) = (one.now + pause * SECOND, other.now + pause * SECOND);
+        assert!(!sees_gap(&mut one, &mut other) && !sees_gap(&mut other, &mut one));
+    }
+    other.data(&one);
+    assert!(sees_gap(&mut one, &mut other) && !sees_gap(&mut one, &mut other));
+}
+
+#[test]
 fn a_control_packet_may_overtake_any_number_of_data_packets() {
     let (mut sender, mut receiver) = pair();
     let data: Vec<_> = (0..200).map(|_| sender.data(&receiver)).collect();
@@ -372,83 +389,6 @@ fn each_lane_has_its_own_session() {
     }
 }
 
-#[test]
-fn what_an_older_release_took_is_refused_after_its_upgrade() {
-    let (mut sender, mut receiver) = pair();
-    let taken_without_challenge = sender.data(&receiver);
-    receiver.peers = receiver.peers.started_at(SECOND * 3 / 2);
-    (sender.now, receiver.now) = (2 * SECOND, 2 * SECOND);
-    assert!(!receiver.takes(&taken_without_challenge, &mut sender) && receiver.hears(&mut sender));
-}
-
-#[test]
-fn a_sender_of_an_older_release_is_heard_once_it_has_skipped_ahead() {
-    let header = |sequence| Header { sender: HostId(1), sequence, ..Header::default() };
-    let (mut sent, mut recorded) = (1 << 40, Vec::new());
-    for boot in 0..20 {
-        let mut receiver = Agent::new(2, 4, 0, boot);
-        let mut offer = |(salt, sequence): (u32, u64), sent: &mut u64| {
-            let (verdict, reply) =
-                receiver.offer(&Packet { header: header(sequence), salt, payload: Vec::new() });
-            if let Some(Packet { header, .. }) = reply {
-                assert_eq!((header.kind, header.destination.port.0), (Kind::Resync, 0));
-                *sent = header.version.0.max(*sent);
-            }
-            verdict.is_ok()
-        };
-        // The sender restarts, and has another salt.
-        for salt in [2 * boot as u32, 2 * boot as u32 + 1] {
-            let taken = [0; 3].map(|_| {
-                sent += 1;
-                recorded.push((salt, sent));
-                offer((salt, sent), &mut sent)
-            });
-            assert_eq!(taken, [false, true, true]);
-            assert!(!recorded.iter().any(|&packet| offer(packet, &mut sent)));
-        }
-    }
-}
-
-#[test]
-fn a_table_that_is_rolled_back_in_place_takes_nothing_twice_from_an_older_release() {
-    for copied_after in 0..3 {
-        let (mut receiver, mut copies) = (pair().1, Vec::new());
-        let mut header = Header { sender: HostId(1), sequence: 1 << 40, ..Header::default() };
-        let mut send = |receiver: &mut Agent| {
-            header.sequence += 1;
-            let packet = Packet { header, salt: 7, payload: Vec::new() };
-            let (verdict, reply) = receiver.offer(&packet);
-            header.sequence = reply.map_or(header.sequence, |resync| resync.header.version.0);
-            verdict.is_ok().then_some(packet)
-        };
-        let recorded = Vec::from_iter((0..4).filter_map(|_| {
-            copies.push(receiver.peers.copy());
-            send(&mut receiver)
-        }));
-        receiver.restart_on(copies.swap_remove(copied_after));
-        assert!(recorded.len() == 3 && recorded.iter().all(|it| receiver.offer(it).0.is_err()));
-        assert!((0..3).any(|_| send(&mut receiver).is_some()));
-    }
-}
-
-/// Its last packet of this release may also be a recording.
-#[test]
-fn a_sender_that_is_rolled_back_before_it_has_answered_is_heard() {
-    let (mut sender, mut receiver) = pair();
-    assert!(receiver.hears(&mut sender));
-    receiver.restart();
-    let last = sender.data(&receiver);
-    assert_eq!(receiver.offer(&last).0, Err(Refusal::Unproved));
-    let mut header = Header { lane: 0, ..last.header };
-    let taken = [0; 4].map(|_| {
-        header.sequence += 1;
-        let (verdict, reply) = receiver.offer(&Packet { header, salt: 7, payload: Vec::new() });
-        header.sequence = reply.map_or(header.sequence, |resync| resync.header.version.0);
-        verdict.is_ok()
-    });
-    assert_eq!(taken, [false, true, true, true]);
-}
-
 /// Agents reboot with clocks that start again, restart on either of two tables, fall silent, and evict each other from tables that are
 /// too small. Any packet that was ever sent may come at any time.
 #[test]
@@ -524,24 +464,4 @@ fn a_stolen_hosts_lanes_take_no_other_hosts_window() {
     let on_lane =
         |lane| Agent { peers: Peers::in_memory(4, 0).on_lane(lane), ..Agent::new(4, 1, 0, 0) };
     assert_eq!(sessions_lost_to((1..8).map(on_lane)), 0);
-}
-
-/// Such a sender leaves its floor where it was after the receiver's restart, as these first answers do.
-#[test]
-fn a_handshake_of_seven_words_is_understood_but_vouches_for_no_window() {
-    let (mut sender, mut receiver) = pair();
-    let (first, mut recorded) = (sender.data(&receiver), Vec::new());
-    for _ in 0..3 {
-        let challenge = receiver.offer(&sender.data(&receiver)).1.unwrap();
-        let mut answer = sender.offer(&challenge).1.unwrap();
-        answer.payload.truncate(56);
-        answer.payload[32..40].copy_from_slice(&(first.header.sequence - 1).to_be_bytes());
-        assert!(receiver.offer(&answer).0.is_ok());
-        assert!(recorded.iter().all(|packet| receiver.offer(packet).0.is_err()));
-        assert!(!recorded.is_empty() || receiver.offer(&first).0.is_ok());
-        let (copy, packet) = (receiver.peers.copy(), sender.data(&receiver));
-        assert!(receiver.offer(&packet).0.is_ok());
-        recorded.push(packet);
-        receiver.restart_on(copy);
-    }
 }

@@ -90,6 +90,8 @@ pub struct PathSample {
     pub is_overtaken: bool,
     /// Its sender has gone on for a while without a timestamp to echo, and should be sent one.
     pub is_one_way: bool,
+    /// The packet that was sent before it has not come.
+    pub follows_gap: bool,
 }
 
 impl PathSample {

@@ -54,6 +54,8 @@ pub struct Io {
     pub time_of_day: Now,
     /// How long the message in hand has waited for its receiver.
     pub waited: Now,
+    /// Whether its receiver's own work fills its CPU, and its link.
+    pub fills: (bool, bool),
     pub random: SmallRng,
     pub outputs: Vec<Output>,
     /// The devices that an agent has marked. A mark outlasts the agent.

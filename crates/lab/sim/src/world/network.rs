@@ -140,6 +140,12 @@ impl Network {
         None
     }
 
+    /// Whether an agent is told that its own work fills its CPU, and its link.
+    pub fn filled_by(&self, agent: Node) -> (bool, bool) {
+        let are_links_full = self.faults.iter().any(|it| matches!(it, Fault::FullLinks(_)));
+        (self.faults.contains(&Fault::Backlog(agent)), are_links_full)
+    }
+
     /// How long an agent is told that a packet has waited for it.
     pub fn waited(&self, envelope: &Envelope, io: &mut Io) -> Duration {
         match envelope.stalled_at {

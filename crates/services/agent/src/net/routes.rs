@@ -49,6 +49,10 @@ pub struct Link {
     pub carrier_losses: u32,
     pub is_tun: bool,
     pub alias: String,
+    /// The kind of its root qdisc.
+    pub qdisc: String,
+    /// What it has sent and received.
+    pub bytes: [u64; 2],
 }
 
 /// Where the kernel would send a packet.
@@ -100,11 +104,11 @@ impl Kernel {
 
     /// The route for a packet that this machine sends or, with `from`, for one that it forwards from
     /// that source address and link. The latter also fails if forwarding is off, or the reverse path filter would drop the packet.
-    pub fn route(&self, to: Ipv4Addr, from: Option<(Ipv4Addr, u32)>) -> Option<Route> {
-        let mut request = RouteMessage::default();
-        request.header.address_family = AddressFamily::Inet;
-        request.header.destination_prefix_length = 32;
-        request.attributes.push(RouteAttribute::Destination(RouteAddress::Inet(to)));
+    pub fn route(&self, to: impl Into<IpAddr>, from: Option<(Ipv4Addr, u32)>) -> Option<Route> {
+        let (mut request, to) = (RouteMessage::default(), to.into());
+        (request.header.address_family, request.header.destination_prefix_length) =
+            if to.is_ipv4() { (AddressFamily::Inet, 32) } else { (AddressFamily::Inet6, 128) };
+        request.attributes.push(RouteAttribute::Destination(to.into()));
         if let Some((source, link)) = from {
             request.header.source_prefix_length = 32;
             let source = RouteAttribute::Source(RouteAddress::Inet(source));
@@ -228,8 +232,11 @@ impl Kernel {
     fn ask_link(&self, request: LinkMessage) -> Option<Link> {
         let Message::NewLink(reply) = self.ask(Message::GetLink(request), 0)? else { return None };
         let (mut name, mut alias, mut carrier_losses) = (String::new(), String::new(), 0);
+        let (mut qdisc, mut bytes) = (String::new(), [0; 2]);
         for attribute in reply.attributes {
             match attribute {
+                LinkAttribute::Qdisc(it) => qdisc = it,
+                LinkAttribute::Stats64(it) => bytes = [it.tx_bytes, it.rx_bytes],
                 LinkAttribute::IfName(it) => name = it,
                 LinkAttribute::IfAlias(it) => alias = it,
                 LinkAttribute::CarrierDownCount(it) => carrier_losses = it,
@@ -240,6 +247,8 @@ impl Kernel {
             index: reply.header.index,
             name,
             alias,
+            qdisc,
+            bytes,
             carrier_losses,
             is_up: reply.header.flags.contains(LinkFlags::Up),
             has_carrier: reply.header.flags.contains(LinkFlags::LowerUp),
@@ -280,7 +289,7 @@ impl Kernel {
 }
 
 /// Lists what matches. It has a socket of its own, so that a list which breaks off confuses no other call.
-fn dump(request: Message, mut each: impl FnMut(Message)) -> Option<()> {
+pub(super) fn dump(request: Message, mut each: impl FnMut(Message)) -> Option<()> {
     let kernel = Kernel::open().ok()?;
     // The kernel then does the filtering, which matters beside a full BGP table.
     let _ = kernel.0.set_netlink_get_strict_chk(true);

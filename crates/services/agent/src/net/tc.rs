@@ -1,14 +1,14 @@
-//! Filters in the kernel's traffic control. They are classic BPF, which needs no further privilege.
+//! The kernel's traffic control. Filters are classic BPF, which needs no further privilege.
 
 use std::io;
 
-use netlink_packet_core::{DefaultNla, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE};
+use netlink_packet_core::{DefaultNla, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE, Nla, NlasIterator};
 use netlink_packet_route::{
     RouteNetlinkMessage as Message,
     tc::{TcAttribute, TcHandle, TcMessage, TcOption},
 };
 
-use super::routes::Kernel;
+use super::routes::{Kernel, Link, dump};
 
 /// From `linux/pkt_cls.h`.
 const TCA_BPF_OPS_LEN: u16 = 4;
@@ -18,6 +18,11 @@ const TCA_BPF_FLAG_ACT_DIRECT: u32 = 1;
 pub const TC_ACT_UNSPEC: u32 = u32::MAX;
 pub const TC_ACT_OK: u32 = 0;
 pub const TC_ACT_SHOT: u32 = 2;
+
+/// From `linux/pkt_sched.h`. The first holds a `tc_tbf_qopt`, with its rate at this offset.
+const TCA_TBF_PARMS: u16 = 1;
+const TBF_RATE_AT: usize = 8;
+const TCA_TBF_RATE64: u16 = 4;
 
 const ETH_P_ALL: u16 = 3;
 
@@ -60,6 +65,33 @@ pub fn replace(
     program: &[Instruction],
 ) -> io::Result<()> {
     kernel.change(filter(ifindex, hook, program), NLM_F_REPLACE)
+}
+
+/// In bytes a second, if its root qdisc is a token bucket filter.
+pub fn shaped_rate(link: &Link) -> Option<u64> {
+    if link.qdisc != "tbf" {
+        return None;
+    }
+    let mut options = Vec::new();
+    dump(Message::GetQueueDiscipline(TcMessage::default()), |reply| {
+        if let Message::NewQueueDiscipline(TcMessage { header, attributes, .. }) = reply
+            && (header.index, header.parent) == (link.index.cast_signed(), TcHandle::ROOT)
+            && let Some(it) = attributes.iter().find(|it| matches!(it, TcAttribute::Options(_)))
+            && let TcAttribute::Options(unparsed) = it
+            && let [all] = &unparsed[..]
+        {
+            options.resize(all.value_len(), 0);
+            all.emit_value(&mut options);
+        }
+    })?;
+    let rates = NlasIterator::new(&options).flatten().filter_map(|option| match option.kind() {
+        TCA_TBF_PARMS => {
+            Some(u32::from_ne_bytes(*option.value().get(TBF_RATE_AT..)?.first_chunk()?).into())
+        }
+        TCA_TBF_RATE64 => Some(u64::from_ne_bytes(*option.value().first_chunk()?)),
+        _ => None,
+    });
+    rates.max()
 }
 
 fn filter(ifindex: u32, hook: Hook, program: &[Instruction]) -> Message {

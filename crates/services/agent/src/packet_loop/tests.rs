@@ -3,7 +3,10 @@
 use std::{fs::File, io, net::SocketAddr, os::fd::OwnedFd};
 
 use clap::Parser;
-use meshgate_datapath::{Arrival, overload::Authenticated};
+use meshgate_datapath::{
+    Arrival,
+    overload::{Authenticated, Load},
+};
 use meshgate_model::{HostId, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
@@ -25,6 +28,7 @@ struct Dying {
     device: Device,
     reads: u32,
     losses: Losses,
+    load: Load,
 }
 
 #[rustfmt::skip]
@@ -44,6 +48,7 @@ impl Role for Dying {
     fn authenticate(&mut self, _: SocketAddr, _: &mut [u8], _: Arrival, _: &mut Uplink) -> Option<Authenticated> { None }
     fn receive(&mut self, _: Origin, _: &mut [u8], _: Arrival, _: &mut Uplink) {}
     fn outputs(&self) -> u64 { 0 }
+    fn load(&mut self) -> &mut Load { &mut self.load }
     fn note_lag(&mut self, _: Arrival) {}
     fn next_deadline(&self) -> Option<Duration> { None }
     fn on_timer(&mut self, _: Duration, _: &mut Uplink) {}
@@ -91,7 +96,10 @@ fn a_device_that_signals_an_error_once_is_read_until_it_has_failed() {
     let device = Device::new(File::from(OwnedFd::from(writer)), Framing::Ethernet);
     Source::Device(0).watch(&*device.file, poll.registry()).unwrap();
     let uplink = Uplink::new(Tunnel::open(&args, poll.registry()).unwrap());
-    let worker = Worker { role: Dying { device, reads: 0, losses: Losses::default() }, uplink };
+    let worker = Worker {
+        role: Dying { device, reads: 0, losses: Losses::default(), load: Load::default() },
+        uplink,
+    };
     let Err(error) = PacketLoop::new(&args, poll, worker, Turns(100)).run();
     assert_eq!(error.to_string(), "it is gone");
 }

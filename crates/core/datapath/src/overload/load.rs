@@ -1,0 +1,146 @@
+//! Whether the agent's own work is what fills its CPU or its link.
+//!
+//! A delay does not say whose it is. A slow link, or a machine that has lost its cores, delays packets however
+//! few there are, and to drop them would only add loss. So nothing is shed unless the load agrees with the delay.
+
+use std::{net::IpAddr, time::Duration};
+
+/// An agent that uses this part of the CPU time that it could have is busy.
+const BUSY_SHARE: f32 = 0.5;
+
+/// The time constant of that average, and for how long an agent that could not catch up counts as busy.
+const CPU_MEMORY: Duration = Duration::from_secs(1);
+
+/// An agent that has run for this long and still has packets waiting cannot catch up.
+const CATCH_UP_TIME: Duration = Duration::from_millis(5);
+
+/// A link is full if its device carries this part of its rate, and the tunnel that part.
+const FULL_SHARE: f32 = 0.75;
+const TUNNEL_SHARE: f32 = 0.25;
+
+/// It counts as full for this long after. Shedding overshoots, and leaves the link idle for a second or two.
+const LINK_MEMORY: Duration = Duration::from_secs(3);
+
+/// What the packet thread has used since the last reading.
+#[derive(Clone, Copy, Debug)]
+pub struct CpuUse {
+    /// The time since then.
+    pub elapsed: Duration,
+    /// The CPU time.
+    pub used: Duration,
+    /// How many cores it could have. That is 1, unless agents outnumber the cores.
+    pub cores: f32,
+    /// Whether it has had nothing left to read at some point.
+    pub has_caught_up: bool,
+}
+
+/// What a link carries, in bytes a second. Each pair is what is sent and what is received.
+#[derive(Clone, Copy, Debug)]
+pub struct LinkUse {
+    /// What it could carry each way.
+    pub rate: f32,
+    /// All that its device carries.
+    pub device: [f32; 2],
+    /// What the tunnel does.
+    pub tunnel: [f32; 2],
+}
+
+impl CpuUse {
+    /// An agent that has not caught up for a while, for a simulation.
+    pub const FULL: Self =
+        Self { elapsed: CATCH_UP_TIME, used: CATCH_UP_TIME, cores: f32::MAX, has_caught_up: false };
+}
+
+impl LinkUse {
+    /// A link that the tunnel fills, for a simulation.
+    pub const FULL: Self = Self { rate: 1.0, device: [1.0; 2], tunnel: [1.0; 2] };
+}
+
+/// Where an agent's shell says what it measures.
+#[derive(Debug, Default)]
+pub struct Load {
+    cpu_share: f32,
+    cpu_busy_until: Duration,
+    link_full_until: Duration,
+    late_peer: Option<IpAddr>,
+}
+
+impl Load {
+    /// Call it about ten times a second while there are packets.
+    pub fn note_cpu(&mut self, cpu: CpuUse, now: Duration) {
+        let share = cpu.used.div_duration_f32(cpu.elapsed) / cpu.cores;
+        let weight = cpu.elapsed.div_duration_f32(CPU_MEMORY).min(1.0);
+        self.cpu_share += (share - self.cpu_share) * weight;
+        if !cpu.has_caught_up && cpu.used >= CATCH_UP_TIME {
+            self.cpu_busy_until = now + CPU_MEMORY;
+        }
+    }
+
+    /// An address whose path has been late since the last call. The link that leads there is then worth measuring.
+    pub fn take_late_peer(&mut self) -> Option<IpAddr> {
+        self.late_peer.take()
+    }
+
+    /// Says what that link carries.
+    pub fn note_link(&mut self, LinkUse { rate, device, tunnel }: LinkUse, now: Duration) {
+        if (0..2).any(|way| device[way] >= FULL_SHARE * rate && tunnel[way] >= TUNNEL_SHARE * rate)
+        {
+            self.link_full_until = now + LINK_MEMORY;
+        }
+    }
+
+    pub(super) fn note_late_peer(&mut self, peer: IpAddr) {
+        self.late_peer = Some(peer);
+    }
+
+    #[inline]
+    pub(super) fn fills_cpu(&self, now: Duration) -> bool {
+        self.cpu_share >= BUSY_SHARE || now < self.cpu_busy_until
+    }
+
+    pub(super) fn fills_link(&self, now: Duration) -> bool {
+        now < self.link_full_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn an_agent_is_busy_if_it_uses_half_of_its_share_or_cannot_catch_up() {
+        for (what, used_ms, cores, has_caught_up, is_busy) in [
+            ("a light load", 20, 1.0, true, false),
+            ("a heavy one", 60, 1.0, true, true),
+            ("one of 100 agents that fill a core", 1, 0.01, true, true),
+            ("it is throttled to less than it needs", 10, 1.0, false, true),
+            ("it was stopped with a packet in hand", 1, 1.0, false, false),
+        ] {
+            let (mut load, elapsed) = (Load::default(), 100 * MS);
+            let cpu = CpuUse { elapsed, used: used_ms * MS, cores, has_caught_up };
+            (1..=30).for_each(|n| load.note_cpu(cpu, n * elapsed));
+            assert_eq!(load.fills_cpu(30 * elapsed), is_busy, "{what}");
+            let idle = CpuUse { used: Duration::ZERO, has_caught_up: true, ..cpu };
+            (31..=40).for_each(|n| load.note_cpu(idle, n * elapsed));
+            assert!(!load.fills_cpu(40 * elapsed), "{what}");
+        }
+    }
+
+    #[test]
+    fn a_link_is_full_only_if_the_tunnel_has_a_real_part_in_that() {
+        for (what, device, tunnel, is_full) in [
+            ("it sends", [99.0, 5.0], [95.0, 5.0], true),
+            ("it receives, beside other traffic", [5.0, 99.0], [5.0, 30.0], true),
+            ("the link has room", [60.0, 60.0], [60.0, 60.0], false),
+            ("other traffic fills it", [99.0, 99.0], [10.0, 10.0], false),
+            ("that goes the other way", [99.0, 40.0], [1.0, 40.0], false),
+        ] {
+            let mut load = Load::default();
+            load.note_link(LinkUse { rate: 100.0, device, tunnel }, MS);
+            assert_eq!(load.fills_link(2 * MS), is_full, "{what}");
+            assert!(!load.fills_link(MS + LINK_MEMORY), "{what}");
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Measures what the packet thread uses of its CPU and its link, for [`Load`].
+
+use std::{
+    net::IpAddr,
+    sync::mpsc::{self, Receiver, Sender},
+    thread,
+    time::Duration,
+};
+
+use meshgate_datapath::overload::{CpuUse, LinkUse, Load};
+
+use crate::{
+    Args, clock,
+    net::underlay::{self, Reading},
+};
+
+const READING_GAP: Duration = Duration::from_millis(100);
+
+/// A reading of the link that is older than this is from an earlier spell of delay.
+const READING_LIFE: Duration = Duration::from_secs(2);
+
+/// A late peer, and then a reading of the link to it. Each comes with the bytes that the tunnel had sent and received.
+type LinkRequest = (IpAddr, [u64; 2]);
+type LinkReading = (Reading, [u64; 2]);
+
+pub struct Gauges {
+    /// When the CPU time was last read, and what it was.
+    read_at: Duration,
+    cpu_time: Duration,
+    has_caught_up: bool,
+    /// Of this machine. They share its cores and its link.
+    agents: f32,
+    cores: f32,
+    link_rate: Option<u64>,
+    /// Calls to the kernel can block, so a thread makes them. It starts when a path is first late.
+    reader: Option<(Sender<LinkRequest>, Receiver<Option<LinkReading>>)>,
+    is_reading: bool,
+    last: Option<LinkReading>,
+}
+
+impl Gauges {
+    pub fn new(args: &Args) -> Self {
+        let cores = thread::available_parallelism().map_or(1, usize::from) as f32;
+        let agents = f32::from(args.agents_on_machine.get());
+        Self {
+            read_at: clock::now(),
+            cpu_time: clock::thread_cpu_time(),
+            has_caught_up: true,
+            agents,
+            cores: (cores / agents).min(1.0),
+            link_rate: args.link_mbit_s.map(|it| underlay::bytes_per_s(it.get())),
+            reader: None,
+            is_reading: false,
+            last: None,
+        }
+    }
+
+    /// The packet thread has nothing left to read.
+    pub fn note_caught_up(&mut self) {
+        self.has_caught_up = true;
+    }
+
+    /// Call it at the start of each turn.
+    #[inline]
+    pub fn update(&mut self, load: &mut Load, tunnel_bytes: [u64; 2], now: Duration) {
+        if self.is_reading {
+            self.take_link_reading(load, now);
+        }
+        if now >= self.read_at + READING_GAP {
+            self.read_cpu(load, now);
+            if !self.is_reading
+                && let Some(peer) = load.take_late_peer()
+            {
+                self.ask_for_link_reading(peer, tunnel_bytes);
+            }
+        }
+    }
+
+    fn read_cpu(&mut self, load: &mut Load, now: Duration) {
+        let (cpu_time, cores, has_caught_up) =
+            (clock::thread_cpu_time(), self.cores, self.has_caught_up);
+        let (elapsed, used) = (now - self.read_at, cpu_time.saturating_sub(self.cpu_time));
+        load.note_cpu(CpuUse { elapsed, used, cores, has_caught_up }, now);
+        (self.read_at, self.cpu_time, self.has_caught_up) = (now, cpu_time, false);
+    }
+
+    #[cold]
+    fn ask_for_link_reading(&mut self, peer: IpAddr, tunnel_bytes: [u64; 2]) {
+        let (requests, _) = self.reader.get_or_insert_with(|| {
+            let ((requests, asked), (answer, readings)) = (mpsc::channel(), mpsc::channel());
+            let read = move || {
+                for (peer, tunnel_bytes) in asked {
+                    _ = answer.send(underlay::read_link_to(peer).map(|it| (it, tunnel_bytes)));
+                }
+            };
+            if let Err(error) = thread::Builder::new().name("link".into()).spawn(read) {
+                tracing::error!(%error, "cannot measure the link, so nothing is shed if it is full");
+            }
+            (requests, readings)
+        });
+        self.is_reading = requests.send((peer, tunnel_bytes)).is_ok();
+    }
+
+    #[cold]
+    fn take_link_reading(&mut self, load: &mut Load, now: Duration) {
+        let Some(Ok(next)) = self.reader.as_ref().map(|(_, readings)| readings.try_recv()) else {
+            return;
+        };
+        self.is_reading = false;
+        let Some((link, tunnel)) = next else { return };
+        let Some((before, tunnel_before)) = self.last.replace((link, tunnel)) else { return };
+        let elapsed = link.at.saturating_sub(before.at);
+        if before.device != link.device || elapsed > READING_LIFE {
+            return;
+        }
+        let per_s = |to: [u64; 2], from: [u64; 2]| {
+            [0, 1].map(|way| to[way].saturating_sub(from[way]) as f32 / elapsed.as_secs_f32())
+        };
+        let link_use = LinkUse {
+            rate: self.link_rate.unwrap_or(link.rate) as f32,
+            device: per_s(link.bytes, before.bytes),
+            tunnel: per_s(tunnel, tunnel_before).map(|it| it * self.agents),
+        };
+        load.note_link(link_use, now);
+    }
+}

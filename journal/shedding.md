@@ -1,0 +1,1 @@
+# Shedding only where it shortens a queue
