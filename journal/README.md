@@ -26,6 +26,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [fan-out](fan-out.md): where an edit to 4,000 hosts on one machine spends its time; a window, a pace and the lab's cores.
 - [failover](failover.md): changes while a relay or the store's leader dies or freezes; short timers against standby streams and calls.
 - [one-machine](one-machine.md): where 32 cores go, what saved some, and what overload exposed.
+- [address-index](address-index.md): a lazy index that 4,000 hosts built in the same second.
 
 **The control plane**
 
