@@ -258,7 +258,7 @@ async fn strangers_at_many_addresses_close_no_handshake_of_an_address_that_etcd_
 #[tokio::test]
 async fn strangers_close_no_first_handshake_with_etcd() {
     let is_kept = outlasts_a_crowd_at_etcd(|_| [127, 0, 0, 200].into()).await;
-    expect_failure("Y2", || assert!(is_kept));
+    expect_failure("many-addresses-flood-a-listener", || assert!(is_kept));
 }
 
 /// An etcd that is frozen stands for one that a stranger outruns.
@@ -280,5 +280,5 @@ async fn one_address_cannot_fill_etcds_backlog_for_all() {
     let is_full = async || !connects(3).await && !connects(3).await && !connects(3).await;
     while !is_full().await {}
     let is_let_in = connects(2).await;
-    expect_failure("Y2", || assert!(is_let_in));
+    expect_failure("many-addresses-flood-a-listener", || assert!(is_let_in));
 }

@@ -482,7 +482,7 @@ async fn copied_damage_does_not_win_although_the_log_has_lost_that_key() {
     let members = with_a_claim_of_the_first_release().await;
     (0..3).for_each(|member| fs::remove_file(first_segment(&members, member)).unwrap());
     let is_given_up = b_gives_way_to_damage(&members, VALUE).await;
-    expect_failure("S21", || assert!(!is_given_up));
+    expect_failure("damage-copied-before-it-had-a-checksum", || assert!(!is_given_up));
 }
 
 #[tokio::test]
@@ -640,7 +640,9 @@ async fn one_members_log_does_not_overrule_another_while_the_third_is_silent() {
     // A does not give way while two are silent, nor to B alone.
     [A, B].into_iter().for_each(|member| members.signal_supervisor(member, Signal::CONT));
     has_compared(&members, B).await;
-    expect_failure("S21", || assert!(!members.log(B).contains("so it is damaged")));
+    expect_failure("damage-copied-before-it-had-a-checksum", || {
+        assert!(!members.log(B).contains("so it is damaged"))
+    });
 }
 
 /// No log is whole. A and C have one bit changed in the byte that `find` picks, given their database and where
@@ -735,7 +737,7 @@ async fn a_log_does_not_vouch_for_a_record_whose_deletion_one_member_has_lost() 
 #[tokio::test]
 async fn a_lost_deletion_does_not_win_if_no_log_is_whole() {
     let is_given_up = b_gives_way_to_a_lost_record(false).await;
-    expect_failure("S21", || assert!(!is_given_up));
+    expect_failure("damage-copied-before-it-had-a-checksum", || assert!(!is_given_up));
 }
 
 pub async fn with_damage_to_seal_while_b_is_down() -> Members {

@@ -114,7 +114,7 @@ async fn the_sound_members_log_is_enough_against_the_copied_loss_of_a_record() {
     [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
     members.start(B);
     let first = first_to_give_way(&members).await;
-    expect_failure("S21", || assert_ne!(first, B));
+    expect_failure("damage-copied-before-it-had-a-checksum", || assert_ne!(first, B));
 }
 
 /// As if the deletion's key had been damaged in B's memory, so that its log lacks it too. C's supervisor is silent.
@@ -215,5 +215,5 @@ async fn copied_damage_gets_no_checksum_from_a_leader_whose_log_is_old() {
     // Whichever leads once the supervisors go on.
     [A, C].into_iter().for_each(|member| make_log_look_old(&members, member));
     let is_sealed = is_damage_sealed(&members).await;
-    expect_failure("S21", || assert!(!is_sealed));
+    expect_failure("damage-copied-before-it-had-a-checksum", || assert!(!is_sealed));
 }

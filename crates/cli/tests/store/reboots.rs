@@ -607,7 +607,9 @@ async fn a_machine_that_is_rolled_back_with_its_memory_loses_nothing() {
     members.start(C);
     members.serving(&[B, C]).await;
     let held = writer.held().await;
-    expect_failure("S5", || assert_eq!(held.len() as u64, writer.saved));
+    expect_failure("store-member-rolled-back-with-its-memory", || {
+        assert_eq!(held.len() as u64, writer.saved)
+    });
 }
 
 #[tokio::test]

@@ -1,5 +1,5 @@
 //! Tests that show a bug which is still open. Such a test runs, is counted apart by `tests/tally`,
-//! and fails once the bug is gone, so that the README's known issues cannot go stale.
+//! and fails once the bug is gone, so that docs/known-issues.md cannot go stale.
 
 use std::{
     io::{self, Write},
@@ -7,14 +7,17 @@ use std::{
     thread,
 };
 
-/// Expects `check` to panic, because of the bug that the README's known issues list as `bug`.
+/// Expects `check` to panic, because of the bug whose heading in docs/known-issues.md has the anchor `bug`.
 ///
 /// Keep the set-up and any control outside `check`, where a failure is still a failure. Call it
 /// from the test's own thread.
 #[track_caller]
 pub fn expect_failure(bug: &str, check: impl FnOnce()) {
     let has_failed = panic::catch_unwind(AssertUnwindSafe(check)).is_err();
-    assert!(has_failed, "{bug} no longer shows. Make this a plain test, and mend the README.");
+    assert!(
+        has_failed,
+        "{bug} no longer shows. Make this a plain test, and mend the known issues."
+    );
     let test = thread::current().name().unwrap_or_default().to_owned();
     // Not `eprintln`, which the harness hides for a test that passes. One write keeps the line whole.
     io::stderr().write_all(format!("KNOWN BUG {test}: {bug}\n").as_bytes()).unwrap();
@@ -27,6 +30,6 @@ mod tests {
     #[test]
     #[should_panic(expected = "no longer shows")]
     fn an_expected_failure_that_passes_fails() {
-        expect_failure("Z0", || {});
+        expect_failure("no-such-bug", || {});
     }
 }

@@ -320,7 +320,7 @@ mod tests {
     #[test]
     fn backlog_isolates_thousands_of_flooding_addresses() {
         let is_apart = is_kept_apart(2_000);
-        meshgate_testkit::expect_failure("Y2", || assert!(is_apart));
+        meshgate_testkit::expect_failure("many-addresses-flood-a-listener", || assert!(is_apart));
     }
 
     /// A relay that is no longer accepting stands for one that a stranger outruns.

@@ -112,5 +112,5 @@ fn an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other() {
     assert!(world.client_speaks(&standing) && world.server_speaks(&standing));
     let extra = world.handshakes.len();
     assert!(extra <= 2, "{extra}");
-    meshgate_testkit::expect_failure("R23", || assert_eq!(extra, 0));
+    meshgate_testkit::expect_failure("handshake-after-a-pause", || assert_eq!(extra, 0));
 }

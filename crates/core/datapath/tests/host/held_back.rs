@@ -132,6 +132,6 @@ fn packets_that_the_underlay_lets_go_one_by_one_are_not_delivered_late() {
         let held = [0; 3].map(|_| stream.hold());
         stream.world.loses_handshakes = true;
         let taken = held.map(|it| (stream.world.wait(gap_ms), stream.takes(&it)).1);
-        meshgate_testkit::expect_failure("R52", || assert!(!taken[2]));
+        meshgate_testkit::expect_failure("held-back-packets-arrive-late", || assert!(!taken[2]));
     }
 }

@@ -53,7 +53,9 @@ fn a_late_segment_whose_numbers_fit_does_not_reach_the_ports_next_vm() {
     let new = world.connect(next, SERVER, TCP).unwrap();
     world.send(next, &segment(&new.request, 300_000, 500)).unwrap();
     let arrival = world.send(Party::Outside, &old.response);
-    meshgate_testkit::expect_failure("N25", || assert_eq!(arrival, None));
+    meshgate_testkit::expect_failure("late-segment-reaches-a-ports-next-vm", || {
+        assert_eq!(arrival, None)
+    });
 }
 
 #[test]

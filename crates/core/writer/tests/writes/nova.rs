@@ -555,7 +555,9 @@ fn a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_restarts_too(
 #[test]
 fn a_vm_beside_a_leftover_binding_gets_its_plug_although_its_agent_loses_its_note_too() {
     let told = told_after_restarts(false);
-    meshgate_testkit::expect_failure("O5", || assert_eq!(told, [Plugged]));
+    meshgate_testkit::expect_failure("nova-times-out-beside-a-leftover-binding", || {
+        assert_eq!(told, [Plugged])
+    });
 }
 
 #[test]
