@@ -1,7 +1,7 @@
 # 1,000 boots at once
 
 The aim is 200 ms for 1,000 boots at once in a tenant of 40,000 VMs, with writes at 50 ms. **Neither is met.**
-[The figures](../docs/performance.md#boot-storms) are about 250 ms and 150 ms on 400 hosts, and a second on 4,000 hosts that
+[The figures](figures-0.2.0.md#boot-storms) are about 250 ms and 150 ms on 400 hosts, and a second on 4,000 hosts that
 share one machine. Five things were tried, and four made their own step cheaper. The storm before the first was not timed on 32 cores,
 and the others have not moved the whole by more than its runs differ.
 

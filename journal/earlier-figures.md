@@ -43,13 +43,13 @@ boot. A 32-vCPU Xeon, commit c073688, three runs in a row:
 In run 1 the machine was at its slowest. Every host applied every change within 1.2 s, but packets
 queued for so long that some last probes got no answer in time, which counts as `applied_late`.
 
-![Time to effect in each second](../docs/plots/effect.png)
+![Time to effect in each second](plots/effect.png)
 
 **50,000 a second is the ceiling on this machine, not a rate with room to spare.** In quiet seconds the
 slowest change takes 10 to 20 ms. The p99 comes from the boot storm, at 30 to 40 s, when the cores run
 out. Each packet wakes two processes with cold caches, and that is the bottleneck;
 [its entry](one-machine.md) has the profile and each attack on it. With more room,
-at 4,000 hosts and 20,000 a second and without the storm, p99 is 11 to 26 ms: see [growth](../docs/performance.md#growth-with-the-fleet).
+at 4,000 hosts and 20,000 a second and without the storm, p99 is 11 to 26 ms: see [growth](figures-0.2.0.md#growth-with-the-fleet).
 
 ### Against the baseline
 
@@ -97,7 +97,7 @@ on that EPYC. [Its entry](failover.md) has each run.
 ## Many machines
 
 These runs took turns on the same 72 machines of 8 vCPUs, at 250,000 connections per second. Times are `effect_ms`, in
-milliseconds. `2f11008` was judged by its own benchmark, which is less strict. [The reports](../docs/runs/) are kept.
+milliseconds. `2f11008` was judged by its own benchmark, which is less strict. [The reports](runs/) are kept.
 
 | workload | commit | median, p99 | slowest apply | first try | µs per connection | bare round trip: p99, longest | result |
 |---|---|---|---|---|---|---|---|

@@ -112,5 +112,5 @@ I did not find the cause, and it did not come again.
 While a fleet is being loaded, relays sometimes
 fall 240 ms apart, and agents move although nothing has failed.
 
-`cargo bench -p meshgate-cli --bench subscribers` times a rule edit with up to 40,000 subscribers. [Its figures](../docs/performance.md#40000-subscribers) came later,
+`cargo bench -p meshgate-cli --bench subscribers` times a rule edit with up to 40,000 subscribers. [Its figures](figures-0.2.0.md#40000-subscribers) came later,
 once the subscribers were divided among several processes.

@@ -63,7 +63,7 @@ cover a slow network: Meshgate's own traffic can be what slows it. The report wa
 
 ## 36 machines, at 4c2bdc6
 
-[Five runs in a row](../docs/performance.md#4000-hosts-on-many-machines) at 3,500 connections per second for each machine. For the first
+[Five runs in a row](figures-0.2.0.md#4000-hosts-on-many-machines) at 3,500 connections per second for each machine. For the first
 time three calm runs and `corvale-faults` all passed, although machines lost up to half their cores. No earlier build was timed beside
 them, so they show no gain: the p99 of 152 to 219 ms is worse than the best run on 72 machines, on a network with a longer tail.
 

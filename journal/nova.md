@@ -97,6 +97,6 @@ check would have hidden 70 ms of the network's. It now ends the pause at QEMU's 
 
 The aim was 50 ms from the TAP's appearance to its first answered packet and the event. No real guest can show that, because it is paused until the
 event and then boots for seconds. So `tests/openstack/checks/tap_watch.py` pings in its place, by redirecting frames into the TAP.
-[The figures](../docs/performance.md#real-nova) show that **the aim cannot be met as it was put:** libvirt alone takes longer than that to have QEMU open the
+[The figures](figures-0.2.0.md#real-nova) show that **the aim cannot be met as it was put:** libvirt alone takes longer than that to have QEMU open the
 TAP, and an earlier event would be thrown away. Meshgate's part is well inside it, so I changed nothing. My first version took the opening from netlink,
 and the event then reached Nova before my watcher had woken.

@@ -29,7 +29,7 @@ and its worse p99 in ms, of two paths. Without a flood that is 1 to 3 ms. Here t
 Fair queueing stays, because one queue can only make everybody wait 100 ms. But at first it lost the third row: it spent most of its time
 reading four TAPs, only to drop what it read. A device is now left unread while its port has packets queued.
 
-Delays of 10 ms are the scheduler's here; [later runs](../docs/performance.md#one-tenant-against-another) gave each agent its own cores.
+Delays of 10 ms are the scheduler's here; [later runs](figures-0.2.0.md#one-tenant-against-another) gave each agent its own cores.
 Whenever the flood from the outside outran the gateway's reads, the TUN's queue overflowed for everybody (an earlier run lost 980). [A filter in the kernel](#a-flood-from-the-outside) mends that.
 
 Bulk TCP gave 3.0 and 1.7 Gbit/s at 977fcc0 against 4.1 and 2.7 before, alternately, and 2.3 and 1.7 against 2.1 and 3.3 after the last change.
@@ -96,7 +96,7 @@ The integral controller shed when there was no need. With 520 hosts on two cores
 and completed 16,000 a second. Its successor dropped 48, and completed them all (one run each, on a busy machine). That one takes its share from a moving average of the waits, as RED does.
 It sheds a SYN before the pipeline, and a starved gateway tells the hosts, which shed for it.
 
-Each row changes one thing, in the first command under [Overload](../docs/performance.md#overload), with seed 1.
+Each row changes one thing, in the first command under [Overload](figures-0.2.0.md#overload), with seed 1.
 
 | | completed a second: mean, worst | overdue packets | broken | first try after |
 |---|---|---|---|---|

@@ -97,7 +97,7 @@ tell callers apart by their certificates, so a reader still needs a name of its 
 
 ## Checked again on the running programs
 
-`benchmarks/greedy-tenant` repeats the reviewer's attacks. [The results](../docs/performance.md#a-greedy-tenant) agree with those above, with one
+`benchmarks/greedy-tenant` repeats the reviewer's attacks. [The results](figures-0.2.0.md#a-greedy-tenant) agree with those above, with one
 exception. A PUT that changes nothing, on a group of 9,900 rules and with `?fields=name`, took 77 ms of a server's main threads and was never refused.
 The limit counted the reply's bytes, but the whole group is rendered first and shortened afterwards. A replay under an `Idempotency-Key` was not
 counted at all. Each write now counts by the larger of its reply and the resource that it shows, and a large one leaves the main threads.

@@ -90,5 +90,5 @@ The busiest tenant before a flood sets the virtual time, so it has no credit whe
   waiting. Shares then ranged from 45 to 721 writes.
 - **An overdraft for a tenant that offers under 40 writes a second, refused ones included.** Chosen. That p99 fell to 59 and 87 ms.
 
-The aim of twice the quiet time is [still missed](../docs/performance.md#a-flood-of-writes). A bystander waits in etcd behind whatever is there, and with one flooder that is a
+The aim of twice the quiet time is [still missed](figures-0.2.0.md#a-flood-of-writes). A bystander waits in etcd behind whatever is there, and with one flooder that is a
 batch of 512 writes. `write-storm.toml` has not been run again under the new window.

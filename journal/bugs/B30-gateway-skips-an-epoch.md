@@ -13,4 +13,4 @@ At the second restore it took that for the config from just before, so it saw no
 **Cost.** That gateway stays out of service for the second restore's hold-down, even if the first was a moment ago. If the wrong backup lacked every gateway, so does all traffic to the outside.
 `restore.note` has the field `told_epoch`, which 0.1.0 cannot read. It is set only while the gateway is erased.
 
-A gateway that is never told, and is retired instead, comes back only if the retirement is lost. That is [T4](../../README.md#known-issues).
+A gateway that is never told, and is retired instead, comes back only if the retirement is lost. That is [T4](release-0.2.0.md#known-issues).

@@ -1,7 +1,7 @@
 # R23: with the fixes, 4,000 hosts hardly fit one machine at 20,000 connections a second (partly open)
 
 **How it showed.** `corvale-failover` failed nearly every run. Changes took effect late and packets were dropped, although every host had applied every change
-within 3 s. The runs, on one machine and in the units of [the later ones](../../docs/performance.md#what-the-fixes-cost):
+within 3 s. The runs, on one machine and in the units of [the later ones](../figures-0.2.0.md#what-the-fixes-cost):
 
 | build | time to effect, p50 and p99 | slowest apply | µs per connection | hosts' cores | PSS, MiB, median and largest | result |
 |---|---|---|---|---|---|---|

@@ -23,7 +23,7 @@ Test: `nor_are_packets_late_that_the_underlay_lets_go_one_by_one`, which is expe
 
 **Test.** `among_many_peers_a_packet_after_a_pause_is_not_taken_seconds_late`, `a_session_that_its_peer_has_kept_alive_for_71_minutes_lets_no_recording_in`.
 
-**Cost.** One-way traffic, and a gateway's probes of a host that has sent it no data, need a handshake after 2 s again. That was not measured alone. At 4,000 hosts [all the fixes together](../../docs/performance.md#what-the-fixes-cost) take 7% more CPU per connection than release 0.1.0.
+**Cost.** One-way traffic, and a gateway's probes of a host that has sent it no data, need a handshake after 2 s again. That was not measured alone. At 4,000 hosts [all the fixes together](../figures-0.2.0.md#what-the-fixes-cost) take 7% more CPU per connection than release 0.1.0.
 The later fix adds 30 bytes for each peer to `sessions.table`, and one of the earlier layout is emptied. It costs a packet and a handshake every 15 minutes for a one-way stream, and a handshake after such a silence.
 That holds packets for a round trip, and loses those before the sender's last four bursts. Its CPU time was not measured. The wire format is the same.
 A one-way stream now loses a round trip's packets when either clock has stood still, as other streams did. An agent that was paused for a minute sends a challenge for each control packet that has waited.

@@ -8,4 +8,4 @@
 
 **Test.** `a_busy_gateway_finds_a_cut_by_the_second_packet_however_late_that_is`.
 
-**Cost.** More probes: up to one for every second exchange. That was not measured alone. At 4,000 hosts [all the fixes together](../../docs/performance.md#what-the-fixes-cost) take 7% more CPU per connection than release 0.1.0.
+**Cost.** More probes: up to one for every second exchange. That was not measured alone. At 4,000 hosts [all the fixes together](../figures-0.2.0.md#what-the-fixes-cost) take 7% more CPU per connection than release 0.1.0.

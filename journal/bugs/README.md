@@ -1,7 +1,7 @@
 # Bugs
 
 Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, its cause, its fix, its test and what the fix costs.
-[The known issues](../../README.md#known-issues) are those that are open.
+[Release 0.2.0](release-0.2.0.md) lists them by code name, and [the known issues](../../docs/known-issues.md) are those that are open.
 
 **Lost data, and a cloud that lies after a restore**
 

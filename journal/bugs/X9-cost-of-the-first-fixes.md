@@ -8,6 +8,6 @@ a port with the same device name ([A1](A1-shared-device-name.md)).
 
 **Fix.** That search, which scanned every tenant, now uses an index. The echoes stay.
 
-**Test.** None. [The performance page](../../docs/performance.md#what-the-fixes-cost) has what all the fixes cost together.
+**Test.** None. [The performance page](../figures-0.2.0.md#what-the-fixes-cost) has what all the fixes cost together.
 
 **Cost.** The echoes, which were reckoned at 0.13 more relay cores for 4,000 hosts.
