@@ -11,7 +11,6 @@ import yaml
 
 # Every other test must pass, and each of these must still be one that does not.
 NOT_PASSED = {
-    "test_list_agents_non_admin": "Neutron's agents have no counterpart; see `meshgate status`",
     "test_router_create_tenant_distributed_returns_forbidden": "no dvr option: all routers are so",
 }
 

@@ -1,7 +1,6 @@
 //! The folder of a cluster that `meshgate up` started, which `--dir` or `MESHGATE_DIR` names.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -26,7 +25,7 @@ pub struct ApiAccess {
 
 /// Reads those fields of the manifest that `T` has.
 pub fn read_manifest<T: DeserializeOwned>(dir: &Path) -> Result<T> {
-    let text = fs::read(dir.join(MANIFEST_FILE));
+    let text = meshgate_input::read_text(&dir.join(MANIFEST_FILE));
     let text = text.with_context(|| format!("`meshgate up` has not run in {}", dir.display()))?;
-    serde_json::from_slice(&text).with_context(|| format!("cannot read {MANIFEST_FILE}"))
+    serde_json::from_str(&text).with_context(|| format!("cannot read {MANIFEST_FILE}"))
 }

@@ -18,9 +18,11 @@ pub struct Connection {
     pub dir: Option<PathBuf>,
     /// The API servers, such as https://10.0.0.1:9696,https://10.0.0.2:9696
     #[arg(long, env = "MESHGATE_API", value_name = "URL,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::url)]
     api: Vec<String>,
     /// An admin's token
     #[arg(long, env = "MESHGATE_TOKEN", hide_env_values = true)]
+    #[arg(value_parser = meshgate_input::value::<String>)]
     token: Option<String>,
     /// The authority behind the API's certificates [default: the system's]
     #[arg(long, env = "MESHGATE_CACERT", value_name = "FILE")]

@@ -38,6 +38,7 @@ enum Role {
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The process's name; for a host, the one that Nova puts in binding:host_id
+    #[arg(value_parser = meshgate_input::value::<String>)]
     name: String,
     /// What it will do
     #[arg(long, default_value = "host")]
@@ -48,6 +49,7 @@ pub struct Args {
     /// The IP addresses and DNS names of a store member, API server or relay
     #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', conflicts_with = "tunnel")]
     #[arg(required_if_eq_any = [("role", "store"), ("role", "api")])]
+    #[arg(value_parser = meshgate_input::host)]
     address: Vec<String>,
     /// The file with the cluster's secret [default: the one in --dir]
     #[arg(long, env = "MESHGATE_SECRET", value_name = "FILE")]

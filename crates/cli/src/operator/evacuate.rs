@@ -44,6 +44,7 @@ pub struct Args {
     hosts_per_rack: u16,
     /// The hosts to fill, in turn [default: all others that are connected]
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<String>)]
     to: Vec<String>,
     /// How many ports move at once
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]

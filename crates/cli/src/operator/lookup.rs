@@ -1,6 +1,6 @@
 //! From what an operator types to the port and agent meant.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use meshgate_client::{Client, Port, Request};
 use meshgate_wire::admin::{Answer, Query};
 use serde_json::Value;
@@ -29,6 +29,10 @@ pub async fn port(client: &Client, name_or_id: &str) -> Result<Port> {
 /// The host that a port is bound to.
 pub fn host_of(port: &Port) -> Result<&str> {
     let name = one_line(&port.label());
+    ensure!(
+        port.shows_host(),
+        "this token may not see which host {name} is on; give --token of a user with the role operator"
+    );
     port.host().with_context(|| format!("{name} is on no host; see `openstack port set --host`"))
 }
 

@@ -11,5 +11,6 @@ mod honesty;
 mod lifecycle;
 mod newer_release;
 mod scheduling;
+mod text;
 mod tools;
 mod without_lab;

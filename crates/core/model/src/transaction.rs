@@ -54,9 +54,16 @@ pub enum Refusal {
     /// No member with a leader could be reached.
     #[error("the store has no majority or cannot be reached; nothing was changed, try again later")]
     NoMajority,
-    /// It is over a limit, Meshgate's or etcd's.
+    /// It is over Meshgate's own limit.
     #[error("the change is too large for one transaction; nothing was changed, split it up")]
     TooLarge,
+    /// It is over a limit of an etcd that the operator runs.
+    #[error(
+        "the change is too large for this etcd; nothing was changed. Split it up, or ask the operator \
+         to start etcd with --max-txn-ops {MAX_TRANSACTION_KEYS} and --max-request-bytes {}",
+        MAX_TRANSACTION_BYTES + (1 << 20)
+    )]
+    OverEtcdLimit,
     /// The store is out of space.
     #[error("the store is full; nothing was changed, ask the operator to give it more space")]
     Full,

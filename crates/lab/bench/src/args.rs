@@ -41,6 +41,7 @@ pub struct BenchArgs {
     /// Every machine's name or address, in the same order on each; `=CORES` gives it a larger share
     #[arg(long, value_name = "HOST[=CORES],...", value_delimiter = ',', requires = "machine")]
     #[arg(help_heading = MANY)]
+    #[arg(value_parser = meshgate_input::value::<String>)]
     pub machines: Vec<String>,
     /// This machine's place in that list, from 0
     #[arg(long, value_name = "INDEX", requires = "machines", help_heading = MANY)]

@@ -30,6 +30,7 @@ pub struct Args {
     port: String,
     /// Answer on these TCP ports until Ctrl-C
     #[arg(long, value_name = "PORT,...", value_delimiter = ',', required_unless_present = "call")]
+    #[arg(value_parser = meshgate_input::value::<u16>)]
     serve: Vec<u16>,
     /// Open one connection to another guest, and print its answers
     #[arg(long, value_name = "IP:PORT")]

@@ -33,6 +33,7 @@ Examples:
 pub struct Args {
     /// The name that it was enrolled under
     #[arg(long)]
+    #[arg(value_parser = meshgate_input::value::<String>)]
     pub name: String,
 
     /// A host runs VMs; a gateway joins the fleet to the outside
@@ -66,6 +67,7 @@ pub struct Args {
 
     /// Every relay
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = meshgate_input::value::<SocketAddr>)]
     pub relays: Vec<SocketAddr>,
 
     /// A folder with ca.pem, cert.pem and key.pem
@@ -84,6 +86,7 @@ pub struct Args {
 
     /// The name servers that DHCP announces on subnets without dns_nameservers; give every host the same
     #[arg(long, help_heading = "Host", value_name = "IP,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<Ipv4Addr>)]
     pub dns_servers: Vec<Ipv4Addr>,
 
     /// Serve emulated VMs on this UDP address. Whoever can reach it can pose as any port
@@ -110,6 +113,7 @@ pub struct Args {
     /// [default: the internet; if it never had a route there, the tenants' recent destinations]
     #[arg(long, help_heading = "Gateway", value_name = "IP,...", value_delimiter = ',')]
     #[arg(requires = "outside_tun")]
+    #[arg(value_parser = meshgate_input::value::<Ipv4Addr>)]
     pub uplink_check: Vec<Ipv4Addr>,
 
     /// Stay in service whatever the state of the TUN device, the routes and the next hop
@@ -123,11 +127,13 @@ pub struct Args {
 
     /// Networks that tenants must not reach, besides the private ranges, --tunnel and the relays
     #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<IpNet>)]
     pub protect: Vec<IpNet>,
 
     /// Parts of the private ranges (RFC 1918 and 6598) that belong to the outside, and so are not
     /// protected
     #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<IpNet>)]
     pub private_outside: Vec<IpNet>,
 
     /// Ignored: the API servers time the hold-down. Release 0.2.0's command lines have it

@@ -19,6 +19,7 @@ pub struct Args {
     pub store: StoreArgs,
     /// Addresses of all the relays
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::host_and_port)]
     pub relays: Vec<String>,
     /// Folder with ca.pem, cert.pem and key.pem for the fleet
     #[arg(long, value_name = "DIR")]
@@ -31,6 +32,7 @@ pub struct Args {
     pub no_tls: bool,
     /// The URL that clients use, if not the one in their Host header
     #[arg(long, value_name = "URL")]
+    #[arg(value_parser = meshgate_input::url)]
     pub public_url: Option<String>,
     /// TOML file of users, their projects and roles; the same on every API server
     #[arg(long, value_name = "FILE")]
@@ -80,6 +82,7 @@ pub struct Clients {
     /// Believe these proxies about a client's address (X-Forwarded-For), and about the host, port and
     /// path that it used (Forwarded, X-Forwarded-Host, -Port and -Prefix)
     #[arg(long, value_name = "CIDR,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<ipnet::IpNet>)]
     pub trusted_proxies: Vec<ipnet::IpNet>,
 }
 

@@ -18,6 +18,7 @@ mod metrics;
 mod note;
 mod nova;
 mod relays;
+mod toml_file;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 

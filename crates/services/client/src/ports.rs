@@ -37,6 +37,11 @@ impl Port {
         self.host.as_deref().filter(|host| !host.is_empty())
     }
 
+    /// Whether the caller was told where it is bound, or that it is not.
+    pub fn shows_host(&self) -> bool {
+        self.host.is_some()
+    }
+
     /// Whether it belongs to one of Nova's servers.
     pub fn is_novas(&self) -> bool {
         self.device_owner.starts_with("compute:")

@@ -41,7 +41,7 @@ impl Secret {
 
     /// Reads the secret in `path`.
     pub fn load(path: &Path) -> Result<Self, Error> {
-        match fs::read_to_string(path) {
+        match meshgate_input::read_text(path) {
             Ok(text) if text.trim().is_empty() => Err(no_secret(path, "it is empty")),
             Ok(text) => Ok(Self::new(&text)),
             Err(reason) => Err(no_secret(path, reason)),

@@ -14,7 +14,7 @@ use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 
-use crate::credentials::{provider, read_certificates};
+use crate::credentials::{provider, read_certificates, read_pem};
 use crate::identity::{EXPIRES_PREFIX, ISSUED_PREFIX, number};
 use crate::trust::Trust;
 use crate::{CA_FILE, CERT_FILE, Error, KEY_FILE, peer};
@@ -41,7 +41,7 @@ impl Loaded {
         let (modified, key_file) = (modified(dir), dir.join(KEY_FILE));
         let trust = Trust::read(&dir.join(CA_FILE))?;
         let chain = read_certificates(&dir.join(CERT_FILE))?;
-        let key = PrivateKeyDer::from_pem_file(&key_file)
+        let key = PrivateKeyDer::from_pem_slice(&read_pem(&key_file)?)
             .map_err(|reason| Error::unusable(&key_file, reason))?;
         let key = CertifiedKey::from_der(chain, key, &provider())
             .map_err(|reason| Error::unusable(dir, reason))?;

@@ -119,8 +119,10 @@ fn open(name: &str, kind: Kind) -> io::Result<File> {
         return Err(io::Error::other("a device's name has 1 to 15 characters"));
     }
     let mut options = OpenOptions::new();
-    let device =
-        options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
+    let device = options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun");
+    let device = device.map_err(|error| {
+        io::Error::other(format!("cannot open /dev/net/tun, which should have mode 0666: {error}"))
+    })?;
     let mut request = request_for(name);
     let kind = if kind == Kind::Tap { libc::IFF_TAP } else { libc::IFF_TUN };
     request.ifr_ifru.ifru_flags = (kind | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as libc::c_short;

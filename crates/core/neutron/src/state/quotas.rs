@@ -140,11 +140,11 @@ impl FromStr for Quotas {
     /// Reads `port=50000,network=-1`. A kind that is left out keeps its default.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let mut quotas = Self::default();
-        for part in text.split(',').filter(|part| !part.is_empty()) {
+        for part in text.split(',').map(str::trim).filter(|part| !part.is_empty()) {
             let bad = || ParseQuotasError(part.to_owned());
             let (name, limit) = part.split_once('=').ok_or_else(bad)?;
-            let entry = quotas.named(name).ok_or_else(bad)?;
-            *entry = limit.parse().ok().filter(|&limit| limit >= -1).ok_or_else(bad)?;
+            let entry = quotas.named(name.trim()).ok_or_else(bad)?;
+            *entry = limit.trim().parse().ok().filter(|&limit| limit >= -1).ok_or_else(bad)?;
         }
         Ok(quotas)
     }

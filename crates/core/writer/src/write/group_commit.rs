@@ -58,7 +58,10 @@ impl GroupCommit {
     /// Whether a group commit's outcome is that of each member. If not, nothing was saved, and any one
     /// of them may be the cause: send them one by one.
     pub fn is_shared(outcome: &Outcome) -> bool {
-        !matches!(outcome, Outcome::Conflict | Outcome::Refused(Refusal::TooLarge))
+        !matches!(
+            outcome,
+            Outcome::Conflict | Outcome::Refused(Refusal::TooLarge | Refusal::OverEtcdLimit)
+        )
     }
 }
 

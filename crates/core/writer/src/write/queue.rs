@@ -348,10 +348,10 @@ impl<T> WriteQueue<T> {
                 self.conflict = Some((Check::Wanted, base));
                 return self.requeue(jobs);
             }
-            Outcome::Refused(Refusal::TooLarge) if shared => {
+            Outcome::Refused(Refusal::TooLarge | Refusal::OverEtcdLimit) if shared => {
                 return self.requeue(jobs.map(|job| Job { alone: true, ..job }));
             }
-            Outcome::Refused(why @ Refusal::TooLarge) => {
+            Outcome::Refused(why @ (Refusal::TooLarge | Refusal::OverEtcdLimit)) => {
                 Error::new(413, "ChangeTooLarge", why.to_string()).into()
             }
             Outcome::Refused(why) => Answer::unavailable(why),

@@ -46,6 +46,7 @@ pub struct UpArgs {
     outside_tun: Option<String>,
     /// The name servers that DHCP announces on subnets without dns_nameservers
     #[arg(long, value_name = "IP,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<std::net::Ipv4Addr>)]
     dns_servers: Vec<std::net::Ipv4Addr>,
     /// Let the agents' admin sockets take the faults `cut` and `lose`
     #[arg(long)]

@@ -88,7 +88,7 @@ pub struct Users {
 
 impl Users {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(path).map_err(anyhow::Error::from);
+        let text = meshgate_input::read_text(path).map_err(anyhow::Error::from);
         let users = text.and_then(|text| Self::parse(&text));
         let users =
             users.with_context(|| format!("cannot use the users file {}", path.display()))?;
@@ -101,12 +101,7 @@ impl Users {
     }
 
     pub fn parse(text: &str) -> anyhow::Result<Self> {
-        // toml's own message quotes the line, which may hold a password.
-        let file: File = toml::from_str(text).map_err(|error| {
-            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
-            let line = before.filter(|&byte| byte == b'\n').count() + 1;
-            anyhow::anyhow!("line {line}: {}", error.message())
-        })?;
+        let file: File = crate::toml_file::parse(text)?;
         let mut users = Self { token_secret: file.token_secret, ..Self::default() };
         file.user.into_iter().try_for_each(|user| users.add(user))?;
         if users.token_secret.len() < MIN_SECRET_BYTES || users.token_secret == PUBLISHED_SECRET {
@@ -142,6 +137,10 @@ impl Users {
         ensure!(self.find(name, user.project_id()).is_none(), "user {name} appears twice");
         if let Some(token) = &user.token {
             ensure!(!token.is_empty(), "user {name} has an empty token; leave it out");
+            ensure!(
+                token.trim() == token,
+                "user {name} has spaces around its token, which HTTP drops"
+            );
             let other = self.by_token.insert(fingerprint(token), user.clone());
             ensure!(other.is_none(), "user {name} has the same token as another user");
         }

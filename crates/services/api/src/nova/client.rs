@@ -1,6 +1,6 @@
 //! Nova's `os-server-external-events` call.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use anyhow::Context;
 use meshgate_writer::NovaEvent;
@@ -11,16 +11,29 @@ use serde_json::json;
 use crate::{
     Args,
     identity::{Account, Keystone, openstack_client},
+    toml_file,
 };
 
 /// Nova looks up every server and calls its host before it answers.
 const REQUEST_TIME: Duration = Duration::from_secs(20);
 
-#[derive(Deserialize)]
-#[serde(untagged)]
 enum Auth {
     Fixed { token: String },
     Account(Account),
+}
+
+impl Auth {
+    fn read(file: &Path) -> anyhow::Result<Self> {
+        #[derive(Deserialize)]
+        struct Fixed {
+            token: Option<String>,
+        }
+        let text = meshgate_input::read_text(file)?;
+        Ok(match toml_file::parse::<Fixed>(&text)?.token {
+            Some(token) => Self::Fixed { token: token.trim().to_owned() },
+            None => Self::Account(toml_file::parse(&text)?),
+        })
+    }
 }
 
 pub struct Nova {
@@ -47,8 +60,7 @@ impl Nova {
     pub fn load(args: &Args) -> anyhow::Result<Option<Self>> {
         let (Some(url), Some(file)) = (&args.nova_url, &args.nova_auth) else { return Ok(None) };
         let name = file.display();
-        let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
-        let auth = toml::from_str(&text).ok().with_context(|| {
+        let auth = Auth::read(file).with_context(|| {
             format!("{name} must give `token`, or `auth_url`, `name`, `password` and `project`")
         })?;
         let events_url =

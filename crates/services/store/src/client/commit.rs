@@ -78,7 +78,7 @@ impl Client {
                 Err(CallError::NoSpace) => {
                     return settle(author().await, Outcome::Refused(Refusal::Full));
                 }
-                Err(CallError::TooLarge) => break Refusal::TooLarge,
+                Err(CallError::TooLarge) => break Refusal::OverEtcdLimit,
                 Err(CallError::Rejected(reason)) => break Refusal::Rejected(reason),
                 Err(CallError::NotTaken(_)) => {}
                 Err(_) if transaction.changes.is_empty() => return Outcome::Unknown,

@@ -7,7 +7,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use meshgate_pki::Credentials;
+use meshgate_input::BYTE_ORDER_MARK;
+use meshgate_pki::{CA_FILE, CERT_FILE, Credentials, KEY_FILE};
 use meshgate_telemetry::MetricsArgs;
 
 /// Election timeouts are drawn in whole heartbeats, so more of them means fewer split votes.
@@ -18,6 +19,7 @@ const HEARTBEATS_PER_ELECTION: u32 = 12;
 pub struct Args {
     /// This member's name, one of those in --members
     #[arg(long)]
+    #[arg(value_parser = meshgate_input::value::<String>)]
     pub name: String,
     /// Where this member keeps its data
     #[arg(long, value_name = "DIR")]
@@ -28,6 +30,7 @@ pub struct Args {
     /// All 3 or 5 members (or 1, for development). Each uses PORT for clients, PORT+1 for Raft
     /// and PORT+2 for supervisors
     #[arg(long, value_name = "NAME=IP:PORT,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = meshgate_input::value::<Member>)]
     pub members: Vec<Member>,
     /// Bind this address and the next two ports, instead of this member's entry in --members
     #[arg(long, value_name = "IP:PORT", value_parser = first_of_three)]
@@ -118,7 +121,15 @@ impl Config {
         );
         let me = args.members.iter().position(|member| member.name == args.name);
         let me = me.with_context(|| format!("--name {} is not in --members", args.name))?;
-        Ok(Self { credentials: Credentials::load(&args.credentials)?, me, args })
+        let credentials = Credentials::load(&args.credentials)?;
+        for path in [CA_FILE, CERT_FILE, KEY_FILE].map(|file| args.credentials.join(file)) {
+            ensure!(
+                !String::from_utf8_lossy(&std::fs::read(&path)?).contains(BYTE_ORDER_MARK),
+                "{} has a byte order mark, which etcd cannot read; save it without one",
+                path.display()
+            );
+        }
+        Ok(Self { credentials, me, args })
     }
 
     pub fn own(&self) -> &Member {

@@ -160,7 +160,8 @@ impl Search {
     fn complain(&mut self, device: &str, error: &io::Error) {
         let advice = match error.kind() {
             ErrorKind::ResourceBusy => "another program holds it; if a hypervisor, use --taps=link",
-            _ => "the agent needs CAP_NET_ADMIN and CAP_NET_RAW",
+            ErrorKind::PermissionDenied => "the agent needs CAP_NET_ADMIN and CAP_NET_RAW",
+            _ => "see the error",
         };
         if self.last_problem.replace(error.kind()) != Some(error.kind()) {
             tracing::warn!(device, %error, advice, "cannot attach yet");
