@@ -157,3 +157,20 @@ fn status_and_wait_name_a_frozen_host() {
     cloud.signal("host-1", Signal::CONT);
     eventually("all is well again", || cloud.run("status").code == Some(0));
 }
+
+#[test]
+fn an_agents_description_outlives_a_restart_and_disturbs_no_enrolment() {
+    let cloud = Cloud::up("--hosts 2 --gateways 1 --store-replicas 1");
+    let agent = |name: &str| {
+        cloud.call(Request::get(format!("/v2.0/agents?host={name}")))["agents"][0].take()
+    };
+    let path = format!("/v2.0/agents/{}", agent("host-1")["id"].as_str().unwrap());
+    cloud.call(Request::put(path, &json!({"agent": {"description": "new disk on Monday"}})));
+    cloud.run("down").expect(0, &[]);
+    cloud.run("up --detach").expect(0, &[]);
+    assert_eq!(agent("host-1")["description"], "new disk on Monday");
+    assert_eq!(agent("host-0")["description"], "");
+    cloud.run("retire host-1").expect(0, &[]);
+    cloud.run("enrol host-1 --tunnel 127.0.0.1:1 --out again").expect(0, &[]);
+    assert_eq!(agent("host-1")["description"], "");
+}

@@ -104,6 +104,8 @@ pub struct Agent {
     pub host: Host,
     /// Whether a relay has it, or it is changing relays.
     pub is_connected: bool,
+    /// What an admin has said of it.
+    pub description: String,
 }
 
 /// Where the guest of a port with a prepared move is.

@@ -17,7 +17,7 @@ use crate::{
         COLLECTIONS, Collection, View,
         action::{Action, Run},
     },
-    services::{Asked, Endpoint, Serve},
+    services::{Endpoint, Serve},
     state::Key,
 };
 
@@ -87,12 +87,11 @@ impl<'a> Reader<'a> {
     }
 
     fn serve(self, endpoint: &Endpoint, segment: &str) -> Result<Response> {
-        let Request { caller, query, .. } = self.request;
-        let asked = Asked { cloud: self.cloud, caller, segment, query, body: self.request.body() };
+        let asked = self.request.asked(self.cloud, segment);
         match endpoint.serve {
             Serve::List(of) => listing::read(self, endpoint.path, of, asked),
             Serve::Read(read) => read(asked),
-            Serve::Write(_) => Err(Error::no_such_method()),
+            Serve::Write(..) => Err(Error::no_such_method()),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::{
         Collection,
         action::{Action, Class},
     },
-    services::{Serve, project_in},
+    services::{Asked, Endpoint, Scope, Serve, project_in},
     state::Kind,
 };
 
@@ -79,7 +79,7 @@ impl Request {
     /// [`read`](crate::read).
     pub fn is_write(&self) -> bool {
         match self.route {
-            Route::Service(endpoint, _) => matches!(endpoint.serve, Serve::Write(_)),
+            Route::Service(endpoint, _) => matches!(endpoint.serve, Serve::Write(..)),
             _ => self.method != Method::Get,
         }
     }
@@ -124,7 +124,7 @@ impl Request {
             || router.is_some_and(|router| router.get("external_gateway_info").is_some())
     }
 
-    /// The tenant that a write belongs to. It is never the fleet.
+    /// The tenant that a write belongs to. It is the fleet only for an agent's description.
     ///
     /// Unless the caller is an admin it is always the caller's own, whatever the request names.
     /// That is what keeps tenants apart: a write can reach no other.
@@ -161,6 +161,9 @@ impl Request {
             (Route::Quotas(QuotaRoute::Limits(project)) | Route::Project(project), _) => {
                 (project.len() <= MAX_TEXT_CHARS).then(|| Target::of_project(project))
             }
+            (Route::Service(Endpoint { serve: Serve::Write(Scope::Fleet, _), .. }, _), _) => {
+                Some(Target { tenant: TenantId::FLEET, project: None })
+            }
             (Route::Service(_, segment), _) => {
                 project_in(segment, &self.caller).ok().map(Target::of_project)
             }
@@ -171,6 +174,10 @@ impl Request {
             }
             _ => None,
         }
+    }
+
+    pub(super) fn asked<'a>(&'a self, cloud: &'a dyn Cloud, segment: &'a str) -> Asked<'a> {
+        Asked { cloud, caller: &self.caller, segment, query: &self.query, body: self.body() }
     }
 
     /// The whole body.

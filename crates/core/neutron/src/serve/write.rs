@@ -17,7 +17,7 @@ use crate::{
         Call, Collection, View,
         action::{Action, Arguments, Run},
     },
-    services::{Endpoint, Serve, project_in},
+    services::{Endpoint, Serve},
     state::{Common, Kind},
 };
 
@@ -75,9 +75,8 @@ impl Request {
             (Route::Quotas(QuotaRoute::Limits(project)), Method::Put | Method::Delete) => {
                 quotas::write(self, edit, project)
             }
-            (Route::Service(Endpoint { serve: Serve::Write(write), .. }, segment), _) => {
-                project_in(segment, &self.caller)?;
-                write(edit, &self.caller)
+            (Route::Service(Endpoint { serve: Serve::Write(_, write), .. }, segment), _) => {
+                write(edit, self.asked(edit.cloud, segment))
             }
             (Route::Project(_), _) => Ok(Response::empty(204)),
             _ => Err(Error::no_such_method()),

@@ -1,14 +1,15 @@
 //! `/agents`: the enrolled hosts and gateways, for Horizon and for monitoring.
 //!
-//! They change only by the operator's commands, which an admin's token may lack the role for.
+//! An admin can describe one. All else takes the operator's commands, and the operator's role.
 
 use meshgate_model::{HostRole, ObjectRef, TenantId};
 use serde_json::{Value, json};
 
-use super::{Asked, Endpoint, Listing, Serve, Service, zones::ZONE};
+use super::{Asked, Endpoint, Listing, Scope, Serve, Service, zones::ZONE};
 use crate::{
-    Agent, Error, Response,
-    http::{Method, Result, excerpt},
+    Agent, Edit, Error, Response,
+    http::{Field, Method, Result, excerpt},
+    state::AgentDescription,
 };
 
 pub static AGENTS: Service = Service {
@@ -16,7 +17,7 @@ pub static AGENTS: Service = Service {
     endpoints: &[
         Endpoint::list("agents", &LISTING),
         Endpoint::new(Method::Get, "agents/*", Serve::Read(read)),
-        Endpoint::new(Method::Put, "agents/*", Serve::Read(update)),
+        Endpoint::new(Method::Put, "agents/*", Serve::Write(Scope::Fleet, update)),
         Endpoint::new(Method::Delete, "agents/*", Serve::Read(delete)),
     ],
 };
@@ -62,17 +63,22 @@ fn read(asked: Asked<'_>) -> Result<Response> {
     Ok(Response::wrapping(200, "agent", asked.query.select(show(asked, &find(asked)?))))
 }
 
-/// Takes only the values that the agent has.
-fn update(asked: Asked<'_>) -> Result<Response> {
-    find(asked)?;
+fn update(fleet: &mut Edit<'_>, asked: Asked<'_>) -> Result<Response> {
+    let mut agent = find(asked)?;
     let fields = asked.body.wrapped("agent")?.only(&["admin_state_up", "description"])?;
     fields.optional("admin_state_up", |up| {
         up.fixed(true, "An agent cannot be disabled; see `meshgate evacuate` and `meshgate retire`")
     })?;
-    if let Some(field) = fields.given("description").filter(|field| field.value != "") {
-        return Err(field.invalid("Meshgate keeps no description of an agent"));
+    let id = AgentDescription::id_for(agent.id);
+    let mut description = fleet.get::<AgentDescription>(id).cloned().unwrap_or_default();
+    fields.assign("description", &mut description.text, Field::text)?;
+    agent.description.clone_from(&description.text);
+    if description != AgentDescription::default() {
+        fleet.put(id, description);
+    } else if fleet.resource(id).is_some() {
+        fleet.remove(id);
     }
-    read(asked)
+    Ok(Response::wrapping(200, "agent", show(asked, &agent)))
 }
 
 /// Retiring revokes a certificate and replaces keys, so it must not happen by a script's cleanup.
@@ -99,7 +105,7 @@ fn show(asked: Asked<'_>, agent: &Agent) -> Value {
         "binary": "meshgate-agent",
         "configurations": {"tunneling_ip": agent.host.tunnel.ip(), "tunnel_port": agent.host.tunnel.port()},
         "created_at": null,
-        "description": "",
+        "description": agent.description,
         "heartbeat_timestamp": heard.map(|time| time.strftime("%F %T").to_string()),
         "host": agent.host.name,
         "id": id_of(agent).uuid(),

@@ -7,7 +7,7 @@ use ipnet::{IpNet, Ipv4Net};
 use meshgate_model::Id;
 use serde_json::{Value, json};
 
-use super::{Asked, Endpoint, Serve, Service, project_in};
+use super::{Asked, Endpoint, Scope, Serve, Service, project_in};
 use crate::{
     Caller, Cloud, Edit, Error, Response, Role, Tenant,
     access::Operation,
@@ -31,8 +31,8 @@ pub static AUTO_TOPOLOGY: Service = Service {
             parameter: Some("fields"),
             ..Endpoint::new(Method::Get, PATH, Serve::Read(dry_run))
         },
-        Endpoint::new(Method::Get, PATH, Serve::Write(get)),
-        Endpoint::new(Method::Delete, PATH, Serve::Write(delete)),
+        Endpoint::new(Method::Get, PATH, Serve::Write(Scope::Project, get)),
+        Endpoint::new(Method::Delete, PATH, Serve::Write(Scope::Project, delete)),
     ],
 };
 
@@ -83,7 +83,8 @@ fn existing(tenant: &Tenant) -> Option<(Id, Id)> {
     tenant.all::<Network>().find_map(|(id, network)| Some((id, network.auto_router?)))
 }
 
-fn get(edit: &mut Edit<'_>, caller: &Caller) -> Result<Response> {
+fn get(edit: &mut Edit<'_>, Asked { caller, segment, .. }: Asked<'_>) -> Result<Response> {
+    project_in(segment, caller)?;
     if let Some((network, _)) = existing(edit) {
         return Ok(reply(edit.uuid(network), &edit.head().project));
     }
@@ -121,7 +122,8 @@ fn as_fields(object: &Value) -> Result<Fields<'_>> {
 }
 
 /// While a server or a floating IP uses any of it, all of it stays.
-fn delete(edit: &mut Edit<'_>, caller: &Caller) -> Result<Response> {
+fn delete(edit: &mut Edit<'_>, Asked { caller, segment, .. }: Asked<'_>) -> Result<Response> {
+    project_in(segment, caller)?;
     let Some((network, router)) = existing(edit) else { return Ok(Response::empty(204)) };
     if edit.get::<Router>(router).is_some() {
         let own = edit.interfaces(router).filter(|(_, port)| port.object.network == network);

@@ -65,8 +65,16 @@ pub enum Serve {
     List(&'static Listing),
     /// Answers, and changes nothing.
     Read(fn(Asked<'_>) -> Result<Response>),
-    /// Writes to the project that the `*` [names](project_in).
-    Write(fn(&mut Edit<'_>, &Caller) -> Result<Response>),
+    /// Writes to one tenant.
+    Write(Scope, fn(&mut Edit<'_>, Asked<'_>) -> Result<Response>),
+}
+
+/// The tenant that an endpoint writes to, if an admin asks. Anyone else reaches only its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// That of the project which the `*` [names](project_in).
+    Project,
+    Fleet,
 }
 
 /// A list. `serve` gives it filters, sorting, pages and `fields`.
@@ -81,7 +89,7 @@ pub struct Listing {
     pub rows: fn(Asked<'_>) -> Vec<(ObjectRef, Value)>,
 }
 
-/// A read of a service.
+/// A request to a service.
 #[derive(Clone, Copy)]
 pub struct Asked<'a> {
     pub cloud: &'a dyn Cloud,

@@ -14,7 +14,8 @@ pub const ZONE: &str = "nova";
 
 pub static ZONES: Service = Service {
     extensions: &[
-        ("availability_zone", "The availability zones"),
+        // The `openstack` command looks for this one by its name.
+        ("availability_zone", "Availability Zone"),
         ("availability_zone_filter", "Availability zones can be filtered"),
         ("network_availability_zone", "A network shows its zones, and takes a hint"),
         ("router_availability_zone", "A router shows its zones, and takes a hint"),

@@ -128,6 +128,7 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         | Resource::Router(_)
         | Resource::Group(_)
         | Resource::Quota(_)
+        | Resource::AgentDescription(_)
         | Resource::SubnetPool(_)
         | Resource::Unknown(_) => {}
     }

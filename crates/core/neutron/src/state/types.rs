@@ -416,3 +416,21 @@ pub struct QuotaOverrides {
     #[schema(unknown)]
     pub unknown: Unknown,
 }
+
+/// What an admin has said of a host or gateway. It is in the fleet, and no agent is sent it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct AgentDescription {
+    /// Free text.
+    #[schema(1)]
+    pub text: String,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
+impl AgentDescription {
+    /// Where an agent's is. The fleet's own counter orders its agents, and never gets this far.
+    pub fn id_for(agent: model::HostId) -> Id {
+        Id(agent.0 | model::HostId::PER_EPOCH)
+    }
+}

@@ -21,7 +21,7 @@ fn with_agents() -> Api {
     let agent = |(n, role, is_connected): (u16, _, _)| {
         let (name, tunnel) = (format!("host-{n}"), ([192, 0, 2, 1], n).into());
         let host = Host { name, tunnel, role, unknown: Default::default() };
-        Agent { id: HostId(n.into()), host, is_connected }
+        Agent { id: HostId(n.into()), host, is_connected, description: String::new() }
     };
     let all =
         [(4, HostRole::Host, true), (5, HostRole::Host, false), (6, HostRole::Gateway, false)];
@@ -199,7 +199,10 @@ fn an_admin_sees_each_agent_and_whether_it_is_connected() {
     api.refused(&line("DELETE", &first), Value::Null, 400, "meshgate retire host-4");
     api.refused(&line("DELETE", "other"), Value::Null, 404, "AgentNotFound");
     api.refused("GET agents?colour=red", Value::Null, 400, "colour");
-    api.sign_in("alice").refused(&line("GET", &first), Value::Null, 404, "AgentNotFound");
+    for method in ["GET", "PUT", "DELETE"] {
+        let body = json!({"agent": {"description": "mine"}});
+        api.sign_in("alice").refused(&line(method, &first), body, 404, "AgentNotFound");
+    }
 }
 
 #[test]
