@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use crate::{
     PATIENCE,
+    cloud::Cloud,
     namespace::Namespace,
     tenant::{OPEN_PORT, id},
 };
@@ -54,6 +55,15 @@ impl Guest {
     pub fn plug_tap(&self) {
         self.run(&format!("ip tuntap add {} mode tap", self.device()));
         self.configure(&self.device());
+    }
+
+    /// A veth offers every offload, which a TAP does not. The guest's end is `eth0`, and is down.
+    pub fn plug_veth(&self, cloud: &Cloud) {
+        cloud.fleet.run(&format!(
+            "ip link add {} up type veth peer eth0 netns {}",
+            self.device(),
+            self.name
+        ));
     }
 
     /// Brings a device up with the port's MAC, and asks DHCP for the rest.

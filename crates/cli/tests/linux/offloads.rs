@@ -3,12 +3,13 @@
 use std::{
     fs,
     io::Write,
-    net::{Ipv4Addr, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     time::Duration,
 };
 
 use etherparse::{Ipv4Header, UdpHeader, ip_number};
 use meshgate_sys::tun::{self, Kind};
+use nix::sys::socket::{setsockopt, sockopt::UdpGsoSegment};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
@@ -60,6 +61,20 @@ fn with_old_guest(test: impl FnOnce(&Cloud, &dyn Fn(u8, usize), &UdpSocket)) {
     test(&cloud, &send, &socket);
 }
 
+fn while_stopped(cloud: &Cloud, agent: &str, act: impl FnOnce()) {
+    let pid = cloud.pid(agent);
+    let agent = Pid::from_raw(pid as i32).unwrap();
+    kill_process(agent, Signal::STOP).unwrap();
+    let is_stopped = |task: fs::DirEntry| {
+        fs::read_to_string(task.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+    };
+    eventually("it has stopped", || {
+        fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(is_stopped)
+    });
+    act();
+    kill_process(agent, Signal::CONT).unwrap();
+}
+
 fn has_come(socket: &UdpSocket, length: usize) -> bool {
     std::iter::from_fn(|| socket.recv(&mut [0; 1 << 16]).ok()).any(|read| read == length)
 }
@@ -82,18 +97,10 @@ fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
 #[test]
 fn an_old_guests_first_ufo_datagram_arrives_behind_a_backlog() {
     with_old_guest(|cloud, send, socket| {
-        let pid = cloud.pid("host-1");
-        let agent = Pid::from_raw(pid as i32).unwrap();
-        kill_process(agent, Signal::STOP).unwrap();
-        let is_stopped = |task: fs::DirEntry| {
-            fs::read_to_string(task.path().join("stat")).is_ok_and(|it| it.contains(") T "))
-        };
-        eventually("it has stopped", || {
-            fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(is_stopped)
+        while_stopped(cloud, "host-1", || {
+            (0..16).for_each(|_| send(GSO_NONE, 100));
+            send(GSO_UDP, 3_000);
         });
-        (0..16).for_each(|_| send(GSO_NONE, 100));
-        send(GSO_UDP, 3_000);
-        kill_process(agent, Signal::CONT).unwrap();
         // After a pause it may be overdue, so the test asks whether it could be read.
         let malformed = || cloud.drops("host-1", &["malformed"]);
         eventually("the backlog has been read", || {
@@ -105,4 +112,72 @@ fn an_old_guests_first_ufo_datagram_arrives_behind_a_backlog() {
             assert_eq!(malformed, Some(0))
         });
     });
+}
+
+/// Two guests on different hosts, each on a veth.
+fn guests_on_veths(cloud: &Cloud) -> [Guest; 2] {
+    let tenant = Tenant::new(cloud, "a");
+    [("10.1.0.10", "host-0"), ("10.1.0.11", "host-1")].map(|(address, host)| {
+        let guest = Guest::new(tenant.port(cloud, address, host));
+        guest.plug_veth(cloud);
+        guest.configure("eth0");
+        guest
+    })
+}
+
+#[test]
+fn segmented_udp_and_tcp_cross_a_guests_own_vxlan() {
+    const DATAGRAM_BYTES: usize = 1_200;
+    let Some(cloud) = Cloud::start_if_installed(&["ethtool"]) else { return };
+    let [one, other] = &guests_on_veths(&cloud);
+    assert!(one.run("ethtool -k eth0").contains("tx-udp_tnl-segmentation: on"));
+    for (net, checksum) in [(1, "udpcsum"), (2, "noudpcsum")] {
+        for (guest, peer, last) in [(one, other, 1), (other, one, 2)] {
+            guest.run(&format!(
+                "ip link del vx || true
+                 ip link add vx up type vxlan id 5 remote {} dstport {OPEN_PORT} {checksum} dev eth0
+                 ip address add 172.16.{net}.{last}/24 dev vx
+                 ip address add fd00:{net}::{last}/64 dev vx nodad",
+                peer.address()
+            ));
+        }
+        for to in [format!("172.16.{net}.2"), format!("fd00:{net}::2")] {
+            one.run(&format!("ping -n -c 1 -i 0.2 -w 60 {to}"));
+            let to = SocketAddr::new(to.parse().unwrap(), 443);
+            let receiver = other.inside(|| UdpSocket::bind(to).unwrap());
+            receiver.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+            let sender = one.inside(|| UdpSocket::bind("[::]:0").unwrap());
+            setsockopt(&sender, UdpGsoSegment, &(DATAGRAM_BYTES as i32)).unwrap();
+            let sent = Vec::from_iter((0..10 * DATAGRAM_BYTES - 1).map(|it| (it % 251) as u8));
+            // A busy machine may drop some, and counts those.
+            eventually("all ten datagrams arrive", || {
+                sender.send_to(&sent, to).unwrap();
+                let mut buffer = [0; 1 << 16];
+                let next =
+                    || receiver.recv(&mut buffer).ok().map(|length| buffer[..length].to_vec());
+                Vec::from_iter(std::iter::from_fn(next)).iter().eq(sent.chunks(DATAGRAM_BYTES))
+            });
+        }
+        assert_eq!(one.exchange([172, 16, net, 2].into(), other), format!("172.16.{net}.1"));
+    }
+    assert_eq!(cloud.drops("host-0", &["malformed"]), Some(0));
+}
+
+#[test]
+fn frames_that_a_paused_agent_has_no_room_for_are_counted() {
+    const SENT: u64 = 20_000;
+    let Some(cloud) = Cloud::start() else { return };
+    let [one, other] = &guests_on_veths(&cloud);
+    one.ping(other.address(), "");
+    let accounted = || {
+        let counters = cloud.counters("host-0").unwrap();
+        let received = counters["counters"]["vm_received"].as_u64().unwrap();
+        received + counters["drops"]["queue_full"].as_u64().unwrap()
+    };
+    let (before, socket) = (accounted(), one.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap()));
+    while_stopped(&cloud, "host-0", || {
+        (0..SENT).for_each(|_| _ = socket.send_to(&[0; 1_000], (other.address(), 9)).unwrap());
+    });
+    eventually("every frame is received or counted", || accounted() >= before + SENT);
+    assert!(cloud.drops("host-0", &["queue_full"]) > Some(SENT / 4));
 }

@@ -99,6 +99,19 @@ pub fn is_next_inexpressible(link: &File) -> io::Result<bool> {
     }
 }
 
+/// How many frames a socket of [`attach_link`] has had no room for since the last call.
+pub fn take_overflows(link: &File) -> io::Result<u32> {
+    // SAFETY: `tpacket_stats` is plain C data, for which zeros are valid.
+    let mut stats: libc::tpacket_stats = unsafe { mem::zeroed() };
+    let mut length = size_of_val(&stats) as libc::socklen_t;
+    let (fd, value) = (link.as_raw_fd(), (&raw mut stats).cast());
+    // SAFETY: the kernel writes at most `length` bytes to `stats`.
+    check(unsafe {
+        libc::getsockopt(fd, libc::SOL_PACKET, libc::PACKET_STATISTICS, value, &raw mut length)
+    })?;
+    Ok(stats.tp_drops)
+}
+
 /// Without virtio headers such a frame can be read. This applies to writes too.
 pub fn set_virtio_headers(link: &File, are_on: bool) -> io::Result<()> {
     set_option(link, libc::SOL_PACKET, PACKET_VNET_HDR, are_on.into())

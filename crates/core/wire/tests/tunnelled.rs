@@ -1,0 +1,190 @@
+//! Offloads inside a guest's own tunnel. The pieces must be what its kernel would send if its device did
+//! nothing for it, and `etherparse` builds those.
+
+#![cfg(test)]
+
+use etherparse::{
+    IpHeaders, IpNumber, Ipv4Header, Ipv6Extensions, Ipv6Header, Ipv6RawExtHeader, PacketBuilder,
+    checksum::Sum16BitWords,
+};
+use meshgate_wire::offload::{Framing, expand};
+
+/// From `linux/virtio_net.h`.
+const GSO_TCPV4: u8 = 1;
+const GSO_TCPV6: u8 = 4;
+const GSO_UDP_L4: u8 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Tunnel {
+    None,
+    Vxlan,
+    VxlanWithoutChecksum,
+    Geneve,
+    Gre,
+    GreTapWithChecksumAndKey,
+    IpIp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Family {
+    V4,
+    V4WithOptions,
+    V6,
+    V6WithOptions,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    tunnel: Tunnel,
+    family: Family,
+    is_tcp: bool,
+}
+
+fn cases() -> Vec<Case> {
+    use {Family::*, Tunnel::*};
+    let mut all = Vec::new();
+    for tunnel in [None, Vxlan, VxlanWithoutChecksum, Geneve, Gre, GreTapWithChecksumAndKey, IpIp] {
+        for family in [V4, V4WithOptions, V6, V6WithOptions] {
+            all.extend([true, false].map(|is_tcp| Case { tunnel, family, is_tcp }));
+        }
+    }
+    all
+}
+
+fn ipv4(first_byte: u8, identification: u16, options: &[u8]) -> IpHeaders {
+    let (source, destination) = ([first_byte, 0, 0, 1], [first_byte, 0, 0, 2]);
+    let options = options.try_into().unwrap();
+    let header = Ipv4Header { source, destination, identification, options, ..Default::default() };
+    IpHeaders::Ipv4(header, Default::default())
+}
+
+impl Case {
+    fn is_ipv6(self) -> bool {
+        matches!(self.family, Family::V6 | Family::V6WithOptions)
+    }
+
+    /// The packet with this number, whose data starts at `offset`.
+    fn packet(self, data: &[u8], offset: u32, number: u16) -> Vec<u8> {
+        let ipv6 = Ipv6Header { source: [1; 16], destination: [2; 16], ..Default::default() };
+        let padding = Ipv6RawExtHeader::new_raw(IpNumber(0), &[1, 4, 0, 0, 0, 0]).ok();
+        let ip = PacketBuilder::ip(match self.family {
+            Family::V4 => ipv4(172, number, &[]),
+            Family::V4WithOptions => ipv4(172, number, &[1; 8]),
+            Family::V6 => IpHeaders::Ipv6(ipv6, Default::default()),
+            Family::V6WithOptions => IpHeaders::Ipv6(
+                ipv6,
+                Ipv6Extensions { destination_options: padding, ..Default::default() },
+            ),
+        });
+        let mut inner = Vec::new();
+        match self.is_tcp {
+            true => ip.tcp(1, 2, 100 + offset, 1_000).ack(2).write(&mut inner, data).unwrap(),
+            false => ip.udp(1, 2).write(&mut inner, data).unwrap(),
+        }
+        self.wrap(inner, number)
+    }
+
+    fn wrap(self, inner: Vec<u8>, number: u16) -> Vec<u8> {
+        let ether_type = if self.is_ipv6() { [0x86, 0xdd] } else { [8, 0] };
+        let frame = [&[0x66; 12][..], &ether_type, &inner].concat();
+        let (outer, mut packet) = (PacketBuilder::ip(ipv4(10, number, &[])), Vec::new());
+        match self.tunnel {
+            Tunnel::None => return inner,
+            Tunnel::Vxlan | Tunnel::VxlanWithoutChecksum => {
+                let payload = [&[8, 0, 0, 0, 0, 0, 5, 0][..], &frame].concat();
+                outer.udp(7, 4_789).write(&mut packet, &payload).unwrap();
+                if self.tunnel == Tunnel::VxlanWithoutChecksum {
+                    packet[26..28].fill(0);
+                }
+            }
+            Tunnel::Geneve => {
+                let header = [2, 0, 0x65, 0x58, 0, 0, 5, 0, 1, 2, 0x80, 1, 0x45, 0, 0, 0];
+                outer.udp(7, 6_081).write(&mut packet, &[&header[..], &frame].concat()).unwrap();
+            }
+            Tunnel::Gre => {
+                let payload = [&[0, 0][..], &ether_type, &inner].concat();
+                outer.write(&mut packet, IpNumber::GRE, &payload).unwrap();
+            }
+            Tunnel::GreTapWithChecksumAndKey => {
+                let mut gre = [&[0xa0, 0, 0x65, 0x58, 0, 0, 0, 0, 0, 0, 0, 5][..], &frame].concat();
+                let checksum = Sum16BitWords::new().add_slice(&gre).ones_complement();
+                gre[4..6].copy_from_slice(&checksum.to_ne_bytes());
+                outer.write(&mut packet, IpNumber::GRE, &gre).unwrap();
+            }
+            Tunnel::IpIp => {
+                let protocol = if self.is_ipv6() { IpNumber::IPV6 } else { IpNumber::IPV4 };
+                outer.write(&mut packet, protocol, &inner).unwrap();
+            }
+        }
+        packet
+    }
+
+    /// What the device hands over, to be cut every `step` bytes.
+    fn read(self, data: &[u8], step: u16) -> Vec<u8> {
+        let packet = self.packet(data, 0, 0);
+        let (gso, header_len, checksum_at) = match (self.is_tcp, self.is_ipv6()) {
+            (true, false) => (GSO_TCPV4, 20, 16),
+            (true, true) => (GSO_TCPV6, 20, 16),
+            (false, _) => (GSO_UDP_L4, 8, 6),
+        };
+        let transport_at = (packet.len() - data.len() - header_len) as u16;
+        let words = [0, step, transport_at, checksum_at].map(u16::to_ne_bytes);
+        [&[1, gso], words.as_flattened(), &packet].concat()
+    }
+}
+
+fn pieces(mut read: Vec<u8>) -> Option<Vec<Vec<u8>>> {
+    let mut pieces = Vec::new();
+    expand(&mut read, Framing::Ip, &mut Vec::new(), |one| pieces.push(one.to_vec())).ok()?;
+    Some(pieces)
+}
+
+#[test]
+fn tcp_and_udp_in_a_guests_tunnel_are_cut_by_the_inner_header() {
+    let data: Vec<u8> = (0..2_501).map(|it| it as u8).collect();
+    for case in cases() {
+        let piece = |(n, data)| case.packet(data, u32::from(n) * 1_000, n);
+        let expected = (0..).zip(data.chunks(1_000)).map(piece).collect();
+        assert!(pieces(case.read(&data, 1_000)) == Some(expected), "{case:?}");
+    }
+}
+
+#[test]
+fn an_offload_that_names_no_header_of_its_kind_is_refused() {
+    for case in cases() {
+        let (mut other_kind, mut other_place) = (case.read(&[0; 99], 9), case.read(&[0; 99], 9));
+        other_kind[1] = if case.is_tcp { GSO_UDP_L4 } else { GSO_TCPV4 };
+        let transport_at = u16::from_ne_bytes([other_place[6], other_place[7]]);
+        other_place[6..8].copy_from_slice(&(transport_at + 4).to_ne_bytes());
+        assert_eq!((pieces(other_kind), pieces(other_place)), (None, None), "{case:?}");
+    }
+}
+
+/// The checksum is that of RFC 3720, B.4, for 32 zeros.
+#[test]
+fn sctp_gets_its_own_kind_of_checksum() {
+    let words = [0, 0, 20, 8].map(u16::to_ne_bytes);
+    let read = [&[1, 0], words.as_flattened(), &[0; 20 + 32]].concat();
+    assert_eq!(pieces(read).unwrap()[0][28..32], [0xaa, 0x36, 0x91, 0x8a]);
+}
+
+#[test]
+fn no_damage_to_a_guests_tunnel_makes_a_panic_or_a_longer_piece() {
+    let mut random = meshgate_model::SplitMix::new(11);
+    let (mut below, mut count) = (move |limit: usize| random.next_u64() as usize % limit, 0);
+    for case in cases().into_iter().cycle().take(100_000) {
+        let mut read = case.read(&[0x45; 120][..below(120)], below(40) as u16);
+        if below(4) == 0 {
+            read[6..8].copy_from_slice(&(below(300) as u16).to_ne_bytes());
+        }
+        for _ in 0..below(4) {
+            let at = below(read.len());
+            read[at] = below(256) as u8;
+        }
+        let length = read.len();
+        let pieces = pieces(read).unwrap_or_default();
+        assert!(pieces.iter().all(|it| it.len() < length));
+        count += pieces.len();
+    }
+    assert!(count > 100_000, "{count}");
+}
