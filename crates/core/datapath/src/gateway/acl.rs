@@ -1,12 +1,12 @@
 //! A port's rules and routes, applied for a host that lacks a change which took a permission away.
 //!
-//! A gateway keeps no flows, so the host says who opened one. If a host of release 0.1.0 does not, either will do.
+//! A gateway keeps no flows, so the host says who opened one.
 
 use std::net::IpAddr;
 
 use meshgate_model::{Direction, Id, ObjectRef};
 use meshgate_wire::{
-    packet::{Ipv4, TcpFlags, Transport, icmp},
+    packet::{Ipv4, Transport, icmp},
     tunnel::{Header, Marks, OpenedBy},
 };
 
@@ -51,39 +51,26 @@ pub(super) fn check(
     }
     let Some(groups) = policy.groups else { return Ok(()) };
     let tuple = packet.tuple();
-    let noted = match header.marks {
-        Marks::ToGateway(OpenedBy::Vm) => Some(false),
-        Marks::ToGateway(OpenedBy::Outside) => Some(true),
-        _ => header.private_source.map(|source| source.is_inbound),
-    };
-    let (is_inbound, called, answering) = match packet.transport() {
+    let (called, answering) = match packet.transport() {
         // The rules have judged the first fragment, or the packet that is quoted.
         Transport::LaterFragment | Transport::IcmpError { .. } => return Ok(()),
         Transport::Icmp { kind, code } => {
             let request =
                 if kind == icmp::ECHO_REPLY { icmp::ECHO_REQUEST } else { kind.wrapping_sub(1) };
-            (noted, u16::from_be_bytes([kind, code]), u16::from_be_bytes([request, 0]))
+            (u16::from_be_bytes([kind, code]), u16::from_be_bytes([request, 0]))
         }
-        Transport::Tcp(tcp) => {
-            let is_inbound = tcp.flags.has(TcpFlags::SYN).then(|| !tcp.flags.is_opening());
-            (is_inbound.or(noted), tuple.destination_port, tuple.source_port)
-        }
-        Transport::Udp | Transport::Other => (noted, tuple.destination_port, tuple.source_port),
-    };
-    let (is_inbound, answering) = match claim.kind {
-        ClaimKind::Range => (Some(false), answering),
-        ClaimKind::Floating => (is_inbound, answering),
-        ClaimKind::Forward(_) => {
-            (is_inbound, config.forwarded_port(port, claim, answering).unwrap_or(answering))
+        Transport::Tcp(_) | Transport::Udp | Transport::Other => {
+            (tuple.destination_port, tuple.source_port)
         }
     };
+    let is_inbound =
+        claim.kind != ClaimKind::Range && header.marks == Marks::ToGateway(OpenedBy::Outside);
     let other = RemoteEndpoint { address: tuple.destination.into(), groups: &[] };
     let allows = |way, port| rules.allow(groups, way, other, Service::new(tuple.protocol, port));
-    match is_inbound {
-        Some(true) if !allows(Direction::Ingress, answering) => Err(DropReason::IngressDenied),
-        Some(true) => Ok(()),
-        None if allows(Direction::Ingress, answering) => Ok(()),
-        _ if allows(Direction::Egress, called) => Ok(()),
-        _ => Err(DropReason::EgressDenied),
+    if is_inbound {
+        let answering = config.forwarded_port(port, claim, answering).unwrap_or(answering);
+        allows(Direction::Ingress, answering).then_some(()).ok_or(DropReason::IngressDenied)
+    } else {
+        allows(Direction::Egress, called).then_some(()).ok_or(DropReason::EgressDenied)
     }
 }
