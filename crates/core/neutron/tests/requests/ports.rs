@@ -116,12 +116,15 @@ fn dhcp_options_are_merged_and_sent_as_bytes() {
     set("bootfile-name", json!("pxelinux.0"));
     set("mtu", json!("1300"));
     set("121", json!("10.8.0.0/13,10.0.0.7"));
-    set("domain-search", json!("a.bc"));
+    set("domain-search", json!("a.bc, d.bc., a.bc"));
     set("67", json!(null));
     let sent: Vec<_> =
         api.sent(&port).1.dhcp_options.into_iter().map(|o| (o.code, o.value)).collect();
     let routes = vec![13, 10, 8, 10, 0, 0, 7];
-    assert_eq!(sent, [(26, vec![5, 20]), (121, routes), (119, b"\x01a\x02bc\0".to_vec())]);
+    assert_eq!(
+        sent,
+        [(26, vec![5, 20]), (121, routes), (119, b"\x01a\x02bc\0\x01d\xc0\x02\xc0\0".to_vec())]
+    );
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Extra DHCP options. Clients use dnsmasq's names and notation; hosts are sent the bytes.
 
-use std::net::Ipv4Addr;
+use std::{collections::BTreeMap, net::Ipv4Addr};
 
 use meshgate_model as model;
 use serde_json::{Value, json};
@@ -124,7 +124,7 @@ fn bytes(text: &str, format: Format) -> Option<Vec<u8>> {
         }
         Format::Switch => return Some(vec![text.to_lowercase().parse::<bool>().ok()?.into()]),
         Format::Addresses => items.into_iter().map(address).collect(),
-        Format::Domains => items.into_iter().map(domain).collect(),
+        Format::Domains => return domains(&items),
         Format::Routes => (items.chunks(2))
             .map(|route| Some([prefix(route[0])?, address(route.get(1)?)?].concat()))
             .collect(),
@@ -132,13 +132,24 @@ fn bytes(text: &str, format: Format) -> Option<Vec<u8>> {
     parts.map(|parts| parts.concat())
 }
 
-fn domain(name: &str) -> Option<Vec<u8>> {
-    let mut bytes = Vec::new();
-    for label in name.trim_end_matches('.').split('.') {
-        bytes.push(u8::try_from(label.len()).ok().filter(|length| (1..64).contains(length))?);
-        bytes.extend(label.bytes());
+/// A name that ends like an earlier one points there (RFC 1035, 4.1.4), so that a reply stays short.
+fn domains(names: &[&str]) -> Option<Vec<u8>> {
+    const POINTER: u16 = 0xc000;
+    let (mut bytes, mut written) = (Vec::new(), BTreeMap::new());
+    for name in names {
+        let mut rest = Some(name.trim_end_matches('.'));
+        while let Some(suffix) = rest.filter(|it| !written.contains_key(it)) {
+            written.insert(suffix, bytes.len() as u16);
+            let label;
+            (label, rest) = suffix.split_once('.').map_or((suffix, None), |(a, b)| (a, Some(b)));
+            bytes.push(u8::try_from(label.len()).ok().filter(|length| (1..64).contains(length))?);
+            bytes.extend(label.bytes());
+        }
+        match rest {
+            Some(suffix) => bytes.extend((POINTER | written[suffix]).to_be_bytes()),
+            None => bytes.push(0),
+        }
     }
-    bytes.push(0);
     Some(bytes)
 }
 
