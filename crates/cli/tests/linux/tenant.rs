@@ -13,6 +13,7 @@ pub const OPEN_PORT: u16 = 5000;
 pub struct Tenant {
     project: String,
     networks: Vec<Value>,
+    pub router: Value,
     group: Value,
 }
 
@@ -20,7 +21,8 @@ impl Tenant {
     pub fn new(cloud: &Cloud, name: &str) -> Self {
         // Port ids follow from the project, and agents of other tests see the same namespaces.
         let project = format!("{}-{name}", cloud.fleet.name);
-        let mut tenant = Self { project, networks: Vec::new(), group: Value::Null };
+        let mut tenant =
+            Self { project, networks: Vec::new(), router: Value::Null, group: Value::Null };
         let outside = json!({"network_id": cloud.manifest["public_network"]});
         let router = tenant.create(cloud, "router", json!({"external_gateway_info": outside}));
         for cidr in ["10.1.0.0/24", "10.2.0.0/24"] {
@@ -31,6 +33,7 @@ impl Tenant {
             cloud.call(Request::put(path, &json!({"subnet_id": subnet["id"]})));
             tenant.networks.push(network);
         }
+        tenant.router = router;
         tenant.group = tenant.create(cloud, "security_group", json!({"name": "open"}))["id"].take();
         for (protocol, port) in [("icmp", None), ("tcp", Some(OPEN_PORT)), ("udp", Some(OPEN_PORT))]
         {
@@ -72,7 +75,7 @@ impl Tenant {
         floating["floating_ip_address"].as_str().unwrap().parse().unwrap()
     }
 
-    fn create(&self, cloud: &Cloud, kind: &str, mut body: Value) -> Value {
+    pub fn create(&self, cloud: &Cloud, kind: &str, mut body: Value) -> Value {
         body["project_id"] = json!(self.project);
         let path = format!("/v2.0/{}s", kind.replace('_', "-"));
         cloud.call(Request::post(path, &json!({kind: body})))[kind].take()

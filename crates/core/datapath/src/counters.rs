@@ -40,6 +40,7 @@ counters! {
     Inbound = "inbound": "Packets sent on from the outside to a host",
     Outbound = "outbound": "Packets sent on from a host to the outside",
     Hairpinned = "hairpinned": "Packets from a VM to a public address of this cloud",
+    PingsAnswered = "pings_answered": "Pings for the public address of a router that were answered",
     ProbesAnswered = "probes_answered": "Probes from hosts that were answered",
 }
 

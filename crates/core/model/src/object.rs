@@ -133,6 +133,9 @@ pub struct Router {
     /// Static routes. A next hop is a VM or another router, on a connected subnet.
     #[schema(4)]
     pub routes: Vec<Route>,
+    /// Its first address on the external network, which answers pings. Release 0.2.0 does not set it.
+    #[schema(6)]
+    pub public_address: Option<IpAddr>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -58,6 +58,7 @@ pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
         })
     };
     let router = Router {
+        public_address: Some([198, 18, 0, 1].into()),
         up: true,
         external: true,
         snat: true,

@@ -48,8 +48,8 @@ impl Pools {
         }
     }
 
-    pub fn contains(&self, address: Ipv4Addr) -> bool {
-        let address = IpAddr::V4(address);
+    pub fn contains(&self, address: impl Into<IpAddr>) -> bool {
+        let address = address.into();
         let at = self.merged.partition_point(|&(_, last)| last < address);
         self.merged.get(at).is_some_and(|&(first, _)| first <= address)
     }

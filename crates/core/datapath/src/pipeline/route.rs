@@ -12,7 +12,7 @@ use crate::{
     DropReason,
     conntrack::Side,
     services::IcmpError,
-    tables::{PortEntry, RouteError, RouteLookup, RoutePath, Start, unspecified},
+    tables::{Destination, PortEntry, RouteError, RouteLookup, RoutePath, Start, unspecified},
 };
 
 /// The path of a packet from the VM. If it must stay with a `peer`, a route that leads there is
@@ -41,6 +41,13 @@ pub fn from_vm<'a>(
         && let Some(link) = correct_stale_mac(view, link, destination)
     {
         return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
+    }
+    // All else for a router's public address is for the VMs that share it.
+    if meta.transport.is_ping()
+        && let Ok(path @ RoutePath { destination: Destination::Outside { router, .. }, .. }) = path
+        && view.tenant.public_address(router) == Some(destination)
+    {
+        return Ok(RoutePath { destination: Destination::Router, ..path });
     }
     path
 }

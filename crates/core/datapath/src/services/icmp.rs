@@ -65,9 +65,9 @@ pub fn icmp_error(
 
 /// Appends the frame that answers a ping. Returns `false` unless `request` is a whole one.
 pub fn echo_reply(out: &mut Vec<u8>, link: Ethernet, request: Ipv4<&[u8]>) -> bool {
-    let is_ping = matches!(request.transport(), Transport::Icmp { kind: icmp::ECHO_REQUEST, .. });
-    let intact =
-        is_ping && request.fragment().is_none() && Sum::of(request.payload()).checksum() == 0;
+    let intact = request.transport().is_ping()
+        && request.fragment().is_none()
+        && Sum::of(request.payload()).checksum() == 0;
     let Some((&[.., a, b, c, d], data)) = request.payload().split_first_chunk::<UDP_BYTES>() else {
         return false;
     };

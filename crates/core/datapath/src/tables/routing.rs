@@ -238,6 +238,11 @@ impl Tenant {
         self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)
     }
 
+    /// The first address that a router has on its external network.
+    pub fn public_address(&self, router: Id) -> Option<IpAddr> {
+        self.routers.get(&router)?.public_address
+    }
+
     /// Whether a router sends packets for `address` to one of the tenant's networks.
     pub fn routes_inside(&self, id: Id, address: IpAddr) -> bool {
         let lengths = SHORTEST_INSIDE_ROUTE..any_length(address).end;

@@ -1,9 +1,9 @@
-//! Whose DHCP a host answers, and how guests find a router that has changed.
+//! Whose DHCP and pings an agent answers, and how guests find a router that has changed.
 
 use std::net::SocketAddrV4;
 
 use meshgate_datapath::DropReason;
-use meshgate_model::{Id, Mac, Object, ObjectRef, Route, Subnet, TenantId};
+use meshgate_model::{Id, Mac, Object, ObjectRef, Route, Router, Subnet, TenantId};
 use meshgate_testkit::ethernet_frame;
 use meshgate_wire::{
     admin::{TraceEntry, TraceOutcome, TraceQuery},
@@ -122,4 +122,58 @@ fn a_frame_for_a_mac_that_is_gone_brings_an_announcement_and_goes_nowhere() {
         assert_eq!(Vec::from_iter(heard), announced, "{to}");
         assert_eq!(world.drops(DropReason::NoSuchAddress), 1, "{to}");
     }
+}
+
+const PUBLIC: &str = "198.19.0.9";
+
+fn is_ping_answered(world: &mut World, from: Party, to: &str) -> bool {
+    let ping = world.packet(from, &format!("{to}:0"), Kind::Ping);
+    world.send(from, &ping).is_some_and(|(party, reply)| {
+        assert_eq!((party, reply.kind, *reply.from.ip()), (from, Kind::Pong, ip(to)));
+        true
+    })
+}
+
+#[test]
+fn a_routers_public_address_answers_pings_while_the_router_has_it_and_is_up() {
+    type Edit = fn(&mut Router);
+    let cases: [(&str, Edit, _); 5] = [
+        ("plain", |_| (), true),
+        ("no source NAT", |it| it.snat = false, true),
+        ("down", |it| it.up = false, false),
+        ("no gateway", |it| it.external = false, false),
+        ("another address", |it| it.public_address = Some(ip("198.19.0.8").into()), false),
+    ];
+    for (case, edit, expected) in cases {
+        let mut world = World::new();
+        let (own, foreign) = (world.vm(0, "10.0.0.5"), world.edit(|it| it.boot(1, 1, "10.0.0.5")));
+        world.edit(|cloud| cloud.router(ROUTER).public_address = Some(ip(PUBLIC).into()));
+        world.edit(|cloud| edit(cloud.router(ROUTER)));
+        for from in [Party::Outside, foreign.into(), own.into()] {
+            let ping = world.packet(from, &format!("{PUBLIC}:0"), Kind::Ping);
+            let reply = world.send(from, &ping).map(|(party, it)| (party, it.kind, *it.from.ip()));
+            let is_answered = reply == Some((from, Kind::Pong, ip(PUBLIC)));
+            assert_eq!(is_answered, expected, "{case}, from {from:?}");
+        }
+    }
+}
+
+#[test]
+fn an_address_that_only_nat_ranges_show_answers_pings_too() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let address = world.cloud.ranges(vm)[0].address.to_string();
+    for from in [Party::Outside, vm.into()] {
+        assert!(is_ping_answered(&mut world, from, &address), "{from:?}");
+    }
+}
+
+#[test]
+fn a_ping_for_a_routers_public_address_needs_an_egress_rule() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.router(ROUTER).public_address = Some(ip(PUBLIC).into()));
+    world.edit(|cloud| cloud.delete(Cloud::EGRESS));
+    assert!(!is_ping_answered(&mut world, vm.into(), PUBLIC));
+    assert_eq!(world.drops(DropReason::EgressDenied), 1);
 }

@@ -155,6 +155,12 @@ pub enum Transport {
 }
 
 impl Transport {
+    /// Whether it is an echo request.
+    #[inline]
+    pub fn is_ping(self) -> bool {
+        matches!(self, Self::Icmp { kind: icmp::ECHO_REQUEST, .. })
+    }
+
     /// Checks what follows the header of a checked IP packet.
     pub(super) fn parse(packet: &[u8]) -> Result<Self, BadPacket> {
         let body = &packet[ipv4::header_len(packet)..];

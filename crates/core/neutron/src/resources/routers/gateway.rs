@@ -74,13 +74,21 @@ pub fn clear(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     Ok(())
 }
 
+/// Puts a router, with a copy of its address for the agents.
+pub fn save(edit: &mut Edit<'_>, id: Id, mut router: Router) {
+    // An API server of release 0.2.0 would change the address and leave the copy.
+    let gateway = router.gateway.filter(|_| edit.cloud.format_held_back_by().is_none());
+    router.object.public_address = gateway.map(|it| it.address.into());
+    edit.put(id, router);
+}
+
 fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) -> Result<()> {
     let mut router: Router = edit.copy(id)?;
     let snat_changed = router.object.snat != snat;
     router.gateway = gateway;
     router.object.external = gateway.is_some();
     router.object.snat = snat;
-    edit.put(id, router);
+    save(edit, id, router);
     if snat_changed {
         let ips = edit.interfaces(id).flat_map(|(_, port)| &port.object.fixed_ips);
         let subnets: Vec<_> = ips.map(|ip| ip.subnet).collect();

@@ -75,7 +75,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut router: Router = edit.copy(id)?;
     call.fields.assign("admin_state_up", &mut router.object.up, Field::boolean)?;
     call.fields.assign("routes", &mut router.object.routes, |f| routes::replace(edit, id, f))?;
-    edit.put(id, router);
+    gateway::save(edit, id, router);
     match call.fields.get("external_gateway_info") {
         Some(field) => gateway::assign(edit, id, call.caller, field),
         None => Ok(()),
