@@ -31,6 +31,10 @@ impl Host {
 
     /// The port's run has ended. Its table is kept for the next run, and later frames get no NAT.
     pub fn detach(&mut self, port: ObjectRef, now: Duration, sink: &mut impl Sink) {
+        let local = self.executor.ports.find(port);
+        if local.is_none_or(|it| it.attachment().guest().is_none() && it.table().is_none()) {
+            return;
+        }
         self.executor.queues.discard_from_vm(port, None, &mut self.executor.output.stats.drops);
         self.tell_port(port, Event::Detached, now, sink);
     }

@@ -116,12 +116,38 @@ fn dhcp_options_are_merged_and_sent_as_bytes() {
     set("bootfile-name", json!("pxelinux.0"));
     set("mtu", json!("1300"));
     set("121", json!("10.8.0.0/13,10.0.0.7"));
-    set("domain-search", json!("a.bc"));
+    set("domain-search", json!("a.bc, d.bc., a.bc"));
     set("67", json!(null));
     let sent: Vec<_> =
         api.sent(&port).1.dhcp_options.into_iter().map(|o| (o.code, o.value)).collect();
     let routes = vec![13, 10, 8, 10, 0, 0, 7];
-    assert_eq!(sent, [(26, vec![5, 20]), (121, routes), (119, b"\x01a\x02bc\0".to_vec())]);
+    assert_eq!(
+        sent,
+        [(26, vec![5, 20]), (121, routes), (119, b"\x01a\x02bc\0\x01d\xc0\x02\xc0\0".to_vec())]
+    );
+}
+
+#[test]
+fn dhcp_options_are_withheld_in_neutrons_ways_and_read_back_as_written() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    for (name, value, sent) in [
+        ("router", "", Some((3, vec![]))),
+        ("classless-static-route", "", Some((121, vec![]))),
+        ("dhcp_disabled", "True", Some((0, vec![1]))),
+        ("dhcp_disabled", "false", None),
+        ("lease-time", "4294967295", Some((51, vec![255; 4]))),
+    ] {
+        let port = api.port(&network);
+        let options = json!([{"opt_name": name, "opt_value": value, "ip_version": 4}]);
+        let shown = api.set("port", &port, json!({"extra_dhcp_opts": options}));
+        assert_eq!(shown["extra_dhcp_opts"], options);
+        let options = api.sent(&port).1.dhcp_options.into_iter().map(|o| (o.code, o.value));
+        assert_eq!(Vec::from_iter(options), Vec::from_iter(sent), "{name}");
+    }
+    let port = api.port(&network);
+    let empty = json!({"port": {"extra_dhcp_opts": [{"opt_name": "dns-server", "opt_value": ""}]}});
+    api.refused(&format!("PUT ports/{port}"), empty, 400, "dns-server");
 }
 
 #[test]

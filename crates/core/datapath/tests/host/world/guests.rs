@@ -115,7 +115,7 @@ impl World {
     }
 
     pub fn discover(&mut self, vm: ObjectRef) {
-        self.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
+        self.inject(vm, &Packet::dhcp_discover(self.cloud.read(vm).mac).bytes());
         self.settle();
     }
 
