@@ -2,7 +2,7 @@
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
-    num::NonZeroU16,
+    num::{NonZeroU16, NonZeroU32},
     path::PathBuf,
 };
 
@@ -35,6 +35,7 @@ libvirt calls `meshgate-agent hook`, which has a --help of its own.";
 pub struct Args {
     /// The name that it was enrolled under
     #[arg(long)]
+    #[arg(value_parser = meshgate_input::value::<String>)]
     pub name: String,
 
     /// A host runs VMs; a gateway joins the fleet to the outside
@@ -61,8 +62,14 @@ pub struct Args {
     #[arg(long, value_name = "ADDR")]
     pub tunnel: SocketAddr,
 
+    /// What the way to other agents carries, if that is less than its device does, as under a hypervisor's
+    /// limit [default: the device's speed or tbf rate; 10000 if it states neither]
+    #[arg(long, value_name = "MBIT_S")]
+    pub link_mbit_s: Option<NonZeroU32>,
+
     /// Every relay
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = meshgate_input::value::<SocketAddr>)]
     pub relays: Vec<SocketAddr>,
 
     /// A folder with ca.pem, cert.pem and key.pem
@@ -82,6 +89,10 @@ pub struct Args {
     /// Where hypervisors report how each guest has started; in memory, and outside the other folders
     #[arg(long, help_heading = "Host", value_name = "DIR", default_value = runs::DEFAULT_FOLDER)]
     pub runs: PathBuf,
+    /// The name servers that DHCP announces on subnets without dns_nameservers; give every host the same
+    #[arg(long, help_heading = "Host", value_name = "IP,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<Ipv4Addr>)]
+    pub dns_servers: Vec<Ipv4Addr>,
 
     /// Serve emulated VMs on this UDP address. Whoever can reach it can pose as any port
     #[arg(long, help_heading = "Host", value_name = "ADDR")]
@@ -107,6 +118,7 @@ pub struct Args {
     /// [default: the internet; if it never had a route there, the tenants' recent destinations]
     #[arg(long, help_heading = "Gateway", value_name = "IP,...", value_delimiter = ',')]
     #[arg(requires = "outside_tun")]
+    #[arg(value_parser = meshgate_input::value::<Ipv4Addr>)]
     pub uplink_check: Vec<Ipv4Addr>,
 
     /// Stay in service whatever the state of the TUN device, the routes and the next hop
@@ -120,11 +132,13 @@ pub struct Args {
 
     /// Networks that tenants must not reach, besides the private ranges, --tunnel and the relays
     #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<IpNet>)]
     pub protect: Vec<IpNet>,
 
     /// Parts of the private ranges (RFC 1918 and 6598) that belong to the outside, and so are not
     /// protected
     #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
+    #[arg(value_parser = meshgate_input::value::<IpNet>)]
     pub private_outside: Vec<IpNet>,
 
     /// Ignored: the API servers time the hold-down. Release 0.2.0's command lines have it
@@ -141,6 +155,11 @@ pub struct Args {
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     #[arg(hide = !HAS_LAB)]
     pub moderation_us: u16,
+
+    /// How many agents share this machine's cores and link; each sheds only if it uses a real part of its share
+    #[arg(long, value_name = "N", default_value = "1")]
+    #[arg(hide = !HAS_LAB)]
+    pub agents_on_machine: NonZeroU16,
 
     /// Serve /metrics and /healthz on this address
     #[arg(long, help_heading = "Watching", value_name = "ADDR")]
@@ -229,6 +248,7 @@ impl Args {
         } else {
             ensure!(has_outside, "a gateway needs --outside-tun or --outside-listen");
             ensure!(!has_vms, "--taps and --vm-listen need --role host");
+            ensure!(self.dns_servers.is_empty(), "--dns-servers needs --role host");
         }
         Ok(())
     }

@@ -99,6 +99,19 @@ pub fn is_next_inexpressible(link: &File) -> io::Result<bool> {
     }
 }
 
+/// How many frames a socket of [`attach_link`] has had no room for since the last call.
+pub fn take_overflows(link: &File) -> io::Result<u32> {
+    // SAFETY: `tpacket_stats` is plain C data, for which zeros are valid.
+    let mut stats: libc::tpacket_stats = unsafe { mem::zeroed() };
+    let mut length = size_of_val(&stats) as libc::socklen_t;
+    let (fd, value) = (link.as_raw_fd(), (&raw mut stats).cast());
+    // SAFETY: the kernel writes at most `length` bytes to `stats`.
+    check(unsafe {
+        libc::getsockopt(fd, libc::SOL_PACKET, libc::PACKET_STATISTICS, value, &raw mut length)
+    })?;
+    Ok(stats.tp_drops)
+}
+
 /// Without virtio headers such a frame can be read. This applies to writes too.
 pub fn set_virtio_headers(link: &File, are_on: bool) -> io::Result<()> {
     set_option(link, libc::SOL_PACKET, PACKET_VNET_HDR, are_on.into())
@@ -119,8 +132,10 @@ fn open(name: &str, kind: Kind) -> io::Result<File> {
         return Err(io::Error::other("a device's name has 1 to 15 characters"));
     }
     let mut options = OpenOptions::new();
-    let device =
-        options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
+    let device = options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun");
+    let device = device.map_err(|error| {
+        io::Error::other(format!("cannot open /dev/net/tun, which should have mode 0666: {error}"))
+    })?;
     let mut request = request_for(name);
     let kind = if kind == Kind::Tap { libc::IFF_TAP } else { libc::IFF_TUN };
     request.ifr_ifru.ifru_flags = (kind | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as libc::c_short;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshgate_model::{ObjectRef, Run};
+use meshgate_model::{ObjectRef, Run, Start};
 
 use super::Host;
 use crate::{
@@ -31,6 +31,10 @@ impl Host {
 
     /// The port's run has ended. Its table is kept for the next run, and later frames get no NAT.
     pub fn detach(&mut self, port: ObjectRef, now: Duration, sink: &mut impl Sink) {
+        let local = self.executor.ports.find(port);
+        if local.is_none_or(|it| it.attachment().guest().is_none() && it.table().is_none()) {
+            return;
+        }
         self.executor.queues.discard_from_vm(port, None, &mut self.executor.output.stats.drops);
         self.tell_port(port, Event::Detached, now, sink);
     }
@@ -55,9 +59,13 @@ impl Host {
         arrival: Arrival,
         sink: &mut impl Sink,
     ) {
-        if frame.is_empty() {
+        let has_start = guest.run.is_some_and(|it| it.start != Start::Unknown);
+        if has_start || frame.is_empty() {
             self.attach(port, guest, arrival.now, sink);
-        } else {
+        }
+        if !frame.is_empty() {
+            // The frame may be held, and a report counts only once.
+            let guest = Guest { run: guest.run.filter(|_| !has_start), ..guest };
             self.take_frame((port, Some(guest)), frame, arrival, sink);
         }
     }

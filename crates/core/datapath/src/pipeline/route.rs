@@ -12,7 +12,7 @@ use crate::{
     DropReason,
     conntrack::Side,
     services::IcmpError,
-    tables::{PortEntry, RouteError, RouteLookup, RoutePath, Start, unspecified},
+    tables::{Destination, PortEntry, RouteError, RouteLookup, RoutePath, Start, unspecified},
 };
 
 /// The path of a packet from the VM. If it must stay with a `peer`, a route that leads there is
@@ -42,6 +42,13 @@ pub fn from_vm<'a>(
     {
         return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
     }
+    // All else for a router's public address is for the VMs that share it.
+    if meta.transport.is_ping()
+        && let Ok(path @ RoutePath { destination: Destination::Outside { router, .. }, .. }) = path
+        && view.tenant.public_address(router) == Some(destination)
+    {
+        return Ok(RoutePath { destination: Destination::Router, ..path });
+    }
     path
 }
 
@@ -50,9 +57,7 @@ pub fn from_vm<'a>(
 /// goes to the port on this network that has its IP address.
 fn correct_stale_mac(view: &View, link: Ethernet, address: IpAddr) -> Option<Ethernet> {
     let (tenant, network) = (view.tenant, view.port.network);
-    if tenant.interfaces.with_mac(network, link.destination, address).is_some()
-        || tenant.ports.has_mac(network, link.destination)
-    {
+    if tenant.has_mac(network, link.destination, address) {
         return None;
     }
     let port = tenant.ports.with_address(network, address)?;

@@ -222,6 +222,12 @@ impl Tenant {
         })
     }
 
+    /// Whether a router or a port on a network has this MAC, for packets of `destination`'s family.
+    pub fn has_mac(&self, network: Id, mac: Mac, destination: IpAddr) -> bool {
+        self.interfaces.with_mac(network, mac, destination).is_some()
+            || self.ports.has_mac(network, mac)
+    }
+
     /// The port that has `address` as a fixed IP, on one of the router's own subnets.
     pub fn connected_port(&self, router: Id, address: IpAddr) -> Option<PortEntry<'_>> {
         self.ports.with_address(self.interface_towards(router, address)?.network, address)
@@ -230,6 +236,11 @@ impl Tenant {
     /// `None` if the router has no gateway to the outside, and otherwise whether it does source NAT.
     pub fn outside_of(&self, router: Id) -> Option<bool> {
         self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)
+    }
+
+    /// The first address that a router has on its external network.
+    pub fn public_address(&self, router: Id) -> Option<IpAddr> {
+        self.routers.get(&router)?.public_address
     }
 
     /// Whether a router sends packets for `address` to one of the tenant's networks.

@@ -17,6 +17,7 @@ use crate::{
         Call, Collection, View,
         action::{Action, Arguments, Run},
     },
+    services::{Endpoint, Serve},
     state::{Common, Kind},
 };
 
@@ -73,6 +74,9 @@ impl Request {
             (Route::Action(item, action, segment), _) => self.act(edit, item, action, segment),
             (Route::Quotas(QuotaRoute::Limits(project)), Method::Put | Method::Delete) => {
                 quotas::write(self, edit, project)
+            }
+            (Route::Service(Endpoint { serve: Serve::Write(_, write), .. }, segment), _) => {
+                write(edit, self.asked(edit.cloud, segment))
             }
             (Route::Project(_), _) => Ok(Response::empty(204)),
             _ => Err(Error::no_such_method()),

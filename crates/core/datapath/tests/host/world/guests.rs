@@ -115,7 +115,7 @@ impl World {
     }
 
     pub fn discover(&mut self, vm: ObjectRef) {
-        self.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
+        self.inject(vm, &Packet::dhcp_discover(self.cloud.read(vm).mac).bytes());
         self.settle();
     }
 
@@ -143,6 +143,12 @@ impl World {
     /// The same, if the hook cannot tell where it comes from.
     pub fn revert(&mut self, vm: ObjectRef, host: usize) {
         self.start_process(vm, host, |_| Start::Unknown);
+    }
+
+    /// The port is bound to that host with no move prepared, and the guest is announced there at once.
+    pub fn move_to(&mut self, vm: ObjectRef, host: usize) {
+        self.edit(|cloud| cloud.bind(vm, host));
+        self.send_rarp(vm);
     }
 
     /// The guest's new process is destroyed, and its paused copy runs on.
