@@ -10,7 +10,7 @@ use meshgate_sync::follow::{
 };
 use meshgate_wire::{
     admin::{Answer, Query},
-    offload::{Coalescer, Framing, VIRTIO_BYTES, expand, fragment},
+    offload::{Coalescer, Framing, VIRTIO_BYTES, expand, expand_bare},
     packet::{Arp, Ethernet, Ipv4, checksum::Sum},
     stream::{FromAgent, FromApi, RelayCall, RelayProbe, ToAgent, ToApi, take_message},
     vm::{Announcement, VmDatagram},
@@ -55,7 +55,7 @@ pub fn offload(input: &[u8]) {
     mend(bytes.get_mut(10..).unwrap_or_default());
     let _ = expand(&mut bytes.clone(), Framing::Ethernet, &mut Vec::new(), |_| {});
     let mut bare = [&[0; 14], bytes.get(VIRTIO_BYTES..).unwrap_or_default()].concat();
-    let _ = fragment(&mut bare, &mut Vec::new(), |_| {});
+    let _ = expand_bare(&mut bare, true, &mut Vec::new(), |_| {});
     let _ = expand(&mut bytes, Framing::Ip, &mut Vec::new(), |one| coalescer.push(one, |_| {}));
     coalescer.flush(|_| {});
 }

@@ -122,7 +122,8 @@ impl Search {
                     was_served: alias::is_served_by_earlier_release(&link.alias, id),
                 }
             };
-            let file = net::Device::new(file, Framing::Ethernet);
+            let mut file = net::Device::new(file, Framing::Ethernet);
+            file.offers_ufo = !link.is_veth;
             found.push(Found { port, file, side, ifindex, id, peer });
             false
         });

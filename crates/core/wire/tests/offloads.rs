@@ -1,4 +1,4 @@
-//! Offloads inside a guest's own tunnel. The pieces must be what its kernel would send if its device did
+//! Offloads inside a guest's own tunnel, and those that only a veth offers. The pieces must be what its kernel would send if its device did
 //! nothing for it, and `etherparse` builds those.
 
 #![cfg(test)]
@@ -7,7 +7,7 @@ use etherparse::{
     IpHeaders, IpNumber, Ipv4Header, Ipv6Extensions, Ipv6Header, Ipv6RawExtHeader, PacketBuilder,
     checksum::Sum16BitWords,
 };
-use meshgate_wire::offload::{Framing, expand};
+use meshgate_wire::offload::{Framing, expand, expand_bare};
 
 /// From `linux/virtio_net.h`.
 const GSO_TCPV4: u8 = 1;
@@ -166,6 +166,42 @@ fn sctp_gets_its_own_kind_of_checksum() {
     let words = [0, 0, 20, 8].map(u16::to_ne_bytes);
     let read = [&[1, 0], words.as_flattened(), &[0; 20 + 32]].concat();
     assert_eq!(pieces(read).unwrap()[0][28..32], [0xaa, 0x36, 0x91, 0x8a]);
+}
+
+/// The pieces of a frame that came without a virtio header.
+fn bare_pieces(packet: &[u8], offers_ufo: bool) -> Option<Vec<Vec<u8>>> {
+    let (mut frame, mut pieces) = ([&[2; 12][..], &[8, 0], packet].concat(), Vec::new());
+    let each = |one: &mut [u8]| pieces.push(one[14..].to_vec());
+    expand_bare(&mut frame, offers_ufo, &mut Vec::new(), each).ok()?;
+    Some(pieces)
+}
+
+#[test]
+fn sctp_is_cut_between_its_chunks() {
+    let packet = |chunks: &[(u8, u16)]| {
+        let mut sctp = vec![0, 1, 0, 2, 9, 9, 9, 9, 0, 0, 0, 0];
+        for &(kind, length) in chunks {
+            sctp.extend([[kind, 0], length.to_be_bytes()].as_flattened());
+            sctp.resize(sctp.len() + usize::from(length).next_multiple_of(4).saturating_sub(4), 7);
+        }
+        let (crc, mut packet) = (crc32c::crc32c(&sctp), Vec::new());
+        sctp[8..12].copy_from_slice(&crc.to_le_bytes());
+        PacketBuilder::ip(ipv4(10, 0, &[])).write(&mut packet, IpNumber::SCTP, &sctp).unwrap();
+        packet
+    };
+    let bundles = [&[(3, 16), (0, 101)][..], &[(0, 1_300)], &[(0, 1_299)], &[(0, 200), (0, 200)]];
+    assert_eq!(bare_pieces(&packet(&bundles.concat()), false), Some(bundles.map(packet).into()));
+    for chunks in [&[][..], &[(0, 0)], &[(15, 28), (0, 100)]] {
+        assert_eq!(bare_pieces(&packet(chunks), false), None, "{chunks:?}");
+    }
+}
+
+#[test]
+fn udp_of_an_unknown_segment_size_is_one_datagram_only_if_the_device_offers_ufo() {
+    let packet =
+        Case { tunnel: Tunnel::None, family: Family::V4, is_tcp: false }.packet(&[0; 1_000], 0, 0);
+    assert_eq!(bare_pieces(&packet, true).map(|it| it.len()), Some(2));
+    assert_eq!(bare_pieces(&packet, false), None);
 }
 
 #[test]
