@@ -53,15 +53,17 @@ class Guest:
         self.server.settles_as("ACTIVE")
         assert self.server.host == target
 
+    def nova_has_logged(self, text):
+        return f"{self.server.id}] {text}" in log(f"{self.server.host}.nova-compute")
+
     def reboot(self, kind):
         before = self.boot_id()
         self.server.act("reboot", type=kind)
         if kind == "SOFT":
             # The guest ignores the power button, and Nova would resort to a hard reboot.
-            has_logged = lambda text: f"{self.server.id}] {text}" in log(f"{self.server.host}.nova-compute")
-            eventually("Nova reboots it", lambda: has_logged("Rebooting instance"))
+            eventually("Nova reboots it", lambda: self.nova_has_logged("Rebooting instance"))
             self.shell("sleep 2; poweroff -f")
-            eventually("Nova has started it again", lambda: has_logged("Instance soft rebooted successfully"), 60)
+            eventually("Nova has started it again", lambda: self.nova_has_logged("Instance soft rebooted successfully"), 60)
         self.server.settles_as("ACTIVE")
         eventually("the guest has booted again", lambda: self.boot_id() not in ([], before), 120)
 
@@ -199,7 +201,9 @@ def test_a_nic_that_is_attached_later_has_nat_and_keeps_it_through_a_migration(c
     cloud.demo.delete_network(network.id)
 
 
-def test_a_host_without_the_hook_is_loud_and_its_running_guests_go_on(cloud, guest):
+def test_a_host_without_the_hook_is_loud_and_its_running_guests_go_on(cloud, guest, peer):
+    if guest.server.host == peer.host:
+        guest.migrate()
     host, connection = guest.server.host, guest.call_out()
     port = cloud.demo.network.create_port(network_id=cloud.private)
     with broken_hook(cloud, host):
@@ -208,6 +212,8 @@ def test_a_host_without_the_hook_is_loud_and_its_running_guests_go_on(cloud, gue
         with pytest.raises(openstack.exceptions.ConflictException, match="without Meshgate's hook"):
             cloud.admin.network.update_port(port, binding_host_id=host)
         assert_alive(connection, guest.call_out())
+        peer.act("os-migrateLive", host=host, block_migration="auto")
+        assert peer.works().host != host
 
         guest.reboot("SOFT")
         with pytest.raises(TimeoutError):

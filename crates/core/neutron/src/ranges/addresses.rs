@@ -53,7 +53,7 @@ pub(super) fn without(range: NatRange, ports: PortRun) -> impl Iterator<Item = N
     below.into_iter().chain(above)
 }
 
-/// Frees these ports where a backup has them as retired. A VM has had them since, so their rest is over.
+/// Frees these ports where a backup has them as retired. A VM has had them since, so their quarantine is over.
 pub(super) fn end_erased_rest(edit: &mut Edit<'_>, ports: PortRun) {
     let overlaps = |it: &NatRange| overlaps(it, ports);
     let records = edit.all::<RetiredRanges>().filter(|(_, retired)| {
@@ -109,7 +109,7 @@ fn add(
     Some(())
 }
 
-/// Frees the oldest retired ranges, up to `most` records, if they have had their rest. Then
+/// Frees the oldest retired ranges, up to `most` records, if their quarantine is over. Then
 /// releases the addresses that their routers can do without.
 pub fn reclaim(edit: &mut Edit<'_>, most: usize) {
     let cleared = (edit.all::<RetiredRanges>().take(most))

@@ -59,19 +59,19 @@ struct StartsNote {
 }
 
 impl Starts {
-    /// All that it remembers, for the agent's next start. An older note only knows less.
-    pub fn note(&self) -> Vec<u8> {
+    /// All that it remembers, for the agent's next start. An older copy only knows less.
+    pub fn to_bytes(&self) -> Vec<u8> {
         let placements = self.last.iter().map(|(&port, &(at, _))| (port, at)).collect();
         let devices = self.last.values().filter_map(|(_, device)| *device).collect();
-        let mut note = Vec::new();
-        put_message(&mut note, &StartsNote { placements, devices });
-        note
+        let mut bytes = Vec::new();
+        put_message(&mut bytes, &StartsNote { placements, devices });
+        bytes
     }
 
-    /// It remembers nothing if the note is cut short.
-    pub fn from_note(note: &[u8]) -> Self {
+    /// It remembers nothing if they are cut short.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
         let (StartsNote { placements, devices }, _) =
-            take_message(note, note.len()).ok().flatten().unwrap_or_default();
+            take_message(bytes, bytes.len()).ok().flatten().unwrap_or_default();
         let without = placements.into_iter().map(|(port, at)| (port, (at, None)));
         let with = devices.into_iter().map(|it| (it.port, (it.placement, Some(it))));
         let mut last = BTreeMap::from_iter(without);

@@ -540,8 +540,8 @@ fn told_after_restarts(keeps_note: bool) -> Vec<EventName> {
     let placement = vm.record().object.placement();
     let mut starts = Starts::default();
     starts.list([(port, placement, None)]);
-    let note = starts.note();
-    let mut starts = Starts::from_note(&note[..note.len() - usize::from(!keeps_note)]);
+    let note = starts.to_bytes();
+    let mut starts = Starts::from_bytes(&note[..note.len() - usize::from(!keeps_note)]);
     vm.restart(1_000);
     let tap = Device { port, ifindex: 1, carrier: true, since: 1000, ..Device::default() };
     let devices = vec![(host, starts.list([(port, placement, Some(tap))]))];

@@ -24,8 +24,8 @@ const PATIENCE: Duration = Duration::from_secs(124 * 60);
 pub struct Reports {
     folder: PathBuf,
     host: String,
-    /// This and each live process signal as [`Source::Links`].
-    changes: OwnedFd,
+    /// This and each live process signal as [`Source::Links`]. `None` if the kernel has refused it.
+    changes: Option<OwnedFd>,
     registry: Registry,
     entries: BTreeMap<PathBuf, Entry>,
     /// The files that are of no use, so that each is logged once.
@@ -51,8 +51,9 @@ pub struct Nic<'a> {
 
 impl Reports {
     pub fn open(folder: &Path, host: &str, registry: &Registry) -> io::Result<Self> {
-        let changes = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-        Source::Links.watch(&changes, registry)?;
+        // A user has 128 by default, and a machine may emulate more hosts than that.
+        let changes = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
+        changes.iter().try_for_each(|it| Source::Links.watch(it, registry))?;
         let mut reports = Self {
             folder: folder.to_owned(),
             host: host.to_owned(),
@@ -69,10 +70,14 @@ impl Reports {
         &self.folder
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
     /// Returns whether the folder has changed. If it has not, this is one system call.
     pub fn read_new(&mut self) -> bool {
         let mut has_changed = false;
-        while rustix::io::read(&self.changes, &mut [0; 1024]).is_ok() {
+        while self.changes.as_ref().is_some_and(|it| rustix::io::read(it, &mut [0; 1024]).is_ok()) {
             has_changed = true;
         }
         if has_changed {
@@ -85,7 +90,10 @@ impl Reports {
         // Each time, since the folder may have been deleted.
         let events = WatchFlags::MOVED_TO | WatchFlags::CLOSE_WRITE | WatchFlags::DELETE_SELF;
         let watch = fs::create_dir_all(&self.folder)
-            .and_then(|()| Ok(inotify::add_watch(&self.changes, &self.folder, events)?));
+            .and_then(|()| {
+                self.changes.as_ref().ok_or(io::Error::other("no inotify instance is left"))
+            })
+            .and_then(|changes| Ok(inotify::add_watch(changes, &self.folder, events)?));
         if let Err(error) = watch {
             let folder = self.folder.display();
             tracing::warn!(%folder, %error, "cannot watch --runs; hypervisors' guests get no NAT");

@@ -49,11 +49,12 @@ impl Taps {
             return changes;
         }
         self.reports.tidy();
-        for &port in self.numbers.keys().chain(&self.missing) {
+        let has_reports = !self.reports.is_empty();
+        for &port in self.numbers.keys().chain(&self.missing).take_while(|_| has_reports) {
             let past = self.reports.take_past(&port.tap_name());
             changes.extend(past.into_iter().map(|run| (port, GuestChange::Past(run))));
         }
-        for device in self.devices.values_mut() {
+        for device in self.devices.values_mut().filter(|it| has_reports || it.told.is_none()) {
             let guest = device.next_guest(&mut self.reports, server_of(device.port));
             changes.extend(guest.map(|guest| (device.port, GuestChange::Attached(guest))));
         }

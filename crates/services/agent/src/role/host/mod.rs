@@ -1,12 +1,14 @@
 //! A host: the datapath between its VMs and the tunnel.
 
-use std::{io, mem, net::SocketAddr, time::Duration};
+mod guests;
+
+use std::{io, net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{
-    Arrival, FlowCursor, FlowPage, Guest, Host, Settings, Sink,
+    Arrival, FlowCursor, FlowPage, Host, Settings, Sink,
     overload::{Authenticated, Load},
 };
-use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, Start, TenantId, Version};
+use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
     digest::Digests,
@@ -23,7 +25,7 @@ use crate::{
     clock,
     folders::Folders,
     lab::{Rings, VmSocket},
-    net::{GuestChange, Losses, Source, Taps},
+    net::{Losses, Source, Taps},
     worker::Freshness,
 };
 
@@ -48,67 +50,6 @@ impl HostShell {
         let memory = folders.flow_memory(args.flow_table_mib << 20)?;
         let host = Host::new(settings, memory, folders.peers()?, clock::now());
         Ok(Self { host, tag: HostTag::of(&args.name), vms, read_losses: Losses::default() })
-    }
-
-    /// Tells the datapath which guests have come and gone.
-    fn follow_guests(&mut self, now: Duration, uplink: &mut Uplink) {
-        let taps = self.vms.taps.as_mut().filter(|taps| taps.has_guest_changes());
-        let changes = taps.map(|taps| taps.guest_changes(|port| self.host.server_of(port)));
-        let mut out = Outputs { vms: &mut self.vms, uplink, now };
-        for (port, change) in changes.into_iter().flatten() {
-            tracing::debug!(device = port.tap_name(), ?change, "guest changed");
-            match change {
-                GuestChange::Attached(guest) => _ = self.host.attach(port, guest, now, &mut out),
-                GuestChange::Detached => self.host.detach(port, now, &mut out),
-                GuestChange::Past(run) => _ = self.host.note_past_run(port, run, now, &mut out),
-            }
-        }
-        for (port, guest) in mem::take(&mut self.vms.arrived) {
-            self.attach_emulated(port, Some(guest), now, uplink);
-        }
-    }
-
-    /// Answers the VM, but not before the datapath has saved how it started: it cannot say so again later.
-    fn attach_emulated(
-        &mut self,
-        port: ObjectRef,
-        guest: Option<Guest>,
-        now: Duration,
-        uplink: &mut Uplink,
-    ) {
-        let mut out = Outputs { vms: &mut self.vms, uplink, now };
-        let unsaved = guest.filter(|&guest| !self.host.attach(port, guest, now, &mut out));
-        let Some(socket) = &mut self.vms.socket else { return };
-        unsaved.into_iter().for_each(|guest| socket.keep_early(port, guest));
-        if unsaved.and_then(|guest| guest.run).is_none_or(|run| run.start == Start::Unknown) {
-            socket.send(port, &[]);
-        }
-    }
-
-    fn receive_emulated(
-        &mut self,
-        from: SocketAddr,
-        bytes: &mut [u8],
-        arrival: Arrival,
-        uplink: &mut Uplink,
-    ) {
-        let datagram = self.vms.socket.as_mut().and_then(|socket| socket.accept(from, bytes));
-        let Some(VmDatagram { port, run, frame }) = datagram else { return };
-        let guest = run.map(|run| Guest { device: run.number, run: Some(run.on(self.tag)) });
-        if frame.is_empty() {
-            return self.attach_emulated(port, guest, arrival.now, uplink);
-        }
-        let skip = bytes.len() - frame.len();
-        let frame = &mut bytes[skip..];
-        self.vms.captures.offer(port, frame, arrival.now);
-        let mut out = Outputs { vms: &mut self.vms, uplink, now: arrival.now };
-        match guest {
-            Some(guest) => self.host.from_guest((port, guest), frame, arrival, &mut out),
-            None => {
-                self.host.detach(port, arrival.now, &mut out);
-                self.host.from_vm(port, frame, arrival, &mut out);
-            }
-        }
     }
 }
 
