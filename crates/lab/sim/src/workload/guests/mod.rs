@@ -47,6 +47,13 @@ pub struct Past {
     pub has_active_binding: bool,
 }
 
+impl Past {
+    /// Whether its datagram flows need a new term, which the store gives only to an active binding.
+    pub fn awaits_activation(self) -> bool {
+        (self.has_later_term || self.has_fallen_back) && !self.has_active_binding
+    }
+}
+
 pub struct Guests {
     fleet: Fleet,
     vms: BTreeMap<ObjectRef, Vm>,
