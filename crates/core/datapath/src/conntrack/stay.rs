@@ -112,3 +112,65 @@ impl Stay {
         (is_placed && self.guest == Guest::Seen).then(|| self.table().past)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use meshgate_wire::packet::FlowKey;
+
+    use super::*;
+    use crate::{
+        FlowMemory, PersistentMemory,
+        conntrack::{Flow, FlowTable, NatKind, Ownership, PortIndex, Side, proto_state::flag},
+        time::Time,
+    };
+
+    #[test]
+    fn an_upgraded_agent_keeps_the_flows_that_the_last_release_was_sure_of() {
+        let (files, now) = ([4 << 10, 64 << 10].map(FlowMemory::heap_words), Time(1));
+        let open = || {
+            let [table, guard] = files.clone().map(PersistentMemory::Heap);
+            FlowTable::open(FlowMemory { table, guard }, 0)
+        };
+        let mut old = open();
+        let stay = Stay {
+            device: Some(NonZeroU32::MIN),
+            ..Stay::for_successor(Generation(8), Epoch(0), Past::BOOT)
+        };
+        let [own, aside] = [false, true].map(|is_aside| {
+            old.guard
+                .add(&Ownership { stay: Some(stay), is_aside, ..Ownership::default() })
+                .unwrap()
+        });
+        let flow = |port_index: PortIndex, port, mark| {
+            let from = |source: [u8; 4]| FlowKey {
+                protocol: 6,
+                source: source.into(),
+                source_port: port,
+                destination: [9; 4].into(),
+                destination_port: 80,
+            };
+            let mut flow = Flow::new(port_index, Side::Vm, from([10; 4]), now)
+                .with_nat(NatKind::Source, from([198; 4]));
+            flow.proto.bits |= flag::PEER_ANSWERED | mark;
+            flow
+        };
+        let sure = flow(own, 1, 0);
+        for flow in [sure, flow(own, 2, flag::RETRIED), flow(aside, 3, 0)] {
+            old.open_flow(&flow, now).unwrap();
+        }
+        files[1][0].store(u64::from_be_bytes(*b"mgflow\0\x03"), Relaxed);
+
+        let new = open();
+        assert_eq!(Vec::from_iter(new.iter_from(0).map(|it| it.flow)), [sure]);
+        let [(_, record)] = Vec::from_iter(new.guard.ownerships())[..] else { panic!() };
+        let table = record.table.unwrap();
+        assert_eq!(
+            (record.holds, table.device, table.past),
+            (Generation(7), stay.device, Past::BOOT)
+        );
+        assert!(table.is_serving() && record.has_served);
+        assert_ne!(files[1][0].load(Relaxed) as u8, 3, "that release would misread the record");
+    }
+}

@@ -145,6 +145,15 @@ impl World {
         self.start_process(vm, host, |_| Start::Unknown);
     }
 
+    /// The hook gives the running process another name.
+    pub fn rename(&mut self, vm: ObjectRef) {
+        let hypervisor = &mut self.hosts[self.places[&vm].host].hypervisor;
+        let process = hypervisor.processes.get_mut(&vm).unwrap();
+        process.name.id += 1 << 32;
+        process.guest.run = Some(Run { name: process.name, start: Start::Unknown });
+        hypervisor.has_news = true;
+    }
+
     /// The port is bound to that host with no move prepared, and the guest is announced there at once.
     pub fn move_to(&mut self, vm: ObjectRef, host: usize) {
         self.edit(|cloud| cloud.bind(vm, host));

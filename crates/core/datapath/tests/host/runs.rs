@@ -1,0 +1,229 @@
+//! One history for each clause of the rules that no other history needs.
+
+use std::{net::SocketAddrV4, time::Duration};
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::tunnel::Header;
+
+use crate::{
+    late_config::seen_as,
+    patience::{resume, talking},
+    recovery::LONGEST_WAIT,
+    world::*,
+};
+
+fn isolate(world: &mut World, host: usize) {
+    world.network = Box::new(move |it| (usize::from(it.from != host && it.to != host), false));
+}
+
+fn heal(world: &mut World) {
+    world.network = Box::new(|_| (1, false));
+    world.wait(1_100);
+}
+
+/// Opens a flow of datagrams, and returns its public end.
+fn call(world: &mut World, vm: ObjectRef) -> (Packet, SocketAddrV4) {
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let live = seen_as(world, vm, &request).unwrap();
+    (request, live)
+}
+
+/// The guest falls back from host 1, and is sent to host 2 before it has spoken on host 0 again.
+#[test]
+fn a_second_child_gets_the_tcp_flows_and_the_gateways_datagrams() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    resume(&mut world, vm, 1);
+    let (request, live) = call(&mut world, vm);
+    world.answers_probes = false;
+    world.fall_back(vm);
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.move_to(vm, 2);
+    assert_eq!(seen_as(&mut world, vm, &request), Some(live));
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
+/// Host 1 has had the guest under a term of its own, unknown to host 0's table.
+#[test]
+fn a_late_table_gives_no_datagrams_unless_its_term_is_the_last() {
+    let (mut world, vm, all) = talking();
+    isolate(&mut world, 0);
+    world.move_to(vm, 1);
+    world.wait(600);
+    let (request, live) = call(&mut world, vm);
+    world.answers_probes = false;
+    world.fall_back(vm);
+    world.ignore_queries();
+    world.move_to(vm, 2);
+    world.wait(600);
+    heal(&mut world);
+    assert!(world.works(&all[0]));
+    assert_eq!(seen_as(&mut world, vm, &request), None, "it was {live}");
+}
+
+#[test]
+fn a_late_table_of_the_term_before_ends_the_wait_for_udp() {
+    let (mut world, vm, all) = talking();
+    isolate(&mut world, 0);
+    world.ignore_queries();
+    world.move_to(vm, 1);
+    world.wait(5_000);
+    assert!(world.connect(vm, SERVER, UDP).is_none());
+    heal(&mut world);
+    assert!(all.iter().all(|it| world.works(it)) && world.connect(vm, SERVER, UDP).is_some());
+}
+
+/// Host 0 is never frozen, and gets its binding back.
+#[test]
+fn a_table_whose_term_is_overtaken_forgets_its_datagrams_and_asks_again() {
+    let (mut world, vm, all) = talking();
+    isolate(&mut world, 0);
+    world.move_to(vm, 1);
+    world.wait(600);
+    let (request, live) = call(&mut world, vm);
+    world.fall_back(vm);
+    world.hosts[1].kill();
+    world.store_down = true;
+    world.edit(|cloud| cloud.bind(vm, 0));
+    heal(&mut world);
+    assert!(world.works(&all[0]) && world.is_dead(&all[1]));
+    world.store_down = false;
+    world.wait(1_100);
+    assert_eq!(seen_as(&mut world, vm, &request), Some(live));
+    assert!(world.works(&all[1]));
+}
+
+/// The datagram is from the same host and binding, and was sealed before that lost its table.
+#[test]
+fn gateways_refuse_a_lower_term_that_config_or_a_query_has_outdated() {
+    for (is_cut, restarts) in [(false, false), (true, false), (true, true)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        let sent = world.capture.iter().rfind(|it| it.is_data() && it.to >= HOSTS).unwrap().clone();
+        for gateway in &mut world.gateways {
+            (gateway.is_cut, gateway.ignores_queries) = (is_cut, !is_cut);
+        }
+        world.restart(0, Disk::Empty);
+        if restarts {
+            world.gateways.iter_mut().for_each(|it| it.restart_with_record(world.now));
+        }
+        (0..8).for_each(|_| _ = world.connect(vm, SERVER, TCP));
+        // Later numbers take it past the check for replays, and past the fence of the query itself.
+        let last = world.capture.iter().rfind(|it| it.is_data() && it.to == sent.to);
+        let Header { sequence, timestamps, .. } = last.unwrap().open().0;
+        let (header, frame) = sent.open();
+        let header = Header { sequence: sequence + 1_000, timestamps, ..header };
+        let mut unstamped = frame.clone();
+        unstamped[6] = 2;
+        let stale = |world: &World| world.gateways[sent.to - HOSTS].gateway.counters().drops["stale_binding"];
+        let before = stale(&world);
+        for (sequence, frame, passes) in [(0, frame, false), (1, unstamped, true)] {
+            let sequence = header.sequence + sequence;
+            world.forge((0, sent.to), Header { sequence, ..header }, &frame);
+            let seen = world.arrival().map(|(_, it)| it.from);
+            assert_eq!(seen, passes.then_some(stream.response.to), "{is_cut} {restarts}");
+            assert_eq!(stale(&world), before + 1);
+        }
+    }
+}
+
+/// It may have been written before its guest left for a host that keeps its flows alive.
+#[test]
+fn a_frame_that_was_queued_before_a_term_does_not_begin_the_wait() {
+    for (waited, begins) in [(0, true), (4_500, false)] {
+        let (mut world, vm, _) = talking();
+        world.ignore_queries();
+        world.restart(0, Disk::Empty);
+        world.wait(5_000);
+        world.waited = Duration::from_millis(waited);
+        world.discover(vm);
+        world.waited = Duration::ZERO;
+        world.wait(LONGEST_WAIT);
+        assert_eq!(world.connect(vm, SERVER, UDP).is_some(), begins);
+    }
+}
+
+#[test]
+fn a_late_frame_does_not_thaw_a_frozen_table() {
+    for (after, thaws) in [(900, 0), (1_100, 1)] {
+        let (mut world, vm, all) = talking();
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        world.migrate(vm, 1);
+        world.send_rarp(vm);
+        world.wait(after);
+        world.inject_at(0, vm, &all[1].request.bytes());
+        assert_eq!(world.count("guests_reappeared"), thaws);
+    }
+}
+
+/// Host 1 hears no chunk and no relay, so it goes on asking for a guest that it no longer has.
+#[test]
+fn a_child_that_was_given_up_cannot_freeze_its_parent_again() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.cut(1, true);
+    world.network = Box::new(|it| (usize::from(it.to != 1), false));
+    resume(&mut world, vm, 1);
+    world.hosts[1].pause();
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.inject_at(0, vm, &all[0].request.bytes());
+    assert!(world.arrival().is_some());
+    world.hosts[1].resume(world.now);
+    for _ in 0..5 {
+        world.wait(700);
+        world.inject_at(0, vm, &all[0].request.bytes());
+        assert!(world.arrival().is_some());
+    }
+}
+
+/// The guest crosses host 1, which has no hook, and carries the name of its run on host 0 to host 2.
+#[test]
+fn a_host_without_the_hook_gives_no_nat_and_all_else() {
+    let (mut world, vm, all) = crate::moves::talking();
+    world.hosts[1].hypervisor.lacks_hook = true;
+    world.move_to(vm, 1);
+    assert!(
+        all[..2].iter().all(|it| world.is_dead(it)) && all[2..].iter().all(|it| world.works(it))
+    );
+    assert!([TCP, UDP].iter().all(|&it| world.connect(vm, SERVER, it).is_none()));
+    world.wait(5_000);
+    world.move_to(vm, 2);
+    crate::moves::assert_intact(&mut world, vm, &all);
+}
+
+/// As when the hook has lost its own files.
+#[test]
+fn a_process_that_is_named_anew_keeps_its_table() {
+    let (mut world, vm, all) = talking();
+    world.store_down = true;
+    world.rename(vm);
+    assert!(all.iter().all(|it| world.works(it)));
+    world.move_to(vm, 1);
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
+#[test]
+fn a_guest_that_is_reverted_to_a_snapshot_takes_no_table() {
+    let (mut world, vm, all) = talking();
+    world.revert(vm, 0);
+    assert!(world.is_dead(&all[0]) && world.works(&all[1]));
+    assert_ne!(world.connect(vm, SERVER, TCP).unwrap().response.to.ip(), all[0].response.to.ip());
+}
+
+/// Host 1 has room for 64 flows.
+#[test]
+fn a_table_without_room_for_its_parents_flows_opens_nothing_on_their_ports() {
+    let mut world = World::new();
+    world.hosts[1] = Node::new(1, 4 << 10);
+    world.publish();
+    let vm = world.vm(0, "10.0.0.5");
+    let all = Vec::from_iter((0..100).map(|_| world.connect(vm, SERVER, TCP).unwrap()));
+    world.store_down = true;
+    world.move_to(vm, 1);
+    let kept = Vec::from_iter(all.iter().filter(|it| world.works(it)));
+    assert!((1..100).contains(&kept.len()));
+    kept.iter().for_each(|it| world.close(it));
+    world.wait(20_000);
+    assert!(world.connect(vm, SERVER, TCP).is_none());
+}
