@@ -52,6 +52,9 @@ class Machine:
         if process.role in ("host", "gateway"):
             api = ",".join(f"http://{server.addresses['listen']}" for server in layout.of("api"))
             flags += _flags(tunnel=process.addresses["tunnel"], api=api, token=layout.token)
+            init = [self._args.bin / "meshgate", "init", *_flags(api=api, token=layout.token)]
+            while not (folder / "enrolled").exists() and subprocess.run(init, check=False).returncode:
+                time.sleep(1)
         else:
             flags += _flags(address=layout.machines[process.machine])
         command = [self._args.bin / "meshgate", "enrol", process.name, *flags]

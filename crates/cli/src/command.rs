@@ -54,6 +54,8 @@ pub enum Command {
     Evacuate(operator::evacuate::Args),
     /// Remove a host or gateway for good
     Retire(operator::retire::Args),
+    /// Found a new cloud, whose store is empty
+    Init(operator::init::Args),
     /// Make a process's certificates, and register a host or gateway
     Enrol(operator::enrol::Args),
     /// Print a password's hash, for `password_hash` in the users file
@@ -63,6 +65,8 @@ pub enum Command {
     #[command(after_help = "Example:\n  meshgate backup today.backup --store 10.0.0.1:2379 \
                             --store-credentials DIR")]
     Backup(meshgate_store::BackupArgs),
+    /// Print the enrolled hosts and gateways, to keep beside the backups
+    Fleet(operator::fleet::Args),
     /// Put a backup into a running store, as a new epoch that every host follows
     Restore(meshgate_store::RestoreArgs),
     /// Have every host follow what the store holds now, although it has lost changes or is empty
@@ -107,6 +111,8 @@ impl Command {
             Self::Capture(args) => operator::capture::run(args).await?.into(),
             Self::Evacuate(args) => operator::evacuate::run(args).await?.into(),
             Self::Retire(args) => operator::retire::run(args).await?.into(),
+            Self::Init(args) => operator::init::run(args).await?.into(),
+            Self::Fleet(args) => operator::fleet::run(args).await?.into(),
             Self::Enrol(args) => operator::enrol::run(args).await?.into(),
             Self::HashPassword => operator::hash_password::run()?.into(),
             Self::Backup(args) => meshgate_store::backup(args).await?.into(),

@@ -21,6 +21,9 @@ def test_a_server_that_reboots_before_the_restore_keeps_its_nic(cloud):
     for server in servers:
         server.settles_as("ACTIVE")
     assert meshgate("backup", f"{FOLDER}/backup", *STORE)[0] == 0
+    status, fleet = meshgate("fleet")
+    assert status == 0
+    run("sh", "-c", f'printf %s "$0" >{FOLDER}/fleet.json', fleet)
 
     for daemon in DAEMONS:
         run("daemon", "kill", daemon)
@@ -33,7 +36,7 @@ def test_a_server_that_reboots_before_the_restore_keeps_its_nic(cloud):
         early.act("reboot", type="HARD")
     time.sleep(10)
 
-    assert meshgate("restore", f"{FOLDER}/backup", *STORE)[0] == 0
+    assert meshgate("restore", f"{FOLDER}/backup", "--fleet", f"{FOLDER}/fleet.json", *STORE)[0] == 0
     eventually("the hosts follow it", lambda: meshgate("wait")[0] == 0)
     for server in servers:
         server.act("reboot", type="HARD")

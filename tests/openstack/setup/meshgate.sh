@@ -16,7 +16,7 @@ daemon start meshgate-api meshgate api --listen "$CONTROLLER:9696" --no-tls --st
   --relays "$relay" --credentials api/credentials --store-credentials api/store-credentials \
   --users users.toml --metrics-listen "$CONTROLLER:9703" --keystone-url "$OS_AUTH_URL" \
   --nova-url "http://$CONTROLLER:8774/v2.1" --nova-auth nova-auth.toml
-eventually meshgate wait
+eventually meshgate init
 
 # agent MACHINE ROLE FLAG...
 agent() {

@@ -47,6 +47,7 @@ class Cloud:
         for machine in self.nodes:
             machine.command = self._control_command(machine, api_flags)
             machine.start()
+        self._insist("init")
         for role in ["host"] * hosts + ["gateway"] * gateways:
             self.add_agent(role)
 
@@ -98,7 +99,9 @@ class Cloud:
         return self.nodes[-1]
 
     def _enrol(self, machine, flags):
-        command = f"enrol {machine.name} --role {machine.role} {flags} --out {machine.folder}"
+        self._insist(f"enrol {machine.name} --role {machine.role} {flags} --out {machine.folder}")
+
+    def _insist(self, command):
         give_up = time.time() + 60
         while (done := self.meshgate(command)).returncode:
             if time.time() > give_up:

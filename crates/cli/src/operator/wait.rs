@@ -45,9 +45,11 @@ pub async fn run(args: Args) -> Result<bool> {
     Ok(wait.done)
 }
 
-fn render(Wait { revision, done, stragglers, absent }: &Wait) -> String {
+fn render(Wait { revision, done, stragglers, absent, closed }: &Wait) -> String {
     let mut text = if *done {
         format!("Revision {revision} is live on every connected host and gateway.\n")
+    } else if let Some(why) = closed {
+        format!("Revision {revision} is saved, but {why}.\n")
     } else if stragglers.is_empty() {
         format!(
             "Revision {revision} is not saved yet, or a relay lacks it; see `meshgate status`.\n"

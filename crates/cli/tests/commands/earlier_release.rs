@@ -69,7 +69,10 @@ fn the_backup_of_every_release_is_restored() {
             serde_json::from_slice(&fs::read(release.join("listings.json")).unwrap()).unwrap();
         let cloud = Cloud::up(CLUSTER);
         fs::copy(release.join("backup"), cloud.dir().join("backup")).unwrap();
-        on_store(&cloud, "restore backup --replace --epoch 1000");
+        // It is another cloud's, and none of that one's agents runs.
+        fs::write(cloud.dir().join("fleet.json"), r#"{"hosts": []}"#).unwrap();
+        on_store(&cloud, "restore backup --replace --epoch 1000 --fleet fleet.json");
+        cloud.run("wait --timeout 60").expect(0, &[]);
         eventually("the API shows the backup", || includes(&listings(&cloud), &then));
     }
 }

@@ -1,11 +1,12 @@
-//! Hosts and gateways that reboot while the store is down (promise 5), and what they must not do.
+//! Hosts and gateways that reboot while the store is down. They carry nothing until the store or all relays have
+//! confirmed their config.
 
 use std::{
     fs,
-    io::{BufRead, BufReader, Read, Write},
+    io::{Read, Write},
     net::{Ipv4Addr, TcpStream, UdpSocket},
-    os::unix::net::UnixStream,
     path::PathBuf,
+    thread::sleep,
     time::{Duration, Instant},
 };
 
@@ -19,7 +20,7 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
-    recovery::{flag, store_tool},
+    recovery::flag,
     tenant::{OPEN_PORT, Tenant, id},
 };
 
@@ -44,19 +45,33 @@ pub fn power_off(cloud: &mut Cloud, agent: &str, log: Log) {
     cloud.kill(agent);
     fs::remove_dir_all(cloud.process(agent)["witness_dir"].as_str().unwrap()).unwrap();
     let path = log_path(cloud, agent);
-    let kept = fs::read(&path).unwrap();
+    let kept = fs::read(&path).unwrap_or_default();
     match log {
         Log::Kept => {}
-        Log::Lost => fs::remove_file(path).unwrap(),
+        Log::Lost => drop(fs::remove_file(path)),
         Log::Torn => fs::write(path, [&kept, &kept[16..60], &[0; 4096]].concat()).unwrap(),
         Log::Old(copy) => fs::write(path, copy).unwrap(),
     }
 }
 
-fn ask(cloud: &Cloud, agent: &str, query: &Value) -> Option<Value> {
-    let mut socket = UnixStream::connect(cloud.process(agent)["admin_socket"].as_str()?).ok()?;
-    writeln!(socket, "{query}").ok()?;
-    serde_json::from_str(&BufReader::new(socket).lines().next()?.ok()?).ok()
+/// The config disk's copy of the log, once that has all that the agent has.
+fn saved_log(cloud: &Cloud, agent: &str) -> Vec<u8> {
+    let live = PathBuf::from(flag(cloud, agent, "--runtime-dir")).join("config.log");
+    let mut saved = Vec::new();
+    eventually("the disk has caught up", || {
+        saved = fs::read(log_path(cloud, agent)).unwrap_or_default();
+        fs::read(&live).unwrap() == saved
+    });
+    saved
+}
+
+/// Waits until `/healthz` says that the agent waits for this.
+fn await_reason(cloud: &Cloud, agent: &str, words: &str) {
+    eventually(&format!("{agent} says: {words}"), || {
+        let versions = cloud.ask(agent, json!({"query": "versions"})).unwrap_or_default();
+        versions["trouble"].as_str().is_some_and(|it| it.contains(words))
+    });
+    assert_eq!(gauge(cloud, agent, "healthy"), 0);
 }
 
 fn gauge(cloud: &Cloud, agent: &str, name: &str) -> u64 {
@@ -65,7 +80,7 @@ fn gauge(cloud: &Cloud, agent: &str, name: &str) -> u64 {
 
 /// The tenants that an agent holds, with their versions.
 fn versions(cloud: &Cloud, agent: &str) -> Value {
-    let tenants = ask(cloud, agent, &json!({"query": "versions"})).unwrap()["tenants"].take();
+    let tenants = cloud.ask(agent, json!({"query": "versions"})).unwrap()["tenants"].take();
     assert!(tenants.is_array());
     tenants
 }
@@ -79,27 +94,23 @@ fn restart_relays(cloud: &mut Cloud) {
 }
 
 #[test]
-fn a_host_that_reboots_without_the_store_forwards_on_the_newest_config() {
+fn a_host_that_reboots_without_the_store_forwards_once_all_relays_have_confirmed_it() {
     let Some(mut cloud) = Cloud::start() else { return };
     let tenant = Tenant::new(&cloud, "a");
     let mut guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
-    let old = fs::read(log_path(&cloud, "host-0")).unwrap();
+    let old = saved_log(&cloud, "host-0");
     let peer = tenant.boot(&cloud, "10.2.0.10", "host-1");
     let before = versions(&cloud, "host-0");
     cloud.kill("store-0");
 
-    let with_relays = [Log::Kept, Log::Lost, Log::Old(&old)].map(|log| (log, true));
-    for (log, has_relays) in with_relays.into_iter().chain([(Log::Torn, false)]) {
-        if !has_relays {
-            restart_relays(&mut cloud);
-        }
+    for log in [Log::Kept, Log::Torn, Log::Lost, Log::Old(&old)] {
         power_off(&mut cloud, "host-0", log);
         guest = Guest::new(guest.port.clone());
         cloud.restart("host-0");
         let began = Instant::now();
         eventually("the host has config", || gauge(&cloud, "host-0", "healthy") == 1);
         println!("it had config after {:.1?}", began.elapsed());
-        assert_eq!(versions(&cloud, "host-0"), before, "with {log:?}");
+        assert_eq!(versions(&cloud, "host-0"), before);
         guest.plug_tap();
         guest.exchange(peer.address(), &peer);
         peer.exchange(guest.address(), &guest);
@@ -107,118 +118,111 @@ fn a_host_that_reboots_without_the_store_forwards_on_the_newest_config() {
         guest.exchange(SERVER, &cloud.internet);
     }
 
-    assert_eq!(gauge(&cloud, "host-0", "config_confirmed"), 0);
-    cloud.restart("store-0");
-    eventually("the config is confirmed", || gauge(&cloud, "host-0", "config_confirmed") == 1);
-}
-
-#[test]
-fn a_hosts_veto_outlasts_its_agent_and_its_witnesses() {
-    let Some(mut cloud) = Cloud::start() else { return };
-    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
-    let old = fs::read(log_path(&cloud, "host-0")).unwrap();
-    let port = format!("/v2.0/ports/{}", id(&guest.port));
-    cloud.call(Request::put(port, &json!({"port": {"admin_state_up": false}})));
-    cloud.settle();
-    cloud.kill("store-0");
-    restart_relays(&mut cloud);
+    // No other agent is asked, so none can hold it up. A mere restart then needs not even a relay.
+    ["host-1", "host-2"].into_iter().chain(GATEWAYS).for_each(|agent| cloud.kill(agent));
     power_off(&mut cloud, "host-0", Log::Old(&old));
     cloud.restart("host-0");
-    eventually("a veto", || gauge(&cloud, "host-0", "outdated_tenants") == 1);
-
-    GATEWAYS.into_iter().chain(["host-0"]).for_each(|agent| cloud.kill(agent));
+    eventually("the relays alone confirm it", || gauge(&cloud, "host-0", "healthy") == 1);
+    RELAYS.into_iter().chain(["host-0"]).for_each(|name| cloud.kill(name));
     cloud.restart("host-0");
-    eventually("the same veto", || gauge(&cloud, "host-0", "outdated_tenants") == 1);
-    cloud.restart("store-0");
-    eventually("the config is confirmed", || gauge(&cloud, "host-0", "config_confirmed") == 1);
-    assert_eq!(gauge(&cloud, "host-0", "outdated_tenants"), 0);
+    eventually("it goes on from its log", || gauge(&cloud, "host-0", "healthy") == 1);
+    assert_eq!(versions(&cloud, "host-0"), before);
 }
 
 #[test]
-fn a_host_on_an_old_disk_closes_a_deleted_port_and_carries_the_others() {
+fn a_rebooted_host_says_what_it_waits_for_and_holds_no_version_meanwhile() {
     let Some(mut cloud) = Cloud::start() else { return };
     let tenant = Tenant::new(&cloud, "a");
-    let [kept, deleted] = ["10.1.0.10", "10.1.0.11"].map(|ip| tenant.boot(&cloud, ip, "host-0"));
-    let peer = tenant.boot(&cloud, "10.1.0.12", "host-1");
-    cloud.settle();
-    let old = fs::read(log_path(&cloud, "host-0")).unwrap();
-    cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&deleted.port))));
-    cloud.settle();
-    cloud.kill("store-0");
-    restart_relays(&mut cloud);
+    tenant.port(&cloud, "10.1.0.10", "host-0");
+    let old = saved_log(&cloud, "host-0");
+    tenant.port(&cloud, "10.1.0.11", "host-1");
+    let before = versions(&cloud, "host-0");
+    ["store-0", "relay-1"].into_iter().for_each(|name| cloud.kill(name));
     power_off(&mut cloud, "host-0", Log::Old(&old));
-    let [kept, deleted] = [kept, deleted].map(|guest| Guest::new(guest.port.clone()));
     cloud.restart("host-0");
-    eventually("the host has config", || gauge(&cloud, "host-0", "healthy") == 1);
-    kept.plug_tap();
-    deleted.plug_tap();
-    kept.exchange(peer.address(), &peer);
-
-    let server = kept.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
-    server.set_nonblocking(true).unwrap();
-    let caller = deleted.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
-    eventually("its packets are dropped", || {
-        caller.send_to(b"deleted", (kept.address(), OPEN_PORT)).unwrap();
-        assert!(server.recv(&mut [0; 32]).is_err());
-        cloud.counters("host-0").is_some_and(|all| all["drops"]["outdated"].as_u64() > Some(10))
+    await_reason(&cloud, "host-0", "the store's leader, or for all 2 relays");
+    let log = cloud.dir.path().join("logs/host-0-again.log");
+    eventually("its log says so", || fs::read_to_string(&log).unwrap().contains("all 2 relays"));
+    eventually("`status` says so", || {
+        let problems = cloud.call(Request::get("/meshgate/v1/status"))["problems"].take();
+        let names_it = |it: &str| it.starts_with("rebooted") && it.ends_with("host-0");
+        problems.as_array().unwrap().iter().any(|it| names_it(it.as_str().unwrap()))
     });
+    assert_eq!(versions(&cloud, "host-0"), json!([]));
+
+    // An old disk can also bring back a command line from before the second relay was added.
+    let relays = flag(&cloud, "host-0", "--relays");
+    let first: &str = flag(&cloud, "relay-0", "--listen").leak();
+    power_off(&mut cloud, "host-0", Log::Old(&old));
+    cloud.restart_with("host-0", |word| if word == relays { first } else { word });
+    await_reason(&cloud, "host-0", "other agents list 2 relays");
+    assert_eq!(versions(&cloud, "host-0"), json!([]));
+
+    cloud.restart("store-0");
+    eventually("the store confirms it", || gauge(&cloud, "host-0", "config_confirmed") == 1);
+    assert_eq!(versions(&cloud, "host-0"), before);
 }
 
+/// No disk has kept up, and nobody who knows better is left.
 #[test]
-fn two_hosts_that_missed_a_tenants_twentieth_deletion_carry_the_rest() {
+fn a_power_cut_of_the_site_brings_back_no_deleted_rule_or_port() {
     let Some(mut cloud) = Cloud::start() else { return };
     let (tenant, hosts) = (Tenant::new(&cloud, "a"), ["host-0", "host-1"]);
-    let ports = [0, 1].map(|n| tenant.port(&cloud, &format!("10.1.0.1{n}"), hosts[n]));
-    let mut old = None;
-    for port in 1..=20 {
-        let rule = json!({"security_group_rule": {
-            "security_group_id": ports[0]["security_groups"][0], "project_id": ports[0]["project_id"],
-            "direction": "ingress", "protocol": "udp", "port_range_min": port, "port_range_max": port,
-        }});
-        let rule = cloud.call(Request::post("/v2.0/security-group-rules", &rule));
-        if port == 20 {
-            cloud.settle();
-            old = Some(hosts.map(|host| fs::read(log_path(&cloud, host)).unwrap()));
-        }
-        let rule = id(&rule["security_group_rule"]);
-        cloud.call(Request::delete(format!("/v2.0/security-group-rules/{rule}")));
-    }
+    let places = [("10.1.0.10", "host-0"), ("10.1.0.11", "host-1"), ("10.1.0.12", "host-1")];
+    let guests = places.map(|(address, host)| tenant.boot(&cloud, address, host));
+    let rule = json!({"security_group_rule": {
+        "security_group_id": guests[0].port["security_groups"][0],
+        "project_id": guests[0].port["project_id"],
+        "direction": "ingress", "protocol": "udp", "port_range_min": 7, "port_range_max": 7,
+    }});
+    let rule = cloud.call(Request::post("/v2.0/security-group-rules", &rule));
     cloud.settle();
-    cloud.kill("store-0");
+    // By the rule that will be deleted, from the port that will be, and by neither.
+    let arrivals = |[server, caller, deleted]: &[Guest; 3]| {
+        [(caller, 7), (deleted, OPEN_PORT), (caller, OPEN_PORT)].map(|(from, port)| {
+            let bind = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).unwrap();
+            let (sender, receiver) = (from.inside(|| bind(0)), server.inside(|| bind(port)));
+            receiver.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+            (0..10).any(|_| {
+                sender.send_to(b"hello", (server.address(), port)).unwrap();
+                receiver.recv(&mut [0; 8]).is_ok()
+            })
+        })
+    };
+    eventually("all three get through", || arrivals(&guests) == [true; 3]);
+    let old = hosts.map(|host| saved_log(&cloud, host));
+    let rule = id(&rule["security_group_rule"]);
+    cloud.call(Request::delete(format!("/v2.0/security-group-rules/{rule}")));
+    cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&guests[2].port))));
+    cloud.settle();
+
+    ["store-0", "host-2"].into_iter().chain(GATEWAYS).for_each(|name| cloud.kill(name));
     restart_relays(&mut cloud);
-    for (host, log) in hosts.into_iter().zip(old.unwrap()) {
-        power_off(&mut cloud, host, Log::Old(&log));
+    // The guests run on, so that they need no DHCP to send.
+    for (host, log) in hosts.into_iter().zip(&old) {
+        power_off(&mut cloud, host, Log::Old(log));
     }
-    for host in hosts {
-        cloud.restart(host);
-        eventually("it has heard of it", || gauge(&cloud, host, "outdated_tenants") == 1);
-    }
-    let [first, second] = ports.map(Guest::new);
-    first.plug_tap();
-    second.plug_tap();
-    first.exchange(second.address(), &second);
+    hosts.into_iter().for_each(|host| cloud.restart(host));
+    hosts.into_iter().for_each(|host| await_reason(&cloud, host, "waiting for a relay"));
+    (0..8).for_each(|_| assert_eq!(arrivals(&guests), [false; 3]));
+
+    cloud.restart("store-0");
+    eventually("only what is still allowed gets through", || {
+        let [by_rule, from_port, allowed] = arrivals(&guests);
+        assert!(!by_rule && !from_port);
+        allowed
+    });
 }
 
 #[test]
-fn a_gateway_that_reaches_only_hosts_stops_after_a_restore() {
-    let Some(mut cloud) = Cloud::start() else { return };
-    let tenant = Tenant::new(&cloud, "a");
-    let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
-    let floating = tenant.floating_ip(&cloud, &guest);
-    cloud.settle();
-    store_tool(&cloud, &["backup"]);
-    cloud.kill("gateway-1");
-    ask(&cloud, "gateway-0", &json!({"query": "cut", "on": true})).unwrap();
-    cloud.internet.exchange(floating, &guest);
-    let refused =
-        || cloud.counters("gateway-0").and_then(|all| all["drops"]["out_of_service"].as_u64());
-    let before = refused();
-    store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
-    let caller = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
-    eventually("it stops", || {
-        caller.send_to(b"from the floating IP", (SERVER, OPEN_PORT)).unwrap();
-        refused() > before
-    });
+fn a_running_gateway_outlasts_every_relay_the_other_gateway_and_most_hosts() {
+    let Some(mut cloud) = Cloud::start_with(&["--hold-down-ms=1000"]) else { return };
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let (established, _) = guest.call(SERVER, &cloud.internet);
+    ["gateway-1", "host-1", "host-2"].into_iter().chain(RELAYS).for_each(|it| cloud.kill(it));
+    sleep(Duration::from_secs(5));
+    echoes(&established);
+    guest.exchange(SERVER, &cloud.internet);
 }
 
 fn echoes(mut stream: &TcpStream) {
@@ -241,21 +245,20 @@ fn connections_go_on_when_every_gateway_reboots_without_the_store() {
         let began = Instant::now();
         let serves = |gateway: &&str| gauge(cloud, gateway, "healthy") == 1;
         eventually("both gateways serve", || GATEWAYS.iter().all(serves));
-        println!("both served after {:.1?}, with {logs:?}", began.elapsed());
+        println!("both served after {:.1?}", began.elapsed());
         echoes(&established);
         inside.exchange(SERVER, &cloud.internet);
         cloud.internet.exchange(floating, &public);
     };
-    reboot_both(&mut cloud, [Log::Lost, Log::Lost]);
-    cloud.kill("relay-0");
-    reboot_both(&mut cloud, [Log::Kept, Log::Kept]);
-    cloud.restart("relay-0");
-    restart_relays(&mut cloud);
     reboot_both(&mut cloud, [Log::Kept, Log::Torn]);
+    reboot_both(&mut cloud, [Log::Lost, Log::Lost]);
 
-    cloud.kill("gateway-1");
+    // Without one of the relays, even an intact disk waits for the store.
+    ["relay-0", "gateway-1"].into_iter().for_each(|name| cloud.kill(name));
     power_off(&mut cloud, "gateway-0", Log::Kept);
     cloud.restart("gateway-0");
+    await_reason(&cloud, "gateway-0", "the store's leader, or for all 2 relays");
+    cloud.restart("store-0");
     eventually("the last gateway serves", || gauge(&cloud, "gateway-0", "healthy") == 1);
     echoes(&established);
 }
@@ -274,7 +277,7 @@ fn only_the_relays_themselves_can_confirm_config_without_the_store() {
     let forger = UdpSocket::bind(flag(&cloud, "relay-1", "--listen")).unwrap();
     forger.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
     cloud.restart("host-0");
-    let (mut datagram, mut has_config_since) = ([0; 100], None);
+    let (mut datagram, mut served_since) = ([0; 100], None);
     eventually("it has had two more heartbeats", || {
         for _ in 0..10 {
             let Ok((length, from)) = forger.recv_from(&mut datagram) else { continue };
@@ -283,15 +286,25 @@ fn only_the_relays_themselves_can_confirm_config_without_the_store() {
             forger.send_to(&reply.encode(), from).unwrap();
         }
         assert_eq!(gauge(&cloud, "host-0", "config_confirmed"), 0);
-        let has_config = gauge(&cloud, "host-0", "healthy") == 1;
-        has_config && has_config_since.get_or_insert_with(Instant::now).elapsed().as_secs() >= 2
+        let is_served = gauge(&cloud, "host-0", "connected") == 1;
+        is_served && served_since.get_or_insert_with(Instant::now).elapsed().as_secs() >= 2
     });
 }
 
+pub fn listen(guest: &Guest) -> UdpSocket {
+    let socket = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
+    socket.set_read_timeout(Some(Duration::from_millis(5))).unwrap();
+    socket
+}
+
 /// Sends to `address` from the outside for a while, and counts what each of `sockets` gets.
-fn received(cloud: &Cloud, address: Ipv4Addr, sockets: &[UdpSocket; 2]) -> [usize; 2] {
+pub fn received<const N: usize>(
+    cloud: &Cloud,
+    address: Ipv4Addr,
+    sockets: &[UdpSocket; N],
+) -> [usize; N] {
     let caller = cloud.internet.inside(|| UdpSocket::bind((SERVER, 0)).unwrap());
-    let mut counts = [0; 2];
+    let mut counts = [0; N];
     for _ in 0..50 {
         caller.send_to(b"for the new owner", (address, OPEN_PORT)).unwrap();
         for (socket, count) in sockets.iter().zip(&mut counts) {
@@ -307,11 +320,7 @@ fn a_gateway_with_an_old_disk_or_a_stale_relay_delivers_nothing_to_a_former_owne
     let Some(mut cloud) = Cloud::start_with(&flags) else { return };
     let [old, new] = [("a", "host-0"), ("b", "host-1")]
         .map(|(name, host)| Tenant::new(&cloud, name).boot(&cloud, "10.1.0.10", host));
-    let sockets = [&old, &new].map(|guest| {
-        let socket = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
-        socket.set_read_timeout(Some(Duration::from_millis(5))).unwrap();
-        socket
-    });
+    let sockets = [&old, &new].map(listen);
     let claim = |cloud: &Cloud, guest: &Guest, address: &Value| {
         let fields = json!({
             "floating_network_id": cloud.manifest["public_network"], "floating_ip_address": address,
@@ -324,10 +333,10 @@ fn a_gateway_with_an_old_disk_or_a_stale_relay_delivers_nothing_to_a_former_owne
     let address = named.as_str().unwrap().parse().unwrap();
     eventually("the first owner is reached", || received(&cloud, address, &sockets)[0] > 0);
     cloud.settle();
-    let [old_log, other_old_log] = GATEWAYS.map(|it| fs::read(log_path(&cloud, it)).unwrap());
+    let [old_log, other_old_log] = GATEWAYS.map(|it| saved_log(&cloud, it));
 
     // Neither the first owner's host nor relay-0 will hear of the release.
-    ask(&cloud, "host-0", &json!({"query": "cut", "on": true})).unwrap();
+    cloud.ask("host-0", json!({"query": "cut", "on": true})).unwrap();
     let relay = Pid::from_raw(cloud.process("relay-0")["pid"].as_i64().unwrap() as i32).unwrap();
     kill_process(relay, Signal::STOP).unwrap();
     meshgate_testkit::await_stop(relay.as_raw_pid());
@@ -342,31 +351,26 @@ fn a_gateway_with_an_old_disk_or_a_stale_relay_delivers_nothing_to_a_former_owne
     sockets.iter().for_each(|socket| while socket.recv(&mut [0; 32]).is_ok() {});
 
     // The border router prefers gateway-0 whenever that is running.
-    let mut comes_back_with = |log: Log, both_reboot: bool| {
+    for log in [Log::Lost, Log::Old(&old_log)] {
         power_off(&mut cloud, "gateway-0", log);
-        if both_reboot {
-            power_off(&mut cloud, "gateway-1", Log::Kept);
-            cloud.restart("gateway-1");
-        }
         cloud.restart("gateway-0");
-        eventually("it has config", || gauge(&cloud, "gateway-0", "public_claims") > 0);
+        // It hears the stale relay, and the other gateway. Neither can talk it into serving.
+        await_reason(&cloud, "gateway-0", "all 2 relays");
         eventually("the other serves", || gauge(&cloud, "gateway-1", "healthy") == 1);
-        assert_eq!(received(&cloud, address, &sockets)[0], 0);
-        assert_eq!(gauge(&cloud, "gateway-0", "healthy"), 0);
-    };
-    comes_back_with(Log::Lost, false);
-    comes_back_with(Log::Old(&old_log), false);
-    comes_back_with(Log::Old(&old_log), true);
+        (0..3).for_each(|_| assert_eq!(received(&cloud, address, &sockets)[0], 0));
+    }
 
-    // Now only the new owner's host knows better.
+    // Now nobody is left who knows better.
+    ["host-1", "host-2"].into_iter().for_each(|host| cloud.kill(host));
     for (gateway, log) in GATEWAYS.into_iter().zip([&old_log, &other_old_log]) {
         power_off(&mut cloud, gateway, Log::Old(log));
     }
     GATEWAYS.into_iter().for_each(|gateway| cloud.restart(gateway));
-    eventually("it has config", || gauge(&cloud, "gateway-0", "public_claims") > 0);
-    (0..5).for_each(|_| assert_eq!(received(&cloud, address, &sockets)[0], 0));
+    GATEWAYS.into_iter().for_each(|gateway| await_reason(&cloud, gateway, "all 2 relays"));
+    (0..10).for_each(|_| assert_eq!(received(&cloud, address, &sockets)[0], 0));
     assert_eq!(GATEWAYS.map(|gateway| gauge(&cloud, gateway, "healthy")), [0; 2]);
 
+    cloud.restart("host-1");
     cloud.restart("store-0");
     eventually("the new owner is reached again", || {
         let [former, new] = received(&cloud, address, &sockets);

@@ -1,7 +1,7 @@
 //! Restores as in life: the backup is many changes old, and since then hosts have been enrolled, one has
 //! been stolen, keys have rotated, and a host has lost its way to the relays.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, path::PathBuf, process::Command, thread::sleep, time::Duration};
 
 use meshgate_client::Request;
 use serde_json::{Value, json};
@@ -10,8 +10,9 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
+    reboots::{listen, received},
     recovery::{flag, store_tool},
-    tenant::Tenant,
+    tenant::{Tenant, id},
     tunnels::steal,
 };
 
@@ -24,6 +25,15 @@ fn meshgate(cloud: &Cloud, line: &str) -> (bool, String) {
         output.status.success(),
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into(),
     )
+}
+
+/// Saves what `meshgate fleet` prints, and gives the flag that names that file.
+fn save_fleet(cloud: &Cloud) -> String {
+    let ((is_listed, fleet), path) =
+        (meshgate(cloud, "fleet"), cloud.dir.path().join("fleet.json"));
+    assert!(is_listed, "{fleet}");
+    fs::write(&path, fleet).unwrap();
+    format!("--fleet={}", path.display())
 }
 
 fn listed(cloud: &Cloud, path: &str, kind: &str, field: &str) -> Vec<Value> {
@@ -110,9 +120,11 @@ fn restore_an_old_backup(is_wiped: bool) {
     eventually("the host without relays is back", || reaches(&honest, unheard.address()));
 
     if is_wiped {
+        let fleet = save_fleet(&cloud);
         restart_the_control_plane(&mut cloud, |data| fs::remove_dir_all(data).unwrap());
         await_refusal(&cloud, "lacks changes that agents hold");
-        store_tool(&cloud, &["restore", "--epoch=7"]);
+        assert!(["init", "fleet"].iter().all(|line| !meshgate(&cloud, line).0));
+        store_tool(&cloud, &["restore", "--epoch=7", &fleet]);
     } else {
         store_tool(&cloud, &["restore", "--epoch=7", "--replace"]);
     }
@@ -146,6 +158,79 @@ fn an_old_backup_in_a_wiped_store_lets_no_thief_back_and_cuts_no_host_off() {
     restore_an_old_backup(true);
 }
 
+fn cut(cloud: &Cloud, agent: &str, on: bool) {
+    cloud.ask(agent, json!({"query": "cut", "on": on})).unwrap();
+}
+
+/// For a few hold-downs nothing can be read or changed, and `status` and `wait` name the gateway.
+fn assert_closed_for(cloud: &Cloud, gateway: &str) {
+    let waits = format!("waits for {gateway}:");
+    eventually("`status` names the gateway", || meshgate(cloud, "status").1.contains(&waits));
+    sleep(Duration::from_secs(3));
+    for line in ["status", "wait --timeout 0.2", "trace a b --icmp"] {
+        let (is_well, said) = meshgate(cloud, line);
+        assert!(!is_well && said.contains(&waits), "{line}: {said}");
+    }
+}
+
+/// The gateway goes on with what it had, which is right only because no tenant can change anything meanwhile.
+#[test]
+fn no_epoch_opens_while_a_gateway_misses_it_although_the_store_is_wiped_and_no_backup_has_it() {
+    let Some(mut cloud) = Cloud::start_with(&["--hold-down-ms=1000"]) else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let floating = tenant.floating_ip(&cloud, &guest);
+    store_tool(&cloud, &["backup"]);
+    let enrol = "enrol gateway-9 --role gateway --tunnel 127.0.0.1:9 --out nine";
+    assert!(meshgate(&cloud, enrol).0);
+    let fleet = save_fleet(&cloud);
+
+    // One gateway is cut off, and another is in no backup. The first epoch is then lost with the store.
+    cut(&cloud, "gateway-0", true);
+    store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
+    assert_closed_for(&cloud, "gateway-0, gateway-9");
+    cloud.internet.exchange(floating, &guest);
+    restart_the_control_plane(&mut cloud, |data| fs::remove_dir_all(data).unwrap());
+    await_refusal(&cloud, "lacks changes that agents hold");
+    store_tool(&cloud, &["restore", "--epoch=2", &fleet]);
+    assert_closed_for(&cloud, "gateway-0, gateway-9");
+
+    cut(&cloud, "gateway-0", false);
+    assert_closed_for(&cloud, "gateway-9");
+    assert!(meshgate(&cloud, "retire gateway-9").0);
+    cloud.settle();
+    assert_eq!(listed(&cloud, "/v2.0/floatingips", "floatingips", "status"), ["ACTIVE"]);
+    cloud.internet.exchange(floating, &guest);
+}
+
+#[test]
+fn a_floating_ip_goes_on_through_a_restore_unless_that_takes_it_back_to_its_earlier_vm() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guests = [0, 1, 2].map(|n| tenant.boot(&cloud, &format!("10.1.0.1{n}"), "host-0"));
+    let [kept, moved] = [0, 1].map(|n| tenant.floating_ip(&cloud, &guests[n]));
+    let sockets = guests.each_ref().map(listen);
+    store_tool(&cloud, &["backup"]);
+    let found = cloud.call(Request::get(format!("/v2.0/floatingips?floating_ip_address={moved}")));
+    let path = format!("/v2.0/floatingips/{}", id(&found["floatingips"][0]));
+    cloud.call(Request::put(path, &json!({"floatingip": {"port_id": guests[2].port["id"]}})));
+    cloud.settle();
+    eventually("the later VM is reached", || received(&cloud, moved, &sockets)[2] > 0);
+
+    store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
+    cloud.settle();
+    sockets.iter().for_each(|socket| while socket.recv(&mut [0; 32]).is_ok() {});
+    // The gateway hears no other, and after a restart knows only what it has saved.
+    cloud.kill("gateway-1");
+    for _ in 0..2 {
+        eventually("the other goes on", || received(&cloud, kept, &sockets)[0] > 0);
+        while sockets[0].recv(&mut [0; 32]).is_ok() {}
+        assert_eq!(received(&cloud, moved, &sockets), [0; 3]);
+        cloud.kill("gateway-0");
+        cloud.restart("gateway-0");
+    }
+}
+
 #[test]
 fn agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch() {
     roll_the_store_back(&["store", "relay", "api"]);
@@ -177,6 +262,7 @@ fn roll_the_store_back(restarted: &[&str]) {
         meshgate(&cloud, "wait").1.trim_end().ends_with("on every connected host and gateway.")
     });
 
+    let fleet = save_fleet(&cloud);
     restart_all(&mut cloud, restarted, |data| {
         fs::remove_dir_all(data).unwrap();
         copy(&old, data);
@@ -185,7 +271,12 @@ fn roll_the_store_back(restarted: &[&str]) {
     let store = ["--store", "--store-credentials"].map(|it| [it.into(), flag(&cloud, "api-0", it)]);
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
     assert!(
-        command.args(["new-epoch", "--epoch=1"]).args(store.concat()).status().unwrap().success()
+        command
+            .args(["new-epoch", "--epoch=1", &fleet])
+            .args(store.concat())
+            .status()
+            .unwrap()
+            .success()
     );
     assert_eq!(cloud.call(Request::get(&port))["port"]["admin_state_up"], true);
     let ping = format!("ping -n -c 1 -w 1 {}", guests[1].address());

@@ -42,6 +42,7 @@ async fn a_relay_follows_the_store_but_cannot_write_it_or_command_a_member() {
     for (folder, words) in [(&own, "already running"), (&reader, "cannot reach the supervisor")] {
         let mut force = Command::new(env!("CARGO_BIN_EXE_meshgate"));
         force.args(["force-start", "--member", &member.to_string(), "--credentials"]).arg(folder);
+        force.arg("--fleet").arg(members.empty_fleet());
         let said = String::from_utf8(force.output().unwrap().stderr).unwrap();
         assert!(said.contains(words), "{said}");
     }

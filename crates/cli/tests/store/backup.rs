@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
 use meshgate_model::{Epoch, Outcome, Snapshot, Transaction, Version};
-use meshgate_store::{Feed, Store, StoreArgs, testing::stored_epochs};
+use meshgate_store::{Feed, NewEpochArgs, Store, StoreArgs, new_epoch, testing::stored_epochs};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc::Receiver;
@@ -62,10 +62,13 @@ async fn a_wiped_store_is_not_followed_until_it_is_restored() {
     writer.meets_a_conflict().await;
     assert!(Writer::new(&members).await.held().await.is_empty());
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-    assert!(members.tool(&["restore", "--epoch=1"]).await.status.success());
+    let refusal = members.tool(&["restore", "--epoch=1"]).await;
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("--fleet FILE"));
+    let restore = ["restore", "--epoch=1", "--fleet", &members.empty_fleet()];
+    assert!(members.tool(&restore).await.status.success());
     let after = next_reset(&mut feed).await;
     assert_eq!(after.revision.epoch(), Epoch(1));
-    assert_eq!(after.tenants[0].records, before.tenants[0].records);
+    assert_eq!(after.tenants.last().unwrap().records, before.tenants[0].records);
 }
 
 #[tokio::test]
@@ -98,8 +101,8 @@ async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow(
     let mut members = Members::started(3).await;
     let mut writer = Writer::new(&members).await;
     writer.save(5).await;
-    let other = StoreArgs { store_prefix: "/other/e/".into(), ..members.args() };
-    let other = Store::connect(&other).await.unwrap();
+    let other_args = StoreArgs { store_prefix: "/other/e/".into(), ..members.args() };
+    let other = Store::connect(&other_args).await.unwrap();
     eventually("a write under another prefix", async || {
         other.revision().await.is_ok()
             && matches!(other.commit(&Transaction::default()).await, Outcome::Saved(_))
@@ -122,7 +125,15 @@ async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow(
 
     let after = next_reset(&mut feed).await;
     assert!(after.revision.epoch() > before.revision.epoch());
-    assert_eq!(after.tenants[0].records, before.tenants[0].records[..5]);
+    assert_eq!(after.tenants.last().unwrap().records, before.tenants[0].records[..5]);
+    // The fleet file was not for this prefix, so its operator must bring one.
+    let is_closed = async || {
+        other.revision().await.is_err()
+            && other.why_closed().is_some_and(|it| it.contains("--fleet"))
+    };
+    eventually("the other prefix is closed", is_closed).await;
+    let fleet = Some(members.empty_fleet().into());
+    new_epoch(NewEpochArgs { fleet, epoch: Some(1), store: other_args }).await.unwrap();
     let is_new = async || other.revision().await.is_ok_and(|it| it.epoch() > Epoch(0));
     eventually("the other prefix has a new epoch too", is_new).await;
 }

@@ -308,9 +308,17 @@ impl Members {
         eventually(words, async || self.log(member).contains(words)).await;
     }
 
+    /// A fleet file that lists nobody.
+    pub fn empty_fleet(&self) -> String {
+        let path = self.path("fleet.json");
+        std::fs::write(&path, r#"{"hosts": []}"#).unwrap();
+        path.display().to_string()
+    }
+
     pub async fn vouch(&self, member: usize, flags: &[&str]) -> Output {
         let mut command = tokio::process::Command::new(MESHGATE);
         command.args(["vouch", "--member", &self.address(member).to_string()]).args(flags);
+        command.arg("--fleet").arg(self.empty_fleet());
         let output = command.arg("--credentials").arg(self.path("credentials")).output().await;
         output.inspect(|it| eprint!("{}", String::from_utf8_lossy(&it.stderr))).unwrap()
     }

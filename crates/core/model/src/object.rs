@@ -154,7 +154,7 @@ pub struct Route {
 }
 
 /// An enrolled machine. An agent is sent its own entry and the gateways', never the whole fleet's.
-#[derive(Clone, Debug, PartialEq, Eq, Schema, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]
 pub struct Host {
     /// The name in its certificate and in `binding:host_id`.
     #[schema(1)]

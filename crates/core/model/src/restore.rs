@@ -23,9 +23,7 @@ pub fn merge(mut backup: Vec<Change>, live: &[Change], epoch: Epoch, mark: u64) 
     if backup.first().is_none_or(|first| first.tenant != TenantId::FLEET) {
         backup.splice(..0, live_fleet.cloned());
     }
-    // A store that was founded again has keys and ids that mean nothing to the backup's agents.
-    let escrows = backup.first().and_then(|it| it.head.escrow.zip(live_fleet?.head.escrow));
-    let is_same_cloud = escrows.is_none_or(|(then, now)| then == now);
+    let is_same_cloud = backup.first().zip(live_fleet).is_none_or(|it| is_same_cloud(it.0, it.1));
     for tenant in &mut backup {
         let in_use = live.get(&tenant.tenant).filter(|_| is_same_cloud);
         let in_use = in_use.and_then(|it| objects(it).find(|(id, _)| *id == Id::SECRET));
@@ -46,6 +44,21 @@ pub fn merge(mut backup: Vec<Change>, live: &[Change], epoch: Epoch, mark: u64) 
         live_fleet.into_iter().for_each(|live| merge_fleets(fleet, live, is_same_cloud, epoch));
     }
     backup
+}
+
+/// Whether the `live` store knows every agent that may be running: it has the fleet of the same cloud, or
+/// neither it nor the `backup` has any. Otherwise the operator must list them.
+pub fn knows_fleet(backup: &[Change], live: &[Change]) -> bool {
+    let fleets = [backup, live].map(|all| all.first().filter(|it| it.tenant == TenantId::FLEET));
+    match fleets {
+        [Some(then), now] => now.is_some_and(|now| is_same_cloud(then, now)),
+        [None, _] => true,
+    }
+}
+
+/// A store that was founded again has keys and ids that mean nothing to the backup's agents.
+fn is_same_cloud(then: &Change, now: &Change) -> bool {
+    then.head.escrow.zip(now.head.escrow).is_none_or(|(then, now)| then == now)
 }
 
 fn written(keyring: &Keyring) -> Version {

@@ -58,11 +58,6 @@ pub trait Cloud {
         Whereabouts::Unknown
     }
 
-    /// `false` while a gateway has yet to confirm a restore, and may lead an address to another tenant.
-    fn gateways_agree(&self) -> bool {
-        true
-    }
-
     /// How many public addresses a tenant holds, or has released and that still rest.
     fn public_addresses(&self, _tenant: TenantId) -> usize {
         0

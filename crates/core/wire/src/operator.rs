@@ -170,4 +170,7 @@ pub struct Wait {
     pub stragglers: Vec<Agent>,
     /// The names of the enrolled agents that no relay has. They are not waited for.
     pub absent: Vec<String>,
+    /// What the store's epoch waits for, if it has not opened. It is not `done` then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closed: Option<String>,
 }

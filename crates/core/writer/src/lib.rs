@@ -37,6 +37,6 @@ pub use settings::Settings;
 pub use shares::Shares;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
-    ANSWER_TIME, Answer, GroupCommit, IdempotencyKey, KeyStage, Overloaded, Position, Scheduler,
-    Scope, Step, Work, Write, WriteQueue,
+    ANSWER_TIME, Answer, FleetChanges, GroupCommit, IdempotencyKey, KeyStage, Overloaded, Position,
+    Scheduler, Scope, Step, Work, Write, WriteQueue, check_fleet, set_fleet,
 };

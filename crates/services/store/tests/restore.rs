@@ -68,7 +68,9 @@ impl Site {
 
     fn args(&self, name: &str, replace: bool) -> RestoreArgs {
         let file = self.dir.path().join(name);
-        RestoreArgs { file, replace, epoch: Some(9), store: self.etcd.args() }
+        let fleet = (!replace).then(|| self.dir.path().join("fleet.json"));
+        fleet.iter().for_each(|path| std::fs::write(path, r#"{"hosts": []}"#).unwrap());
+        RestoreArgs { file, replace, fleet, epoch: Some(9), store: self.etcd.args() }
     }
 
     async fn restore_around(

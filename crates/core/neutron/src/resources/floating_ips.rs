@@ -197,7 +197,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "port_forwardings": forwardings.collect::<Value>(),
         "port_id": association.map(|to| tenant.uuid(to.port)),
         "router_id": router.map(|router| tenant.uuid(router)),
-        "status": if router.is_some() && view.cloud.gateways_agree() { "ACTIVE" } else { "DOWN" },
+        "status": if router.is_some() { "ACTIVE" } else { "DOWN" },
         "subnet_id": public.subnet.uuid(),
     }))
 }

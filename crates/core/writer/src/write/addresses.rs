@@ -232,7 +232,7 @@ impl Claims for Addresses<'_> {
     }
 
     fn may_grant(&self) -> bool {
-        self.context.view.may_grant()
+        self.context.view.is_open()
     }
 
     fn forgotten_ports(&self) -> Option<TakenPorts> {

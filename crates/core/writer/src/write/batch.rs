@@ -7,7 +7,7 @@ use std::{
 
 use imbl::OrdMap;
 use meshgate_model::{Change, Head, Id, TenantId, Transaction};
-use meshgate_neutron::{Draft, Resource, Response, Tenant, ranges, rebind, state::Port};
+use meshgate_neutron::{Draft, Error, Resource, Response, Tenant, ranges, rebind, state::Port};
 
 use super::{Answer, Work, Write, addresses::Addresses, cost, hosts, keys, rates::Usage};
 use crate::{
@@ -159,6 +159,9 @@ impl<'a> Batch<'a> {
     fn carry_out(&mut self, work: &Work) -> Response {
         let Self { context, draft, addresses, .. } = self;
         let done = match work {
+            Work::Request(_) if let Some(why) = context.view.why_closed() => {
+                Err(Error::unavailable(why))
+            }
             Work::Request(request) => Ok(draft.write(request, context, addresses)),
             Work::Ranges(host, ask) => draft.attempt(context, addresses, |edit| {
                 if context.view.is_gateway(*host) {

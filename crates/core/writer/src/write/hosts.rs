@@ -1,6 +1,6 @@
 //! The registry of hosts and gateways, which is the tenant `TenantId::FLEET`.
 
-use meshgate_model::{Host, HostId, HostRole, Id, Keyring, Object, RetiredName, Version};
+use meshgate_model::{Epoch, Host, HostId, HostRole, Id, Keyring, Object, RetiredName, Version};
 use meshgate_neutron::{Edit, Error, Response, state::Key};
 use serde_json::json;
 
@@ -64,7 +64,7 @@ fn retired(fleet: &Edit<'_>, name: &str) -> Option<(Id, RetiredName)> {
     })
 }
 
-fn check(Host { name, tunnel, .. }: &Host) -> Result<(), Error> {
+pub(super) fn check(Host { name, tunnel, .. }: &Host) -> Result<(), Error> {
     let allowed = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
     if name.is_empty() || name.len() > MAX_NAME_BYTES || !name.chars().all(allowed) {
         let rule = format_args!("use 1 to {MAX_NAME_BYTES} letters, digits, '-', '.' and '_'");
@@ -87,24 +87,24 @@ pub(super) fn remove(
     name: &str,
     force: bool,
 ) -> Result<Response, Error> {
-    let unknown = || {
-        let may_be_forgotten = edit.version().epoch().0 > 0 && retired(edit, name).is_none();
-        let advice = " If a restore has forgotten it, enrol it again and then retire it.";
-        let advice = if may_be_forgotten { advice } else { "" };
-        Error::new(404, "HostNotFound", format!("Host {name} is not enrolled.{advice}"))
-    };
+    let unknown = || Error::new(404, "HostNotFound", format!("Host {name} is not enrolled."));
     let (id, _) = host_named(edit, name).ok_or_else(unknown)?;
     let ports: usize = view.tenants().map(|tenant| tenant.ids(Key::Host(id)).count()).sum();
     if ports > 0 && !force {
         let message = format!("{name} still has {ports} ports. Evacuate it, or add ?force=true.");
         return Err(Error::conflict("HostInUse", message));
     }
+    retire(edit, view, (id, name), edit.version().epoch());
+    Ok(Response::empty(204))
+}
+
+/// Revokes the agent's certificate, and any that was issued for its name before the epoch `since`.
+pub(super) fn retire(edit: &mut Edit<'_>, view: &View, (id, name): (HostId, &str), since: Epoch) {
     let before = retired(edit, name).map_or(0, |(_, it)| it.times);
-    let times = before.max(edit.version().epoch().0 << COUNT_BITS).saturating_add(1);
+    let times = before.max(since.0 << COUNT_BITS).saturating_add(1);
     put_retired(edit, Id(id.0), name, times);
     let retirement = Retirement { name: name.to_owned(), times, agent: id, successor: None };
     keys::shut_out(edit, view, retirement);
-    Ok(Response::empty(204))
 }
 
 fn put_retired(edit: &mut Edit<'_>, id: Id, name: &str, times: u32) {

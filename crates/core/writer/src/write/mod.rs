@@ -3,6 +3,7 @@
 mod addresses;
 mod batch;
 mod cost;
+mod fleet_file;
 mod group_commit;
 mod hosts;
 mod jobs;
@@ -18,6 +19,7 @@ mod window;
 use std::time::Duration;
 
 pub(crate) use cost::{bytes_of_change, bytes_of_globals};
+pub use fleet_file::{FleetChanges, check_fleet, set_fleet};
 pub use group_commit::GroupCommit;
 pub use jobs::Scope;
 pub use keys::KeyStage;
@@ -52,7 +54,8 @@ pub enum Work {
     TakeBack(TenantId, Receipt),
     /// Records [`Settings::authority`](crate::Settings::authority). A new one has every key replaced.
     NoteAuthority,
-    /// Adds hosts and gateways to the fleet. Those that are there already stay as they are.
+    /// Adds hosts and gateways to the fleet. Those that are there already stay as they are. With none, it
+    /// founds an empty store.
     Enrol(Vec<Host>),
     /// Takes a host or gateway out of the fleet, and has the others refuse it.
     Remove {

@@ -15,6 +15,13 @@ pub const PUBLIC_POOL: &str = "198.18.0.0/15";
 
 const HOSTS_PER_REQUEST: usize = 500;
 
+/// Says that an empty store is a new cloud.
+pub(crate) async fn found(admin: &Client, start_timeout: Duration) -> Result<()> {
+    let outcome =
+        admin.settle(0, &Request::post("/meshgate/v1/init", &json!({})), start_timeout).await;
+    outcome.into_result().context("cannot found the cloud").map(drop)
+}
+
 /// Makes agents known to the control plane. Doing it again changes nothing. Returns those whose
 /// names have been retired before, and how often.
 pub(crate) async fn register(

@@ -50,6 +50,8 @@ struct Follower {
     seen: watch::Sender<Seen>,
     /// Whether its view may be used.
     is_open: bool,
+    /// What the epoch waits for, as last logged.
+    closed: Option<String>,
     next_move_count: Duration,
     fresh_at: Option<Instant>,
     health: Health,
@@ -71,6 +73,7 @@ pub async fn run(
         seen,
         engine,
         is_open: false,
+        closed: None,
         next_move_count: Duration::ZERO,
         fresh_at: None,
         health,
@@ -145,9 +148,20 @@ impl Follower {
         if let Some(why) = self.engine.why_unreadable() {
             return self.health.set_waiting(&why);
         }
+        let closed = self.cache.view().why_closed();
+        if closed != self.closed {
+            match &closed {
+                Some(why) => tracing::warn!("{why}"),
+                None => tracing::info!("the store's epoch has opened"),
+            }
+            self.closed = closed;
+        }
         match self.fresh_at.map(|at| at.elapsed()) {
             Some(_) if !self.is_open => self.health.set_waiting("waiting to hear from agents"),
-            Some(stale) if stale < MAX_STALE => self.health.set_ready(),
+            Some(stale) if stale < MAX_STALE => match &self.closed {
+                Some(why) => self.health.set_waiting(why),
+                None => self.health.set_ready(),
+            },
             Some(_) => self.health.set_waiting("the store has no majority or cannot be reached"),
             None => self.health.set_waiting("waiting to read the store"),
         }

@@ -2,6 +2,7 @@
 
 mod body;
 mod client;
+mod closed;
 mod connections;
 mod discovery;
 mod idempotency;

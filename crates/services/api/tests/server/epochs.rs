@@ -1,11 +1,19 @@
 //! What servers answer when the store's history has been broken.
 
-use std::{process::Command, sync::mpsc::RecvTimeoutError, time::Duration};
+use std::{path::PathBuf, process::Command, sync::mpsc::RecvTimeoutError, time::Duration};
 
 use meshgate_store::{BackupArgs, NewEpochArgs, RestoreArgs, backup, new_epoch, restore};
 use serde_json::json;
 
 use crate::site::{Api, Site, send, until};
+
+/// Names that begin with a g are gateways.
+fn fleet_file(site: &Site, names: &[&str]) -> Option<PathBuf> {
+    let role = |name: &str| if name.starts_with('g') { "gateway" } else { "host" };
+    let agent = |name| json!({"name": name, "tunnel": "10.0.0.1:6081", "role": role(name)});
+    let hosts = Vec::from_iter(names.iter().copied().map(agent));
+    Some(site.file("fleet.json", &json!({"hosts": hosts}).to_string()).into())
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_server_answers_from_a_store_that_went_back_until_a_new_epoch() {
@@ -29,7 +37,13 @@ async fn no_server_answers_from_a_store_that_went_back_until_a_new_epoch() {
         assert!(read.body.to_string().contains("meshgate new-epoch"), "{read:?}");
     }
 
-    new_epoch(NewEpochArgs { epoch: Some(1), store: site.etcd.args() }).await.unwrap();
+    new_epoch(NewEpochArgs {
+        fleet: fleet_file(&site, &[]),
+        epoch: Some(1),
+        store: site.etcd.args(),
+    })
+    .await
+    .unwrap();
     for api in [&witness, &unaware, &restarted] {
         until(async || api.get("a", "/v2.0/networks").await.status == 200).await;
         assert_eq!([api.networks_named("lost").await, api.networks_named("kept").await], [0, 1]);
@@ -37,7 +51,7 @@ async fn no_server_answers_from_a_store_that_went_back_until_a_new_epoch() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_empty_store_answers_nobody_until_an_operator_has_enrolled_a_host() {
+async fn an_empty_store_answers_nobody_until_an_operator_has_founded_the_cloud() {
     let site = Site::new().await;
     let api = site.listening_server(&["--relays", "127.0.0.1:1"]).await;
     let port = "/v2.0/ports/00000000-0000-8000-8000-000000000001";
@@ -47,10 +61,17 @@ async fn an_empty_store_answers_nobody_until_an_operator_has_enrolled_a_host() {
         api.get("nova", port).await.status,
         crate::site::send(update).await.status,
         api.post("a", "/v2.0/networks", json!({"network": {}})).await.status,
+        api.post("admin", "/v2.0/networks", json!({"network": {}})).await.status,
+        enrol(&api, "h").await,
+        api.get("admin", "/meshgate/v1/hosts").await.status,
     ];
-    assert_eq!(statuses, [503; 4]);
-    let hosts = json!({"hosts": [{"name": "h", "tunnel": "10.0.0.1:6081", "role": "host"}]});
-    assert_eq!(api.post("admin", "/meshgate/v1/hosts", hosts).await.status, 200);
+    assert_eq!(statuses, [503; 7]);
+    let status = api.get("admin", "/meshgate/v1/status").await.body;
+    assert!(status["problems"][0].as_str().unwrap().contains("meshgate init"), "{status}");
+    for (who, status) in [("a", 403), ("admin", 200), ("admin", 200)] {
+        assert_eq!(api.post(who, "/meshgate/v1/init", json!({})).await.status, status);
+    }
+    assert_eq!(enrol(&api, "h").await, 200);
     assert_eq!(api.get("nova", "/v2.0/ports").await.status, 200);
 }
 
@@ -119,7 +140,14 @@ async fn a_server_with_a_disk_lets_nobody_enrol_into_a_wiped_store_until_a_new_e
     let dir = wipe_after(&mut site, async |_, _| ()).await;
     let api = site.listening_server(&["--dir", &dir]).await;
     assert_eq!([enrol(&api, "h").await, api.get("nova", "/v2.0/ports").await.status], [503; 2]);
-    new_epoch(NewEpochArgs { epoch: Some(1), store: site.etcd.args() }).await.unwrap();
+    assert_eq!(api.post("admin", "/meshgate/v1/init", json!({})).await.status, 503);
+    new_epoch(NewEpochArgs {
+        fleet: fleet_file(&site, &[]),
+        epoch: Some(1),
+        store: site.etcd.args(),
+    })
+    .await
+    .unwrap();
     until(async || enrol(&api, "h").await == 200).await;
 }
 
@@ -163,13 +191,74 @@ async fn a_server_with_a_disk_hands_a_retirement_back_although_no_agent_calls() 
     })
     .await;
     let store = site.etcd.args();
-    restore(RestoreArgs { file, replace: false, epoch: Some(1), store }).await.unwrap();
+    // Even a fleet file that is out of date.
+    let fleet = fleet_file(&site, &["honest", "stolen"]);
+    restore(RestoreArgs { file, replace: false, fleet, epoch: Some(1), store }).await.unwrap();
     let api = site.server(&["--dir", &dir]).await;
     until(async || {
         let hosts = api.get("admin", "/meshgate/v1/hosts").await.body["hosts"].to_string();
         hosts.contains("honest") && !hosts.contains("stolen")
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_takes_the_fleet_from_the_operator_and_opens_once_no_gateway_is_missing() {
+    let mut site = Site::new().await;
+    let file = site.dir.path().join("backup");
+    wipe_after(&mut site, async |api, site| {
+        assert_eq!([enrol(api, "honest").await, enrol(api, "stolen").await], [200; 2]);
+        api.create("a", "network", json!({"name": "kept"})).await;
+        backup(BackupArgs { file: file.clone(), store: site.etcd.args() }).await.unwrap();
+    })
+    .await;
+    let store = site.etcd.args();
+    let args = RestoreArgs { file, replace: false, fleet: None, epoch: Some(1), store };
+    assert!(restore(args.clone()).await.unwrap_err().to_string().contains("--fleet FILE"));
+    let fleet = fleet_file(&site, &["honest", "gateway-since"]);
+    restore(RestoreArgs { fleet, ..args }).await.unwrap();
+
+    // It remembers nothing, and hears no relay or agent.
+    let api = site.listening_server(&[]).await;
+    let hosts = api.get("admin", "/meshgate/v1/hosts").await.body["hosts"].take();
+    let names = Vec::from_iter(hosts.as_array().unwrap().iter().map(|it| &it["name"]));
+    assert_eq!(names, ["honest", "gateway-since"]);
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    for reply in [
+        api.get("a", "/v2.0/networks").await,
+        api.post("admin", "/v2.0/networks", json!({"network": {}})).await,
+    ] {
+        assert!(
+            reply.status == 503 && reply.body.to_string().contains("gateway-since"),
+            "{reply:?}"
+        );
+    }
+    let status = api.get("admin", "/meshgate/v1/status").await.body;
+    assert!(
+        status["problems"][0].as_str().unwrap().contains("waits for gateway-since"),
+        "{status}"
+    );
+
+    let retire = api.request("admin", reqwest::Method::DELETE, "/meshgate/v1/hosts/gateway-since");
+    assert_eq!(send(retire).await.status, 204);
+    until(async || api.get("a", "/v2.0/networks").await.status == 200).await;
+    assert_eq!(api.networks_named("kept").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_was_founded_again_cannot_stand_in_for_the_fleet_file() {
+    let mut site = Site::new().await;
+    let file = site.dir.path().join("backup");
+    wipe_after(&mut site, async |api, site| {
+        assert_eq!(enrol(api, "earlier").await, 200);
+        backup(BackupArgs { file: file.clone(), store: site.etcd.args() }).await.unwrap();
+    })
+    .await;
+    let api = site.server(&[]).await;
+    assert_eq!(api.post("admin", "/meshgate/v1/init", json!({})).await.status, 200);
+    let args =
+        RestoreArgs { file, replace: true, fleet: None, epoch: Some(1), store: site.etcd.args() };
+    assert!(restore(args).await.unwrap_err().to_string().contains("--fleet FILE"));
 }
 
 /// To open a pipe takes for ever, as on a disk that hangs.

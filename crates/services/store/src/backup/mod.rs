@@ -2,6 +2,7 @@
 
 mod claim;
 mod file;
+pub(crate) mod fleet;
 mod numbering;
 mod restore;
 mod staging;

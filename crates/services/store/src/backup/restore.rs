@@ -1,18 +1,20 @@
 //! `meshgate restore` and `meshgate new-epoch`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use meshgate_model::Epoch;
+use meshgate_model::{Epoch, Snapshot};
 use meshgate_telemetry::tell;
+use meshgate_writer::FleetChanges;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::claim::Claim;
+use super::fleet::{self, Fleet};
 use super::numbering::Rule;
 use super::staging::{Terms, begin_epoch};
 use super::{contents, file};
-use crate::client::keys::Closure;
+use crate::client::keys::{Closure, EpochKey};
 use crate::{Store, StoreArgs};
 
 /// Puts a backup into a running store, as a new epoch that every host follows.
@@ -23,6 +25,10 @@ pub struct RestoreArgs {
     /// Go ahead although the store is not empty. Every change to the tenants since the backup is lost
     #[arg(long)]
     pub replace: bool,
+    /// The hosts and gateways in service, as `meshgate fleet` prints them. Those that the store
+    /// lacks are enrolled, and all others retired. Needed if the store is empty, closed or damaged
+    #[arg(long, value_name = "FILE")]
+    pub fleet: Option<PathBuf>,
     /// Use this epoch, which must be above any ever used, instead of waiting for the next minute
     #[arg(long, value_name = "N")]
     pub epoch: Option<u32>,
@@ -34,6 +40,10 @@ pub struct RestoreArgs {
 /// Has every host follow what the store holds now, although it has lost changes or is empty.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NewEpochArgs {
+    /// The hosts and gateways in service, as `meshgate fleet` prints them. Those that the store
+    /// lacks are enrolled, and all others retired. Needed if the store is empty, closed or damaged
+    #[arg(long, value_name = "FILE")]
+    pub fleet: Option<PathBuf>,
     /// Use this epoch, which must be above any ever used, instead of waiting for the next minute
     #[arg(long, value_name = "N")]
     pub epoch: Option<u32>,
@@ -52,19 +62,21 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         args.replace || old.is_blank(),
         "the store is not empty; add --replace to discard everything in it"
     );
+    let fleet = read_fleet(args.fleet.as_deref(), old)?;
     let what = format!("{} from revision {}", contents(&snapshot), snapshot.revision);
     let rule = args.epoch.map_or(Rule::NextMinute, Rule::Given);
     let claim = Claim::new(client);
     interruptibly(&claim, async {
-        let terms = Terms { old, replace: args.replace, rule };
-        let epoch = begin_epoch(&claim, snapshot, terms, say_waiting).await?;
+        let terms = Terms { old, replace: args.replace, rule, fleet: fleet.as_ref() };
+        let (epoch, changes) = begin_epoch(&claim, snapshot, terms, say_waiting).await?;
         tell!("Restored {what} as epoch {}.", epoch.0);
+        say_what_follows(&changes);
         Ok(())
     })
     .await
 }
 
-/// No write is lost. If it is interrupted, the supervisors finish it.
+/// No write is lost. If it is interrupted on a store that was open, the supervisors finish it.
 pub async fn new_epoch(args: NewEpochArgs) -> anyhow::Result<()> {
     let client = &*Store::connect(&args.store).await?.client;
     let claim = Claim::new(client);
@@ -73,12 +85,19 @@ pub async fn new_epoch(args: NewEpochArgs) -> anyhow::Result<()> {
         let highest = tip.highest_epoch().0;
         let is_in_range = |epoch| highest < epoch && epoch <= Epoch::MAX.0;
         ensure!(args.epoch.is_none_or(is_in_range), "--epoch must be above {highest}, and fit");
-        if tip.closure.is_none() {
-            client.close(tip, Closure::Forced).await?;
-        }
+        let fleet = read_fleet(args.fleet.as_deref(), tip)?;
         let rule = args.epoch.map_or(Rule::NextMinute, Rule::Given);
-        let epoch = carry_over(&claim, rule, say_waiting).await?;
+        let (epoch, changes) = if tip.is_blank() {
+            let terms = Terms { old: tip, replace: false, rule, fleet: fleet.as_ref() };
+            begin_epoch(&claim, Snapshot::default(), terms, say_waiting).await?
+        } else {
+            if tip.closure.is_none() {
+                client.close(tip, Closure::Forced).await?;
+            }
+            carry_over(&claim, rule, fleet.as_ref(), say_waiting).await?
+        };
         tell!("The store goes on as epoch {}.", epoch.0);
+        say_what_follows(&changes);
         Ok(())
     })
     .await
@@ -88,13 +107,29 @@ pub async fn new_epoch(args: NewEpochArgs) -> anyhow::Result<()> {
 pub(super) async fn carry_over(
     claim: &Claim<'_>,
     rule: Rule,
+    fleet: Option<&Fleet>,
     on_wait: impl FnOnce(Duration),
-) -> anyhow::Result<Epoch> {
+) -> anyhow::Result<(Epoch, FleetChanges)> {
     let read = claim.client.tip().await?;
     ensure!(read.epoch_key.closure.is_some(), "another restore has run");
     // Nobody writes a closed epoch, so closing it again is all that can happen to it.
-    let terms = Terms { old: read.epoch_key, replace: true, rule };
+    let terms = Terms { old: read.epoch_key, replace: true, rule, fleet };
     begin_epoch(claim, claim.client.snapshot(read).await?.0, terms, on_wait).await
+}
+
+/// A store that is empty or closed may have lost enrolments and retirements.
+fn read_fleet(path: Option<&Path>, live: EpochKey) -> anyhow::Result<Option<Fleet>> {
+    ensure!(path.is_some() || !live.is_blank() && live.closure.is_none(), fleet::NEEDED);
+    path.map(Fleet::read).transpose()
+}
+
+fn say_what_follows(FleetChanges { enrolled, retired }: &FleetChanges) {
+    for (what, names) in [("Retired", retired), ("Enrolled", enrolled)] {
+        if !names.is_empty() {
+            tell!("{what}, as the fleet file says: {}.", names.join(", "));
+        }
+    }
+    tell!("The API opens once every gateway has that epoch or is retired; see `meshgate wait`.");
 }
 
 fn say_waiting(wait: Duration) {

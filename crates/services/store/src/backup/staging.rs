@@ -1,17 +1,19 @@
 //! Beginning an epoch: write it under its own keys, read it back, and move the epoch key there in one write.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshgate_model::restore::{kept_part, merge};
+use meshgate_model::restore::{kept_part, knows_fleet, merge};
 use meshgate_model::{
     Change, DecodeError, Epoch, Head, KEY_OVERHEAD_BYTES, Snapshot, TenantId, Version,
 };
+use meshgate_writer::{FleetChanges, set_fleet};
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use super::claim::{Claim, TAKEN_OVER, delete};
+use super::fleet::{self, Fleet};
 use super::numbering::{Choice, Known, LEAD_KEY, Rule, choose};
 use crate::client::checksum::{accompanied, write_both};
 use crate::client::keys::{EpochKey, EpochKeys, Token, encode_head, encode_record};
@@ -31,21 +33,23 @@ const DIFFERS: &str = "what was written differs from the backup; try again";
 
 /// What the new epoch takes the place of.
 #[derive(Clone, Copy)]
-pub(super) struct Terms {
+pub(super) struct Terms<'a> {
     /// The epoch key as it was when the operator gave the word.
     pub old: EpochKey,
     /// Whether writes since then may be discarded.
     pub replace: bool,
     pub rule: Rule,
+    /// The agents in service. Without it, the live store must know them.
+    pub fleet: Option<&'a Fleet>,
 }
 
-/// Makes `snapshot` the store's contents, and returns its epoch. The `claim` must be held.
+/// Makes `snapshot` the store's contents, and returns its epoch and what became of the fleet. The `claim` must be held.
 pub(super) async fn begin_epoch(
     claim: &Claim<'_>,
     mut snapshot: Snapshot,
-    terms: Terms,
+    terms: Terms<'_>,
     on_wait: impl FnOnce(Duration),
-) -> anyhow::Result<Epoch> {
+) -> anyhow::Result<(Epoch, FleetChanges)> {
     let (client, old) = (claim.client, terms.old.revision.epoch());
     // Only now can no other restore move the epoch key, so only now is this check final.
     ensure!(client.tip().await?.epoch_key.revision.epoch() == old, "another restore has run");
@@ -55,8 +59,17 @@ pub(super) async fn begin_epoch(
 
     let (keys, mark) = (client.keys.epoch(epoch), rand::random());
     let backed_up = kept_part(&snapshot.tenants);
+    let seeds = (rand::random(), UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+    let settle = |backup: Vec<Change>, live: Option<Vec<Change>>| {
+        let is_known = live.as_ref().is_some_and(|live| knows_fleet(&backup, live));
+        ensure!(is_known || terms.fleet.is_some(), fleet::NEEDED);
+        let mut tenants = merge(backup, &live.unwrap_or_default(), epoch, mark);
+        let changes = terms.fleet.map(|it| set_fleet(&mut tenants, &it.hosts, epoch, seeds));
+        let changes = changes.transpose().map_err(|error| anyhow!(error.message))?;
+        Ok((tenants, changes.unwrap_or_default()))
+    };
     let (live, _) = in_use(claim, old, &backed_up).await?;
-    snapshot.tenants = merge(snapshot.tenants, &live, epoch, mark);
+    (snapshot.tenants, _) = settle(snapshot.tenants, live)?;
     let globals =
         snapshot.globals.iter().flat_map(|(name, it)| write_both(keys.global(name), Some(it)));
     let puts = puts(&snapshot.tenants, &keys, epoch, |_| true);
@@ -76,12 +89,12 @@ pub(super) async fn begin_epoch(
     for _ in 0..MAX_SWITCHES {
         // Hosts may have been retired meanwhile, and keys replaced.
         let (live, fleet_unchanged) = in_use(claim, old, &backed_up).await?;
-        let kept = merge(backed_up.clone(), &live, epoch, mark);
+        let (kept, changes) = settle(backed_up.clone(), live)?;
         if !have_same_records(&staged, &kept) {
             staged = rewrite_kept(claim, epoch, kept).await?;
         }
         if switch(claim, terms, epoch, fleet_unchanged).await? {
-            return Ok(epoch);
+            return Ok((epoch, changes));
         }
     }
     bail!("hosts keep being enrolled or retired; try again when that has stopped")
@@ -91,7 +104,7 @@ pub(super) async fn begin_epoch(
 async fn number(
     claim: &Claim<'_>,
     snapshot: &mut Snapshot,
-    terms: Terms,
+    terms: Terms<'_>,
 ) -> anyhow::Result<Choice> {
     let (client, old) = (claim.client, terms.old);
     let read = Range::key(client.keys.epoch(old.revision.epoch()).global(LEAD_KEY));
@@ -110,12 +123,12 @@ async fn number(
     Ok(choice)
 }
 
-/// The live fleet and the keyrings of these tenants, and a guard that holds until the fleet changes.
+/// The live fleet and the keyrings of these tenants, if they can be read, and a guard that holds until the fleet changes.
 async fn in_use(
     claim: &Claim<'_>,
     old: Epoch,
     tenants: &[Change],
-) -> anyhow::Result<(Vec<Change>, Compare)> {
+) -> anyhow::Result<(Option<Vec<Change>>, Compare)> {
     let (client, head) = (claim.client, claim.client.keys.epoch(old).head(TenantId::FLEET));
     let read = client.router.retry(Range::key(head.clone()), Instant::now() + READ_TIMEOUT).await?;
     let unchanged = Compare::put_times(head, read.found.first().map_or(0, |it| it.puts));
@@ -123,9 +136,9 @@ async fn in_use(
         // A restore is the way out of a store that cannot be read. The agents hand their keys back.
         Err(error) if error.is::<DecodeError>() => {
             tracing::warn!("the live hosts and keys cannot be kept: {error}");
-            Ok((Vec::new(), unchanged))
+            Ok((None, unchanged))
         }
-        live => Ok((live?, unchanged)),
+        live => Ok((Some(live?), unchanged)),
     }
 }
 
@@ -144,7 +157,7 @@ async fn rewrite_kept(
 /// Returns false if only the fleet's guard has failed.
 async fn switch(
     claim: &Claim<'_>,
-    Terms { old, replace, .. }: Terms,
+    Terms { old, replace, .. }: Terms<'_>,
     new: Epoch,
     fleet_unchanged: Compare,
 ) -> anyhow::Result<bool> {

@@ -8,12 +8,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::claim::{self, Claim};
+use super::fleet::Fleet;
 use super::numbering::Rule;
 use super::restore::carry_over;
 use crate::Store;
 use crate::client::keys::Closure;
 use crate::client::sealing::ReadLog;
-use crate::etcd::kv::Range;
+use crate::etcd::kv::{Op, Range};
 
 /// A claim that has not been written for this long is taken from its restore, which then fails.
 const ABANDONED_AFTER: Duration = Duration::from_secs(15);
@@ -41,20 +42,39 @@ impl Tender {
 
     /// Closes the store after a forced start. A disk that an operator calls current begins an epoch only
     /// if agents are enrolled, since only they could silently hold another history.
-    pub async fn close(&self, is_alone: bool) -> anyhow::Result<()> {
+    /// Without the `fleet`, the operator must begin that epoch.
+    pub async fn close(&self, is_alone: bool, fleet: Option<&Fleet>) -> anyhow::Result<()> {
         let client = &*self.store.client;
         let tip = client.tip().await?.epoch_key;
-        let fleet = Range::key(client.keys.epoch(tip.revision.epoch()).head(TenantId::FLEET));
-        let fleet = client.router.retry(fleet, Instant::now() + READ_TIMEOUT).await?.found;
+        let keys = client.keys.epoch(tip.revision.epoch());
+        let head = Range::key(keys.head(TenantId::FLEET));
+        let head = client.router.retry(head, Instant::now() + READ_TIMEOUT).await?.found;
+        let has_agents = !head.is_empty() || fleet.is_some_and(|it| !it.hosts.is_empty());
         // A server that had seen a later epoch has closed it for an operator, who must name one.
         let is_behind = tip.highest_epoch() > tip.revision.epoch();
-        if (is_alone || !fleet.is_empty()) && !tip.is_blank() && !is_behind {
-            client.close(tip, Closure::Forced).await?;
+        if (is_alone || has_agents) && !tip.is_blank() && !is_behind {
+            let listed = fleet.map(serde_json::to_vec).transpose()?;
+            let why = if listed.is_some() {
+                Closure::Forced
+            } else {
+                Closure::WentBack(tip.revision.epoch())
+            };
+            let writes = Vec::from_iter(listed.map(|it| Op::put(keys.next_fleet(), it)));
+            client.close_with(tip, why, writes).await?;
             let now = client.tip().await?.epoch_key;
             let has_moved_on = now.revision.epoch() > tip.revision.epoch();
-            anyhow::ensure!(has_moved_on || now.closure == Some(Closure::Forced), "not closed yet");
+            anyhow::ensure!(has_moved_on || now.closure == Some(why), "not closed yet");
         }
         Ok(())
+    }
+
+    /// What [`close`](Self::close) was given. `meshgate new-epoch` closes only a whole store, and leaves none.
+    async fn next_fleet(&self) -> anyhow::Result<Option<Fleet>> {
+        let client = &*self.store.client;
+        let key = client.keys.epoch(client.tip().await?.epoch_key.revision.epoch()).next_fleet();
+        let found =
+            client.router.retry(Range::key(key), Instant::now() + READ_TIMEOUT).await?.found;
+        found.first().map(|it| Fleet::parse(str::from_utf8(&it.value)?)).transpose()
     }
 
     /// For the leader to call now and then.
@@ -79,8 +99,10 @@ impl Tender {
         let work = async {
             let begun = async {
                 let wait = |wait| tracing::info!(?wait, "waiting for the new epoch's minute");
-                let epoch = carry_over(&claim, Rule::Soonest, wait).await?;
-                tracing::warn!(epoch = epoch.0, "the store goes on in a new epoch");
+                let fleet = self.next_fleet().await?;
+                let (epoch, changes) =
+                    carry_over(&claim, Rule::Soonest, fleet.as_ref(), wait).await?;
+                tracing::warn!(epoch = epoch.0, ?changes, "the store goes on in a new epoch");
                 anyhow::Ok(())
             };
             let begun = if is_forced { begun.await } else { Ok(()) };

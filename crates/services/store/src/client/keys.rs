@@ -7,6 +7,7 @@
 //! e/EPOCH/t/TENANT             the tenant's head; put once for each version
 //! e/EPOCH/t/TENANT/ID          a record
 //! e/EPOCH/s/NAME               a global key
+//! e/EPOCH/fleet                after a forced start: the fleet of the next epoch
 //! ```
 //!
 //! The epoch key and each global key are followed by a companion with their [checksum](super::checksum).
@@ -108,6 +109,10 @@ impl EpochKeys {
         format!("{}s/{name}", self.prefix).into()
     }
 
+    pub fn next_fleet(&self) -> Bytes {
+        format!("{}fleet", self.prefix).into()
+    }
+
     /// Spans that cover the epoch in order, and split no tenant.
     pub fn slices(&self) -> Vec<Span> {
         let (start, end) = self.everything();
@@ -158,7 +163,7 @@ pub(crate) enum Closure {
     /// A server has seen more, in this epoch.
     #[error(
         "the store has lost changes that it once held, and is closed; run `meshgate restore --replace`, \
-         or `meshgate new-epoch` to go on with what it holds"
+         or `meshgate new-epoch` to go on with what it holds, either with --fleet"
     )]
     WentBack(Epoch),
 }

@@ -8,7 +8,10 @@ pub(super) const NO_LEADER: &str = "waiting for a majority to elect a leader; ea
 
 fn force_start(config: &Config, member: usize) -> String {
     let (address, credentials) = (config.args.members[member].address, &config.args.credentials);
-    format!("meshgate force-start --member {address} --credentials {}", credentials.display())
+    format!(
+        "meshgate force-start --member {address} --credentials {} --fleet FILE",
+        credentials.display()
+    )
 }
 
 /// The command that rebuilds the store from the most advanced log among the reports.

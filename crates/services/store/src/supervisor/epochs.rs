@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::peers::{Ask, Link};
 use super::process::Launch;
-use super::state::Supervisor;
+use super::state::{ForcedFleet, Supervisor};
 use super::wal::Wal;
 use crate::backup::tending::{Tender, prefixes};
 use crate::etcd::logged::LoggedPuts;
@@ -25,12 +25,13 @@ use crate::etcd::membership::Status;
 use crate::{Store, StoreArgs};
 
 /// A file in `--dir` that outlasts the supervisor, from a forced start until the store has been closed.
+/// It holds a [`ForcedFleet`].
 const FORCED: &str = "forced";
 const FORCED_ALONE: &str = "forced-alone";
 const FORCED_POLL: Duration = Duration::from_millis(20);
 const IDLE_POLL: Duration = Duration::from_millis(250);
 
-/// Call it before etcd starts, and while the operator's word is still set.
+/// Call it before etcd starts, and while the operator's order is still set.
 pub(super) fn note_start(supervisor: &Supervisor, launch: &Launch) -> io::Result<()> {
     let name = match launch {
         Launch::Alone => FORCED_ALONE,
@@ -38,7 +39,9 @@ pub(super) fn note_start(supervisor: &Supervisor, launch: &Launch) -> io::Result
         _ => return Ok(()),
     };
     let dir = &supervisor.config.args.dir;
-    File::create(dir.join(name))?;
+    let mut file = File::create(dir.join(name))?;
+    file.write_all(&serde_json::to_vec(&*supervisor.forced_fleet.lock())?)?;
+    file.sync_all()?;
     File::open(dir)?.sync_all()
 }
 
@@ -103,7 +106,10 @@ impl Tenders {
             Some(store) => store,
             None => self.store.insert(Store::connect(&args("")).await?),
         };
+        let listed = forced.as_ref().map(fs::read).transpose()?;
+        let listed = listed.and_then(|bytes| serde_json::from_slice::<ForcedFleet>(&bytes).ok());
         for prefix in prefixes(store).await? {
+            let listed = listed.as_ref().filter(|it| it.prefix.trim_end_matches('/') == prefix);
             let tender = match self.by_prefix.entry(prefix) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
@@ -112,7 +118,9 @@ impl Tenders {
                 }
             };
             match &forced {
-                Some(file) => tender.close(file.ends_with(FORCED_ALONE)).await?,
+                Some(file) => {
+                    tender.close(file.ends_with(FORCED_ALONE), listed.map(|it| &it.fleet)).await?
+                }
                 None => {
                     let own = own.clone();
                     tender.tend(Arc::new(move |to| Box::pin(read_log(own.clone(), to)))).await?

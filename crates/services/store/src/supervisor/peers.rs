@@ -23,11 +23,12 @@ use tokio_rustls::client::TlsStream;
 use super::arbiter::search_log;
 use super::config::supervisor_address;
 use super::decision::{Report, Stage};
-use super::state::{ForceStart, Supervisor};
+use super::state::{ForceStart, ForcedFleet, Supervisor};
 use super::wal::Wal;
 use crate::etcd::dial_tls;
 
-const MAX_LINE_BYTES: u64 = 4096;
+/// The longest holds a fleet file, which etcd must then take in one request.
+pub(super) const MAX_LINE_BYTES: u64 = 1 << 20;
 /// Supervisors ask each other again and again, so they can give up soon.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// An operator asks once, and a member in trouble may be slow. An order that is given up may still be obeyed.
@@ -43,7 +44,7 @@ pub(super) enum Ask {
     /// Answered by a [`Report`].
     Report,
     /// Answered by an `Outcome`, once the order has been obeyed or dropped.
-    ForceStart(ForceStart),
+    ForceStart(ForceStart, ForcedFleet),
     /// Answered by an `Option<Leaderless>`.
     Leaderless,
     /// Stop etcd for a moment if it has no leader. Answered by whether it will.
@@ -89,7 +90,7 @@ async fn converse(
 ) -> anyhow::Result<()> {
     loop {
         let ask = timeout(ASKER_TIMEOUT, receive(&mut stream)).await??;
-        let is_slow = matches!(ask, Ask::ForceStart(_) | Ask::SearchLog { .. } | Ask::IsLogWhole);
+        let is_slow = matches!(ask, Ask::ForceStart(..) | Ask::SearchLog { .. } | Ask::IsLogWhole);
         let patience = if is_slow { LONG_TIMEOUT } else { ASKER_TIMEOUT };
         timeout(patience, answer(&ask, &mut stream, &supervisor)).await??;
         if let Ask::Tunnel = ask {
@@ -113,8 +114,8 @@ async fn answer(
             let answer = *supervisor.leaderless.lock();
             send(stream, &answer).await
         }
-        Ask::ForceStart(force_start) => {
-            send(stream, &supervisor.force_start(*force_start).await).await
+        Ask::ForceStart(force_start, fleet) => {
+            send(stream, &supervisor.force_start(*force_start, fleet).await).await
         }
         Ask::StandBack => {
             let is_leaderless = *supervisor.stage.lock() == Stage::Started;

@@ -17,6 +17,7 @@ use super::election::Leaderless;
 use super::metrics::Metrics;
 use super::peers::Link;
 use super::process::Launch;
+use crate::backup::fleet::Fleet;
 use crate::etcd::Connection;
 use crate::etcd::membership::Status;
 
@@ -31,6 +32,13 @@ pub(super) enum ForceStart {
     Current,
     /// This disk is all that is left.
     Alone,
+}
+
+/// The agents in service, for the epoch that a forced start begins under this `--store-prefix`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ForcedFleet {
+    pub prefix: String,
+    pub fleet: Fleet,
 }
 
 /// What the operator is told: that the order was obeyed, or why not.
@@ -62,6 +70,8 @@ pub(super) struct Supervisor {
     /// The latest of `orders`, and changed under their lock.
     pub forced: watch::Sender<Option<ForceStart>>,
     orders: Mutex<Orders>,
+    /// What came with the latest order.
+    pub forced_fleet: Mutex<Option<ForcedFleet>>,
     /// What etcd last said of itself, if it answers.
     pub status: watch::Sender<Option<Status>>,
     /// Set while this member would vote for a new leader at once.
@@ -91,6 +101,7 @@ impl Supervisor {
             stage: Mutex::new(stage),
             forced: watch::Sender::new(None),
             orders: Mutex::default(),
+            forced_fleet: Mutex::default(),
             status: watch::Sender::new(None),
             leaderless: Mutex::default(),
             private_address: Mutex::default(),
@@ -152,7 +163,7 @@ impl Supervisor {
     }
 
     /// Returns once the order has been obeyed or dropped.
-    pub async fn force_start(&self, force_start: ForceStart) -> Outcome {
+    pub async fn force_start(&self, force_start: ForceStart, fleet: &ForcedFleet) -> Outcome {
         let Report { stage, disk, .. } = self.report();
         let must_start_alone = self.data.lock().must_start_alone();
         match (stage, disk, force_start) {
@@ -165,6 +176,7 @@ impl Supervisor {
             }
             (_, Disk::Voter(_), _) => {
                 tracing::warn!(?force_start, "an operator forced this member to start");
+                *self.forced_fleet.lock() = Some(fleet.clone());
                 self.add_order(force_start).await.unwrap_or(Err("its supervisor is ending".into()))
             }
             _ => Err("it has no usable log; name a member that has one".into()),

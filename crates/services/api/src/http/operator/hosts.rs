@@ -12,13 +12,15 @@ use super::Operator;
 use crate::{
     audit::Event,
     engine::{Effort, with_effort},
-    http::{Reply, body::MAX_BODY_BYTES},
+    http::{Reply, Server, body::MAX_BODY_BYTES},
 };
 
 const MAX_QUERY_BYTES: usize = 64 << 10;
 
 pub(super) async fn list(operator: Operator) -> Result<Json<Hosts>, Reply> {
     let (is_asked, server) = (operator.parameter("prepared")? == Some(true), operator.server);
+    // An empty list would make a fleet file that retires everyone.
+    server.refuse_if(Server::why_not_founded).await?;
     let view = server.engine.current().await?;
     let prepared = is_asked.then(|| with_effort(Effort::Heavy, || prepared_moves(&view)));
     Ok(Json(Hosts {
@@ -36,6 +38,11 @@ fn prepared_moves(view: &View) -> Vec<PreparedMove> {
     ports.filter_map(|(tenant, (id, port))| describe(tenant, id, port)).collect()
 }
 
+/// The operator says that an empty store is a new cloud. Any other store stays as it is.
+pub(super) async fn init(operator: Operator) -> Reply {
+    write(operator, Work::Enrol(Vec::new()), None).await
+}
+
 pub(super) async fn enrol(mut operator: Operator) -> Result<Reply, Reply> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
@@ -45,6 +52,7 @@ pub(super) async fn enrol(mut operator: Operator) -> Result<Reply, Reply> {
     let body = operator.upload.finish(MAX_BODY_BYTES).await?;
     let Enrolment { hosts } =
         serde_json::from_slice(&body).map_err(|e| Error::invalid("hosts", e))?;
+    operator.server.refuse_if(Server::why_not_founded).await?;
     // Enrolling twice is enrolling once, so it needs no key.
     Ok(write(operator, Work::Enrol(hosts), None).await)
 }

@@ -25,6 +25,7 @@ pub fn routes() -> Router<Arc<Server>> {
         .route("/meshgate/v1/hosts", get(hosts::list).post(hosts::enrol))
         .route("/meshgate/v1/hosts/{name}", delete(hosts::remove))
         .route("/meshgate/v1/hosts/{name}/query", post(hosts::query))
+        .route("/meshgate/v1/init", post(hosts::init))
         .route("/meshgate/v1/status", get(status::status))
         .route("/meshgate/v1/wait", get(wait::wait))
 }

@@ -69,6 +69,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     if !is_open && status.problems.is_empty() {
         status.problems.push(STARTING.into());
     }
+    status.problems.splice(..0, server.why_closed(&view).filter(|_| is_open));
     status.problems.extend(overdue);
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));
@@ -179,10 +180,6 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
     }
     if view.members_room() == 0 {
         let text = "the store is short of space: members can only delete; raise its --quota-mib";
-        problems.push(text.to_owned());
-    }
-    if !view.may_grant() {
-        let text = "no public address is granted until every gateway has confirmed the restore";
         problems.push(text.to_owned());
     }
     for ports in view.namesakes().take(MAX_NAMES) {

@@ -26,13 +26,14 @@ pub(super) async fn wait(operator: Operator) -> Result<Json<Wait>, Reply> {
     loop {
         let live = engine.view_when(|view| view.live_revision() >= revision);
         let live = timeout_at(deadline, live).await.is_ok();
-        let agents = server.agents(&engine.latest().unwrap_or_default()).await;
+        let view = engine.latest().unwrap_or_default();
+        let (agents, closed) = (server.agents(&view).await, view.why_closed());
         let (connected, absent): (Vec<_>, _) = agents.into_iter().partition(|a| a.connected);
         let stragglers: Vec<_> = connected.into_iter().filter(|a| a.applied < revision).collect();
-        let done = live && stragglers.is_empty();
+        let done = live && stragglers.is_empty() && closed.is_none();
         if done || Instant::now() >= deadline {
             let absent = absent.into_iter().map(|agent| agent.name).collect();
-            return Ok(Json(Wait { revision, done, stragglers, absent }));
+            return Ok(Json(Wait { revision, done, stragglers, absent, closed }));
         }
         sleep(RECHECK_TIME).await;
     }

@@ -1,0 +1,32 @@
+//! When the Networking API answers nobody: before the cloud is founded, and before a new epoch has opened.
+
+use meshgate_neutron::Error;
+use meshgate_writer::View;
+
+use super::Server;
+
+const NOT_FOUNDED: &str = "the store is empty: run `meshgate restore` if it was lost, or \
+                           `meshgate init` if this is a new cloud";
+
+impl Server {
+    /// An empty store may be a wiped one, and Nova would believe that its VMs have no ports. Only the operator
+    /// knows. Without relays there are no VMs.
+    pub(super) fn why_not_founded(&self, view: &View) -> Option<String> {
+        (view.is_blank() && !self.args.relays.is_empty()).then(|| NOT_FOUNDED.to_owned())
+    }
+
+    pub(super) fn why_closed(&self, view: &View) -> Option<String> {
+        self.why_not_founded(view).or_else(|| view.why_closed())
+    }
+
+    /// Fails if `why` finds a reason in the store as it is now. It reads the store only if the latest view has one.
+    pub(super) async fn refuse_if(
+        &self,
+        why: impl Fn(&Self, &View) -> Option<String>,
+    ) -> Result<(), Error> {
+        if self.engine.latest().is_some_and(|view| why(self, &view).is_none()) {
+            return Ok(());
+        }
+        why(self, &*self.engine.current().await?).map_or(Ok(()), |it| Err(Error::unavailable(it)))
+    }
+}
