@@ -140,12 +140,6 @@ pub trait Claims {
         self.claim(subnet, None, owner, limits)
     }
 
-    /// Takes an address that a gateway has seen this tenant use until a restore, unless somebody holds it,
-    /// or another tenant has held it since. It needs no rest. Returns whether it did.
-    fn claim_back(&mut self, _address: Ipv4Addr, _owner: ObjectRef) -> bool {
-        false
-    }
-
     /// Gives up an address that this tenant holds.
     fn release(&mut self, address: Ipv4Addr);
 

@@ -80,15 +80,6 @@ pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_growth: bool) -> 
     })
 }
 
-/// Gives a router back a further address that a restore has taken.
-pub(super) fn take_back(edit: &mut Edit<'_>, router: Id, address: IpAddr) -> Option<()> {
-    let IpAddr::V4(address) = address else { return None };
-    add(edit, router, |claims, subnet, owner| {
-        let is_pooled = subnet.pools.iter().any(|pool| pool.contains(address));
-        (is_pooled && claims.claim_back(address, owner)).then_some(address)
-    })
-}
-
 /// Records the first address that `claim` gets on a subnet of the router's external network.
 fn add(
     edit: &mut Edit<'_>,

@@ -208,20 +208,6 @@ impl Claims for Addresses<'_> {
         Ok(address)
     }
 
-    fn claim_back(&mut self, address: Ipv4Addr, owner: ObjectRef) -> bool {
-        let is_free = match self.pool.get(address) {
-            Some(Claim::Held(_)) => false,
-            Some(&Claim::Released(by, at)) => {
-                by == self.tenant || at.epoch() < self.version.epoch()
-            }
-            _ => true,
-        };
-        if is_free {
-            self.set(address, Claim::Held(owner));
-        }
-        is_free
-    }
-
     fn release(&mut self, address: Ipv4Addr) {
         self.set(address, Claim::Released(self.tenant, self.version));
     }

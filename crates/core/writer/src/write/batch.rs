@@ -164,11 +164,7 @@ impl<'a> Batch<'a> {
             }
             Work::Request(request) => Ok(draft.write(request, context, addresses)),
             Work::Ranges(host, ask) => draft.attempt(context, addresses, |edit| {
-                if context.view.is_gateway(*host) {
-                    ranges::give_back(edit, ask);
-                } else {
-                    ranges::answer(edit, *host, ask);
-                }
+                ranges::answer(edit, *host, ask);
                 Ok(Response::empty(204))
             }),
             Work::Reclaim(_) => draft.attempt(context, addresses, |edit| {

@@ -85,17 +85,24 @@ fn removing_the_silent_gateway_frees_it_and_the_store_says_so() {
 }
 
 #[test]
-fn after_a_restore_nothing_is_granted_until_every_gateway_follows() {
+fn after_a_restore_no_request_is_carried_out_until_every_gateway_follows() {
     let mut rig = Rig::new("198.18.0.0/24");
     let backup = rig.store.clone();
     rig.run(0, claim(&rig, "a", Some(ADDRESS)));
     rig.confirm(&GATEWAYS);
     rig.pass(2000);
     rig.store = backup.restored();
-    assert_eq!(status(&mut rig, 0, None), 409);
+    rig.feed(0);
     rig.confirm(&GATEWAYS[..1]);
-    rig.pass(5000);
-    assert_eq!(status(&mut rig, 0, Some(ADDRESS)), 409);
+    let number = rig.submit(0, claim(&rig, "a", Some(ADDRESS)));
+    for _ in 0..100 {
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+        rig.pass(50);
+    }
+    let refusal = rig.finish(0, number).response;
+    let said = String::from_utf8_lossy(&refusal.body);
+    assert!(refusal.status == 503 && said.contains("waits for gateway-1:"), "{said}");
 
     rig.confirm(&GATEWAYS);
     rig.pass(1100);

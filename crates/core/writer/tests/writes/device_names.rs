@@ -247,6 +247,8 @@ fn a_binding_waits_for_a_host_that_is_about_to_reconnect() {
             report(&mut rig, "host-0");
             rig.store = rig.store.clone().restored();
             rig.feed(0);
+            rig.confirm(&GATEWAYS);
+            rig.pass(1100);
         } else {
             rig.servers[0] = rig.boot(0);
         }

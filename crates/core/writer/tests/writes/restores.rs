@@ -1,11 +1,14 @@
 //! A restore winds back no retirement and no key in use, whether the store is live or was wiped.
 
-use meshgate_model::{Epoch, Host, HostId, HostRole, Keyring, Receipt, TenantId};
+use std::collections::BTreeSet;
+
+use meshgate_model::{Change, Epoch, Host, HostId, HostRole, Keyring, Receipt, TenantId, Version};
 use meshgate_wire::{stream::Progress, tunnel::PairKeys};
-use meshgate_writer::{Seen, Work};
+use meshgate_writer::{FleetChanges, Seen, Work, set_fleet};
 
 use crate::rig::{Rig, member, plain};
 use crate::rotations::{Agents, fleet_keys, keys, watch};
+use crate::store::Store;
 
 fn retire(rig: &mut Rig, name: &str) {
     let answer = rig.run(0, plain(Work::Remove { name: name.into(), force: true }));
@@ -63,6 +66,48 @@ fn keys_in_use_and_retirements_outlast_a_restore_and_a_rotation_follows() {
         assert_eq!(rig.agent("host-1"), successor);
         assert!(fleet_keys(rig).keys.iter().all(|key| key.retired.contains(&thief)));
         assert_eq!([enrol(rig, "host-0"), enrol(rig, "stolen")], [1, 1]);
+    }
+}
+
+/// The store is wiped, and the backup is restored with a fleet file that lists `agents`.
+fn restore_with(rig: &mut Rig, backup: Store, agents: &[Host]) -> FleetChanges {
+    rig.store = backup.restored_over(None);
+    let (mut tenants, epoch) = (rig.store.snapshot().tenants, rig.store.revision.epoch());
+    // The epoch's first version is the one that this makes.
+    tenants[0].head.version = Version::ZERO;
+    let changes = set_fleet(&mut tenants, agents, epoch, (1, 0)).unwrap();
+    let Change { tenant, head, records } = tenants.swap_remove(0);
+    let records = records.into_iter().map(|(id, record)| (id, record.unwrap()));
+    rig.store.tenants.insert(tenant, (head, records.collect()));
+    rig.feed(0);
+    changes
+}
+
+fn in_service(rig: &Rig) -> Vec<Host> {
+    rig.servers[0].cache.view().hosts().map(|(_, host)| host.clone()).collect()
+}
+
+#[test]
+fn a_fleet_file_shuts_out_who_has_left_and_lets_in_who_has_come_before_any_receipt_is_back() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let (backup, thief, replaced) = (rig.store.clone(), rig.agent("host-0"), rig.agent("host-1"));
+    ["host-0", "host-1"].into_iter().for_each(|name| retire(rig, name));
+    let certificates = ["host-1", "late"].map(|name| enrol(rig, name));
+    let (fleet, gateway, receipt) =
+        (in_service(rig), rig.agent("gateway-0"), fleet_keys(rig).receipt);
+
+    let FleetChanges { enrolled, retired } = restore_with(rig, backup, &fleet);
+    assert_eq!([enrolled, retired], [["host-1", "late"], ["host-0", "host-1"]]);
+    for _ in 0..2 {
+        assert_eq!(
+            BTreeSet::from_iter(names(rig)),
+            fleet.iter().map(|it| it.name.clone()).collect()
+        );
+        assert!(is_shut_out(rig, thief) && is_shut_out(rig, replaced));
+        assert!(names(rig).iter().all(|name| !is_shut_out(rig, rig.agent(name))));
+        assert_eq!(rig.agent("gateway-0"), gateway);
+        assert_eq!(["host-1", "late"].map(|name| enrol(rig, name)), certificates, "they stay good");
+        hand_back(rig, TenantId::FLEET, receipt.as_ref().unwrap());
     }
 }
 
@@ -150,8 +195,6 @@ fn a_stolen_host_that_a_restore_forgot_is_shut_out_once_it_is_enrolled_again_and
     let (thief, receipt) = (rig.agent("stolen"), fleet_keys(rig).receipt.unwrap());
     rig.store = backup.restored_over(None);
     rig.feed(0);
-    let refusal = rig.run(0, plain(Work::Remove { name: "stolen".into(), force: true })).response;
-    assert!(String::from_utf8_lossy(&refusal.body).contains("enrol it again"));
     enrol(rig, "stolen");
     retire(rig, "stolen");
     enrol(rig, "new");

@@ -9,7 +9,7 @@ pub struct Store {
     pub revision: Revision,
     pub log: Vec<Commit>,
     pub globals: BTreeMap<String, Vec<u8>>,
-    tenants: BTreeMap<TenantId, (Head, BTreeMap<Id, Record>)>,
+    pub tenants: BTreeMap<TenantId, (Head, BTreeMap<Id, Record>)>,
 }
 
 impl Store {
