@@ -172,7 +172,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The config disk of {{ $labels.instance }} is full or read-only. It forwards, but a reboot without a relay may bring older config back. On a gateway, public addresses are not reused meanwhile."
+          summary: "The config disk of {{ $labels.instance }} is full or read-only. It forwards, but must fetch its whole config after a reboot."
       - alert: MeshgateConfigDiskStalled
         expr: meshgate_agent_config_disk_stalled == 1
         for: 1m
