@@ -68,7 +68,7 @@ async fn a_wiped_store_is_not_followed_until_it_is_restored() {
     assert!(members.tool(&restore).await.status.success());
     let after = next_reset(&mut feed).await;
     assert_eq!(after.revision.epoch(), Epoch(1));
-    assert_eq!(after.tenants.last().unwrap().records, before.tenants[0].records);
+    assert_eq!(after.tenants[0].records, before.tenants[0].records);
 }
 
 #[tokio::test]
@@ -125,7 +125,7 @@ async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow(
 
     let after = next_reset(&mut feed).await;
     assert!(after.revision.epoch() > before.revision.epoch());
-    assert_eq!(after.tenants.last().unwrap().records, before.tenants[0].records[..5]);
+    assert_eq!(after.tenants[0].records, before.tenants[0].records[..5]);
     // The fleet file was not for this prefix, so its operator must bring one.
     let is_closed = async || {
         other.revision().await.is_err()

@@ -43,6 +43,9 @@ pub fn set_fleet(
     (secret, unix_seconds): (u128, u64),
 ) -> Result<FleetChanges, Error> {
     if tenants.first().is_none_or(|first| first.tenant != TenantId::FLEET) {
+        if agents.is_empty() {
+            return Ok(FleetChanges::default());
+        }
         tenants.insert(0, Change { tenant: TenantId::FLEET, ..Change::default() });
     }
     let (whole, mut fleet) = (&mut tenants[0], Tenant::new(TenantId::FLEET));

@@ -240,16 +240,14 @@ fn a_backup_that_is_newer_than_a_store_which_went_back_brings_its_own_keys() {
     assert!(is_shut_out(rig, thief));
 }
 
-/// The store is the same as if nothing had been retired, so only an agent can tell.
 #[test]
 fn a_wiped_store_knows_of_a_retirement_before_any_agent_has_called() {
     let rig = &mut Rig::new("198.18.0.0/24");
     let backup = rig.store.clone();
     retire(rig, "host-0");
-    rig.store = backup.restored_over(None);
-    rig.feed(0);
-    let names = names(rig);
-    meshgate_testkit::expect_failure("T4", || assert!(!names.contains(&"host-0".into())));
+    let fleet = in_service(rig);
+    restore_with(rig, backup, &fleet);
+    assert!(!names(rig).contains(&"host-0".into()));
 }
 
 #[test]

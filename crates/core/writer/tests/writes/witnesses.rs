@@ -116,14 +116,6 @@ fn a_restored_store_is_not_closed_on_what_relays_said_of_the_wiped_one() {
     }
 }
 
-/// A new cloud has the same store and hears the same, and must open.
-#[test]
-fn a_wiped_store_stays_shut_after_an_enrolment_although_no_earlier_agent_can_be_heard() {
-    let cache = founded_again();
-    let is_open = cache.has_heard_witnesses(ms(60_000)) && cache.view().lost_epoch().is_none();
-    expect_failure("O2", || assert!(!is_open));
-}
-
 /// After a power cut it has the same store and hears the same, and must serve.
 #[test]
 fn a_store_that_went_back_stays_shut_although_no_relay_or_agent_can_be_heard() {
@@ -133,7 +125,7 @@ fn a_store_that_went_back_stays_shut_although_no_relay_or_agent_can_be_heard() {
     rig.store = old;
     let cache = rig.boot(0).cache;
     let is_open = cache.has_heard_witnesses(ms(60_000)) && cache.view().lost_epoch().is_none();
-    expect_failure("S16", || assert!(!is_open));
+    expect_failure("all-store-disks-rolled-back", || assert!(!is_open));
 }
 
 #[test]

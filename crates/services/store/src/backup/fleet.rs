@@ -1,10 +1,12 @@
 //! The operator's list of the hosts and gateways that are in service.
 
-use std::{fs, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use meshgate_model::Host;
 use serde::{Deserialize, Serialize};
+
+use crate::{client::keys::EpochKeys, etcd::kv::Op};
 
 pub(super) const NEEDED: &str = "the store cannot say which hosts and gateways are in service, \
     and an epoch must wait for every gateway; list them with --fleet FILE, in the form that \
@@ -18,12 +20,17 @@ pub(crate) struct Fleet {
 
 impl Fleet {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let read = || Self::parse(&fs::read_to_string(path)?);
+        let read = || Self::parse(&meshgate_input::read_text(path)?);
         read().with_context(|| format!("cannot use the fleet file {}", path.display()))
     }
 
+    /// The write that leaves it in a store that is being closed, for whoever begins the next epoch.
+    pub fn put(&self, keys: &EpochKeys) -> anyhow::Result<Op> {
+        Ok(Op::put(keys.next_fleet(), serde_json::to_vec(self)?))
+    }
+
     pub fn parse(text: &str) -> anyhow::Result<Self> {
-        let fleet: Self = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
+        let fleet: Self = serde_json::from_str(text)?;
         meshgate_writer::check_fleet(&fleet.hosts).map_err(|error| anyhow!(error.message))?;
         Ok(fleet)
     }
@@ -38,7 +45,9 @@ mod tests {
     #[test]
     fn a_file_from_another_editor_or_from_the_api_is_read() {
         let text = format!("\u{feff}{{\"hosts\": [\r\n{HOST},\r\n{HOST}], \"prepared\": []}}\r\n");
-        assert_eq!(Fleet::parse(&text).unwrap().hosts[0].name, "h");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, text).unwrap();
+        assert_eq!(Fleet::read(file.path()).unwrap().hosts[0].name, "h");
     }
 
     #[test]

@@ -92,7 +92,9 @@ pub async fn new_epoch(args: NewEpochArgs) -> anyhow::Result<()> {
             begin_epoch(&claim, Snapshot::default(), terms, say_waiting).await?
         } else {
             if tip.closure.is_none() {
-                client.close(tip, Closure::Forced).await?;
+                let keys = client.keys.epoch(tip.revision.epoch());
+                let listed = fleet.as_ref().map(|it| it.put(&keys)).transpose()?;
+                client.close_with(tip, Closure::Forced, Vec::from_iter(listed)).await?;
             }
             carry_over(&claim, rule, fleet.as_ref(), say_waiting).await?
         };

@@ -14,7 +14,7 @@ use super::restore::carry_over;
 use crate::Store;
 use crate::client::keys::Closure;
 use crate::client::sealing::ReadLog;
-use crate::etcd::kv::{Op, Range};
+use crate::etcd::kv::Range;
 
 /// A claim that has not been written for this long is taken from its restore, which then fails.
 const ABANDONED_AFTER: Duration = Duration::from_secs(15);
@@ -53,14 +53,13 @@ impl Tender {
         // A server that had seen a later epoch has closed it for an operator, who must name one.
         let is_behind = tip.highest_epoch() > tip.revision.epoch();
         if (is_alone || has_agents) && !tip.is_blank() && !is_behind {
-            let listed = fleet.map(serde_json::to_vec).transpose()?;
+            let listed = fleet.map(|it| it.put(&keys)).transpose()?;
             let why = if listed.is_some() {
                 Closure::Forced
             } else {
                 Closure::WentBack(tip.revision.epoch())
             };
-            let writes = Vec::from_iter(listed.map(|it| Op::put(keys.next_fleet(), it)));
-            client.close_with(tip, why, writes).await?;
+            client.close_with(tip, why, Vec::from_iter(listed)).await?;
             let now = client.tip().await?.epoch_key;
             let has_moved_on = now.revision.epoch() > tip.revision.epoch();
             anyhow::ensure!(has_moved_on || now.closure == Some(why), "not closed yet");
@@ -68,7 +67,7 @@ impl Tender {
         Ok(())
     }
 
-    /// What [`close`](Self::close) was given. `meshgate new-epoch` closes only a whole store, and leaves none.
+    /// What the store was closed with. Only `meshgate new-epoch` on an open store may leave none.
     async fn next_fleet(&self) -> anyhow::Result<Option<Fleet>> {
         let client = &*self.store.client;
         let key = client.keys.epoch(client.tip().await?.epoch_key.revision.epoch()).next_fleet();
