@@ -34,6 +34,19 @@ fn up_again_finds_its_data_and_may_grow() {
 }
 
 #[test]
+fn up_again_opens_an_epoch_that_the_gateways_had_missed() {
+    let cloud = Cloud::up("--hosts 1 --store-replicas 1");
+    let store =
+        ["--store", "--store-credentials"].map(|it| format!("{it} {}", cloud.flag("api-0", it)));
+    cloud.signal("gateway-0", Signal::KILL);
+    cloud.run(&format!("new-epoch --epoch 1 {}", store.join(" "))).expect(0, &["epoch 1"]);
+    cloud.run("wait --timeout 2").expect(1, &["waits for gateway-0"]);
+    cloud.run("down").expect(0, &["Stopped"]);
+    cloud.run("up --detach").expect(0, &["processes are up"]);
+    cloud.run("wait --timeout 60").expect(0, &[]);
+}
+
+#[test]
 fn up_again_without_the_stores_data_founds_a_new_cloud() {
     let cloud = Cloud::up("--hosts 1 --store-replicas 1");
     let api = cloud.process("api-0")["addresses"]["listen"].as_str().unwrap().replace(':', "-");

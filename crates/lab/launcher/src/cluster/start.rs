@@ -35,22 +35,18 @@ impl Cluster {
         for roles in [&[Role::Store][..], &[Role::Api, Role::Relay]] {
             cluster.bring_up(roles).await?;
         }
-        // Only the first start may take an empty store for a new cloud.
-        let founded = cluster.0.folders.dir.join("founded");
-        let is_new = !founded.exists();
-        if is_new {
-            records::found(cluster.admin(), options.start_timeout).await?;
-        }
+        // No agent outlives a cluster, so an empty store is a new cloud.
+        records::found(cluster.admin(), options.start_timeout).await?;
         let agents: Vec<_> = cluster.agents().map(|member| member.place).collect();
         for agent in records::register(cluster.admin(), &agents, options.start_timeout).await? {
             renew_credentials(options, &cluster.0.folders, agent)?;
         }
-        if is_new && options.machine == 0 {
+        if options.machine == 0 {
             let created = records::ensure_public_network(cluster.admin()).await;
-            created.context("cannot create the public network")?;
+            created
+                .or_else(unless_epoch_awaits_gateways)
+                .context("cannot create the public network")?;
         }
-        std::fs::write(&founded, "")
-            .with_context(|| format!("cannot write {}", founded.display()))?;
         cluster.bring_up(&[Role::Gateway, Role::Host]).await?;
         Ok(cluster)
     }
@@ -110,12 +106,8 @@ impl Cluster {
         if !member.place.id.role.is_agent() {
             let (url, request) =
                 (format!("http://{}", member.place.metrics()), Request::get("/healthz"));
-            return match self.probe().send(&url, None, &request, HEALTH_TIMEOUT).await.into_result()
-            {
-                // That waits for the gateways, which start later.
-                Err(error) if format!("{error:#}").contains("has not opened yet") => Ok(()),
-                reply => reply.map(drop).map_err(Into::into),
-            };
+            let reply = self.probe().send(&url, None, &request, HEALTH_TIMEOUT).await.into_result();
+            return reply.map(drop).or_else(|error| unless_epoch_awaits_gateways(error.into()));
         }
         match member.ask(&Query::Versions).await? {
             Answer::Versions(agent) if agent.connected && agent.in_service => Ok(()),
@@ -128,4 +120,9 @@ impl Cluster {
 fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// The gateways start last, so a cluster that was stopped just after a restore must get past this.
+fn unless_epoch_awaits_gateways(error: anyhow::Error) -> Result<()> {
+    if format!("{error:#}").contains("has not opened yet") { Ok(()) } else { Err(error) }
 }
