@@ -12,24 +12,13 @@ use meshgate_wire::{
 
 use super::{
     claims::{Claim, ClaimKind},
-    config::Config,
+    config::{Config, Policy},
 };
 use crate::{
     DropReason,
     pipeline::may_be_pinned,
-    tables::{RemoteEndpoint, Rules, Service, Topology},
+    tables::{RemoteEndpoint, Service},
 };
-
-/// What the present config allows one port.
-pub(super) struct Policy<'a> {
-    pub rules: &'a Rules,
-    /// `None` without port security.
-    pub groups: Option<&'a [Id]>,
-    pub topology: &'a Topology,
-    pub network: Id,
-    /// The router of each of its public addresses.
-    pub routers: &'a [(IpAddr, Id)],
-}
 
 /// For a packet that `claim` entitles its VM to send.
 #[inline]

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use meshgate_model::{HostId, TenantId};
 use meshgate_wire::tunnel::Header;
 
-use super::{claims::Endpoint, recovery::millis};
+use super::claims::Endpoint;
 use crate::{
     DropCounts, DropReason,
     fragments::Datagram,
@@ -103,4 +103,8 @@ pub(super) fn defer<K: Copy + Ord, C>(
     let (bytes, deadline) = (packet.to_vec(), millis(now) + MAX_WAIT);
     queue.push(Waiting { key, tenant, context, bytes, deadline, reason });
     Ok(())
+}
+
+pub(super) fn millis(now: Duration) -> Time {
+    Time::ZERO + now.into()
 }

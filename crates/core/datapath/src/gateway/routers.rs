@@ -72,7 +72,7 @@ impl Gateway {
         now: Duration,
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
-        self.config.hold_down.check(request.destination().into(), router.tenant)?;
+        self.hold_down.check(request.destination().into(), router.tenant)?;
         let (mut frame, link) = (Vec::new(), Ethernet::ipv4(Mac::default(), Mac::default()));
         if !services::echo_reply(&mut frame, link, request) {
             return Err(DropReason::Unsupported);

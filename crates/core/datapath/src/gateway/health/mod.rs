@@ -17,24 +17,7 @@ use meshgate_model::HostId;
 use meshgate_schema::Schema;
 
 use self::peering::Silence;
-
-/// Orders gateways' configs. Each holds every tenant, so every change raises the sum by one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
-#[schema(skip_unknown)]
-pub(super) struct Position {
-    #[schema(1)]
-    pub epoch: meshgate_model::Epoch,
-    #[schema(2)]
-    changes: u64,
-}
-
-impl Position {
-    /// Notes that one tenant has gone from one version to another.
-    pub fn advance(&mut self, from: meshgate_model::Version, to: meshgate_model::Version) {
-        self.epoch = self.epoch.max(to.epoch());
-        self.changes = self.changes.wrapping_sub(from.number()).wrapping_add(to.number());
-    }
-}
+use super::position::Position;
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
