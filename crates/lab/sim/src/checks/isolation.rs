@@ -16,7 +16,7 @@ use super::{Arrival, Verdict, order::Order, require};
 use crate::{
     Coverage,
     nodes::HOLD_DOWN,
-    workload::{History, Side, State, is_public},
+    workload::{Connection, History, Packet, Party, Protocol, Sent, Side, State, is_public},
 };
 
 /// The time for which a tenant owns an address. It ends when another tenant is granted that
@@ -279,6 +279,19 @@ impl Claim {
             && self.ports.start() <= other.ports.end()
             && other.ports.start() <= self.ports.end()
     }
+}
+
+/// Whether this is an echo reply with a ping's own mark. A VM's reply would have another.
+pub fn is_routers_answer(packet: Packet, sent: Sent) -> bool {
+    packet.protocol == Protocol::Icmp && sent.side == Side::Client && packet.to.port() != 0
+}
+
+/// It comes from the public address that was called, and reaches only the socket that called.
+pub fn check_routers_answer(party: Party, packet: Packet, connection: &Connection) -> Verdict {
+    let Connection { client, from, to, .. } = *connection;
+    let is_right = (party, packet.from, packet.to) == (client, to, from) && is_public(*to.ip());
+    require!(is_right, "leak", "{party:?} got {packet:?} for {connection:?}");
+    Ok(())
 }
 
 pub(super) fn claims_of(state: &State) -> Vec<Claim> {

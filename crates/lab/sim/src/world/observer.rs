@@ -18,7 +18,7 @@ use crate::{
         audit::Audit,
         connections::{Connections, Relation},
         deadline,
-        isolation::Isolation,
+        isolation::{self, Isolation},
         nonces::Nonces,
         order::Order,
         rests::Rests,
@@ -176,6 +176,9 @@ impl World {
         else {
             return Ok(());
         };
+        if packet.is_some_and(|it| isolation::is_routers_answer(it, sent)) {
+            return Ok(());
+        }
         let vm = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let packet = (mark, sent, &self.guests.connections[sent.connection]);
         let cloud = (&self.history, self.io.now);
@@ -203,6 +206,10 @@ impl World {
         let (checks, now) = (&mut self.checks, self.io.now);
         checks.trips.arrived(packet)?;
         let connection = &self.guests.connections[sent.connection];
+        if isolation::is_routers_answer(packet, sent) {
+            self.coverage.count("ping answered by a router");
+            return isolation::check_routers_answer(party, packet, connection);
+        }
         let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
         let sender = ends[sent.side as usize].filter(|_| party.is_none());
         if let Some(vm) = sender
