@@ -6,6 +6,7 @@ use crate::{
     Caller, Error, Tenant,
     http::Result,
     resources::{Collection, public},
+    state::DefaultRule,
 };
 
 /// What a caller wants to do with a resource.
@@ -36,14 +37,20 @@ pub fn authorize(
     operation: Operation,
 ) -> Result<(), Refusal> {
     let is_public = || public::is_visible(owner, id);
+    let is_default_rule = || owner.get::<DefaultRule>(id).is_some();
     match operation {
         _ if caller.is_admin() => Ok(()),
-        _ if !sees_all_of(caller, owner) && !is_public() => Err(Refusal::Hidden),
+        _ if !sees_all_of(caller, owner) && !is_public() && !is_default_rule() => {
+            Err(Refusal::Hidden)
+        }
         Operation::See => Ok(()),
         Operation::Administer(what) => Err(Refusal::NeedsAdmin(what)),
         // Every tenant uses it, whichever project it is in.
         Operation::Change if is_public() => {
             Err(Refusal::NeedsAdmin("Changing an external network"))
+        }
+        Operation::Change if is_default_rule() => {
+            Err(Refusal::NeedsAdmin("Changing a default security group rule"))
         }
         Operation::Change => Ok(()),
     }

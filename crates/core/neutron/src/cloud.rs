@@ -73,6 +73,11 @@ pub trait Cloud {
         Formats::SUPPORTED.newest
     }
 
+    /// Whether some process is known to lack `format`. While no relay reports, none is.
+    fn is_upgrading_to(&self, format: Format) -> bool {
+        self.format() < format
+    }
+
     /// The names of a few that support no newer [`format`](Self::format), while others do.
     fn format_held_back_by(&self) -> Option<&str> {
         None

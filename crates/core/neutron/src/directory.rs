@@ -7,6 +7,9 @@ use meshgate_model::{Id, ObjectRef, TenantId};
 
 use crate::{Cloud, Tenant, state::bootstrap};
 
+/// Holds what belongs to no project: the default security group rules.
+pub const CLOUD_PROJECT: &str = "meshgate:cloud";
+
 /// The object that a UUID stands for, whether or not it exists. It is never one of the fleet's.
 pub fn locate(uuid: &str) -> Option<ObjectRef> {
     ObjectRef::from_uuid(uuid.parse().ok()?).filter(|object| object.tenant != TenantId::FLEET)
@@ -26,5 +29,12 @@ pub fn tenant_id(project: &str) -> TenantId {
 pub fn tenant(cloud: &dyn Cloud, project: &str) -> Tenant {
     let id = tenant_id(project);
     let stored = cloud.tenant(id).filter(|tenant| tenant.head().project == project);
-    stored.unwrap_or_else(|| bootstrap::unwritten(id, project, cloud.now()))
+    stored.unwrap_or_else(|| bootstrap::unwritten(id, project, cloud))
+}
+
+/// A tenant that was written, or the cloud's own, which always exists.
+pub fn tenant_by_id(cloud: &dyn Cloud, id: TenantId) -> Option<Tenant> {
+    cloud
+        .tenant(id)
+        .or_else(|| (id == tenant_id(CLOUD_PROJECT)).then(|| tenant(cloud, CLOUD_PROJECT)))
 }

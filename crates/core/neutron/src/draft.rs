@@ -186,7 +186,7 @@ impl Edit<'_> {
     /// The tenant in which to look for `uuid`: another one as it is stored, or else this one as edited.
     pub(crate) fn owner_of(&self, uuid: &str) -> Cow<'_, Tenant> {
         let other = directory::locate(uuid).filter(|object| object.tenant != self.id());
-        let other = other.and_then(|object| self.cloud.tenant(object.tenant));
+        let other = other.and_then(|object| directory::tenant_by_id(self.cloud, object.tenant));
         other.map_or(Cow::Borrowed(&self.draft.tenant), Cow::Owned)
     }
 
@@ -273,7 +273,9 @@ impl Edit<'_> {
         (keyring.exposure.oldest, keyring.exposure.newest) = (thefts, thefts);
         self.put(Id::SECRET, Object::Keyring(keyring));
         if self.id() != TenantId::FLEET {
-            for (id, resource) in bootstrap::default_group(bootstrap::IDS, self.cloud.now()) {
+            for (id, resource) in bootstrap::resources(project, self.cloud) {
+                let head = &mut self.draft.tenant.head;
+                head.last_id = head.last_id.max(id);
                 self.put(id, resource);
             }
         }

@@ -35,6 +35,11 @@ impl Error {
         Self::new(400, "BadRequest", format!("Bad {resource} request: {reason}."))
     }
 
+    /// The same refusal under the name that Neutron has for this case.
+    pub(crate) fn named(self, kind: &'static str) -> Self {
+        Self { kind, ..self }
+    }
+
     /// 403.
     pub fn forbidden(what: &str, needs: &str) -> Self {
         let message = format!("{what} is disallowed by policy. It needs {needs}.");

@@ -71,6 +71,11 @@ impl<'a> Fields<'a> {
         self.get(name).filter(|field| !field.value.is_null())
     }
 
+    /// A field that is present, and neither null nor empty text, list or object.
+    pub fn filled(self, name: &str) -> Option<Field<'a>> {
+        self.get(name).filter(|field| !field.is_empty())
+    }
+
     pub fn require(self, name: &str) -> Result<Field<'a>> {
         self.given(name).ok_or_else(|| {
             let reason = format!("Required attribute '{name}' not specified");
@@ -114,6 +119,16 @@ pub struct Field<'a> {
 impl<'a> Field<'a> {
     pub fn invalid(self, reason: impl Display) -> Error {
         Error::invalid(self.name, reason)
+    }
+
+    pub fn is_empty(self) -> bool {
+        match self.value {
+            Value::Null => true,
+            Value::String(text) => text.is_empty(),
+            Value::Array(items) => items.is_empty(),
+            Value::Object(map) => map.is_empty(),
+            Value::Bool(_) | Value::Number(_) => false,
+        }
     }
 
     /// The value as an error shows it.
@@ -183,20 +198,27 @@ impl<'a> Field<'a> {
         self.ipv4().map(IpAddr::V4)
     }
 
-    /// A range with its prefix length. Host bits are cleared, as Neutron does.
-    pub fn cidr(self) -> Result<Ipv4Net> {
-        match self.str()?.parse() {
-            Ok(IpNet::V4(range)) => Ok(range.trunc()),
-            Ok(IpNet::V6(_)) => Err(self.invalid(NO_IPV6)),
-            Err(_) => Err(self.is_not("a valid CIDR, such as 10.0.0.0/24")),
-        }
+    /// An address of either family, perhaps with a prefix length or a netmask. Host bits are kept.
+    pub fn any_prefix(self) -> Result<IpNet> {
+        let text = self.str()?;
+        let read = || {
+            let Some((address, rest)) = text.split_once('/') else {
+                return text.parse::<IpAddr>().ok().map(IpNet::from);
+            };
+            match rest.parse() {
+                Ok(length) => IpNet::new(address.parse().ok()?, length).ok(),
+                Err(_) => IpNet::with_netmask(address.parse().ok()?, rest.parse().ok()?).ok(),
+            }
+        };
+        read().ok_or_else(|| self.is_not("a valid CIDR, such as 10.0.0.0/24"))
     }
 
-    pub fn cidr_or_address(self) -> Result<IpNet> {
-        if self.str()?.contains('/') {
-            self.cidr().map(IpNet::V4)
-        } else {
-            self.address().map(IpNet::from)
+    /// A range with its prefix length. Host bits are cleared, as Neutron does.
+    pub fn cidr(self) -> Result<Ipv4Net> {
+        match self.any_prefix()? {
+            IpNet::V4(range) if self.str()?.contains('/') => Ok(range.trunc()),
+            IpNet::V4(_) => Err(self.is_not("a valid CIDR, such as 10.0.0.0/24")),
+            IpNet::V6(_) => Err(self.invalid(NO_IPV6)),
         }
     }
 

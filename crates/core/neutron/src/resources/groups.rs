@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Direction, Format, Id, Remote};
+use meshgate_model::{Format, Id};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View, rules::RULES};
@@ -42,20 +42,25 @@ pub fn ensure_default(edit: &mut Edit<'_>) -> Id {
     if let Some(id) = edit.ids(Key::DefaultGroup).next() {
         return id;
     }
-    let ids = std::array::from_fn(|_| edit.take_id());
-    for (id, resource) in bootstrap::default_group(ids, edit.cloud.now()) {
-        edit.put(id, resource);
-    }
-    ids[0]
+    let id = edit.take_id();
+    add(edit, id, bootstrap::default_group(edit.cloud.now()));
+    id
 }
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     check(call.fields, false)?;
-    let egress = bootstrap::open_rule(id, Direction::Egress, Remote::default(), common.created_at);
-    let rule = edit.take_id();
-    edit.put(id, Group { common, is_default: false, unknown: Default::default() });
-    edit.put(rule, egress);
+    ensure_default(edit);
+    add(edit, id, Group { common, is_default: false, unknown: Default::default() });
     Ok(())
+}
+
+/// Stores a new group with the cloud's default rules.
+fn add(edit: &mut Edit<'_>, id: Id, group: Group) {
+    for (_, rule) in bootstrap::first_rules(id, group.is_default, edit.cloud) {
+        let rule_id = edit.take_id();
+        edit.put(rule_id, rule);
+    }
+    edit.put(id, group);
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {

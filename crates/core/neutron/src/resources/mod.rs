@@ -25,6 +25,7 @@ pub static COLLECTIONS: &[&Collection] = &[
     &routers::ROUTERS,
     &groups::GROUPS,
     &rules::RULES,
+    &rules::defaults::DEFAULT_RULES,
     &floating_ips::FLOATING_IPS,
     &forwardings::FORWARDINGS,
 ];

@@ -120,7 +120,9 @@ fn narrowing<'a>(query: &'a Query, name: &str) -> Option<&'a [String]> {
 fn sources(reader: Reader<'_>, of: &Collection) -> Option<Vec<Tenant>> {
     let (caller, query) = (&reader.request.caller, &reader.request.query);
     let given = |names: &[&str]| names.iter().find_map(|name| narrowing(query, name));
-    let tenants: Vec<_> = if !caller.is_admin() {
+    let tenants: Vec<_> = if of.kind == Kind::DefaultRule {
+        vec![reader.project(directory::CLOUD_PROJECT)]
+    } else if !caller.is_admin() {
         let shows_external = matches!(of.kind, Kind::Network | Kind::Subnet);
         let others = if shows_external { reader.cloud.external_tenants() } else { Vec::new() };
         others.into_iter().chain([reader.project(&caller.project)]).collect()
@@ -164,7 +166,7 @@ fn ids(
     let narrows = |name: &&str| narrowing(query, name).is_some();
     let mut ids: Vec<Id> = if let Some(parent) = under {
         naming(parent).collect()
-    } else if !sees_all_of(caller, tenant) {
+    } else if !sees_all_of(caller, tenant) && of.kind != Kind::DefaultRule {
         let networks = tenant.ids(Key::External);
         let ids = networks.flat_map(|network| naming(network).chain([network]));
         ids.filter(|&id| authorize(caller, tenant, id, Operation::See).is_ok()).collect()

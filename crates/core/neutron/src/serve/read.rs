@@ -149,7 +149,7 @@ impl<'a> Reader<'a> {
         let own = &self.request.caller.project;
         match directory::locate(uuid)?.tenant {
             id if id == directory::tenant_id(own) => Some(self.project(own)),
-            id => self.cloud.tenant(id),
+            id => directory::tenant_by_id(self.cloud, id),
         }
     }
 

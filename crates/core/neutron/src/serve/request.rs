@@ -3,7 +3,7 @@
 use meshgate_model::TenantId;
 use serde_json::{Map, Value};
 
-use super::route::{QuotaRoute, Route};
+use super::route::{Item, QuotaRoute, Route};
 use crate::{
     Caller, Cloud, Error, Role, directory,
     http::{Field, Fields, MAX_TEXT_CHARS, Method, Query, Result},
@@ -157,6 +157,11 @@ impl Request {
 
     fn named_target(&self) -> Option<Target> {
         match (&self.route, self.route.owner()) {
+            (Route::Collection(of, _) | Route::Item(Item { collection: of, .. }, _), _)
+                if of.kind == Kind::DefaultRule =>
+            {
+                Some(Target::of_project(directory::CLOUD_PROJECT))
+            }
             (_, Some(owner)) => Target::of_object(&owner.id),
             (Route::Quotas(QuotaRoute::Limits(project)) | Route::Project(project), _) => {
                 (project.len() <= MAX_TEXT_CHARS).then(|| Target::of_project(project))

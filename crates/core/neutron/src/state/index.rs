@@ -130,6 +130,7 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         | Resource::Quota(_)
         | Resource::AgentDescription(_)
         | Resource::SubnetPool(_)
+        | Resource::DefaultRule(_)
         | Resource::Unknown(_) => {}
     }
     keys

@@ -157,6 +157,7 @@ resources! {
     #[schema(11)] NatAddress(NatAddress): hidden, unsent, None;
     #[schema(12)] RetiredRanges(RetiredRanges): hidden, unsent, None;
     #[schema(13)] SubnetPool(SubnetPool): shown, unsent, Some(("subnetpool", 100));
+    #[schema(14)] DefaultRule(DefaultRule): shown, unsent, None;
     #[schema(20)] AgentDescription(AgentDescription): hidden, unsent, None;
 }
 

@@ -326,6 +326,44 @@ pub struct Rule {
     pub unknown: Unknown,
 }
 
+/// The template of a rule that new security groups get.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+pub struct DefaultRule {
+    /// The standard attributes.
+    #[schema(1)]
+    pub common: Common,
+    /// No host is sent it. The new group takes the place of any group that it names.
+    #[schema(2)]
+    pub object: model::Rule,
+    /// As in [`Rule`].
+    #[schema(3)]
+    pub protocol: Option<String>,
+    /// As in [`Rule`].
+    #[schema(4)]
+    pub prefix: Option<String>,
+    /// Whether a project's default group gets it.
+    #[schema(5)]
+    pub in_default: bool,
+    /// Whether other groups do.
+    #[schema(6)]
+    pub in_others: bool,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
+impl DefaultRule {
+    pub(crate) fn new(rule: Rule, in_default: bool, in_others: bool) -> Self {
+        let Rule { common, object, protocol, prefix, unknown } = rule;
+        Self { common, object, protocol, prefix, in_default, in_others, unknown }
+    }
+
+    pub(crate) fn to_rule(&self) -> Rule {
+        let Self { common, object, protocol, prefix, .. } = self.clone();
+        Rule { common, object, protocol, prefix, unknown: Unknown::NONE }
+    }
+}
+
 /// A floating IP. Hosts learn of it through the port that it leads to.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct FloatingIp {

@@ -1,8 +1,9 @@
 //! Security groups and their rules.
 
-use serde_json::json;
+use meshgate_model::Format;
+use serde_json::{Value, json};
 
-use crate::harness::{Api, text};
+use crate::harness::{Api, column, text};
 
 #[test]
 fn the_default_group_is_the_same_before_and_after_the_first_write() {
@@ -41,7 +42,9 @@ fn a_rule_that_cannot_be_enforced_is_refused() {
     let mut api = Api::new();
     let group = api.create("security_group", json!({}));
     for (mut fields, words) in [
-        (json!({"ethertype": "IPv6"}), "IPv6"),
+        (json!({"ethertype": "IPv6", "remote_ip_prefix": "0.0.0.0/0"}), "ParameterConflict"),
+        (json!({"remote_ip_prefix": "::/0"}), "ParameterConflict"),
+        (json!({"protocol": 58}), "EthertypeConflictWithProtocol"),
         (json!({"protocol": "sctp", "port_range_min": 1, "port_range_max": 2}), "only to TCP"),
         (json!({"port_range_min": 1, "port_range_max": 2}), "protocol"),
         (json!({"protocol": "tcp", "port_range_min": 80}), "port_range_min must be <="),
@@ -76,7 +79,7 @@ fn a_write_keeps_one_old_copy_of_what_it_edits_many_times() {
     let mut api = Api::new();
     let group = api.create("security_group", json!({}));
     let rule = |n| json!({"security_group_id": group, "direction": "ingress", "protocol": n});
-    let body = json!({"security_group_rules": (1..=100).map(rule).collect::<Vec<_>>()}).to_string();
+    let body = json!({"security_group_rules": (101..=200).map(rule).collect::<Vec<_>>()}).to_string();
     let caller = Caller { project: "alice".into(), role: Role::Member };
     let mut draft = Draft::begin(
         api.cloud.tenants[&meshgate_model::TenantId::of_project("alice")].clone(),
@@ -89,4 +92,77 @@ fn a_write_keeps_one_old_copy_of_what_it_edits_many_times() {
         201
     );
     assert_eq!(draft.replaced(0).count(), 1);
+}
+
+#[test]
+fn a_rule_reads_back_as_from_neutron() {
+    let mut api = Api::new();
+    let group = api.create("security_group", json!({}));
+    for (ethertype, name, written, read) in [
+        ("IPv4", "protocol", json!("0"), json!("0")),
+        ("IPv4", "protocol", json!("any"), json!(null)),
+        ("IPv4", "protocol", json!("UDPLite"), json!("udplite")),
+        ("IPv4", "remote_ip_prefix", json!("10.0.0.1/255.0.0.0"), json!("10.0.0.1/8")),
+        ("IPv4", "remote_ip_prefix", json!("10.0.0.0/8"), json!("10.0.0.0/8")),
+        ("IPv6", "remote_ip_prefix", json!(""), json!(null)),
+        ("IPv6", "remote_ip_prefix", json!("FD00:0::1"), json!("fd00::1/128")),
+        ("IPv6", "remote_group_id", json!(group), json!(group)),
+        ("IPv6", "protocol", json!("icmp"), json!("ipv6-icmp")),
+    ] {
+        let fields = json!({"security_group_id": group, "direction": "ingress",
+            "ethertype": ethertype, name: written});
+        let rule = api.create("security_group_rule", fields);
+        let shown = api.show("security_group_rule", &rule);
+        assert_eq!((&shown[name], &shown["ethertype"]), (&read, &json!(ethertype)));
+    }
+}
+
+/// The direction, family and protocol of each rule, and whether it names its own group.
+fn rules_of(group: &Value) -> Vec<String> {
+    let describe = |rule: &Value| {
+        let words = ["direction", "ethertype", "protocol"].map(|name| rule[name].as_str());
+        let own = (rule["remote_group_id"] == group["id"]).then_some("own");
+        words.into_iter().chain([own]).flatten().collect::<Vec<_>>().join(" ")
+    };
+    group["security_group_rules"].as_array().unwrap().iter().map(describe).collect()
+}
+
+fn new_group(api: &mut Api) -> Value {
+    api.ok("POST security-groups", json!({"security_group": {}}))["security_group"].take()
+}
+
+#[test]
+fn new_groups_get_the_default_rules_that_an_admin_has_set() {
+    let mut api = Api::new();
+    let first = ["egress IPv4", "ingress IPv4 own", "egress IPv6", "ingress IPv6 own"];
+    assert_eq!(rules_of(&new_group(&mut api)), [first[0], first[2]]);
+
+    let path = "default-security-group-rules";
+    let ids = column(&api.get(path)["default_security_group_rules"], "id");
+    let remove = format!("DELETE {path}/{}", text(&ids[2]));
+    let ssh = json!({"default_security_group_rule": {"direction": "ingress", "protocol": "tcp",
+        "remote_group_id": "PARENT", "used_in_default_sg": true}});
+    api.refused(&remove, json!(null), 403, "admin");
+    api.refused(&format!("POST {path}"), ssh.clone(), 403, "admin");
+    api.sign_in("admin").ok(&remove, json!(null));
+    api.ok(&format!("POST {path}"), ssh.clone());
+    api.refused(&format!("POST {path}"), ssh, 409, "RuleExists");
+
+    assert_eq!(rules_of(&api.sign_in("alice").get("security-groups")["security_groups"][0]), first);
+    let unwritten = api.sign_in("bob").get("security-groups")["security_groups"][0].take();
+    assert_eq!(rules_of(&unwritten), [first[0], first[1], first[3], "ingress IPv4 tcp own"]);
+    assert_eq!(rules_of(&new_group(&mut api)), [first[0], "ingress IPv4 tcp own"]);
+    assert_eq!(api.show("security_group", &text(&unwritten["id"])), unwritten);
+}
+
+#[test]
+fn no_ipv6_rule_is_stored_while_an_older_server_could_show_it_as_ipv4() {
+    let mut api = Api::new();
+    api.cloud.old_format = Some(Format::SECOND);
+    let group = new_group(&mut api);
+    assert_eq!(rules_of(&group), ["egress IPv4"]);
+    let rule =
+        json!({"security_group_id": group["id"], "direction": "egress", "ethertype": "IPv6"});
+    let body = json!({"security_group_rule": rule});
+    api.refused("POST security-group-rules", body, 409, "UpgradeInProgress");
 }

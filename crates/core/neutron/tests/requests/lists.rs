@@ -101,7 +101,7 @@ fn a_read_is_costly_by_what_it_looks_at_however_it_is_spelled() {
     let port = api.create("port", json!({"network_id": network, "device_id": "vm"}));
     let group = api.create("security_group", json!({}));
     let rule = |protocol| json!({"security_group_id": group, "direction": "ingress", "protocol": protocol});
-    let rules = Vec::from_iter((18..200).map(rule));
+    let rules = Vec::from_iter((61..243).map(rule));
     api.ok("POST security-group-rules", json!({"security_group_rules": rules}));
     for (role, path, query, expected) in [
         (Role::Reader, "/ports.json", "fields=id&limit=1", true),

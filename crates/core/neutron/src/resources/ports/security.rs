@@ -46,7 +46,7 @@ fn read_pair(field: Field<'_>, own: Mac) -> Result<(AddressPair, String)> {
     let address = fields.require("ip_address")?;
     // Terraform writes a MAC that is left out as empty text.
     let mac = fields.given("mac_address").filter(|mac| mac.value != "").map(Field::mac);
-    let pair = AddressPair { cidr: address.cidr_or_address()?, mac: mac.unwrap_or(Ok(own))? };
+    let pair = AddressPair { cidr: address.any_prefix()?.trunc(), mac: mac.unwrap_or(Ok(own))? };
     Ok((pair, address.text()?))
 }
 
