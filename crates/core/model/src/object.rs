@@ -153,6 +153,19 @@ pub struct Route {
     pub nexthop: IpAddr,
 }
 
+impl Route {
+    /// Of a route's next hops, the heaviest gets the packets for `address`. Agents of all releases must
+    /// agree on it. When a next hop comes or goes, only its own share of addresses moves.
+    pub fn weight(address: IpAddr, next_hop: IpAddr) -> u64 {
+        let bits = [address, next_hop].map(|address| match address {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits(),
+        });
+        let words = bits.into_iter().flat_map(|bits| [(bits >> 64) as u64, bits as u64]);
+        words.fold(0, |hash, word| crate::SplitMix::new(hash ^ word).next_u64())
+    }
+}
+
 /// An enrolled machine. An agent is sent its own entry and the gateways', never the whole fleet's.
 #[derive(Clone, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]
 pub struct Host {

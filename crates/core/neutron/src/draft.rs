@@ -183,6 +183,21 @@ impl Edit<'_> {
         Err(Error::new(409, "UpgradeInProgress", message))
     }
 
+    /// The same for a feature that does an older process no lasting harm, and so need not wait
+    /// while no relay reports.
+    pub(crate) fn require_no_upgrade(
+        &self,
+        to: Format,
+        feature: &str,
+        caller: &Caller,
+    ) -> Result<(), Error> {
+        if self.cloud.is_upgrading_to(to) {
+            self.require_format(to, feature, caller)
+        } else {
+            Ok(())
+        }
+    }
+
     /// The tenant in which to look for `uuid`: another one as it is stored, or else this one as edited.
     pub(crate) fn owner_of(&self, uuid: &str) -> Cow<'_, Tenant> {
         let other = directory::locate(uuid).filter(|object| object.tenant != self.id());

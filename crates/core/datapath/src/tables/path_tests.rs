@@ -200,7 +200,9 @@ impl Model {
                 .routes
                 .iter()
                 .filter(|it| it.destination.prefix_len() == length && it.destination.contains(&to));
-            let next = connected.map(|_| to).or(routes.map(|route| route.nexthop).min())?;
+            let next = connected
+                .map(|_| to)
+                .or(routes.map(|route| route.nexthop).max_by_key(|&it| Route::weight(to, it)))?;
             Some((length, next, towards(next)?))
         })
     }

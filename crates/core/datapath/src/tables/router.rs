@@ -50,8 +50,7 @@ impl Router {
         )
     }
 
-    /// That of its static route with this prefix length that holds `address`. Of several next
-    /// hops, the lowest is used.
+    /// That of its static route with this prefix length that holds `address`.
     pub fn next_hop(&self, address: IpAddr, length: u8) -> Option<IpAddr> {
         match address {
             _ if !self.lengths.contains(length) => None,
@@ -64,5 +63,27 @@ impl Router {
 fn next_hop<A: Address>(routes: &Routes<A>, address: A, length: u8) -> Option<IpAddr> {
     let key = (length, address.network(length));
     let at = routes.partition_point(|route| (route.0, route.1) < key);
-    routes.get(at).filter(|route| (route.0, route.1) == key).map(|route| route.2.into())
+    let equal = routes[at..].iter().take_while(|route| (route.0, route.1) == key);
+    let weigh = |next_hop: IpAddr| model::Route::weight(address.into(), next_hop);
+    equal.map(|route| route.2.into()).reduce(|a, b| std::cmp::max_by_key(a, b, |&it| weigh(it)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn next_hops_share_a_prefix_and_a_new_one_takes_only_its_own_share() {
+        let choices = |hops: u8| {
+            let destination = "10.1.0.0/24".parse().unwrap();
+            let route = |hop| model::Route { destination, nexthop: [10, 0, 0, hop].into() };
+            let routes = (1..=hops).map(route).collect();
+            let router = Router::new(&model::Router { routes, ..Default::default() });
+            Vec::from_iter((0..=255).map(|host| router.next_hop([10, 1, 0, host].into(), 24)))
+        };
+        let (two, three) = (choices(2), choices(3));
+        let hop = |hop| Some(IpAddr::from([10, 0, 0, hop]));
+        assert!((1..=3).all(|it| three.iter().filter(|&&next| next == hop(it)).count() > 60));
+        assert!(two.iter().zip(three).all(|(&old, new)| new == old || new == hop(3)));
+    }
 }

@@ -95,6 +95,11 @@ impl<'a> Fields<'a> {
         self.given(name).map(read).transpose()
     }
 
+    /// For a field that clients send as null, and that Meshgate cannot set.
+    pub fn unset(self, name: &str, otherwise: &str) -> Result<()> {
+        self.given(name).map_or(Ok(()), |field| Err(field.invalid(otherwise)))
+    }
+
     /// Overwrites `place` if the field is present.
     pub fn assign<T>(
         self,
@@ -131,6 +136,11 @@ impl<'a> Field<'a> {
         }
     }
 
+    /// Null, if it is empty. Neutron reads some attributes so, whatever their type.
+    pub fn empty_as_null(self) -> Self {
+        if self.is_empty() { Self { value: &Value::Null, ..self } } else { self }
+    }
+
     /// The value as an error shows it.
     pub fn shown(self) -> String {
         self.value.as_str().map_or_else(|| excerpt(&self.value.to_string()), excerpt)
@@ -158,15 +168,20 @@ impl<'a> Field<'a> {
     /// Neutron also takes a boolean or a number written as text.
     pub fn boolean(self) -> Result<bool> {
         match self.shown().to_ascii_lowercase().as_str() {
-            "true" | "1" => Ok(true),
-            "false" | "0" => Ok(false),
+            "true" | "t" | "yes" | "y" | "on" | "1" => Ok(true),
+            "false" | "f" | "no" | "n" | "off" | "0" => Ok(false),
             _ => Err(self.is_not("a boolean")),
         }
     }
 
     pub fn integer(self) -> Result<i64> {
-        let from_text = || self.value.as_str()?.parse().ok();
-        self.value.as_i64().or_else(from_text).ok_or_else(|| self.is_not("an integer"))
+        let from_text = || self.value.as_str()?.trim().parse().ok();
+        let whole = || self.value.as_f64().filter(|it| it.fract() == 0.0).map(|it| it as i64);
+        self.value
+            .as_i64()
+            .or_else(from_text)
+            .or_else(whole)
+            .ok_or_else(|| self.is_not("an integer"))
     }
 
     pub fn integer_in<T>(self, range: RangeInclusive<T>) -> Result<T>
@@ -222,9 +237,19 @@ impl<'a> Field<'a> {
         }
     }
 
+    /// Also as `fa16.3e00.0001`, `fa163e000001` or `2:0:0:0:0:1`.
     pub fn mac(self) -> Result<Mac> {
-        let mac = self.str()?.parse().ok().filter(|mac: &Mac| mac.is_unicast());
-        mac.ok_or_else(|| self.is_not("a valid unicast MAC address"))
+        let groups: Vec<_> = self.str()?.split([':', '-', '.']).collect();
+        let width = 12 / groups.len();
+        let fits = |group: &&str| {
+            (if width == 12 { 12 } else { 1 }..=width).contains(&group.len())
+                && group.bytes().all(|digit| digit.is_ascii_hexdigit())
+        };
+        let digits: String = groups.iter().map(|group| format!("{group:0>width$}")).collect();
+        let is_valid = matches!(groups.len(), 1 | 2 | 3 | 6) && groups.iter().all(fits);
+        let number = u64::from_str_radix(&digits, 16).ok().filter(|_| is_valid);
+        let mac = number.map(u64::to_be_bytes).map(|[_, _, bytes @ ..]| Mac(bytes));
+        mac.filter(|mac| mac.is_unicast()).ok_or_else(|| self.is_not("a valid unicast MAC address"))
     }
 
     pub fn object(self, allowed: &[&str]) -> Result<Fields<'a>> {

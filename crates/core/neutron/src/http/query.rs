@@ -35,8 +35,13 @@ impl Query {
         self.0.get(name).map_or(&[], Vec::as_slice)
     }
 
+    /// The last value that is not empty.
     pub fn last(&self, name: &str) -> Option<&str> {
-        self.all(name).last().map(String::as_str)
+        self.filled(name).last()
+    }
+
+    pub fn filled<'a>(&'a self, name: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.all(name).iter().map(String::as_str).filter(|value| !value.is_empty())
     }
 
     /// Cuts a resource down to the attributes that `fields` asks for.
@@ -49,13 +54,13 @@ impl Query {
         resource
     }
 
-    /// The same query for the page after `marker`, or the one before it.
-    pub fn for_page(&self, marker: &str, before: bool) -> String {
+    /// The same query for the page after `marker`, or the one before it. Without one, for the first or the last.
+    pub fn for_page(&self, marker: Option<String>, before: bool) -> String {
         let mut text = form_urlencoded::Serializer::new(String::new());
         for (name, values) in self.iter().filter(|(n, _)| !["marker", "page_reverse"].contains(n)) {
             text.extend_pairs(values.iter().map(|value| (name, value)));
         }
-        text.append_pair("marker", marker);
+        text.extend_pairs(marker.map(|marker| ("marker", marker)));
         text.extend_pairs(before.then_some(("page_reverse", "True")));
         text.finish()
     }

@@ -50,6 +50,7 @@ pub enum Class {
 /// What a request gives an action.
 #[derive(Clone, Copy)]
 pub struct Arguments<'a> {
+    pub caller: &'a crate::Caller,
     /// What stood for the `*`.
     pub segment: &'a str,
     pub body: Fields<'a>,

@@ -6,8 +6,7 @@ use meshgate_model::{FixedIp, Floating, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
-    Call, Collection, View,
-    forwardings::{self, FORWARDINGS},
+    Call, Collection, View, forwardings,
     ports::{self, PORTS},
     public::{External, Wish},
 };
@@ -28,13 +27,14 @@ pub static FLOATING_IPS: Collection = Collection {
     title: "Floating IP",
     missing: "FloatingIPNotFound",
     fixed: &["floating_network_id", "floating_ip_address", "subnet_id"],
-    editable: &["port_id", "fixed_ip_address"],
-    computed: &["router_id", "status", "port_details", "port_forwardings"],
+    editable: &["port_id", "fixed_ip_address", "router_id"],
+    computed: &["status", "port_details", "port_forwardings"],
     parent: Some("port_id"),
     embeds: &[Kind::PortForwarding],
     actions: &[],
     extensions: &[
         ("expose-port-forwarding-in-fip", "A floating IP shows its port forwardings"),
+        ("floating-ip-port-forwarding-detail", "With the id and the port of each"),
         ("fip-port-details", "A floating IP shows its port"),
     ],
     since: Format::FIRST,
@@ -57,6 +57,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
+    fields.unset("router_id", "It follows from the port's subnet")?;
     match (
         fields.given("port_id").filter(|port| port.value != ""),
         fields.given("fixed_ip_address"),
@@ -79,10 +80,7 @@ fn associate(edit: &mut Edit<'_>, id: Id, port: Id, fields: Fields<'_>) -> Resul
     if floating.association == Some(association) {
         return Ok(());
     }
-    if edit.naming::<PortForwarding>(id).next().is_some() {
-        let message = format!("Floating IP {} is in use by port forwarding.", edit.uuid(id));
-        return Err(Error::conflict("FipInUseByPortForwarding", message));
-    }
+    require_no_forwardings(edit, id)?;
     disassociate(edit, id)?;
     let mut target: Port = edit.copy(port)?;
     let detail = target.detail_mut();
@@ -101,6 +99,14 @@ fn associate(edit: &mut Edit<'_>, id: Id, port: Id, fields: Fields<'_>) -> Resul
     detail.floating.push(translation(floating.public, association));
     edit.put(port, target);
     edit.put(id, FloatingIp { association: Some(association), ..floating });
+    Ok(())
+}
+
+fn require_no_forwardings(tenant: &Tenant, id: Id) -> Result<()> {
+    if tenant.naming::<PortForwarding>(id).next().is_some() {
+        let message = format!("Floating IP {} is in use by port forwarding.", tenant.uuid(id));
+        return Err(Error::conflict("FipInUseByPortForwarding", message));
+    }
     Ok(())
 }
 
@@ -173,8 +179,8 @@ pub fn release_port(edit: &mut Edit<'_>, port: Id) -> Result<()> {
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    require_no_forwardings(edit, id)?;
     disassociate(edit, id)?;
-    forwardings::delete_all_naming(edit, id)?;
     let address = edit.copy::<FloatingIp>(id)?.public.address;
     ranges::floating_ip_deleted(edit, address.into());
     edit.claims.release(address);
@@ -188,7 +194,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let forwardings = || tenant.naming::<PortForwarding>(id);
     let forwarder = forwardings().next().map(|(_, forwarding)| forwarding.forward.via.router);
     let router = association.map(|to| to.router).or(forwarder);
-    let forwardings = forwardings().filter_map(|(id, _)| FORWARDINGS.render(view, id));
+    let forwardings = forwardings().filter_map(|(id, _)| forwardings::summarize(view, id));
     Some(json!({
         "fixed_ip_address": association.map(|to| to.address),
         "floating_ip_address": public.address,

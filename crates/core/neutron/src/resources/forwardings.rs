@@ -35,7 +35,7 @@ pub static FORWARDINGS: Collection = Collection {
         "internal_port_id",
         "internal_ip_address",
     ],
-    computed: &["floatingip_id"],
+    computed: &[],
     parent: None,
     embeds: &[],
     actions: &[],
@@ -115,10 +115,11 @@ fn read_ports(fields: Fields<'_>, name: &str, old: Option<Ports>) -> Result<Port
     let one = |field: Field<'_>| field.integer_in(1..=u16::MAX).map(|port| (port, port));
     let range = fields.given(&format!("{name}_range"));
     match (fields.given(name), range, old) {
-        (Some(_), Some(range), _) => {
+        // Clients send back what they were shown.
+        (Some(port), Some(range), _) if one(port)? != read_range(range)? => {
             Err(range.invalid(format_args!("Give it or {name}, not both")))
         }
-        (None, Some(range), _) => read_range(range),
+        (_, Some(range), _) => read_range(range),
         (None, None, Some(old)) => Ok(old),
         _ => one(fields.require(name)?),
     }
@@ -147,6 +148,7 @@ fn add(edit: &mut Edit<'_>, id: Id, new: PortForwarding) -> Result<()> {
     check_neighbours(edit, new.port, &new)?;
     detail.forwards.push(new.forward);
     edit.put(new.port, port);
+    edit.touch(new.floating_ip);
     edit.put(id, new);
     Ok(())
 }
@@ -179,6 +181,7 @@ fn remove(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let mut port: Port = edit.copy(old.port)?;
     port.detail_mut().forwards.retain(|forward| *forward != old.forward);
     edit.put(old.port, port);
+    edit.touch(old.floating_ip);
     edit.remove(id);
     Ok(())
 }
@@ -187,24 +190,31 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     remove(edit, id)
 }
 
-/// Deletes the forwardings of a floating IP or a port.
+/// Deletes the forwardings of a port.
 pub fn delete_all_naming(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let ids: Vec<_> = edit.ids(Key::Names(id, Kind::PortForwarding)).collect();
     ids.into_iter().try_for_each(|id| remove(edit, id))
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    let PortForwarding { floating_ip, port, forward, .. } = view.tenant.get(id)?;
+    let PortForwarding { port, forward, .. } = view.tenant.get(id)?;
     let one = |(low, high): Ports| (low == high).then_some(low);
     let range = |(low, high): Ports| format!("{low}:{high}");
     Some(json!({
         "external_port": one(forward.public_ports),
         "external_port_range": range(forward.public_ports),
-        "floatingip_id": view.tenant.uuid(*floating_ip),
         "internal_ip_address": forward.via.private,
         "internal_port": one(forward.private_ports),
         "internal_port_id": view.tenant.uuid(*port),
         "internal_port_range": range(forward.private_ports),
         "protocol": PROTOCOLS.iter().find(|known| known.1 == forward.protocol)?.0,
     }))
+}
+
+/// As its floating IP shows it.
+pub fn summarize(view: View<'_>, id: Id) -> Option<Value> {
+    let mut shown = show(view, id)?;
+    shown.as_object_mut()?.retain(|name, _| !name.ends_with("_range"));
+    shown["id"] = json!(view.tenant.uuid(id));
+    Some(shown)
 }

@@ -49,7 +49,6 @@ pub fn ensure_default(edit: &mut Edit<'_>) -> Id {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     check(call.fields, false)?;
-    ensure_default(edit);
     add(edit, id, Group { common, is_default: false, unknown: Default::default() });
     Ok(())
 }

@@ -11,8 +11,10 @@ use crate::{
     state::{Common, Key, Kind, Network},
 };
 
-/// The least that every IPv4 host takes, RFC 791. With less, one frame could become 1,355 fragments.
-const MIN_MTU: u16 = 576;
+/// The least that IPv4 needs, RFC 791.
+const MIN_IPV4_MTU: u16 = 68;
+/// What every IPv4 host takes. Hosts use no less, or one frame could become 1,355 fragments.
+const MIN_USED_MTU: u16 = 576;
 
 pub static NETWORKS: Collection = Collection {
     kind: Kind::Network,
@@ -67,11 +69,21 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 
 fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
-    let mtus = MIN_MTU..=edit.cloud.tunnel_mtu();
     fields.assign("admin_state_up", &mut network.object.up, Field::boolean)?;
-    fields.assign("mtu", &mut network.object.mtu, |mtu| mtu.integer_in(mtus))?;
+    if let Some(field) = fields.get("mtu") {
+        let most = edit.cloud.tunnel_mtu();
+        let mtu = Some(field.integer_in(0..=most)?).filter(|&mtu| mtu != 0).unwrap_or(most);
+        network.object.mtu = mtu.max(MIN_USED_MTU);
+        network.small_mtu = Some(mtu).filter(|&mtu| mtu < MIN_USED_MTU);
+        if edit.ids(Key::Names(id, Kind::Subnet)).next().is_some() {
+            require_room_for_ipv4(&network)?;
+        }
+    }
     fields.assign("port_security_enabled", &mut network.port_security, Field::boolean)?;
     fields.optional("shared", |shared| {
+        if shared.boolean()? {
+            call.caller.require_admin("Sharing a network")?;
+        }
         shared.fixed(false, "Meshgate never lets two projects share a network; use floating IPs")
     })?;
     let changes_role =
@@ -90,6 +102,14 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
         for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {
             subnets::save(edit, subnet, edit.copy(subnet)?);
         }
+    }
+    Ok(())
+}
+
+pub fn require_room_for_ipv4(network: &Network) -> Result<()> {
+    if network.small_mtu.is_some_and(|mtu| mtu < MIN_IPV4_MTU) {
+        let message = format!("A network with an IPv4 subnet needs an mtu of {MIN_IPV4_MTU}.");
+        return Err(Error::conflict("NetworkMTUSubnetConflict", message));
     }
     Ok(())
 }
@@ -122,11 +142,11 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "admin_state_up": network.object.up,
         "availability_zone_hints": network.zone_hints,
         "availability_zones": [zones::ZONE],
-        "mtu": network.object.mtu,
+        "mtu": network.small_mtu.filter(|_| network.object.mtu == MIN_USED_MTU).unwrap_or(network.object.mtu),
         "port_security_enabled": network.port_security,
         "router:external": network.external,
         "shared": false,
-        "status": if network.object.up { "ACTIVE" } else { "DOWN" },
+        "status": "ACTIVE",
         "subnets": view.uuids(view.tenant.ids(Key::Names(id, Kind::Subnet))),
     });
     if network.external {

@@ -10,7 +10,7 @@ use super::{Call, Collection, View};
 use crate::{
     Caller, Edit, Error, Tenant,
     http::{Field, Fields, Result},
-    state::{Common, Key, Kind, SubnetPool},
+    state::{Common, Key, Kind, Subnet, SubnetPool},
 };
 
 const MAX_PREFIXES: usize = 64;
@@ -30,8 +30,10 @@ pub static SUBNET_POOLS: Collection = Collection {
         "min_prefixlen",
         "max_prefixlen",
         "is_default",
+        "default_quota",
+        "address_scope_id",
     ],
-    computed: &["ip_version", "address_scope_id", "default_quota"],
+    computed: &["ip_version"],
     parent: None,
     embeds: &[],
     actions: &[],
@@ -45,7 +47,8 @@ pub static SUBNET_POOLS: Collection = Collection {
 };
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    call.fields.require("prefixes")?;
+    // First, so that an IPv6 pool is refused as one.
+    call.fields.require("prefixes")?.list(MAX_PREFIXES, Field::cidr)?;
     // Neutron's defaults.
     let min_length = call.fields.optional("min_prefixlen", read_length)?.unwrap_or(8);
     let (default_length, max_length) = (min_length, 32);
@@ -55,19 +58,26 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         default_length,
         min_length,
         max_length,
+        quota: None,
         unknown: Default::default(),
     };
-    save(edit, id, pool, call.fields)
+    save(edit, id, pool, call)
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
-    save(edit, id, edit.copy(id)?, call.fields)
+    save(edit, id, edit.copy(id)?, call)
 }
 
-fn save(edit: &mut Edit<'_>, id: Id, mut pool: SubnetPool, fields: Fields<'_>) -> Result<()> {
+fn save(edit: &mut Edit<'_>, id: Id, mut pool: SubnetPool, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
     for name in ["shared", "is_default"] {
-        fields.optional(name, |f| f.fixed(false, "A subnet pool serves only its own project"))?;
+        if fields.optional(name, Field::boolean)? == Some(true) {
+            call.caller.require_admin("Sharing a subnet pool")?;
+            return Err(Error::invalid(name, "A subnet pool serves only its own project"));
+        }
     }
+    fields.unset("address_scope_id", "Meshgate has no address scopes")?;
+    fields.assign("default_quota", &mut pool.quota, |it| it.integer_in(0..=u64::MAX).map(Some))?;
     if let Some(field) = fields.get("prefixes") {
         let prefixes = Ipv4Net::aggregate(&field.list(MAX_PREFIXES, Field::cidr)?);
         let is_kept = |old: &Ipv4Net| prefixes.iter().any(|new| new.contains(old));
@@ -103,6 +113,12 @@ pub fn allocate(edit: &Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Ipv4Net> 
     if !(pool.min_length..=pool.max_length).contains(&length) {
         let reason = format!("The pool gives /{} to /{}", pool.min_length, pool.max_length);
         return Err(Error::invalid("prefixlen", reason));
+    }
+    let size = |length: u8| 1u64 << (32 - length);
+    let used = || edit.naming::<Subnet>(id).map(|(_, it)| size(it.object.cidr.prefix_len()));
+    if pool.quota.is_some_and(|quota| quota != 0 && used().sum::<u64>() + size(length) > quota) {
+        let message = "The pool's default_quota of addresses would be exceeded.";
+        return Err(Error::conflict("SubnetPoolQuotaExceeded", message));
     }
     let mut prefixes = pool.prefixes.iter();
     let found = match cidr {
@@ -150,14 +166,15 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let pool = view.tenant.get::<SubnetPool>(id)?;
+    // Neutron shows the lengths as text.
     Some(json!({
         "address_scope_id": null,
-        "default_prefixlen": pool.default_length,
-        "default_quota": null,
+        "default_prefixlen": pool.default_length.to_string(),
+        "default_quota": pool.quota,
         "ip_version": 4,
         "is_default": false,
-        "max_prefixlen": pool.max_length,
-        "min_prefixlen": pool.min_length,
+        "max_prefixlen": pool.max_length.to_string(),
+        "min_prefixlen": pool.min_length.to_string(),
         "prefixes": pool.prefixes,
         "shared": false,
     }))

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{
     Call, Collection, View,
-    networks::NETWORKS,
+    networks::{self, NETWORKS},
     public,
     routers::routes,
     subnet_pools::{self, SUBNET_POOLS},
@@ -42,7 +42,16 @@ pub static SUBNETS: Collection = Collection {
     singular: "subnet",
     title: "Subnet",
     missing: "SubnetNotFound",
-    fixed: &["network_id", "cidr", "ip_version", "subnetpool_id", "prefixlen"],
+    fixed: &[
+        "network_id",
+        "cidr",
+        "ip_version",
+        "subnetpool_id",
+        "prefixlen",
+        "use_default_subnetpool",
+        "ipv6_address_mode",
+        "ipv6_ra_mode",
+    ],
     editable: &[
         "name",
         "gateway_ip",
@@ -52,7 +61,7 @@ pub static SUBNETS: Collection = Collection {
         "host_routes",
         "service_types",
     ],
-    computed: &["ipv6_address_mode", "ipv6_ra_mode", "router:external", "shared"],
+    computed: &["router:external", "shared"],
     parent: Some("network_id"),
     embeds: &[],
     actions: &[],
@@ -71,6 +80,9 @@ pub static SUBNETS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     fields.require("ip_version")?.ip_version()?;
+    fields.unset("ipv6_address_mode", "It is not valid when ip_version is 4")?;
+    fields.unset("ipv6_ra_mode", "It is not valid when ip_version is 4")?;
+    fields.optional("use_default_subnetpool", |it| it.fixed(false, "There is no default pool"))?;
     let origin = fields.optional("subnetpool_id", |pool| SUBNET_POOLS.named_by(edit, pool))?;
     let cidr = match (origin, fields.given("prefixlen")) {
         (Some(pool), _) => subnet_pools::allocate(edit, pool, fields)?,
@@ -79,7 +91,9 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     };
     check_cidr(cidr)?;
     let network = Collection::uuid_text(fields.require("network_id")?)?;
-    let network = NETWORKS.find_for(call.caller, edit, network, Operation::Change)?;
+    NETWORKS.find_for(call.caller, &edit.owner_of(network), network, Operation::Change)?;
+    let network = NETWORKS.find(edit, network)?;
+    networks::require_room_for_ipv4(&edit.copy(network)?)?;
     if edit.subnet_within(network, cidr.into()).is_some() {
         let message = format!(
             "Invalid input for operation: Requested subnet with cidr: {cidr} for network: {} \
@@ -94,16 +108,18 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let mut subnet =
         Subnet { common, object, pools: Vec::new(), origin, unknown: Default::default() };
     assign(&mut subnet, fields)?;
-    if fields.given("allocation_pools").is_none() {
+    if subnet.pools.is_empty() {
         subnet.pools = default_pools(cidr, subnet.object.gateway);
     }
     check_pools(&subnet)?;
     save(edit, id, subnet);
+    edit.touch(network);
     Ok(())
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut subnet: Subnet = edit.copy(id)?;
+    edit.touch(subnet.object.network);
     let old_gateway = subnet.object.gateway;
     assign(&mut subnet, call.fields)?;
     check_pools(&subnet)?;
@@ -150,12 +166,17 @@ fn assign(subnet: &mut Subnet, fields: Fields<'_>) -> Result<()> {
     }
     let object = &mut subnet.object;
     fields.assign("enable_dhcp", &mut object.dhcp, Field::boolean)?;
-    fields
-        .assign("dns_nameservers", &mut object.dns, |f| f.set(MAX_NAME_SERVERS, Field::address))?;
+    fields.assign("dns_nameservers", &mut object.dns, |f| {
+        f.empty_as_null().set(MAX_NAME_SERVERS, Field::address)
+    })?;
     fields
         .assign("host_routes", &mut object.host_routes, |f| f.set(MAX_HOST_ROUTES, routes::read))?;
-    fields.optional("service_types", |types| types.list(0, Ok))?;
-    fields.assign("allocation_pools", &mut subnet.pools, |f| f.list(MAX_POOLS, read_pool))?;
+    if let Some(types) = fields.filled("service_types") {
+        return Err(types.invalid("Any port may use any subnet, so leave it empty"));
+    }
+    fields.assign("allocation_pools", &mut subnet.pools, |f| {
+        f.empty_as_null().list(MAX_POOLS, read_pool)
+    })?;
     subnet.pools.sort_unstable();
     Ok(())
 }
@@ -221,6 +242,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
         );
         return Err(Error::conflict("SubnetInUse", message));
     }
+    edit.touch(edit.copy::<Subnet>(id)?.object.network);
     edit.remove(id);
     Ok(())
 }

@@ -4,16 +4,45 @@
 use std::cmp::Ordering;
 
 use serde_json::Value;
+use uuid::Uuid;
 
 use super::tags::MAX_TAGS;
 use crate::{
     Error,
-    http::{Query, Result, excerpt},
+    http::{Field, Query, Result, excerpt},
+    resources::rules::matching,
 };
 
 /// Parameters that shape a list and filter nothing.
 const NOT_FILTERS: [&str; 7] =
     ["fields", "limit", "marker", "page_reverse", "sort_dir", "sort_key", "verbose"];
+
+const FLAGS: [&str; 10] = [
+    "admin_state_up",
+    "belongs_to_default_sg",
+    "enable_dhcp",
+    "is_default",
+    "port_security_enabled",
+    "router:external",
+    "shared",
+    "stateful",
+    "used_in_default_sg",
+    "used_in_non_default_sg",
+];
+
+const NUMBERS: [&str; 11] = [
+    "default_prefixlen",
+    "default_quota",
+    "external_port",
+    "internal_port",
+    "ip_version",
+    "max_prefixlen",
+    "min_prefixlen",
+    "mtu",
+    "port_range_max",
+    "port_range_min",
+    "revision_number",
+];
 
 const ADDRESS_KEYS: [&str; 3] = ["ip_address", "ip_address_substr", "subnet_id"];
 
@@ -21,8 +50,8 @@ const ADDRESS_KEYS: [&str; 3] = ["ip_address", "ip_address_substr", "subnet_id"]
 pub struct Filters<'a>(Vec<Filter<'a>>);
 
 enum Filter<'a> {
-    /// The attribute has one of the values.
-    OneOf(&'a str, &'a [String]),
+    /// The attribute is shown as one of these, where `None` is null.
+    OneOf(&'a str, Vec<Option<String>>),
     /// `fixed_ips`: for each key, some address has one of the values.
     Addresses(Vec<(&'a str, &'a str)>),
     /// Whether the resource has `all` (or else any) of the tags must be as `wanted`.
@@ -56,7 +85,10 @@ impl<'a> Filters<'a> {
                     Err(Error::bad_request(format!("'{name}' is invalid attribute for filtering")))
                 }
                 "fixed_ips" => read_addresses(values).map(Filter::Addresses),
-                _ => Ok(Filter::OneOf(name, values)),
+                _ => {
+                    let spellings = values.iter().map(|text| spellings(name, text));
+                    Ok(Filter::OneOf(name, spellings.collect::<Result<Vec<_>>>()?.concat()))
+                }
             }
         };
         let filters = query.iter().filter(|(name, _)| !NOT_FILTERS.contains(name));
@@ -71,7 +103,10 @@ impl<'a> Filters<'a> {
 impl Filter<'_> {
     fn accepts(&self, resource: &Value) -> bool {
         match self {
-            Self::OneOf(name, values) => values.iter().any(|text| equals(&resource[name], text)),
+            Self::OneOf(name, values) => values.iter().any(|value| match value {
+                Some(text) => equals(&resource[name], text),
+                None => resource[name].is_null(),
+            }),
             Self::Addresses(terms) => items(&resource["fixed_ips"]).any(|ip| {
                 ADDRESS_KEYS.into_iter().all(|key| {
                     let mut given = terms.iter().filter(|term| term.0 == key).peekable();
@@ -87,6 +122,30 @@ impl Filter<'_> {
                 .is_some_and(|updated| updated >= *since),
         }
     }
+}
+
+/// How an attribute would be shown, had a body given it as `text`.
+fn spellings(name: &str, text: &str) -> Result<Vec<Option<String>>> {
+    let field = Field { name, value: &Value::from(text) };
+    let shown = match name {
+        _ if FLAGS.contains(&name) => field.boolean()?.to_string(),
+        _ if NUMBERS.contains(&name) => field.integer()?.to_string(),
+        "mac_address" => field.mac().map_or(text.into(), |mac| mac.to_string()),
+        "ethertype" => matching::show_ethertype(matching::read_ethertype(field)?).into(),
+        "protocol" => return Ok(vec![matching::read_any_protocol(field)?.1]),
+        "cidr" | "normalized_cidr" => field.any_prefix()?.trunc().to_string(),
+        "remote_ip_prefix" if !text.is_empty() => {
+            let prefix = field.any_prefix()?;
+            let bare = (prefix.prefix_len() == 32).then(|| prefix.addr().to_string());
+            return Ok([prefix.to_string()].into_iter().chain(bare).map(Some).collect());
+        }
+        "device_id" | "project_id" | "tenant_id" | "binding:host_id" => text.into(),
+        _ if name == "id" || name == "security_groups" || name.ends_with("_id") => {
+            text.parse::<Uuid>().map_or(text.into(), |id| id.to_string())
+        }
+        _ => text.into(),
+    };
+    Ok(vec![Some(shown)])
 }
 
 /// Neutron also takes a time without a zone, as UTC.
@@ -107,7 +166,7 @@ fn read_addresses(values: &[String]) -> Result<Vec<(&str, &str)>> {
 fn address_has(ip: &Value, (key, text): (&str, &str)) -> bool {
     match key {
         "ip_address_substr" => ip["ip_address"].as_str().is_some_and(|ip| ip.contains(text)),
-        _ => ip[key] == text,
+        _ => ip[key].as_str().is_some_and(|value| value.eq_ignore_ascii_case(text)),
     }
 }
 
@@ -115,7 +174,7 @@ fn items(list: &Value) -> impl Iterator<Item = &Value> {
     list.as_array().into_iter().flatten()
 }
 
-/// A list equals what it contains, and null equals empty text.
+/// A list equals what it contains. As in Neutron, null does not equal empty text.
 fn equals(value: &Value, text: &str) -> bool {
     match value {
         Value::String(string) => string == text,
@@ -123,12 +182,20 @@ fn equals(value: &Value, text: &str) -> bool {
         Value::Bool(false) => text.eq_ignore_ascii_case("false") || text == "0",
         Value::Number(number) => number.as_i64() == text.parse().ok(),
         Value::Array(items) => items.iter().any(|item| equals(item, text)),
-        Value::Null => text.is_empty(),
-        Value::Object(_) => false,
+        Value::Null | Value::Object(_) => false,
     }
 }
 
-/// Orders two values of one attribute. Null comes first, and lists and objects tie with it.
+/// What an attribute is sorted by. Lists and objects tie with null.
+pub fn sort_value(name: &str, value: &Value) -> Value {
+    match value {
+        Value::Array(_) | Value::Object(_) => Value::Null,
+        Value::String(text) if NUMBERS.contains(&name) => text.parse::<i64>().ok().into(),
+        _ => value.clone(),
+    }
+}
+
+/// Orders two values of one attribute. Null comes first.
 pub fn compare(a: &Value, b: &Value) -> Ordering {
     (a.as_bool(), a.as_i64(), a.as_str()).cmp(&(b.as_bool(), b.as_i64(), b.as_str()))
 }

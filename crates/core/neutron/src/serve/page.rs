@@ -50,9 +50,7 @@ impl<'a> Page<'a> {
     pub fn sorted<C>(&self, candidates: Vec<C>, row: impl Fn(&C) -> Option<Row>) -> Vec<C> {
         type Place = (Vec<Value>, ObjectRef);
         let place = |(id, shown): &Row| -> Place {
-            let values = self.order.iter().map(|&(key, _)| &shown[key]);
-            let is_ordered = |value: &Value| !(value.is_array() || value.is_object());
-            (values.map(|it| if is_ordered(it) { it.clone() } else { Value::Null }).collect(), *id)
+            (self.order.iter().map(|&(key, _)| filter::sort_value(key, &shown[key])).collect(), *id)
         };
         let compare = |a: &Place, b: &Place| {
             let mut by_keys = self.order.iter().zip(a.0.iter().zip(&b.0)).map(|(key, (a, b))| {
@@ -95,13 +93,14 @@ impl<'a> Page<'a> {
         if self.backwards {
             page.reverse();
         }
-        let came_from = self.marker.is_some();
+        // As in Neutron, a full page always links onwards, and every page links back.
+        let goes_on = more || self.limit == Some(page.len());
         let (has_next, has_previous) =
-            if self.backwards { (came_from, more) } else { (more, came_from) };
-        let next = page.last().filter(|_| has_next).map(|row| link(reader, path, "next", row.0));
-        let previous =
-            page.first().filter(|_| has_previous).map(|row| link(reader, path, "previous", row.0));
-        let is_paged = self.limit.is_some() || self.backwards || more;
+            if self.backwards { (true, goes_on) } else { (goes_on, true) };
+        let marker = |row: Option<&(ObjectRef, _)>| row.map(|row| row.0);
+        let next = has_next.then(|| link(reader, path, "next", marker(page.last())));
+        let previous = has_previous.then(|| link(reader, path, "previous", marker(page.first())));
+        let is_paged = self.limit.is_some() || more || self.backwards && self.marker.is_some();
         let links = is_paged.then(|| next.into_iter().chain(previous).collect());
         Response::list(200, plural, page.into_iter().map(|(_, json)| json), links)
     }
@@ -111,32 +110,33 @@ fn read_order<'a>(
     query: &'a Query,
     is_attribute: impl Fn(&str) -> bool,
 ) -> Result<Vec<(&'a str, bool)>> {
-    let (keys, directions) = (query.all("sort_key"), query.all("sort_dir"));
+    let [keys, directions] = ["sort_key", "sort_dir"].map(|it| Vec::from_iter(query.filled(it)));
     if !directions.is_empty() && directions.len() != keys.len() {
         return Err(Error::invalid(
             "sort_dir",
             "The number of sort_keys and sort_dirs must be same",
         ));
     }
-    let read = |(at, key): (usize, &'a String)| {
+    let read = |(at, key): (usize, &'a str)| {
         if !is_attribute(key) {
             return Err(Error::invalid("sort_key", format!("'{}' is no attribute", excerpt(key))));
         }
-        match directions.get(at).map_or("asc", String::as_str) {
-            "asc" => Ok((key.as_str(), false)),
-            "desc" => Ok((key.as_str(), true)),
+        match directions.get(at).copied().unwrap_or("asc") {
+            "asc" => Ok((key, false)),
+            "desc" => Ok((key, true)),
             _ => Err(Error::invalid("sort_dir", "It must be asc or desc")),
         }
     };
-    let mut order: Vec<_> = keys.iter().enumerate().map(read).collect::<Result<_>>()?;
+    let mut order: Vec<_> = keys.into_iter().enumerate().map(read).collect::<Result<_>>()?;
     // A key that is given again decides nothing, and would be kept again for every row.
     let mut seen = BTreeSet::new();
     order.retain(|&(key, _)| seen.insert(key));
     Ok(order)
 }
 
-fn link(reader: Reader<'_>, path: &str, relation: &str, marker: ObjectRef) -> Value {
-    let query = reader.request.query.for_page(&marker.uuid().to_string(), relation == "previous");
+fn link(reader: Reader<'_>, path: &str, relation: &str, marker: Option<ObjectRef>) -> Value {
+    let marker = marker.map(|marker| marker.uuid().to_string());
+    let query = reader.request.query.for_page(marker, relation == "previous");
     let href = format!("{}/v2.0/{path}?{query}", reader.cloud.base_url());
     json!({"rel": relation, "href": href})
 }

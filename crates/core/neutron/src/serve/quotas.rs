@@ -14,23 +14,27 @@ use crate::{
 const MAX_TENANT_BYTES: usize = 160 << 20;
 
 /// Refuses a write that added to something of which the tenant now has too much.
-/// An admin is exempt: it could raise the limit anyway. Public addresses are counted as they are claimed.
+/// An admin is stopped only by a count that was set for this project. Public addresses are counted as they are claimed.
 pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
     if edit.stored_bytes() > before.stored_bytes.max(MAX_TENANT_BYTES as _) {
         let message =
             "Quota exceeded for resources: ['store_mib']. No project can have over 160 MiB.";
         return Err(Error::conflict("OverQuota", message));
     }
-    if caller.is_admin() {
+    let set = || edit.all::<QuotaOverrides>().flat_map(|(_, set)| &set.limits);
+    if caller.is_admin() && set().next().is_none() {
         return Ok(());
     }
+    let binds = |quota, name: &str| {
+        !caller.is_admin() || matches!(quota, Quota::Count(_)) && set().any(|it| it.0 == name)
+    };
     let grew = |quota| match quota {
         Quota::Count(kind) => edit.count(kind) > before.counts[kind as usize],
         Quota::PublicAddresses => false,
         Quota::StoreMib => edit.stored_bytes() > before.stored_bytes,
     };
-    let over = |&(quota, _, limit): &(Quota, &str, i64)| {
-        grew(quota) && (0..used(edit.cloud, edit, quota)).contains(&limit)
+    let over = |&(quota, name, limit): &(Quota, &str, i64)| {
+        grew(quota) && binds(quota, name) && (0..used(edit.cloud, edit, quota)).contains(&limit)
     };
     let quotas = edit.cloud.default_quotas().of(edit);
     let names: Vec<_> =

@@ -12,7 +12,7 @@ use crate::{
         action::{Action, Class},
     },
     services::{Asked, Endpoint, Scope, Serve, project_in},
-    state::Kind,
+    state::{Key, Kind},
 };
 
 /// The most resources that one request creates.
@@ -135,10 +135,11 @@ impl Request {
     }
 
     /// The writes that must come before this read. An admin's list of a project's security groups
-    /// makes the default one, as in Neutron: its id leads to no project until that is written.
+    /// makes the default one, as in Neutron: its id leads to no project until that is written. A
+    /// member's list makes it again if an admin has deleted it.
     pub fn first_writes(&self, cloud: &dyn Cloud) -> Vec<Self> {
         let lists_groups = matches!(&self.route, Route::Collection(of, _) if matches!(of.kind, Kind::Group | Kind::Rule));
-        if !lists_groups || self.is_write() || !self.caller.is_admin() {
+        if !lists_groups || self.is_write() || self.caller.role == Role::Reader {
             return Vec::new();
         }
         let named = self.query.all("project_id").iter().chain(self.query.all("tenant_id"));
@@ -152,6 +153,11 @@ impl Request {
             if_match: None,
             ..self.clone()
         };
+        if !self.caller.is_admin() {
+            let own = cloud.tenant(directory::tenant_id(&self.caller.project));
+            let is_deleted = own.is_some_and(|own| own.ids(Key::DefaultGroup).next().is_none());
+            return Vec::from_iter(is_deleted.then(|| write(&self.caller.project)));
+        }
         named.filter(is_unwritten).map(write).collect()
     }
 

@@ -26,7 +26,7 @@ pub fn write(request: &Request, tags: &mut Vec<String>, tag: Option<&String>) ->
         (None, Method::Post) => add(tags, listed()?)?,
         (None, Method::Delete) => tags.clear(),
         (Some(tag), Method::Put) => {
-            add(tags, vec![read_one(Field { name: "tag", value: &Value::from(tag.as_str()) })?])?;
+            add(tags, vec![Field { name: "tag", value: &Value::from(tag.as_str()) }.text()?])?;
             return Ok(Response::json(201, &Value::Null));
         }
         (Some(tag), Method::Delete) => {
@@ -38,15 +38,9 @@ pub fn write(request: &Request, tags: &mut Vec<String>, tag: Option<&String>) ->
 }
 
 pub fn read_list(field: Field<'_>) -> Result<Vec<String>> {
-    let mut tags = field.set(MAX_TAGS, read_one)?;
+    let mut tags = field.set(MAX_TAGS, |tag| tag.str().map(str::to_owned))?;
     tags.sort_unstable();
     Ok(tags)
-}
-
-/// Filters separate tags by commas, so a tag with one could never be found.
-fn read_one(field: Field<'_>) -> Result<String> {
-    let tag = Some(field.str()?).filter(|tag| !tag.is_empty() && !tag.contains(','));
-    tag.map(str::to_owned).ok_or_else(|| field.is_not("a tag: some text without a comma"))
 }
 
 fn add(tags: &mut Vec<String>, more: Vec<String>) -> Result<()> {

@@ -16,6 +16,7 @@ use crate::{
     resources::{
         Call, Collection, View,
         action::{Action, Arguments, Run},
+        groups,
     },
     services::{Endpoint, Serve},
     state::{Common, Kind},
@@ -29,6 +30,10 @@ impl Request {
         if let Some(project) = self.target().project {
             edit.bootstrap(&project)?;
         }
+        // No quota counts against it.
+        if self.needs_default_group() && !edit.head().project.is_empty() {
+            groups::ensure_default(edit);
+        }
         let before = edit.totals();
         let response = self.dispatch(edit)?;
         // A deletion can add a little, such as the record of NAT ranges that must rest.
@@ -37,6 +42,16 @@ impl Request {
             quotas::enforce(&self.caller, before, edit)?;
         }
         Ok(response)
+    }
+
+    /// Whether Neutron would now make the default group again, if an admin has deleted it.
+    fn needs_default_group(&self) -> bool {
+        match &self.route {
+            Route::Collection(of, _) => matches!(of.kind, Kind::Network | Kind::Port | Kind::Group),
+            Route::Item(item, _) => item.collection.kind == Kind::Port && !self.is_delete(),
+            Route::Project(_) => true,
+            _ => false,
+        }
     }
 
     /// About how long the resource is that this write's reply shows, before `fields` shortens it.
@@ -159,7 +174,7 @@ impl Request {
         segment: &str,
     ) -> Result<Response> {
         let id = self.own(edit, item, action.needs)?;
-        let given = Arguments { segment, body: self.body() };
+        let given = Arguments { caller: &self.caller, segment, body: self.body() };
         match action.run {
             Run::Write(write) => self.revise(edit, id, |edit| write(edit, id, given)),
             Run::Update(update) => {

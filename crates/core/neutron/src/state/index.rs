@@ -143,7 +143,8 @@ fn nat_ports(range: &model::NatRange) -> Key {
 fn port_keys(port: &Port, keys: &mut Keys) {
     let object = &port.object;
     keys.extend([Key::Names(object.network, Kind::Port), Key::Mac(object.network, object.mac)]);
-    keys.extend(object.groups.iter().map(|&group| Key::Names(group, Kind::Port)));
+    let unenforced = port.unenforced.iter().flat_map(|it| &it.groups);
+    keys.extend(object.groups.iter().chain(unenforced).map(|&group| Key::Names(group, Kind::Port)));
     keys.extend(object.placed_on().map(Key::Host));
     for range in object.detail.iter().flat_map(|detail| &detail.ranges) {
         keys.push(nat_ports(range));

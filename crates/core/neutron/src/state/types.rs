@@ -54,6 +54,9 @@ pub struct Network {
     /// What its new ports start with.
     #[schema(3)]
     pub port_security: bool,
+    /// Its `mtu`, if that is less than hosts will use.
+    #[schema(4)]
+    pub small_mtu: Option<u16>,
     /// The `provider` attributes, if any were given.
     #[schema(10)]
     pub provider: Option<Provider>,
@@ -134,6 +137,9 @@ pub struct SubnetPool {
     /// The longest.
     #[schema(5)]
     pub max_length: u8,
+    /// The most addresses that its subnets may have together. Zero is no limit.
+    #[schema(6)]
+    pub quota: Option<u64>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -192,6 +198,9 @@ pub struct Port {
     /// No other port had its device name when it was made. Release 0.1.0 did not see to that.
     #[schema(9)]
     pub had_unique_name: bool,
+    /// Those of a router's interface, which clients expect back. No host applies them.
+    #[schema(10)]
+    pub unenforced: Option<Box<PortSecurity>>,
     /// It was made with an empty list of addresses, so Nova must not demand one.
     #[schema(20)]
     pub is_unaddressed: bool,
@@ -226,6 +235,23 @@ impl Port {
     pub fn place(&mut self, version: Version) {
         (self.placed_at, self.detail_mut().placement) = (version, version);
     }
+}
+
+/// A port's firewall and anti-spoofing settings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct PortSecurity {
+    /// `port_security_enabled`.
+    #[schema(1)]
+    pub is_enabled: bool,
+    /// Its security groups.
+    #[schema(2)]
+    pub groups: Vec<Id>,
+    /// Its allowed address pairs.
+    #[schema(3)]
+    pub address_pairs: Vec<model::AddressPair>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A port's binding to a host, as Nova sees it.

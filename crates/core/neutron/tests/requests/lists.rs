@@ -54,9 +54,10 @@ fn links_walk_every_page_in_both_directions() {
             reply["routers_links"].as_array()?.iter().find(|link| link["rel"] == relation)?;
         Some(text(&link["href"]).replace("http://api/v2.0/", ""))
     };
-    for (query, expected) in
-        [("", ["ca", "eb", "d", "eb", "ca"]), ("&sort_key=name", ["ab", "cd", "e", "cd", "ab"])]
-    {
+    for (query, expected) in [
+        ("", ["ca", "eb", "d", "eb", "ca", ""]),
+        ("&sort_key=name", ["ab", "cd", "e", "cd", "ab", ""]),
+    ] {
         let mut reply = api.get(&format!("routers?limit=2{query}"));
         let mut pages = vec![names(&reply)];
         for relation in ["next", "previous"] {
@@ -85,10 +86,11 @@ fn an_admin_finds_ports_of_any_tenant_by_index() {
 }
 
 #[test]
-fn an_empty_filter_finds_what_has_no_value() {
+fn an_empty_filter_finds_empty_text_and_not_null() {
     let mut api = Api::new();
     let unused = api.create("floatingip", json!({"floating_network_id": api.public}));
-    let found = api.sign_in("admin").get("floatingips?port_id=");
+    assert_eq!(api.sign_in("admin").get("floatingips?port_id=")["floatingips"], json!([]));
+    let found = api.get("floatingips?description=");
     assert_eq!(column(&found["floatingips"], "id"), json!([unused]));
     api.refused(&format!("GET ports?{}", "id=1&".repeat(300)), json!(null), 414, "Split");
 }

@@ -13,6 +13,7 @@ mod generated;
 mod groups;
 mod harness;
 mod isolation;
+mod like_neutron;
 mod lists;
 mod moves;
 mod ports;

@@ -33,7 +33,6 @@ fn routes_are_set_whole_or_one_by_one_and_pin_their_interface() {
     for (bad, words) in [
         (route("10.7.0.0/16", "10.0.1.8"), "not connected"),
         (route("10.7.0.0/16", "10.0.0.1"), "used by router"),
-        (route("10.8.0.0/16", "10.0.0.7"), "ECMP"),
     ] {
         api.refused(&add, json!({"router": {"routes": [bad]}}), 400, words);
     }

@@ -52,7 +52,7 @@ fn tags_are_a_set() {
 }
 
 #[test]
-fn a_quota_stops_members_from_adding_but_not_admins() {
+fn a_quota_stops_only_what_adds_to_it() {
     let mut api = Api::new();
     let limit = json!({"quota": {"network": 1}});
     api.refused("PUT quotas/alice", limit.clone(), 403, "admin");
@@ -60,8 +60,8 @@ fn a_quota_stops_members_from_adding_but_not_admins() {
     api.sign_in("admin").ok("PUT quotas/alice", limit);
     api.sign_in("alice").refused("POST networks", json!({"networks": [{}, {}]}), 409, "OverQuota");
     let network = api.create("network", json!({}));
-    api.sign_in("admin").create("network", json!({"project_id": "alice"}));
-    let usage = json!({"limit": 1, "used": 2, "reserved": 0});
+    api.sign_in("admin").ok("PUT quotas/alice", json!({"quota": {"network": 0}}));
+    let usage = json!({"limit": 0, "used": 1, "reserved": 0});
     assert_eq!(api.sign_in("alice").get("quotas/alice/details.json")["quota"]["network"], usage);
     api.port(&network);
     api.sign_in("admin").delete("quotas/alice");

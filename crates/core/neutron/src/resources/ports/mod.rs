@@ -4,7 +4,7 @@ pub mod addresses;
 pub mod bindings;
 mod dhcp;
 mod placement;
-mod security;
+pub mod security;
 
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
@@ -101,14 +101,14 @@ fn read_network(edit: &Edit<'_>, caller: &Caller, field: Field<'_>) -> Result<Id
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let old: Port = edit.copy(id)?;
-    save(edit, id, old.clone(), call)?;
-    if old.object.router.is_some() {
-        let mut new: Port = edit.copy(id)?;
-        new.object.up = old.object.up;
-        (new.placed_at, new.detail_mut().placement) = (old.placed_at, old.object.placement());
-        if new != old {
-            return Err(owned_by_router(edit, id));
-        }
+    save(edit, id, security::as_given(&old).into_owned(), call)?;
+    let new: Port = edit.copy(id)?;
+    let identity = |port: Port| {
+        let Port { object, device_id, device_owner, active, .. } = port;
+        (object.mac, object.fixed_ips, device_id, device_owner, active)
+    };
+    if old.object.router.is_some() && identity(new) != identity(old) {
+        return Err(owned_by_router(edit, id));
     }
     Ok(())
 }
@@ -124,6 +124,9 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     assign_device(&mut port, fields)?;
     addresses::assign(edit, id, &mut port, fields)?;
     security::assign(edit, &mut port, fields)?;
+    if port.object.router.is_some() {
+        security::set_aside(&mut port);
+    }
     dhcp::assign(&mut port, fields)?;
     placement::assign(edit, id, &mut port, call)?;
     placement::require_own_device_name(edit, id, &port)?;
@@ -178,7 +181,7 @@ pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    let port = view.tenant.get::<Port>(id)?;
+    let port = &*security::as_given(view.tenant.get(id)?);
     let object = &port.object;
     let fixed_ips = (object.fixed_ips.iter())
         .map(|ip| json!({"subnet_id": view.tenant.uuid(ip.subnet), "ip_address": ip.address}));

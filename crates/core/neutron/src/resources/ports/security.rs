@@ -1,5 +1,7 @@
 //! A port's firewall and anti-spoofing: port security, groups and address pairs.
 
+use std::{borrow::Cow, mem::take};
+
 use meshgate_model::{AddressPair, Mac};
 use serde_json::{Value, json};
 
@@ -7,7 +9,7 @@ use crate::{
     Edit, Error,
     http::{Field, Fields, Result},
     resources::groups::{self, GROUPS},
-    state::Port,
+    state::{Port, PortSecurity},
 };
 
 /// Every host of the tenant holds these lists.
@@ -16,6 +18,11 @@ const MAX_PAIRS: usize = 32;
 
 /// For a new port, which is secured and names no groups.
 pub fn join_default_group(edit: &mut Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()> {
+    // Neutron trusts the network's own services, such as a DHCP server.
+    if fields.optional("device_owner", Field::str)?.is_some_and(|it| it.starts_with("network:")) {
+        port.object.port_security &= fields.filled("security_groups").is_some()
+            || fields.filled("allowed_address_pairs").is_some();
+    }
     fields.assign("port_security_enabled", &mut port.object.port_security, Field::boolean)?;
     if port.object.port_security && fields.get("security_groups").is_none() {
         port.object.groups.push(groups::ensure_default(edit));
@@ -26,27 +33,52 @@ pub fn join_default_group(edit: &mut Edit<'_>, port: &mut Port, fields: Fields<'
 pub fn assign(edit: &Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()> {
     fields.assign("port_security_enabled", &mut port.object.port_security, Field::boolean)?;
     if let Some(field) = fields.get("security_groups") {
-        let mut groups = field.list(MAX_GROUPS, |group| GROUPS.named_by(edit, group))?;
+        let mut groups = field.set(MAX_GROUPS, |group| GROUPS.named_by(edit, group))?;
         groups.sort_unstable();
-        groups.dedup();
         port.object.groups = groups.into();
     }
     if let Some(field) = fields.get("allowed_address_pairs") {
         let pairs = field.list(MAX_PAIRS, |pair| read_pair(pair, port.object.mac))?;
         if (1..pairs.len()).any(|at| pairs[..at].contains(&pairs[at])) {
-            return Err(field.invalid("The list has a duplicate address pair"));
+            return Err(field
+                .invalid("The list has a duplicate address pair")
+                .named("DuplicateAddressPairInRequest"));
         }
         (port.object.address_pairs, port.pair_addresses) = pairs.into_iter().unzip();
     }
     if port.object.port_security { Ok(()) } else { require_nothing_to_enforce(port, fields) }
 }
 
+/// Keeps the settings of a router's interface from hosts. It is in no group, and has one address.
+pub fn set_aside(port: &mut Port) {
+    let object = &mut port.object;
+    let settings = PortSecurity {
+        is_enabled: take(&mut object.port_security),
+        groups: take(&mut object.groups).to_vec(),
+        address_pairs: take(&mut object.address_pairs).to_vec(),
+        unknown: Default::default(),
+    };
+    port.unenforced = settings.is_enabled.then(|| settings.into());
+}
+
+/// The inverse of [`set_aside`]: the port as its client knows it.
+pub fn as_given(port: &Port) -> Cow<'_, Port> {
+    let Some(settings) = &port.unenforced else { return Cow::Borrowed(port) };
+    let mut port = Port { unenforced: None, ..port.clone() };
+    port.object.port_security = settings.is_enabled;
+    port.object.groups = settings.groups.iter().copied().collect();
+    port.object.address_pairs = settings.address_pairs.clone();
+    Cow::Owned(port)
+}
+
 fn read_pair(field: Field<'_>, own: Mac) -> Result<(AddressPair, String)> {
     let fields = field.object(&["ip_address", "mac_address"])?;
-    let address = fields.require("ip_address")?;
+    let address =
+        fields.require("ip_address").map_err(|it| it.named("AllowedAddressPairsMissingIP"))?;
     // Terraform writes a MAC that is left out as empty text.
     let mac = fields.given("mac_address").filter(|mac| mac.value != "").map(Field::mac);
-    let pair = AddressPair { cidr: address.any_prefix()?.trunc(), mac: mac.unwrap_or(Ok(own))? };
+    let cidr = if address.str()?.contains('/') { address.cidr()? } else { address.ipv4()?.into() };
+    let pair = AddressPair { cidr: cidr.into(), mac: mac.unwrap_or(Ok(own))? };
     Ok((pair, address.text()?))
 }
 

@@ -17,9 +17,9 @@ use crate::{
     state::{NatAddress, PublicAddress, Router},
 };
 
-/// Applies `external_gateway_info`. Null or an empty object clears it.
+/// Applies `external_gateway_info`. Anything empty clears it.
 pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) -> Result<()> {
-    if field.value.is_null() || field.value == &json!({}) {
+    if field.is_empty() {
         return clear(edit, id);
     }
     let fields = field.object(&["network_id", "enable_snat", "external_fixed_ips"])?;

@@ -9,7 +9,7 @@ use crate::{
     http::{Fields, Result},
     resources::{
         floating_ips,
-        ports::{self, PORTS, ROUTER_INTERFACE, addresses},
+        ports::{self, PORTS, ROUTER_INTERFACE, addresses, security},
         public,
         subnets::SUBNETS,
     },
@@ -31,12 +31,10 @@ pub fn add(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value>
     port.device_id = edit.uuid(router).to_string();
     port.device_owner = ROUTER_INTERFACE.to_owned();
     port.object.router = Some(router);
-    port.object.port_security = false;
-    port.object.groups.clear();
-    port.object.address_pairs.clear();
-    port.pair_addresses.clear();
+    security::set_aside(&mut port);
     let reply = describe(edit, router, id, &port, ip);
     edit.put(id, port);
+    edit.touch(router);
     settle_if_snat(edit, router, ip.subnet);
     Ok(reply)
 }
@@ -47,6 +45,7 @@ pub fn remove(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Val
     require_unneeded(edit, router, ip.subnet)?;
     let reply = describe(edit, router, id, &edit.copy(id)?, ip);
     edit.remove(id);
+    edit.touch(router);
     settle_if_snat(edit, router, ip.subnet);
     Ok(reply)
 }
@@ -116,7 +115,10 @@ fn require_no_overlap(edit: &Edit<'_>, router: Id, subnet: Id) -> Result<()> {
 }
 
 fn find(tenant: &Tenant, router: Id, fields: Fields<'_>) -> Result<(Id, FixedIp)> {
-    let (port, subnet) = read_ends(tenant, fields)?;
+    let (port, subnet) = read_ends(tenant, fields).map_err(|error| match error.kind {
+        kind if kind == PORTS.missing => error.named("RouterInterfaceNotFound"),
+        _ => error,
+    })?;
     let (candidates, kind, place) = match (port, subnet) {
         (Some(port), _) => (vec![port], "RouterInterfaceNotFound", "with that port_id"),
         (None, Some(subnet)) => (

@@ -74,7 +74,9 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut router: Router = edit.copy(id)?;
     call.fields.assign("admin_state_up", &mut router.object.up, Field::boolean)?;
-    call.fields.assign("routes", &mut router.object.routes, |f| routes::replace(edit, id, f))?;
+    call.fields.assign("routes", &mut router.object.routes, |f| {
+        routes::replace(edit, id, call.caller, f)
+    })?;
     gateway::save(edit, id, router);
     match call.fields.get("external_gateway_info") {
         Some(field) => gateway::assign(edit, id, call.caller, field),

@@ -1,11 +1,11 @@
 //! Static routes, set as a whole list or added and removed one by one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Id, Route};
+use meshgate_model::{Format, Id, Route};
 
 use crate::{
-    Edit, Error, Tenant,
+    Caller, Edit, Error, Tenant,
     http::{Field, Result},
     resources::action::Arguments,
     state::{Key, Router},
@@ -13,6 +13,8 @@ use crate::{
 
 /// A router is one record, which each edit sends to the tenant's hosts.
 const MAX_ROUTES: usize = 4096;
+/// A host weighs each of them for each packet.
+const MAX_NEXT_HOPS: usize = 32;
 
 pub fn read(field: Field<'_>) -> Result<Route> {
     let fields = field.object(&["destination", "nexthop"])?;
@@ -23,10 +25,15 @@ pub fn read(field: Field<'_>) -> Result<Route> {
 }
 
 /// Reads the `routes` attribute.
-pub(super) fn replace(tenant: &Tenant, router: Id, field: Field<'_>) -> Result<Vec<Route>> {
+pub(super) fn replace(
+    edit: &Edit<'_>,
+    router: Id,
+    caller: &Caller,
+    field: Field<'_>,
+) -> Result<Vec<Route>> {
     let routes = field.set(MAX_ROUTES, read)?;
-    routes.iter().try_for_each(|route| check_nexthop(tenant, router, route))?;
-    check_list(&routes)?;
+    routes.iter().try_for_each(|route| check_nexthop(edit, router, route))?;
+    check_list(edit, caller, &routes)?;
     Ok(routes)
 }
 
@@ -38,7 +45,7 @@ pub fn add(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<()> {
         check_nexthop(edit, id, &route)?;
         router.object.routes.push(route);
     }
-    check_list(&router.object.routes)?;
+    check_list(edit, given.caller, &router.object.routes)?;
     edit.put(id, router);
     Ok(())
 }
@@ -67,16 +74,27 @@ fn check_nexthop(tenant: &Tenant, router: Id, route: &Route) -> Result<()> {
     Ok(())
 }
 
-fn check_list(routes: &[Route]) -> Result<()> {
+fn check_list(edit: &Edit<'_>, caller: &Caller, routes: &[Route]) -> Result<()> {
     if routes.len() > MAX_ROUTES {
         let message = format!("The number of routes exceeds the maximum {MAX_ROUTES}.");
         return Err(Error::new(400, "RoutesExhausted", message));
     }
-    let mut destinations = BTreeSet::new();
-    match routes.iter().find(|route| !destinations.insert(route.destination)) {
-        Some(route) => Err(invalid(route, "the destination has a route, and Meshgate has no ECMP")),
-        None => Ok(()),
+    let mut next_hops = BTreeMap::new();
+    for route in routes {
+        let count: &mut usize = next_hops.entry(route.destination).or_default();
+        *count += 1;
+        if *count > MAX_NEXT_HOPS {
+            return Err(invalid(
+                route,
+                &format!("a destination may have {MAX_NEXT_HOPS} next hops"),
+            ));
+        }
+        if *count > 1 {
+            // An older host would choose another next hop than the others.
+            edit.require_no_upgrade(Format::THIRD, "several next hops", caller)?;
+        }
     }
+    Ok(())
 }
 
 fn invalid(Route { destination, nexthop }: &Route, reason: &str) -> Error {

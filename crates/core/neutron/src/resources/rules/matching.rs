@@ -56,9 +56,9 @@ pub fn read(
     let fields = call.fields;
     let direction = read_direction(fields.require("direction")?)?;
     let ethertype = fields.optional("ethertype", read_ethertype)?.unwrap_or_default();
-    if ethertype == Ethertype::Ipv6 && edit.cloud.is_upgrading_to(Format::THIRD) {
+    if ethertype == Ethertype::Ipv6 {
         // Hosts would ignore it rightly, but an older API server would show it as IPv4.
-        edit.require_format(Format::THIRD, "ethertype IPv6", call.caller)?;
+        edit.require_no_upgrade(Format::THIRD, "ethertype IPv6", call.caller)?;
     }
     let (protocol, spelling) = match fields.given("protocol") {
         Some(field) => read_protocol(field, ethertype)?,

@@ -1,7 +1,7 @@
 //! Security group rules.
 
 pub mod defaults;
-mod matching;
+pub mod matching;
 
 use meshgate_model::{Format, Id, Remote};
 use serde_json::{Value, json};
