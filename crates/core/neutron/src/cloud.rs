@@ -63,11 +63,6 @@ pub trait Cloud {
         Whereabouts::Unknown
     }
 
-    /// `false` while a gateway has yet to confirm a restore, and may lead an address to another tenant.
-    fn gateways_agree(&self) -> bool {
-        true
-    }
-
     /// How many public addresses a tenant holds, or has released and that still rest.
     fn public_addresses(&self, _tenant: TenantId) -> usize {
         0
@@ -81,6 +76,11 @@ pub trait Cloud {
     /// The newest format that every connected relay, agent and API server supports.
     fn format(&self) -> Format {
         Formats::SUPPORTED.newest
+    }
+
+    /// Whether some process is known to lack `format`. While no relay reports, none is.
+    fn is_upgrading_to(&self, format: Format) -> bool {
+        self.format() < format
     }
 
     /// The names of a few that support no newer [`format`](Self::format), while others do.
@@ -148,12 +148,6 @@ pub trait Claims {
         limits: ClaimLimits,
     ) -> Result<Ipv4Addr, ClaimError> {
         self.claim(subnet, None, owner, limits)
-    }
-
-    /// Takes an address that a gateway has seen this tenant use until a restore, unless somebody holds it,
-    /// or another tenant has held it since. It needs no rest. Returns whether it did.
-    fn claim_back(&mut self, _address: Ipv4Addr, _owner: ObjectRef) -> bool {
-        false
     }
 
     /// Gives up an address that this tenant holds.

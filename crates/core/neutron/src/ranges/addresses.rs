@@ -80,15 +80,6 @@ pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_growth: bool) -> 
     })
 }
 
-/// Gives a router back a further address that a restore has taken.
-pub(super) fn take_back(edit: &mut Edit<'_>, router: Id, address: IpAddr) -> Option<()> {
-    let IpAddr::V4(address) = address else { return None };
-    add(edit, router, |claims, subnet, owner| {
-        let is_pooled = subnet.pools.iter().any(|pool| pool.contains(address));
-        (is_pooled && claims.claim_back(address, owner)).then_some(address)
-    })
-}
-
 /// Records the first address that `claim` gets on a subnet of the router's external network.
 fn add(
     edit: &mut Edit<'_>,
@@ -106,6 +97,7 @@ fn add(
     })?;
     let id = edit.take_id();
     edit.put(id, NatAddress { router, public, unknown: Default::default() });
+    edit.touch(router);
     Some(())
 }
 
@@ -139,10 +131,11 @@ fn surplus(tenant: &Tenant, router: Id) -> Vec<IpAddr> {
 
 /// Releases the further addresses that `key` finds.
 fn give_back(edit: &mut Edit<'_>, key: Key) {
-    let further = edit.find::<NatAddress>(key).map(|(id, further)| (id, further.public.address));
-    for (id, address) in further.collect::<Vec<_>>() {
+    let further = edit.find::<NatAddress>(key).map(|(id, it)| (id, it.router, it.public.address));
+    for (id, router, address) in further.collect::<Vec<_>>() {
         edit.claims.release(address);
         edit.remove(id);
+        edit.touch(router);
     }
 }
 

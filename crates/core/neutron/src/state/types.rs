@@ -54,6 +54,9 @@ pub struct Network {
     /// What its new ports start with.
     #[schema(3)]
     pub port_security: bool,
+    /// Its `mtu`, if that is less than hosts will use.
+    #[schema(4)]
+    pub small_mtu: Option<u16>,
     /// The `provider` attributes, if any were given.
     #[schema(10)]
     pub provider: Option<Provider>,
@@ -134,6 +137,9 @@ pub struct SubnetPool {
     /// The longest.
     #[schema(5)]
     pub max_length: u8,
+    /// The most addresses that its subnets may have together. Zero is no limit.
+    #[schema(6)]
+    pub quota: Option<u64>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -192,6 +198,9 @@ pub struct Port {
     /// No other port had its device name when it was made. Release 0.1.0 did not see to that.
     #[schema(9)]
     pub had_unique_name: bool,
+    /// Those of a router's interface, which clients expect back. No host applies them.
+    #[schema(10)]
+    pub unenforced: Option<Box<PortSecurity>>,
     /// It was made with an empty list of addresses, so Nova must not demand one.
     #[schema(20)]
     pub is_unaddressed: bool,
@@ -226,6 +235,23 @@ impl Port {
     pub fn place(&mut self, version: Version) {
         (self.placed_at, self.detail_mut().placement) = (version, version);
     }
+}
+
+/// A port's firewall and anti-spoofing settings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct PortSecurity {
+    /// `port_security_enabled`.
+    #[schema(1)]
+    pub is_enabled: bool,
+    /// Its security groups.
+    #[schema(2)]
+    pub groups: Vec<Id>,
+    /// Its allowed address pairs.
+    #[schema(3)]
+    pub address_pairs: Vec<model::AddressPair>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A port's binding to a host, as Nova sees it.
@@ -324,6 +350,44 @@ pub struct Rule {
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
+}
+
+/// The template of a rule that new security groups get.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+pub struct DefaultRule {
+    /// The standard attributes.
+    #[schema(1)]
+    pub common: Common,
+    /// No host is sent it. The new group takes the place of any group that it names.
+    #[schema(2)]
+    pub object: model::Rule,
+    /// As in [`Rule`].
+    #[schema(3)]
+    pub protocol: Option<String>,
+    /// As in [`Rule`].
+    #[schema(4)]
+    pub prefix: Option<String>,
+    /// Whether a project's default group gets it.
+    #[schema(5)]
+    pub in_default: bool,
+    /// Whether other groups do.
+    #[schema(6)]
+    pub in_others: bool,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
+impl DefaultRule {
+    pub(crate) fn new(rule: Rule, in_default: bool, in_others: bool) -> Self {
+        let Rule { common, object, protocol, prefix, unknown } = rule;
+        Self { common, object, protocol, prefix, in_default, in_others, unknown }
+    }
+
+    pub(crate) fn to_rule(&self) -> Rule {
+        let Self { common, object, protocol, prefix, .. } = self.clone();
+        Rule { common, object, protocol, prefix, unknown: Unknown::NONE }
+    }
 }
 
 /// A floating IP. Hosts learn of it through the port that it leads to.
