@@ -55,6 +55,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
 - [reappearing-guests](reappearing-guests.md): how a stale host can tell that a VM has been away, and what proves a boot.
 - [stays](stays.md): one table for each run of a guest, in place of rules for merging; the rival that kept them.
+- [nat-state](nat-state.md): taking a table by the name of its guest's process, in place of inference from bindings, RARPs and timers.
 - [hook](hook.md): how the hypervisor says where a guest came from; namespaces; what a missing hook looks like.
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.

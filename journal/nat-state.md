@@ -1,0 +1,68 @@
+# A table follows its guest's memory
+
+## The problem
+
+Up to release 0.2.0, a host worked out where a guest had been from its bindings, and took the tables of those hosts in order
+([stays](stays.md)). But bindings say where a guest *may* run, not where it did. So the host also guessed: from RARPs whether a guest had
+booted, from TCP's numbers whether a flow was still the same, and from timers whether a frame was late. There were ten rules and five assumptions,
+and each sweep of the simulator added an exception.
+
+Six known histories still gave a live connection a second translation: a guest whose absence nothing showed ([C6](bugs/C6-emulated-vms.md),
+[C9](bugs/C9-late-announcement.md)), one that lingered on its old host, and three on a host that had missed a move. The arguments that no fix
+was possible all assumed that no host asks the hypervisor.
+
+The wait for UDP was documented as 191 s, and had no bound. On the real cores, with no gateway answering queries:
+
+| history | no new UDP for |
+|---|---|
+| a plain loss of state | 193 s |
+| the same, with the agent down for 100 s | 293 s |
+| the same, with a move from a silent host | 343 s |
+| no loss, but a pending move to a silent former host | all 4,000 s that were tried |
+
+## The decision
+
+The hypervisor knows where a guest's memory came from. So it [names each process](hook.md), and a table is taken only by name. Where the named table
+cannot be had, only the store lets the guest go on. [NAT state](../docs/internals/nat-state.md) has the seven rules. Ranges, pulls, chunks, the copy
+ahead and the gateways' record stayed. Hyper-V's switch works in the same way: the hypervisor saves a port's state with the VM.
+
+The rules were first written as [a model](../crates/lab/modelcheck/README.md), which broke four drafts, all in rules 4 to 6. Each of its 20 clauses,
+taken away, gives a wrong answer within 16 steps.
+
+## The options that lost
+
+| option | why not |
+|---|---|
+| Keep the rules, and state the fault model | Nova avoids three of the six histories. The others, the lost connections and the endless wait would stay, and every new kind of flow would meet all ten rules. |
+| The hook says only "booted", and bindings give the order | The model still finds a second translation when two hosts and a gateway are equally stale. The whole walk would stay. |
+| A run without a report counts as resumed, with NAT | A host without the hook passes the old name on, and the next takes a stale table: 11 steps in the model. |
+| Gateways as arbiters | A gateway can be as stale as the host. To arbitrate, a flow would need one fixed gateway or a quorum. |
+| UDP's public port as a pure function | With 50 sockets to one server, 1 new one in 10 collides in 512 ports. Dropping it fails without any fault. |
+| Copy each flow before its first use | That cost 1.9 to 15 messages a connection ([nat](nat.md)). And the wrong answers came from stale copies, not missing ones. |
+| After a fall back, pull the table back | The first draft. A late pull put the tables in the wrong order, in 11 steps. It also needs the host that has just failed. |
+| Delete the gateways' record too | Safe in the model, and 2,500 lines less. But every loss of state would then cost the 193 s. |
+
+## What the model did not have
+
+The model has no hosts, config or packets in flight between hosts. The simulator and the old tests' histories found these in the first build:
+
+| what went wrong | the rule now |
+|---|---|
+| **A wrong translation.** The old host passed on a SYN from a guest that had fallen back to it. Both hosts then gave out the same public port. | A frame that the old host passes on opens no translation. |
+| The new host told the old one to drop a table that it had taken. The guest then fell back, to a run that lacked the same table. | Taken tables stay until the activation. |
+| A guest crossed a host whose config lagged, so that host never attached to it, and the chain of names broke. | A report of an ended run leaves an empty table that names its parent. |
+| After an evacuation from a silent host, a gateway without a relay went on sending to that host. Only the walk had told it. | The new host tells the gateways of its binding. |
+| A VM that forwards for others hands back datagrams that outlast its own boot, and that no gateway records. | After any run but the port's first, it waits them out. |
+
+The tunnel header had no room for the life and the term. They go in the frame's two MAC addresses, which a gateway never reads.
+
+## What it gains, and what it costs
+
+Three of the six histories now keep their connections, and three are drops. Three kinds of lost connection have gone too: a download whose
+acknowledgements leap, a move back, and an abandoned move. Each is a test in `crates/core/datapath/tests/host`. The wait is 193 s in the first three histories
+above, counted from the last term, and the fourth has none.
+
+- Every hypervisor needs the hook.
+- A host that loses a running guest's table while the store is down gives it no NAT until the store is back. Before, the gateways could vouch for it.
+- A fall back costs UDP a write and a query, or 193 s beside a dead gateway.
+- If the old host is silent when the guest arrives, TCP waits for it. Before, a copy served segments whose numbers fitted.
