@@ -183,10 +183,25 @@ impl Edit<'_> {
         Err(Error::new(409, "UpgradeInProgress", message))
     }
 
+    /// The same for a feature that does an older process no lasting harm, and so need not wait
+    /// while no relay reports.
+    pub(crate) fn require_no_upgrade(
+        &self,
+        to: Format,
+        feature: &str,
+        caller: &Caller,
+    ) -> Result<(), Error> {
+        if self.cloud.is_upgrading_to(to) {
+            self.require_format(to, feature, caller)
+        } else {
+            Ok(())
+        }
+    }
+
     /// The tenant in which to look for `uuid`: another one as it is stored, or else this one as edited.
     pub(crate) fn owner_of(&self, uuid: &str) -> Cow<'_, Tenant> {
         let other = directory::locate(uuid).filter(|object| object.tenant != self.id());
-        let other = other.and_then(|object| self.cloud.tenant(object.tenant));
+        let other = other.and_then(|object| directory::tenant_by_id(self.cloud, object.tenant));
         other.map_or(Cow::Borrowed(&self.draft.tenant), Cow::Owned)
     }
 
@@ -273,7 +288,9 @@ impl Edit<'_> {
         (keyring.exposure.oldest, keyring.exposure.newest) = (thefts, thefts);
         self.put(Id::SECRET, Object::Keyring(keyring));
         if self.id() != TenantId::FLEET {
-            for (id, resource) in bootstrap::default_group(bootstrap::IDS, self.cloud.now()) {
+            for (id, resource) in bootstrap::resources(project, self.cloud) {
+                let head = &mut self.draft.tenant.head;
+                head.last_id = head.last_id.max(id);
                 self.put(id, resource);
             }
         }

@@ -71,6 +71,11 @@ impl<'a> Fields<'a> {
         self.get(name).filter(|field| !field.value.is_null())
     }
 
+    /// A field that is present, and neither null nor empty text, list or object.
+    pub fn filled(self, name: &str) -> Option<Field<'a>> {
+        self.get(name).filter(|field| !field.is_empty())
+    }
+
     pub fn require(self, name: &str) -> Result<Field<'a>> {
         self.given(name).ok_or_else(|| {
             let reason = format!("Required attribute '{name}' not specified");
@@ -88,6 +93,11 @@ impl<'a> Fields<'a> {
         read: impl FnOnce(Field<'a>) -> Result<T>,
     ) -> Result<Option<T>> {
         self.given(name).map(read).transpose()
+    }
+
+    /// For a field that clients send as null, and that Meshgate cannot set.
+    pub fn unset(self, name: &str, otherwise: &str) -> Result<()> {
+        self.given(name).map_or(Ok(()), |field| Err(field.invalid(otherwise)))
     }
 
     /// Overwrites `place` if the field is present.
@@ -114,6 +124,21 @@ pub struct Field<'a> {
 impl<'a> Field<'a> {
     pub fn invalid(self, reason: impl Display) -> Error {
         Error::invalid(self.name, reason)
+    }
+
+    pub fn is_empty(self) -> bool {
+        match self.value {
+            Value::Null => true,
+            Value::String(text) => text.is_empty(),
+            Value::Array(items) => items.is_empty(),
+            Value::Object(map) => map.is_empty(),
+            Value::Bool(_) | Value::Number(_) => false,
+        }
+    }
+
+    /// Null, if it is empty. Neutron reads some attributes so, whatever their type.
+    pub fn empty_as_null(self) -> Self {
+        if self.is_empty() { Self { value: &Value::Null, ..self } } else { self }
     }
 
     /// The value as an error shows it.
@@ -143,15 +168,20 @@ impl<'a> Field<'a> {
     /// Neutron also takes a boolean or a number written as text.
     pub fn boolean(self) -> Result<bool> {
         match self.shown().to_ascii_lowercase().as_str() {
-            "true" | "1" => Ok(true),
-            "false" | "0" => Ok(false),
+            "true" | "t" | "yes" | "y" | "on" | "1" => Ok(true),
+            "false" | "f" | "no" | "n" | "off" | "0" => Ok(false),
             _ => Err(self.is_not("a boolean")),
         }
     }
 
     pub fn integer(self) -> Result<i64> {
-        let from_text = || self.value.as_str()?.parse().ok();
-        self.value.as_i64().or_else(from_text).ok_or_else(|| self.is_not("an integer"))
+        let from_text = || self.value.as_str()?.trim().parse().ok();
+        let whole = || self.value.as_f64().filter(|it| it.fract() == 0.0).map(|it| it as i64);
+        self.value
+            .as_i64()
+            .or_else(from_text)
+            .or_else(whole)
+            .ok_or_else(|| self.is_not("an integer"))
     }
 
     pub fn integer_in<T>(self, range: RangeInclusive<T>) -> Result<T>
@@ -183,26 +213,43 @@ impl<'a> Field<'a> {
         self.ipv4().map(IpAddr::V4)
     }
 
+    /// An address of either family, perhaps with a prefix length or a netmask. Host bits are kept.
+    pub fn any_prefix(self) -> Result<IpNet> {
+        let text = self.str()?;
+        let read = || {
+            let Some((address, rest)) = text.split_once('/') else {
+                return text.parse::<IpAddr>().ok().map(IpNet::from);
+            };
+            match rest.parse() {
+                Ok(length) => IpNet::new(address.parse().ok()?, length).ok(),
+                Err(_) => IpNet::with_netmask(address.parse().ok()?, rest.parse().ok()?).ok(),
+            }
+        };
+        read().ok_or_else(|| self.is_not("a valid CIDR, such as 10.0.0.0/24"))
+    }
+
     /// A range with its prefix length. Host bits are cleared, as Neutron does.
     pub fn cidr(self) -> Result<Ipv4Net> {
-        match self.str()?.parse() {
-            Ok(IpNet::V4(range)) => Ok(range.trunc()),
-            Ok(IpNet::V6(_)) => Err(self.invalid(NO_IPV6)),
-            Err(_) => Err(self.is_not("a valid CIDR, such as 10.0.0.0/24")),
+        match self.any_prefix()? {
+            IpNet::V4(range) if self.str()?.contains('/') => Ok(range.trunc()),
+            IpNet::V4(_) => Err(self.is_not("a valid CIDR, such as 10.0.0.0/24")),
+            IpNet::V6(_) => Err(self.invalid(NO_IPV6)),
         }
     }
 
-    pub fn cidr_or_address(self) -> Result<IpNet> {
-        if self.str()?.contains('/') {
-            self.cidr().map(IpNet::V4)
-        } else {
-            self.address().map(IpNet::from)
-        }
-    }
-
+    /// Also as `fa16.3e00.0001`, `fa163e000001` or `2:0:0:0:0:1`.
     pub fn mac(self) -> Result<Mac> {
-        let mac = self.str()?.parse().ok().filter(|mac: &Mac| mac.is_unicast());
-        mac.ok_or_else(|| self.is_not("a valid unicast MAC address"))
+        let groups: Vec<_> = self.str()?.split([':', '-', '.']).collect();
+        let width = 12 / groups.len();
+        let fits = |group: &&str| {
+            (if width == 12 { 12 } else { 1 }..=width).contains(&group.len())
+                && group.bytes().all(|digit| digit.is_ascii_hexdigit())
+        };
+        let digits: String = groups.iter().map(|group| format!("{group:0>width$}")).collect();
+        let is_valid = matches!(groups.len(), 1 | 2 | 3 | 6) && groups.iter().all(fits);
+        let number = u64::from_str_radix(&digits, 16).ok().filter(|_| is_valid);
+        let mac = number.map(u64::to_be_bytes).map(|[_, _, bytes @ ..]| Mac(bytes));
+        mac.filter(|mac| mac.is_unicast()).ok_or_else(|| self.is_not("a valid unicast MAC address"))
     }
 
     pub fn object(self, allowed: &[&str]) -> Result<Fields<'a>> {

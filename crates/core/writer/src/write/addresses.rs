@@ -208,20 +208,6 @@ impl Claims for Addresses<'_> {
         Ok(address)
     }
 
-    fn claim_back(&mut self, address: Ipv4Addr, owner: ObjectRef) -> bool {
-        let is_free = match self.pool.get(address) {
-            Some(Claim::Held(_)) => false,
-            Some(&Claim::Released(by, at)) => {
-                by == self.tenant || at.epoch() < self.version.epoch()
-            }
-            _ => true,
-        };
-        if is_free {
-            self.set(address, Claim::Held(owner));
-        }
-        is_free
-    }
-
     fn release(&mut self, address: Ipv4Addr) {
         self.set(address, Claim::Released(self.tenant, self.version));
     }
@@ -232,7 +218,7 @@ impl Claims for Addresses<'_> {
     }
 
     fn may_grant(&self) -> bool {
-        self.context.view.may_grant()
+        self.context.view.is_open()
     }
 
     fn forgotten_ports(&self) -> Option<TakenPorts> {

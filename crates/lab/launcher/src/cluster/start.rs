@@ -35,13 +35,17 @@ impl Cluster {
         for roles in [&[Role::Store][..], &[Role::Api, Role::Relay]] {
             cluster.bring_up(roles).await?;
         }
+        // No agent outlives a cluster, so an empty store is a new cloud.
+        records::found(cluster.admin(), options.start_timeout).await?;
         let agents: Vec<_> = cluster.agents().map(|member| member.place).collect();
         for agent in records::register(cluster.admin(), &agents, options.start_timeout).await? {
             renew_credentials(options, &cluster.0.folders, agent)?;
         }
         if options.machine == 0 {
             let created = records::ensure_public_network(cluster.admin()).await;
-            created.context("cannot create the public network")?;
+            created
+                .or_else(unless_epoch_awaits_gateways)
+                .context("cannot create the public network")?;
         }
         cluster.bring_up(&[Role::Gateway, Role::Host]).await?;
         Ok(cluster)
@@ -102,8 +106,8 @@ impl Cluster {
         if !member.place.id.role.is_agent() {
             let (url, request) =
                 (format!("http://{}", member.place.metrics()), Request::get("/healthz"));
-            self.probe().send(&url, None, &request, HEALTH_TIMEOUT).await.into_result()?;
-            return Ok(());
+            let reply = self.probe().send(&url, None, &request, HEALTH_TIMEOUT).await.into_result();
+            return reply.map(drop).or_else(|error| unless_epoch_awaits_gateways(error.into()));
         }
         match member.ask(&Query::Versions).await? {
             Answer::Versions(agent) if agent.connected && agent.in_service => Ok(()),
@@ -116,4 +120,9 @@ impl Cluster {
 fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// The gateways start last, so a cluster that was stopped just after a restore must get past this.
+fn unless_epoch_awaits_gateways(error: anyhow::Error) -> Result<()> {
+    if format!("{error:#}").contains("has not opened yet") { Ok(()) } else { Err(error) }
 }
