@@ -45,9 +45,7 @@ impl HostDevices {
     }
 
     pub fn set_placement(&mut self, port: ObjectRef, placement: Option<Version>) {
-        if placement.is_none() {
-            self.attached.remove(&port);
-        }
+        self.attached.remove(&port);
         if let Some(placement) = placement.filter(|_| has_device(port, self.agent)) {
             self.ports.insert(port, placement);
         } else {
