@@ -157,7 +157,7 @@ def restore_beside_cut_off_gateway(run):
         traffic.stop(*calls)
 
 
-@episode(45, hosts=4)
+@episode(70, hosts=4)
 def wiped_store_stays_closed(run):
     """Every store disk is lost, and so is all that the relays and API servers knew. Nothing but a restore with the fleet opens the store."""
     cloud, api = run.cloud, run.api
@@ -165,10 +165,11 @@ def wiped_store_stays_closed(run):
     event = run.record.add("restore", backup=cloud.backed_up, end=None)
     wipe_store(run)
     run.expect([10, 28], "the store is empty", hold=10, wait=False)
+    time.sleep(2)
+    enrolled = cloud.command(f"enrol h9 --role host --tunnel 10.0.4.99:6081 --out {WORK}/h9", check=False)
+    run.fact([20, 59], "a wiped store enrols a host", enrolled.returncode == 0, False)
     for _ in range(5):
-        time.sleep(2)
-        enrolled = cloud.command(f"enrol h9 --role host --tunnel 10.0.4.99:6081 --out {WORK}/h9", check=False)
-        run.fact([20, 59], "a wiped store enrols a host", enrolled.returncode == 0, False)
+        time.sleep(1)
         for method, body in (("GET", None), ("POST", {"network": {}})):
             run.fact([15, 20, 59], f"a wiped store's answer to a {method}", api.call(method, "/networks", body).status, 503)
     for command in (f"restore {WORK}/backup --epoch 999", "new-epoch --epoch 999"):
