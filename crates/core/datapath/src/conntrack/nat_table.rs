@@ -177,11 +177,12 @@ impl NatTable {
             || !self.past.knows_active_ranges(latest) && !self.past.term.is_some_and(is_ahead)
     }
 
-    /// Rule 5. Its flows of datagrams must be gone.
+    /// Rule 5. Its flows of datagrams must be gone, unless it `follows` the table's own.
     pub fn begin_term(&mut self, number: Id, follows: Option<Id>, now: Time) {
-        debug_assert_eq!(self.past.datagrams, Coverage::Barred);
         (self.past.term, self.past.follows) = (Some(number), follows);
-        (self.past.datagrams, self.term_since) = (Coverage::Partial, now);
+        if self.past.datagrams == Coverage::Barred {
+            (self.past.datagrams, self.term_since) = (Coverage::Partial, now);
+        }
     }
 
     /// Rule 4. The flows themselves must go next.
@@ -191,8 +192,10 @@ impl NatTable {
     }
 
     /// What is left of it without its flows. They were later than any earlier table's, so it takes none.
+    /// But one whose guest has yet to come has had no flows.
     #[must_use]
     pub fn lost(self) -> Self {
-        Self { past: Past::default(), whole_at: None, ..self }
+        let lacks = self.past.lacks.filter(|_| !self.has_met_guest);
+        Self { past: Past { lacks, ..Past::default() }, whole_at: None, ..self }
     }
 }

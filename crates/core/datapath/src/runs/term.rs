@@ -67,15 +67,17 @@ impl TermRequests {
 }
 
 fn begin(table: NatTable, Term { number, follows, .. }: Term, cx: &mut Context) {
-    match table.past.datagrams {
-        // A kill in the middle of a handover may have left some.
-        Coverage::Barred => handover::remove_datagrams(cx.index, cx),
-        Coverage::Partial | Coverage::Whole => handover::forget_datagrams(cx.index, cx),
-    }
     // A restore may have erased a term in between. Ids only rise, so the port's own dates a boot's term.
     let epoch = |id: Id| Version(id.0).epoch();
     let is_vouched = epoch(follows.max(cx.ownership().port.id)) == epoch(number);
-    let now = cx.host.now;
-    cx.update_table(cx.index, |it| it.begin_term(number, is_vouched.then_some(follows), now));
+    let (follows, now) = (is_vouched.then_some(follows), cx.host.now);
+    match table.past.datagrams {
+        // A kill in the middle of a handover may have left some.
+        Coverage::Barred => handover::remove_datagrams(cx.index, cx),
+        // Its parent's table came while it asked, and no term lies between.
+        _ if follows.is_some() && follows == table.past.term => {}
+        Coverage::Partial | Coverage::Whole => handover::forget_datagrams(cx.index, cx),
+    }
+    cx.update_table(cx.index, |it| it.begin_term(number, follows, now));
     cx.emit(Effect::Count(Counter::TermsBegun));
 }

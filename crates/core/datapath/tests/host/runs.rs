@@ -227,3 +227,29 @@ fn a_table_without_room_for_its_parents_flows_opens_nothing_on_their_ports() {
     world.wait(20_000);
     assert!(world.connect(vm, SERVER, TCP).is_none());
 }
+
+#[test]
+fn a_table_that_comes_before_the_term_that_was_asked_for_stays_whole() {
+    let (mut world, vm, all) = talking();
+    isolate(&mut world, 0);
+    world.ignore_queries();
+    world.store_down = true;
+    world.move_to(vm, 1);
+    world.wait(600);
+    heal(&mut world);
+    assert!(world.cloud.answer(world.lost_ask.unwrap()));
+    world.publish();
+    assert_eq!(world.count("terms_begun"), 1);
+    assert!(all.iter().all(|it| world.works(it)) && world.connect(vm, SERVER, UDP).is_some());
+}
+
+#[test]
+fn a_run_that_loses_its_table_before_its_guest_comes_still_takes_its_parents() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.migrate(vm, 1);
+    world.restart(1, Disk::Empty);
+    world.store_down = true;
+    world.send_rarp(vm);
+    assert!(all.iter().all(|it| world.works(it)));
+}

@@ -74,8 +74,13 @@ impl World {
 
     /// Rule 5: only the store lets a table go on without its past.
     pub(super) fn grant(&mut self, id: u8, setup: &Setup) {
+        let follows = self.store_term;
         self.store_term += setup.has(Grant) as u8;
         let (term, table) = (self.store_term, self.at(id));
+        if table.term == Some(follows) {
+            // Its parent's table came while it asked, and no term lies between.
+            return table.term = Some(term);
+        }
         if table.term.is_some() && !setup.is_tcp() {
             // Another table has had a later term, and so perhaps the guest.
             table.forget_datagrams(setup);

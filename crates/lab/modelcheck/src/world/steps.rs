@@ -174,9 +174,9 @@ impl World {
             // Nova activates a binding only once the migration's source has ended.
             let is_prepared = self.paused != NONE && id == self.running;
             let may_grant = !(is_prepared && setup.remembers && setup.has(ActiveOnly));
-            let needs_grant =
-                table.term.is_none() || !setup.is_tcp() && table.term < Some(self.store_term);
-            if needs_grant && table.seen && may_grant && self.left.grants > 0 {
+            // A table that has the latest term may have asked before it took that from its parent.
+            let may_have_asked = table.term.is_none() || !setup.is_tcp();
+            if may_have_asked && table.seen && may_grant && self.left.grants > 0 {
                 step(Step::Grant { run: id }, &|w| {
                     w.left.grants -= 1;
                     // After a second grant, or one out of Nova's order, datagrams may need the gateways.
