@@ -4,7 +4,8 @@
 //! new connection. Any other packet from a gateway proves nothing, since the way there may be broken,
 //! or the gateway withdrawn. The host probes when packets that call for an answer get none, and when
 //! it goes on sending without proof. If it has had no sign of its gateway lately, its packets wait for
-//! the reply. So a host that is idle, or whose new connections are answered, sends no probes.
+//! the reply. So a host that is idle sends no probes. Nor does one whose new connections are answered,
+//! as long as it also hears its own gateway. An answer by another does not show that this one can send.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -20,6 +21,13 @@ const SILENCE: Millis = Millis(100);
 
 /// How long a host goes on sending without new proof, before it probes.
 const PROOF_LIFE: Millis = Millis(400);
+
+/// A host whose answers all come by other gateways probes its own after this long, and again at this gap.
+const UNHEARD: Millis = Millis(1_000);
+const UNHEARD_GAP: Millis = Millis(150);
+
+/// From then on those answers are no proof.
+const MAX_UNHEARD: Millis = Millis(1_400);
 
 /// How often a host that had to leave its first choice asks whether that is back, while it sends.
 const HOMING_GAP: Millis = Millis(2_000);
@@ -74,6 +82,10 @@ pub struct Gateways {
     is_withdrawn: bool,
     /// Which gateway last passed a packet in, and when, unless that is the current one.
     last_heard: Option<(HostId, Time)>,
+    /// When the gateway in use last sent anything, or came into use.
+    current_heard: Time,
+    /// When it is next probed for being unheard, and the earliest time for the probe after that.
+    calling: (Time, Time),
     /// When the first choice is next probed, and the earliest time for the probe after that.
     homing: (Time, Time),
 
@@ -106,6 +118,8 @@ impl Gateways {
             latest: 0,
             is_withdrawn: false,
             last_heard: None,
+            current_heard: Time::ZERO,
+            calling: (Time::NEVER, Time::ZERO),
             homing: (Time::NEVER, Time::ZERO),
 
             unanswered: None,
@@ -162,6 +176,7 @@ impl Gateways {
         let is_current = self.is_current(gateway);
         self.last_heard = (!is_current).then_some((gateway, now));
         if is_current {
+            self.current_heard = now;
             self.trust(now);
         }
         if self.has_proof(now) && self.probes_sent == 0 && (is_current || !self.awaits_proof) {
@@ -171,7 +186,10 @@ impl Gateways {
 
     /// A new connection has had its first answer, by whichever gateway.
     pub fn answered(&mut self, now: Time) {
-        if !self.is_withdrawn {
+        if now >= (self.current_heard + UNHEARD).max(self.calling.1) {
+            self.calling = (now, now + UNHEARD_GAP);
+        }
+        if !self.is_withdrawn && now < self.current_heard + MAX_UNHEARD {
             self.prove(self.current, now);
         }
     }
@@ -181,6 +199,9 @@ impl Gateways {
         let Ok(at) = self.list.binary_search_by_key(&gateway, |(host, _)| host.id) else { return };
         if at == self.home() || self.is_withdrawn {
             (self.current, self.is_withdrawn) = (at, false);
+        }
+        if at == self.current {
+            self.current_heard = now;
         }
         self.prove(at, now);
     }
@@ -225,7 +246,7 @@ impl Gateways {
 
     /// When there is next something to do.
     pub fn due(&self) -> Time {
-        self.probe_at.min(self.release_at).min(self.homing.0)
+        self.probe_at.min(self.release_at).min(self.homing.0).min(self.calling.0)
     }
 
     /// Whether there has been no sign of the gateway for so long that packets should wait for a probe.
@@ -264,7 +285,9 @@ impl Gateways {
     }
 
     pub fn choose(&mut self, expectation: Expectation, now: Time) -> Option<HostRef> {
-        self.current = self.best(now);
+        if self.best(now) != self.current {
+            (self.current, self.current_heard) = (self.best(now), now);
+        }
         if self.current != self.home() && now >= self.homing.1 {
             self.homing = (now, now + HOMING_GAP);
         }
@@ -298,11 +321,14 @@ impl Gateways {
     /// The gateways to probe now.
     pub fn take_due_probes(&mut self, now: Time) -> Vec<HostRef> {
         if now < self.probe_at {
-            if now < self.homing.0 {
-                return Vec::new();
+            let (home, mut due) = (self.home(), Vec::new());
+            for (at, (time, _)) in [(home, &mut self.homing), (self.current, &mut self.calling)] {
+                if now >= *time {
+                    *time = Time::NEVER;
+                    due.extend(self.list.get(at).map(|&(gateway, _)| gateway));
+                }
             }
-            self.homing.0 = Time::NEVER;
-            return self.list.get(self.home()).map_or_else(Vec::new, |&(home, _)| vec![home]);
+            return due;
         }
         let (count, current) = (self.list.len(), self.current);
         let width = if self.release_at == Time::NEVER { PER_PROBE } else { PER_CHECK };

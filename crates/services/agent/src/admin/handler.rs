@@ -152,6 +152,15 @@ fn serve_http(head: &str, status: RelayStatus, workers: &mut impl Workers) -> St
                 Some(why) => ("503 Service Unavailable", format!("{why}\n")),
             }
         }
+        (Some("GET"), Some("/med")) => {
+            match workers
+                .inspect(|role, _| role.med(now()).ok_or_else(|| role.why_unhealthy(now())))
+            {
+                Ok(med) => ("200 OK", format!("{med}\n")),
+                Err(Some(why)) => ("503 Service Unavailable", format!("{why}\n")),
+                Err(None) => ("404 Not Found", "only a gateway has a MED\n".into()),
+            }
+        }
         _ => ("404 Not Found", "try GET /metrics or GET /healthz\n".into()),
     };
     format!(

@@ -4,9 +4,11 @@
 //! it tells each host that probes it or sends to it, and fails `/healthz`.
 //!
 //! A gateway withdraws if it can carry nothing at all, or if another one that it hears is better off.
-//! So when all of them have the same trouble, all stay.
+//! So when all of them have the same trouble, all stay. One that is cut off from the others cannot tell
+//! whether they have died. It stays, and tells the border router by its [MED](Doubts::med) to prefer any other.
 
 pub(super) mod detours;
+mod panel;
 pub(super) mod peering;
 mod probes;
 pub(super) mod slowness;
@@ -16,7 +18,7 @@ use std::time::Duration;
 use meshgate_model::HostId;
 use meshgate_schema::Schema;
 
-use self::peering::Silence;
+use self::{panel::Reach, peering::Silence};
 use super::position::Position;
 
 const fn ms(count: u64) -> Duration {
@@ -91,14 +93,38 @@ impl UplinkState {
 pub enum Withdrawal {
     /// Its uplink is down, or is worse than another gateway's.
     Uplink,
-    /// It reaches no host, while another gateway does or none answers.
+    /// It reaches under half as many hosts as another gateway, or no agent at all.
     Underlay,
+    /// It loses packets on the way to the hosts or back, and another gateway does not.
+    Lossy,
     /// No relay speaks to it, while one speaks to another gateway.
     NoRelay,
     /// Its relay has lost the store, and another gateway has newer config.
     Stale,
     /// Its packets wait, while most other gateways carry as many without a wait.
     Slow,
+}
+
+/// Why the border router should prefer another gateway, if it has one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Doubts {
+    pub is_withdrawn: bool,
+    /// Some gateway does not answer, and may be better off in the next two respects.
+    pub misses_gateway: bool,
+    pub is_stale: bool,
+    pub misses_most_hosts: bool,
+}
+
+impl Doubts {
+    /// BGP's multi-exit discriminator: the lower, the more preferred. It has few steps, so that gateways which
+    /// are as well as each other share the traffic.
+    pub fn med(self) -> u32 {
+        match self {
+            Self { is_withdrawn: true, .. } => 200,
+            Self { misses_gateway: false, .. } => 0,
+            _ => 100 * u32::from(self.is_stale) + 50 * u32::from(self.misses_most_hosts),
+        }
+    }
 }
 
 /// What a gateway says of itself in reply to a probe.
@@ -120,6 +146,9 @@ pub(super) struct HealthReport {
     /// Since its config was last known to be current.
     #[schema(6)]
     age: Duration,
+    /// Release 0.2.0 sends none.
+    #[schema(7)]
+    reach: Option<Reach>,
 }
 
 impl HealthReport {
@@ -134,9 +163,21 @@ impl HealthReport {
                 self.silent_rounds >= SILENT_ROUNDS && other.silent_rounds < ROUNDS_MARGIN;
             return is_worse.then_some(Withdrawal::Underlay);
         }
+        let reaches = self.reach.zip(other.reach);
+        if let Some((own, other)) = reaches
+            && (own.is_far_less_than(other) || other.is_far_less_than(own))
+        {
+            return own.is_far_less_than(other).then_some(Withdrawal::Underlay);
+        }
         if self.uplink.rank() != other.uplink.rank() {
             return (self.uplink.rank() < other.uplink.rank()).then_some(Withdrawal::Uplink);
         }
+        let is_lossy = reaches.is_some_and(|(own, other)| own.loses_far_more_than(other))
+            && other.has_older_config_than(self).is_none();
+        self.has_older_config_than(other).or(is_lossy.then_some(Withdrawal::Lossy))
+    }
+
+    fn has_older_config_than(&self, other: &Self) -> Option<Withdrawal> {
         let has_more = other.position > self.position;
         let is_cut_off = self.silence >= RELAY_SILENCE
             && other.silence < RELAY_SILENCE
@@ -202,7 +243,7 @@ impl Health {
         &self,
         in_service: bool,
         position: Position,
-        silence: Silence,
+        (silence, reach): (Silence, Reach),
         now: Duration,
     ) -> HealthReport {
         let since = |at: Option<Duration>| at.map_or(Duration::MAX, |at| now.saturating_sub(at));
@@ -213,6 +254,7 @@ impl Health {
             position,
             silence: since(self.heard_at),
             age: since(self.current_at),
+            reach: Some(reach),
         }
     }
 
@@ -264,7 +306,15 @@ mod tests {
             let mut position = Position::default();
             position.advance(Version::ZERO, Version(changes));
             let (silence, age) = (ms(silence), ms(age));
-            HealthReport { in_service: true, uplink, silent_rounds: 1, position, silence, age }
+            HealthReport {
+                in_service: true,
+                uplink,
+                silent_rounds: 1,
+                position,
+                silence,
+                age,
+                reach: None,
+            }
         };
         let well = state(Up, 9, 100, 200);
         let (lost, silent) =

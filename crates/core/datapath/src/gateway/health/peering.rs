@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
 use meshgate_model::{Epoch, HostId, HostRef, Revision};
 use meshgate_schema::Schema;
 
-use super::{HealthReport, Position, slowness::Load};
+use super::{HealthReport, Position, panel::Panel, slowness::Load};
 
 const ROUND: Duration = Duration::from_millis(100);
 
@@ -19,6 +19,9 @@ pub(super) const REPORT_LIFE: Duration = Duration::from_millis(450);
 /// A gateway that has no trouble asks the others only in one round of this many.
 const QUIET_ROUNDS: u32 = 5;
 
+/// A gateway is missed once it has answered neither of the last two quiet rounds.
+const MISSED_AFTER: Duration = Duration::from_secs(1);
+
 /// How many further hosts a round tries, while the one that last answered does not.
 const HOSTS_PER_ROUND: usize = 8;
 
@@ -27,9 +30,12 @@ const HOSTS_PER_ROUND: usize = 8;
 pub(in crate::gateway) struct PeerRequest {
     /// Tells this process's requests from those of an earlier one, which had another clock.
     #[schema(1)]
-    nonce: u64,
+    pub(super) nonce: u64,
     #[schema(2)]
     pub sent: Duration,
+    /// Counts the probes to one host of the [`Panel`]. It is zero in any other.
+    #[schema(3)]
+    pub number: u64,
 }
 
 /// What a gateway says of itself.
@@ -101,6 +107,7 @@ pub(in crate::gateway) struct Peering {
     /// The last of the further hosts that were tried.
     cursor: HostId,
     pub silence: Silence,
+    pub panel: Panel,
 }
 
 type Agents = BTreeMap<HostId, SocketAddr>;
@@ -133,13 +140,15 @@ impl Peering {
                 probes.extend(self.echoer.map(|host| (host, id)));
             }
         }
-        probes.extend(self.echoer.map(|host| (host, me)));
+        probes.extend(self.echoer.filter(|it| !self.panel.has(it.id)).map(|host| (host, me)));
         if !std::mem::take(&mut self.has_echo) {
             let later = hosts.range((Bound::Excluded(self.cursor), Bound::Unbounded));
             for (&id, &tunnel) in later.chain(hosts.range(..=self.cursor)).take(HOSTS_PER_ROUND) {
                 self.cursor = id;
                 let host = HostRef { id, tunnel };
-                probes.extend((Some(host) != self.echoer).then_some((host, me)));
+                probes.extend(
+                    (Some(host) != self.echoer && !self.panel.has(id)).then_some((host, me)),
+                );
             }
         }
         let Silence { of_hosts, of_gateways } = &mut self.silence;
@@ -148,7 +157,7 @@ impl Peering {
             (*of_gateways, self.asked_at) = (of_gateways.saturating_add(1), now);
         }
         self.next_round = now + ROUND;
-        (PeerRequest { nonce: self.nonce, sent: now }, probes)
+        (PeerRequest { nonce: self.nonce, sent: now, number: 0 }, probes)
     }
 
     /// Whether the present round is for every gateway, and not only for the silent ones.
@@ -165,6 +174,7 @@ impl Peering {
     pub fn take_echo(&mut self, host: HostRef, request: PeerRequest) {
         if request.nonce == self.nonce {
             (self.echoer, self.has_echo, self.silence.of_hosts) = (Some(host), true, 0);
+            self.panel.take_echo(host.id, request.number);
         }
     }
 
@@ -178,6 +188,12 @@ impl Peering {
             self.silence.of_gateways = 0;
         }
         is_news
+    }
+
+    /// Whether any other of so many gateways has fallen silent.
+    pub fn misses_any_of(&self, gateways: usize, now: Duration) -> bool {
+        let is_heard = |report: &&PeerReport| now < report.request.sent + MISSED_AFTER;
+        self.reports.values().filter(is_heard).count() + 1 < gateways
     }
 
     /// The reports that were asked for within the last [`REPORT_LIFE`].
@@ -200,8 +216,9 @@ mod tests {
             (1, asked - ROUND, false),
             (2, asked, false),
         ] {
-            let (request, position) = (PeerRequest { nonce, sent: asked }, Position::default());
-            let health = Health::default().report(true, position, Silence::default(), asked);
+            let (request, position) =
+                (PeerRequest { nonce, sent: asked, number: 0 }, Position::default());
+            let health = Health::default().report(true, position, Default::default(), asked);
             let report = PeerReport::new(request, health, Load::default(), position);
             let mut peering = Peering::new(1);
             assert_eq!(peering.take_report(HostId(7), report, now), counts, "{nonce} {now:?}");

@@ -9,9 +9,9 @@ use meshgate_wire::tunnel::{
 };
 
 use super::{
-    HealthReport,
+    Doubts, HealthReport, UplinkState,
     detours::{DetourMessage, MAX_SOUGHT},
-    peering::{PeerReport, PeeringMessage},
+    peering::{PeerReport, PeerRequest, PeeringMessage},
 };
 use crate::{
     Counter, DropReason,
@@ -20,7 +20,24 @@ use crate::{
 
 impl Gateway {
     fn health_report(&self, now: Duration) -> HealthReport {
-        self.health.report(self.in_service(), self.config.position, self.peering.silence, now)
+        let underlay = (self.peering.silence, self.peering.panel.reach());
+        self.health.report(self.in_service(), self.config.position, underlay, now)
+    }
+
+    /// The metric with which to announce the public pool by BGP. `None` if it can carry nothing.
+    pub fn med(&self, now: Duration) -> Option<u32> {
+        let doubts = Doubts {
+            is_withdrawn: self.withdrawal(now).is_some(),
+            misses_gateway: self.peering.misses_any_of(self.config.gateways.len(), now),
+            is_stale: self.health.is_stale(now),
+            misses_most_hosts: self.peering.panel.misses_most(),
+        };
+        (self.in_service() && self.health.uplink != UplinkState::Down).then(|| doubts.med())
+    }
+
+    /// The share of its probes to the hosts that have lately been lost.
+    pub fn probe_loss_percent(&self) -> u32 {
+        self.peering.panel.reach().lost_percent
     }
 
     /// When the next round of probes is due. A gateway that is alone has nobody to compare itself with.
@@ -36,10 +53,20 @@ impl Gateway {
         let agents = (&self.config.gateways, &self.config.hosts);
         let is_in_trouble = !self.in_service()
             || self.slowness.is_in_doubt()
+            || self.peering.panel.misses_most()
+            || self.peering.panel.reach().is_lossy()
             || self.health.is_in_trouble(self.peering.silence, now);
         let (request, probes) = self.peering.begin_round(me, agents, is_in_trouble, now);
         for (by, gateway) in probes {
             self.send_to_peer(by, gateway, PeeringMessage::Request(request), sink);
+        }
+        for (host, number) in self.peering.panel.begin_round(&self.config.hosts) {
+            self.send_to_peer(
+                host,
+                me,
+                PeeringMessage::Request(PeerRequest { number, ..request }),
+                sink,
+            );
         }
         self.detours.patrol(&self.config.hosts, now);
         let (hosts, sought) = self.detours.begin_round(now);
