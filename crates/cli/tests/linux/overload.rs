@@ -7,6 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::{
     cloud::Cloud,
     eventually,
+    stalls::MAX_AGE,
     tenant::{OPEN_PORT, Tenant},
 };
 
@@ -37,7 +38,7 @@ fn what_has_waited_for_a_paused_agent_is_not_delivered() {
         cloud.fleet.run(&format!("kill -STOP {pid}"));
         thread::sleep(Duration::from_millis(200));
         send(b"stale");
-        thread::sleep(Duration::from_millis(300));
+        thread::sleep(MAX_AGE + Duration::from_millis(200));
         cloud.fleet.run(&format!("kill -CONT {pid}"));
         eventually("it is counted", || cloud.counters(host).unwrap()["drops"]["overdue"] != 0);
     }
@@ -70,7 +71,7 @@ fn a_pause_that_begins_as_the_agent_wakes_is_not_taken_for_idle_time() {
             kill_process(agent, Signal::STOP).unwrap();
             thread::sleep(Duration::from_millis(50));
             send(b"stale");
-            thread::sleep(Duration::from_millis(300));
+            thread::sleep(MAX_AGE + Duration::from_millis(200));
             kill_process(agent, Signal::CONT).unwrap();
             Vec::from_iter(std::iter::from_fn(receive)).contains(b"stale")
         };
