@@ -1,11 +1,9 @@
 //! Exit codes that scripts can act on.
 
-use std::{
-    io::{Write, stderr},
-    process::ExitCode,
-};
+use std::process::ExitCode;
 
 use meshgate_client::StatusCode;
+use meshgate_telemetry::end_logging;
 
 use crate::operator::output::one_line;
 
@@ -48,16 +46,19 @@ impl From<Exit> for ExitCode {
     }
 }
 
-/// Prints an error, if it is one, as a single line.
+/// Ends the log, with an error as a single line if it is one.
 pub fn report(result: anyhow::Result<Exit>) -> Exit {
     use meshgate_client::Error::{Refused, Unknown};
     let error = match result {
-        Ok(exit) => return exit,
+        Ok(exit) => {
+            end_logging("");
+            return exit;
+        }
         Err(error) => error,
     };
     // It may quote a tenant's text.
     let lines: Vec<_> = format!("{error:#}").lines().map(one_line).collect();
-    _ = writeln!(stderr(), "error: {}", lines.join("\n"));
+    end_logging(&format!("error: {}\n", lines.join("\n")));
     match error.downcast_ref() {
         Some(Unknown(_) | Refused { status: StatusCode::SERVICE_UNAVAILABLE, .. }) => {
             Exit::Unavailable

@@ -6,7 +6,7 @@ mod logging;
 
 pub use endpoint::{Health, MetricsArgs, Seconds, register_certificate, registry};
 pub use lobby::{MAX_STRANGERS, accept_strangers};
-pub use logging::{LogFormat, init_logging};
+pub use logging::{LogFormat, end_logging, init_logging};
 pub use prometheus_client;
 
 /// Like `println!`, for a command's word on what it has done. A failure to write that does not undo it,
