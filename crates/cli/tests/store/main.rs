@@ -11,4 +11,5 @@ mod identities;
 mod members;
 mod outages;
 mod reboots;
+mod slowness;
 mod writer;

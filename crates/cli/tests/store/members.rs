@@ -154,6 +154,13 @@ impl Members {
         }
     }
 
+    pub fn etcd_pid(&self, member: usize) -> Pid {
+        let supervisor = Pid::from_child(self.supervisors[member].as_ref().unwrap());
+        let is_etcd =
+            |pid: &i32| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"etcd\n");
+        children(supervisor.as_raw_pid()).into_iter().find(is_etcd).and_then(Pid::from_raw).unwrap()
+    }
+
     pub fn signal_supervisor(&self, member: usize, signal: Signal) {
         send(Pid::from_child(self.supervisors[member].as_ref().unwrap()), signal);
     }

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::TIMEOUT;
-use crate::etcd::membership::{GetStatus, ListMembers, Member, Status};
+use crate::etcd::membership::{GetStatus, GetVitals, ListMembers, Member, Status, Vitals};
 use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
 
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -236,19 +236,35 @@ impl Router {
         let known = self.probes.borrow().clone();
         let ask = async |(address, last): (&String, Probe)| {
             let probe = probe(address, &self.tls, last).await;
-            let mut member = describe(address, &probe);
+            let (mut member, mut vitals) = (describe(address, &probe), None);
             // One whose disk hangs goes on naming its last leader, which may be itself.
             if let (Probe::Up(connection, _), true) = (&probe, member.healthy) {
+                let asked = timeout(STATUS_TIMEOUT, connection.call(GetVitals {})).await;
+                vitals = asked.ok().and_then(Result::ok);
                 let read = connection.call(ListMembers { linearizable: true });
                 if !matches!(timeout(READ_TIMEOUT, read).await, Ok(Ok(_))) {
                     (member.healthy, member.leader) = (false, false);
                     member.problem = Some("names a leader but answers no read".into());
                 }
             }
-            member
+            (member, vitals)
         };
-        join_all(self.addresses.iter().zip(known).map(ask)).await
+        blame_slow_disks(join_all(self.addresses.iter().zip(known).map(ask)).await)
     }
+}
+
+/// Names each member whose disk is far slower than another's.
+fn blame_slow_disks(members: Vec<(MemberStatus, Option<Vitals>)>) -> Vec<MemberStatus> {
+    let all = Vec::from_iter(members.iter().filter_map(|(_, vitals)| *vitals));
+    let blame = |(mut member, vitals): (MemberStatus, Option<Vitals>)| {
+        let is_slow = |own: &Vitals| all.iter().any(|other| own.has_far_slower_disk_than(other));
+        if let Some(Vitals { sync_us, syncs, .. }) = vitals.filter(is_slow) {
+            let ms = sync_us / syncs.max(1) / 1_000;
+            member.problem = Some(format!("its disk is slow: a sync takes {ms} ms"));
+        }
+        member
+    };
+    members.into_iter().map(blame).collect()
 }
 
 fn choose(probes: &[Probe]) -> Option<Choice> {

@@ -184,6 +184,62 @@ impl Call for Ping {
     type Response = Done;
 }
 
+/// Only the etcd in `etcd/` answers it, and only under a supervisor.
+#[derive(Clone, Message)]
+pub(crate) struct GetVitals {}
+
+/// What a member has done in the last 1.5 s.
+#[derive(Clone, Copy, Message)]
+pub(crate) struct Vitals {
+    #[prost(uint64, tag = "1")]
+    pub elapsed_us: u64,
+    #[prost(uint64, tag = "2")]
+    pub cpu_us: u64,
+    /// The time in syncs of its log, their number, and how many of them took over 64 ms.
+    #[prost(uint64, tag = "3")]
+    pub sync_us: u64,
+    #[prost(uint64, tag = "4")]
+    pub syncs: u64,
+    #[prost(uint64, tag = "5")]
+    pub slow_syncs: u64,
+}
+
+impl Vitals {
+    const SLOW_SYNC_TIME_US: u64 = 600_000;
+
+    pub fn has_slow_disk(&self) -> bool {
+        self.slow_syncs >= 2 && self.sync_us >= Self::SLOW_SYNC_TIME_US
+    }
+
+    /// Members log the same entries, so their times compare. One that has finished no sync may hang in one.
+    pub fn has_far_slower_disk_than(&self, other: &Self) -> bool {
+        self.has_slow_disk() && other.syncs > 0 && 4 * other.sync_us < self.sync_us
+    }
+
+    /// Whether it uses half of a core.
+    pub fn is_busy(&self) -> bool {
+        2 * self.cpu_us >= self.elapsed_us
+    }
+}
+
+impl Call for GetVitals {
+    const PATH: &'static str = "/meshgate.Member/Vitals";
+    const NEEDS_LEADER: bool = false;
+    type Response = Vitals;
+}
+
+/// Asks the leader to hand over, once that member has all of its log.
+#[derive(Clone, Message)]
+pub(crate) struct MoveLeader {
+    #[prost(uint64, tag = "1")]
+    pub to: u64,
+}
+
+impl Call for MoveLeader {
+    const PATH: &'static str = "/etcdserverpb.Maintenance/MoveLeader";
+    type Response = Done;
+}
+
 #[derive(Clone, Message)]
 pub(crate) struct Defragment {}
 

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::config::raft_address;
 use super::decision::{Position, majority};
+use super::handover;
 use super::peers::{Ask, Link};
 use super::state::Supervisor;
 use crate::etcd::membership::{GetStatus, ListMembers, Ping, Status};
@@ -70,6 +71,19 @@ async fn outlive_leader(supervisor: &Supervisor, status: &Status) -> anyhow::Res
     let urls = &known.iter().find(|it| it.id == status.leader).context("no such member")?.peer_urls;
     let leader = config.args.members.iter().position(|it| urls.contains(&it.peer_url()));
     let leader = leader.context("the leader is not in --members")?;
+    tokio::select! {
+        never = handover::relieve(supervisor, status, leader) => Ok(never),
+        failed = replace_once_failed(supervisor, status, &own, leader) => failed,
+    }
+}
+
+async fn replace_once_failed(
+    supervisor: &Supervisor,
+    status: &Status,
+    own: &Connection,
+    leader: usize,
+) -> anyhow::Result<Infallible> {
+    let config = &supervisor.config;
     loop {
         let failure = await_failure(supervisor, config.args.members[leader].address).await;
         post(supervisor, RaftMessage::ForgetLeader, status).await?;
@@ -78,7 +92,7 @@ async fn outlive_leader(supervisor: &Supervisor, status: &Status) -> anyhow::Res
             Failure::Silent => config.heartbeat_interval() * 5 / 2,
         })
         .await;
-        let campaign = canvass(supervisor, &own, status.term, leader);
+        let campaign = canvass(supervisor, own, status.term, leader);
         if let Ok(true) = timeout(config.election_timeout(), campaign).await.unwrap_or(Ok(false)) {
             let name = &config.args.members[leader].name;
             tracing::warn!(?failure, "a majority has lost the leader {name}; starting an election");

@@ -20,6 +20,7 @@ pub(super) struct Metrics {
     pub starts: Counter,
     pub rejoins: Counter,
     pub early_elections: Counter,
+    pub handovers: Counter,
     pub compactions: Counter,
 }
 
@@ -43,6 +44,7 @@ impl Metrics {
             ("starts", "Times that etcd was started", &self.starts),
             ("rejoins", "Times that the member came back as a learner", &self.rejoins),
             ("early_elections", "Elections that this supervisor started", &self.early_elections),
+            ("handovers", "Times that it asked a slow leader to hand over", &self.handovers),
             ("compactions", "Compactions that this supervisor asked for", &self.compactions),
         ] {
             registry.register(name, help, counter.clone());

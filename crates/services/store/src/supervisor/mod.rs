@@ -3,7 +3,8 @@
 //! A disk that the [`guard`] proves current starts at once. Any other waits in [`admission`]
 //! until [`decision`] lets it start or has it [`rejoin`]. The [`gate`] checks the log again once etcd has read it.
 //! While etcd runs, [`monitor`] and
-//! [`maintenance`] look after it, [`election`] replaces a leader that has failed, [`check`] compares
+//! [`maintenance`] look after it, [`election`] replaces a leader that has failed and [`handover`] one that is slow,
+//! [`check`] compares
 //! its database with the others', and [`standing`] ends it if it is of no use.
 
 mod access;
@@ -19,6 +20,7 @@ mod epochs;
 mod force_start;
 mod gate;
 mod guard;
+mod handover;
 mod log_writers;
 mod maintenance;
 mod metrics;

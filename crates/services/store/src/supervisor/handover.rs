@@ -1,0 +1,145 @@
+//! Takes the leadership from a member that is alive but slow.
+//!
+//! Every write waits for the leader's disk and CPU, and for only a majority of the followers. So each
+//! follower's supervisor compares the members. If a majority would be far quicker than the leader, the first
+//! of those asks it to hand over. Where all are as slow, as under overload, the leader stays.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::decision::majority;
+use super::state::Supervisor;
+use crate::etcd::membership::{GetVitals, MoveLeader, Status, Vitals};
+
+/// The pause between two questions to a member varies, so that they do not keep step with a throttle.
+const PAUSE_MS: std::ops::Range<u64> = 80..200;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A member's round trip is the median of so many.
+const ROUND_TRIPS: usize = 7;
+
+/// A leader is starved or far away from this round trip on, if a majority is so many times as quick.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(25);
+const QUICKER: u32 = 4;
+
+const JUDGING_PAUSE: Duration = Duration::from_millis(50);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a supervisor has measured of one member.
+#[derive(Clone, Copy, Debug)]
+struct Pace {
+    vitals: Vitals,
+    round_trip: Duration,
+}
+
+impl Pace {
+    /// A leader that uses much CPU answers late because of its load, which would follow the leadership.
+    fn is_held_up(self) -> bool {
+        self.round_trip >= SLOW_ROUND_TRIP && !self.vitals.is_busy()
+    }
+
+    fn would_lead_better_than(self, leader: Self) -> bool {
+        let is_held_up = self.is_held_up() || self.vitals.has_slow_disk();
+        let has_better_disk = leader.vitals.has_far_slower_disk_than(&self.vitals);
+        let is_quicker = leader.is_held_up() && self.round_trip * QUICKER < leader.round_trip;
+        !is_held_up && (has_better_disk || is_quicker)
+    }
+}
+
+/// Runs while this member follows `leader`, in the term of `status`.
+pub(super) async fn relieve(supervisor: &Supervisor, status: &Status, leader: usize) -> Infallible {
+    let (config, members) = (&supervisor.config, &supervisor.config.args.members);
+    let paces = Mutex::new(vec![None; members.len()]);
+    let judge = async {
+        loop {
+            sleep(JUDGING_PAUSE).await;
+            let paces = paces.lock().clone();
+            if successor(&paces, leader) != Some(config.me) {
+                continue;
+            }
+            let (name, pace) = (&members[leader].name, paces[leader]);
+            tracing::warn!(?pace, "the leader {name} is far slower than a majority; taking over");
+            supervisor.metrics.handovers.inc();
+            let ask = async {
+                let connection = supervisor.connect(members[leader].address).await?;
+                anyhow::Ok(connection.call(MoveLeader { to: status.header.member_id }).await?)
+            };
+            // A handover holds writes up, so one that fails is not repeated at once.
+            _ = tokio::join!(timeout(HANDOVER_TIMEOUT, ask), sleep(HANDOVER_TIMEOUT));
+        }
+    };
+    let measures = (0..members.len()).map(|member| measure(supervisor, member, &paces));
+    tokio::join!(judge, join_all(measures)).0
+}
+
+async fn measure(supervisor: &Supervisor, member: usize, paces: &Mutex<Vec<Option<Pace>>>) {
+    loop {
+        let mut round_trips = VecDeque::from([Duration::ZERO; ROUND_TRIPS]);
+        if let Ok(etcd) = supervisor.connect(supervisor.config.args.members[member].address).await {
+            let mut asked_at = Instant::now();
+            while let Ok(Ok(vitals)) = timeout(ANSWER_TIMEOUT, etcd.call(GetVitals {})).await {
+                round_trips.pop_front();
+                round_trips.push_back(asked_at.elapsed());
+                let mut sorted = Vec::from(round_trips.clone());
+                sorted.sort();
+                paces.lock()[member] = Some(Pace { vitals, round_trip: sorted[ROUND_TRIPS / 2] });
+                sleep(Duration::from_millis(rand::random_range(PAUSE_MS))).await;
+                asked_at = Instant::now();
+            }
+        }
+        paces.lock()[member] = None;
+        sleep(ANSWER_TIMEOUT).await;
+    }
+}
+
+/// Who should take over, given what is known of each member.
+fn successor(paces: &[Option<Pace>], leader: usize) -> Option<usize> {
+    let slow = paces[leader]?;
+    let is_better =
+        |member: &usize| paces[*member].is_some_and(|it| it.would_lead_better_than(slow));
+    let better = Vec::from_iter((0..paces.len()).filter(is_better));
+    better.first().copied().filter(|_| better.len() >= majority(paces.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pace(syncs: u64, sync_ms: u64, round_trip_ms: u64, cpu_percent: u64) -> Option<Pace> {
+        let vitals = Vitals {
+            elapsed_us: 1_500_000,
+            cpu_us: 15_000 * cpu_percent,
+            sync_us: 1_000 * syncs * sync_ms,
+            syncs,
+            slow_syncs: if sync_ms > 64 { syncs } else { 0 },
+        };
+        Some(Pace { vitals, round_trip: Duration::from_millis(round_trip_ms) })
+    }
+
+    #[test]
+    fn the_first_of_a_far_quicker_majority_takes_over() {
+        let (well, slow_disk, starved) = (pace(3, 2, 1, 5), pace(3, 400, 1, 5), pace(3, 2, 50, 5));
+        for (case, paces, expected) in [
+            ("all are well", vec![well; 3], None),
+            ("its disk is slow", vec![slow_disk, well, well], Some(1)),
+            ("all disks are", vec![slow_disk; 3], None),
+            ("one sync was slow", vec![pace(1, 900, 1, 5), well, well], None),
+            ("it syncs often", vec![pace(300, 4, 1, 40), well, well], None),
+            ("a majority needs a slow disk anyway", vec![slow_disk, slow_disk, well], None),
+            ("or a dead member", vec![slow_disk, None, well], None),
+            ("or one whose disk hangs", vec![slow_disk, pace(0, 0, 1, 0), well], None),
+            ("it is starved", vec![starved, well, well], Some(1)),
+            ("all are", vec![starved; 3], None),
+            ("it is busy with its clients", vec![pace(3, 2, 50, 200), well, well], None),
+            ("a follower is slow", vec![well, slow_disk, starved], None),
+            ("one of five is unfit too", vec![slow_disk, starved, well, well, well], Some(2)),
+        ] {
+            assert_eq!(successor(&paces, 0), expected, "{case}");
+        }
+    }
+}
