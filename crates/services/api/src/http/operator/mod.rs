@@ -1,5 +1,6 @@
 //! `/meshgate/v1`: what operators need and Neutron has no words for.
 
+mod blame;
 mod hosts;
 mod status;
 mod wait;

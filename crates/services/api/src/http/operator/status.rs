@@ -12,11 +12,10 @@ use meshgate_writer::View;
 use tokio::{sync::oneshot, time::timeout};
 
 use super::Operator;
+use super::blame::{Blame, MAX_LAG_MS, is_behind};
 use crate::engine::{Effort, Event, FleetReport, unix_seconds, with_effort};
 use crate::relays::Links;
 
-/// The promise: a connected host applies a change within this.
-const MAX_LAG_MS: u64 = 3000;
 /// How long a gateway has to say how it is.
 const QUERY_TIME: Duration = Duration::from_secs(2);
 const MAX_NAMES: usize = 5;
@@ -162,12 +161,16 @@ fn relay(fleet: &FleetReport, index: usize, address: String) -> Relay {
 }
 
 fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<String> {
-    let mut problems = Vec::new();
+    let (mut problems, blame) = (Vec::new(), Blame::of(status));
     if let Some(why) = unreadable {
         problems.push(why);
     } else if status.stale_ms.is_none() && status.store.iter().any(|member| member.healthy) {
         problems.push(STARTING.into());
-    } else if status.stale_ms.is_none_or(|stale| stale > MAX_LAG_MS) {
+    } else if blame.is_own_link_cut {
+        let text = "this API server has lost touch with the store, which the relays still reach: \
+                    check its machine and its network, and use another server";
+        problems.push(text.to_owned());
+    } else if blame.is_store_down {
         let text = "the store has no majority: writes are refused, and hosts keep forwarding";
         problems.push(text.to_owned());
     } else {
@@ -193,22 +196,27 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
              once, or run `meshgate enrol` for it"
         )
     }));
-    for member in status.store.iter().filter(|m| !m.healthy || m.problem.is_some()) {
+    let members = status.store.iter().filter(|_| !blame.is_own_link_cut);
+    for member in members.filter(|m| !m.healthy || m.problem.is_some()) {
         let why = member.problem.as_deref().unwrap_or("unhealthy");
         problems.push(format!("store member {}: {why}", member.address));
     }
     for relay in &status.relays {
         if !relay.connected {
             problems.push(format!("relay {} cannot be reached", relay.address));
-        } else if relay.stale_ms > MAX_LAG_MS {
+        } else if relay.stale_ms > MAX_LAG_MS && !blame.is_store_down {
             problems.push(format!("relay {} has lost touch with the store", relay.address));
+        } else if blame.slow_relays.contains(&*relay.address) {
+            problems.push(format!("relay {} keeps its agents over 3 s behind", relay.address));
         }
     }
     for Agent { name, trouble, .. } in &status.gateways {
         problems.extend(trouble.iter().map(|why| format!("{name} is out of service: {why}")));
     }
-    let is_absent = |agent: &&Agent| !agent.connected;
-    let lags = |agent: &&Agent| u64::from(agent.lag_ms) > MAX_LAG_MS;
+    let is_absent = |agent: &&Agent| !agent.connected && !blame.are_relays_down;
+    let lags = |agent: &&Agent| {
+        is_behind(agent) && !agent.relay.as_deref().is_some_and(|it| blame.slow_relays.contains(it))
+    };
     let stuck = "released public addresses are not reused until it returns or is removed";
     problems.extend(
         status
@@ -220,11 +228,11 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
     problems.extend(name(status.hosts.iter().filter(is_absent), "not connected"));
     problems
         .extend(name(status.gateways.iter().chain(&status.hosts).filter(lags), "over 3 s behind"));
-    problems.extend(warnings(status));
+    problems.extend(warnings(status, &blame));
     problems
 }
 
-fn warnings(status: &Status) -> impl Iterator<Item = String> {
+fn warnings(status: &Status, blame: &Blame) -> impl Iterator<Item = String> + use<> {
     let (gateways, hosts) = (&status.gateways, &status.hosts);
     let all = || gateways.iter().chain(hosts);
     let lines = [
@@ -243,16 +251,17 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
             "too old for a tenant's config, and dropping its packets; upgrade",
         ),
         name(
-            hosts.iter().filter(|it| it.warnings.reaches_no_gateway),
+            hosts.iter().filter(|it| it.warnings.reaches_no_gateway && !blame.are_gateways_down),
             "reaching no gateway, so VMs have no way out; check that one is enrolled and in \
              service, and that the underlay passes the tunnels' UDP",
         ),
+        name(
+            hosts.iter().filter(|it| blame.unreachable.contains(&*it.name)),
+            "not reached by several hosts; check that it is not paused, and its underlay",
+        ),
     ];
-    let cuts = hosts.iter().filter_map(|from| {
-        let to = from.warnings.unreached_host?;
-        Some((&from.name, &hosts.iter().find(|it| it.id == to)?.name))
-    });
-    let cuts = Vec::from_iter(cuts.take(MAX_NAMES).map(|(from, to)| format!("{from} to {to}")));
+    let cuts = blame.cuts.iter().take(MAX_NAMES).map(|(from, to)| format!("{from} to {to}"));
+    let cuts = Vec::from_iter(cuts);
     let cuts = (!cuts.is_empty()).then(|| {
         let advice =
             "check that the second is not paused, and that the underlay passes the tunnels' UDP";
@@ -274,9 +283,74 @@ fn name<'a>(agents: impl Iterator<Item = &'a Agent>, what: &str) -> Option<Strin
 
 #[cfg(test)]
 mod tests {
+    use meshgate_model::HostId;
     use meshgate_wire::operator::MemberStatus;
 
     use super::*;
+
+    /// Agents 0 to 3 follow relay `a`, and 4 to 7 relay `b`. The last is a gateway.
+    fn sound_status() -> Status {
+        let agent = |n: u64| Agent {
+            id: HostId(n),
+            name: format!("agent-{n}"),
+            tunnel: ([192, 0, 2, 1], 1).into(),
+            role: if n == 7 { HostRole::Gateway } else { HostRole::Host },
+            connected: true,
+            relay: Some(if n < 4 { "a" } else { "b" }.into()),
+            applied: Default::default(),
+            lag_ms: 0,
+            tenants: 0,
+            trouble: None,
+            warnings: Default::default(),
+        };
+        let relay =
+            |name: &str| Relay { address: name.into(), connected: true, ..Relay::default() };
+        Status {
+            stale_ms: Some(0),
+            store: vec![MemberStatus { healthy: true, ..MemberStatus::default() }],
+            relays: vec![relay("a"), relay("b")],
+            hosts: (0..7).map(agent).collect(),
+            gateways: vec![agent(7)],
+            ..Status::default()
+        }
+    }
+
+    /// The fault adds one line, which is returned.
+    fn only_problem(fault: impl FnOnce(&mut Status)) -> String {
+        let (mut status, view) = (sound_status(), View::default());
+        let usual = problems(&status, &view, None);
+        fault(&mut status);
+        let mut found = problems(&status, &view, None);
+        found.retain(|it| !usual.contains(it));
+        assert_eq!(found.len(), 1, "{found:?}");
+        found.remove(0)
+    }
+
+    #[test]
+    fn a_status_names_the_machine_at_fault_and_not_its_victims() {
+        let problem = only_problem(|status| {
+            status.stale_ms = Some(9_000);
+            status.relays.iter_mut().for_each(|it| it.stale_ms = 9_000);
+        });
+        assert!(problem.starts_with("the store has no majority"));
+        let problem = only_problem(|status| {
+            (status.stale_ms, status.store[0].healthy) = (Some(9_000), false);
+        });
+        assert!(problem.starts_with("this API server has lost touch"));
+        let problem = only_problem(|it| it.hosts[..3].iter_mut().for_each(|it| it.lag_ms = 9_000));
+        assert_eq!(problem, "relay a keeps its agents over 3 s behind");
+        assert_eq!(only_problem(|it| it.hosts[1].lag_ms = 9_000), "over 3 s behind: agent-1");
+        let problem = only_problem(|status| {
+            status.hosts.iter_mut().for_each(|it| it.warnings.unreached_host = Some(HostId(2)));
+            status.hosts[2].warnings.unreached_host = Some(HostId(5));
+        });
+        assert!(problem.starts_with("not reached by several") && problem.ends_with(": agent-2"));
+        let problem = only_problem(|status| {
+            status.gateways[0].trouble = Some("no uplink".into());
+            status.hosts.iter_mut().for_each(|it| it.warnings.reaches_no_gateway = true);
+        });
+        assert_eq!(problem, "agent-7 is out of service: no uplink");
+    }
 
     #[test]
     fn a_server_that_has_yet_to_read_a_sound_store_does_not_blame_it() {
