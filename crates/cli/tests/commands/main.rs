@@ -10,6 +10,7 @@ mod faults;
 mod honesty;
 mod lifecycle;
 mod newer_release;
+mod relays;
 mod scheduling;
 mod text;
 mod tools;

@@ -20,6 +20,8 @@ struct Agent {
     behind: Option<usize>,
     /// The relays have no copy of the store yet.
     loading: bool,
+    /// The relays that no API server hears.
+    unheard: Vec<usize>,
 }
 
 impl Agent {
@@ -30,6 +32,7 @@ impl Agent {
             ms: 0,
             behind: None,
             loading: false,
+            unheard: Vec::new(),
         };
         assert_eq!(agent.run(2000, |_| FRESH), 1);
         agent
@@ -57,7 +60,9 @@ impl Agent {
                         if let Some(stale_ms) = relays(relay) {
                             let revision = Revision(if self.behind == Some(relay) { 1 } else { 2 });
                             let revision = if self.loading { Revision::ZERO } else { revision };
-                            self.selector.reply(RelayProbe { revision, stale_ms, ..asked }, now);
+                            let lacks_api = self.unheard.contains(&relay);
+                            self.selector
+                                .reply(RelayProbe { revision, stale_ms, lacks_api, ..asked }, now);
                         }
                     }
                 }
@@ -93,6 +98,25 @@ fn a_frozen_or_stale_half_is_left_in_time_and_returned_to() {
         assert!(agent.relay.is_some_and(|relay| !half(relay)));
         agent.run(11_000, |_| FRESH);
         assert_eq!(agent.relay, home);
+    }
+}
+
+#[test]
+fn a_relay_that_no_api_server_hears_is_left_unless_none_is_heard() {
+    for seed in 0..300 {
+        let mut agent = Agent::settled(seed);
+        let (home, other) = (agent.relay.unwrap(), (agent.relay.unwrap() + 1) % RELAYS);
+        let cut = |agent: &mut Agent, unheard, ms| {
+            agent.unheard = unheard;
+            agent.selector.check_in_soon(Duration::from_millis(agent.ms));
+            agent.run(ms, |_| FRESH)
+        };
+        assert_eq!(cut(&mut agent, Vec::from_iter(0..RELAYS), 30_000), 0, "seed {seed}");
+        agent.unheard.retain(|relay| *relay != other);
+        assert_eq!((agent.run(9_000, |_| FRESH), agent.relay), (1, Some(other)), "seed {seed}");
+        assert_eq!(agent.run(30_000, |_| FRESH), 0, "seed {seed}");
+        assert_eq!((cut(&mut agent, vec![], 20_000), agent.relay), (1, Some(home)), "seed {seed}");
+        assert_eq!(cut(&mut agent, vec![home], 1_000), 1, "seed {seed}");
     }
 }
 

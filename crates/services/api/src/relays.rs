@@ -21,6 +21,8 @@ use crate::engine::{Engine, Event};
 
 /// A relay reports at least twice a second.
 const SILENCE_TIME: Duration = Duration::from_secs(2);
+/// Its agents leave a relay whose reports nobody acknowledges.
+const ACKNOWLEDGEMENT_GAP: Duration = Duration::from_millis(200);
 const RETRY_TIME: Duration = Duration::from_millis(200);
 const LAGS_TIME: Duration = Duration::from_secs(1);
 /// Long enough for an agent to capture packets for a while.
@@ -131,6 +133,7 @@ impl Link {
     ) -> anyhow::Result<std::convert::Infallible> {
         let mut askers: HashMap<u64, oneshot::Sender<ToApi>> = HashMap::new();
         let (mut input, mut heard) = (Vec::new(), Instant::now());
+        let mut acknowledge_at = heard;
         loop {
             input.reserve(READ_BYTES);
             tokio::select! {
@@ -143,6 +146,10 @@ impl Link {
                     }
                     input.drain(..used);
                     heard = Instant::now();
+                    if acknowledge_at <= heard {
+                        acknowledge_at = heard + ACKNOWLEDGEMENT_GAP;
+                        timeout(SILENCE_TIME, send(&mut stream, &FromApi::Heard)).await??;
+                    }
                 }
                 Some((question, id, asker)) = self.questions.recv() => {
                     askers.retain(|_, asker| !asker.is_closed());

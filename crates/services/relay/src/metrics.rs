@@ -18,6 +18,7 @@ pub(crate) struct Metrics {
     pub joins: Counter,
     pub bad_streams: Counter,
     pub starved: Gauge,
+    pub lacks_api: Gauge,
     agents: Gauge,
     lag: Seconds,
     stale: Seconds,
@@ -47,6 +48,11 @@ impl Metrics {
         for (name, help, gauge) in [
             ("agents", "Agents being served", &metrics.agents),
             ("starved", "1 while it is kept from its core, and its agents leave", &metrics.starved),
+            (
+                "lacks_api",
+                "1 while no API server hears it, and its agents leave",
+                &metrics.lacks_api,
+            ),
             ("revision", "The store revision held, within its epoch", &metrics.revision),
         ] {
             registry.register(name, help, gauge.clone());

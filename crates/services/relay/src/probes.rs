@@ -23,6 +23,7 @@ pub(crate) struct ProbePort {
     pub is_readable: bool,
     pub peers: PeerWatch,
     pub starvation: Starvation,
+    pub lacks_api: bool,
 }
 
 impl ProbePort {
@@ -32,7 +33,7 @@ impl ProbePort {
         let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
         registry.register(&mut socket, token, Interest::READABLE)?;
         let (peers, starvation) = (PeerWatch::new(rand::random()), Starvation::default());
-        Ok(Self { socket, is_readable: false, peers, starvation })
+        Ok(Self { socket, is_readable: false, peers, starvation, lacks_api: false })
     }
 
     /// Reads some datagrams, and answers the questions among them.
@@ -49,6 +50,7 @@ impl ProbePort {
             self.peers.receive(from, probe, now);
             if probe.is_question() {
                 let reply = fanout.answer(probe, self.starvation.is_starved(), now);
+                let reply = RelayProbe { lacks_api: self.lacks_api, ..reply };
                 let _ = self.socket.send_to(&reply.encode(), from);
             }
         }

@@ -136,6 +136,10 @@ impl Streams {
         Self { address, open, standbys, next_id: first.0 as u64, backlog_bytes: 0 }
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = StreamId> {
+        self.open.keys().copied()
+    }
+
     /// The newest format that this relay and all its clients support, and who holds that back.
     pub fn common_format(&self) -> (Format, Vec<String>) {
         let own = Formats::SUPPORTED.newest;

@@ -65,7 +65,7 @@ impl<S> Rivals<S> {
     pub fn add_served(&mut self, relay: usize, stream: S, left: Reason, now: Now) -> Option<S> {
         let (fresh, any) = match left {
             Reason::NoRelay | Reason::Silent | Reason::Scouting => (Duration::ZERO, Duration::ZERO),
-            Reason::Returning => (HEAD_START, HEAD_START),
+            Reason::Returning | Reason::LacksApi => (HEAD_START, HEAD_START),
             Reason::Stale => (HEAD_START, JOIN_TIMEOUT),
             Reason::Called => (SILENCE, JOIN_TIMEOUT),
         };

@@ -82,6 +82,8 @@ pub enum Reason {
     Stale,
     /// Another relay found its own behind or starved.
     Called,
+    /// No API server hears its relay, and one hears another.
+    LacksApi,
     /// Its first choice works again.
     Returning,
     /// No relay serves it, and only a stream can tell whether this one would.
@@ -277,6 +279,11 @@ impl RelaySelector {
         }
     }
 
+    /// Its relay says that no API server hears it. The probes will show whether another is better off.
+    pub fn check_in_soon(&mut self, now: Now) {
+        self.next_check_in = self.next_check_in.min(now + self.jitter(PROBE_PAUSE));
+    }
+
     /// The last probe of a round has been sent. On a busy machine that may be long after it was due,
     /// and the relays must not be blamed for that.
     pub fn sent_probes(&mut self, now: Now) {
@@ -390,6 +397,7 @@ impl RelaySelector {
 
     fn ask(&mut self, called: Option<Revision>, now: Now) {
         let count = match self.rounds {
+            _ if self.relay().is_some_and(|own| self.lacks_api(own)) => self.order.len(),
             0 => self.order.len() / 2 + 1,
             1..WIDE_ROUNDS => self.order.len(),
             // Its rounds are few then, and those that open a stream might always miss the same relays.
@@ -417,7 +425,8 @@ impl RelaySelector {
             _ if called.is_some() => called,
             Some(link) if self.is_healthy(now) => {
                 let well = self.replace_starved(link, now).zip(Some(Reason::Silent));
-                well.or_else(|| self.check_in(link, now).zip(Some(Reason::Returning)))
+                well.or_else(|| self.replace_unheard(link, now).zip(Some(Reason::LacksApi)))
+                    .or_else(|| self.check_in(link, now).zip(Some(Reason::Returning)))
             }
             Some(link) if now < link.silent_at => {
                 let fresher = self.replace_stale(link, revision, now).zip(Some(Reason::Stale));
@@ -447,6 +456,15 @@ impl RelaySelector {
         let is_starved = self.is_starved(link.relay, now);
         let is_waiting = is_starved && !link.is_heard && !self.lateness.is_short_of_cpu(now);
         self.first(is_well, now).filter(|_| is_waiting)
+    }
+
+    /// A relay that an API server hears, if none hears this agent's own.
+    fn replace_unheard(&self, link: Link, now: Now) -> Option<usize> {
+        self.first(is_whole, now).filter(|_| self.lacks_api(link.relay))
+    }
+
+    fn lacks_api(&self, relay: usize) -> bool {
+        self.probes.reply_of(relay).is_some_and(|it| it.lacks_api)
     }
 
     /// For an agent that no relay speaks to.
@@ -571,6 +589,7 @@ impl RelaySelector {
         // Neither is urgent, and a crowd that has just moved must not do them together.
         let has_settled = link.opened + REPAIR_PAUSE.0 <= now && self.called.is_none();
         let may_go_home = has_settled && link.relay != home && is_fit(home);
+        let may_go_home = may_go_home && (!self.lacks_api(home) || self.lacks_api(link.relay));
         let may_go_home = may_go_home && self.attempts.disgraced(home, now).is_none();
         if may_go_home && self.standbys.contains(&home) && !self.unready.contains(&home) {
             return Some(home);
@@ -580,7 +599,9 @@ impl RelaySelector {
             self.preferred().filter(is_missing).partition(|relay| has_settled && is_fit(*relay));
         let pause = match may_go_home {
             true => SETTLE_PAUSE,
-            false if link.relay == home && left.is_empty() => CHECK_IN_PAUSE,
+            false if link.relay == home && left.is_empty() && !self.lacks_api(home) => {
+                CHECK_IN_PAUSE
+            }
             false => REPAIR_PAUSE,
         };
         self.next_check_in = now + self.jitter(pause);
@@ -631,7 +652,9 @@ impl RelaySelector {
     }
 
     fn fresh(&self, now: Now) -> Option<usize> {
-        self.first(is_well, now).or_else(|| self.first(|it| !is_stale(it.stale_ms), now))
+        self.first(is_whole, now)
+            .or_else(|| self.first(is_well, now))
+            .or_else(|| self.first(|it| !is_stale(it.stale_ms), now))
     }
 
     /// With no fresh relay: the most advanced one that is not behind this agent, and has not been tried.
@@ -648,4 +671,8 @@ impl RelaySelector {
 
 fn is_well(reply: RelayProbe) -> bool {
     !is_stale(reply.stale_ms) && !reply.is_starved
+}
+
+fn is_whole(reply: RelayProbe) -> bool {
+    is_well(reply) && !reply.lacks_api
 }

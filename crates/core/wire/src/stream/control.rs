@@ -41,6 +41,9 @@ pub enum FromApi {
         #[schema(3)]
         body: String,
     },
+    /// A report has arrived. It is sent a few times a second.
+    #[schema(4)]
+    Heard,
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,

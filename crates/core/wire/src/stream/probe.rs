@@ -23,6 +23,8 @@ pub struct RelayProbe {
     pub stale_ms: u32,
     /// It is being kept from its core.
     pub is_starved: bool,
+    /// No API server hears its reports. Release 0.2.0 reads this as starved.
+    pub lacks_api: bool,
     /// In an agent's question: the other relay that it follows. It wants one [`RelayCall`] if that
     /// relay falls behind.
     pub follows: Option<SocketAddr>,
@@ -46,7 +48,7 @@ impl RelayProbe {
             &self.nonce.to_le_bytes(),
             &self.revision.0.to_le_bytes(),
             &self.stale_ms.to_le_bytes(),
-            &[self.is_starved.into()],
+            &[u8::from(self.is_starved) | u8::from(self.lacks_api) << 1],
             &self.follows.map_or(vec![0; ADDRESS_BYTES], encode_address),
         ]
         .concat()
@@ -57,12 +59,13 @@ impl RelayProbe {
         let (nonce, rest) = bytes.strip_prefix(&PROBE_MAGIC)?.split_first_chunk()?;
         let (revision, rest) = rest.split_first_chunk()?;
         let (stale_ms, rest) = rest.split_first_chunk()?;
-        let (is_starved, rest) = rest.split_first()?;
+        let (flags, rest) = rest.split_first()?;
         Some(Self {
             nonce: u64::from_le_bytes(*nonce),
             revision: Revision(u64::from_le_bytes(*revision)),
             stale_ms: u32::from_le_bytes(*stale_ms),
-            is_starved: *is_starved != 0,
+            is_starved: flags & 1 != 0,
+            lacks_api: flags & 2 != 0,
             follows: Some(decode_address(rest)?).filter(|address| address.port() != 0),
         })
     }

@@ -169,6 +169,7 @@ fn what_has_no_schema_never_changes() {
         revision: Revision(3),
         stale_ms: 6,
         is_starved: true,
+        lacks_api: false,
         follows: Some(relay),
     }
     .encode();
