@@ -97,6 +97,32 @@ fn three_machines_make_one_report() {
 }
 
 #[test]
+fn hosts_behind_slow_links_shed_nothing() {
+    let (dir, addresses) =
+        (tempfile::tempdir().unwrap(), [(); 3].map(|()| Loopback::any().unwrap()));
+    let (calm, _) = WORKLOAD.split_once("event = [").unwrap();
+    let event = r#"at_s = 0, kind = "delay", target = "hosts", count = 9, delay_ms = [150, 300], for_s = 5"#;
+    std::fs::write(dir.path().join("tiny.toml"), format!("{calm}event = [{{ {event} }}]")).unwrap();
+    let machines = addresses.each_ref().map(|loopback| loopback.address().to_string()).join(",");
+    let bench = |machine: usize| {
+        let place = format!("--machines {machines} --machine {machine} --out run/{machine}");
+        start(dir.path(), &format!("bench tiny.toml --skip-trial {place}"))
+    };
+    let ended = [0, 1, 2].map(bench).map(finish);
+    let text = std::fs::read(dir.path().join("run/0/report.json")).expect(&ended[0].1);
+    let report: Value = serde_json::from_slice(&text).unwrap();
+    assert!(report["connections"]["first_try_share"].as_f64().unwrap() < 0.9, "nothing was late");
+    assert_eq!(report["details"]["agent_drops"]["congested"].as_u64().unwrap_or(0), 0);
+    let violations = &report["violations"];
+    let failed = ["wrongly_dropped", "broken_connections"].map(|it| violations[it].as_u64());
+    assert!(
+        report["valid"] == false || failed == [Some(0); 2],
+        "{}",
+        report["details"]["violations"]
+    );
+}
+
+#[test]
 fn a_load_that_the_machines_cannot_carry_is_refused_before_it_starts() {
     let folder = folder_with_workload();
     let addresses = [(); 2].map(|()| Loopback::any().unwrap());

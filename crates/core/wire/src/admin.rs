@@ -47,6 +47,11 @@ pub enum Query {
         /// `false` ends it.
         on: bool,
     },
+    /// A fault: datagrams to other agents leave late. Local only, with `--allow-faults`.
+    Delay {
+        /// The delay wanders between these milliseconds. `None` ends it.
+        ms: Option<[u32; 2]>,
+    },
     /// A fault: datagrams to other agents are lost. Local only, with `--allow-faults`.
     Lose {
         /// The chance for each, from 0 to 1.

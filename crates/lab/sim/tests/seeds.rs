@@ -47,6 +47,7 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "fault: stragglers",
         "fault: full links",
         "fault: backlog",
+        "fault: slow link",
         "packet under a rotated key",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");

@@ -53,7 +53,11 @@ pub(super) async fn inflict_all(
         let cut = (planned.kind == FaultKind::Cut).then_some((clock.at(in_force), planned.until));
         let ended = clock.now();
         spoke.say(Up::FaultOver { fault: index, at: ended });
-        let victims = if matches!(planned.kind, FaultKind::Lose(_)) { Vec::new() } else { victims };
+        let victims = if matches!(planned.kind, FaultKind::Lose(_) | FaultKind::Delay(_)) {
+            Vec::new()
+        } else {
+            victims
+        };
         let lost_disk = matches!(planned.kind, FaultKind::Kill(Disk::Empty | Disk::Old));
         Ok(Downtime { victims, span: (began, ended), lost_disk, cut })
     };
@@ -114,6 +118,7 @@ async fn inflict(
             launcher::Fault::Kill { victims, disk }
         }
         FaultKind::Pause => launcher::Fault::Pause { victims },
+        FaultKind::Delay(ms) => launcher::Fault::Delay { victims, ms },
         FaultKind::Cut => launcher::Fault::Cut { victims },
         FaultKind::Lose(share) => launcher::Fault::Lose { share },
     };

@@ -309,6 +309,7 @@ impl Run<'_> {
                     | Event::Pause(_)
                     | Event::Cut(_)
                     | Event::Slow(_)
+                    | Event::Delay(_)
                     | Event::Lose { .. }
             ),
         };

@@ -148,6 +148,9 @@ impl Facts {
         span: Span,
         tries: u32,
     ) -> Option<Excuse> {
+        if let FaultKind::Delay(_) = outage.kind {
+            return None;
+        }
         let grace = Span::new(outage.span.from, outage.span.from + GATEWAY_GRACE);
         let gateway_failed = outage.hits_gateway && outage.kind != FaultKind::Cut;
         if gateway_failed

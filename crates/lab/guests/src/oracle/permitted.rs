@@ -215,7 +215,7 @@ impl Facts {
         use Target::{ControlAll, StoreAll, StoreLeader, StoreMajority};
         let plan = &self.world.plan;
         match (outage.kind, &plan.faults[outage.index()].victims) {
-            (FaultKind::Lose(_), _) => false,
+            (FaultKind::Lose(_) | FaultKind::Delay(_), _) => false,
             (_, Victims::Control(StoreLeader)) => plan.spec.fleet.store_replicas == 1,
             (_, Victims::Control(target)) => {
                 matches!(target, StoreMajority | StoreAll | ControlAll)

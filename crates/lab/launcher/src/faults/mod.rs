@@ -50,6 +50,13 @@ pub enum Fault {
         /// The processes.
         victims: Vec<ProcessId>,
     },
+    /// What these agents send to others leaves late. It needs [`agent_faults`](crate::Options::agent_faults).
+    Delay {
+        /// The agents.
+        victims: Vec<ProcessId>,
+        /// The delay wanders between these milliseconds.
+        ms: [u32; 2],
+    },
     /// Datagrams between agents are lost. It needs [`agent_faults`](crate::Options::agent_faults).
     Lose {
         /// The chance for each.
@@ -63,9 +70,12 @@ pub(crate) struct Conditions {
     kills: u32,
     pauses: u32,
     cuts: u32,
+    /// The latest counts.
+    delays: Vec<[u32; 2]>,
     /// What the running agent was last told.
     told_cut: bool,
     told_loss: f64,
+    told_delay: Option<[u32; 2]>,
 }
 
 impl Conditions {
@@ -102,7 +112,9 @@ impl Cluster {
 
     async fn set(&self, fault: &Fault, on: bool) -> Result<()> {
         let victims = match fault {
-            Fault::Kill { victims, .. } | Fault::Pause { victims } => victims,
+            Fault::Kill { victims, .. }
+            | Fault::Pause { victims }
+            | Fault::Delay { victims, .. } => victims,
             Fault::Cut { victims } => {
                 for &id in victims.iter().filter(|id| !id.role.is_agent()) {
                     ensure!(self.options().control_cuts, "this cluster cannot cut off {id}");
@@ -132,6 +144,8 @@ impl Cluster {
             Fault::Kill { .. } => self.restart(member, &mut conditions).await?,
             Fault::Pause { .. } => count(&mut conditions.pauses, on),
             Fault::Cut { .. } => count(&mut conditions.cuts, on),
+            Fault::Delay { ms, .. } if on => conditions.delays.push(*ms),
+            Fault::Delay { ms, .. } => _ = conditions.delays.extract_if(.., |it| it == ms).next(),
             Fault::Lose { .. } => {}
         }
         if matches!(fault, Fault::Kill { .. } | Fault::Pause { .. }) {
@@ -149,7 +163,7 @@ impl Cluster {
         }
         member.totals.lock().close_life();
         conditions.kills += 1;
-        (conditions.told_cut, conditions.told_loss) = (false, 0.0);
+        (conditions.told_cut, conditions.told_loss, conditions.told_delay) = (false, 0.0, None);
         self.blocking_on(member, move |_, member| {
             member.process.lock().kill();
             member.launch.runtime_dir.iter().for_each(|runtime| disk.drop_config_log(runtime));
@@ -201,6 +215,11 @@ impl Member {
         if conditions.told_cut != cut {
             self.insist(&Query::Cut { on: cut }).await?;
             conditions.told_cut = cut;
+        }
+        let ms = conditions.delays.last().copied();
+        if conditions.told_delay != ms {
+            self.insist(&Query::Delay { ms }).await?;
+            conditions.told_delay = ms;
         }
         if conditions.told_loss != loss {
             self.insist(&Query::Lose { share: loss }).await?;

@@ -60,6 +60,7 @@ fn hinders(fault: &Fault, agent: usize, relay: usize) -> bool {
         | Fault::NoUplink(_)
         | Fault::Disk(..)
         | Fault::FullLinks(_)
+        | Fault::SlowLink(..)
         | Fault::Backlog(_)
         | Fault::Restore => false,
     }

@@ -24,7 +24,7 @@ pub enum Complication {
     Stragglers,
     /// Agents' config disks are full, read-only or stalled for a while
     FailingDisks,
-    /// Agents fall behind and links fill, and a paused agent knows how long its packets have waited
+    /// Agents fall behind, links fill or are slow, and a paused agent knows how long its packets have waited
     Overload,
     /// Agents attach to a device before its guest speaks, or has even come
     EarlyDevices,
@@ -130,6 +130,14 @@ pub fn add_overload(
             during: start..storm_ends.min(start + random.millis(500..3_000)),
         });
     }
+}
+
+/// Puts one agent behind a link that is slow and has room, so that nothing is shed for it.
+pub fn slow_link(fleet: Fleet, storm_ends: Now, random: &mut SmallRng) -> Episode {
+    let agent = Node::Agent(random.random_range(fleet.agents()));
+    let fault = Fault::SlowLink(agent, random.among([150, 250, 450]));
+    let start = random.random_range(STORM_BEGINS..storm_ends);
+    Episode { fault, during: start..storm_ends.min(start + random.millis(2_000..20_000)) }
 }
 
 /// Cuts a host and at least one gateway off from everything else, for long enough that a VM can leave

@@ -99,6 +99,9 @@ impl Network {
         let at = at + self.straggle(message, io);
         let queued = self.faults.iter().filter_map(|fault| match (fault, message) {
             (Fault::FullLinks(millis), Message::Tunnel(..)) => Some(*millis),
+            (Fault::SlowLink(agent, most), Message::Tunnel(..)) if [from, to].contains(agent) => {
+                Some(wandering(*most, io.now))
+            }
             _ => None,
         });
         let at = at + Duration::from_millis(queued.max().unwrap_or(0));
@@ -154,4 +157,11 @@ impl Network {
             None => Duration::ZERO,
         }
     }
+}
+
+/// It rises from a third of `most_ms` to that and falls again, too slowly for datagrams to overtake each other.
+fn wandering(most_ms: u64, now: Now) -> u64 {
+    const RISE_MS: u64 = 700;
+    let risen_ms = (now.as_millis() as u64 % (2 * RISE_MS)).abs_diff(RISE_MS);
+    most_ms * (RISE_MS + 2 * risen_ms) / (3 * RISE_MS)
 }

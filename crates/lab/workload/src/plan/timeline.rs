@@ -237,6 +237,8 @@ pub enum FaultKind {
     Cut,
     /// Starved of CPU: it may run for only one part in this many of the time.
     Slow(f64),
+    /// Its datagrams leave late, by a time that wanders between these milliseconds.
+    Delay([u32; 2]),
     /// This share of the datagrams between agents is lost.
     Lose(f64),
 }

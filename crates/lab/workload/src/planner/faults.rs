@@ -30,6 +30,10 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
             Event::Slow(outage) => {
                 (FaultKind::Slow(outage.factor.unwrap_or(1.0)), victims(plan, &outage, at, random))
             }
+            Event::Delay(outage) => {
+                let kind = FaultKind::Delay(outage.delay_ms.unwrap_or_default());
+                (kind, victims(plan, &outage, at, random))
+            }
             Event::Lose { share, .. } => {
                 (FaultKind::Lose(share), Victims::Agents((0..plan.agents()).collect()))
             }

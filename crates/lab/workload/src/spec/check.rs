@@ -7,6 +7,7 @@ type Checked = Result<(), SpecError>;
 const MAX_SECONDS: f64 = 7.0 * 24.0 * 3600.0;
 const MAX_HOSTS: u32 = 1_000_000;
 const MAX_VMS: u32 = 4_000_000;
+const MAX_DELAY_MS: u32 = 10_000;
 const MAX_PACKETS_PER_S: f64 = 1e8;
 const MAX_WRITES_PER_S: f64 = 1e6;
 const MAX_MESSAGE_BYTES: u32 = 1 << 24;
@@ -89,7 +90,17 @@ impl Spec {
             Event::Kill(ref outage)
             | Event::Pause(ref outage)
             | Event::Cut(ref outage)
-            | Event::Slow(ref outage) => {
+            | Event::Slow(ref outage)
+            | Event::Delay(ref outage) => {
+                if let Event::Delay(_) = event {
+                    let is_range = |[least, most]: [u32; 2]| least <= most && most <= MAX_DELAY_MS;
+                    let wanted = "[least, most], of 10,000 at most";
+                    require(outage.delay_ms.is_some_and(is_range), "delay_ms", wanted)?;
+                    let possible = matches!(outage.target, Target::Hosts | Target::Gateways);
+                    require(possible, "target", "hosts or gateways")?;
+                } else {
+                    require(outage.delay_ms.is_none(), "delay_ms", "left out, except in a delay")?;
+                }
                 if let Event::Slow(_) = event {
                     within("factor", outage.factor.unwrap_or(0.0), 1.0, 1000.0)?;
                     let possible = matches!(

@@ -79,6 +79,7 @@ pub enum Event {
     Pause(Outage),
     Cut(Outage),
     Slow(Outage),
+    Delay(Outage),
     Lose {
         at_s: f64,
         share: f64,
@@ -86,7 +87,7 @@ pub enum Event {
     },
 }
 
-/// The keys of `kill`, `pause`, `cut` and `slow`.
+/// The keys of `kill`, `pause`, `cut`, `slow` and `delay`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Outage {
@@ -100,6 +101,8 @@ pub struct Outage {
     #[serde(default)]
     pub disk: Disk,
     pub factor: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delay_ms: Option<[u32; 2]>,
 }
 
 fn one() -> u32 {
@@ -174,7 +177,8 @@ impl Event {
             Self::Kill(ref outage)
             | Self::Pause(ref outage)
             | Self::Cut(ref outage)
-            | Self::Slow(ref outage) => outage.at_s,
+            | Self::Slow(ref outage)
+            | Self::Delay(ref outage) => outage.at_s,
         }
     }
 
@@ -194,7 +198,8 @@ impl Event {
             Self::Kill(ref outage)
             | Self::Pause(ref outage)
             | Self::Cut(ref outage)
-            | Self::Slow(ref outage) => outage.for_s,
+            | Self::Slow(ref outage)
+            | Self::Delay(ref outage) => outage.for_s,
         }
     }
 
@@ -213,6 +218,7 @@ impl Event {
             Self::Kill(outage) => format!("kill {}", outage.label()),
             Self::Pause(outage) => format!("pause {}", outage.label()),
             Self::Cut(outage) => format!("cut {}", outage.label()),
+            Self::Delay(outage) => format!("delay {}", outage.label()),
             Self::Slow(outage) => {
                 format!("slow {} x{}", outage.label(), outage.factor.unwrap_or(1.0))
             }

@@ -57,9 +57,11 @@ impl Event {
             Self::EditRouter { count, .. }
             | Self::EditFirewall { count, .. }
             | Self::RecycleTenants { count, .. } => Some(("count", count)),
-            Self::Kill(outage) | Self::Pause(outage) | Self::Cut(outage) | Self::Slow(outage) => {
-                Some(("count", &mut outage.count))
-            }
+            Self::Kill(outage)
+            | Self::Pause(outage)
+            | Self::Cut(outage)
+            | Self::Slow(outage)
+            | Self::Delay(outage) => Some(("count", &mut outage.count)),
             Self::Surge { .. } | Self::WriteFlood { .. } | Self::Lose { .. } => None,
         }
     }

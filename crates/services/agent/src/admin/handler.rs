@@ -102,7 +102,7 @@ impl Handler {
                 let capture = workers.inspect(move |role, _| role.capture(port, from, now()));
                 Answer::Capture(capture.ok_or(NO_VMS)?)
             }
-            Query::Cut { .. } | Query::Lose { .. } => {
+            Query::Cut { .. } | Query::Delay { .. } | Query::Lose { .. } => {
                 inject_fault(&query, is_local && self.allow_faults, relay, workers)?
             }
         };

@@ -2,7 +2,7 @@
 
 use meshgate_wire::admin::{Answer, Counters, Query};
 
-use crate::{control::RelayClient, worker::Workers};
+use crate::{control::RelayClient, net::Source, worker::Workers};
 
 /// Loses a share of the datagrams that are sent to other agents.
 #[derive(Default)]
@@ -24,7 +24,7 @@ impl PacketLoss {
     }
 }
 
-/// Carries out a `cut` or a `lose`.
+/// Carries out a `cut`, a `delay` or a `lose`.
 pub fn inject_fault(
     query: &Query,
     is_allowed: bool,
@@ -43,6 +43,13 @@ pub fn inject_fault(
             workers.inspect(move |_, tunnel| tunnel.loss.share = share);
             tracing::warn!(share, "fault: datagrams are lost");
         }
+        Query::Delay { ms } if ms.is_none_or(|[least, most]| least <= most) => {
+            workers
+                .inspect(move |_, tunnel| tunnel.slow_link.set(ms, &tunnel.socket(Source::Tunnel)))
+                .map_err(|error| format!("cannot delay datagrams: {error}"))?;
+            tracing::warn!(?ms, "fault: datagrams are delayed");
+        }
+        Query::Delay { .. } => return Err("ms must be the least delay, and then the most".into()),
         _ => return Err("share must be from 0 to 1".into()),
     }
     Ok(Answer::Done)

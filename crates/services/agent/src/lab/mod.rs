@@ -10,6 +10,7 @@ mod faults;
 mod moderation;
 mod outside_socket;
 mod rings;
+mod slow_link;
 mod time_slice;
 mod vm_socket;
 
@@ -17,5 +18,6 @@ pub use faults::{PacketLoss, inject_fault};
 pub use moderation::Moderation;
 pub use outside_socket::OutsideSocket;
 pub use rings::Rings;
+pub use slow_link::SlowLink;
 pub use time_slice::TimeSlice;
 pub use vm_socket::VmSocket;
