@@ -146,7 +146,8 @@ fn when_all_relays_restart_an_agent_waits_at_its_own_while_they_read_the_store()
 #[test]
 fn only_all_relays_together_can_confirm_an_agents_config() {
     let selector = RelaySelector::new(RELAYS, 1);
-    let mut agent = Agent { selector, relay: None, ms: 0, behind: None, loading: false };
+    let mut agent =
+        Agent { selector, relay: None, ms: 0, behind: None, loading: false, unheard: Vec::new() };
     agent.run(5000, |relay| if relay == 3 { FROZEN } else { STALE });
     assert!(!agent.selector.no_relay_is_ahead_of(Revision(2)));
     agent.run(5000, |_| STALE);
