@@ -1,4 +1,4 @@
-# B4: one tenant's surge took the second chances of all others (partly open)
+# B4: one tenant's surge took the second chances of all others
 
 **How it showed.** In a test of [R51](R51-shed-for-good.md)'s fix. A stall shed 4,990 connections of one tenant and ten of another. Nine of the ten never got in, while every new connection did.
 
@@ -16,3 +16,5 @@ Tenants that surge at the same time share their ten.
 Tenants of about 100 connections each do not count as surging, and twenty a second cannot serve them all.
 
 **Still open.** More second chances would prolong the overload, and nothing tells the small tenant from the others early enough. `so_does_a_surge_that_is_spread_over_a_hundred_tenants` is expected to fail.
+
+**Since.** This mechanism and its tests are gone. An agent now [sheds only what its own load delays](../shedding.md).

@@ -1,4 +1,4 @@
-# N8: on an idle link of over 40 ms, shedding never ended (partly open)
+# N8: on an idle link of over 40 ms, shedding never ended
 
 **How it showed.** A minute after a stall of 3 s, a path of 95 ms carried half of a stream. One of 110 ms did so with no fault.
 
@@ -34,3 +34,5 @@ and one such case went on for 20 minutes, since that shedding never reaches its 
 
 **Cost.** A long path sheds for up to a minute before its length is known, and again after 15 minutes of silence. A queue that loses nothing, and that no shedding drains, can pass for distance.
 A round trip of over 700 ms, which is more than a satellite's, is always taken for a queue.
+
+**Since.** This mechanism and its tests are gone. An agent now [sheds only what its own load delays](../shedding.md).

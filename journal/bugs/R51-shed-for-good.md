@@ -13,3 +13,5 @@ A full link gets no such rule: it was tried, and made its queue longer.
 **Cost.** An overloaded agent may take on ten more connections a second. One that has shed hundreds in a stall still loses most.
 
 **Attacked.** One tenant's surge took the others' second chances: [B4](B4-surge-takes-all-second-chances.md).
+
+**Since.** This mechanism and its tests are gone. An agent now [sheds only what its own load delays](../shedding.md).

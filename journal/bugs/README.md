@@ -265,7 +265,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [A9](A9-stranded-ports.md): VMs stay cut off, and `status` says that all is well.
 - [O7](O7-dead-api-server.md): the upgrade's safety check cannot see API servers.
 - [C10](C10-false-alarms.md): false break-in alarms.
-- [N8](N8-long-paths.md): on an idle link of over 40 ms, shedding never ended (partly open).
+- [N8](N8-long-paths.md): on an idle link of over 40 ms, shedding never ended.
 - [D9](D9-forward-speaks-first.md): a forwarded UDP port stayed shut to its client.
 - [D10 (A10)](D10-distant-router.md): source NAT by a router behind static routes carried nothing.
 - [D11](D11-offloads.md): two offloads were dropped (partly open).
@@ -343,7 +343,7 @@ Those of release 0.1.0, and of their fixes. Each entry says how the bug showed, 
 - [B430](B430-well-too-soon.md): a hung relay that says too soon that it is well is found late (open).
 - [B252](B252-starved-relays-answer-late.md): agents still raced starved relays whose replies came late.
 - [R51](R51-shed-for-good.md): a connection that a stall had shed never got in.
-- [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others (partly open).
+- [B4](B4-surge-takes-all-second-chances.md): one tenant's surge took the second chances of all others.
 - [R53](R53-cut-from-a-quiet-host.md): a busy gateway did not find its cut from a quiet host.
 - [R54](R54-hidden-by-starved-relays.md): starved relays that served nothing hid one that worked.
 - [W30](W30-hearsay-stops-a-tenant.md): what one rebooted host passed on stopped a whole tenant on another.

@@ -85,13 +85,17 @@ fn lay_uplinks(cloud: &Cloud) {
     ));
 }
 
-/// What `/healthz` complains of, if anything.
-fn complaint(cloud: &Cloud, gateway: usize) -> Option<String> {
+fn get(cloud: &Cloud, gateway: usize, path: &str) -> String {
     let address = cloud.process(&format!("gateway-{gateway}"))["addresses"]["metrics"].as_str();
     let (mut stream, mut reply) = (TcpStream::connect(address.unwrap()).unwrap(), String::new());
-    stream.write_all(b"GET /healthz HTTP/1.0\r\n\r\n").unwrap();
+    stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     stream.read_to_string(&mut reply).unwrap();
-    (!reply.starts_with("HTTP/1.1 200")).then_some(reply)
+    reply
+}
+
+/// What `/healthz` complains of, if anything.
+fn complaint(cloud: &Cloud, gateway: usize) -> Option<String> {
+    Some(get(cloud, gateway, "/healthz")).filter(|reply| !reply.starts_with("HTTP/1.1 200"))
 }
 
 fn route_inbound_by(cloud: &Cloud, gateway: usize) {
@@ -242,6 +246,29 @@ fn a_gateway_that_is_cut_from_the_relays_leaves_unless_all_are() {
         cut(1 - victim, true);
         eventually("both are healthy", || (0..2).all(|n| complaint(cloud, n).is_none()));
         streams.flow("with no control plane");
+    });
+}
+
+#[test]
+fn a_busy_gateway_that_loses_packets_or_cannot_send_is_left_and_stays_announced() {
+    with_streams(|cloud, streams| {
+        for (share, words) in [(0.2, "it loses packets"), (1.0, "it reaches no host")] {
+            let victim = busiest(cloud, streams);
+            let lose = |share: f64| {
+                cloud.ask(&format!("gateway-{victim}"), json!({"query": "lose", "share": share}))
+            };
+            let has_med = |n, med: &str| get(cloud, n, "/med").ends_with(&format!("\n{med}\n"));
+            lose(share);
+            eventually(words, || complaint(cloud, victim).is_some_and(|why| why.contains(words)));
+            eventually("the other is preferred", || {
+                has_med(victim, "200") && has_med(1 - victim, "0")
+            });
+            assert!(problems(cloud).contains(&format!("gateway-{victim}")));
+            route_inbound_by(cloud, 1 - victim);
+            eventually("its hosts have left", || loads(cloud, streams)[victim] == 0);
+            lose(0.0);
+            eventually("both are preferred", || (0..2).all(|n| has_med(n, "0")));
+        }
     });
 }
 

@@ -108,7 +108,7 @@ fn a_relay_that_no_api_server_hears_is_left_unless_none_is_heard() {
         let (home, other) = (agent.relay.unwrap(), (agent.relay.unwrap() + 1) % RELAYS);
         let cut = |agent: &mut Agent, unheard, ms| {
             agent.unheard = unheard;
-            agent.selector.check_in_soon(Duration::from_millis(agent.ms));
+            agent.selector.told_of_no_api(Duration::from_millis(agent.ms));
             agent.run(ms, |_| FRESH)
         };
         assert_eq!(cut(&mut agent, Vec::from_iter(0..RELAYS), 30_000), 0, "seed {seed}");

@@ -280,8 +280,10 @@ impl RelaySelector {
     }
 
     /// Its relay says that no API server hears it. The probes will show whether another is better off.
-    pub fn check_in_soon(&mut self, now: Now) {
-        self.next_check_in = self.next_check_in.min(now + self.jitter(PROBE_PAUSE));
+    pub fn told_of_no_api(&mut self, now: Now) {
+        if self.hurry.take(1, 1, HURRIED_ROUNDS, now) {
+            self.ask(self.called, now);
+        }
     }
 
     /// The last probe of a round has been sent. On a busy machine that may be long after it was due,
