@@ -1,25 +1,19 @@
 //! Every port of the cloud, by the name of its device, and the hosts that may still have another port
 //! under such a name. Only release 0.1.0 gave two ports one name.
 
-use std::sync::Arc;
-
 use imbl::{OrdMap, OrdSet};
-use meshgate_model::{Change, GlobalWrite, HostId, Id, ObjectRef, Revision, TenantId, Version};
+use meshgate_model::{Change, GlobalWrite, HostId, ObjectRef, Revision};
 use meshgate_neutron::{Tenant, state::Port};
 
 use crate::global::GlobalKey;
-
-/// The most ids of release 0.1.0 whose names are worked out at a load. With more, every name counts as shared.
-const MAX_UNCHECKED_IDS: u64 = 1 << 22;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TapNames {
     ports: OrdSet<(u64, ObjectRef)>,
     /// The numbers that several ports have.
     shared: OrdSet<u64>,
-    /// Those, and the numbers that have been shared since they were last checked.
+    /// Those, and the numbers that have been shared since this server loaded the store.
     once_shared: OrdSet<u64>,
-    has_too_many_unchecked: bool,
     /// The numbers that the store has a [mark](GlobalKey::SharedName) for.
     pub marked: OrdSet<u64>,
     /// What a host must apply to know what became of its port with a shared number.
@@ -37,38 +31,9 @@ pub(crate) struct TapNames {
 pub(crate) struct Doubts(Revision, [usize; 3]);
 
 impl TapNames {
-    /// While no newer server ran, release 0.1.0 may have made and deleted a namesake of a newer port. It
-    /// counts its ids one by one, so the heads show which it has used.
-    pub fn find_deleted_namesakes(&mut self, tenants: &OrdMap<TenantId, Arc<Tenant>>) {
-        let is_newer = |port: &ObjectRef| {
-            let port = tenants.get(&port.tenant).and_then(|it| it.get::<Port>(port.id));
-            port.is_some_and(|it| it.had_unique_name)
-        };
-        let unchecked = |tenant: &Tenant| {
-            let (last, checked) = (tenant.head().last_id.0, tenant.head().checked_id);
-            Version::new(Version(last).epoch(), 0).0.max(checked.unwrap_or_default().0) + 1
-                ..last + 1
-        };
-        let others = || tenants.values().filter(|it| it.id() != TenantId::FLEET);
-        let count: u64 =
-            others().map(|it| unchecked(it)).map(|it| it.end.saturating_sub(it.start)).sum();
-        let newer = self.ports.iter().filter(|(_, port)| count > 0 && is_newer(port));
-        let newer: Vec<_> = newer.copied().collect();
-        self.has_too_many_unchecked = count > MAX_UNCHECKED_IDS && !newer.is_empty();
-        if newer.is_empty() || self.has_too_many_unchecked {
-            return;
-        }
-        for used in others().flat_map(|it| unchecked(it).map(|id| it.object_ref(Id(id)))) {
-            let number = used.tap_number();
-            if newer.binary_search_by_key(&number, |it| it.0).is_ok_and(|at| newer[at].1 != used) {
-                self.once_shared.insert(number);
-            }
-        }
-    }
-
     /// The store has been loaded, with these hosts.
     pub fn on_load(&mut self, revision: Revision, hosts: OrdSet<HostId>) {
-        if self.has_too_many_unchecked || !(self.once_shared.is_empty() && self.marked.is_empty()) {
+        if !(self.once_shared.is_empty() && self.marked.is_empty()) {
             self.behind = hosts.clone();
         }
         (self.loaded, self.unheard) = (revision, hosts);
@@ -126,9 +91,7 @@ impl TapNames {
 
     /// See [`Cloud::may_mistake`](meshgate_neutron::Cloud::may_mistake).
     pub fn may_mistake(&self, host: HostId, number: u64, was_unique: bool) -> bool {
-        let was_shared = self.has_too_many_unchecked
-            || self.once_shared.contains(&number)
-            || self.marked.contains(&number);
+        let was_shared = self.once_shared.contains(&number) || self.marked.contains(&number);
         self.awaited.contains_key(&(host, number))
             || was_shared && self.behind.contains(&host)
             || (was_shared || !was_unique) && self.unheard.contains(&host)
@@ -149,9 +112,9 @@ impl TapNames {
         self.once_shared.iter().filter_map(|&number| self.mark_for(number))
     }
 
-    /// Whether the store would know of every shared name, even without the ids that are still unchecked.
+    /// Whether the store would know of every shared name.
     pub fn are_all_marked(&self) -> bool {
-        !self.has_too_many_unchecked && self.missing_marks().next().is_none()
+        self.missing_marks().next().is_none()
     }
 
     /// Each set of ports that have one name.

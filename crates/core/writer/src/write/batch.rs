@@ -229,6 +229,7 @@ impl<'a> Batch<'a> {
         let (mut tenant, change) = draft.finish();
         let records = change.map(|change| change.records).unwrap_or_default();
         let mut head = Head { version, writer: context.settings.server, ..tenant.head().clone() };
+        // Only release 0.2.0 reads this. Without it, that doubts every port's device name after a start.
         if context.view.tap_names.are_all_marked() {
             head.checked_id = Some(head.last_id);
         }

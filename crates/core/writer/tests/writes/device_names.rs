@@ -195,50 +195,6 @@ fn a_host_that_is_connected_to_a_new_server_must_still_have_applied_the_deletion
 }
 
 #[test]
-fn a_namesake_that_the_first_release_makes_and_deletes_during_a_rollback_is_known() {
-    knows_a_namesake_from_a_rollback(false);
-}
-
-#[test]
-fn a_namesake_in_a_tenant_from_before_a_rollback_is_known() {
-    knows_a_namesake_from_a_rollback(true);
-}
-
-fn knows_a_namesake_from_a_rollback(is_tenant_older: bool) {
-    let mut rig = Rig::new("198.18.0.0/24");
-    let mut elsewhere = Rig::new("198.18.0.0/24");
-    let before = elsewhere.store.log.len();
-    let [own, other] = [(&mut rig, PROJECTS[0]), (&mut elsewhere, PROJECTS[1])].map(|(rig, it)| {
-        counted_ports(rig, 0, it).into_iter().find(|it| name_of(it) == "1cad57f2-7d").unwrap()
-    });
-    assert_eq!(elsewhere.run(0, bind(&other, "host-0")).response.status, 200);
-    elsewhere.call("admin", "DELETE", &format!("ports/{other}"), json!(null));
-    let commits = &elsewhere.store.log[before..];
-    let mut changes = commits.iter().flat_map(|it| &it.changes);
-    let first =
-        changes.find(|it| it.tenant != meshgate_model::TenantId::FLEET).unwrap().head.checked_id;
-    assert!(first.is_some());
-    for commit in commits {
-        let (basis, mut changes) = (rig.store.revision, commit.changes.clone());
-        // That release does not know this field, and leaves it as it finds it.
-        changes.iter_mut().for_each(|it| it.head.checked_id = first.filter(|_| is_tenant_older));
-        rig.store.commit(&Transaction { basis, changes, ..Transaction::default() });
-    }
-    // Writing the tenant, before or after the name's mark is saved, does not lose the trace.
-    for saves_mark in [false, true, false] {
-        rig.servers[0] = rig.boot(0);
-        assert_eq!(status_in_the_end(&mut rig, bind(&own, "host-0")), 503);
-        if saves_mark {
-            rig.servers[0].cache.upkeep().iter().for_each(|it| _ = rig.store.commit(it));
-            rig.feed(0);
-        }
-        rig.create(PROJECTS[1], "network", json!({}));
-    }
-    report(&mut rig, "host-0");
-    assert_eq!(status_in_the_end(&mut rig, bind(&own, "host-0")), 200);
-}
-
-#[test]
 fn a_binding_waits_for_a_host_that_is_about_to_reconnect() {
     for is_restore in [true, false] {
         let mut rig = Rig::new("198.18.0.0/24");
