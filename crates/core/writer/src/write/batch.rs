@@ -269,6 +269,7 @@ impl<'a> Batch<'a> {
         let usage = Usage {
             stored_bytes: stored.sum::<usize>() + limited_reply_bytes,
             bytes_to_each_host: sent.sum(),
+            detail_bytes: limited.iter().map(|&id| cost::bytes_of_detail(id, &base, &tenant)).sum(),
             hosts: tenant.hosts(),
         };
         let bytes =

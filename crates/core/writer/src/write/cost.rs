@@ -1,7 +1,7 @@
 //! What a change costs the store and the relays.
 
 use meshgate_model::{Change, GlobalWrite, Id, KEY_OVERHEAD_BYTES, Object, encode_stored};
-use meshgate_neutron::Tenant;
+use meshgate_neutron::{Tenant, state::Port};
 
 /// What a change adds to the store until its history is compacted. `after` is the tenant with it.
 pub(crate) fn bytes_of_change(change: &Change, after: &Tenant) -> usize {
@@ -24,4 +24,12 @@ pub(super) fn bytes_to_each_host(id: Id, before: &Tenant, after: &Tenant) -> usi
         Some(object)
     });
     if old == new { 0 } else { size_of::<Id>() + new.map_or(0, |new| encode_stored(&new).len()) }
+}
+
+/// What a port's own hosts and every gateway are sent beyond that. They take in all of its forwards
+/// again, whatever in the port has changed.
+pub(super) fn bytes_of_detail(id: Id, before: &Tenant, after: &Tenant) -> usize {
+    let [old, new] = [before, after].map(|it| it.get::<Port>(id).map(|port| &port.object));
+    let detail = new.filter(|_| old != new).and_then(|port| port.detail.as_deref());
+    detail.map_or(0, |detail| encode_stored(detail).len())
 }

@@ -42,6 +42,8 @@ pub(super) struct Rates {
 pub(super) struct Usage {
     pub stored_bytes: usize,
     pub bytes_to_each_host: usize,
+    /// What only a few hosts and the gateways are sent.
+    pub detail_bytes: usize,
     pub hosts: usize,
 }
 
@@ -76,6 +78,7 @@ impl Rates {
     pub fn charge(&mut self, usage: Usage, settings: &Settings, now: Duration) {
         self.stored.charge(usage.stored_bytes, settings.stored_bytes_per_second, now);
         let sent = usage.bytes_to_each_host.saturating_mul(usage.hosts.max(MIN_HOSTS));
+        let sent = sent.saturating_add(usage.detail_bytes * MIN_HOSTS);
         self.sent.charge(sent, settings.sent_bytes_per_second, now);
     }
 

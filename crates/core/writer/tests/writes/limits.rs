@@ -307,3 +307,20 @@ fn a_write_with_a_large_reply_counts_by_that_reply() {
         rig.pass(2000);
     }
 }
+
+#[test]
+fn edits_of_a_port_count_by_the_forwards_that_gateways_are_sent_again() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    let port = rig.create("a", "port", json!({"network_id": network}));
+    let ip = rig.create("a", "floatingip", json!({"floating_network_id": rig.public}));
+    let forward = |n| json!({"internal_port_id": port, "external_port": n, "internal_port": n});
+    let all = json!({"port_forwardings": Vec::from_iter((1..=500).map(forward))});
+    rig.call("a", "POST", &format!("floatingips/{ip}/port_forwardings"), all);
+    let refusal = (0..3000).find_map(|n| {
+        let body = json!({"port": {"admin_state_up": n % 2 == 1}});
+        let answer = rig.run(0, write("a", "PUT", &format!("ports/{port}"), body, None));
+        (answer.response.status == 429).then_some(answer.response.body)
+    });
+    assert!(String::from_utf8(refusal.unwrap()).unwrap().contains("too many bytes to its hosts"));
+}
