@@ -4,7 +4,7 @@
 
 QoS, trunks, balancers, shared networks and an importer were all about to edit the same few files. A resource with one action added arms to the router and to both
 dispatchers, a line to the list of extensions, and its name to four lists of kinds. A path had one segment, so `qos/policies` could not be written.
-Eleven places worked out a tenant from a UUID or a project.
+Fifteen lines in eight files worked out a tenant from a UUID or a project.
 
 Users met gaps too. `openstack server create` without a network gave 500, Horizon's admin could not send the form for a new network, Kolla's first network was refused,
 and Nova refused a port without an address.
