@@ -134,7 +134,8 @@ def test_boot_live_migration_and_delete(cluster, demo, nova):
     assert service("GET", f"subnets?id={ip['subnet_id']}")["subnets"][0]["gateway_ip"] == "10.0.0.1"
     service("GET", f"ports?network_id={network}&device_owner=network:dhcp")
     physical = "fields=provider:physical_network&fields=provider:network_type"
-    assert service("GET", f"networks/{network}?{physical}") == {"network": {}}
+    overlay = {"provider:network_type": "geneve", "provider:physical_network": None}
+    assert service("GET", f"networks/{network}?{physical}") == {"network": overlay}
     prepare_disks()
     before = status()
     with waiting_for("network-vif-plugged"):
