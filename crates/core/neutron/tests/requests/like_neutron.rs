@@ -46,6 +46,16 @@ fn empty_and_oddly_spelt_values_mean_what_they_do_in_neutron() {
 }
 
 #[test]
+fn a_null_mac_address_asks_for_a_new_one() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let port =
+        api.create("port", json!({"network_id": network, "mac_address": "02:00:00:00:00:01"}));
+    let changed = api.set("port", &port, json!({"mac_address": null}));
+    assert!(text(&changed["mac_address"]).starts_with("fa:16:3e:"));
+}
+
+#[test]
 fn a_filter_is_read_as_the_same_attribute_in_a_body() {
     let mut api = Api::new();
     let network = api.routed("10.0.0.0/24").network;

@@ -17,7 +17,13 @@ const MAX_FIXED_IPS: usize = 32;
 const MAC_TRIES: usize = 16;
 
 pub(super) fn assign(edit: &Edit<'_>, id: Id, port: &mut Port, fields: Fields<'_>) -> Result<()> {
-    if let Some(mac) = fields.optional("mac_address", Field::mac)? {
+    if let Some(field) = fields.get("mac_address") {
+        // Null asks for a new one.
+        let mac = if field.value.is_null() {
+            free_mac(edit, port.object.network)?
+        } else {
+            field.mac()?
+        };
         set_mac(edit, id, port, mac)?;
     }
     if let Some(field) = fields.given("fixed_ips") {

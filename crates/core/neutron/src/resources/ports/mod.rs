@@ -55,6 +55,7 @@ pub static PORTS: Collection = Collection {
         ("extra_dhcp_opt", "Extra DHCP options"),
         ("ip_allocation", "A port shows whether it was made without an address"),
         ("ip-substring-filtering", "Ports filtered by a part of their address"),
+        ("port-mac-address-regenerate", "A null mac_address asks for a new one"),
         ("port-security", "Port security can be turned off"),
         ("port-security-groups-filtering", "Ports filtered by security group"),
         ("tag-ports-during-bulk-creation", "Tags given when a port is created"),
@@ -79,7 +80,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let network = read_network(edit, call.caller, fields.require("network_id")?)?;
     let mut port = blank(common, network);
     port.object.port_security = edit.copy::<Network>(network)?.port_security;
-    if fields.given("mac_address").is_none() {
+    if fields.get("mac_address").is_none() {
         port.object.mac = addresses::free_mac(edit, network)?;
     }
     if fields.given("fixed_ips").is_none() {
