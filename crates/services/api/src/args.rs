@@ -40,6 +40,10 @@ pub struct Args {
     /// Check tokens that the users file does not explain at this Keystone
     #[arg(long, value_name = "URL")]
     pub keystone_url: Option<reqwest::Url>,
+    /// An account with the role `service`, in the form of --nova-auth, to check the tokens of
+    /// trusts [default: the --nova-auth file]
+    #[arg(long, value_name = "FILE", requires = "keystone_url")]
+    pub keystone_auth: Option<PathBuf>,
     /// Send events about ports, such as network-vif-plugged, to this Nova: https://nova:8774/v2.1
     #[arg(long, value_name = "URL", requires = "nova_auth")]
     pub nova_url: Option<reqwest::Url>,

@@ -10,12 +10,11 @@ use std::{
 use anyhow::Context;
 use jiff::Timestamp;
 use parking_lot::Mutex;
-use reqwest::StatusCode;
+use reqwest::{Response, StatusCode};
 use serde::Deserialize;
-use serde_json::json;
 
 use super::{
-    Presented, Principal, RoleName,
+    Account, Presented, Principal, RoleName,
     access_rules::{self, AccessRule},
     users::fingerprint,
 };
@@ -29,13 +28,16 @@ const CALLS_PER_SOURCE: usize = 32;
 const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// A check that got no answer is sent again after each of these, as when Keystone restarts a worker.
 const RETRY_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(500)];
-/// Nobody hangs up on a service account's login, so it needs a limit of its own.
-const LOGIN_TIME: Duration = Duration::from_secs(60);
 
 /// A client for calls to other OpenStack services, which trusts the system's authorities.
 /// It waits for an answer as long as its caller does.
 pub fn openstack_client() -> anyhow::Result<reqwest::Client> {
     Ok(reqwest::Client::builder().connect_timeout(CONNECT_TIME).build()?)
+}
+
+/// `url` may end in `/v3` or not.
+pub(super) fn tokens_url(url: &str) -> String {
+    format!("{}/v3/auth/tokens", url.trim_end_matches('/').trim_end_matches("/v3"))
 }
 
 /// A token, and until when it need not be checked again.
@@ -45,6 +47,8 @@ type Cached = (Arc<Token>, Instant);
 pub struct Keystone {
     client: reqwest::Client,
     tokens_url: String,
+    account: Option<Account>,
+    own_token: Mutex<Option<String>>,
     cache: Mutex<HashMap<Vec<u8>, Cached>>,
     /// Requests with one token share one call.
     tokens: Gate<Vec<u8>>,
@@ -113,12 +117,12 @@ impl Token {
 }
 
 impl Keystone {
-    /// `url` may end in `/v3` or not.
-    pub fn new(client: reqwest::Client, url: &str) -> Self {
-        let root = url.trim_end_matches('/').trim_end_matches("/v3");
+    pub fn new(client: reqwest::Client, url: &str, account: Option<Account>) -> Self {
         Self {
             client,
-            tokens_url: format!("{root}/v3/auth/tokens"),
+            tokens_url: tokens_url(url),
+            account,
+            own_token: Mutex::default(),
             cache: Mutex::default(),
             tokens: Gate::new(1),
             calls: Gate::new(CALLS_PER_SOURCE),
@@ -178,18 +182,56 @@ impl Keystone {
         cache.get(key).filter(|(_, until)| Instant::now() < *until).map(|(it, _)| it.clone())
     }
 
-    /// A token may ask about itself, and a service's about any. So Meshgate needs no account for this.
+    /// A token may ask about itself, and a service's about any. Keystone's policy makes one
+    /// exception, a trust's token that impersonates, and only that needs Meshgate's account.
     async fn look_up(
         &self,
         token: &str,
         service_token: Option<&str>,
     ) -> anyhow::Result<Option<Token>> {
-        let expired_too = if service_token.is_some() { "&allow_expired=1" } else { "" };
+        let asker = service_token.unwrap_or(token);
+        let mut reply = self.ask(asker, token, service_token.is_some()).await?;
+        if reply.status() == StatusCode::UNAUTHORIZED {
+            return Ok(None);
+        }
+        if reply.status() == StatusCode::FORBIDDEN {
+            reply = self.ask_as_meshgate(token).await?;
+        }
+        if reply.status() == StatusCode::NOT_FOUND {
+            return Ok(None);
+        }
+        Ok(Some(reply.error_for_status()?.json::<Validation>().await?.token))
+    }
+
+    async fn ask_as_meshgate(&self, token: &str) -> anyhow::Result<Response> {
+        let account = self.account.as_ref().context(
+            "Keystone lets only a service check this token, as it does for a trust's; give --keystone-auth",
+        )?;
+        let known = self.own_token.lock().clone();
+        if let Some(own) = known {
+            let reply = self.ask(&own, token, false).await?;
+            // Tokens expire, which is no refusal.
+            if reply.status() != StatusCode::UNAUTHORIZED {
+                return Ok(reply);
+            }
+        }
+        let own = account.log_in(&self.client).await?;
+        *self.own_token.lock() = Some(own.clone());
+        Ok(self.ask(&own, token, false).await?)
+    }
+
+    async fn ask(
+        &self,
+        asker: &str,
+        subject: &str,
+        expired_too: bool,
+    ) -> reqwest::Result<Response> {
+        let query = if expired_too { "nocatalog&allow_expired=1" } else { "nocatalog" };
         let send = || {
-            let request = self.client.get(format!("{}?nocatalog{expired_too}", self.tokens_url));
+            let request = self.client.get(format!("{}?{query}", self.tokens_url));
             request
-                .header("X-Auth-Token", service_token.unwrap_or(token))
-                .header("X-Subject-Token", token)
+                .header("X-Auth-Token", asker)
+                .header("X-Subject-Token", subject)
                 .header("OpenStack-Identity-Access-Rules", "1")
                 .send()
         };
@@ -200,47 +242,14 @@ impl Keystone {
                 reply = send().await;
             }
         }
-        let reply = reply?;
-        if matches!(reply.status(), StatusCode::UNAUTHORIZED | StatusCode::NOT_FOUND) {
-            return Ok(None);
-        }
-        Ok(Some(reply.error_for_status()?.json::<Validation>().await?.token))
+        reply
     }
-
-    /// A token for a service account.
-    pub async fn log_in(&self, account: &Account) -> anyhow::Result<String> {
-        let domain = json!({"name": account.domain});
-        let user = json!({"name": account.name, "password": account.password, "domain": domain});
-        let body = json!({"auth": {
-            "identity": {"methods": ["password"], "password": {"user": user}},
-            "scope": {"project": {"name": account.project, "domain": domain}},
-        }});
-        let reply =
-            self.client.post(&self.tokens_url).timeout(LOGIN_TIME).json(&body).send().await?;
-        let reply = reply.error_for_status()?;
-        let token = reply.headers().get("X-Subject-Token").context("Keystone sent no token")?;
-        Ok(token.to_str()?.to_owned())
-    }
-}
-
-/// A service account at Keystone.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Account {
-    pub auth_url: String,
-    name: String,
-    password: String,
-    project: String,
-    #[serde(default = "default_domain")]
-    domain: String,
-}
-
-fn default_domain() -> String {
-    "Default".to_owned()
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     #[test]

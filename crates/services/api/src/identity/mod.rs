@@ -1,6 +1,7 @@
 //! Who is calling: a user in the users file, or the holder of a real Keystone's token.
 
 mod access_rules;
+mod account;
 mod keystone;
 mod logins;
 mod password;
@@ -9,10 +10,12 @@ mod users;
 
 use std::net::IpAddr;
 
+pub use account::Account;
 use axum::http::{header, request::Parts};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
-pub use keystone::{Account, Keystone, openstack_client};
+use keystone::Keystone;
+pub use keystone::openstack_client;
 pub use logins::{Attempt, Logins};
 use meshgate_neutron::{Caller, Error, Role};
 pub use password::hash_password;
@@ -112,8 +115,10 @@ pub struct Identity {
 
 impl Identity {
     pub fn load(args: &Args) -> anyhow::Result<Self> {
+        let file = args.keystone_auth.as_ref().or(args.nova_auth.as_ref());
+        let account = file.map(|file| Account::read(file)).transpose()?;
         let keystone = match &args.keystone_url {
-            Some(url) => Some(Keystone::new(openstack_client()?, url.as_str())),
+            Some(url) => Some(Keystone::new(openstack_client()?, url.as_str(), account)),
             None => None,
         };
         Ok(Self { users: Users::load(&args.users)?, logins: Logins::default(), keystone })
@@ -130,7 +135,9 @@ impl Identity {
         let Some(keystone) = &self.keystone else { return Ok(None) };
         keystone.authenticate(request, logins::site_of(source)).await.map_err(|error| {
             tracing::warn!("cannot check a token at Keystone: {error:#}");
-            Error::unavailable("Keystone does not answer. Try again later.")
+            Error::unavailable(
+                "Keystone did not check the token; the server's log says why. Try again later.",
+            )
         })
     }
 }

@@ -1,6 +1,6 @@
 //! Nova's `os-server-external-events` call.
 
-use std::{path::Path, time::Duration};
+use std::time::Duration;
 
 use anyhow::Context;
 use meshgate_writer::NovaEvent;
@@ -10,36 +10,16 @@ use serde_json::json;
 
 use crate::{
     Args,
-    identity::{Account, Keystone, openstack_client},
-    toml_file,
+    identity::{Account, openstack_client},
 };
 
 /// Nova looks up every server and calls its host before it answers.
 const REQUEST_TIME: Duration = Duration::from_secs(20);
 
-enum Auth {
-    Fixed { token: String },
-    Account(Account),
-}
-
-impl Auth {
-    fn read(file: &Path) -> anyhow::Result<Self> {
-        #[derive(Deserialize)]
-        struct Fixed {
-            token: Option<String>,
-        }
-        let text = meshgate_input::read_text(file)?;
-        Ok(match toml_file::parse::<Fixed>(&text)?.token {
-            Some(token) => Self::Fixed { token: token.trim().to_owned() },
-            None => Self::Account(toml_file::parse(&text)?),
-        })
-    }
-}
-
 pub struct Nova {
     client: reqwest::Client,
     events_url: String,
-    auth: Auth,
+    account: Account,
     token: Option<String>,
 }
 
@@ -59,13 +39,10 @@ struct Answered {
 impl Nova {
     pub fn load(args: &Args) -> anyhow::Result<Option<Self>> {
         let (Some(url), Some(file)) = (&args.nova_url, &args.nova_auth) else { return Ok(None) };
-        let name = file.display();
-        let auth = Auth::read(file).with_context(|| {
-            format!("{name} must give `token`, or `auth_url`, `name`, `password` and `project`")
-        })?;
+        let account = Account::read(file)?;
         let events_url =
             format!("{}/os-server-external-events", url.as_str().trim_end_matches('/'));
-        Ok(Some(Self { client: openstack_client()?, events_url, auth, token: None }))
+        Ok(Some(Self { client: openstack_client()?, events_url, account, token: None }))
     }
 
     /// Makes the next request log in anew, which also picks up a role that was just granted.
@@ -95,13 +72,9 @@ impl Nova {
     }
 
     async fn post(&mut self, events: &[NovaEvent]) -> anyhow::Result<reqwest::Response> {
-        let token = match (&self.auth, self.token.take()) {
-            (_, Some(token)) => token,
-            (Auth::Fixed { token }, None) => token.clone(),
-            (Auth::Account(account), None) => {
-                let keystone = Keystone::new(self.client.clone(), &account.auth_url);
-                keystone.log_in(account).await.context("cannot log in; check --nova-auth")?
-            }
+        let token = match self.token.take() {
+            Some(token) => token,
+            None => self.account.log_in(&self.client).await?,
         };
         let describe = |event: &NovaEvent| {
             let (name, tag) = (event.name.as_str(), event.port.uuid());

@@ -24,7 +24,7 @@ fn token(name: &str) -> Option<Value> {
     let mut token = json!({"expires_at": "2999-01-01T00:00:00Z", "project": {"id": "a"},
         "roles": [{"name": "member"}], "user": {"name": name}});
     match name {
-        "member" | "slow" => {}
+        "member" | "slow" | "trust" => {}
         "expired" => token["expires_at"] = json!("2020-01-01T00:00:00Z"),
         "service" | "system" => token["roles"] = json!([{"name": "admin"}, {"name": name}]),
         "creator" => token["roles"] = json!([{"name": name}]),
@@ -50,6 +50,9 @@ async fn validate(
     let [asker, subject] =
         ["X-Auth-Token", "X-Subject-Token"].map(|it| headers[it].to_str().unwrap());
     token(asker).filter(|_| asker != "expired").ok_or(StatusCode::UNAUTHORIZED)?;
+    if subject == "trust" && asker != "service" {
+        return Err(StatusCode::FORBIDDEN);
+    }
     let is_hidden = match subject {
         "expired" => !query.unwrap().contains("allow_expired=1"),
         "restricted" => !headers.contains_key("OpenStack-Identity-Access-Rules"),
@@ -67,7 +70,8 @@ async fn behind_keystone(site: &Site) -> (Api, Arc<AtomicUsize>) {
     let routes =
         Router::new().route("/v3/auth/tokens", get(validate)).with_state(Arc::clone(&calls));
     tokio::spawn(axum::serve(listener, routes).into_future());
-    (site.server(&["--keystone-url", &url]).await, calls)
+    let account = site.file("account", "token = 'service'");
+    (site.server(&["--keystone-url", &url, "--keystone-auth", &account]).await, calls)
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -86,6 +90,7 @@ async fn tokens_are_accepted_as_by_keystones_middleware() {
         ("restricted", "", [200, 401]),
         ("restricted", "member", [401, 401]),
         ("restricted", "service", [200, 201]),
+        ("trust", "", [200, 201]),
         ("system", "", [200, 403]),
         ("creator", "", [200, 403]),
     ] {
