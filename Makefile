@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: programs build product guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform openstack rehearse clean help
+.PHONY: programs build product guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -141,6 +141,13 @@ tempest: programs .venv/installed ## Run OpenStack's own API tests
 
 terraform: programs .venv/installed bin/terraform-provider-openstack ## Test with Terraform's provider
 	$(PYTEST) tests/clients/test_terraform.py
+
+neutron: programs .venv/neutron/installed bin/terraform-provider-openstack ## Compare with a real Neutron behind a real Keystone, and run both API suites; ARGS for pytest
+	$(PYTEST:.venv/%=.venv/neutron/%) tests/neutron $(ARGS)
+
+.venv/neutron/installed: tests/neutron/requirements.txt tests/clients/requirements.txt
+	python3 -m venv $(@D) && $(@D)/bin/pip install --quiet --requirement $<
+	@touch $@
 
 .venv/installed: tests/clients/requirements.txt
 	python3 -m venv .venv && .venv/bin/pip install --quiet --requirement $<

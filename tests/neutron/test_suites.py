@@ -1,0 +1,73 @@
+"""All network API tests of Tempest and of neutron-tempest-plugin, with an admin and with `ipv6 = true`."""
+
+import collections
+import os
+import re
+import subprocess
+import sys
+
+import services
+import subunit
+import testtools
+
+SUITES = r"^(tempest\.api\.network|neutron_tempest_plugin\.api)\."
+
+# Why a test may fail: a pattern for its name and its traceback. The first that fits counts.
+CAUSES = {
+    "IPv6 addresses": r"Meshgate does not carry IPv6 yet",
+    "shared networks and pools": r"never lets two projects share|serves only its own project",
+    "ports on an external network": r"An external network has no ports|in _verify_gateway_port"
+    r"|test_delete_external_networks_with_floating_ip",
+    "an admin's resource that names another project's": r"test_associate_floating_ip_with_port_from_another_project"
+    r"|_contains_all_rules|test_create_subnet_different_pools_same_network|test_update_subnetpool_not_modifiable_shared",
+    "a member's own external network": r"Changing an external network is disallowed",
+    "a binding to a host that is not enrolled": r"test_portbinding_bumps_revision",
+}
+
+
+def run(keystone, meshgate, folder):
+    def get(path):
+        return services.http.get(f"{meshgate}/v2.0/{path}", headers={"X-Auth-Token": keystone.admin}).json()
+
+    config = services.render(
+        "tempest.conf",
+        folder,
+        KEYSTONE=keystone.url,
+        PUBLIC=get("networks?name=public")["networks"][0]["id"],
+        EXTENSIONS=",".join(extension["alias"] for extension in get("extensions")["extensions"]),
+    )
+    command = [services.TOOLS / "tempest", "run", "--subunit", "--serial", "--config-file", config]
+    command += ["--regex", os.environ.get("TEMPEST_REGEX", SUITES)]
+    environment = os.environ | {"HOME": str(folder), "PYTHON": sys.executable}
+    results = []
+    with (folder / "results").open("w+b") as stream:
+        subprocess.run(command, cwd=folder, env=environment, stdout=stream, check=False)
+        stream.seek(0)
+        collector = testtools.StreamToDict(results.append)
+        collector.startTestRun()
+        subunit.ByteStreamToStreamResult(stream, non_subunit_name="stdout").run(collector)
+        collector.stopTestRun()
+    return results
+
+
+def outcomes(results):
+    """Each test with its result, which is that of its class if the class could not be set up."""
+    ended = {result["id"]: result for result in results if result["status"] != "exists"}
+    for name in {result["id"] for result in results if result["status"] == "exists"}:
+        owner = name.split("[")[0].rpartition(".")[0]
+        yield ended.get(name) or ended[f"setUpClass ({owner})"]
+
+
+def test_every_failure_has_a_known_cause(keystone, meshgate, tmp_path):
+    counts, unexplained = collections.Counter(), set()
+    for result in outcomes(run(keystone, meshgate, tmp_path)):
+        outcome = result["status"]
+        if outcome == "fail":
+            tracebacks = [detail.as_text() for name, detail in result["details"].items() if "traceback" in name]
+            text = "\n".join([result["id"], *tracebacks])
+            cause = next((name for name, pattern in CAUSES.items() if re.search(pattern, text)), None)
+            outcome = f"fail: {cause}"
+            unexplained |= set() if cause else {text}
+        counts[outcome] += 1
+    print("".join(f"\n{count:5} {outcome}" for outcome, count in sorted(counts.items())))
+    assert counts["success"] and not unexplained, "\n".join(unexplained)
