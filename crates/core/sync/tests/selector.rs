@@ -20,6 +20,8 @@ struct Agent {
     behind: Option<usize>,
     /// The relays have no copy of the store yet.
     loading: bool,
+    /// The relays that no API server hears.
+    unheard: Vec<usize>,
 }
 
 impl Agent {
@@ -30,6 +32,7 @@ impl Agent {
             ms: 0,
             behind: None,
             loading: false,
+            unheard: Vec::new(),
         };
         assert_eq!(agent.run(2000, |_| FRESH), 1);
         agent
@@ -57,7 +60,9 @@ impl Agent {
                         if let Some(stale_ms) = relays(relay) {
                             let revision = Revision(if self.behind == Some(relay) { 1 } else { 2 });
                             let revision = if self.loading { Revision::ZERO } else { revision };
-                            self.selector.reply(RelayProbe { revision, stale_ms, ..asked }, now);
+                            let lacks_api = self.unheard.contains(&relay);
+                            self.selector
+                                .reply(RelayProbe { revision, stale_ms, lacks_api, ..asked }, now);
                         }
                     }
                 }
@@ -97,6 +102,25 @@ fn a_frozen_or_stale_half_is_left_in_time_and_returned_to() {
 }
 
 #[test]
+fn a_relay_that_no_api_server_hears_is_left_unless_none_is_heard() {
+    for seed in 0..300 {
+        let mut agent = Agent::settled(seed);
+        let (home, other) = (agent.relay.unwrap(), (agent.relay.unwrap() + 1) % RELAYS);
+        let cut = |agent: &mut Agent, unheard, ms| {
+            agent.unheard = unheard;
+            agent.selector.told_of_no_api(Duration::from_millis(agent.ms));
+            agent.run(ms, |_| FRESH)
+        };
+        assert_eq!(cut(&mut agent, Vec::from_iter(0..RELAYS), 30_000), 0, "seed {seed}");
+        agent.unheard.retain(|relay| *relay != other);
+        assert_eq!((agent.run(9_000, |_| FRESH), agent.relay), (1, Some(other)), "seed {seed}");
+        assert_eq!(agent.run(30_000, |_| FRESH), 0, "seed {seed}");
+        assert_eq!((cut(&mut agent, vec![], 20_000), agent.relay), (1, Some(home)), "seed {seed}");
+        assert_eq!(cut(&mut agent, vec![home], 1_000), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_relay_that_is_behind_is_left_even_during_an_election() {
     for seed in 0..300 {
         let mut agent = Agent::settled(seed);
@@ -122,7 +146,8 @@ fn when_all_relays_restart_an_agent_waits_at_its_own_while_they_read_the_store()
 #[test]
 fn only_all_relays_together_can_confirm_an_agents_config() {
     let selector = RelaySelector::new(RELAYS, 1);
-    let mut agent = Agent { selector, relay: None, ms: 0, behind: None, loading: false };
+    let mut agent =
+        Agent { selector, relay: None, ms: 0, behind: None, loading: false, unheard: Vec::new() };
     agent.run(5000, |relay| if relay == 3 { FROZEN } else { STALE });
     assert!(!agent.selector.no_relay_is_ahead_of(Revision(2)));
     agent.run(5000, |_| STALE);
