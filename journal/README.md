@@ -36,6 +36,9 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [reboots](reboots.md): forwarding after a reboot without the store, and without a leak.
 - [config-disk](config-disk.md): forwarding and applying changes while a disk is full, read-only or stalled.
 - [shares](shares.md): keeping one tenant from filling the store, an API server or the public pool; logins.
+- [largest-edits](largest-edits.md): a router of 4,000 routes that stalled every relay, and the search for more of its kind.
+- [api-seams](api-seams.md): what a new resource must not have to touch; agents, zones, providers and a network for Nova.
+- [operators-text](operators-text.md): lists with spaces and files with a byte order mark.
 - [write-overload](write-overload.md): more writes than the store can take, and why refusing them was not enough.
 - [store-client](store-client.md): knowing whether a write happened, and whether a watch is current.
 - [writes](writes.md): one transaction and no read; rival servers; retries.
@@ -65,6 +68,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
 - [control-thread](control-thread.md): keeping TLS, disks and operators from holding up a real host's packets.
+- [shedding](shedding.md): a slow link or a stalled machine was taken for overload; shedding only when the load agrees with the delay.
+- [half-dead](half-dead.md): gateways, store leaders, relays and logs that are slow, lossy, or work one way only.
 - [overload](overload.md): fair queueing against shedding at the head; keeping a full link short from its senders; stalls, starved agents and floods.
 - [prefetching](prefetching.md): what a connection does on a full machine, and the 14% that fetching memory ahead saved.
 - [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.

@@ -102,7 +102,7 @@ impl Handler {
                 let capture = workers.inspect(move |role, _| role.capture(port, from, now()));
                 Answer::Capture(capture.ok_or(NO_VMS)?)
             }
-            Query::Cut { .. } | Query::Lose { .. } => {
+            Query::Cut { .. } | Query::Delay { .. } | Query::Lose { .. } => {
                 inject_fault(&query, is_local && self.allow_faults, relay, workers)?
             }
         };
@@ -150,6 +150,15 @@ fn serve_http(head: &str, status: RelayStatus, workers: &mut impl Workers) -> St
             {
                 None => ("200 OK", "ok\n".into()),
                 Some(why) => ("503 Service Unavailable", format!("{why}\n")),
+            }
+        }
+        (Some("GET"), Some("/med")) => {
+            match workers
+                .inspect(|role, _| role.med(now()).ok_or_else(|| role.why_unhealthy(now())))
+            {
+                Ok(med) => ("200 OK", format!("{med}\n")),
+                Err(Some(why)) => ("503 Service Unavailable", format!("{why}\n")),
+                Err(None) => ("404 Not Found", "only a gateway has a MED\n".into()),
             }
         }
         _ => ("404 Not Found", "try GET /metrics or GET /healthz\n".into()),
