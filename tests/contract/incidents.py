@@ -243,7 +243,7 @@ def rolling_upgrade(run):
     """The previous release is upgraded in the guide's order while guests move, and then rolled back."""
     cloud = run.cloud
     run.load.begin_moves()
-    order = sorted(cloud.stores, key=cloud.leader().__eq__) + cloud.relays + cloud.apis + cloud.hosts + cloud.gateways
+    order = sorted(cloud.stores, key=cloud.leader().__eq__) + cloud.relays + cloud.apis + cloud.gateways + cloud.hosts
     for what, programs, names in (("upgraded", f"{cloud.project}/bin", order), ("rolled back", PREVIOUS, order[::-1])):
         cloud.bin = programs
         for name in names:
@@ -257,5 +257,28 @@ def rolling_upgrade(run):
             run.expect([65], f"{name} was {what}", within=8, hold=1)
 
 
+def faults_during_upgrade(run):
+    """All but h4 are upgraded. A guest there loses its flows, and moves to an upgraded host and back."""
+    cloud = run.cloud
+    guest = run.guest("h4")
+    series = run.call_out(guest)
+    cloud.bin = f"{cloud.project}/bin"
+    for name in sorted(cloud.stores, key=cloud.leader().__eq__) + cloud.relays + cloud.apis + cloud.gateways + [it for it in cloud.hosts if it != "h4"]:
+        down = cloud.kill(name)
+        cloud.nodes[name].bin = cloud.bin
+        down.end()
+        if not wait_for(lambda: cloud.healthy(name), 30):
+            raise Incomplete(f"{name} did not come back")
+        run.expect([65], f"{name} was upgraded", series, within=8)
+    for host in ("h5", "h4"):
+        run.guests.move(guest, host, "prepared")
+        run.expect([65, 80], f"a guest moved to {host}, between two releases", series, hold=2)
+    for what in ("empty", "folder"):
+        cloud.lose_state("h4", what).end()
+        run.excuse(*[one for one in series if one.long_tcp])
+        run.expect([22, 65], f"a host of the previous release lost its flows ({what})", [one for one in series if one.required], within=6, hold=2)
+
+
 if PREVIOUS:
+    episode(60, programs=PREVIOUS)(faults_during_upgrade)
     episode(110, hosts=4, key_lifetime=4, programs=PREVIOUS)(rolling_upgrade)

@@ -4,7 +4,7 @@ import time
 
 from .lab import scenario
 
-ORDER = ("store", "relay", "api", "host", "gateway")
+ORDER = ("store", "relay", "api", "gateway", "host")
 
 
 @scenario(120, starts_earlier=True)

@@ -246,7 +246,6 @@ fn a_call_by_a_middlebox_keeps_its_translation_when_either_host_loses_its_state(
     }
 }
 
-/// Release 0.1.0 makes such flows too.
 #[test]
 fn a_call_that_the_middleboxs_host_translated_keeps_its_translation() {
     for mut it in all().take(2) {
@@ -520,7 +519,7 @@ fn a_syn_that_was_handed_back_before_a_move_displaces_no_open_connection() {
     }
 }
 
-/// Host 0 lags, and gets a segment of the socket's last connection. The VM comes there within 700 ms (B174).
+/// Host 0 lags, and gets a segment of the socket's last connection. The VM comes there within 700 ms.
 #[test]
 fn a_segment_that_was_handed_back_spoils_no_later_connection() {
     let mut it = all().next().unwrap();
@@ -549,7 +548,7 @@ fn a_segment_that_was_handed_back_spoils_no_later_connection() {
     assert!(it.inward(&seen.reply(Kind::tcp("A", 500, base + 1))).is_some());
 }
 
-/// The VM's host lags, so the SYN waits for the route to the filter. Meanwhile the socket is connected anew (B174).
+/// The VM's host lags, so the SYN waits for the route to the filter. Meanwhile the socket is connected anew.
 #[test]
 fn a_handed_back_syn_that_has_waited_for_config_displaces_no_connection() {
     let mut it = all().next().unwrap();
@@ -571,7 +570,7 @@ fn a_handed_back_syn_that_has_waited_for_config_displaces_no_connection() {
     assert!(it.world.client_speaks(&new));
 }
 
-/// The filter's host hears no relay, so the VM's old host passes on all that it hands back (B214).
+/// The filter's host hears no relay, so the VM's old host passes on all that it hands back.
 #[test]
 fn a_vm_that_has_moved_calls_through_a_filter_whose_host_lags() {
     for (is_tcp, is_floating) in [(true, true), (true, false), (false, true), (false, false)] {

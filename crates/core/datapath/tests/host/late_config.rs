@@ -35,7 +35,7 @@ pub fn seen_as(world: &mut World, vm: ObjectRef, request: &Packet) -> Option<Soc
 
 /// Simulator seed 83019021. The guest is rebuilt on host 1, and migrates back.
 #[test]
-fn a_batch_from_before_a_guest_came_does_not_place_its_stay() {
+fn a_batch_from_before_a_guest_came_gives_it_no_earlier_table() {
     for comes_through in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
@@ -130,7 +130,7 @@ fn a_pull_for_a_port_that_has_since_been_deleted_is_not_taken_for_a_lie() {
 /// Host 0 hears of its second binding only after the guest has booted there under its third. The guest
 /// uses the same socket after each boot.
 #[test]
-fn a_stay_for_a_binding_that_is_over_does_not_hide_an_unplaced_table_from_the_walk() {
+fn a_binding_that_is_over_hides_no_table_of_a_guest_that_came_early() {
     for comes_in_steps in [false, true] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
@@ -150,7 +150,7 @@ fn a_stay_for_a_binding_that_is_over_does_not_hide_an_unplaced_table_from_the_wa
         });
         assert_ne!(live, dead);
         if comes_in_steps {
-            // No word that it is current is needed for this.
+            // No confirmation is needed for this.
             world.hosts[0].apply_batch(&second_binding, world.now);
         }
         world.wait(1_000);

@@ -8,7 +8,7 @@ use crate::{
     world::*,
 };
 
-/// B185: the hosts of a prepared move, 0 and 1, miss that the guest connects a socket anew on host 2. It
+/// The hosts of a prepared move, 0 and 1, miss that the guest connects a socket anew on host 2. It
 /// then comes to host 1. Every gateway hears of that, and of what happens `afterwards`.
 fn assert_one_translation(afterwards: impl Fn(&mut World, ObjectRef, [Cloud; 2])) {
     let (mut world, vm, all) = talking();

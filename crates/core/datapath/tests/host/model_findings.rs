@@ -176,7 +176,7 @@ fn a_run_that_is_over_does_not_have_the_gateways_forget_a_later_runs_flow() {
 
 /// Host 0 awaits the guest and is then cut off. The guest boots on host 1, and then on host 0.
 #[test]
-fn a_host_does_not_take_an_arrival_for_the_one_that_it_awaits_without_a_relays_word() {
+fn a_host_does_not_take_an_arrival_for_the_one_that_it_awaits_without_a_confirmation() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     world.cut(0, true);
