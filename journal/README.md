@@ -34,6 +34,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [keeper](keeper.md): keeping an old disk from voting.
 - [dead-member](dead-member.md): letting a store member reboot while another is dead.
 - [reboots](reboots.md): forwarding after a reboot without the store, and without a leak.
+- [three-rules](three-rules.md): why a rebooted agent now waits, and an epoch waits for every gateway, in place of witnesses and fencing.
 - [config-disk](config-disk.md): forwarding and applying changes while a disk is full, read-only or stalled.
 - [shares](shares.md): keeping one tenant from filling the store, an API server or the public pool; logins.
 - [largest-edits](largest-edits.md): a router of 4,000 routes that stalled every relay, and the search for more of its kind.

@@ -1,5 +1,7 @@
 # Forwarding after a reboot, without the store
 
+This is the first design, and releases up to 0.2.0 grew from it. [Three rules](three-rules.md) replaced it.
+
 Promise 5 says that hosts keep forwarding without a store majority. It did not survive a reboot. With two
 of three members dead, a rebooted host carried nothing for all 45 s that it was watched, and once both
 gateways had rebooted the whole cloud had no outside. The shipped units kept the config under `/run`, a log
