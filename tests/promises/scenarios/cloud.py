@@ -47,7 +47,8 @@ class Cloud:
         for machine in self.nodes:
             machine.command = self._control_command(machine, api_flags)
             machine.start()
-        self._insist("init")
+        if self._programs == self.programs:  # Release 0.2.0 is founded by its first enrolment.
+            self._insist("init")
         for role in ["host"] * hosts + ["gateway"] * gateways:
             self.add_agent(role)
 

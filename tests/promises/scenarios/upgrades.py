@@ -2,6 +2,8 @@
 
 import time
 
+from live.sandbox import SCRATCH
+
 from .lab import scenario
 
 ORDER = ("store", "relay", "api", "gateway", "host")
@@ -29,3 +31,34 @@ def rolling_upgrade(lab):
             opened = [lab.call(peer, guest, port=port)]
             with lab.expecting("a change takes effect between two releases", opened, 3):
                 time.sleep(4)
+
+
+@scenario(90, starts_earlier=True, api_flags="--hold-down-ms 1000")
+def upgrade_after_restore(lab):
+    """A cloud that was once restored stays open and reuses addresses while gateways of both releases run."""
+    cloud, backup = lab.cloud, SCRATCH / "backup"
+    former, owner = lab.tenant("a").boot(lab.hosts[0]), lab.tenant("b").boot(lab.hosts[1])
+    former.claim()
+    for gateway in lab.gateways:
+        gateway.command += " --hold-down-ms 1000"
+    cloud.on_store(f"backup {backup}")
+    lab.restore(backup, epoch=1000)
+    time.sleep(5)
+
+    for machine in [machine for role in ORDER for machine in cloud.of(role)]:
+        with lab.killed(machine):
+            machine.command = machine.command.replace(f"{cloud.earlier}/", f"{cloud.programs}/")
+        lab.heal()
+        if machine.role == "gateway":
+            address, give_up = former.floating, time.time() + 10
+            former.release()
+            while not (is_reused := owner.claim(address)) and time.time() < give_up:
+                time.sleep(0.2)
+            lab.read("an address is reused during an upgrade", address, is_reused, True)
+            former, owner = owner, former
+
+    call = lab.established(lab.call_in(former))
+    with lab.store_outage(), lab.killed(*cloud.of("relay")):
+        with lab.killed(*lab.gateways):
+            pass
+        lab.expect("a restored cloud's gateways restart without the control plane", call, 2)
