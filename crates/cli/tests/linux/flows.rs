@@ -29,7 +29,6 @@ fn new_flows_work_after_reboots(rounds: u32) {
     let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
     guest.ping(SERVER, "");
     cloud.kill("store-0");
-    cloud.kill("relay-0");
     for round in 0..rounds {
         for (gateway, log) in GATEWAYS.into_iter().zip([Log::Lost, Log::Kept]) {
             power_off(&mut cloud, gateway, log);

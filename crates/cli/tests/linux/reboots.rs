@@ -21,6 +21,7 @@ use crate::{
     eventually,
     guest::Guest,
     recovery::flag,
+    restores::meshgate,
     tenant::{OPEN_PORT, Tenant, id},
 };
 
@@ -223,6 +224,43 @@ fn a_running_gateway_outlasts_every_relay_the_other_gateway_and_most_hosts() {
     sleep(Duration::from_secs(5));
     echoes(&established);
     guest.exchange(SERVER, &cloud.internet);
+}
+
+/// While it was retired, addresses changed hands without its confirmation.
+#[test]
+fn a_gateway_that_is_enrolled_again_does_not_go_on_from_the_log_of_its_retired_self() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    cloud.kill("gateway-1");
+    let [tunnel, credentials] =
+        ["--tunnel", "--credentials"].map(|it| flag(&cloud, "gateway-1", it));
+    let out = credentials.strip_suffix("/credentials").unwrap();
+    let enrol = format!("enrol gateway-1 --role gateway --tunnel {tunnel} --out {out}");
+    assert!(meshgate(&cloud, "retire gateway-1").0 && meshgate(&cloud, &enrol).0);
+    RELAYS.into_iter().for_each(|relay| cloud.kill(relay));
+    cloud.restart("gateway-1");
+    await_reason(&cloud, "gateway-1", "until its config is confirmed");
+    cloud.restart("relay-0");
+    eventually("it serves", || gauge(&cloud, "gateway-1", "healthy") == 1);
+}
+
+/// The relay that it last heard may have been ahead of the other, and has forgotten that.
+#[test]
+fn a_relay_that_has_read_a_wiped_store_confirms_nothing() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    ["store-0", "relay-1"].into_iter().for_each(|name| cloud.kill(name));
+    let data = flag(&cloud, "store-0", "--dir");
+    fs::File::open(format!("{data}/lock")).unwrap().lock().unwrap();
+    [data, flag(&cloud, "store-0", "--runtime-dir")]
+        .iter()
+        .for_each(|it| fs::remove_dir_all(it).unwrap());
+    ["store-0", "relay-1"].into_iter().for_each(|name| cloud.restart(name));
+    let log = cloud.dir.path().join("logs/relay-1-again.log");
+    eventually("it has read it", || fs::read_to_string(&log).unwrap().contains("loaded the store"));
+    power_off(&mut cloud, "gateway-0", Log::Lost);
+    cloud.restart("gateway-0");
+    await_reason(&cloud, "gateway-0", "all 2 relays");
+    sleep(Duration::from_secs(5));
+    assert_eq!(gauge(&cloud, "gateway-0", "config_confirmed"), 0);
 }
 
 fn echoes(mut stream: &TcpStream) {

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Whether it succeeded, and what it said.
-fn meshgate(cloud: &Cloud, line: &str) -> (bool, String) {
+pub fn meshgate(cloud: &Cloud, line: &str) -> (bool, String) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
     command.args(line.split(' ')).arg("--dir").arg(cloud.dir.path());
     let output = command.current_dir(cloud.dir.path()).output().unwrap();

@@ -67,11 +67,6 @@ impl Probes {
         self.unanswered[relay] >= 2
     }
 
-    /// The highest revision in the replies of this round and the one before.
-    pub fn latest_best(&self) -> Revision {
-        self.best().max(self.previous_best).unwrap_or_default()
-    }
-
     pub fn all_have_answered_up_to(&self, revision: Revision) -> bool {
         self.highest.iter().all(|answer| (Revision(1)..=revision).contains(answer))
     }

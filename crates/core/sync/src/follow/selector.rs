@@ -320,11 +320,6 @@ impl RelaySelector {
         }
     }
 
-    /// The most that a reply to a probe has lately claimed.
-    pub fn highest_heard(&self) -> Revision {
-        self.probes.latest_best()
-    }
-
     /// Whether every relay has answered since this agent started, and none had more than `revision`.
     ///
     /// Whatever the agent held before then came from one of them, so it was no newer. A relay that

@@ -110,7 +110,7 @@ impl Cluster {
             return reply.map(drop).or_else(|error| unless_epoch_awaits_gateways(error.into()));
         }
         match member.ask(&Query::Versions).await? {
-            Answer::Versions(agent) if agent.connected && agent.in_service => Ok(()),
+            Answer::Versions(agent) if agent.connected && agent.host.is_some() => Ok(()),
             _ => bail!("it has not caught up with a relay"),
         }
     }
