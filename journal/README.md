@@ -66,6 +66,9 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [gateway-health](gateway-health.md): when a gateway should get no traffic, and how a host knows that it can reach one.
 - [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
+- [local-answers](local-answers.md): where a DHCP server without an address lives, stale router MACs, and who answers a router's pings.
+- [guest-offloads](guest-offloads.md): finding the header to cut at inside a guest's tunnel, and what two real kernels showed.
+- [datapath-seams](datapath-seams.md): marks for each direction, one type for IP packets, and local services; what each costs.
 - [control-thread](control-thread.md): keeping TLS, disks and operators from holding up a real host's packets.
 - [shedding](shedding.md): a slow link or a stalled machine was taken for overload; shedding only when the load agrees with the delay.
 - [half-dead](half-dead.md): gateways, store leaders, relays and logs that are slow, lossy, or work one way only.
