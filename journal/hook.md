@@ -27,6 +27,9 @@ device that has no run.
 - **The kernel's news of a lost carrier cannot end a run.** It may come a second late, and two changes may be merged into none. The agent holds a
   pidfd. Waiting on that is not enough either, since an agent can be paused between its poll and its read. So it asks the pidfd after
   each read of a hypervisor's device, which is one more system call, and opens the device anew for the next run.
+- **QEMU closes its TAP some milliseconds before it ends.** The agent opened the device anew in that gap, and gave the dying run the id
+  that the next process was to have. A guest that was then rebooted without the hook kept NAT on the old table: `make openstack` saw it in
+  one run of two. A run that has ended now keeps no device, and the carrier counts only for a process without a report.
 - **"Always exit with 0" was not enough.** With the prototype's interpreter missing, a restart of libvirtd killed the running guest.
   The hook is now part of the agent's static program, behind a shell script that passes on its output only if it has succeeded.
 - **The prototype found the name with a regular expression.** A tenant's text is in the same XML, so the hook parses it.

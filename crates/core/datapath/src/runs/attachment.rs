@@ -62,9 +62,10 @@ impl Attachment {
         }
         let named = cx.tables().find(|(_, table)| run.is_some_and(|it| it.name.id == table.run));
         // A process may be named late, or anew. One that release 0.2.0 has served is older than any report.
+        // But a namespace keeps its device through a move, so a table that has been handed over proves nothing.
         let is_same_process = |table: &NatTable| {
-            table.device == Some(device)
-                && (table.run == UNNAMED || run.is_none_or(|it| it.start == Start::Unknown))
+            let may_be_renamed = |it: Run| it.start == Start::Unknown && !table.is_frozen;
+            table.device == Some(device) && (table.run == UNNAMED || run.is_none_or(may_be_renamed))
         };
         match (named, run) {
             (Some((index, _)), _) if index == cx.index => {}
@@ -89,9 +90,10 @@ impl Attachment {
         });
     }
 
+    /// A process closes its TAP before it ends, so the next one may have the same device.
     pub fn detach(&mut self, cx: &mut Context) {
         (self.guest, self.is_nameless) = (None, false);
-        cx.update_table(cx.index, |table| table.is_attached = false);
+        cx.update_table(cx.index, |table| (table.device, table.is_attached) = (None, false));
     }
 
     /// Its table has no flows, but says what the run came from.

@@ -204,6 +204,25 @@ fn a_process_that_is_named_anew_keeps_its_table() {
 }
 
 #[test]
+fn a_process_without_a_name_gets_no_table_of_one_that_has_ended_on_its_device() {
+    let (mut world, vm, all) = talking();
+    world.replace_process_unreported(vm);
+    assert!(world.is_dead(&all[0]) && world.connect(vm, SERVER, TCP).is_none());
+}
+
+/// As a namespace does that has been on a host of release 0.2.0, which erases its name.
+#[test]
+fn a_guest_that_returns_to_its_device_with_an_unknown_past_gets_no_table_that_was_handed_over() {
+    let (mut world, vm, all) = talking();
+    world.move_to(vm, 1);
+    world.fall_back(vm);
+    world.rename(vm);
+    world.move_to(vm, 0);
+    world.wait(3_000);
+    assert!(world.is_dead(&all[0]) && world.connect(vm, SERVER, TCP).is_some());
+}
+
+#[test]
 fn a_guest_that_is_reverted_to_a_snapshot_takes_no_table() {
     let (mut world, vm, all) = talking();
     world.revert(vm, 0);

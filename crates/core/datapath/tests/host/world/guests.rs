@@ -154,6 +154,18 @@ impl World {
         hypervisor.has_news = true;
     }
 
+    /// The agent sees the process end, and then one without a name on a device of the same id.
+    pub fn replace_process_unreported(&mut self, vm: ObjectRef) {
+        let host = self.places[&vm].host;
+        let process = self.hosts[host].hypervisor.processes[&vm];
+        self.hosts[host].hypervisor.end(vm);
+        self.settle();
+        let (hypervisor, guest) =
+            (&mut self.hosts[host].hypervisor, Guest { run: None, ..process.guest });
+        hypervisor.processes.insert(vm, Process { guest, ..process });
+        hypervisor.has_news = true;
+    }
+
     /// The port is bound to that host with no move prepared, and the guest is announced there at once.
     pub fn move_to(&mut self, vm: ObjectRef, host: usize) {
         self.edit(|cloud| cloud.bind(vm, host));

@@ -169,6 +169,7 @@ impl Taps {
                 && let Some(&number) = self.numbers.get(&state.port)
                 && let Some(device) = self.devices.get(&number)
                 && matches!(device.peer, Peer::Hypervisor { .. })
+                && device.file.hypervisor.is_none()
             {
                 self.finder.ask(Job::Identify(number, ifindex));
             }

@@ -188,8 +188,7 @@ fn a_tap_that_is_closed_without_a_report_leads_to_another_guest() {
 #[test]
 fn old_news_of_a_lost_carrier_ends_no_run() {
     let Some(mut site) = Site::with_tap("news") else { return };
-    let qemu = site.start_hypervisor();
-    site.report(&qemu, Origin::Booted);
+    let _qemu = site.start_hypervisor();
     site.next_guest();
     let ifindex = tun::index(&site.name).unwrap();
     for carrier in [true, false, true] {
