@@ -110,7 +110,11 @@ fn reports_are_found_beside_bad_files_and_after_the_folder_was_deleted() {
     let site = Site::new();
     let mut reports = site.start_agent();
     fs::remove_dir(site.folder()).unwrap();
-    assert_eq!(take(&mut reports, NIC), None);
+    // The kernel says so only once no child that another test is starting has the folder open.
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !reports.read_new() {
+        assert!(Instant::now() < deadline);
+    }
     fs::write(site.folder().join("bad.json"), "{").unwrap();
     rustix::fs::mkfifoat(rustix::fs::CWD, site.folder().join("pipe.json"), 0o600.into()).unwrap();
     let run = site.report(Origin::Booted, process::id());
