@@ -1,10 +1,13 @@
 //! A cluster from `meshgate up`, and ways to look at it.
 
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use meshgate_client::{Client, Request, Transport};
+use meshgate_model::Life;
+use meshgate_wire::vm::{VmRun, VmStart};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -141,15 +144,17 @@ impl Cloud {
         outcome.into_result().unwrap().json().unwrap()
     }
 
-    /// Attaches an emulated VM that never speaks to the port of this name.
+    /// Attaches an emulated VM that has booted, and never speaks, to the port of this name.
     pub fn attach(&self, port: &str, host: &str) {
         let found = self.call(Request::get(format!("/v2.0/ports?name={port}")));
         let id: uuid::Uuid = found["ports"][0]["id"].as_str().unwrap().parse().unwrap();
         let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(self.process(host)["addresses"]["vm"].as_str().unwrap()).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        let mut attach = id.as_bytes().to_vec();
+        VmRun { number: NonZeroU32::MIN, life: Life(1), start: VmStart::Booted }.write(&mut attach);
         eventually("the agent confirms", || {
-            socket.send(id.as_bytes()).is_ok() && socket.recv(&mut [0; 16]).is_ok()
+            socket.send(&attach).is_ok() && socket.recv(&mut [0; 16]).is_ok()
         });
     }
 
