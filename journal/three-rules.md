@@ -69,6 +69,8 @@ With all three, 3,600 seeds with 808 restores gave none either. The simulator ha
   The schema's test caught the first. Upgraded gateways now report that their disk has everything, which is true in the sense that matters: they never serve from it.
 - A gateway that was stopped, retired and enrolled again went on from its old log, since its machine had not rebooted. Addresses had changed hands without it.
   Its rollback guard now names the enrolment too.
+- A gateway that had lagged before a restore kept less than the other, looked healthy, and dropped its share of a new floating IP's packets for the whole quarantine.
+  Comparing how far their configs had got would have withdrawn all but one over a change in the last moment. They compare how many claims they hold back, and at least half stay.
 - A relay that had restarted onto a wiped store answered a roll call as if it held a copy.
 - `meshgate fleet` on a wiped store printed an empty list, which would have retired everyone. That store now refuses to list.
 - The launcher first founded only once for each folder, and so could not start again after its store was deleted. No agent outlives a local cluster, so it founds at each start.

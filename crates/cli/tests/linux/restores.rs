@@ -232,6 +232,34 @@ fn a_floating_ip_goes_on_through_a_restore_unless_that_takes_it_back_to_its_earl
 }
 
 #[test]
+fn a_gateway_that_lagged_when_the_epoch_began_leaves_its_traffic_to_one_that_did_not() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    cloud.kill("gateway-1");
+    tenant.floating_ip(&cloud, &guest);
+    store_tool(&cloud, &["backup"]);
+    store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
+    for _ in 0..2 {
+        cloud.restart("gateway-1");
+        cloud.settle();
+        let said = || meshgate(&cloud, "status").1;
+        eventually("it withdraws", || {
+            said().contains("gateway-1 is out of service: withdrawn until")
+        });
+        assert!(!said().contains("gateway-0 is out"));
+        eventually("its VM's calls all go by the other", || {
+            (0..10).all(|_| guest.try_run(&format!("ping -n -c 1 -w 1 {SERVER}")).is_ok())
+        });
+        cloud.kill("gateway-1");
+    }
+    cloud.kill("gateway-0");
+    cloud.restart("gateway-1");
+    let is_healthy = || cloud.counters("gateway-1").is_some_and(|it| it["gauges"]["healthy"] == 1);
+    eventually("it carries what it can, now that it is the last", is_healthy);
+}
+
+#[test]
 fn agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch() {
     roll_the_store_back(&["store", "relay", "api"]);
 }

@@ -50,6 +50,9 @@ impl Gateway {
         read_at: Duration,
         now: Duration,
     ) {
+        if is_current {
+            self.hold_down.count_held_back(&self.config.claims);
+        }
         let is_news = self.health.is_news(read_at, now);
         let stays_stale = !(is_current && is_news) && self.health.is_stale(now);
         self.heard_relay(if stays_stale { Duration::MAX } else { stale }, now);
@@ -73,7 +76,8 @@ impl Gateway {
             return self.health.withdrawal(Silence::default(), now);
         }
         let slow = self.slowness.is_withdrawn().then_some(Withdrawal::Slow);
-        self.health.withdrawal(self.peering.silence, now).or(slow)
+        let kept_less = self.hold_down.gives_way().then_some(Withdrawal::KeptLess);
+        self.health.withdrawal(self.peering.silence, now).or(slow).or(kept_less)
     }
 
     /// Whether it answers probes without a withdrawal, and so draws traffic.

@@ -103,6 +103,8 @@ pub enum Withdrawal {
     Stale,
     /// Its packets wait, while most other gateways carry as many without a wait.
     Slow,
+    /// It holds back more of a restored store's addresses and ports than other gateways do.
+    KeptLess,
 }
 
 /// Why the border router should prefer another gateway, if it has one.

@@ -55,6 +55,9 @@ pub(in crate::gateway) struct PeerReport {
     pub health: HealthReport,
     #[schema(6)]
     pub load: Load,
+    /// See [`HoldDown::held_back`](crate::gateway::hold_down::HoldDown::held_back).
+    #[schema(11)]
+    pub held_back: Option<(Epoch, u32)>,
 }
 
 /// It keeps a rebooted gateway of release 0.2.0 from serving on older config, and vouches for none.
@@ -70,7 +73,7 @@ impl PeerReport {
         // This gateway never serves from its disk, so no release of an address need wait for that.
         let on_disk = Revision(u64::MAX);
         let (standing, restore) = (Standing { position }, Default::default());
-        Self { request, health, load, standing, on_disk, restore }
+        Self { request, health, load, standing, on_disk, restore, held_back: None }
     }
 }
 

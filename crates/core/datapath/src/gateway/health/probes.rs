@@ -50,9 +50,12 @@ impl Gateway {
         let Some(me) = self.id() else { return };
         let loads = self.peering.reports(now).map(|report| report.load);
         self.slowness.end_round(loads, self.config.gateways.len(), now);
+        let held_back = |it: &PeerReport| it.held_back.filter(|_| it.load.has_room);
+        self.hold_down.compare(self.peering.reports(now).map(held_back));
         let agents = (&self.config.gateways, &self.config.hosts);
         let is_in_trouble = !self.in_service()
             || self.slowness.is_in_doubt()
+            || self.hold_down.held_back().is_some_and(|(_, count)| count > 0)
             || self.peering.panel.misses_most()
             || self.peering.panel.reach().is_lossy()
             || self.health.is_in_trouble(self.peering.silence, now);
@@ -130,8 +133,9 @@ impl Gateway {
             }
             PeeringMessage::Request(request) => {
                 let load = self.slowness.load(self.invites_traffic(now));
-                let report =
+                let mut report =
                     PeerReport::new(request, self.health_report(now), load, self.config.position);
+                report.held_back = self.hold_down.held_back();
                 self.send_to_peer(by, peer, PeeringMessage::Report(report), sink);
             }
             PeeringMessage::Report(report) => {

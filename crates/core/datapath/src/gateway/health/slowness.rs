@@ -27,7 +27,7 @@ const PAUSE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs
 pub(in crate::gateway) struct Load {
     /// Whether it invites traffic, and its packets do not wait.
     #[schema(1)]
-    has_room: bool,
+    pub has_room: bool,
     #[schema(2)]
     packets_per_s: u32,
 }
