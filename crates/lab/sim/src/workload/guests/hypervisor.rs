@@ -95,7 +95,7 @@ impl Guests {
         let new = Vm::new(self.spawn((id, host), None, io));
         let vm = match self.vms.remove(&id) {
             None => new,
-            Some(Vm { migrated_to, stale_name, is_adrift, ignores, .. }) => {
+            Some(Vm { migrated_to, stale_name, is_adrift, ignores, term, .. }) => {
                 let (stopped_at, needs_lease) = (io.now, true);
                 let lost_past_at = new.lost_past_at.and(Some(io.now));
                 Vm {
@@ -103,6 +103,7 @@ impl Guests {
                     stale_name,
                     is_adrift,
                     ignores,
+                    term,
                     stopped_at,
                     needs_lease,
                     lost_past_at,
@@ -140,8 +141,7 @@ impl Guests {
         let vm = self.vms.get_mut(&id)?;
         let old = std::mem::replace(&mut vm.running, new);
         (vm.incoming, vm.paused, vm.stale_name) = (None, Some(old), old.name);
-        (vm.moved_at, vm.term_at_move) =
-            (Some(io.now), history.port(id).map(|it| it.term().number));
+        (vm.moved_at, vm.term_at_move) = (Some(io.now), Some(vm.term));
         vm.hosts.insert(host);
         if self.fleet.has(Complication::LateRarps) && io.random.random() {
             vm.owes_rarp = true;

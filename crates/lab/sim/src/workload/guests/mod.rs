@@ -44,6 +44,8 @@ pub struct Past {
     pub has_fallen_back: bool,
     /// The store has drawn a term for it since its last move, which may be for the table that it has left.
     pub has_later_term: bool,
+    /// A late table gives its datagram flows only to the very next term.
+    pub has_second_term: bool,
     pub has_active_binding: bool,
 }
 
@@ -88,6 +90,10 @@ impl Guests {
             self.stop(id, io);
         }
         for (id, port) in state.ports().map(|(id, port)| (ObjectRef { tenant, id }, port)) {
+            let term = port.term().number;
+            self.vms.entry(id).and_modify(|vm| {
+                vm.terms += u32::from(std::mem::replace(&mut vm.term, term) != term)
+            });
             if !self.is_adrift(id, port, history, io) {
                 self.follow_port(id, port, pending(port, state.version), io);
             }
@@ -232,13 +238,14 @@ impl Guests {
     }
 
     /// What a VM's table may lack.
-    pub fn past_of(&self, id: ObjectRef, history: &History) -> Option<Past> {
-        let (vm, term) = (self.vms.get(&id)?, history.port(id).map(|it| it.term().number));
+    pub fn past_of(&self, id: ObjectRef) -> Option<Past> {
+        let vm = self.vms.get(&id)?;
         Some(Past {
             has_name: vm.running.has_hook,
             lost_at: vm.lost_past_at,
             has_fallen_back: vm.has_fallen_back,
-            has_later_term: vm.term_at_move.is_some() && vm.term_at_move != term,
+            has_later_term: vm.term_at_move.is_some_and(|it| it != vm.term),
+            has_second_term: vm.terms > 1,
             has_active_binding: !vm.is_adrift && vm.migrated_to.is_none(),
         })
     }

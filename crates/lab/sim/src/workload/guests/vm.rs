@@ -39,6 +39,9 @@ pub struct Vm {
     pub moved_at: Option<Now>,
     /// The store's latest term for it then.
     pub term_at_move: Option<Id>,
+    /// The latest term that it has seen in the store, and how many it has seen since it booted.
+    pub term: Id,
+    pub terms: u32,
     /// The hosts whose tables may have some of its connections.
     pub hosts: BTreeSet<usize>,
     /// When it last stopped. A restore may bring its port back, but not its connections.
@@ -76,6 +79,8 @@ impl Vm {
             stale_name: None,
             moved_at: None,
             term_at_move: None,
+            term: Id(0),
+            terms: 0,
             hosts: BTreeSet::from([running.host]),
             stopped_at: Now::ZERO,
             is_running: true,
