@@ -92,6 +92,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [oracle](oracle.md): judging every frame while generating the traffic.
 - [simulator](simulator.md): the real cores under seeded faults, and the bugs that it found.
 - [model-check](model-check.md): every order of events in a model of connection state, and the wrong answers that it found.
+- [checks-for-runs](checks-for-runs.md): teaching the model, the simulator and the checkers about named runs, and what they found.
 - [promise-checks](promise-checks.md): what the outside checker found, and the reviews of changed fault tests.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.
 - [test-names](test-names.md): the tests whose names meant nothing alone, and what they are called now.

@@ -120,6 +120,35 @@ Their scenarios ran at load averages of up to 344, two seeds on eight cores. 149
 | `dns_in_outage` | 135 | One query of 2,400 was dropped as `overdue`, while the recorder stalled too. |
 | `gateway_with_empty_disk_outlives_voucher` | 134 | A gap of 1.55 s, where 1 is allowed. The gateway forwarded after 0.8 s. Whether `/healthz` or the test's router was late is not known. |
 
+## The results of releases 0.2.0 and 0.1.0
+
+At `4c521db`, on a busy machine unless said. Later are only the small fixes for B431, B440 and B460.
+
+| check | result |
+|---|---|
+| `make contract`, run by someone who wrote none of the fixes | Seeds 131 to 133 each gave 100 promises kept, 20 of them checked in part, and **row 56 broken.** |
+| `make promises`, likewise | Seeds 134 to 136 passed the episodes. Of their 162 scenarios **7 failed and 6 were starved,** at load averages of up to 344. None gave a wrong answer. [One was the test's own race, and six were late or lost a packet.](#at-4c521db) |
+| the rolling upgrade from `a608fe2`, and back | Passed three times. |
+| the review's 107 reproductions | **103 hold.** In two a store member now waits for an operator (S8, row 56), and one follows the old guide (T9). In one a bystander lost packets on overfull cores (D3). |
+| `make linearizability` | Seeds 531 and 532, with three and five members: 44,053 operations are linearizable. |
+| `make explore` | 120,000 new seeds gave no wrong answer or late change. **141 lost a connection,** 56 of them in a restore (C40, B183, B184). So did 171 of 120,000 more after B431, again with no wrong answer. 555,000 on the way there gave one false alarm (B293). |
+| `make model` | Its rules have changed since its searches last ended. They found nothing in 500,000 states each. |
+| `make mutants` | At `cc24d28` and before, each of the 150 was caught. Ten first needed [a new test or a repair](#mutants-that-had-lost-their-tests). |
+| `tests/machines` as namespaces, `make openstack` and `make clients` | Passed, 29 of 29, and **18 of 19:** a server closed a connection under a request (B460, since fixed). |
+| `corvale-failover` at 4,000 hosts, on a quiet machine | **Two of three runs failed** at 20,000 connections a second, one with 2,917 dropped connections and 49 late changes. 0.1.0 passed all three. The hosts have [almost no CPU left](figures-0.2.0.md#what-the-fixes-cost) (R23). |
+| `corvale-faults` at 4,000 hosts, before `ce59862` | Both runs were invalid, because the generator ran late. They had **2 and 17 broken connections** (R23). |
+| the soak at a tenth of its size | No violation in 30 minutes, with priority over the other checks. A first try without it had **12,557 in 40 s** on the saturated machine, and was stopped. **Memory was not quite flat:** a host grew from 1.15 to 1.59 MiB, 0.12 of that in the second half ([M1](bugs/M1-memory-after-a-checkpoint.md)). It was not run at full size. |
+
+For release 0.1.0:
+
+| check | commit | result |
+|---|---|---|
+| `make promises` | `7250d35` | Seed 1 passed all the episodes' checks and 41 of 42 scenarios. `dns_in_outage` lost its first 27 queries; that is mended, and it passed in one run since. Seeds 2 and 3 were not run. |
+| a second checker, also written from the documents alone | `7250d35` | 330 faults and moves, and 2.5 million deliveries, gave no wrong answer. It **failed** on five other checks, [two of them open faults of Meshgate's](#a-new-checker-at-7250d35). |
+| `make explore` | `6a2d1fe` | 100,000 ordinary and 200,000 focused seeds, all new, gave **two wrong translations** and no late change. 9 and 528 of them lost a connection. |
+| `make upgrade FROM=4c2bdc6` | `7250d35` | Passed. The two builds' formats differ by one field. |
+| `tests/machines` | `e4b1024` | No promise was broken in three runs. The datapath has changed since. |
+
 ## Results
 
 Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.

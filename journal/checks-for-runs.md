@@ -1,0 +1,70 @@
+# Teaching the checks about named runs and waiting agents
+
+**The problem.** Two redesigns changed what is promised. A NAT table now [follows a named run](../docs/internals/nat-state.md), and a rebooted agent
+[waits](../docs/internals/reboots.md). The model, the simulator and both outside checkers were built for the old rules. Their guests said nothing
+of how they began, and they demanded forwarding where the new rules forbid it. Each had to change without accepting one more wrong packet.
+
+## The model
+
+The old model restated the walk over bindings in 3,192 lines. Its large searches had not been finished since its rules last changed.
+The new one has no hosts and no config, so any run may serve at any time. It has about 1,100 lines, and its seven searches visit 139 million states in 17 minutes.
+
+Two cases were added after the hook had run under Nova. A reboot from within the guest keeps its run, and a boot without the hook passes on a name from a
+former life. Both are harmless, and they add from 1% to 17% more states. But the second needs one more clause: the agent must end a run when the device's process
+changes. Without it, the next host takes a stale table in 13 steps.
+
+## The simulator's guests
+
+The old guests did three things that no hypervisor does. Each had been harmless, because the old rules trusted nothing that a guest showed.
+
+| they did | under the new rules that is | they now |
+|---|---|---|
+| speak on the old host for 30 ms after their RARP on the new one | a fall back, or two copies of one life | move at one moment |
+| go back to the same device after a fall back | a run that ended and came back | migrate again, as a second child |
+| remember, after a fall back, what they had opened on the other host | a second translation of TCP, as the model shows | forget it, but for datagram flows to the outside in half of the cases |
+
+A new complication, `failing-hooks`, leaves one process in eight without a name, and reports another as unknown.
+
+## What it found in the new core
+
+Each row was fixed before the core reached the main branch, but for the last.
+
+| rate | what happened | the fix |
+|---|---|---|
+| 1 seed in 100 lost TCP | A guest crossed a host whose config lagged, so that host never had the port. It later said that it knew no such run, and the taker gave up a healthy table. | A host looks at the hook's reports before it says so. |
+| **10 wrong answers in 18,000** | A guest fell back within a second of the freeze. Its old host passed its SYN on, the dead run gave it a port, and the thawed table gave that port to another socket. | A frame that is passed on opens no TCP translation. |
+| the commonest loss of TCP then | A run under a prepared binding took its grandparent's table and said so. The guest fell back to the run between them, and the table was gone. | Taken tables stay until the activation. |
+| 2 losses in 18,000 | The parent's whole table came between the request for a term and its grant, and the grant made the host forget it. | A table that the term follows directly is kept. |
+| 1 loss in 18,000 | An agent lost its table while a run only awaited its guest, and with it the parent's name. | That name is kept until the guest has come. |
+| **1 wrong answer in 27,000** | A run without a name accepted a datagram flow on a floating IP. The next table counted as whole without it, the address was removed, and the guest's next answer left through source NAT. | LASTFIX |
+
+The model could have shown none of these. It has no config, passes no frame on, never drops a table that it has given, and has no flows from the outside.
+
+## Wrong guesses
+
+- Three of the first five wrong answers were the simulator's. It forgot which device an agent had open, and so took a frame for a closed device as read.
+  And it sent a run's start with each emulated frame, which no guest does.
+- The check of the 193 s first silenced every state message of one gateway. That also stopped its answers to renewals, so idle flows lost their replies. Now only its reports are lost.
+- That check first let guests speak once. A fall back is noticed at one frame, and the wait begins at a later one that comes a second after the term.
+  So the bound is 193 s for a guest that keeps trying, and nothing for one that is silent.
+- When routers began to answer pings, most seeds failed as leaks. The answer carries the ping's own mark.
+- The false alarm of seed 94261713 needed no repair. It came from the check of addresses that a gateway withholds, and no gateway withholds any now.
+
+## The audit's excuses
+
+Three went: a host that had rebooted no longer costs the connections of guests that come to it later, a connection that was opened on old config is no longer excused, and a boot
+needs no time to be believed. Four came, one for each wait that the rules state: a run without a name, a lost table while the store is down, a binding that is never activated,
+and a second term beside a gateway with a gap. The last was added after the sweeps, where it had accounted for 12 of 38 lost seeds. The model had it from the start.
+
+Disputes are not excused, although they are the largest cause that is left. After a boot without the hook, a new life goes on under an old life's name. It reuses
+public ports that the gateways still have on record, so a later recovery finds two sockets on one port, and drops both.
+
+## The outside checkers
+
+Their guests are namespaces, which need no hook. They play it all the same, with a sleeping process and a report for each run, since that is the path that real VMs take.
+An agent in a time namespace reads another start time for the same process, so the report has to say what that agent will see.
+
+Where an episode had demanded forwarding after a reboot without a control plane, it now demands that nothing passes, that `/healthz` says why, and that all works afterwards.
+The episodes in which a gateway missed an epoch can no longer be played, since no epoch opens without it. They now demand that the API stays closed, and that the wrong tenant gets nothing.
+
+The first try at the wait raised a false alarm. A Linux guest had queued datagrams behind an unanswered ARP request, and sent them once its host was back.
