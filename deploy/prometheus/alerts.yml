@@ -1,4 +1,4 @@
-# What to do about each is in docs/operating/install.md, under "When something fails".
+# What to do about each is in docs/operating/troubleshoot.md.
 groups:
   - name: meshgate-control
     rules:
