@@ -82,6 +82,8 @@ def demo(cluster):
     yield connection
     network = connection.network
     for ip in network.ips():
+        for forwarding in network.port_forwardings(ip):
+            network.delete_port_forwarding(forwarding, ip)
         network.delete_ip(ip)
     for router in network.routers():
         network.update_router(router, routes=[])

@@ -162,6 +162,8 @@ def test_bad_input(cluster, demo):
     print(f"\n{sum(statuses.values())} requests; by status: {dict(sorted(statuses.items()))}")
     assert their_view() == before
 
-    cluster.call("other", "DELETE", f"floatingips/{theirs['floatingip']}")
+    their_ip = f"floatingips/{theirs['floatingip']}"
+    cluster.call("other", "DELETE", f"{their_ip}/port_forwardings/{theirs['port_forwarding']}")
+    cluster.call("other", "DELETE", their_ip)
     cluster.call("other", "DELETE", f"ports/{theirs['port']}")
     cluster.connect("meshgate-other").project_cleanup(dry_run=False)

@@ -42,7 +42,7 @@ def test_networks_subnets_and_ports(run):
     assert column(run("network list --tags blue --long"), "Name") == ["www"]
     assert column(run("network list --external"), "Name") == ["public"]
     run("network show www", cloud="meshgate-other", fails="No Network found")
-    run("network create shared --share", fails="share a network")
+    run("network create shared --share", cloud="meshgate-admin", fails="share a network")
 
     run(
         "subnet create s --network www --subnet-range 10.0.0.0/24 --dns-nameserver 9.9.9.9"
@@ -142,9 +142,10 @@ def test_security_groups(run):
     )
     run("security group rule create www --protocol icmp --icmp-type 8 --remote-group default")
     run("security group rule create www --egress --protocol any --remote-ip 10.1.0.0/16")
-    run("security group rule create www --ethertype IPv6", fails="IPv6")
+    run("security group rule create www --ethertype IPv6 --protocol ipv6-icmp")
+    assert len(run("default security group rule list")) == 4
     assert sorted(column(run("security group list"), "Name")) == ["default", "www"]
-    assert len(run("security group show www")["rules"]) == 4
+    assert len(run("security group show www")["rules"]) == 6
     assert column(run("security group rule list www --protocol tcp --ingress"), "Port Range") == [
         "80:89"
     ]

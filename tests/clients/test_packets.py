@@ -114,6 +114,24 @@ def test_address_pairs_and_port_security(cluster, demo, tenant):
     assert ends(b.receive())[0] == ("10.0.0.200", 3)
 
 
+def test_ipv6_rules_admit_no_ipv4(cluster, demo, tenant):
+    a, b, api = tenant.a, tenant.b, demo.network
+    group = api.get_port(b.id).security_group_ids[0]
+    (udp,) = api.security_group_rules(security_group_id=group, direction="ingress")
+    api.delete_security_group_rule(udp)
+    rule = {"security_group_id": group, "direction": "ingress"}
+    api.create_security_group_rule(ether_type="IPv6", **rule)
+    api.create_security_group_rule(ether_type="IPv6", remote_group_id=group, **rule)
+    cluster.wait()
+    a.send_to(b.mac, datagram((a.ip, 1), (b.ip, 1)))
+    b.assert_silent()
+
+    api.create_security_group_rule(ether_type="IPv4", remote_group_id=group, **rule)
+    cluster.wait()
+    a.send_to(b.mac, datagram((a.ip, 2), (b.ip, 2)))
+    assert ends(b.receive())[0] == (a.ip, 2)
+
+
 def test_admin_state(cluster, demo, tenant):
     a, b, api = tenant.a, tenant.b, demo.network
     network = api.get_port(a.id).network_id

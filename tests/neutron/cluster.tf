@@ -78,7 +78,8 @@ resource "openstack_networking_port_v2" "node" {
     ip_address = "10.0.0.${10 + count.index}"
   }
   allowed_address_pairs {
-    ip_address = "10.233.${count.index}.1/24"
+    ip_address  = "10.233.${count.index}.1/24"
+    mac_address = "FA:16:3E:AB:CD:EF"
   }
 }
 

@@ -33,7 +33,6 @@ MEANT = {
     ],
     "Neutron's reply to a write is not what it shows later": [
         r"^PUT subnetpool.*_prefixlen: \d+ -> \"\d+\"",
-        r'^(POST|PUT) port .*mac_address: "FA:16',
         r'^POST .*network.is_default: false -> "absent"|^POST networks .*networks.is_default',
         r"^POST networks/<network>/tags .* => tags",
         r'extraroutes .* => router.enable_snat: \w+ -> "absent"',
@@ -60,14 +59,14 @@ MEANT = {
         accepted(r'{"quota": {"network": 0}}|<network>\?x=1'),
     ],
     "Every attribute is a filter and a sort key": [r"^GET \S+\?\S+ => 400 -> 200$"],
-    "Further attributes are shown": [r': "absent" -> '],
+    "Further attributes are shown": [r' => (\w+\.\S+|tenant_id): "absent" -> '],
     "A rule's bare address and whole port range read back as written": [
         r'remote_ip_prefix: "([\d.]+)/32" -> "\1"',
         r'"port_range_max": 65535}+ => (409|.*port_range_m\w+: null)',
     ],
     "A marker and page_reverse work without a limit": [r"^GET networks\?(?!.*limit=[1-9]).*(marker=[<x]|page_reverse)"],
     # Meshgate takes less.
-    "IPv6 addresses": [refused(r"(?i:fd00):.*"), r'"fd00::.* => error'],
+    "IPv6 addresses": [refused(r"^(POST|PUT) port .*(?i:fd00):"), r'^(POST|PUT) (port|subnetpool) .*"fd00::.* => error'],
     "What the datapath would not enforce": [
         refused(r'"240.0.0.0/24"|"gateway_ip": "(10.9.0.1|0.0.0.0)"|"service_types": \["|"stateful": false|"direct"'),
         refused(r'"network:router_interface"}|"MTU"|port_forwarding {"protocol": "(icmp|sctp)"'),

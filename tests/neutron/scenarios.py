@@ -144,6 +144,7 @@ def default_rules(cloud: Transcript) -> None:
     kind = "default_security_group_rule"
     path = cloud.path(kind)
     base = {"direction": "ingress", "protocol": "tcp", "used_in_default_sg": True, "used_in_non_default_sg": True}
+    cloud.make("network", "network", {})
     cloud.ask("GET", path, by="reader")
     cloud.ask("POST", path, {kind: base})
     try_create(cloud, kind, {}, {"direction": "ingress"}, "admin")

@@ -201,6 +201,9 @@ pub struct Port {
     /// Those of a router's interface, which clients expect back. No host applies them.
     #[schema(10)]
     pub unenforced: Option<Box<PortSecurity>>,
+    /// The MACs of its address pairs that were given in another spelling than the usual one.
+    #[schema(11)]
+    pub pair_macs: Vec<(model::Mac, String)>,
     /// It was made with an empty list of addresses, so Nova must not demand one.
     #[schema(20)]
     pub is_unaddressed: bool,

@@ -14,6 +14,7 @@ fn with(mut base: Value, more: &Value) -> Value {
 fn empty_and_oddly_spelt_values_mean_what_they_do_in_neutron() {
     let mut api = Api::new();
     let whole = json!([{"start": "10.0.0.2", "end": "10.0.0.254"}]);
+    let pairs = json!([{"ip_address": "10.0.0.1/8", "mac_address": "FA:16:3E:AB:CD:EF"}]);
     for (kind, name, written, read) in [
         ("network", "admin_state_up", json!("No"), json!(false)),
         ("network", "mtu", json!(0), json!(1370)),
@@ -31,6 +32,7 @@ fn empty_and_oddly_spelt_values_mean_what_they_do_in_neutron() {
         ("subnetpool", "min_prefixlen", json!(24), json!("24")),
         ("port", "mac_address", json!("FA16.3EAB.CDEF"), json!("fa:16:3e:ab:cd:ef")),
         ("port", "mac_address", json!("2:0:0:0:0:1"), json!("02:00:00:00:00:01")),
+        ("port", "allowed_address_pairs", pairs.clone(), pairs),
         ("router", "external_gateway_info", json!(""), json!(null)),
     ] {
         let network = api.create("network", json!({}));

@@ -45,6 +45,11 @@ pub fn assign(edit: &Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()
                 .named("DuplicateAddressPairInRequest"));
         }
         (port.object.address_pairs, port.pair_addresses) = pairs.into_iter().unzip();
+        let given = field.value.as_array().into_iter().flatten().map(|it| &it["mac_address"]);
+        port.pair_macs = (port.object.address_pairs.iter().zip(given))
+            .filter_map(|(pair, text)| Some((pair.mac, text.as_str()?.to_owned())))
+            .filter(|(mac, text)| !text.is_empty() && *text != mac.to_string())
+            .collect();
     }
     if port.object.port_security { Ok(()) } else { require_nothing_to_enforce(port, fields) }
 }
@@ -104,5 +109,9 @@ fn require_nothing_to_enforce(port: &Port, fields: Fields<'_>) -> Result<()> {
 
 pub fn show_pairs(port: &Port) -> Value {
     let pairs = port.object.address_pairs.iter().zip(&port.pair_addresses);
-    pairs.map(|(pair, ip)| json!({"ip_address": ip, "mac_address": pair.mac.to_string()})).collect()
+    let spelling = |mac: Mac| {
+        let given = port.pair_macs.iter().find(|given| given.0 == mac);
+        given.map_or_else(|| mac.to_string(), |given| given.1.clone())
+    };
+    pairs.map(|(pair, ip)| json!({"ip_address": ip, "mac_address": spelling(pair.mac)})).collect()
 }
