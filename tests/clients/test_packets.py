@@ -12,6 +12,8 @@ import pytest
 OUTSIDE = "203.0.113.5"
 # A packet that must arrive gets a long time. One that must not gets enough to have arrived.
 PATIENCE_S, SILENCE_S = 10, 0.5
+# What a VM reports as it attaches: its first run, from a boot. Without a run it gets no NAT.
+JUST_BOOTED = bytes(7) + struct.pack("!BI", 1, 1)
 
 
 def datagram(source, destination, payload=b"hello"):
@@ -35,13 +37,13 @@ def mac_bytes(text):
 class Link:
     """A socket that each of `agents` knows to send to."""
 
-    def __init__(self, agents, greeting, header_bytes):
+    def __init__(self, agents, greeting, header_bytes, report=b""):
         self.socket, self.header_bytes = socket.socket(type=socket.SOCK_DGRAM), header_bytes
         self.socket.bind(("127.0.0.1", 0))
         self.socket.settimeout(PATIENCE_S)
         for host, port in (agent.split(":") for agent in agents):
             self.agent = (host, int(port))
-            self.send(greeting)
+            self.send(greeting + report)
             assert self.socket.recv(2000) == greeting
 
     def send(self, data):
@@ -60,7 +62,8 @@ class Vm(Link):
     def __init__(self, cluster, port, host):
         cluster.call("admin", "PUT", f"ports/{port.id}", {"port": {"binding:host_id": host}})
         self.id, self.mac, self.ip = port.id, port.mac_address, port.fixed_ips[0]["ip_address"]
-        super().__init__([cluster.processes[host]["addresses"]["vm"]], uuid.UUID(self.id).bytes, 30)
+        agents = [cluster.processes[host]["addresses"]["vm"]]
+        super().__init__(agents, uuid.UUID(self.id).bytes, 30, JUST_BOOTED)
 
     def send_to(self, to_mac, packet):
         frame = mac_bytes(to_mac) + mac_bytes(self.mac) + b"\x08\x00" + packet

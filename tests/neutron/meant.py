@@ -66,7 +66,10 @@ MEANT = {
     ],
     "A marker and page_reverse work without a limit": [r"^GET networks\?(?!.*limit=[1-9]).*(marker=[<x]|page_reverse)"],
     # Meshgate takes less.
-    "IPv6 addresses": [refused(r"^(POST|PUT) port .*(?i:fd00):"), r'^(POST|PUT) (port|subnetpool) .*"fd00::.* => error'],
+    "IPv6 addresses": [
+        refused(r"^(POST|PUT) port .*(?i:fd00):"),
+        r'^(POST|PUT) (port|subnetpool) .*"fd00::.* => error',
+    ],
     "What the datapath would not enforce": [
         refused(r'"240.0.0.0/24"|"gateway_ip": "(10.9.0.1|0.0.0.0)"|"service_types": \["|"stateful": false|"direct"'),
         refused(r'"network:router_interface"}|"MTU"|port_forwarding {"protocol": "(icmp|sctp)"'),

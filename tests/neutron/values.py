@@ -104,7 +104,10 @@ PORT = NAMED | {
     "port_security_enabled": FLAG[:5],
     "allowed_address_pairs": [*LIST, [{}], [{"ip_address": "10.0.0.20"}] * 2, [{"mac_address": "fa:16:3e:ab:cd:ef"}]]
     + [[{"ip_address": it}] for it in [*ADDRESS, "0.0.0.0/0", "10.0.0.20/32", "::/0", "224.0.0.18", "FD00::0/64"]]
-    + [[{"ip_address": "10.0.0.20", "mac_address": it}] for it in [None, "", "FA:16:3E:AB:CD:EF", "fa-16-3e-ab-cd-ef", "01:00:5e:00:00:01"]]
+    + [
+        [{"ip_address": "10.0.0.20", "mac_address": it}]
+        for it in [None, "", "FA:16:3E:AB:CD:EF", "fa-16-3e-ab-cd-ef", "01:00:5e:00:00:01"]
+    ]
     + [[{"ip_address": "10.0.0.20"}, {"ip_address": "10.0.0.20/32"}], [{"ip_address": "10.0.0.20", "x": 1}]],
     "extra_dhcp_opts": [*LIST, option("mtu", "1300"), option("mtu", 1300), option("mtu", None), option("router", "")]
     + [option("bootfile-name", " a "), option("", "a"), option("mtu", "1300", ip_version="4"), option("MTU", "1300")]
