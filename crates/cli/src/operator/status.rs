@@ -158,8 +158,15 @@ fn verdict(status: &Status) -> String {
         format!("UPGRADING: features after format {format} wait for {waits_for}.\n")
     });
     let upgrade = upgrade.unwrap_or_default();
+    let quarantine = status.quarantine_s.map(|left| {
+        format!(
+            "QUARANTINE for {left} s more: addresses that the new epoch took from other tenants \
+             carry nothing. In its first 4 minutes no NAT range is granted.\n"
+        )
+    });
+    let quarantine = quarantine.unwrap_or_default();
     format!(
-        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{upgrade}{problems}"
+        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{upgrade}{quarantine}{problems}"
     )
 }
 

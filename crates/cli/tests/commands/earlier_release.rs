@@ -71,7 +71,7 @@ fn the_backup_of_every_release_is_restored() {
         fs::copy(release.join("backup"), cloud.dir().join("backup")).unwrap();
         // It is another cloud's, and none of that one's agents runs.
         fs::write(cloud.dir().join("fleet.json"), r#"{"hosts": []}"#).unwrap();
-        on_store(&cloud, "restore backup --replace --epoch 1000 --fleet fleet.json");
+        on_store(&cloud, "restore backup --replace --epoch 1000 --fleet fleet.json --retire");
         cloud.run("wait --timeout 60").expect(0, &[]);
         eventually("the API shows the backup", || includes(&listings(&cloud), &then));
     }

@@ -38,12 +38,16 @@ fn up_again_opens_an_epoch_that_the_gateways_had_missed() {
     let cloud = Cloud::up("--hosts 1 --store-replicas 1");
     let store =
         ["--store", "--store-credentials"].map(|it| format!("{it} {}", cloud.flag("api-0", it)));
+    std::fs::write(cloud.dir().join("nobody"), r#"{"hosts": []}"#).unwrap();
+    let wrong = format!("new-epoch --epoch 1 --fleet nobody {}", store.join(" "));
+    cloud.run(&wrong).expect(4, &["lacks host-0", "--retire"]);
     cloud.signal("gateway-0", Signal::KILL);
     cloud.run(&format!("new-epoch --epoch 1 {}", store.join(" "))).expect(0, &["epoch 1"]);
     cloud.run("wait --timeout 2").expect(1, &["waits for gateway-0"]);
     cloud.run("down").expect(0, &["Stopped"]);
     cloud.run("up --detach").expect(0, &["processes are up"]);
     cloud.run("wait --timeout 60").expect(0, &[]);
+    cloud.run("status").expect(1, &["QUARANTINE for"]);
 }
 
 #[test]

@@ -137,12 +137,12 @@ fn late_replies_to_a_range_that_a_restore_erased_do_not_reach_another_vm() {
         store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
         sleep(PAUSE);
         let new = tenant.boot(&cloud, "10.1.0.11", "host-1");
-        // Its ports are in quarantine too, so it calls in vain.
+        // It gets no ports during the quarantine, so it calls in vain.
         let bind = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 20_000 + port)).unwrap();
         let sockets = new.inside(|| Vec::from_iter((0..FLOWS).map(bind)));
-        eventually("the gateways hold its calls back", || {
+        eventually("its host refuses its calls", || {
             sockets.iter().for_each(|it| _ = it.send_to(b"call", (SERVER, 53)).unwrap());
-            ["gateway-0", "gateway-1"].iter().any(|it| cloud.drops(it, &["hold_down"]) > Some(0))
+            cloud.drops("host-1", &["nat_exhausted", "no_public_address", "unconfirmed"]) > Some(0)
         });
         seen.iter().for_each(|to| _ = server.socket.send_to(b"late", to).unwrap());
         sleep(SILENCE);

@@ -133,7 +133,9 @@ async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow(
     };
     eventually("the other prefix is closed", is_closed).await;
     let fleet = Some(members.empty_fleet().into());
-    new_epoch(NewEpochArgs { fleet, epoch: Some(1), store: other_args }).await.unwrap();
+    new_epoch(NewEpochArgs { retire: false, fleet, epoch: Some(1), store: other_args })
+        .await
+        .unwrap();
     let is_new = async || other.revision().await.is_ok_and(|it| it.epoch() > Epoch(0));
     eventually("the other prefix has a new epoch too", is_new).await;
 }

@@ -156,14 +156,10 @@ pub trait Claims {
     /// Whether any tenant holds an address of this subnet.
     fn in_use(&self, subnet: &PublicSubnet) -> bool;
 
-    /// Whether ranges may be granted. After a restore, not until every gateway has confirmed it.
+    /// `false` after a restore, until its quarantine of ports is over. Gateways would carry no new range, and
+    /// hosts may ask for the free ports that their VMs still use.
     fn may_grant(&self) -> bool {
         true
-    }
-
-    /// While a restore is so recent that free NAT ports may have been in use: those that are known to have been.
-    fn forgotten_ports(&self) -> Option<crate::state::TakenPorts> {
-        None
     }
 
     /// Whether the ranges that this tenant gave up in version `released` may have a new owner: every

@@ -43,6 +43,9 @@ pub struct Status {
     /// Set while processes of two formats run. That is no problem by itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upgrade: Option<Upgrade>,
+    /// After a new epoch: for how long some public addresses still carry nothing. That is no problem by itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quarantine_s: Option<u64>,
     /// What is wrong, and what to do about it. Empty when all is well.
     pub problems: Vec<String>,
 }

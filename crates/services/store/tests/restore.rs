@@ -70,7 +70,7 @@ impl Site {
         let file = self.dir.path().join(name);
         let fleet = (!replace).then(|| self.dir.path().join("fleet.json"));
         fleet.iter().for_each(|path| std::fs::write(path, r#"{"hosts": []}"#).unwrap());
-        RestoreArgs { file, replace, fleet, epoch: Some(9), store: self.etcd.args() }
+        RestoreArgs { retire: false, file, replace, fleet, epoch: Some(9), store: self.etcd.args() }
     }
 
     async fn restore_around(

@@ -12,7 +12,6 @@ mod types;
 
 pub use bootstrap::LAST_ID as LAST_BOOTSTRAP_ID;
 pub use index::Key;
-pub use nat_space::TakenPorts;
 pub(crate) use nat_space::{BLOCK_PORTS, Blocks, FIRST_PORT, NatSpace};
 pub(crate) use quotas::Quota;
 pub use quotas::{ParseQuotasError, Quotas};

@@ -1,6 +1,6 @@
 //! Which NAT ports of each public address are taken.
 
-use std::{borrow::Cow, net::IpAddr, ops::RangeInclusive, sync::Arc};
+use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use imbl::OrdMap;
 use meshgate_model::Id;
@@ -32,28 +32,6 @@ pub(crate) struct Blocks {
     pub free: u32,
     /// The most free blocks in a row.
     pub longest: u32,
-}
-
-/// The NAT ports that a tenant had taken at any of several moments.
-#[derive(Clone, Debug, Default)]
-pub struct TakenPorts(OrdMap<IpAddr, Arc<Blocks>>);
-
-impl TakenPorts {
-    /// Adds those that it has now, in use or resting.
-    pub fn add(&mut self, tenant: &super::Tenant) {
-        for (&address, blocks) in &tenant.nat_space.used {
-            self.0.insert(address, Arc::new(self.with(address, blocks).into_owned()));
-        }
-    }
-
-    /// An address's `blocks`, with these taken too.
-    pub(crate) fn with<'a>(&self, address: IpAddr, blocks: &'a Blocks) -> Cow<'a, Blocks> {
-        let Some(own) = self.0.get(&address) else { return Cow::Borrowed(blocks) };
-        let mut both = blocks.clone();
-        both.owners.iter_mut().zip(own.owners).for_each(|(count, own)| *count |= own);
-        both.add_up();
-        Cow::Owned(both)
-    }
 }
 
 static UNUSED: Blocks = Blocks { owners: [0; BLOCKS], free: Blocks::ALL, longest: Blocks::ALL };
@@ -116,12 +94,6 @@ impl Blocks {
     pub fn first_fit(&self, count: u32) -> Option<(u16, u16)> {
         let (start, _) = self.gaps().find(|&(_, size)| size >= count)?;
         ports_of(start, count)
-    }
-
-    /// The same for the highest.
-    pub fn last_fit(&self, count: u32) -> Option<(u16, u16)> {
-        let (start, size) = self.gaps().filter(|&(_, size)| size >= count).last()?;
-        ports_of(start + size - count, count)
     }
 
     /// The first and last port of each run of free blocks that lie wholly within `ports`.

@@ -8,9 +8,7 @@ use std::{cell::Cell, net::Ipv4Addr, time::Duration};
 use imbl::OrdMap;
 use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
-    ClaimError, ClaimLimits, Claims, PublicSubnet,
-    ranges::RangeSizes,
-    state::{Pool, TakenPorts},
+    ClaimError, ClaimLimits, Claims, PublicSubnet, ranges::RangeSizes, state::Pool,
 };
 
 use crate::{
@@ -218,13 +216,7 @@ impl Claims for Addresses<'_> {
     }
 
     fn may_grant(&self) -> bool {
-        self.context.view.is_open()
-    }
-
-    fn forgotten_ports(&self) -> Option<TakenPorts> {
-        let view = self.context.view;
-        let known = || view.forgotten_ports.get(&self.tenant).cloned().unwrap_or_default();
-        view.ranges_rest_after_restore().then(known)
+        self.context.view.have_ports_cleared()
     }
 
     fn is_cleared(&self, released: Version) -> bool {

@@ -38,6 +38,7 @@ async fn no_server_answers_from_a_store_that_went_back_until_a_new_epoch() {
     }
 
     new_epoch(NewEpochArgs {
+        retire: false,
         fleet: fleet_file(&site, &[]),
         epoch: Some(1),
         store: site.etcd.args(),
@@ -142,6 +143,7 @@ async fn a_server_with_a_disk_lets_nobody_enrol_into_a_wiped_store_until_a_new_e
     assert_eq!([enrol(&api, "h").await, api.get("nova", "/v2.0/ports").await.status], [503; 2]);
     assert_eq!(api.post("admin", "/meshgate/v1/init", json!({})).await.status, 503);
     new_epoch(NewEpochArgs {
+        retire: false,
         fleet: fleet_file(&site, &[]),
         epoch: Some(1),
         store: site.etcd.args(),
@@ -193,7 +195,9 @@ async fn a_server_with_a_disk_hands_a_retirement_back_although_no_agent_calls() 
     let store = site.etcd.args();
     // Even a fleet file that is out of date.
     let fleet = fleet_file(&site, &["honest", "stolen"]);
-    restore(RestoreArgs { file, replace: false, fleet, epoch: Some(1), store }).await.unwrap();
+    restore(RestoreArgs { retire: false, file, replace: false, fleet, epoch: Some(1), store })
+        .await
+        .unwrap();
     let api = site.server(&["--dir", &dir]).await;
     until(async || {
         let hosts = api.get("admin", "/meshgate/v1/hosts").await.body["hosts"].to_string();
@@ -213,7 +217,8 @@ async fn a_restore_takes_the_fleet_from_the_operator_and_opens_once_no_gateway_i
     })
     .await;
     let store = site.etcd.args();
-    let args = RestoreArgs { file, replace: false, fleet: None, epoch: Some(1), store };
+    let args =
+        RestoreArgs { retire: false, file, replace: false, fleet: None, epoch: Some(1), store };
     assert!(restore(args.clone()).await.unwrap_err().to_string().contains("--fleet FILE"));
     let fleet = fleet_file(&site, &["honest", "gateway-since"]);
     restore(RestoreArgs { fleet, ..args }).await.unwrap();
@@ -256,8 +261,14 @@ async fn a_store_that_was_founded_again_cannot_stand_in_for_the_fleet_file() {
     .await;
     let api = site.server(&[]).await;
     assert_eq!(api.post("admin", "/meshgate/v1/init", json!({})).await.status, 200);
-    let args =
-        RestoreArgs { file, replace: true, fleet: None, epoch: Some(1), store: site.etcd.args() };
+    let args = RestoreArgs {
+        retire: false,
+        file,
+        replace: true,
+        fleet: None,
+        epoch: Some(1),
+        store: site.etcd.args(),
+    };
     assert!(restore(args).await.unwrap_err().to_string().contains("--fleet FILE"));
 }
 

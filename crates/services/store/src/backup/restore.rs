@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use meshgate_model::{Epoch, Snapshot};
+use meshgate_model::{DecodeError, Epoch, Snapshot};
 use meshgate_telemetry::tell;
-use meshgate_writer::FleetChanges;
+use meshgate_writer::{FleetChanges, set_fleet};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::claim::Claim;
@@ -14,6 +14,7 @@ use super::fleet::{self, Fleet};
 use super::numbering::Rule;
 use super::staging::{Terms, begin_epoch};
 use super::{contents, file};
+use crate::client::Client;
 use crate::client::keys::{Closure, EpochKey};
 use crate::{Store, StoreArgs};
 
@@ -29,6 +30,9 @@ pub struct RestoreArgs {
     /// lacks are enrolled, and all others retired. Needed if the store is empty, closed or damaged
     #[arg(long, value_name = "FILE")]
     pub fleet: Option<PathBuf>,
+    /// Go ahead although the fleet file retires agents that the open store has
+    #[arg(long, requires = "fleet")]
+    pub retire: bool,
     /// Use this epoch, which must be above any ever used, instead of waiting for the next minute
     #[arg(long, value_name = "N")]
     pub epoch: Option<u32>,
@@ -44,6 +48,9 @@ pub struct NewEpochArgs {
     /// lacks are enrolled, and all others retired. Needed if the store is empty, closed or damaged
     #[arg(long, value_name = "FILE")]
     pub fleet: Option<PathBuf>,
+    /// Go ahead although the fleet file retires agents that the open store has
+    #[arg(long, requires = "fleet")]
+    pub retire: bool,
     /// Use this epoch, which must be above any ever used, instead of waiting for the next minute
     #[arg(long, value_name = "N")]
     pub epoch: Option<u32>,
@@ -62,7 +69,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         args.replace || old.is_blank(),
         "the store is not empty; add --replace to discard everything in it"
     );
-    let fleet = read_fleet(args.fleet.as_deref(), old)?;
+    let fleet = read_fleet(args.fleet.as_deref(), args.retire, client, old).await?;
     let what = format!("{} from revision {}", contents(&snapshot), snapshot.revision);
     let rule = args.epoch.map_or(Rule::NextMinute, Rule::Given);
     let claim = Claim::new(client);
@@ -85,7 +92,7 @@ pub async fn new_epoch(args: NewEpochArgs) -> anyhow::Result<()> {
         let highest = tip.highest_epoch().0;
         let is_in_range = |epoch| highest < epoch && epoch <= Epoch::MAX.0;
         ensure!(args.epoch.is_none_or(is_in_range), "--epoch must be above {highest}, and fit");
-        let fleet = read_fleet(args.fleet.as_deref(), tip)?;
+        let fleet = read_fleet(args.fleet.as_deref(), args.retire, client, tip).await?;
         let rule = args.epoch.map_or(Rule::NextMinute, Rule::Given);
         let (epoch, changes) = if tip.is_blank() {
             let terms = Terms { old: tip, replace: false, rule, fleet: fleet.as_ref() };
@@ -119,10 +126,31 @@ pub(super) async fn carry_over(
     begin_epoch(claim, claim.client.snapshot(read).await?.0, terms, on_wait).await
 }
 
-/// A store that is empty or closed may have lost enrolments and retirements.
-fn read_fleet(path: Option<&Path>, live: EpochKey) -> anyhow::Result<Option<Fleet>> {
-    ensure!(path.is_some() || !live.is_blank() && live.closure.is_none(), fleet::NEEDED);
-    path.map(Fleet::read).transpose()
+/// A store that is empty or closed may have lost enrolments and retirements. An open one shows up a wrong file,
+/// whose retirements could not be undone.
+async fn read_fleet(
+    path: Option<&Path>,
+    may_retire: bool,
+    client: &Client,
+    tip: EpochKey,
+) -> anyhow::Result<Option<Fleet>> {
+    let (is_open, epoch) = (!tip.is_blank() && tip.closure.is_none(), tip.revision.epoch());
+    ensure!(path.is_some() || is_open, fleet::NEEDED);
+    let Some(fleet) = path.map(Fleet::read).transpose()? else { return Ok(None) };
+    if is_open && !may_retire {
+        let mut live = match client.read_kept(epoch, &[]).await {
+            Err(error) if error.is::<DecodeError>() => Vec::new(),
+            live => live?,
+        };
+        let trial = set_fleet(&mut live, &fleet.hosts, epoch, Default::default());
+        let names = trial.map_err(|error| anyhow!(error.message))?.retired.join(", ");
+        ensure!(
+            names.is_empty(),
+            "the fleet file lacks {names}, or has another address or role; correct it, or add \
+             --retire to revoke their certificates"
+        );
+    }
+    Ok(Some(fleet))
 }
 
 fn say_what_follows(FleetChanges { enrolled, retired }: &FleetChanges) {
