@@ -36,6 +36,9 @@ device that has no run.
 - **Deleting a report once it is read** loses the name when the agent restarts. The agent marks each device as taken instead, before it passes a frame.
 - **A guest that boots between the hook's installation and the agent's upgrade** has a report that says "booted" and a table that is
   full of connections. 0.2.0's mark in the device's alias shows that, and the start then counts as unknown.
+  That missed a guest that was suspended during the upgrade, and so has no device: its live UDP got a second port. Every report that an
+  agent finds beside 0.2.0's flow table is now doubted, and gives no start without its device. Voiding them all was simpler, but would end
+  the connections of each migration that is under way.
 
 ## Guests without a hypervisor
 
@@ -45,7 +48,9 @@ device that has no run.
 | A veth always counts as a boot. | Wrong after the agent has lost its table, and after the port has moved. |
 | **The name is the device's alias.** | Chosen. It is written before the first frame, lasts as long as the device, and goes with it to another host. |
 
-What is lost: a script that gives a running namespace a *new* device, and does not copy the alias, has said that it booted.
+At first a device without an alias was always a boot. But 0.2.0's own checks moved a namespace by giving it a new veth, and on real
+processes that silently gave its UDP a second port. Now it is a boot only on a port that has had no run. On a port that has never left its
+host it takes the last table, which does not harm a guest that did boot. Anywhere else it is unknown, which costs one write to the store.
 
 ## Being loud
 

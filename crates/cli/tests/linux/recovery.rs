@@ -295,7 +295,11 @@ fn a_guest_that_has_just_booted_waits_for_no_gateway() {
     ["host-0", "gateway-1"].into_iter().for_each(|agent| cloud.kill(agent));
     let guest = power_off(guest);
     bind(&cloud, &guest, "host-1");
-    guest.plug_tap();
+    guest.run(&format!(
+        "ip tuntap add new mode tap; ip link set new alias 'meshgate: booted'; ip link set new name {}",
+        guest.device()
+    ));
+    guest.configure(&guest.device());
     check(&cloud, &guest, "an evacuation with a gateway dead");
 }
 
@@ -338,6 +342,23 @@ fn a_guest_that_was_resumed_before_its_agent_came_back_is_not_taken_for_a_new_on
     guest.run("udhcpc --interface eth0 --script /bin/true --foreground --quit --now -t 60 -T 1");
     is_refused(&cloud, "host-0", &mut sender);
     assert_eq!(sender.seen_as.len(), 1);
+}
+
+#[test]
+fn a_running_namespace_that_is_given_a_bare_device_keeps_its_translations() {
+    let Some(cloud) = Cloud::start() else { return };
+    let _mirror = Mirror::start(&cloud);
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let mut sender = Sender::on_port(&guest, 500);
+    sender.is_heard_as_before("the start");
+    for host in ["host-0", "host-1", "host-0"] {
+        guest.run(&format!("ip link delete {}", guest.device()));
+        bind(&cloud, &guest, host);
+        cloud.settle();
+        guest.plug_tap();
+        sender.is_heard_as_before(&format!("a new device on {host}"));
+        opens_new_connections(&cloud, &guest, host);
+    }
 }
 
 #[test]

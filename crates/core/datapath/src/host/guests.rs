@@ -2,15 +2,43 @@
 
 use std::time::Duration;
 
-use meshgate_model::{ObjectRef, Run, Start};
+use meshgate_model::{ObjectRef, Port, Run, RunName, Start};
 
 use super::Host;
 use crate::{
     Arrival, Guest, Sink,
+    conntrack::{NatTable, UNNAMED},
     ports::{Event, Phase},
 };
 
+/// What a host knows of the runs that a port has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum EarlierRuns {
+    /// It has no table, and no other host has had a binding.
+    None,
+    /// No other host has had a binding, and this was the last.
+    Here(RunName),
+    /// Another host may have had the last.
+    #[default]
+    Unknown,
+}
+
 impl Host {
+    /// For a device that says nothing of its guest.
+    pub fn earlier_runs(&self, port: ObjectRef) -> EarlierRuns {
+        let (ports, config) = (&self.executor.ports, &self.executor.config);
+        let local = ports.index_of(port).and_then(|index| ports.get(index));
+        let is_only_here = |port: &Port| port.own_hosts().all(|it| Some(it) == config.id());
+        let local = local.filter(|it| it.config.as_ref().is_some_and(is_only_here));
+        match local.map(|it| it.ownership().table) {
+            Some(None) => EarlierRuns::None,
+            Some(Some(NatTable { run: id, life, is_frozen: false, .. })) if id != UNNAMED => {
+                EarlierRuns::Here(RunName { life, host: config.tag, id })
+            }
+            _ => EarlierRuns::Unknown,
+        }
+    }
+
     /// From now on the port's frames are this guest's. Any other run on the port has ended.
     ///
     /// Call it before passing a frame from a new process, when a process gets its name, and after a

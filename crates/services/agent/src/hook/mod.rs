@@ -82,7 +82,14 @@ fn on_operation(
             let ifindex = meshgate_sys::tun::index(name);
             ReportedDevice { name: name.clone(), ifindex, taken: false }
         });
-        Report { run, start, process, devices: devices.collect(), server: Some(domain.uuid) }
+        Report {
+            run,
+            start,
+            process,
+            devices: devices.collect(),
+            server: Some(domain.uuid),
+            doubted: false,
+        }
     };
     match operation {
         "migrate" | "restore" => {

@@ -23,7 +23,10 @@ impl Name {
 
     /// For any other run, with the name that its guest brought, if any.
     pub fn after(last: Option<&Self>, host: &str) -> Self {
-        let life = last.map_or(Life::UNNAMED, |last| last.life);
+        Self::in_life(last.map_or(Life::UNNAMED, |last| last.life), host)
+    }
+
+    pub fn in_life(life: Life, host: &str) -> Self {
         Self { host: host.to_owned(), life, id: rand::random() }
     }
 

@@ -61,6 +61,11 @@ impl Taps {
         changes
     }
 
+    /// See [`Reports::doubt_all`].
+    pub fn doubt_reports(&mut self) {
+        self.reports.doubt_all();
+    }
+
     /// See [`Sink::take_report`](meshgate_datapath::Sink::take_report).
     pub fn take_report(&mut self, port: ObjectRef, id: u64) -> Option<Run> {
         self.must_match_reports |= self.reports.read_new();

@@ -110,7 +110,8 @@ impl Site {
     fn report(&self, hypervisor: &Hypervisor, start: Origin) -> Run {
         let devices = vec![ReportedDevice { name: self.name.clone(), ifindex: None, taken: false }];
         let process = Process::with_pid(hypervisor.0.id()).unwrap();
-        let report = Report { run: Name::first("a"), start, process, devices, server: None };
+        let report =
+            Report { run: Name::first("a"), start, process, devices, server: None, doubted: false };
         report.submit(self.runs.path()).unwrap();
         Run { name: report.run.for_datapath(), start: report.start.for_datapath() }
     }
@@ -125,7 +126,7 @@ impl Site {
         for _ in 0..60_000 {
             self.now += Duration::from_millis(1);
             self.taps.on_link_event(self.now);
-            self.taps.on_timer(self.now);
+            self.taps.on_timer(self.now, |_| EarlierRuns::None);
             changes.extend(self.changes());
             if let Some(&GuestChange::Attached(guest)) = changes.last() {
                 return (changes[..changes.len() - 1].to_vec(), guest);

@@ -44,10 +44,14 @@ struct Outputs<'a> {
 
 impl HostShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
-        let vms = Vms::open(args, folders, registry)?;
+        let mut vms = Vms::open(args, folders, registry)?;
         let (name, resolvers) = (args.name.clone(), args.dns_servers.clone());
         let settings = Settings { name, seed: rand::random(), resolvers };
         let memory = folders.flow_memory(args.flow_table_mib << 20)?;
+        // Before the datapath converts the memory, so that a kill in between loses nothing.
+        if memory.is_of_release_0_2() {
+            vms.taps.iter_mut().for_each(Taps::doubt_reports);
+        }
         let host = Host::new(settings, memory, folders.peers()?, clock::now());
         Ok(Self { host, tag: HostTag::of(&args.name), vms, read_losses: Losses::default() })
     }
@@ -180,7 +184,10 @@ impl Role for HostShell {
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
-        self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
+        self.vms
+            .taps
+            .iter_mut()
+            .for_each(|taps| taps.on_timer(now, |port| self.host.earlier_runs(port)));
         self.follow_guests(now, uplink);
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
     }
