@@ -12,6 +12,8 @@ import pytest
 OUTSIDE = "203.0.113.5"
 # A packet that must arrive gets a long time. One that must not gets enough to have arrived.
 PATIENCE_S, SILENCE_S = 10, 0.5
+# What a VM reports as it attaches: its first run, from a boot. Without a run it gets no NAT.
+JUST_BOOTED = bytes(7) + struct.pack("!BI", 1, 1)
 
 
 def datagram(source, destination, payload=b"hello"):
@@ -35,13 +37,13 @@ def mac_bytes(text):
 class Link:
     """A socket that each of `agents` knows to send to."""
 
-    def __init__(self, agents, greeting, header_bytes):
+    def __init__(self, agents, greeting, header_bytes, report=b""):
         self.socket, self.header_bytes = socket.socket(type=socket.SOCK_DGRAM), header_bytes
         self.socket.bind(("127.0.0.1", 0))
         self.socket.settimeout(PATIENCE_S)
         for host, port in (agent.split(":") for agent in agents):
             self.agent = (host, int(port))
-            self.send(greeting)
+            self.send(greeting + report)
             assert self.socket.recv(2000) == greeting
 
     def send(self, data):
@@ -60,7 +62,8 @@ class Vm(Link):
     def __init__(self, cluster, port, host):
         cluster.call("admin", "PUT", f"ports/{port.id}", {"port": {"binding:host_id": host}})
         self.id, self.mac, self.ip = port.id, port.mac_address, port.fixed_ips[0]["ip_address"]
-        super().__init__([cluster.processes[host]["addresses"]["vm"]], uuid.UUID(self.id).bytes, 30)
+        agents = [cluster.processes[host]["addresses"]["vm"]]
+        super().__init__(agents, uuid.UUID(self.id).bytes, 30, JUST_BOOTED)
 
     def send_to(self, to_mac, packet):
         frame = mac_bytes(to_mac) + mac_bytes(self.mac) + b"\x08\x00" + packet
@@ -112,6 +115,24 @@ def test_address_pairs_and_port_security(cluster, demo, tenant):
     cluster.wait()
     a.send_to(b.mac, datagram(("10.0.0.200", 3), (b.ip, 3)))
     assert ends(b.receive())[0] == ("10.0.0.200", 3)
+
+
+def test_ipv6_rules_admit_no_ipv4(cluster, demo, tenant):
+    a, b, api = tenant.a, tenant.b, demo.network
+    group = api.get_port(b.id).security_group_ids[0]
+    (udp,) = api.security_group_rules(security_group_id=group, direction="ingress")
+    api.delete_security_group_rule(udp)
+    rule = {"security_group_id": group, "direction": "ingress"}
+    api.create_security_group_rule(ether_type="IPv6", **rule)
+    api.create_security_group_rule(ether_type="IPv6", remote_group_id=group, **rule)
+    cluster.wait()
+    a.send_to(b.mac, datagram((a.ip, 1), (b.ip, 1)))
+    b.assert_silent()
+
+    api.create_security_group_rule(ether_type="IPv4", remote_group_id=group, **rule)
+    cluster.wait()
+    a.send_to(b.mac, datagram((a.ip, 2), (b.ip, 2)))
+    assert ends(b.receive())[0] == (a.ip, 2)
 
 
 def test_admin_state(cluster, demo, tenant):
