@@ -117,11 +117,9 @@ impl Attachment {
                 table.term_since = cx.host.now;
             }
             cx.update_ownership(|it| it.expects_guest = false);
+            return handover::boot(table, cx);
         }
         replace(table, None, cx);
-        if run.start == Start::Booted {
-            cx.drop_aside();
-        }
     }
 
     pub fn note_freeze(&mut self, now: Time) {

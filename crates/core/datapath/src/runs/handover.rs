@@ -1,4 +1,4 @@
-//! Rules 3 and 4: what a parent gives, and what its child takes. [`crate::migration`] carries the flows.
+//! Rules 2 to 4: what a parent gives, and what its child takes. [`crate::migration`] carries the flows.
 
 use meshgate_schema::Schema;
 use meshgate_wire::packet::protocol;
@@ -19,6 +19,23 @@ pub struct Handover {
     /// What is left of the wait of rule 6, if that has begun.
     #[schema(2)]
     pub whole_in: Option<Millis>,
+}
+
+/// Makes `new` the port's table. It keeps the last life's flows of datagrams, as a reboot from within the guest
+/// does: their servers may go on sending, and that must reach no other socket.
+pub fn boot(new: NatTable, cx: &mut Context) {
+    cx.drop_aside();
+    cx.update_table(cx.index, |table| *table = table.lost());
+    cx.host.flows.retain(cx.index, |it| !it.belongs_to_run() || it.protocol() != protocol::TCP);
+    cx.update_ownership(|it| it.table = Some(new));
+    cx.invalidate_copies();
+}
+
+/// The same for the flows of the port's last host. A table that is whole can take any that fit beside its own.
+pub fn keep_last_life(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
+    if cx.serving().is_some_and(|it| it.is_booted && it.past.datagrams == Coverage::Whole) {
+        _ = import(flows.filter(|it| it.belongs_to_run() && it.protocol() != protocol::TCP), cx);
+    }
 }
 
 /// Freezes a table for that child.

@@ -8,7 +8,7 @@
 //! | rule | | where |
 //! |---|---|---|
 //! | 1 | A run without a name gets no NAT. | [`attachment`] |
-//! | 2 | A boot begins an empty table that lacks nothing. | [`NatTable::of`] |
+//! | 2 | A boot begins a table that lacks nothing. | [`NatTable::of`], [`handover`] |
 //! | 3 | At its guest's first frame a run pulls its parent's table, which first freezes. | [`handover`] |
 //! | 4 | A guest that falls back keeps its TCP flows, and forgets its datagrams. | [`handover`], [`attachment`] |
 //! | 5 | Only a **term** from the store lets a table go on without its past. | [`term`] |

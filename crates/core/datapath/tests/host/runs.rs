@@ -272,3 +272,23 @@ fn a_run_that_loses_its_table_before_its_guest_comes_still_takes_its_parents() {
     world.send_rarp(vm);
     assert!(all.iter().all(|it| world.works(it)));
 }
+
+/// The guest boots again on its host, or on another before or after its binding there.
+#[test]
+fn a_server_that_goes_on_sending_to_the_last_life_reaches_no_other_socket() {
+    for (host, wait) in [(0, 0), (1, 0), (1, 5_000)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let connect = |world: &mut World| {
+            Vec::from_iter((0..200).map(|_| world.connect(vm, SERVER, UDP).unwrap()))
+        };
+        let old = connect(&mut world);
+        world.store_down = host == 0;
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.wait(wait);
+        world.boot(vm);
+        let new = connect(&mut world);
+        let is_reused = |it: &Connection| old.iter().any(|old| old.response.to == it.response.to);
+        assert!(!new.iter().any(is_reused), "{host} {wait}");
+    }
+}

@@ -89,6 +89,16 @@ impl World {
                 (w.late_frame, w.late_packet) = (None, None);
             }
         });
+        // A boot keeps the datagram flows of any earlier table that its host has.
+        for old in
+            self.tables.iter().flatten().filter(|_| !setup.is_tcp() && setup.without.is_none())
+        {
+            moved(Step::Boot, &|w| {
+                *w = World { left: w.left, gap: w.gap, ..World::new(setup) };
+                let flows = old.flows.map(|port| if port == BARRED { NONE } else { port });
+                w.table_of(0, setup).into_iter().for_each(|table| table.flows = flows);
+            });
+        }
         moved(Step::RebootFromWithin, &|w| w.end_connections());
         if self.paused != NONE {
             return moved(Step::FallBack, &|w| {
