@@ -247,6 +247,12 @@ def rolling_upgrade(run):
     for what, programs, names in (("upgraded", f"{cloud.project}/bin", order), ("rolled back", PREVIOUS, order[::-1])):
         cloud.bin = programs
         for name in names:
+            # Release 0.2.0 treats a later flow table as lost. So TCP is opened anew once the hosts are back.
+            if programs == PREVIOUS and name == cloud.hosts[-1]:
+                lost = [one for one in run.traffic.select() if one.long_tcp]
+                run.traffic.stop(*lost)
+            if programs == PREVIOUS and name == cloud.gateways[-1]:
+                run.require([run.traffic.again(one) for one in lost])
             down = cloud.kill(name)
             cloud.nodes[name].bin = programs
             down.end()

@@ -15,13 +15,19 @@ def rolling_upgrade(lab):
     tenant, cloud = lab.tenant("a"), lab.cloud
     guest, peer = tenant.boot(lab.hosts[0]), tenant.boot(lab.hosts[1])
     guest.claim()
-    steady = [lab.call(peer, guest, "tcp"), lab.call_in(guest), lab.call_out(peer)]
+    inside, datagrams = lab.call(peer, guest, "tcp"), [lab.call_in(guest), lab.call_out(peer)]
+    steady = [inside, *datagrams]
     lab.established(*steady, lab.call_out(peer, "tcp"))
     machines = [machine for role in ORDER for machine in cloud.of(role)]
     steps = [(machine, cloud.earlier, cloud.programs) for machine in machines]
     steps += [(machine, cloud.programs, cloud.earlier) for machine in reversed(machines)]
 
     for port, (machine, before, after) in enumerate(steps, 7001):
+        # Release 0.2.0 treats a later flow table as lost, so a host's rollback ends its TCP connections.
+        loses_table = before != after == cloud.earlier and machine in cloud.of("host")
+        if loses_table:
+            inside.stopped = True
+        steady = datagrams if loses_table else [inside, *datagrams]
         with lab.expecting("connections go on through an upgrade and a rollback", steady, 2):
             with lab.killed(machine):
                 machine.command = machine.command.replace(f"{before}/", f"{after}/")
@@ -62,3 +68,6 @@ def upgrade_after_restore(lab):
         with lab.killed(*lab.gateways):
             pass
         lab.expect("a restored cloud's gateways restart without the control plane", call, 2)
+        if loses_table:
+            inside = lab.call(peer, guest, "tcp")
+            lab.established(inside)
