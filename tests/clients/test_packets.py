@@ -12,8 +12,8 @@ import pytest
 OUTSIDE = "203.0.113.5"
 # A packet that must arrive gets a long time. One that must not gets enough to have arrived.
 PATIENCE_S, SILENCE_S = 10, 0.5
-# What a VM reports as it attaches: its first run, from a boot. Without a run it gets no NAT.
-JUST_BOOTED = bytes(7) + struct.pack("!BI", 1, 1)
+# A VM names its run in each datagram, or it gets no NAT. As it attaches, it adds that it has booted.
+RUNNING, JUST_BOOTED = (bytes(7) + struct.pack("!BI", flags, 1) for flags in (0, 1))
 
 
 def datagram(source, destination, payload=b"hello"):
@@ -67,7 +67,7 @@ class Vm(Link):
 
     def send_to(self, to_mac, packet):
         frame = mac_bytes(to_mac) + mac_bytes(self.mac) + b"\x08\x00" + packet
-        self.send(uuid.UUID(self.id).bytes + frame)
+        self.send(uuid.UUID(self.id).bytes + RUNNING + frame)
 
 
 class Tenant:
