@@ -27,6 +27,9 @@ fn listings(cloud: &Cloud) -> Value {
 fn includes(now: &Value, then: &Value) -> bool {
     match (now, then) {
         (Value::Object(now), Value::Object(then)) => then.iter().all(|(key, then)| {
+            // Releases before 0.3.0 showed a pool's prefix lengths as numbers.
+            let is_text = key.ends_with("_prefixlen") && then.is_number();
+            let then = if is_text { &then.to_string().into() } else { then };
             key == "status" || now.get(key).is_some_and(|now| includes(now, then))
         }),
         (Value::Array(now), Value::Array(then)) => {
