@@ -64,7 +64,10 @@ mod tests {
             for near in [Duration::ZERO, FAR / 2] {
                 assert_eq!(alarm.take_over(Some(near)), Some(near));
             }
-            poll.poll(&mut events, Some(100 * FAR)).unwrap();
+            // A signal for another test may interrupt the wait.
+            while let Err(error) = poll.poll(&mut events, Some(100 * FAR)) {
+                assert_eq!(error.kind(), std::io::ErrorKind::Interrupted);
+            }
             assert!(!events.is_empty() && now() >= start + FAR);
         }
     }

@@ -20,12 +20,31 @@ fn links_lead_somewhere() {
     }
 }
 
+fn anchor(heading: &str) -> String {
+    let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+    words.replace(|letter: char| !letter.is_alphanumeric() && !"-_".contains(letter), "")
+}
+
+#[test]
+fn every_expected_failure_is_a_known_issue_and_every_test_there_exists() {
+    let page = std::fs::read_to_string(root().join("docs/known-issues.md")).unwrap();
+    let issues = Vec::from_iter(page.lines().filter(|it| it.starts_with("### ")).map(anchor));
+    let sources = files(&root().join("crates"), ".rs").into_iter();
+    let code: String =
+        sources.filter(|(path, _)| !path.ends_with("known_bugs.rs")).map(|it| it.1).collect();
+    for call in code.split(concat!("expect_failure", "(")).skip(1) {
+        let Some(name) = call.trim_start().strip_prefix('"') else { continue };
+        let name = name.split('"').next().unwrap();
+        assert!(issues.iter().any(|it| it == name), "docs/known-issues.md lacks {name}");
+    }
+    let spans = page.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
+    for name in spans.filter(|span| span.matches('_').count() > 3) {
+        assert!(code.contains(&format!("fn {name}(")), "docs/known-issues.md names `{name}`");
+    }
+}
+
 #[test]
 fn links_to_a_heading_find_it() {
-    let anchor = |heading: &str| {
-        let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
-        words.replace(|letter: char| !letter.is_alphanumeric() && !"-_".contains(letter), "")
-    };
     for (path, text) in files(&root(), ".md") {
         let targets = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
         let targets = targets.filter(|target| !target.contains("://"));
