@@ -73,6 +73,7 @@ With all three, 3,600 seeds with 808 restores gave none either. The simulator ha
   Comparing how far their configs had got would have withdrawn all but one over a change in the last moment. They compare how many claims they hold back, and at least half stay.
 - Ranges were granted during the quarantine of ports, from the top and around those that a server remembered, although no gateway would carry them. A busy VM grew into one, and 65 to 95% of
   its new flows were dropped while its kept range had room. Now none is granted, and that memory is deleted.
+  A VM that opens 10 UDP flows a second to one server is now fully served for about 50 s, until its 512 ports are taken, and then stalls as it would without the store.
 - A fleet file with a typo retired a live host for good. An open store now refuses a file that retires anyone, unless told.
 - A relay that had restarted onto a wiped store answered a roll call as if it held a copy.
 - `meshgate fleet` on a wiped store printed an empty list, which would have retired everyone. That store now refuses to list.
