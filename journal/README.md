@@ -8,6 +8,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 **Foundations**
 
 - [language](language.md): Rust or Go for an agent that runs 4,000 times on one machine.
+- [starting-design](starting-design.md): the plan, what was built instead, and why.
 - [store-choice](store-choice.md): why etcd, and why hosts do not watch it themselves.
 - [schema](schema.md): records and streams that two releases can both read.
 - [first-reader](first-reader.md): what a newcomer misread in the migration module, and the 12 files of a new resource.

@@ -53,7 +53,7 @@ fn a_search_for_a_device_that_blocks_stops_no_packet() {
     peer.exchange(guest.address(), &guest);
 }
 
-/// F3: a device in the agent's own namespace must never be found by way of `--tap-namespaces`.
+/// A device in the agent's own namespace must never be found by way of `--tap-namespaces`.
 #[test]
 fn a_device_that_appears_during_a_search_gets_its_filter() {
     let Some(mut cloud) = Cloud::start() else { return };

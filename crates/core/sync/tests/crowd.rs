@@ -109,7 +109,7 @@ fn starved_relays_whose_backlogs_are_full_get_no_storm_either() {
     }
 }
 
-/// B252. A starved relay answers when it next gets to run, which is seldom within the wait for a reply.
+/// A starved relay answers when it next gets to run, which is seldom within the wait for a reply.
 #[test]
 fn starved_relays_whose_replies_come_late_get_no_storm() {
     let mut random = meshgate_model::SplitMix::new(1);

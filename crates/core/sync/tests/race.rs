@@ -446,7 +446,7 @@ fn one_working_relay_is_found_in_time_under_mixed_faults_while_most_are_starved(
     }
 }
 
-/// B361. The hung ones answer at once, so each round was decided before the reply of the one that works had come.
+/// The hung ones answer at once, so each round was decided before the reply of the one that works had come.
 #[test]
 fn a_starved_relay_whose_replies_come_after_the_others_has_its_turn() {
     for seed in 0..12 {
@@ -460,7 +460,7 @@ fn a_starved_relay_whose_replies_come_after_the_others_has_its_turn() {
     }
 }
 
-/// B411. It has been as they are for some seconds, and its replies take 100 ms.
+/// It has been as they are for some seconds, and its replies take 100 ms.
 #[test]
 fn a_relay_that_recovers_among_starved_ones_that_reset_every_stream_is_found_in_time() {
     let slowest_of = |seed: u64| {
@@ -492,7 +492,6 @@ fn slowest_after_a_hang(relays: usize, delay: u64, is_starved: bool) -> Duration
     (0..24).map(slowest_of).max().unwrap_or(Duration::MAX)
 }
 
-/// B410.
 #[test]
 fn a_hung_relay_that_is_well_again_gets_a_new_stream_in_time() {
     let took = [(3, 10), (3, 100), (8, 10), (8, 100), (8, 300)]
@@ -512,7 +511,7 @@ fn a_recovered_relay_that_is_starved_or_far_away_gets_a_new_stream_in_time() {
     }
 }
 
-/// B430. Each hung relay has said that it was well before, which has used up its one early try.
+/// Each hung relay has said that it was well before, which has used up its one early try.
 #[test]
 fn a_relay_that_said_it_was_well_while_it_hung_gets_a_new_stream_in_time() {
     let slowest_of = |seed: u64| {

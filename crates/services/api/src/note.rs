@@ -28,8 +28,8 @@ const FILE: &str = "seen";
 const SAVE_GAP: Duration = Duration::from_millis(250);
 const LOAD_TIME: Duration = Duration::from_secs(5);
 
-/// The command lines of release 0.1.0 name no other place that a server may write than its audit log's.
-/// Call it once that has been opened.
+/// Without `--dir`, the audit log's folder is the only one that a server is known to be able to write.
+/// Call it once that log has been opened.
 pub fn folder(args: &Args) -> Option<PathBuf> {
     let beside_log = || {
         let is_file = |path: &&PathBuf| fs::symlink_metadata(path).is_ok_and(|it| it.is_file());

@@ -232,7 +232,7 @@ mod tests {
             timeout(Duration::from_secs(60), stream.read_to_end(&mut bytes)).await.unwrap();
     }
 
-    /// B460. The last reply is ready before its body has come.
+    /// The last reply is ready before its body has come.
     #[tokio::test(flavor = "multi_thread")]
     async fn a_reply_says_so_if_an_unread_body_ends_its_connection() {
         use tokio::io::{AsyncReadExt, AsyncWriteExt};

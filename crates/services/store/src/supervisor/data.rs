@@ -147,8 +147,6 @@ impl DataDir {
             sleep(Duration::from_millis(10)).await;
         }
         let files = Files::new(root);
-        // Release 0.1.0's note of unreachable members. After a downgrade it would be out of date.
-        files.set("quorum", None).context("cannot write to --dir")?;
         let (wal, fresh_token) = (Wal::new(files.wal()), rand::random());
         Ok(Self { files, wal, name: name.into(), lock, fresh_token })
     }
