@@ -15,9 +15,18 @@ const RARP_REQUEST: u8 = 3;
 
 /// What a guest makes of a frame.
 pub(crate) enum Frame<'a> {
-    Ipv4 { to: Mac, packet: &'a [u8] },
-    ArpReply { address: Ipv4Addr, mac: Mac },
-    ArpProbe { address: Ipv4Addr },
+    Ipv4 {
+        to: Mac,
+        packet: &'a [u8],
+    },
+    /// A reply, or a gratuitous request (RFC 5227), by which a host corrects a guest's cache.
+    ArpReply {
+        address: Ipv4Addr,
+        mac: Mac,
+    },
+    ArpProbe {
+        address: Ipv4Addr,
+    },
 }
 
 impl<'a> Frame<'a> {
@@ -31,10 +40,12 @@ impl<'a> Frame<'a> {
         if let (ARP, &[ARP_REQUEST, _, _, _, _, _, _, 0, 0, 0, 0, .., a, b, c, d]) = (kind, body) {
             return Some(Self::ArpProbe { address: Ipv4Addr::new(a, b, c, d) });
         }
-        let sender = body.strip_prefix(&[ARP_REPLY])?;
+        let (&operation, sender) = body.split_first()?;
         let (&mac, rest) = sender.split_first_chunk()?;
-        let address = Ipv4Addr::from(*rest.first_chunk::<4>()?);
-        (kind == ARP).then_some(Self::ArpReply { address, mac })
+        let address = *rest.first_chunk::<4>()?;
+        let is_gratuitous = operation == ARP_REQUEST && rest.get(10..14) == Some(&address);
+        (kind == ARP && (operation == ARP_REPLY || is_gratuitous))
+            .then_some(Self::ArpReply { address: address.into(), mac })
     }
 }
 
@@ -60,4 +71,20 @@ pub(crate) fn write_announcement(out: &mut Vec<u8>, mac: Mac) {
         [&everyone, &mac, &RARP, &ARP_PREAMBLE, &[RARP_REQUEST], &mac, &unknown, &mac, &unknown];
     parts.iter().for_each(|part| out.extend_from_slice(part));
     out.extend_from_slice(&padding);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guest_learns_from_a_gratuitous_request_and_from_no_other() {
+        let (router, other) = (Ipv4Addr::new(10, 0, 0, 1), Ipv4Addr::new(10, 0, 0, 2));
+        let teaches = |wanted| {
+            let mut frame = Vec::new();
+            write_arp_request(&mut frame, [2; 6], router, wanted);
+            matches!(Frame::parse(&frame), Some(Frame::ArpReply { address, mac }) if (address, mac) == (router, [2; 6]))
+        };
+        assert_eq!([router, other].map(teaches), [true, false]);
+    }
 }
