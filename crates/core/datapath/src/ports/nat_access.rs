@@ -37,7 +37,11 @@ impl LocalPort {
     pub fn may_use(&self, flow: &Flow) -> bool {
         let is_usable =
             |table| flow.protocol() == protocol::TCP || self.datagrams(table) != Coverage::Barred;
-        !flow.belongs_to_run() || self.serving().is_some_and(is_usable)
+        match flow.belongs_to_run() {
+            true => self.serving().is_some_and(is_usable),
+            // No later run would look here for it, and that might translate the guest's answers anew.
+            false => !flow.is_translated_datagram() || self.table().is_some(),
+        }
     }
 
     /// The live translations that the table may lack, and that a new flow might therefore belong to.

@@ -292,3 +292,16 @@ fn a_server_that_goes_on_sending_to_the_last_life_reaches_no_other_socket() {
         assert!(!new.iter().any(is_reused), "{host} {wait}");
     }
 }
+
+/// The names pass that run over. So a later one would lack the flow, and take the guest's answer for a call.
+#[test]
+fn a_run_without_a_name_takes_no_datagrams_from_the_outside() {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    assert!(world.connect(Party::Outside, "198.19.0.1:80", UDP).is_some());
+    world.hosts[1].hypervisor.lacks_hook = true;
+    world.move_to(vm, 1);
+    world.wait(1_000);
+    assert!(world.connect(Party::Outside, "198.19.0.1:80", UDP).is_none());
+    assert!(world.connect(Party::Outside, "198.19.0.1:80", TCP).is_some());
+}
