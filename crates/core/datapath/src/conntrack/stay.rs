@@ -10,8 +10,11 @@ use meshgate_schema::Schema;
 use super::{Coverage, NatTable, Past};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown, reserved(1, 5, 9, 12, 13, 14, 15, 16, 17, 18, 19, 20))]
+#[schema(skip_unknown, reserved(5, 9, 13, 14, 15, 16, 17, 18, 19, 20))]
 pub struct Stay {
+    /// It rises from one to the next on a host.
+    #[schema(1)]
+    number: u32,
     #[schema(2)]
     pub generation: Generation,
     #[schema(3)]
@@ -28,6 +31,8 @@ pub struct Stay {
     pub is_complete: bool,
     #[schema(11)]
     knowledge: Knowledge,
+    #[schema(12)]
+    has_opened: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
@@ -104,6 +109,11 @@ impl Stay {
         };
         let (device, has_met_guest) = (self.device, self.guest == Guest::Seen);
         NatTable { device, is_attached: true, has_met_guest, past, ..NatTable::default() }
+    }
+
+    /// Its number, if it only hides the one before. That release may begin one when a device is deleted.
+    pub fn blank_number(self) -> Option<u32> {
+        (self.is_unplaced && !self.has_opened && !self.is_complete).then_some(self.number)
     }
 
     /// What a child inherits, if this is sure to be the guest's last table under that binding or a later one.

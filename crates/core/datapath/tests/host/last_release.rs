@@ -59,6 +59,8 @@ struct Holding {
 #[derive(Clone, Copy, Default, PartialEq, Schema)]
 #[schema(skip_unknown)]
 struct Stay {
+    #[schema(1)]
+    number: u32,
     #[schema(2)]
     generation: Generation,
     #[schema(3)]
@@ -144,4 +146,26 @@ fn a_guest_from_a_host_of_the_last_release_keeps_its_connections_if_that_is_sure
         assert_eq!(all.iter().all(|it| world.works(it)), !is_unplaced, "{is_named}");
         assert_eq!(world.connect(vm, SERVER, UDP).is_some(), !is_unplaced, "{is_named}");
     }
+}
+
+/// That host has taken the deletion of the guest's device for the coming of another.
+#[test]
+fn a_blank_table_on_a_host_of_the_last_release_does_not_hide_the_one_before() {
+    let (mut world, vm, all) = talking();
+    let mut chunk = move_to_old(&mut world, vm);
+    let generation = world.cloud.binding(vm).unwrap().generation;
+    chunk.holding.stay = chunk.holding.stay.map(|it| Stay { number: 1, generation, ..it });
+    let stay = Stay { number: 2, generation, is_unplaced: true, guest: 3, ..Stay::default() };
+    let stay = Some(Stay { knowledge: (1, (false, 0)), ..stay });
+    let blank = Chunk { holding: Holding { stay }, runs: Vec::new(), ..chunk.clone() };
+    world.store_down = true;
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.revert(vm, 1);
+    world.send_rarp(vm);
+    for (wanted, chunk) in [(u32::MAX, blank), (2, chunk)] {
+        let State::Pull(Pull { round, before, .. }) = last_heard(&world, 1) else { panic!() };
+        assert_eq!(before, wanted);
+        tell(&mut world, vm, 1, State::Chunk(Chunk { round, ..chunk }));
+    }
+    assert!(all.iter().all(|it| world.works(it)));
 }
