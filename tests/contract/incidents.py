@@ -6,7 +6,7 @@ import time
 
 from cloud import Fault
 from guests import make_router
-from linux import Incomplete, sh, wait_for
+from linux import Incomplete, now, sh, wait_for
 from run import RECOVERY_WITH_GAP, episode
 
 FAILED_STARTS = 250  # more than a UDP flow's life has seconds
@@ -239,6 +239,20 @@ def moves_never_ended(run):
           traffic.select(lambda one: evacuated in (one.source, one.target)), within=15)
 
 
+def reopen_tcp(run, host, since):
+    """Release 0.2.0 treats a later flow table as lost. The connections that it had go on sending, and others take their place."""
+
+    def was_there(end):
+        visits = getattr(end, "visits", [])  # a move takes up to 2 s, and needs the table of the host before
+        earlier = [place for when, place in visits if when < since - 2][-1:]
+        return getattr(end, "host", None) == host or host in earlier + [place for when, place in visits if when >= since - 2]
+
+    with run.guests.lock:
+        for series in run.traffic.select(lambda one: one.long_tcp and (was_there(one.source) or was_there(one.target))):
+            run.excuse(series)
+            run.traffic.again(series)
+
+
 def rolling_upgrade(run):
     """The previous release is upgraded in the guide's order while guests move, and then rolled back."""
     cloud = run.cloud
@@ -247,15 +261,11 @@ def rolling_upgrade(run):
     for what, programs, names in (("upgraded", f"{cloud.project}/bin", order), ("rolled back", PREVIOUS, order[::-1])):
         cloud.bin = programs
         for name in names:
-            # Release 0.2.0 treats a later flow table as lost. So TCP is opened anew once the hosts are back.
-            if programs == PREVIOUS and name == cloud.hosts[-1]:
-                lost = [one for one in run.traffic.select() if one.long_tcp]
-                run.traffic.stop(*lost)
-            if programs == PREVIOUS and name == cloud.gateways[-1]:
-                run.require([run.traffic.again(one) for one in lost])
-            down = cloud.kill(name)
+            down, began = cloud.kill(name), now()
             cloud.nodes[name].bin = programs
             down.end()
+            if programs == PREVIOUS and name in cloud.hosts:
+                reopen_tcp(run, name, began)
             well = wait_for(lambda: cloud.healthy(name), 30)
             run.fact([65], f"{name} is healthy within 30 s of being {what}", well, True)
             if not well:

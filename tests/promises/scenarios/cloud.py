@@ -61,6 +61,7 @@ class Cloud:
             "MESHGATE_TOKEN": self.token,
             "MESHGATE_SECRET": str(SCRATCH / "secret"),
         }
+        environment = {name: value for name, value in environment.items() if value}
         arguments = [self._programs / "meshgate", *command.split()]
         return subprocess.run(
             arguments, env=environment, capture_output=True, text=True, check=False

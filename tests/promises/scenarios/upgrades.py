@@ -24,9 +24,8 @@ def rolling_upgrade(lab):
 
     for port, (machine, before, after) in enumerate(steps, 7001):
         # Release 0.2.0 treats a later flow table as lost, so a host's rollback ends its TCP connections.
-        loses_table = before != after == cloud.earlier and machine in cloud.of("host")
-        if loses_table:
-            inside.stopped = True
+        # They go on sending, so that a second translation would still show.
+        loses_table = before != after == cloud.earlier and machine in (guest.machine, peer.machine)
         steady = datagrams if loses_table else [inside, *datagrams]
         with lab.expecting("connections go on through an upgrade and a rollback", steady, 2):
             with lab.killed(machine):
@@ -37,6 +36,8 @@ def rolling_upgrade(lab):
             opened = [lab.call(peer, guest, port=port)]
             with lab.expecting("a change takes effect between two releases", opened, 3):
                 time.sleep(4)
+        if loses_table:
+            (inside,) = lab.established(lab.call(peer, guest, "tcp"))
 
 
 @scenario(90, starts_earlier=True, api_flags="--hold-down-ms 1000")
@@ -68,6 +69,3 @@ def upgrade_after_restore(lab):
         with lab.killed(*lab.gateways):
             pass
         lab.expect("a restored cloud's gateways restart without the control plane", call, 2)
-        if loses_table:
-            inside = lab.call(peer, guest, "tcp")
-            lab.established(inside)
