@@ -36,7 +36,7 @@ Each row was fixed before the core reached the main branch, but for the last.
 | the commonest loss of TCP then | A run under a prepared binding took its grandparent's table and said so. The guest fell back to the run between them, and the table was gone. | Taken tables stay until the activation. |
 | 2 losses in 18,000 | The parent's whole table came between the request for a term and its grant, and the grant made the host forget it. | A table that the term follows directly is kept. |
 | 1 loss in 18,000 | An agent lost its table while a run only awaited its guest, and with it the parent's name. | That name is kept until the guest has come. |
-| **1 wrong answer in 27,000** | A run without a name accepted a datagram flow on a floating IP. The next table counted as whole without it, the address was removed, and the guest's next answer left through source NAT. | LASTFIX |
+| **1 wrong answer in 27,000** | A run without a name accepted a datagram flow on a floating IP. The next table counted as whole without it, the address was removed, and the guest's next answer left through source NAT. | A run without a name passes no translated datagram in either direction. |
 
 The model could have shown none of these. It has no config, passes no frame on, never drops a table that it has given, and has no flows from the outside.
 
@@ -47,6 +47,8 @@ The model could have shown none of these. It has no config, passes no frame on, 
 - The check of the 193 s first silenced every state message of one gateway. That also stopped its answers to renewals, so idle flows lost their replies. Now only its reports are lost.
 - That check first let guests speak once. A fall back is noticed at one frame, and the wait begins at a later one that comes a second after the term.
   So the bound is 193 s for a guest that keeps trying, and nothing for one that is silent.
+- Two of the next four were the simulator's too. It still forbade a restore to move a floating IP within its tenant. And a guest that had sent its SYN before a migration
+  remembered, after the fall back, the answer that it had got on the other host.
 - When routers began to answer pings, most seeds failed as leaks. The answer carries the ping's own mark.
 - The false alarm of seed 94261713 needed no repair. It came from the check of addresses that a gateway withholds, and no gateway withholds any now.
 

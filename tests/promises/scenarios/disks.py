@@ -153,7 +153,7 @@ def _disk_refuses_writes(lab, fault, text):
         reports(lab, agent, "config_disk_failed", FULL, wanted=False)
     with lab.store_outage():
         lab.reboot(host)
-        claim = "a host with a mended disk has the latest config after a reboot"
+        claim = "a deleted rule stays deleted over a reboot on the mended disk"
         with lab.barring(claim, [lab.call(peer, guest, port=port)]):
             lab.expect(claim, [lab.call(peer, guest)], 2, host.started)
 

@@ -37,6 +37,7 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "guest booted afresh",
         "audit: new connections",
         "audit: unrecorded move",
+        "audit: a reboot beside a dead relay",
         "migration: stray frame on the new host",
         "migration: guest back on the old host",
         "guest: reuses sockets",
@@ -84,9 +85,11 @@ fn sweep_into(coverage: &mut Coverage, kind: Kind, seeds: u64) -> Vec<u64> {
 #[test]
 fn focused_seeds_give_no_wrong_answer() {
     let coverage = sweep(Kind::Focused, FOCUSED_SEEDS);
-    for case in
-        ["audit: datagrams after the longest wait", "guest: migrates again after a fall back"]
-    {
+    for case in [
+        "audit: datagrams after the longest wait",
+        "audit: a reboot while every relay runs",
+        "guest: migrates again after a fall back",
+    ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
 }

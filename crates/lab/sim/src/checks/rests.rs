@@ -2,7 +2,7 @@
 //! has been without that public port for a whole rest, and another tenant's only once its tenant has been without
 //! the address. It makes no difference how either came by it: by a grant, a restore, or a word after a restore.
 //!
-//! A floating IP that a tenant gives to another of its own VMs is the one exception.
+//! A floating IP that a tenant or a restore gives to another of its own VMs is the one exception.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -91,7 +91,9 @@ impl Rests {
             self.has_rested(has_address, connection.passed_at, now)
         } else {
             coverage.count("packet for a port's next VM");
-            is_floating && self.is_tenants_doing((end, carried_in), (vm, version.epoch()))
+            is_floating
+                && (self.was_floating(end)
+                    || self.is_tenants_doing((end, carried_in), (vm, version.epoch())))
                 || self.has_rested(|it| end.is_held_in(it), connection.passed_at, now)
         };
         require!(is_lawful, "early-reply", "{vm:?} at {version} got {sent:?} of {connection:?}");
@@ -121,6 +123,11 @@ impl Rests {
             (free_from, was_its) = (free_from.max(tenure.until.unwrap_or(now)), true);
         }
         was_its && now >= free_from + HOLD_DOWN
+    }
+
+    /// Whether the connection has used the address as its VM's floating IP. A restore may move that too.
+    fn was_floating(&self, end: End) -> bool {
+        self.tenures.iter().any(|it| end.is_floating(&it.claim) && end.is_held_in(it))
     }
 
     /// Whether the tenant's writes, and not a restore, have made the address a floating IP of `other` for a gateway in
@@ -224,6 +231,7 @@ mod tests {
             opened_at: at(CARRIED_AT),
             is_accepted: true,
             is_established: true,
+            accepted_at: at(CARRIED_AT),
             established_at: at(CARRIED_AT),
             is_closed: false,
             is_undone: false,

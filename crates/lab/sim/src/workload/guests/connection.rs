@@ -53,6 +53,7 @@ pub struct Connection {
     pub since: [Version; 2],
     pub opened_at: Now,
     pub is_accepted: bool,
+    pub accepted_at: Now,
     pub is_established: bool,
     pub established_at: Now,
     pub is_closed: bool,
@@ -142,6 +143,7 @@ impl Guests {
             opened_at: io.now,
             is_accepted: false,
             is_established: false,
+            accepted_at: io.now,
             established_at: io.now,
             is_closed: false,
             is_undone: false,
@@ -179,7 +181,9 @@ impl Guests {
                 return self.upload(index, history, io);
             }
             (_, Step::Accept) => {
-                connection.is_accepted = true;
+                if !std::mem::replace(&mut connection.is_accepted, true) {
+                    connection.accepted_at = io.now;
+                }
                 (Side::Client, Step::Data)
             }
             (_, Step::Close) => (Side::Server, Step::CloseBack),

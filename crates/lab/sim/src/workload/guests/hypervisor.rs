@@ -13,7 +13,7 @@ use super::{
 use crate::{
     nodes::{Io, Report},
     scenario::{Complication, Fleet, RandomExt},
-    workload::{History, MigrationStep, migration},
+    workload::{History, MigrationStep, Protocol, migration},
 };
 
 /// A guest that has said nothing for this long after it was resumed is announced all the same.
@@ -167,7 +167,12 @@ impl Guests {
         (vm.owes_rarp, vm.has_fallen_back) = (false, true);
         let keeps_datagrams = io.random.random();
         for connection in self.connections.iter_mut().filter(|it| it.has_end(id)) {
-            if connection.opened_at >= paused_at && connection.client == Some(id) {
+            // A TCP client has its connection once the server's answer has come.
+            let began = match connection.protocol {
+                Protocol::Tcp => connection.accepted_at,
+                _ => connection.opened_at,
+            };
+            if began >= paused_at && connection.client == Some(id) {
                 let is_kept = keeps_datagrams && connection.is_on_record();
                 connection.is_undone = !is_kept;
                 connection.is_closed |= !is_kept;

@@ -213,6 +213,13 @@ impl Guests {
         self.vms.get(&vm).filter(|vm| vm.is_running).map(|vm| vm.running.host)
     }
 
+    /// Whether a VM runs on this host, or is reached through it because its move is unrecorded.
+    pub fn needs_host(&self, id: ObjectRef, host: usize) -> bool {
+        self.vms.get(&id).is_some_and(|vm| {
+            vm.host == host || vm.migrated_to.is_some() && vm.hosts.contains(&host)
+        })
+    }
+
     /// Whether a VM can never read what this host writes to that device. A guest that has yet to resume
     /// there, or may still fall back to it, would find such frames queued.
     pub fn has_left(&self, id: ObjectRef, host: usize, device: Option<NonZeroU32>) -> bool {

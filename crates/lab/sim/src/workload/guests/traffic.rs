@@ -187,8 +187,12 @@ impl Guests {
         (client, SocketAddrV4::new(address, port), protocol)
     }
 
-    /// Calls to and from a VM that the latest config allows.
-    pub fn permitted_calls(&self, vm: ObjectRef, history: &History) -> Vec<(Party, SocketAddrV4)> {
+    /// Calls to and from a VM that the latest config allows, each with its client and its server.
+    pub fn permitted_calls(
+        &self,
+        vm: ObjectRef,
+        history: &History,
+    ) -> Vec<([Party; 2], SocketAddrV4)> {
         let Some((state, port)) = history.latest(vm.tenant).zip(history.port(vm)) else {
             return Vec::new();
         };
@@ -199,13 +203,16 @@ impl Guests {
             return Vec::new();
         }
         let others = state.ports().filter(|(id, _)| *id != vm.id && runs(*id));
-        let private = others.take(2).filter_map(|(_, port)| address_of(port));
-        let outward = private.chain(state.is_external().then_some(OUTSIDE_SERVER));
+        let private = others
+            .take(2)
+            .filter_map(|(id, port)| Some((Some(ObjectRef { id, ..vm }), address_of(port)?)));
+        let outward = private.chain(state.is_external().then_some((None, OUTSIDE_SERVER)));
         // A floating IP on a second router gets no answer, because guests send to the first.
         let floating = port.detail.iter().flat_map(|detail| &detail.floating);
         let floating = floating.filter(|floating| Some(floating.router) == state.first_router());
-        let inward = floating.filter_map(|floating| v4(floating.public)).map(|to| (None, to));
-        let calls = outward.map(|to| (Some(vm), to)).chain(inward);
-        calls.map(|(client, to)| (client, SocketAddrV4::new(to, OPEN_PORT))).collect()
+        let inward =
+            floating.filter_map(|floating| v4(floating.public)).map(|to| ([None, Some(vm)], to));
+        let calls = outward.map(|(server, to)| ([Some(vm), server], to)).chain(inward);
+        calls.map(|(ends, to)| (ends, SocketAddrV4::new(to, OPEN_PORT))).collect()
     }
 }
