@@ -44,11 +44,14 @@ taken away, gives a wrong answer within 16 steps.
 
 ## What the model did not have
 
-The model has no hosts, config or packets in flight between hosts. The simulator and the old tests' histories found these in the first build:
+The model has no hosts, config or packets in flight between hosts. The simulator, the old tests' histories and real processes found these in the first build:
 
 | what went wrong | the rule now |
 |---|---|
 | **A wrong translation.** The old host passed on a SYN from a guest that had fallen back to it. Both hosts then gave out the same public port. | A frame that the old host passes on opens no translation. |
+| **A wrong delivery.** A boot dropped the old table, and 5 of 40 new sockets got public ports to which a server was still sending. The model judges only live connections. | A boot keeps the last life's datagram flows until they expire. |
+| **A wrong translation,** once in 25,000 seeds. A run without a name took a datagram flow on its floating IP. The names passed that run over, so a later one translated the guest's answer anew. | Such a run passes no translated datagram, either way. |
+| The parent's table came after the request for a term, and the term then discarded its datagrams. | A table keeps them if the new term is the very next. The model has that step now. |
 | The new host told the old one to drop a table that it had taken. The guest then fell back, to a run that lacked the same table. | Taken tables stay until the activation. |
 | A guest crossed a host whose config lagged, so that host never attached to it, and the chain of names broke. | A report of an ended run leaves an empty table that names its parent. |
 | After an evacuation from a silent host, a gateway without a relay went on sending to that host. Only the walk had told it. | The new host tells the gateways of its binding. |
@@ -62,7 +65,19 @@ Three of the six histories now keep their connections, and three are drops. Thre
 acknowledgements leap, a move back, and an abandoned move. Each is a test in `crates/core/datapath/tests/host`. The wait is 193 s in the first three histories
 above, counted from the last term, and the fourth has none.
 
+A boot no longer waits for a proof or a gateway. With 4,000 hosts on 32 cores at 20,000 connections a second, three runs each, taken in turn:
+
+| commit | median boot, ms | 99th percentile of time to effect, ms |
+|---|---|---|
+| 2d0cf7b6, before | 144, 139, 140 | 265, 253, 251 |
+| f2a54f84, after | 30, 19, 17 | 140, 111, 127 |
+
+Other changes lie between those commits too. The datapath's code for ports, flows, moves and recovery went from 9,650 lines to 7,950, without its tests.
+
+The costs:
+
 - Every hypervisor needs the hook.
+- Release 0.2.0 cannot read the new flow table, so a host's rollback ends its guests' TCP connections. The rollback guard has no room for both records.
 - A host that loses a running guest's table while the store is down gives it no NAT until the store is back. Before, the gateways could vouch for it.
 - A fall back costs UDP a write and a query, or 193 s beside a dead gateway.
 - If the old host is silent when the guest arrives, TCP waits for it. Before, a copy served segments whose numbers fitted.
