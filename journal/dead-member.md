@@ -5,7 +5,7 @@
 ## The problem
 
 Kill one member of three for good, and reboot one of the others with its disk intact. Writes stopped
-until an operator ran `meshgate vouch`, in 12 of 12 tries by an outside reviewer. A kernel update during
+until an operator ran `meshgate vouch`, in 12 of 12 tries. A kernel update during
 a hardware repair is an ordinary week, and it should not need a person.
 
 The [keeper](keeper.md) cannot tell a rebooted disk from an old one, so it waited for every member's

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Records and streams were postcard, which writes fields in order and names none. A reviewer added one optional
+Records and streams were postcard, which writes fields in order and names none. As a trial we added one optional
 field to `Port`, and every stored port became "damaged". An agent took such a port for deleted. No release
 could have run beside another. A new kind of object also compiled without a warning in five of the six places
 that had to handle it.
@@ -49,7 +49,7 @@ to 14.4 s against 11.7 to 12.5, in the rounds that were valid.
 
 ## The holes that a review found
 
-A reviewer tried four changes that the rules allowed, and each broke something.
+We tried four changes that the rules allowed, and each broke something.
 
 | what was tried | what happened | now |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Sharing the store, the API servers and the public pool
 
-A reviewer with one member's login stopped all writes in the cloud, took an API server to 2.8 GiB, and emptied the
+In a test, one member's login stopped all writes in the cloud, took an API server to 2.8 GiB, and emptied the
 public pool. Each time the member was within its quotas, because those counted resources, and what ran out was bytes,
 memory or addresses. [docs/limits.md](../docs/operating/fair-shares.md) lists the limits that came of this, and
 [write-overload](write-overload.md) is about the store's time.
@@ -97,7 +97,7 @@ tell callers apart by their certificates, so a reader still needs a name of its 
 
 ## Checked again on the running programs
 
-`benchmarks/greedy-tenant` repeats the reviewer's attacks. [The results](figures-0.2.0.md#a-greedy-tenant) agree with those above, with one
+`benchmarks/greedy-tenant` repeats those attacks. [The results](figures-0.2.0.md#a-greedy-tenant) agree with those above, with one
 exception. A PUT that changes nothing, on a group of 9,900 rules and with `?fields=name`, took 77 ms of a server's main threads and was never refused.
 The limit counted the reply's bytes, but the whole group is rendered first and shortened afterwards. A replay under an `Idempotency-Key` was not
 counted at all. Each write now counts by the larger of its reply and the resource that it shows, and a large one leaves the main threads.

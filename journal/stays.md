@@ -113,7 +113,7 @@ paused copy, while the guest ran elsewhere. The wait now counts only once the gu
   Removing it while they still believed them gave a wrong translation at once (seed 1000003304936).
 - **Distrusting the gateways under every unplaced stay.** Two tests with Linux guests then failed: a host that loses its run
   folder in a store outage must give a running guest its UDP back. Such a guest has kept its device, which is the one
-  case in which an unplaced stay believes them. We first took the device's counters as the proof. A reviewer turned the assumption
+  case in which an unplaced stay believes them. We first took the device's counters as the proof. A test turned the assumption
   behind that into a second translation on real hosts, so the agent now marks a device once it knows how the guest came.
 - **A clock in place of a proof.** The second rule first said that a host trusts an arrival if it has heard a relay in the last
   1.5 s. The next sweep moved a guest twice within that time, in seeds 79003079 and 79003593. The model had known of this case

@@ -1,7 +1,7 @@
 # More writes than the store can take
 
 The aim: at ten times the store's capacity, refusals are quick, tenants are served fairly, moves go first, and a
-bystander's change takes at most twice as long as usual. And no default limit may refuse the customer's own peaks.
+bystander's change takes at most twice as long as usual. And no default limit may refuse Corvale's own peaks.
 
 ## The design
 
@@ -62,7 +62,7 @@ twice. On those four cores a refusal took 291 ms at p50, because the flood waits
 No run reached ten times the store's capacity: the flood's own
 client gave out at about 100,000 requests a second, which is what the store took of such small writes.
 
-The customer's peaks were played at their full rates on a small fleet, on the same four cores: `write-storm.toml`, 3,000 moves at
+Corvale's peaks were played at their full rates on a small fleet, on the same four cores: `write-storm.toml`, 3,000 moves at
 once, and 1,000 boots at once in a tenant of 40,000 VMs. No write was refused. Their times say nothing, since the machine
 was overloaded, and the benchmark gave up on 331 to 1,284 calls when a server missed its health check. Before this work it
 gave up on 533 of the moves' calls and 4,412 of the storm's.

@@ -6,7 +6,7 @@
 But the checks heard of the frame after its packets, and of what the gateway does without only after the whole batch.
 
 **Fix.** If a frame ends such a doubt, the checks see the frame and the new list first. They judge each claim that is taken up at that point, and then its packets.
-Its reviewer found that weaker for a gateway that forgets its doubts too early. So this now holds only for claims that the store still has; all others are judged as before.
+A review found that weaker for a gateway that forgets its doubts too early. So this now holds only for claims that the store still has; all others are judged as before.
 
 **Test.** `a_packet_that_waited_for_a_frame_is_judged_by_that_frame` plays the seed.
 
