@@ -1,4 +1,4 @@
-"""A rolling upgrade and its rollback, as docs/operating/install.md describes them."""
+"""A rolling upgrade and its rollback, as docs/operating/upgrade.md describes them."""
 
 import time
 
@@ -37,6 +37,9 @@ def rolling_upgrade(lab):
             opened = [lab.call(peer, guest, port=port)]
             with lab.expecting("a change takes effect between two releases", opened, 3):
                 time.sleep(4)
+        if loses_table:
+            inside = lab.call(peer, guest, "tcp")
+            lab.established(inside)
 
 
 @scenario(90, starts_earlier=True, api_flags="--hold-down-ms 1000")
@@ -68,6 +71,3 @@ def upgrade_after_restore(lab):
         with lab.killed(*lab.gateways):
             pass
         lab.expect("a restored cloud's gateways restart without the control plane", call, 2)
-        if loses_table:
-            inside = lab.call(peer, guest, "tcp")
-            lab.established(inside)
