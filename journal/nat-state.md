@@ -51,6 +51,7 @@ The model has no hosts, config or packets in flight between hosts. The simulator
 | **A wrong translation.** The old host passed on a SYN from a guest that had fallen back to it. Both hosts then gave out the same public port. | A frame that the old host passes on opens no translation. |
 | **A wrong delivery.** A boot dropped the old table, and 5 of 40 new sockets got public ports to which a server was still sending. The model judges only live connections. | A boot keeps the last life's datagram flows until they expire. |
 | **A wrong translation,** once in 25,000 seeds. A run without a name took a datagram flow on its floating IP. The names passed that run over, so a later one translated the guest's answer anew. | Such a run passes no translated datagram, either way. |
+| **A wrong translation,** from that cure. Two lives now shared a flow, and a late packet of the first filed it under that life again, so the second was not given it back. | A flow that two lives have used is reported to any. |
 | The parent's table came after the request for a term, and the term then discarded its datagrams. | A table keeps them if the new term is the very next. The model has that step now. |
 | The new host told the old one to drop a table that it had taken. The guest then fell back, to a run that lacked the same table. | Taken tables stay until the activation. |
 | A guest crossed a host whose config lagged, so that host never attached to it, and the chain of names broke. | A report of an ended run leaves an empty table that names its parent. |

@@ -305,3 +305,19 @@ fn a_run_without_a_name_takes_no_datagrams_from_the_outside() {
     assert!(world.connect(Party::Outside, "198.19.0.1:80", UDP).is_none());
     assert!(world.connect(Party::Outside, "198.19.0.1:80", TCP).is_some());
 }
+
+#[test]
+fn a_late_datagram_of_the_last_life_hides_no_flow_from_the_next() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let (request, live) = call(&mut world, vm);
+    let sent = world.capture.iter().rfind(|it| it.is_data() && it.to >= HOSTS).unwrap().clone();
+    world.boot(vm);
+    assert_eq!(seen_as(&mut world, vm, &request), Some(live));
+    let last = world.capture.iter().rfind(|it| it.is_data() && it.to == sent.to).unwrap();
+    let (header, frame) = (last.open().0, sent.open().1);
+    world.forge((0, sent.to), Header { sequence: header.sequence + 1_000, ..header }, &frame);
+    assert!(world.arrival().is_some());
+    world.restart(0, Disk::Empty);
+    assert_eq!(seen_as(&mut world, vm, &request), Some(live));
+}
