@@ -6,7 +6,7 @@ import time
 
 from cloud import Fault
 from guests import make_router
-from linux import Incomplete, sh, wait_for
+from linux import Incomplete, now, sh, wait_for
 from run import RECOVERY_WITH_GAP, episode
 
 FAILED_STARTS = 250  # more than a UDP flow's life has seconds
@@ -247,12 +247,8 @@ def rolling_upgrade(run):
     for what, programs, names in (("upgraded", f"{cloud.project}/bin", order), ("rolled back", PREVIOUS, order[::-1])):
         cloud.bin = programs
         for name in names:
-            # Release 0.2.0 treats a later flow table as lost. So TCP is opened anew once the hosts are back.
-            if programs == PREVIOUS and name == cloud.hosts[-1]:
-                lost = [one for one in run.traffic.select() if one.long_tcp]
-                run.traffic.stop(*lost)
-            if programs == PREVIOUS and name == cloud.gateways[-1]:
-                run.require([run.traffic.again(one) for one in lost])
+            loses_table = programs == PREVIOUS and name in cloud.hosts
+            began = now()
             down = cloud.kill(name)
             cloud.nodes[name].bin = programs
             down.end()
@@ -260,6 +256,16 @@ def rolling_upgrade(run):
             run.fact([65], f"{name} is healthy within 30 s of being {what}", well, True)
             if not well:
                 raise Incomplete(f"{name} did not come back")
+            if loses_table:
+                # Release 0.2.0 treats a later flow table as lost. That ends the TCP of guests that are there, or are moving.
+                def is_there(end):
+                    visits = getattr(end, "visits", [])
+                    return getattr(end, "host", None) == name or any(
+                        host == name and later > began - 2 for (_, host), (later, _) in zip(visits, visits[1:] + [(now(), None)]))
+
+                lost = run.traffic.select(lambda one: one.long_tcp and (is_there(one.source) or is_there(one.target)))
+                run.excuse(*lost)
+                run.require([run.traffic.again(one) for one in lost])
             run.expect([65], f"{name} was {what}", within=8, hold=1)
 
 

@@ -24,9 +24,7 @@ def rolling_upgrade(lab):
 
     for port, (machine, before, after) in enumerate(steps, 7001):
         # Release 0.2.0 treats a later flow table as lost, so a host's rollback ends its TCP connections.
-        loses_table = before != after == cloud.earlier and machine in cloud.of("host")
-        if loses_table:
-            inside.stopped = True
+        loses_table = before != after == cloud.earlier and machine in lab.hosts[:2]
         steady = datagrams if loses_table else [inside, *datagrams]
         with lab.expecting("connections go on through an upgrade and a rollback", steady, 2):
             with lab.killed(machine):
