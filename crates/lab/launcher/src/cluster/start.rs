@@ -110,7 +110,11 @@ impl Cluster {
             return reply.map(drop).or_else(|error| unless_epoch_awaits_gateways(error.into()));
         }
         match member.ask(&Query::Versions).await? {
-            Answer::Versions(agent) if agent.connected && agent.host.is_some() => Ok(()),
+            Answer::Versions(agent) if agent.connected && agent.host.is_some() => {
+                // A host waits for its config to be confirmed. A gateway may wait for its uplink too.
+                let trouble = agent.trouble.filter(|_| member.place.id.role == Role::Host);
+                trouble.map_or(Ok(()), |trouble| bail!(trouble))
+            }
             _ => bail!("it has not caught up with a relay"),
         }
     }
