@@ -239,20 +239,6 @@ def moves_never_ended(run):
           traffic.select(lambda one: evacuated in (one.source, one.target)), within=15)
 
 
-def reopen_tcp(run, host, since):
-    """Release 0.2.0 treats a later flow table as lost. The connections that it had go on sending, and others take their place."""
-
-    def was_there(end):
-        visits = getattr(end, "visits", [])  # a move takes up to 2 s, and needs the table of the host before
-        earlier = [place for when, place in visits if when < since - 2][-1:]
-        return getattr(end, "host", None) == host or host in earlier + [place for when, place in visits if when >= since - 2]
-
-    with run.guests.lock:
-        for series in run.traffic.select(lambda one: one.long_tcp and (was_there(one.source) or was_there(one.target))):
-            run.excuse(series)
-            run.traffic.again(series)
-
-
 def rolling_upgrade(run):
     """The previous release is upgraded in the guide's order while guests move, and then rolled back."""
     cloud = run.cloud
@@ -261,15 +247,25 @@ def rolling_upgrade(run):
     for what, programs, names in (("upgraded", f"{cloud.project}/bin", order), ("rolled back", PREVIOUS, order[::-1])):
         cloud.bin = programs
         for name in names:
-            down, began = cloud.kill(name), now()
+            loses_table = programs == PREVIOUS and name in cloud.hosts
+            began = now()
+            down = cloud.kill(name)
             cloud.nodes[name].bin = programs
             down.end()
-            if programs == PREVIOUS and name in cloud.hosts:
-                reopen_tcp(run, name, began)
             well = wait_for(lambda: cloud.healthy(name), 30)
             run.fact([65], f"{name} is healthy within 30 s of being {what}", well, True)
             if not well:
                 raise Incomplete(f"{name} did not come back")
+            if loses_table:
+                # Release 0.2.0 treats a later flow table as lost. That ends the TCP of guests that are there, or are moving.
+                def is_there(end):
+                    visits = getattr(end, "visits", [])
+                    return getattr(end, "host", None) == name or any(
+                        host == name and later > began - 2 for (_, host), (later, _) in zip(visits, visits[1:] + [(now(), None)]))
+
+                lost = run.traffic.select(lambda one: one.long_tcp and (is_there(one.source) or is_there(one.target)))
+                run.excuse(*lost)
+                run.require([run.traffic.again(one) for one in lost])
             run.expect([65], f"{name} was {what}", within=8, hold=1)
 
 

@@ -1,4 +1,4 @@
-"""A rolling upgrade and its rollback, as docs/operating/install.md describes them."""
+"""A rolling upgrade and its rollback, as docs/operating/upgrade.md describes them."""
 
 import time
 
@@ -24,8 +24,7 @@ def rolling_upgrade(lab):
 
     for port, (machine, before, after) in enumerate(steps, 7001):
         # Release 0.2.0 treats a later flow table as lost, so a host's rollback ends its TCP connections.
-        # They go on sending, so that a second translation would still show.
-        loses_table = before != after == cloud.earlier and machine in (guest.machine, peer.machine)
+        loses_table = before != after == cloud.earlier and machine in lab.hosts[:2]
         steady = datagrams if loses_table else [inside, *datagrams]
         with lab.expecting("connections go on through an upgrade and a rollback", steady, 2):
             with lab.killed(machine):
@@ -37,7 +36,8 @@ def rolling_upgrade(lab):
             with lab.expecting("a change takes effect between two releases", opened, 3):
                 time.sleep(4)
         if loses_table:
-            (inside,) = lab.established(lab.call(peer, guest, "tcp"))
+            inside = lab.call(peer, guest, "tcp")
+            lab.established(inside)
 
 
 @scenario(90, starts_earlier=True, api_flags="--hold-down-ms 1000")
