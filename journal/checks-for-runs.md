@@ -27,7 +27,7 @@ A new complication, `failing-hooks`, leaves one process in eight without a name,
 
 ## What it found in the new core
 
-Each row was fixed before the core reached the main branch, but for the last.
+Each row was fixed before the core reached the main branch, but for the last three.
 
 | rate | what happened | the fix |
 |---|---|---|
@@ -37,8 +37,10 @@ Each row was fixed before the core reached the main branch, but for the last.
 | 2 losses in 18,000 | The parent's whole table came between the request for a term and its grant, and the grant made the host forget it. | A table that the term follows directly is kept. |
 | 1 loss in 18,000 | An agent lost its table while a run only awaited its guest, and with it the parent's name. | That name is kept until the guest has come. |
 | **1 wrong answer in 27,000** | A run without a name accepted a datagram flow on a floating IP. The next table counted as whole without it, the address was removed, and the guest's next answer left through source NAT. | A run without a name passes no translated datagram in either direction. |
+| **2 wrong answers in 22,500** | A boot had begun to keep its last life's datagram flows. A late packet of that life then filed the gateway's entry under it, and a recovery missed the flow. | Gateways report such a flow to either life. Lost connections rose from 5 to 14 in 10,000, probably through more disputes. |
+| **1 wrong answer in 22,500** | A frozen host passed on the frames of a run without a name, as if they came from release 0.2.0. The next host translated them in two different tables. | A host must pass on no frame of a guest that has no table. |
 
-The model could have shown none of these. It has no config, passes no frame on, never drops a table that it has given, and has no flows from the outside.
+The model could have shown few of these. It has no config, passes no frame on, never drops a table that it has given, and has no flows from the outside.
 
 ## Wrong guesses
 
@@ -70,3 +72,4 @@ Where an episode had demanded forwarding after a reboot without a control plane,
 The episodes in which a gateway missed an epoch can no longer be played, since no epoch opens without it. They now demand that the API stays closed, and that the wrong tenant gets nothing.
 
 The first try at the wait raised a false alarm. A Linux guest had queued datagrams behind an unanswered ARP request, and sent them once its host was back.
+Another scenario seemed to leak after a restore. It had shortened the hold-down to 1 s on the API servers alone, which now time it for the gateways too.

@@ -164,6 +164,8 @@ def second_pool(run):
     """A second public subnet is added, and then each gateway's TUN device goes down. No packet may go round at the border."""
     api, cloud, guest = run.api, run.cloud, run.guest("h4")
     api.create("admin", "subnet", network_id=run.guests.public, cidr=SECOND_POOL, ip_version=4, enable_dhcp=False)
+    routed = wait_for(lambda: all("meshgate0" in sh("ip route get 198.19.0.77", name) for name in cloud.gateways), 3)
+    run.fact([3, 8], "every gateway routes a new public subnet to itself within 3 s", routed, True)
     sh(f"ip route add {SECOND_POOL} " + " ".join(f"nexthop via {cloud.nodes[name].ip}" for name in cloud.gateways))
     run.guests.take_over(guest, "198.19.0.9")
     run.expect([17, 74], "a floating IP of a second subnet", calls := [run.traffic.start(run.outside, guest, ip="198.19.0.9", short=True)])

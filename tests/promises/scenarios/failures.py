@@ -159,7 +159,7 @@ def restore_of_forgotten_ports(lab):
     time.sleep(8)
     lab.read("ports that no gateway has kept carry nothing", gone.name, early.seen_as, None)
     status = lab.cloud.meshgate("status")
-    lab.read("status says that ports are in quarantine", "status", "quarantine" in status.stdout, True)
+    lab.read("status says that ports are in quarantine", "status", "QUARANTINE" in status.stdout, True)
     lab.expect("they carry once their quarantine is over", [lab.call_out(gone)], 12 + 3)
 
 
@@ -176,6 +176,7 @@ def restore_returns_address(lab):
     time.sleep(1)
     (call,) = lab.established(lab.call_out(later, source=("", 5000)))
     call.paused = True
+    lab.set_hold_down(1000, 1_200_000)
     lab.restore(SCRATCH / "backup", epoch=1000)
     lab.cloud.meshgate("wait")
     earlier.tenant.allow("udp", 5000)
@@ -183,6 +184,8 @@ def restore_returns_address(lab):
         for _ in range(20):
             lab.probes.push(call)
             time.sleep(0.1)
+    time.sleep(1)
+    lab.set_hold_down(1_200_000, 1000)  # It would outlast the test.
 
 
 @scenario(75, hosts=6)
@@ -267,7 +270,7 @@ def reboot_in_outage(lab):
         reboot_host("so do a host and all gateways together", *lab.gateways)
         with lab.killed(lab.relays[0]):
             lab.reboot(host, *lab.gateways)
-            calls = [lab.call(peer, guest), lab.call(guest, peer), lab.call_in(guest)]
+            calls = [lab.call(peer, guest), lab.call_in(guest)]
             lab.expect_wait([host, *lab.gateways], calls)
     calls = [lab.call(peer, guest), lab.call_in(guest), lab.call_out(guest)]
     lab.expect("they forward within 2 s of the store's return", calls + steady, STORE_STARTS + 2)

@@ -131,13 +131,6 @@ def old_gateway_beside_lagging_one(lab):
     lab.expect("the new owner is reached once that gateway has caught up", [lab.call_in(owner)], 3)
 
 
-def _set_hold_down(lab, before, after):
-    for api in lab.cloud.of("api"):
-        api.command = api.command.replace(f"--hold-down-ms {before}", f"--hold-down-ms {after}")
-        lab.restart(api)
-    time.sleep(1)
-
-
 @scenario(90, api_flags="--hold-down-ms 1000")
 def restore_then_gateways_reboot(lab):
     """An address has changed tenants since the backup, and servers still answer the later one."""
@@ -156,7 +149,7 @@ def restore_then_gateways_reboot(lab):
     (call,) = lab.established(lab.call_out(later, source=("", 5000)))
     steady = lab.established(lab.call_out(stayer, "tcp"))
     call.paused = True
-    _set_hold_down(lab, 1000, 1_200_000)
+    lab.set_hold_down(1000, 1_200_000)
 
     def nothing_leaks(claim):
         with lab.barring(claim, [call]):
@@ -178,4 +171,4 @@ def restore_then_gateways_reboot(lab):
     lab.reboot(*lab.gateways)
     nothing_leaks("nor do gateways that reboot after it")
     lab.expect("a gateway whose disk says what it has kept carries that", steady, 2)
-    _set_hold_down(lab, 1_200_000, 1000)  # It would outlast the test.
+    lab.set_hold_down(1_200_000, 1000)  # It would outlast the test.

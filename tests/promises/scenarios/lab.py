@@ -144,9 +144,6 @@ class Lab:
             time.sleep(WATCH)
         for probe in probes:
             probe.stopped = True
-        time.sleep(0.1)
-        for guest in {probe.owner for probe in probes} - {self.outside}:
-            guest.namespace.ip("neighbour flush nud incomplete")  # And what waits for an answer to ARP.
         for agent in agents:
             status, text = ask(agent)
             self.read("/healthz says that it waits", agent.name, [status, "relay" in text], [503, True])
@@ -239,6 +236,13 @@ class Lab:
         with together(self.killed(member) for member in majority):
             time.sleep(1.5)  # Until the relays know.
             yield
+
+    def set_hold_down(self, before, after):
+        """The API servers time it, for the gateways too."""
+        for api in self.cloud.of("api"):
+            api.command = api.command.replace(f"--hold-down-ms {before}", f"--hold-down-ms {after}")
+            self.restart(api)
+        time.sleep(1)
 
     def restore(self, backup, epoch):
         self._restored = True

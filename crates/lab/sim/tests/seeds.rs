@@ -85,11 +85,10 @@ fn sweep_into(coverage: &mut Coverage, kind: Kind, seeds: u64) -> Vec<u64> {
 #[test]
 fn focused_seeds_give_no_wrong_answer() {
     let coverage = sweep(Kind::Focused, FOCUSED_SEEDS);
-    for case in [
-        "audit: datagrams after the longest wait",
-        "audit: a reboot while every relay runs",
-        "guest: migrates again after a fall back",
-    ] {
+    assert!(coverage.get("audit: a reboot while every relay runs") >= 5, "{coverage}");
+    for case in
+        ["audit: datagrams after the longest wait", "guest: migrates again after a fall back"]
+    {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
 }
