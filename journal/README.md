@@ -95,5 +95,6 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [simulator](simulator.md): the real cores under seeded faults, and the bugs that it found.
 - [model-check](model-check.md): every order of events in a model of connection state, and the wrong answers that it found.
 - [promise-checks](promise-checks.md): what the outside checker found, and the reviews of changed fault tests.
+- [review-of-checks-nat](review-of-checks-nat.md): whether the checks grew looser with named runs, and four wrong answers that they had missed.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.
 - [test-names](test-names.md): the tests whose names meant nothing alone, and what they are called now.
