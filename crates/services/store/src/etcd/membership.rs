@@ -205,7 +205,7 @@ pub(crate) struct Vitals {
 }
 
 impl Vitals {
-    const SLOW_SYNC_TIME_US: u64 = 600_000;
+    const SLOW_SYNC_TIME_US: u64 = 400_000;
 
     pub fn has_slow_disk(&self) -> bool {
         self.slow_syncs >= 2 && self.sync_us >= Self::SLOW_SYNC_TIME_US
