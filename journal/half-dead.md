@@ -12,7 +12,21 @@ In each, health was judged by a sign of life and not by work done. Quiet tests h
 | nobody reads an API server's log | 4 of 4 writes hung | none |
 
 Each figure of the last column is one run, from 2 to 10 s after the fault began. `benchmarks/half-dead` times the first seconds.
-TIMES
+These are its seconds until another member leads, or the border router has left the gateway, in two runs on four cores of a busy machine.
+The store's include up to 0.25 s for the gauge that is read.
+
+| fault | seconds |
+|---|---|
+| the leader's syncs take 100, 300 and 500 ms | 0.69 and 0.76; 1.30 and 1.31; **2.25** and 1.76. No write failed |
+| the leader gets a tenth of the time | 1.29 and 0.80. No write failed |
+| all members' syncs take 300 ms | the leader stays; 5 of 14 and 4 of 21 writes failed |
+| a gateway loses a fifth of what it sends; of what it receives | 0.85 and 1.26; 0.81 and 1.31 |
+| it cannot send; it is cut off with its rack | 0.74 and 0.75; 0.73 and 0.77 |
+| all gateways lose a fifth | all stay |
+
+The aim of 2 s was missed once. Two slow syncs must end before they count, and the handover waits for a third. With one writer, and 0.6 s of
+syncs required and not 0.4, syncs of 100 ms took 4.75 s to notice.
+
 ## Gateways
 
 **One way only.** Each side took the other's traffic for proof. A gateway counted a host's data as an echo, "since hosts send only to a gateway

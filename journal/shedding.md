@@ -1,1 +1,64 @@
 # Shedding only where it shortens a queue
+
+On 96 machines the fleet failed all five runs at the full load, and passed two of three with shedding by path switched off. In each run one
+machine had lost some cores. [The controller](overload.md) took any delay for its own queue. Where the delay was somebody else's, shedding
+did not move it, so the share grew to 99%: a slow machine became a black hole.
+
+All figures are from four or five cores of a busy machine, one run each unless several are given. *Failed* counts connections that were
+wrongly dropped or broken.
+
+## The link
+
+`benchmarks/slow-link/run` lets one machine's round trip wander between 100 and 300 ms, and loses nothing. `benchmarks/full-link` is the opposite case.
+
+| design | slow link: failed, of 17,000 | full link at 1.5 times: completed, of the capacity; slowest apply; broken |
+|---|---|---|
+| by delay, learning each path's length (0.2.0) | 2,289; 2,328; 2,380 | 104%; 0.3 s; 0 |
+| no shedding | 0; 0; 0 | 29%; 13 s; 1,131 |
+| never shed a retry | 0, but 50 changes were late | 56%; 3.0 s; 1,464 |
+| no integral, from 350 ms | 0 | 85%; 3.3 s; 541 |
+| spare each agent its usual rate | 477; 524; 501 | 96%; 0.5 s; 0 |
+| begin at 400 ms, and give up after 2 s without effect | 0 to 98; 2,485 at 300 to 900 ms | 94 to 101%; 0.4 to 1.2 s; 0 to 35 |
+| **only when delay and bytes agree** (eeea2cf2) | 0; also 0 at 100 to 500 ms, and at 300 to 900 | 104%; 0.3 s; 0 |
+
+No rule that looks only at delay passed both. The new one keeps the controller, behind a gate, and deletes the learning of distances.
+
+**Whose bytes.** The first plan compared an agent's own bytes with its share of the rate, and had a receiver say when its inbound bytes were many.
+Reading it against the fleet showed two holes. A gateway is always busy, so it would have shed for every slow host, and each slow host for it. And
+60 emulated agents on one link would each have needed a rate from the launcher. So an agent judges only its own link: all its paths are late, the
+*device* is three quarters full, and the tunnel has a real part in that. Only then does it tell its senders.
+
+**The price.** A bottleneck that no device shows, such as a rack's uplink, is not shed for unless `--link-mbit-s` names it.
+
+
+**False loss.** A handshake took a sequence that no window recorded, and came just before 115 of 115 logged gaps on a lossless link. A gap is now judged
+by the newest sequence of any kind.
+
+## The CPU
+
+Established connections stalled for over 3 s on a machine that had lost half of its cores, at a light load. `slow-link/run --starve 150 --awake 10`
+shows why. An agent that waits 150 ms for its core finds a handful of packets, and drops those that are over 100 ms old. That saves microseconds.
+Each guest then doubles its timeout, and meets the next stall. The rule for starved agents shed new connections on top of that.
+
+| | `overdue` | `overloaded` | failed |
+|---|---|---|---|
+| by the wait alone | 10,214 | 20,427 | 2,577 |
+| **only while the agent uses half of its share of the CPU, or cannot catch up** | 0 | 0 | 0 |
+
+Any agent still drops a packet after 1 s. A stutter followed by waits of 45 ms (`--stall 1.5 --pieces 10 --starve 45`) had failed 122 and 156, and now fails none.
+Since a stall alone sheds nothing, the second chances for connections that a stall had shed are deleted.
+
+**Ending it.** A busy agent also began to shed at 85 ms, and went on until its waits were under 25 ms, which on a slow machine is never. The
+command is `benchmarks/few-cores 1 OUT --scale 0.05`, with 3,000 connections a second and six times that for 20 s. Most runs were invalid for a late generator.
+
+| it ends | completed a second | `overdue`, in thousands | broken | wrongly dropped |
+|---|---|---|---|---|
+| under 25 ms (0.2.0), five runs | 5,018 to 6,308 | 149 to 210 | 173; 283; 255; 238; 382 | 941 to 2,193 |
+| the same behind the gate | 5,519 | 127 | 205 | 1,330 |
+| at once, 2 s after the last long wait (40089c18), four runs | 5,870 to 6,329 | 347 to 446 | 545; 932; 1,049; 1,332 | 63 to 1,263 |
+| by 15 ms a second, from 1 s after it | 5,772 | 184 | 304 | 800 |
+| **by 10 ms a second, from 2 s after it** | 4,821; 4,811 | 174; 169 | 379; 259 | 1,455; 1,188 |
+
+The machine was busiest for the last row, and for 0.2.0's run between those two, which has the 5,018, the 382 and the 2,193.
+**Wrong guess:** I blamed the new gate for the third row, since it spares quiet agents. With the gate always open 1,509 broke. Ending at once lets the whole surge back in,
+with its retries, every few seconds.

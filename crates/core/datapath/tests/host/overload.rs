@@ -212,7 +212,9 @@ fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_wait
         };
         let shed = run(lag_ms, 10);
         assert!(if is_starved { shed > 35 } else { shed == 0 }, "{shed}");
-        assert_eq!(run(45, 3), 0, "shorter waits may be the machine's");
+        assert_eq!(run(0, 3), 0);
+        run(lag_ms, 10);
+        assert_eq!(run(45, 5), 0, "shorter waits may be the machine's");
     }
 }
 
