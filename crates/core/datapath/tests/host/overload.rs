@@ -132,7 +132,8 @@ fn a_sender_sheds_for_a_peers_full_link_and_not_for_a_slow_link_or_a_slow_peer()
     for (is_path, is_full) in [(true, true), (true, false), (false, true)] {
         let (mut world, inside) = two_vms();
         world.vm(2, "10.0.1.7");
-        for _ in 0..20 {
+        // The receiver must find its link full before the sender begins.
+        for _ in 0..30 {
             if is_full {
                 world.hosts[1].host.as_mut().unwrap().load().note_link(LinkUse::FULL, world.now);
             }
@@ -140,8 +141,8 @@ fn a_sender_sheds_for_a_peers_full_link_and_not_for_a_slow_link_or_a_slow_peer()
                 [(inside.client, &inside.request), (inside.server, &inside.response)]
             {
                 let datagram = intercept(&mut world, |world| world.inject(from, &packet.bytes()));
-                world.waited = if is_path { Duration::ZERO } else { 150 * MS };
-                assert!(arrives_after(&mut world, datagram, 150));
+                world.waited = if is_path { Duration::ZERO } else { 90 * MS };
+                assert!(arrives_after(&mut world, datagram, 90));
                 world.settle();
                 world.waited = Duration::ZERO;
             }
