@@ -37,10 +37,10 @@ Reading it against the fleet showed two holes. A gateway is always busy, so it w
 |---|---|---|
 | 0.2.0 | 105%; 0.31 s; 0; 100% | 107%; 0.66 s; 3; 100% |
 | the gate ends shedding at once | 104 and 105%; 0.32 and 0.25 s; 0 and 1; **96.2 and 96.9%** | 103 and 105%; 0.68 and 0.71 s; 2 and 4; 100 and 99.97% |
-| **the levels ebb, unless the path is still late** | 101%; 0.66 s; 0; 99.98% | **90%; 2.1 s; 860; 94%**, beside other tests |
+| **the levels ebb, unless the path is still late** | 101%; 0.66 s; 0; 99.98% | 102%; 0.97 s; 16; 99.7%. Beside other tests on its cores: **90%; 2.1 s; 860; 94%** |
 
 After a surge the link has room only because retries are being shed, and a gate that closed then probably let them all in together. The last row is
-a development build, on a machine with a load average of up to 600.
+a development build, on a machine with a load average of up to 600. A development build from before the gate gave 99%; 0.63 s; 39; 83% at `--load 2`, in a run that was invalid.
 
 **False loss.** A handshake took a sequence that no window recorded, and came just before 115 of 115 logged gaps on a lossless link. A gap is now judged
 by the newest sequence of any kind.
