@@ -140,6 +140,39 @@ async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow(
     eventually("the other prefix has a new epoch too", is_new).await;
 }
 
+/// The supervisor cannot read its order for a while, which draws out the time until it closes the store.
+#[tokio::test]
+async fn a_member_that_is_forced_to_start_alone_serves_nobody_in_the_old_epoch() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(3).await;
+    let before = writer.store.revision().await.unwrap();
+    members.kill_all();
+    (1..3).for_each(|member| members.wipe(member));
+    let held = members.hold_new_etcds();
+    members.clear_log(0);
+    members.start(0);
+    eventually("it is forced", async || members.vouch(0, &["--alone"]).await.status.success())
+        .await;
+    let (order, aside) = (members.path("data-0/forced-alone"), members.path("order"));
+    std::fs::rename(&order, &aside).unwrap();
+    std::os::unix::fs::symlink(".", &order).unwrap();
+    drop(held);
+
+    members.says(0, "cannot look after the store's epochs").await;
+    for _ in 0..40 {
+        let connected = tokio::net::TcpStream::connect(members.address(0)).await;
+        assert!(connected.is_err(), "it takes clients before the store is closed");
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    std::fs::rename(&aside, &order).unwrap();
+    eventually("it serves", async || {
+        let revision = writer.store.revision().await;
+        revision.inspect(|it| assert!(it.epoch() > before.epoch())).is_ok()
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_command_whose_reader_has_left_ends_with_its_own_verdict() {
     let members = Members::started(1).await;

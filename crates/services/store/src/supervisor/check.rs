@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::End;
 use super::arbiter::{Wrong, who_is_wrong};
 use super::decision::{Report, Stage, majority};
+use super::epochs::pending_start;
 use super::peers::Ask;
 use super::rejoin::count_voters;
 use super::state::Supervisor;
@@ -80,7 +81,7 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
         let verdict = verdict.ok().and_then(Result::ok).unwrap_or(Verdict::Unknown);
         *supervisor.is_disputed.lock() = verdict == Verdict::Disputed;
         match verdict {
-            Verdict::Sound if on_probation => {
+            Verdict::Sound if on_probation && !is_being_forced(supervisor) => {
                 wait_while(is_starting, || others(supervisor)).await;
                 sleep(TIME_TO_COMPARE).await;
                 return End::Checked;
@@ -93,6 +94,11 @@ pub(super) async fn check(supervisor: &Supervisor) -> End {
             Verdict::Sound | Verdict::Unknown => {}
         }
     }
+}
+
+/// Whether a forced start has yet to close the store, or to leave a disk that can start again unasked.
+fn is_being_forced(supervisor: &Supervisor) -> bool {
+    pending_start(supervisor).is_some() || supervisor.data.lock().must_start_alone()
 }
 
 /// A starting etcd proposes its own address once, and takes no client until that is saved. If its leader

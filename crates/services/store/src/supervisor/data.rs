@@ -48,7 +48,7 @@ pub(super) type Stamp = (u64, i64, i64);
 pub(super) enum Trial {
     /// It has a new identity, and certainly no vote.
     Learner,
-    /// It has kept its identity and its vote, but its database is not checked; see `check`.
+    /// It has kept its identity and its vote, but its database is not checked, or its start was forced; see `check`.
     Probation,
 }
 

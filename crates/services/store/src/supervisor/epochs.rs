@@ -1,7 +1,7 @@
 //! A forced start may lose saved writes, so it ends the store's epoch. `backup/tending.rs` does the work.
 //!
-//! etcd serves for a moment before the store is closed. What is saved then is kept, and the new epoch puts
-//! right whatever an agent was told.
+//! Only a running etcd can close the store. So the member stays on [probation](super::check) until that is
+//! done, and none of its clients is served in the old epoch.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::fs::{self, File};
@@ -45,12 +45,17 @@ pub(super) fn note_start(supervisor: &Supervisor, launch: &Launch) -> io::Result
     File::open(dir)?.sync_all()
 }
 
+/// The file of a forced start that has yet to close the store.
+pub(super) fn pending_start(supervisor: &Supervisor) -> Option<PathBuf> {
+    let files = [FORCED_ALONE, FORCED].map(|name| supervisor.config.args.dir.join(name));
+    files.into_iter().find(|it| it.exists())
+}
+
 /// Runs for as long as the supervisor does.
 pub(super) async fn tend(supervisor: Arc<Supervisor>) {
     let (mut tenders, mut said) = (Tenders::default(), String::new());
     loop {
-        let file = |name| Some(supervisor.config.args.dir.join(name)).filter(|it| it.exists());
-        let forced = file(FORCED_ALONE).or_else(|| file(FORCED));
+        let forced = pending_start(&supervisor);
         let pause = if forced.is_some() { FORCED_POLL } else { IDLE_POLL };
         let status = supervisor.status.borrow().clone().filter(|it| it.is_serving());
         if tenders.address.replace(supervisor.own_address()) != Some(supervisor.own_address()) {

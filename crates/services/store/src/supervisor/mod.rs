@@ -278,15 +278,13 @@ impl EtcdRunner {
 
     fn prepare(&self, launch: &Launch, is_proved: bool) -> std::io::Result<()> {
         let (config, mut data) = (&self.supervisor.config, self.supervisor.data.lock());
-        match launch {
-            Launch::Resume if self.proof < Proof::Everything && config.args.members.len() > 1 => {
-                data.set_trial(Some(Trial::Probation))?;
-            }
-            Launch::Alone => {
-                data.prepare_to_start_alone()?;
-                data.set_trial(None)?;
-            }
-            _ => {}
+        if let Launch::Alone = launch {
+            data.prepare_to_start_alone()?;
+        }
+        let is_unchecked = self.proof < Proof::Everything && config.args.members.len() > 1;
+        let is_forced = epochs::pending_start(&self.supervisor).is_some();
+        if matches!(launch, Launch::Resume | Launch::Alone) && (is_unchecked || is_forced) {
+            data.set_trial(Some(Trial::Probation))?;
         }
         let on_probation = data.trial() == Some(Trial::Probation);
         *self.supervisor.private_address.lock() =

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::advice;
 use super::decision::Stage;
+use super::epochs::pending_start;
 use super::peers::gather;
 use super::rejoin::{add_log_entry, count_voters, end_turn, find_majority, promote};
 use super::state::Supervisor;
@@ -125,6 +126,9 @@ async fn tend(
     }
     if *supervisor.is_disputed.lock() {
         return Some(advice::disputed(&supervisor.config));
+    }
+    if pending_start(supervisor).is_some() {
+        return Some("ending the store's epoch, after a forced start".into());
     }
     if supervisor.is_on_probation() {
         return Some("comparing this database with the other members'".into());
