@@ -1,9 +1,10 @@
 //! Restores as in life: the backup is many changes old, and since then hosts have been enrolled, one has
 //! been stolen, keys have rotated, and a host has lost its way to the relays.
 
-use std::{fs, path::PathBuf, process::Command, thread::sleep, time::Duration};
+use std::{fs, io::Write, path::PathBuf, process::Command, thread::sleep, time::Duration};
 
 use meshgate_client::Request;
+use rustix::fs::{CWD, Mode, OFlags, mkfifoat};
 use serde_json::{Value, json};
 
 use crate::{
@@ -229,6 +230,36 @@ fn a_floating_ip_goes_on_through_a_restore_unless_that_takes_it_back_to_its_earl
         cloud.kill("gateway-0");
         cloud.restart("gateway-0");
     }
+}
+
+/// A full pipe in the file's place stops the agent just as it writes.
+#[test]
+fn a_gateway_that_is_killed_as_it_saves_its_restore_state_still_carries_what_it_had() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let floating = tenant.floating_ip(&cloud, &guest);
+    let sockets = [listen(&guest)];
+    store_tool(&cloud, &["backup"]);
+    let next = PathBuf::from(flag(&cloud, "gateway-0", "--runtime-dir")).join("restore.next");
+    mkfifoat(CWD, &next, Mode::RUSR | Mode::WUSR).unwrap();
+    let pipe =
+        rustix::fs::open(&next, OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+    let mut pipe = fs::File::from(pipe.unwrap());
+    while pipe.write(&[0]).is_ok() {}
+
+    store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
+    let files = format!("/proc/{}/fd", cloud.process("gateway-0")["pid"]);
+    eventually("it is writing", || {
+        let mut open = fs::read_dir(&files).unwrap().flatten();
+        open.any(|it| it.path().read_link().is_ok_and(|it| it.ends_with("restore.next")))
+    });
+    cloud.kill("gateway-0");
+    fs::remove_file(&next).unwrap();
+    cloud.restart("gateway-0");
+    cloud.settle();
+    cloud.kill("gateway-1");
+    eventually("it carries the floating IP", || received(&cloud, floating, &sockets)[0] > 0);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshgate_model::{ClearedEpochs, HostId};
+use meshgate_model::{ClearedEpochs, Epoch, HostId};
 
 use super::{Gateway, RestoreState, UplinkState, Withdrawal, health::peering::Silence};
 use crate::DropReason;
@@ -18,6 +18,11 @@ impl Gateway {
     /// Says which epochs' quarantines are over.
     pub fn set_cleared_epochs(&mut self, cleared: ClearedEpochs) {
         self.hold_down.cleared = cleared;
+    }
+
+    /// What it must be given at its next start, if the config may by then be of the new `epoch`.
+    pub fn state_for(&self, epoch: Epoch) -> Option<RestoreState> {
+        self.hold_down.state_for(epoch, self.is_current, &self.config.claims)
     }
 
     /// What it must be given at its next start, if that has changed. This happens only after a restore.
