@@ -171,4 +171,7 @@ def restore_then_gateways_reboot(lab):
     lab.reboot(*lab.gateways)
     nothing_leaks("nor do gateways that reboot after it")
     lab.expect("a gateway whose disk says what it has kept carries that", steady, 2)
+    with lab.powered_off(*lab.gateways):
+        lab.restore(SCRATCH / "backup", epoch=1010)
+    nothing_leaks("nor do gateways that were all off during a restore")
     lab.set_hold_down(1_200_000, 1000)  # It would outlast the test.

@@ -140,12 +140,20 @@ fn late_replies_to_a_range_that_a_restore_erased_do_not_reach_another_vm() {
         // It gets no ports during the quarantine, so it calls in vain.
         let bind = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 20_000 + port)).unwrap();
         let sockets = new.inside(|| Vec::from_iter((0..FLOWS).map(bind)));
+        let call = || sockets.iter().for_each(|it| _ = it.send_to(b"call", (SERVER, 53)).unwrap());
         eventually("its host refuses its calls", || {
-            sockets.iter().for_each(|it| _ = it.send_to(b"call", (SERVER, 53)).unwrap());
+            call();
             cloud.drops("host-1", &["nat_exhausted", "no_public_address", "unconfirmed"]) > Some(0)
         });
-        seen.iter().for_each(|to| _ = server.socket.send_to(b"late", to).unwrap());
+        // Long enough for a range that was wrongly granted to come into use.
+        for _ in 0..20 {
+            call();
+            seen.iter().for_each(|to| _ = server.socket.send_to(b"late", to).unwrap());
+            sleep(Duration::from_millis(100));
+        }
         sleep(SILENCE);
+        server.socket.set_nonblocking(true).unwrap();
+        assert!(server.socket.recv(&mut [0; 16]).is_err(), "it has NAT; erased: {is_erased}");
         for socket in sockets {
             socket.set_nonblocking(true).unwrap();
             assert!(socket.recv(&mut [0; 16]).is_err(), "erased: {is_erased}");
