@@ -97,5 +97,6 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [checks-for-runs](checks-for-runs.md): teaching the model, the simulator and the checkers about named runs, and what they found.
 - [promise-checks](promise-checks.md): what the outside checker found, and the reviews of changed fault tests.
 - [review-of-checks-nat](review-of-checks-nat.md): whether the checks grew looser with named runs, and four wrong answers that they had missed.
+- [review-of-checks-reboots](review-of-checks-reboots.md): which fault tests got looser with the rules for reboots, restores and shedding.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.
 - [test-names](test-names.md): the tests whose names meant nothing alone, and what they are called now.
