@@ -27,7 +27,7 @@ A new complication, `failing-hooks`, leaves one process in eight without a name,
 
 ## What it found in the new core
 
-Each row was fixed before the core reached the main branch, but for the last three.
+Each row was fixed before the core reached the main branch, but for the last four.
 
 | rate | what happened | the fix |
 |---|---|---|
@@ -38,7 +38,8 @@ Each row was fixed before the core reached the main branch, but for the last thr
 | 1 loss in 18,000 | An agent lost its table while a run only awaited its guest, and with it the parent's name. | That name is kept until the guest has come. |
 | **1 wrong answer in 27,000** | A run without a name accepted a datagram flow on a floating IP. The next table counted as whole without it, the address was removed, and the guest's next answer left through source NAT. | A run without a name passes no translated datagram in either direction. |
 | **2 wrong answers in 22,500** | A boot had begun to keep its last life's datagram flows. A late packet of that life then filed the gateway's entry under it, and a recovery missed the flow. | Gateways report such a flow to either life. Lost connections rose from 5 to 14 in 10,000, probably through more disputes. |
-| **1 wrong answer in 22,500** | A frozen host passed on the frames of a run without a name, as if they came from release 0.2.0. The next host translated them in two different tables. | A host must pass on no frame of a guest that has no table. |
+| **1 wrong answer in 22,500** | A frozen host passed on the frames of a run without a name, as if they came from release 0.2.0. The next host translated them in two different tables. | Open. A host must pass on no frame of a guest that has no table. |
+| **6 wrong answers in about 9,000** with many restores | The store had stopped granting ranges during a quarantine, so a term took the spare. A restore had made a range with live connections the spare again. | Open. A spare from an earlier epoch must not count as fresh. |
 
 The model could have shown few of these. It has no config, passes no frame on, never drops a table that it has given, and has no flows from the outside.
 
