@@ -179,11 +179,15 @@ fn a_power_cut_of_the_site_brings_back_no_deleted_rule_or_port() {
     let rule = cloud.call(Request::post("/v2.0/security-group-rules", &rule));
     cloud.settle();
     // By the rule that will be deleted, from the port that will be, and by neither.
+    // The receivers are bound once: another test's child can hold a closed socket until it has started.
+    let bind = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).unwrap();
+    let receivers = [7, OPEN_PORT].map(|port| guests[0].inside(|| bind(port)));
     let arrivals = |[server, caller, deleted]: &[Guest; 3]| {
-        [(caller, 7), (deleted, OPEN_PORT), (caller, OPEN_PORT)].map(|(from, port)| {
-            let bind = |port| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).unwrap();
-            let (sender, receiver) = (from.inside(|| bind(0)), server.inside(|| bind(port)));
+        [(caller, 0), (deleted, 1), (caller, 1)].map(|(from, to)| {
+            let (sender, receiver) = (from.inside(|| bind(0)), &receivers[to]);
+            let port = receiver.local_addr().unwrap().port();
             receiver.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+            while receiver.recv(&mut [0; 8]).is_ok() {}
             (0..10).any(|_| {
                 sender.send_to(b"hello", (server.address(), port)).unwrap();
                 receiver.recv(&mut [0; 8]).is_ok()
