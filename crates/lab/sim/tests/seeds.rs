@@ -153,3 +153,12 @@ fn a_seed_repeats_its_run_exactly() {
     assert_eq!((first.len(), &first), (20, &second));
     assert_ne!(first[0].digest, first[1].digest);
 }
+
+/// In the first three a term took a spare range that a restore had reset. In the last a frozen host passed on the
+/// frames of a run without a name.
+#[test]
+fn seeds_that_once_gave_a_wrong_translation_give_none() {
+    for seed in [3100008005944, 2100008005484, 1100008006006, 5000008000462] {
+        assert_eq!(meshgate_sim::run(seed, false).err(), None, "seed {seed}");
+    }
+}
