@@ -39,7 +39,7 @@ Each row was fixed before the core reached the main branch, but for the last fou
 | **1 wrong answer in 27,000** | A run without a name accepted a datagram flow on a floating IP. The next table counted as whole without it, the address was removed, and the guest's next answer left through source NAT. | A run without a name passes no translated datagram in either direction. |
 | **2 wrong answers in 22,500** | A boot had begun to keep its last life's datagram flows. A late packet of that life then filed the gateway's entry under it, and a recovery missed the flow. | Gateways report such a flow to either life. Lost connections rose from 5 to 14 in 10,000, probably through more disputes. |
 | **1 wrong answer in 22,500** | A frozen host passed on the frames of a run without a name, as if they came from release 0.2.0. The next host translated them in two different tables. | A host passes on no frame of a guest that has no table. |
-| **6 wrong answers in about 9,000** with many restores | The store had stopped granting ranges during a quarantine, so a term took the spare. A restore had made a range with live connections the spare again. | During a quarantine a term takes no spare, and waits for a grant. A full router can still fall back on such a spare afterwards. |
+| **6 wrong answers in about 9,000** with many restores | The store had stopped granting ranges during a quarantine, so a term took the spare. A restore had made a range with live connections the spare again. | Open: see below. |
 
 The model could have shown few of these. It has no config, passes no frame on, never drops a table that it has given, and has no flows from the outside.
 
@@ -75,10 +75,14 @@ The episodes in which a gateway missed an epoch can no longer be played, since n
 The first try at the wait raised a false alarm. A Linux guest had queued datagrams behind an unanswered ARP request, and sent them once its host was back.
 Another scenario seemed to leak after a restore. It had shortened the hold-down to 1 s on the API servers alone, which now time it for the gateways too.
 
-## The last two fixes
+## The last two findings
 
-Eight of the 15 seeds with a shared port were replayed before and after the fix, and all eight turned clean. So did 5000008000462 with the other fix,
-and 5000008009708, which was never traced and may only have changed its course. The first fix costs a guest that loses its table in the 4 minutes after
-a restore its new connections through NAT until those are over.
+Seed 5000008000462 turned clean once a guest without a table had no frames passed on. So did 5000008009708, which was never traced and may only have
+changed its course.
+
+For the shared port, 0ff5d263 let no term take a spare during a quarantine. All eight seeds that were replayed turned clean. But a guest whose move a restore
+has erased needs a term, and then had no new TCP through NAT for 4 minutes, which
+`a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_state` caught on real processes. So it was undone. That wait takes one restore,
+and the wrong answer two. A fix must either show that the spare was never active, or rule that the wait is a restore's price and change that test.
 
 Nobody but their author has read the changes to checks in 3b4be804, 2ef75bcd and aa930d92 in full. Each came after a failure was seen.
