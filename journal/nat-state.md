@@ -58,6 +58,15 @@ The model has no hosts, config or packets in flight between hosts. The simulator
 | After an evacuation from a silent host, a gateway without a relay went on sending to that host. Only the walk had told it. | The new host tells the gateways of its binding. |
 | A VM that forwards for others hands back datagrams that outlast its own boot, and that no gateway records. | After any run but the port's first, it waits them out. |
 
+The second row's cure needs the old table. After an evacuation no host has that, and a new socket may draw a public port to which its server still sends.
+Linux's NAT, with 256 ports and an emptied table, gave such a stream to 9, 4 and 7 of 40 new sockets. We kept it as a limit, after weighing three cures and building none:
+
+| cure | why not |
+|---|---|
+| The boot asks the gateways first. | Rule 2 is there so that it need not. After a power cut, every VM would have no UDP for 193 s. |
+| The boot takes a term, and uses only the fresh range. | It would need the store. Granting that range with the new binding covers an evacuation, but not a host's reboot. |
+| A gateway refuses a public port that another life still has. | The stream may come by any gateway, and only the one that carried the old flow has its record. |
+
 The tunnel header had no room for the life and the term. They go in the frame's two MAC addresses, which a gateway never reads.
 
 ## What it gains, and what it costs

@@ -293,6 +293,24 @@ fn a_server_that_goes_on_sending_to_the_last_life_reaches_no_other_socket() {
     }
 }
 
+/// No host has the last life's table, and a boot waits for no gateway.
+#[test]
+fn an_evacuated_guest_gets_no_public_port_to_which_a_server_may_still_send() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let connect = |world: &mut World| {
+        Vec::from_iter((0..200).map(|_| world.connect(vm, SERVER, UDP).unwrap().response.to))
+    };
+    let old = connect(&mut world);
+    world.hosts[0].kill();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm);
+    let new = connect(&mut world);
+    meshgate_testkit::expect_failure("old-stream-reaches-a-new-socket", || {
+        assert!(!new.iter().any(|it| old.contains(it)))
+    });
+}
+
 /// The names pass that run over. So a later one would lack the flow, and take the guest's answer for a call.
 #[test]
 fn a_run_without_a_name_takes_no_datagrams_from_the_outside() {
