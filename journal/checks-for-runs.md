@@ -39,7 +39,7 @@ Each row was fixed before the core reached the main branch, but for the last fou
 | **1 wrong answer in 27,000** | A run without a name accepted a datagram flow on a floating IP. The next table counted as whole without it, the address was removed, and the guest's next answer left through source NAT. | A run without a name passes no translated datagram in either direction. |
 | **2 wrong answers in 22,500** | A boot had begun to keep its last life's datagram flows. A late packet of that life then filed the gateway's entry under it, and a recovery missed the flow. | Gateways report such a flow to either life. Lost connections rose from 5 to 14 in 10,000, probably through more disputes. |
 | **1 wrong answer in 22,500** | A frozen host passed on the frames of a run without a name, as if they came from release 0.2.0. The next host translated them in two different tables. | A host passes on no frame of a guest that has no table. |
-| **6 wrong answers in about 9,000** with many restores | The store had stopped granting ranges during a quarantine, so a term took the spare. A restore had made a range with live connections the spare again. | Open: see below. |
+| **6 wrong answers in about 9,000** with many restores | The store had stopped granting ranges during a quarantine, so a term took the spare. A restore had made a range with live connections the spare again. | A term quarantines a spare of an earlier epoch: see below. |
 
 The model could have shown few of these. It has no config, passes no frame on, never drops a table that it has given, and has no flows from the outside.
 
@@ -82,7 +82,11 @@ changed its course.
 
 For the shared port, 0ff5d263 let no term take a spare during a quarantine. All eight seeds that were replayed turned clean. But a guest whose move a restore
 has erased needs a term, and then had no new TCP through NAT for 4 minutes, which
-`a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_state` caught on real processes. So it was undone. That wait takes one restore,
-and the wrong answer two. A fix must either show that the spare was never active, or rule that the wait is a restore's price and change that test.
+`a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_state` caught on real processes. So it was undone.
+
+Nobody can show that the spare was never active. The store has lost the term that took it, the host asks because it has lost the table, and gateways record
+no TCP. So the wait is a restore's price, as it is for every other grant. The rule is now about the spare and not about the quarantine: a term quarantines
+any spare that was granted in an earlier epoch. That also covers a full router after the quarantine, which 0ff5d263 left open. The test's last step now demands
+that old translations go on and no SYN leaves during the quarantine, and that new connections work after it.
 
 Nobody but their author has read the changes to checks in 3b4be804, 2ef75bcd and aa930d92 in full. Each came after a failure was seen.

@@ -3,10 +3,11 @@
 //! Waiting out the lost flows takes three minutes, which is longer than these tests wait.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     fs,
     io::{BufRead, BufReader},
-    net::{SocketAddr, UdpSocket},
+    net::{SocketAddr, TcpStream, UdpSocket},
     process::{Child, Command, Stdio},
     sync::{
         Arc,
@@ -25,10 +26,11 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
-    tenant::{Tenant, id},
+    tenant::{OPEN_PORT, Tenant, id},
 };
 
 const ECHO_PORT: u16 = 51_820;
+const DEFAULT_HOLD_DOWN: &str = "--hold-down-ms=1200000";
 const GAP: Duration = Duration::from_millis(20);
 
 /// A server that answers each datagram with every address that its payload has ever come from. So a
@@ -152,6 +154,36 @@ fn is_refused(cloud: &Cloud, host: &str, sender: &mut Sender) {
     });
 }
 
+/// Returns once the host has had no NAT port for some SYNs, and the server has seen none.
+#[track_caller]
+fn sends_no_tcp_outside(cloud: &Cloud, host: &str, guest: &Guest) {
+    cloud.internet.run(
+        "nft add table ip seen
+         nft add chain ip seen in '{ type filter hook input priority 0; }'
+         nft add rule ip seen in tcp flags syn counter",
+    );
+    let refusals = || cloud.drops(host, &["nat_exhausted"]).unwrap();
+    let goal = refusals() + 3;
+    eventually("its SYNs are refused", || {
+        let dial = || TcpStream::connect_timeout(&(SERVER, OPEN_PORT).into(), GAP * 5);
+        assert!(guest.inside(dial).is_err());
+        let seen = cloud.internet.run("nft list table ip seen");
+        assert!(seen.contains("packets 0 "), "a SYN was translated: {seen}");
+        refusals() >= goal
+    });
+}
+
+/// The API servers time it, so they are restarted with a short one.
+fn end_the_quarantine(cloud: &mut Cloud) {
+    for api in ["api-0", "api-1"] {
+        cloud.kill(api);
+        cloud.restart_with(
+            api,
+            |it| if it == DEFAULT_HOLD_DOWN { "--hold-down-ms=1000" } else { it },
+        );
+    }
+}
+
 /// What a reboot does to an agent. Its guests are the test's business.
 fn kill_and_empty_run(cloud: &mut Cloud, agent: &str) {
     cloud.kill(agent);
@@ -182,15 +214,19 @@ pub fn store_tool(cloud: &Cloud, words: &[&str]) {
 
 #[test]
 fn a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_state() {
-    let Some(mut cloud) = Cloud::start() else { return };
+    let Some(mut cloud) = Cloud::start_with(&[DEFAULT_HOLD_DOWN]) else { return };
     let _mirror = Mirror::start(&cloud);
     let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
-    let (mut senders, ping) = (Vec::new(), Ping::start(&guest));
-    let mut check = |cloud: &Cloud, after: &str| {
-        opens_new_connections(cloud, &guest, after);
-        senders.push(Sender::on_port(&guest, 500 + senders.len() as u16));
-        senders.iter_mut().for_each(|sender| sender.is_heard_as_before(after));
+    let (senders, ping) = (RefCell::new(Vec::<Sender>::new()), Ping::start(&guest));
+    let keeps_its_translations = |after: &str| {
+        senders.borrow_mut().iter_mut().for_each(|sender| sender.is_heard_as_before(after));
         ping.goes_on(after);
+    };
+    let check = |cloud: &Cloud, after: &str| {
+        opens_new_connections(cloud, &guest, after);
+        let port = 500 + senders.borrow().len() as u16;
+        senders.borrow_mut().push(Sender::on_port(&guest, port));
+        keeps_its_translations(after);
     };
     check(&cloud, "the start");
 
@@ -219,7 +255,11 @@ fn a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_
     check(&cloud, "a move");
     store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
     eventually("the guest is back", || has_guest("host-1"));
-    check(&cloud, "a restore that erased the move");
+    keeps_its_translations("a restore that erased the move");
+    sends_no_tcp_outside(&cloud, "host-1", &guest);
+    keeps_its_translations("TCP was refused");
+    end_the_quarantine(&mut cloud);
+    check(&cloud, "the restore's quarantine");
 }
 
 #[test]

@@ -158,11 +158,3 @@ fn a_seed_repeats_its_run_exactly() {
 fn a_frozen_host_passes_on_no_frame_of_a_run_without_a_name() {
     assert_eq!(meshgate_sim::run(5000008000462, false).err(), None);
 }
-
-#[test]
-fn a_term_takes_no_spare_range_that_a_restore_has_reset() {
-    let found = meshgate_sim::run(3100008005944, false).err().map(|it| it.check);
-    meshgate_testkit::expect_failure("spare-range-used-twice-after-a-restore", || {
-        assert_ne!(found, Some("shared-translation"));
-    });
-}

@@ -92,6 +92,36 @@ fn a_term_takes_the_spare_when_addresses_have_run_out() {
 }
 
 #[test]
+fn a_term_takes_no_spare_range_that_a_restore_has_reset() {
+    let mut rig = Rig::with_hold_down("198.18.0.0/24", std::time::Duration::from_secs(1200));
+    let (network, _) = rig.routed_network("a");
+    let vm = rig.vm(&network);
+    let backup = rig.store.clone();
+    restore(&mut rig, backup);
+    draw(&mut rig, &vm, 7, 70);
+    assert_eq!(sizes(&rig, &vm), [0, 0, 3072]);
+    rig.pass(250_000);
+    rig.keep_up();
+    let again = request(&rig, &vm, RangeNeed::Grow { ports: 64 });
+    rig.run(0, plain(again));
+    assert_eq!(sizes(&rig, &vm), [512, 2560, 3072]);
+}
+
+#[test]
+fn a_full_router_gives_no_term_the_spare_that_an_erased_term_took() {
+    let (mut rig, network, vm) = vm_behind_a_router("198.18.0.0/30");
+    (0..160).for_each(|_| drop(rig.vm(&network)));
+    let backup = rig.store.clone();
+    draw(&mut rig, &vm, 7, 70);
+    assert_eq!(sizes(&rig, &vm), [2560, 0, 512]);
+    restore(&mut rig, backup);
+    rig.pass(1_300_000);
+    rig.keep_up();
+    draw(&mut rig, &vm, 7, 71);
+    assert_eq!(sizes(&rig, &vm), [0, 0, 3072]);
+}
+
+#[test]
 fn a_restore_repeats_no_terms_number() {
     let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
     let backup = rig.store.clone();
