@@ -28,7 +28,9 @@ pub struct Datagram {
 impl Datagram {
     pub fn of(packet: &PacketMeta) -> Self {
         let PacketMeta { key, identification, .. } = *packet;
-        let (source, destination, protocol) = (key.source, key.destination, key.protocol);
+        let (source, destination) = (key.source, key.destination);
+        // IPv6's later fragments may name an extension header instead.
+        let protocol = if source.is_ipv4() { key.protocol } else { 0 };
         Self { identification, source, destination, protocol }
     }
 }

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 
 use meshgate_model::{Direction, Id, ObjectRef};
 use meshgate_wire::{
-    packet::{Ipv4, Transport, icmp},
+    packet::{Ip, Transport, icmp},
     tunnel::{Header, Marks, OpenedBy},
 };
 
@@ -26,7 +26,7 @@ pub(super) fn check(
     config: &Config,
     header: &Header,
     claim: Claim,
-    packet: Ipv4<&[u8]>,
+    packet: Ip<&[u8]>,
 ) -> Result<(), DropReason> {
     let port = ObjectRef { tenant: header.tenant, id: header.source.port };
     let Some(policy) = config.policy_for_stale(port, header.version) else { return Ok(()) };
@@ -39,13 +39,13 @@ pub(super) fn check(
         return Err(DropReason::NoRoute);
     }
     let Some(groups) = policy.groups else { return Ok(()) };
-    let tuple = packet.tuple();
+    let tuple = packet.key();
     let (called, answering) = match packet.transport() {
         // The rules have judged the first fragment, or the packet that is quoted.
         Transport::LaterFragment | Transport::IcmpError { .. } => return Ok(()),
         Transport::Icmp { kind, code } => {
-            let request =
-                if kind == icmp::ECHO_REPLY { icmp::ECHO_REQUEST } else { kind.wrapping_sub(1) };
+            // Each type of answer follows that of its request, but for IPv4's echo.
+            let request = if kind == icmp::ECHO_REPLY { icmp::ECHO_REQUEST } else { kind - 1 };
             (u16::from_be_bytes([kind, code]), u16::from_be_bytes([request, 0]))
         }
         Transport::Tcp(_) | Transport::Udp | Transport::Other => {
@@ -54,7 +54,7 @@ pub(super) fn check(
     };
     let is_inbound =
         claim.kind != ClaimKind::Range && header.marks == Marks::ToGateway(OpenedBy::Outside);
-    let other = RemoteEndpoint { address: tuple.destination.into(), groups: &[] };
+    let other = RemoteEndpoint { address: tuple.destination, groups: &[] };
     let allows = |way, port| rules.allow(groups, way, other, Service::new(tuple.protocol, port));
     if is_inbound {
         let answering = config.forwarded_port(port, claim, answering).unwrap_or(answering);

@@ -1,9 +1,6 @@
 //! The addresses that tenants must not reach through a gateway.
 
-use std::{
-    collections::BTreeSet,
-    net::{IpAddr, Ipv4Addr},
-};
+use std::{collections::BTreeSet, net::IpAddr};
 
 use ipnet::IpNet;
 
@@ -14,7 +11,7 @@ pub(super) struct Protected {
     /// Further networks, from which packets may come in.
     private: Vec<IpNet>,
     /// The addresses at which this machine's own kernel answers.
-    pub own_addresses: Vec<Ipv4Addr>,
+    pub own_addresses: Vec<IpAddr>,
     /// Every tunnel address seen. One that falls out of use is forgotten at the next start.
     pub underlay: BTreeSet<IpAddr>,
 }
@@ -25,16 +22,20 @@ impl Protected {
     }
 
     /// Whether tenants must not send to an address.
-    pub fn is_off_limits(&self, address: Ipv4Addr) -> bool {
+    pub fn is_off_limits(&self, address: IpAddr) -> bool {
         self.contains(address)
             || self.own_addresses.contains(&address)
-            || self.private.iter().any(|net| net.contains(&IpAddr::V4(address)))
+            || self.private.iter().any(|net| net.contains(&address))
     }
 
     /// Whether an address is the fleet's own, or is no single machine of the outside.
-    pub fn contains(&self, address: Ipv4Addr) -> bool {
-        let is_special = matches!(address.octets(), [0 | 127 | 224.., ..] | [169, 254, ..]);
-        is_special || self.overlaps(address.into(), address.into())
+    pub fn contains(&self, address: IpAddr) -> bool {
+        let is_special = match address {
+            IpAddr::V4(ip) => matches!(ip.octets(), [0 | 127 | 224.., ..] | [169, 254, ..]),
+            // Loopback and addresses that embed an IPv4 one; link-local, site-local and multicast.
+            IpAddr::V6(ip) => matches!(ip.segments(), [0 | 0xfe80.., ..]),
+        };
+        is_special || self.overlaps(address, address)
     }
 
     /// Whether any address from `first` to `last` is the fleet's own.

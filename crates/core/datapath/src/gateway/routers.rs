@@ -2,12 +2,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, Ipv4Addr},
+    net::IpAddr,
     time::Duration,
 };
 
 use meshgate_model::{Mac, Object, ObjectRef, TenantId};
-use meshgate_wire::packet::{ETHERNET_BYTES, Ethernet, Ipv4};
+use meshgate_wire::packet::{ETHERNET_BYTES, Ethernet, Ip};
 
 use super::{Gateway, GatewaySink, claims::ClaimKind};
 use crate::{Counter, DropReason, services};
@@ -55,12 +55,12 @@ impl Routers {
 
 impl Gateway {
     /// The router that has a public address. Its NAT ranges show the further ones that it has taken.
-    pub(super) fn router_at(&self, address: Ipv4Addr) -> Option<ObjectRef> {
+    pub(super) fn router_at(&self, address: IpAddr) -> Option<ObjectRef> {
         let routers = &self.config.routers;
         match self.config.claims.first_on(address) {
             Some((claim, owner)) => Some(ObjectRef { id: claim.router, ..owner })
                 .filter(|it| claim.kind == ClaimKind::Range && routers.all.contains_key(it)),
-            None => routers.with_address(address.into()),
+            None => routers.with_address(address),
         }
     }
 
@@ -68,16 +68,16 @@ impl Gateway {
     pub(super) fn answer_ping(
         &mut self,
         router: ObjectRef,
-        request: Ipv4<&[u8]>,
+        request: Ip<&[u8]>,
         now: Duration,
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
-        self.hold_down.check(request.destination().into(), router.tenant)?;
+        self.hold_down.check(request.destination(), router.tenant)?;
         let (mut frame, link) = (Vec::new(), Ethernet::ipv4(Mac::default(), Mac::default()));
         if !services::echo_reply(&mut frame, link, request) {
             return Err(DropReason::Unsupported);
         }
-        let reply = Ipv4::parse(&frame[ETHERNET_BYTES..]).map_err(|_| DropReason::Malformed)?;
+        let reply = Ip::parse_bare(&frame[ETHERNET_BYTES..]).map_err(|_| DropReason::Malformed)?;
         self.send_on(reply, now, sink)?;
         self.stats.count(Counter::PingsAnswered);
         Ok(())

@@ -43,7 +43,7 @@ pub fn from_vm<'a>(
         return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
     }
     // All else for a router's public address is for the VMs that share it.
-    if meta.transport.is_ping()
+    if meta.is_ping()
         && let Ok(path @ RoutePath { destination: Destination::Outside { router, .. }, .. }) = path
         && view.tenant.public_address(router) == Some(destination)
     {

@@ -1,6 +1,6 @@
 //! The Internet checksum (RFC 1071), whole and incremental (RFC 1624).
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
 /// A running one's complement sum.
 #[derive(Clone, Copy, Debug, Default)]
@@ -12,9 +12,14 @@ impl Sum {
         Self::default().bytes(bytes)
     }
 
-    /// The pseudo-header that TCP and UDP checksums cover.
-    pub fn pseudo(source: Ipv4Addr, destination: Ipv4Addr, protocol: u8, length: u16) -> Self {
-        Self::of(&source.octets()).bytes(&destination.octets()).word(protocol.into()).word(length)
+    /// The pseudo-header that TCP, UDP and ICMPv6 checksums cover.
+    #[inline]
+    pub fn pseudo<A: Into<IpAddr>>(source: A, destination: A, protocol: u8, length: u16) -> Self {
+        let of = |address: A| match address.into() {
+            IpAddr::V4(address) => u64::from(address.to_bits()),
+            IpAddr::V6(address) => Self::of(&address.octets()).0,
+        };
+        Self(of(source) + of(destination)).word(protocol.into()).word(length)
     }
 
     /// Adds bytes that start at an even offset.

@@ -3,8 +3,7 @@
 use std::net::Ipv4Addr;
 
 use super::{
-    BadPacket, Transport, Tuple, UDP_BYTES, array, be16, checksum::Sum, put16,
-    transport::PortOffsets,
+    BadPacket, Ip, Transport, Tuple, array, be16, checksum::Sum, protocol, put16, transport::Layout,
 };
 
 /// The bytes of an IPv4 header without options.
@@ -49,7 +48,7 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
         if Sum::of(&packet[..header_len]).checksum() != 0 {
             return Err(BadPacket::Checksum);
         }
-        let transport = Transport::parse(packet)?;
+        let transport = Transport::parse(packet, layout(packet))?;
         Ok(Self { buffer, length, transport })
     }
 
@@ -75,12 +74,7 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
 
     /// What follows the transport header.
     pub fn transport_payload(&self) -> &[u8] {
-        let skip = match self.transport {
-            Transport::Tcp(tcp) => tcp.header_len.into(),
-            Transport::Udp | Transport::Icmp { .. } | Transport::IcmpError { .. } => UDP_BYTES,
-            Transport::Other | Transport::LaterFragment => 0,
-        };
-        &self.payload()[skip..]
+        &self.payload()[self.transport.header_len()..]
     }
 
     /// What it carries.
@@ -90,15 +84,13 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
 
     /// Its own addresses and ports.
     pub fn tuple(&self) -> Tuple {
-        Tuple::read(self.bytes(), PortOffsets::of(self.bytes()))
+        tuple(self.bytes())
     }
 
     /// For an ICMP error, the tuple of the packet that caused it, which travelled the other way.
     pub fn quoted(&self) -> Option<Tuple> {
-        matches!(self.transport, Transport::IcmpError { .. }).then(|| {
-            let quote = self.transport_payload();
-            Tuple::read(quote, PortOffsets::of(quote))
-        })
+        matches!(self.transport, Transport::IcmpError { .. })
+            .then(|| tuple(self.transport_payload()))
     }
 
     /// The source address.
@@ -147,22 +139,9 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
         }
     }
 
-    /// Whether its TCP, UDP or ICMP checksum is wrong. That reads every byte. A fragment's cannot
-    /// be checked, and UDP may do without one.
+    /// See [`Ip::has_bad_checksum`].
     pub fn has_bad_checksum(&self) -> bool {
-        let body = self.payload();
-        let pseudo =
-            |length| Sum::pseudo(self.source(), self.destination(), self.protocol(), length);
-        let sum = match self.transport {
-            _ if self.fragment().is_some() => return false,
-            Transport::Tcp(_) => pseudo(body.len() as u16).bytes(body),
-            Transport::Udp if be16(body, 6) != 0 => {
-                pseudo(be16(body, 4)).bytes(&body[..be16(body, 4).into()])
-            }
-            Transport::Icmp { .. } | Transport::IcmpError { .. } => Sum::of(body),
-            Transport::Udp | Transport::Other | Transport::LaterFragment => return false,
-        };
-        sum.checksum() != 0
+        Ip::V4(self.view()).has_bad_checksum()
     }
 
     /// Which piece it is, unless it is whole.
@@ -231,14 +210,28 @@ pub(super) fn check_header(bytes: &[u8]) -> Result<usize, BadPacket> {
     }
 }
 
-pub(super) fn header_len(packet: &[u8]) -> usize {
+#[inline]
+pub(super) fn layout(packet: &[u8]) -> Layout {
+    let fragment = Fragment { offset: fragment_offset(packet), more: more_fragments(packet) };
+    Layout { protocol: packet[9], at: header_len(packet), fragment, icmp: protocol::ICMP }
+}
+
+#[inline]
+fn tuple(packet: &[u8]) -> Tuple {
+    layout(packet).tuple(packet, (array::<4>(packet, 12).into(), array::<4>(packet, 16).into()))
+}
+
+#[inline]
+fn header_len(packet: &[u8]) -> usize {
     usize::from(packet[0] & 0xf) * 4
 }
 
-pub(super) fn fragment_offset(packet: &[u8]) -> usize {
+#[inline]
+fn fragment_offset(packet: &[u8]) -> usize {
     usize::from(be16(packet, 6) & 0x1fff) * 8
 }
 
-pub(super) fn more_fragments(packet: &[u8]) -> bool {
+#[inline]
+fn more_fragments(packet: &[u8]) -> bool {
     be16(packet, 6) & MORE_FRAGMENTS != 0
 }

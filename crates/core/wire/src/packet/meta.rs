@@ -1,20 +1,11 @@
 //! What forwarding reads of a packet, in a form that is the same for IPv4 and IPv6.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use super::{Ipv4, Transport, Tuple};
+use super::{Ipv4, Ipv6, Transport, Tuple, icmp};
 
 /// A [`Tuple`] of either address family. Both of its addresses are of the same one.
 pub type FlowKey = Tuple<IpAddr>;
-
-impl From<Tuple> for FlowKey {
-    #[inline]
-    fn from(tuple: Tuple) -> Self {
-        let Tuple { protocol, source_port, destination_port, .. } = tuple;
-        let (source, destination) = (tuple.source.into(), tuple.destination.into());
-        Self { protocol, source, source_port, destination, destination_port }
-    }
-}
 
 impl FlowKey {
     /// The same tuple with IPv4's own types, for code that serves only that family.
@@ -22,6 +13,14 @@ impl FlowKey {
     pub fn ipv4(self) -> Option<Tuple> {
         let Self { protocol, source_port, destination_port, .. } = self;
         let (IpAddr::V4(source), IpAddr::V4(destination)) = (self.source, self.destination) else {
+            return None;
+        };
+        Some(Tuple { protocol, source, source_port, destination, destination_port })
+    }
+
+    pub(super) fn ipv6(self) -> Option<Tuple<Ipv6Addr>> {
+        let Self { protocol, source_port, destination_port, .. } = self;
+        let (IpAddr::V6(source), IpAddr::V6(destination)) = (self.source, self.destination) else {
             return None;
         };
         Some(Tuple { protocol, source, source_port, destination, destination_port })
@@ -48,18 +47,47 @@ pub struct PacketMeta {
     pub identification: u32,
 }
 
-impl<B: AsRef<[u8]>> Ipv4<B> {
-    /// What forwarding reads of it.
+impl PacketMeta {
+    /// Whether it is an echo request.
     #[inline]
-    pub fn meta(&self) -> PacketMeta {
-        PacketMeta {
-            key: self.tuple().into(),
-            quoted: self.quoted().map(Into::into),
-            transport: self.transport(),
-            ttl: self.ttl(),
-            length: self.length,
-            dont_fragment: self.dont_fragment(),
-            identification: self.identification().into(),
-        }
+    pub fn is_ping(&self) -> bool {
+        is_ping(self.transport, || self.key.protocol)
     }
 }
+
+#[inline]
+pub(super) fn is_ping(transport: Transport, protocol: impl Fn() -> u8) -> bool {
+    matches!(transport, Transport::Icmp { kind, .. } if kind == icmp::echo_request(protocol()))
+}
+
+macro_rules! for_family {
+    ($packet:ident, $address:ty) => {
+        impl From<Tuple<$address>> for FlowKey {
+            #[inline]
+            fn from(tuple: Tuple<$address>) -> Self {
+                let Tuple { protocol, source_port, destination_port, .. } = tuple;
+                let (source, destination) = (tuple.source.into(), tuple.destination.into());
+                Self { protocol, source, source_port, destination, destination_port }
+            }
+        }
+
+        impl<B: AsRef<[u8]>> $packet<B> {
+            /// What forwarding reads of it.
+            #[inline]
+            pub fn meta(&self) -> PacketMeta {
+                PacketMeta {
+                    key: self.tuple().into(),
+                    quoted: self.quoted().map(Into::into),
+                    transport: self.transport(),
+                    ttl: self.ttl(),
+                    length: self.bytes().len(),
+                    dont_fragment: self.dont_fragment(),
+                    identification: self.identification().into(),
+                }
+            }
+        }
+    };
+}
+
+for_family!(Ipv4, Ipv4Addr);
+for_family!(Ipv6, Ipv6Addr);

@@ -1,4 +1,4 @@
-//! Ethernet, ARP and IPv4 with the transports that Meshgate looks into.
+//! Ethernet, ARP, IPv4 and IPv6 with the transports that Meshgate looks into.
 //!
 //! A view checks its bytes once, in `parse`. After that no accessor or rewrite can fail. A rewrite
 //! adjusts checksums, so one that was right stays right, and one that was wrong stays wrong.
@@ -8,15 +8,17 @@ pub mod checksum;
 mod ethernet;
 mod ip;
 mod ipv4;
+mod ipv6;
 mod meta;
 mod rewrite;
 mod transport;
 
 pub use arp::{ARP_BYTES, Arp, ArpOperation};
 pub use ethernet::{ETHERNET_BYTES, EtherType, Ethernet};
-pub use ip::Ip;
+pub use ip::{Ip, IpHeader};
 pub(crate) use ipv4::fill_checksum;
 pub use ipv4::{Fragment, IPV4_BYTES, Ipv4, Ipv4Header};
+pub use ipv6::{IPV6_BYTES, IPV6_MIN_MTU, Ipv6};
 pub use meta::{FlowKey, PacketMeta};
 pub use transport::{Tcp, TcpFlags, Transport, Tuple};
 
@@ -28,6 +30,8 @@ pub mod protocol {
     pub const TCP: u8 = 6;
     /// RFC 768.
     pub const UDP: u8 = 17;
+    /// RFC 4443.
+    pub const ICMPV6: u8 = 58;
 }
 
 /// ICMP types, RFC 792.
@@ -38,6 +42,36 @@ pub mod icmp {
     pub const ECHO_REQUEST: u8 = 8;
     pub const TIME_EXCEEDED: u8 = 11;
     pub const PARAMETER_PROBLEM: u8 = 12;
+
+    /// The type of a ping in `protocol`, which is ICMP or ICMPv6.
+    #[inline]
+    pub fn echo_request(protocol: u8) -> u8 {
+        if protocol == super::protocol::ICMP { ECHO_REQUEST } else { super::icmpv6::ECHO_REQUEST }
+    }
+
+    /// The type of its answer.
+    #[inline]
+    pub fn echo_reply(protocol: u8) -> u8 {
+        if protocol == super::protocol::ICMP { ECHO_REPLY } else { super::icmpv6::ECHO_REPLY }
+    }
+}
+
+/// ICMPv6 types, RFC 4443 and RFC 4861.
+#[allow(missing_docs, reason = "the RFCs' own names")]
+pub mod icmpv6 {
+    pub const UNREACHABLE: u8 = 1;
+    pub const TOO_BIG: u8 = 2;
+    pub const TIME_EXCEEDED: u8 = 3;
+    pub const PARAMETER_PROBLEM: u8 = 4;
+    pub const ECHO_REQUEST: u8 = 128;
+    pub const ECHO_REPLY: u8 = 129;
+    pub const ROUTER_SOLICITATION: u8 = 133;
+    pub const ROUTER_ADVERTISEMENT: u8 = 134;
+    pub const NEIGHBOUR_SOLICITATION: u8 = 135;
+    pub const NEIGHBOUR_ADVERTISEMENT: u8 = 136;
+    pub const REDIRECT: u8 = 137;
+    /// All the types of neighbour discovery.
+    pub const DISCOVERY: std::ops::RangeInclusive<u8> = ROUTER_SOLICITATION..=REDIRECT;
 }
 
 /// The bytes of a UDP header, and of an ICMP one.

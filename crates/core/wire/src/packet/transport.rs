@@ -1,8 +1,15 @@
 //! What a firewall and a NAT read above IP.
 
-use std::{fmt, net::Ipv4Addr, ops::BitOr};
+use std::{
+    fmt,
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    ops::BitOr,
+};
 
-use super::{BadPacket, TCP_BYTES, UDP_BYTES, array, be16, be32, icmp, ipv4, protocol};
+use super::{
+    BadPacket, Fragment, TCP_BYTES, UDP_BYTES, be16, be32, icmp, icmpv6, ipv4, ipv6::Chain,
+    protocol,
+};
 
 /// The addresses and ports that name one direction of a connection.
 ///
@@ -32,48 +39,46 @@ impl<A> Tuple<A> {
     }
 }
 
-impl Tuple {
-    /// Reads it from a checked IP header and as much of what follows as `ports` points into.
+impl<A: Copy + Into<IpAddr>> fmt::Display for Tuple<A> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let source = SocketAddr::new(self.source.into(), self.source_port);
+        let destination = SocketAddr::new(self.destination.into(), self.destination_port);
+        write!(f, "{source} > {destination} protocol {}", self.protocol)
+    }
+}
+
+/// What the checked IP headers of either family say of the bytes after them.
+#[derive(Clone, Copy)]
+pub(super) struct Layout {
+    pub protocol: u8,
+    /// Where those bytes begin.
+    pub at: usize,
+    /// A whole packet is at offset zero, and has no more.
+    pub fragment: Fragment,
+    /// The number of this family's ICMP. The other family's is a protocol like any.
+    pub icmp: u8,
+}
+
+impl Layout {
+    /// Where the source and destination ports are. TCP, UDP and ICMP need eight bytes after the IP headers.
     #[inline]
-    pub(super) fn read(packet: &[u8], ports: PortOffsets) -> Self {
-        let port = |at: Option<usize>| at.map_or(0, |at| be16(packet, at));
-        Self {
-            protocol: packet[9],
-            source: array::<4>(packet, 12).into(),
-            source_port: port(ports.source),
-            destination: array::<4>(packet, 16).into(),
-            destination_port: port(ports.destination),
+    pub fn ports(self, packet: &[u8]) -> [Option<usize>; 2] {
+        let Self { at, icmp, .. } = self;
+        match self.protocol {
+            _ if self.fragment.offset != 0 => [None, None],
+            protocol::TCP | protocol::UDP => [Some(at), Some(at + 2)],
+            it if it == icmp && packet[at] == icmp::echo_request(it) => [Some(at + 4), None],
+            it if it == icmp && packet[at] == icmp::echo_reply(it) => [None, Some(at + 4)],
+            _ => [None, None],
         }
     }
-}
 
-impl fmt::Display for Tuple {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { protocol, source, source_port, destination, destination_port } = self;
-        write!(f, "{source}:{source_port} > {destination}:{destination_port} protocol {protocol}")
-    }
-}
-
-/// Where a packet keeps its ports, from the start of its IP header.
-#[derive(Clone, Copy, Default)]
-pub(super) struct PortOffsets {
-    pub source: Option<usize>,
-    pub destination: Option<usize>,
-}
-
-impl PortOffsets {
-    /// Needs a checked IP header and, for TCP, UDP and ICMP, eight bytes after it.
     #[inline]
-    pub fn of(packet: &[u8]) -> Self {
-        let at = ipv4::header_len(packet);
-        let (source, destination) = match packet[9] {
-            _ if ipv4::fragment_offset(packet) != 0 => (None, None),
-            protocol::TCP | protocol::UDP => (Some(at), Some(at + 2)),
-            protocol::ICMP if packet[at] == icmp::ECHO_REQUEST => (Some(at + 4), None),
-            protocol::ICMP if packet[at] == icmp::ECHO_REPLY => (None, Some(at + 4)),
-            _ => (None, None),
-        };
-        Self { source, destination }
+    pub fn tuple<A>(self, packet: &[u8], (source, destination): (A, A)) -> Tuple<A> {
+        let port = |at: Option<usize>| at.map_or(0, |at| be16(packet, at));
+        let [from, to] = self.ports(packet);
+        let (source_port, destination_port) = (port(from), port(to));
+        Tuple { protocol: self.protocol, source, source_port, destination, destination_port }
     }
 }
 
@@ -141,7 +146,7 @@ pub enum Transport {
         /// Its code.
         code: u8,
     },
-    /// An ICMP error: unreachable, time exceeded or parameter problem.
+    /// An ICMP error: unreachable, too big, time exceeded or parameter problem.
     IcmpError {
         /// Its type.
         kind: u8,
@@ -155,28 +160,32 @@ pub enum Transport {
 }
 
 impl Transport {
-    /// Whether it is an echo request.
+    /// The bytes of its header.
     #[inline]
-    pub fn is_ping(self) -> bool {
-        matches!(self, Self::Icmp { kind: icmp::ECHO_REQUEST, .. })
+    pub fn header_len(self) -> usize {
+        match self {
+            Self::Tcp(tcp) => tcp.header_len.into(),
+            Self::Udp | Self::Icmp { .. } | Self::IcmpError { .. } => UDP_BYTES,
+            Self::Other | Self::LaterFragment => 0,
+        }
     }
 
-    /// Checks what follows the header of a checked IP packet.
-    pub(super) fn parse(packet: &[u8]) -> Result<Self, BadPacket> {
-        let body = &packet[ipv4::header_len(packet)..];
-        let (offset, whole) = (ipv4::fragment_offset(packet), !ipv4::more_fragments(packet));
-        match packet[9] {
+    /// Checks what follows the headers of a checked IP packet.
+    #[inline]
+    pub(super) fn parse(packet: &[u8], layout: Layout) -> Result<Self, BadPacket> {
+        let (body, Fragment { offset, more }) = (&packet[layout.at..], layout.fragment);
+        match layout.protocol {
             protocol::TCP if (1..TCP_BYTES).contains(&offset) => Err(BadPacket::Fragment),
             _ if offset != 0 => Ok(Self::LaterFragment),
             protocol::TCP => parse_tcp(body),
-            protocol::UDP | protocol::ICMP if body.len() < UDP_BYTES => Err(BadPacket::Truncated),
+            other if other != protocol::UDP && other != layout.icmp => Ok(Self::Other),
+            _ if body.len() < UDP_BYTES => Err(BadPacket::Truncated),
             protocol::UDP => match usize::from(be16(body, 4)) {
                 length if length < UDP_BYTES => Err(BadPacket::Field),
-                length if whole && length > body.len() => Err(BadPacket::Truncated),
+                length if !more && length > body.len() => Err(BadPacket::Truncated),
                 _ => Ok(Self::Udp),
             },
-            protocol::ICMP => parse_icmp(body, whole),
-            _ => Ok(Self::Other),
+            _ => parse_icmp(body, layout.icmp == protocol::ICMP, !more),
         }
     }
 }
@@ -212,20 +221,27 @@ fn timestamp(mut options: &[u8]) -> Option<u32> {
     }
 }
 
-fn parse_icmp(body: &[u8], whole: bool) -> Result<Transport, BadPacket> {
+fn parse_icmp(body: &[u8], is_ipv4: bool, whole: bool) -> Result<Transport, BadPacket> {
     let (kind, code) = (body[0], body[1]);
-    if ![icmp::UNREACHABLE, icmp::TIME_EXCEEDED, icmp::PARAMETER_PROBLEM].contains(&kind) {
+    let is_error = match is_ipv4 {
+        true => [icmp::UNREACHABLE, icmp::TIME_EXCEEDED, icmp::PARAMETER_PROBLEM].contains(&kind),
+        false => (icmpv6::UNREACHABLE..=icmpv6::PARAMETER_PROBLEM).contains(&kind),
+    };
+    if !is_error {
         return Ok(Transport::Icmp { kind, code });
     }
     if !whole {
         return Err(BadPacket::Fragment);
     }
     let quote = &body[UDP_BYTES..];
-    let header_len = ipv4::check_header(quote)?;
+    let quoted = match is_ipv4 {
+        true => ipv4::check_header(quote).map(|_| ipv4::layout(quote))?,
+        false => Chain::parse(quote)?.layout(quote),
+    };
     // RFC 792 promises eight bytes more, which hold any ports. Other protocols may have had fewer.
-    let has_ports = ipv4::fragment_offset(quote) == 0
-        && [protocol::TCP, protocol::UDP, protocol::ICMP].contains(&quote[9]);
-    if has_ports && quote.len() < header_len + UDP_BYTES {
+    let has_ports = quoted.fragment.offset == 0
+        && [protocol::TCP, protocol::UDP, quoted.icmp].contains(&quoted.protocol);
+    if has_ports && quote.len() < quoted.at + UDP_BYTES {
         return Err(BadPacket::Truncated);
     }
     Ok(Transport::IcmpError { kind, code })

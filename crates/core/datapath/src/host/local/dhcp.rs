@@ -47,7 +47,8 @@ fn lease<'a>(Request { view, resolvers, .. }: &Request<'a>) -> Option<Lease<'a>>
 }
 
 fn answer(request: &Request, _: &mut Vec<SideEffect>) -> Verdict {
-    let message = request.frame.ip.as_ref().and_then(|Ip::V4(it)| dhcp::Request::parse(it));
+    let Some(Ip::V4(packet)) = &request.frame.ip else { return DropReason::Malformed.into() };
+    let message = dhcp::Request::parse(packet);
     let Some((message, lease)) = message.zip(lease(request)) else {
         return DropReason::Malformed.into();
     };

@@ -14,12 +14,11 @@ use crate::{
 
 /// A packet for one of a router's own addresses.
 pub fn router(port: ObjectRef, link: Ethernet, packet: Ip<&[u8]>) -> Verdict {
-    let Ip::V4(ipv4) = packet;
     let reply = match packet.transport() {
         Transport::Udp | Transport::Tcp(_) => {
             error(port, link, packet.destination(), IcmpError::PortUnreachable, packet)
         }
-        _ => build(|out| services::echo_reply(out, backwards(link), ipv4))
+        _ => build(|out| services::echo_reply(out, backwards(link), packet))
             .map(|frame| Reply { port, frame: frame.into() }),
     };
     if reply.is_some() { Verdict::Local(reply) } else { DropReason::Unsupported.into() }
@@ -31,18 +30,14 @@ pub fn error(
     link: Ethernet,
     from: IpAddr,
     error: IcmpError,
-    Ip::V4(cause): Ip<&[u8]>,
+    cause: Ip<&[u8]>,
 ) -> Option<Reply> {
     let frame = build(|out| services::icmp_error(out, backwards(link), from, error, cause))?;
     Some(Reply { port, frame: frame.into() })
 }
 
 /// The same for a packet that came from the outside, and has not been translated.
-pub fn error_for_outside(
-    from: IpAddr,
-    error: IcmpError,
-    Ip::V4(cause): Ip<&[u8]>,
-) -> Option<Vec<u8>> {
+pub fn error_for_outside(from: IpAddr, error: IcmpError, cause: Ip<&[u8]>) -> Option<Vec<u8>> {
     let link = Ethernet::ipv4(Mac::default(), Mac::default());
     build(|out| services::icmp_error(out, link, from, error, cause))
 }
