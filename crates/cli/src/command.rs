@@ -84,6 +84,8 @@ pub enum Command {
     Api(Box<meshgate_api::Args>),
     /// Run a relay
     Relay(meshgate_relay::Args),
+    /// Serve metadata and DNS to one host's guests
+    Proxy(meshgate_proxy::Args),
 
     /// Start a cluster, play a workload file against it, and report
     Bench,
@@ -123,6 +125,7 @@ impl Command {
             Self::StoreGuard(args) => meshgate_store::write_guard(&args)?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),
+            Self::Proxy(_) => bail!("a proxy must start before the runtime does"),
             Self::Completion { shell } => print_completion(shell, Cli::command())?.into(),
         })
     }

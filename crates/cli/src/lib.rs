@@ -23,6 +23,12 @@ pub fn main() -> Exit {
         return exit::report(Err(error));
     }
     let cli = command::Cli::parse();
+    if let command::Command::Proxy(args) = cli.command {
+        let proxy = meshgate_proxy::Proxy::prepare();
+        return run_on(Some(1), &cli.log, async {
+            Ok(tokio::spawn(proxy?.run(args)).await??.into())
+        });
+    }
     let threads = matches!(cli.command, command::Command::StoreGuard(_)).then_some(1);
     run_on(threads, &cli.log, cli.command.run())
 }

@@ -100,6 +100,10 @@ reasons! {
     Protected = "protected",
     /// The gateway is not enrolled, or cannot prove its config current.
     OutOfService = "out_of_service",
+    /// It is for the host's proxy, which is not running or does not keep up.
+    NoProxy = "no_proxy",
+    /// Its port or its tenant has sent the proxy its share of frames.
+    ProxyQuota = "proxy_quota",
     /// No gateway is known.
     NoGateway = "no_gateway",
     /// It has been passed on once, or would go back to where it came from.

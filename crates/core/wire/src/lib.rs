@@ -8,6 +8,7 @@ pub mod offload;
 pub mod operator;
 pub mod packet;
 pub mod pcap;
+pub mod proxy;
 pub mod stream;
 pub mod tunnel;
 pub mod vm;

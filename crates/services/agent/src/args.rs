@@ -89,6 +89,11 @@ pub struct Args {
     /// Where hypervisors report how each guest has started; in memory, and outside the other folders
     #[arg(long, help_heading = "Host", value_name = "DIR", default_value = runs::DEFAULT_FOLDER)]
     pub runs: PathBuf,
+
+    /// Give guests metadata and DNS, by way of the `meshgate proxy` that connects to this Unix socket
+    #[arg(long, help_heading = "Host", value_name = "PATH", env = "MESHGATE_PROXY_SOCKET")]
+    pub proxy_socket: Option<PathBuf>,
+
     /// The name servers that DHCP announces on subnets without dns_nameservers; give every host the same
     #[arg(long, help_heading = "Host", value_name = "IP,...", value_delimiter = ',')]
     #[arg(value_parser = meshgate_input::value::<Ipv4Addr>)]
@@ -249,6 +254,7 @@ impl Args {
             ensure!(has_outside, "a gateway needs --outside-tun or --outside-listen");
             ensure!(!has_vms, "--taps and --vm-listen need --role host");
             ensure!(self.dns_servers.is_empty(), "--dns-servers needs --role host");
+            ensure!(self.proxy_socket.is_none(), "--proxy-socket needs --role host");
         }
         Ok(())
     }

@@ -11,6 +11,8 @@ use meshgate_launcher::{Cluster, Launch, User};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::proxies::ProxyProcess;
+
 const CLOUDS_FILE: &str = "clouds.yaml";
 
 /// Enough for a test outside this code to use the cluster, and to kill and restart its parts.
@@ -23,6 +25,8 @@ pub struct Manifest {
     /// The id of the external network.
     pub public_network: String,
     pub processes: Vec<Process>,
+    #[serde(default)]
+    pub proxies: Vec<ProxyProcess>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,7 +43,7 @@ impl Manifest {
     }
 
     /// Writes both files. The manifest comes last, because it tells that the cluster is ready.
-    pub(super) async fn publish(cluster: &Cluster) -> Result<Self> {
+    pub(super) async fn publish(cluster: &Cluster, proxies: Vec<ProxyProcess>) -> Result<Self> {
         let options = cluster.options();
         let users = User::all(&options.secret);
         let process =
@@ -56,6 +60,7 @@ impl Manifest {
             },
             public_network: cluster.public_network().await?,
             processes: cluster.processes().filter_map(process).collect(),
+            proxies,
         };
         let clouds: String = users.iter().map(|user| manifest.cloud(user)).collect();
         write_private(&options.dir.join(CLOUDS_FILE), &format!("clouds:\n{clouds}"))?;

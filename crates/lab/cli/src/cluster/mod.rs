@@ -3,6 +3,7 @@
 mod down;
 mod lock;
 mod manifest;
+mod proxies;
 mod settings;
 mod up;
 

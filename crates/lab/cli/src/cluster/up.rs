@@ -10,6 +10,7 @@ use meshgate_cli::local_cluster::SECRET_FILE;
 use meshgate_launcher::{Cluster, Options, Secret};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::proxies::Proxies;
 use super::settings::{self, Size};
 use super::{Manifest, lock};
 
@@ -38,7 +39,7 @@ pub struct UpArgs {
     /// Serve the API over plain HTTP
     #[arg(long)]
     no_tls: bool,
-    /// Let hosts attach VMs by TAP device too (needs root)
+    /// Let hosts attach VMs by TAP device too, and serve them metadata and DNS (needs root)
     #[arg(long)]
     taps: bool,
     /// Give the gateways TUN devices NAME0, NAME1, ... as their outside (needs root)
@@ -80,6 +81,7 @@ pub async fn up(args: UpArgs) -> Result<()> {
     let options = Options {
         tls: !args.no_tls,
         taps: args.taps,
+        proxies: args.taps,
         outside_tun: args.outside_tun,
         dns_servers: args.dns_servers,
         agent_metrics: true,
@@ -99,7 +101,8 @@ pub async fn up(args: UpArgs) -> Result<()> {
 async fn serve(options: Options) -> Result<()> {
     let mut exits = signal(SignalKind::child())?;
     let cluster = Cluster::start(options).await?;
-    let manifest = Manifest::publish(&cluster).await?;
+    let proxies = Proxies::start(&cluster).await?;
+    let manifest = Manifest::publish(&cluster, proxies.processes()).await?;
     println!("{}\n\nCtrl-C or `meshgate down` stops it.", manifest.welcome(&cluster.options().dir));
     while exits.recv().await.is_some() {
         cluster.crashes().iter().for_each(|crash| tracing::warn!("{crash}"));

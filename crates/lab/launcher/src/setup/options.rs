@@ -59,6 +59,8 @@ pub struct Options {
     pub tls: bool,
     /// Whether hosts also attach VMs by TAP device.
     pub taps: bool,
+    /// Whether hosts listen for a proxy, which the caller starts.
+    pub proxies: bool,
     /// Gateway `i` reaches the outside by the TUN device with this name plus `i`, not by socket.
     pub outside_tun: Option<String>,
     /// The hosts' default name servers.
@@ -100,6 +102,7 @@ impl Options {
             start_timeout: Duration::from_secs(120),
             tls: true,
             taps: false,
+            proxies: false,
             outside_tun: None,
             dns_servers: Vec::new(),
             rings: false,

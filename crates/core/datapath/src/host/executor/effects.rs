@@ -68,6 +68,11 @@ impl Executor {
             SideEffect::CutFlow(slot, side) => cut_flow(&mut self.flows, slot, side, *now),
             SideEffect::RemoveFlow(slot) => self.flows.remove(self.flows.at(slot)),
             SideEffect::ReportToVm(Reply { port, frame }) => output.deliver(port, &frame, sink),
+            SideEffect::ToProxy(Reply { port, frame }) => {
+                if let Err(reason) = sink.send_to_proxy(port, frame.into_vec()) {
+                    output.stats.drops.count(reason);
+                }
+            }
             SideEffect::ReportOutside(header, frame) => {
                 if let Some(gateway) = self.gateways.choose(Expectation::None, *now) {
                     output.tunnel(config, gateway, &header, &frame, sink);

@@ -39,10 +39,15 @@ fn spare_mac(request: &Request, address: Ipv4Addr) -> Mac {
 }
 
 /// That of the port's first address with DHCP on.
-fn lease<'a>(Request { view, resolvers, .. }: &Request<'a>) -> Option<Lease<'a>> {
+fn lease<'a>(Request { view, settings, .. }: &Request<'a>) -> Option<Lease<'a>> {
     let (port, mtu) = (view.port, view.tenant.mtu(view.port.network)?);
     port.fixed_ips.iter().find_map(|ip| {
-        Lease::new(port, (ip.address, view.tenant.subnet(ip.subnet, port.network)?), mtu, resolvers)
+        Lease::new(
+            port,
+            (ip.address, view.tenant.subnet(ip.subnet, port.network)?),
+            mtu,
+            &settings.resolvers,
+        )
     })
 }
 

@@ -3,13 +3,13 @@
 pub mod arp;
 mod dhcp;
 pub mod icmp;
-
-use std::net::Ipv4Addr;
+pub mod proxy;
 
 use meshgate_model::ObjectRef;
 use meshgate_wire::packet::{EtherType, Ethernet, Ip};
 
 use super::{
+    Settings,
     verdict::{Reply, SideEffect, Verdict},
     view::Frame,
 };
@@ -21,8 +21,7 @@ pub struct Request<'a> {
     pub view: &'a View<'a>,
     pub link: Ethernet,
     pub frame: &'a Frame<'a>,
-    /// The operator's, for a subnet that names none.
-    pub resolvers: &'a [Ipv4Addr],
+    pub settings: &'a Settings,
 }
 
 /// Takes a VM's frames ahead of the pipeline, so its port's groups have no say.
@@ -38,6 +37,7 @@ pub fn classify(request: &Request) -> Option<&'static Service> {
     match (request.link.ether_type, &request.frame.ip) {
         (EtherType::ARP, _) => Some(&arp::SERVICE),
         (_, Some(Ip::V4(packet))) if dhcp::takes(request, packet.view()) => Some(&dhcp::SERVICE),
+        (_, Some(packet)) if request.settings.has_proxy => proxy::service_for(packet.destination()),
         _ => None,
     }
 }

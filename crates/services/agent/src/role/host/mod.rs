@@ -1,23 +1,26 @@
 //! A host: the datapath between its VMs and the tunnel.
 
 mod guests;
+mod proxy;
 
 use std::{io, net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{
-    Arrival, FlowCursor, FlowPage, Host, Settings, Sink,
+    Arrival, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
     overload::{Authenticated, Load},
 };
 use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
     digest::Digests,
+    proxy::ProxyTrouble,
     stream::{Devices, FromAgent, Update, Want},
     tunnel::{Outgoing, Sealed},
     vm::VmDatagram,
 };
 use mio::Registry;
 
+pub use self::proxy::Proxy;
 use super::{Edge, Inspect, Origin, Role, Uplink, vms::Vms};
 use crate::{
     Args,
@@ -46,7 +49,8 @@ impl HostShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         let mut vms = Vms::open(args, folders, registry)?;
         let (name, resolvers) = (args.name.clone(), args.dns_servers.clone());
-        let settings = Settings { name, seed: rand::random(), resolvers };
+        let settings =
+            Settings { name, seed: rand::random(), resolvers, has_proxy: vms.proxy.is_some() };
         let memory = folders.flow_memory(args.flow_table_mib << 20)?;
         // Before the datapath converts the memory, so that a kill in between loses nothing.
         if memory.is_of_release_0_2() {
@@ -84,6 +88,10 @@ impl Role for HostShell {
     fn edge(&mut self, source: Source, now: Duration) -> Option<Edge> {
         match source {
             Source::EdgeSocket => Some(Edge::Socket(self.vms.socket.as_ref()?.handle())),
+            Source::Proxy => {
+                self.vms.proxy.as_mut()?.stream.is_ready = true;
+                None
+            }
             Source::Device(number) => {
                 let device = self.vms.taps.as_mut()?.readable(number)?;
                 Some(Edge::Device(number, device.clone()))
@@ -180,7 +188,9 @@ impl Role for HostShell {
 
     fn next_deadline(&self) -> Option<Duration> {
         let taps = self.vms.taps.as_ref().and_then(Taps::next_deadline);
-        self.host.next_deadline().into_iter().chain(taps).min()
+        let proxy =
+            self.vms.proxy.as_ref().and_then(|it| it.stream.is_ready.then_some(Duration::ZERO));
+        self.host.next_deadline().into_iter().chain(taps).chain(proxy).min()
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
@@ -189,6 +199,7 @@ impl Role for HostShell {
             .iter_mut()
             .for_each(|taps| taps.on_timer(now, |port| self.host.earlier_runs(port)));
         self.follow_guests(now, uplink);
+        self.read_proxy(now, uplink);
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
     }
 
@@ -203,6 +214,7 @@ impl Role for HostShell {
     fn flush(&mut self) {
         self.vms.taps.iter_mut().for_each(Taps::flush);
         self.vms.socket.iter_mut().for_each(VmSocket::flush);
+        self.vms.proxy.iter_mut().for_each(|proxy| proxy.stream.flush());
     }
 }
 
@@ -237,6 +249,10 @@ impl Inspect for HostShell {
 
     fn is_hook_missing(&self) -> bool {
         self.vms.taps.as_ref().is_some_and(Taps::is_hook_missing)
+    }
+
+    fn proxy_trouble(&self, now: Duration) -> ProxyTrouble {
+        self.vms.proxy.as_ref().map(|proxy| proxy.trouble(now)).unwrap_or_default()
     }
 
     fn port_without_run(&self) -> Option<ObjectRef> {
@@ -276,6 +292,11 @@ impl Inspect for HostShell {
             "Ports that have no NAT, because nothing has reported how their guest started",
             self.host.ports_without_run().count() as u64,
         );
+        counters.gauge(
+            "proxy_down",
+            "1 if this host should have a proxy, and has not heard from it for 5 s",
+            self.proxy_trouble(now).is_down.into(),
+        );
         if let Some(socket) = &self.vms.socket {
             socket.losses().report(&mut counters);
         }
@@ -286,7 +307,9 @@ impl Inspect for HostShell {
     }
 
     fn trace(&mut self, query: &TraceQuery, now: Duration) -> Trace {
-        self.vms.check_trace(query, self.host.trace(query, now))
+        let mut trace = self.host.trace(query, now);
+        self.vms.proxy.iter().for_each(|proxy| proxy.check_trace(&mut trace, now));
+        self.vms.check_trace(query, trace)
     }
 
     fn flows(
@@ -315,6 +338,10 @@ impl Sink for Outputs<'_> {
 
     fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
         self.uplink.tunnel.send(to, packet);
+    }
+
+    fn send_to_proxy(&mut self, port: ObjectRef, frame: Vec<u8>) -> Result<(), DropReason> {
+        self.vms.proxy.as_mut().ok_or(DropReason::NoProxy)?.send_frame(port, frame, self.now)
     }
 
     fn want(&mut self, want: Want) {

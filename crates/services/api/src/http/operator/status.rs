@@ -265,6 +265,18 @@ fn warnings(status: &Status, blame: &Blame) -> impl Iterator<Item = String> + us
             "running libvirt without Meshgate's hook, so new guests have no NAT and new bindings \
              fail; install it as docs/operating/hypervisors.md says",
         ),
+        name(
+            hosts.iter().filter(|it| it.warnings.proxy.is_down),
+            "proxy down, so guests get no metadata and no DNS; start meshgate-proxy",
+        ),
+        name(
+            hosts.iter().filter(|it| it.warnings.proxy.reaches_no_api),
+            "proxy reaching no API server, so guests get no metadata; check its --metadata-servers",
+        ),
+        name(
+            hosts.iter().filter(|it| it.warnings.proxy.reaches_no_forwarder),
+            "proxy reaching no name server, so guests resolve no outside name; check its --dns-forwarders",
+        ),
         unreported_guests(hosts),
     ];
     let cuts = blame.cuts.iter().take(MAX_NAMES).map(|(from, to)| format!("{from} to {to}"));

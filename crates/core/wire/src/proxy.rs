@@ -1,0 +1,163 @@
+//! The stream between a host's agent and its proxy, on a Unix socket. It is framed like a [relay's](crate::stream).
+
+use std::{
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    ops::RangeInclusive,
+    time::Duration,
+};
+
+use meshgate_model::ObjectRef;
+use meshgate_schema::Schema;
+use serde::{Deserialize, Serialize};
+
+/// Where every guest finds one of its host's services.
+#[derive(Clone, Copy, Debug)]
+pub struct ServiceAddress(pub Ipv4Addr, pub Ipv6Addr);
+
+impl ServiceAddress {
+    /// Whether `address` is either of the two.
+    #[inline]
+    pub fn is(self, address: IpAddr) -> bool {
+        address == self.0 || address == self.1
+    }
+}
+
+/// The metadata service, as in every OpenStack cloud.
+pub const METADATA: ServiceAddress = ServiceAddress(
+    Ipv4Addr::new(169, 254, 169, 254),
+    Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0xa9fe, 0xa9fe),
+);
+
+/// Its TCP port.
+pub const METADATA_PORT: u16 = 80;
+
+/// The resolver. It has an address of its own, because guests keep their containers from the other.
+pub const RESOLVER: ServiceAddress = ServiceAddress(
+    Ipv4Addr::new(169, 254, 169, 253),
+    Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0xa9fe, 0xa9fd),
+);
+
+/// Its UDP and TCP port.
+pub const DNS_PORT: u16 = 53;
+
+/// The source ports of the connections that the proxy opens to guests.
+pub const CLIENT_PORTS: RangeInclusive<u16> = 61_000..=65_535;
+
+/// The longest message.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+
+/// How often the proxy sends [`FromProxy::Health`].
+pub const HEALTH_PERIOD: Duration = Duration::from_secs(1);
+
+/// From the agent.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub enum ToProxy {
+    /// An Ethernet frame from this port's guest, which may use its source addresses.
+    #[schema(1)]
+    Frame(ObjectRef, Vec<u8>),
+    /// The reply to the [`FromProxy::Lookup`] with this number.
+    #[schema(2)]
+    Found(u64, Found),
+    /// A message from a newer release, which may be ignored.
+    #[schema(unknown)]
+    Unknown,
+}
+
+/// From the proxy.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub enum FromProxy {
+    /// An Ethernet frame for this port's guest.
+    #[schema(1)]
+    Frame(ObjectRef, Vec<u8>),
+    /// A question about a tenant's names.
+    #[schema(2)]
+    Lookup(Lookup),
+    /// It is running.
+    #[schema(3)]
+    Health(ProxyTrouble),
+    /// A message from a newer release, which may be ignored.
+    #[schema(unknown)]
+    Unknown,
+}
+
+/// What keeps a host's proxy from serving its guests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema, Serialize, Deserialize)]
+#[schema(skip_unknown)]
+#[serde(default)]
+pub struct ProxyTrouble {
+    /// The agent has not heard from it for seconds.
+    #[schema(1)]
+    pub is_down: bool,
+    /// No API server answered its last request for metadata.
+    #[schema(2)]
+    pub reaches_no_api: bool,
+    /// No forwarder answers it.
+    #[schema(3)]
+    pub reaches_no_forwarder: bool,
+}
+
+/// A guest's question, as far as its host's config can answer it.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Lookup {
+    /// To put in the reply.
+    #[schema(1)]
+    pub number: u64,
+    /// The guest's.
+    #[schema(2)]
+    pub port: ObjectRef,
+    /// What it asks about.
+    #[schema(3)]
+    pub question: Question,
+}
+
+/// What a guest asks about.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub enum Question {
+    /// A name in lower case, without the final dot.
+    #[schema(1)]
+    Name(String),
+    /// An address, whose name it wants.
+    #[schema(2)]
+    Address(IpAddr),
+}
+
+/// What the config says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Found {
+    /// Whose name or address it is.
+    #[schema(1)]
+    pub owner: Owner,
+    /// The addresses of a name.
+    #[schema(2)]
+    pub addresses: Vec<IpAddr>,
+    /// The name of an address, without the final dot.
+    #[schema(3)]
+    pub name: Option<String>,
+    /// The largest IP packet that reaches the guest.
+    #[schema(4)]
+    pub mtu: u16,
+}
+
+/// Whose a name or an address is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub enum Owner {
+    /// The agent cannot say: the guest has left, or too many of its tenant's lookups wait.
+    #[default]
+    #[schema(1)]
+    Undecided,
+    /// The tenant's.
+    #[schema(2)]
+    Tenant,
+    /// Only the tenant could have it, and does not.
+    #[schema(3)]
+    Nobody,
+    /// Another server may know.
+    #[schema(4)]
+    Outside,
+}

@@ -1,0 +1,112 @@
+//! Joins the datapath to the host's proxy, which serves metadata and DNS.
+
+use std::{mem, time::Duration};
+
+use anyhow::Context;
+use meshgate_datapath::{DropReason, ProxyShares};
+use meshgate_model::ObjectRef;
+use meshgate_wire::{
+    admin::{Trace, TraceOutcome, TraceStep},
+    proxy::{FromProxy, HEALTH_PERIOD, MAX_MESSAGE_BYTES, ProxyTrouble, ToProxy},
+    stream::take_message,
+};
+use mio::Registry;
+
+use super::{HostShell, Outputs};
+use crate::{Args, clock, net::ProxyStream, role::Uplink};
+
+/// A proxy that has missed this many reports of its health is reported as down.
+const MISSED_REPORTS: u32 = 5;
+
+pub struct Proxy {
+    pub stream: ProxyStream,
+    shares: ProxyShares,
+    reported: ProxyTrouble,
+    /// When that was, or when the agent started.
+    reported_at: Duration,
+}
+
+impl Proxy {
+    pub fn open(args: &Args, registry: &Registry) -> anyhow::Result<Option<Box<Self>>> {
+        let Some(path) = &args.proxy_socket else { return Ok(None) };
+        let stream = ProxyStream::listen(path, registry).with_context(|| {
+            format!("cannot listen on {}; choose another --proxy-socket", path.display())
+        })?;
+        let (shares, reported) = Default::default();
+        Ok(Some(Box::new(Self { stream, shares, reported, reported_at: clock::now() })))
+    }
+
+    pub fn send_frame(
+        &mut self,
+        port: ObjectRef,
+        frame: Vec<u8>,
+        now: Duration,
+    ) -> Result<(), DropReason> {
+        if !self.stream.has_room() {
+            return Err(DropReason::NoProxy);
+        }
+        if !self.shares.take(port, now) {
+            return Err(DropReason::ProxyQuota);
+        }
+        self.stream.send(&ToProxy::Frame(port, frame));
+        Ok(())
+    }
+
+    pub fn trouble(&self, now: Duration) -> ProxyTrouble {
+        match now > self.reported_at + MISSED_REPORTS * HEALTH_PERIOD {
+            true => ProxyTrouble { is_down: true, ..ProxyTrouble::default() },
+            false => self.reported,
+        }
+    }
+
+    /// The datapath does not know whether the proxy runs. This ends its trace in a drop if it does not.
+    pub fn check_trace(&self, trace: &mut Trace, now: Duration) {
+        let is_for_proxy = trace.steps.last().is_some_and(|step| step.stage == "proxy");
+        if is_for_proxy && (!self.stream.has_room() || self.trouble(now).is_down) {
+            let detail = "it does not answer; start `meshgate proxy` on this host".into();
+            trace.steps.push(TraceStep { stage: "proxy".into(), detail, object: None });
+            trace.outcome = TraceOutcome::Dropped { reason: DropReason::NoProxy.name().into() };
+        }
+    }
+}
+
+impl HostShell {
+    /// Handles a bounded number of the proxy's messages.
+    pub(super) fn read_proxy(&mut self, now: Duration, uplink: &mut Uplink) {
+        let Some(proxy) = self.vms.proxy.as_mut().filter(|it| it.stream.is_ready) else { return };
+        if proxy.stream.accept() {
+            tracing::info!("a proxy has connected");
+        }
+        proxy.stream.read();
+        let (mut inbox, mut taken) = (mem::take(&mut proxy.stream.inbox), 0);
+        let ending = loop {
+            match take_message(&inbox[taken..], MAX_MESSAGE_BYTES) {
+                Ok(Some((message, length))) => {
+                    self.hear_proxy(message, now, uplink);
+                    taken += length;
+                }
+                ending => break ending.map(drop),
+            }
+        };
+        inbox.drain(..taken);
+        let Some(proxy) = &mut self.vms.proxy else { return };
+        proxy.stream.inbox = inbox;
+        if let Err(error) = ending {
+            tracing::warn!(%error, "closing the stream to the proxy");
+            proxy.stream.close();
+        }
+    }
+
+    fn hear_proxy(&mut self, message: FromProxy, now: Duration, uplink: &mut Uplink) {
+        let mut out = Outputs { vms: &mut self.vms, uplink, now };
+        match message {
+            FromProxy::Frame(port, frame) => self.host.from_proxy(port, &frame, now, &mut out),
+            FromProxy::Health(trouble) => {
+                if let Some(proxy) = &mut out.vms.proxy {
+                    (proxy.reported, proxy.reported_at) = (trouble, now);
+                }
+            }
+            FromProxy::Lookup(_) | FromProxy::Unknown => {}
+        }
+    }
+}
