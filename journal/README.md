@@ -35,6 +35,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [keeper](keeper.md): keeping an old disk from voting.
 - [dead-member](dead-member.md): letting a store member reboot while another is dead.
 - [reboots](reboots.md): forwarding after a reboot without the store, and without a leak.
+- [forced-start](forced-start.md): what a forced store member may outvote, and the case that no member can tell.
 - [three-rules](three-rules.md): why a rebooted agent now waits, and an epoch waits for every gateway, in place of witnesses and fencing.
 - [config-disk](config-disk.md): forwarding and applying changes while a disk is full, read-only or stalled.
 - [shares](shares.md): keeping one tenant from filling the store, an API server or the public pool; logins.

@@ -63,6 +63,32 @@ async fn a_reboot_beside_a_dead_member_waits_for_it_or_for_an_operator_and_loses
     writer.check().await;
 }
 
+/// The last writes are on A, which is gone, on C, and on B before its disk goes back. So most disks are current.
+#[tokio::test]
+async fn an_old_disk_that_is_forced_does_not_outvote_a_waiting_member_that_has_the_writes() {
+    let (mut members, mut writer) = degraded(5, &[3, 4]).await;
+    members.copy_disk(B);
+    writer.save(3).await;
+    [A, B, C].into_iter().for_each(|member| members.power_off(member));
+    members.put_copy_back(B);
+    [B, C, 3, 4].into_iter().for_each(|member| {
+        members.clear_log(member);
+        members.start(member);
+    });
+    is_held_back(&members, B, &writer).await;
+    is_held_back(&members, C, &writer).await;
+    members.says(3, "starting etcd").await;
+    members.says(4, "starting etcd").await;
+
+    let refused = members.vouch(B, &[]).await;
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("m2 ("), "{refused:?}");
+    assert!(!refused.status.success() && !members.log(B).contains("starting etcd"));
+    assert!(members.vouch(C, &[]).await.status.success());
+    members.serving(&[B, C, 3, 4]).await;
+    writer.save(1).await;
+    writer.check().await;
+}
+
 #[tokio::test]
 async fn one_of_five_that_reboots_while_two_are_dead_waits_for_one_of_them() {
     let (mut members, mut writer) = degraded(5, &[3, 4]).await;

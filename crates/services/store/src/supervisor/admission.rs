@@ -44,7 +44,7 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
             me: supervisor.config.me,
             reports,
             others_have_majority: majority.is_some(),
-            forced: forced.is_some(),
+            forced,
             stalled: all_reported_at.is_some_and(|at| at.elapsed() > election * STALLED_AFTER),
         };
         let (config, reports) = (&supervisor.config, &situation.reports);
@@ -64,6 +64,10 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
             (Decision::Start, None) if forced == Some(ForceStart::Alone) => Ok(Launch::Alone),
             _ if supervisor.data.lock().must_start_alone() => {
                 Err(advice::interrupted_alone(config))
+            }
+            (Decision::Refuse { ahead }, _) => {
+                supervisor.refuse_force_start(&advice::force_first(config, ahead));
+                continue;
             }
             (Decision::Wait(wait), _) => Err(advice::held_back(config, &wait, reports)),
             (decision, None) => claim(supervisor, situation, decision).await,

@@ -80,3 +80,12 @@ pub(super) fn interrupted_alone(config: &Config) -> String {
         force_start(config, config.me)
     )
 }
+
+pub(super) fn force_first(config: &Config, ahead: usize) -> String {
+    let member = &config.args.members[ahead];
+    format!(
+        "{} ({}) has a longer log, and must be part of the majority; force it instead if it waits, or stop it \
+         to give up its writes",
+        member.name, member.address
+    )
+}

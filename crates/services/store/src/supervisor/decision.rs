@@ -11,6 +11,8 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+use super::state::ForceStart;
+
 /// An entry of the Raft log. The order is the one that elections use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Position {
@@ -85,8 +87,8 @@ pub(super) struct Situation {
     pub reports: Vec<Option<Report>>,
     /// A majority confirmed a read while this member was not running.
     pub others_have_majority: bool,
-    /// An operator has said that this disk is current, with `meshgate force-start`.
-    pub forced: bool,
+    /// What an operator has said of this disk, with `meshgate force-start`.
+    pub forced: Option<ForceStart>,
     /// Those picked to go first have had time to elect a leader and have not. One of them may
     /// have lost its vote since its disk was written.
     pub stalled: bool,
@@ -99,6 +101,10 @@ pub(super) enum Decision {
     /// Take part in the birth of the cluster.
     Found,
     Start,
+    /// Do not obey the operator: the members that then run could elect a leader without this one's longer log.
+    Refuse {
+        ahead: usize,
+    },
     Wait(Wait),
 }
 
@@ -117,9 +123,13 @@ pub(super) fn decide(situation: &Situation) -> Decision {
     if situation.others_have_majority {
         return Decision::Rejoin;
     }
-    let own = reports[*me];
-    if situation.forced && own.is_some_and(|own| matches!(own.disk, Disk::Voter(_))) {
-        return Decision::Start;
+    if let (Some(order), Some(Disk::Voter(own))) =
+        (situation.forced, reports[*me].map(|it| it.disk))
+    {
+        return match outvoted(*me, own, reports) {
+            Some(ahead) if order == ForceStart::Current => Decision::Refuse { ahead },
+            _ => Decision::Start,
+        };
     }
     let Some(reports) = reports.iter().copied().collect::<Option<Vec<_>>>() else {
         let silent = (0..reports.len()).filter(|&member| reports[member].is_none());
@@ -138,6 +148,21 @@ pub(super) fn decide(situation: &Situation) -> Decision {
         Some(positions) if may_start(situation, &reports, &positions) => Decision::Start,
         Some(_) => Decision::Wait(Wait::Majority),
     }
+}
+
+/// The member with the most advanced log among those that answer, if `me` would give the laggards a majority.
+/// An operator can give up the silent and the failing, but no write that a sound member still has.
+fn outvoted(me: usize, own: Log, reports: &[Option<Report>]) -> Option<usize> {
+    let logs = reports.iter().enumerate().filter_map(|(member, report)| match (*report)? {
+        Report { stage: Stage::Failing, .. } if member != me => None,
+        Report { disk: Disk::Voter(log), stage, .. } if log.cluster_id == own.cluster_id => {
+            Some((log.last, member, member == me || stage != Stage::Waiting))
+        }
+        _ => None,
+    });
+    let (best, ahead, _) = logs.clone().max()?;
+    let laggards = logs.filter(|&(last, _, votes)| votes && last < best).count();
+    (laggards >= majority(reports.len())).then_some(ahead)
 }
 
 /// The token that all founders take. A founding that was interrupted goes on under its own.

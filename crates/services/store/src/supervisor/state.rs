@@ -198,9 +198,13 @@ impl Supervisor {
 
     /// Call it on finding that the others have a majority. They may save writes that this disk lacks.
     pub fn drop_force_start(&self) {
+        self.refuse_force_start("the other members have a majority");
+    }
+
+    pub fn refuse_force_start(&self, reason: &str) {
         for (_, operator) in self.take_orders().0 {
-            _ = operator.send(Err("the other members have a majority".into()));
-            tracing::warn!("the other members have a majority, so `force-start` is not obeyed");
+            _ = operator.send(Err(reason.into()));
+            tracing::warn!("{reason}, so `force-start` is not obeyed");
         }
     }
 

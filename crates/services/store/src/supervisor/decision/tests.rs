@@ -23,7 +23,7 @@ fn waiting(disks: &[Disk]) -> Vec<Option<Report>> {
 
 fn situation(me: usize, reports: &[Option<Report>]) -> Situation {
     let reports = reports.to_vec();
-    Situation { me, reports, others_have_majority: false, forced: false, stalled: false }
+    Situation { me, reports, others_have_majority: false, forced: None, stalled: false }
 }
 
 fn decisions(reports: &[Option<Report>]) -> Vec<Decision> {
@@ -50,9 +50,35 @@ fn one_silent_member_holds_up_those_in_doubt_until_an_operator_vouches() {
         let mut reports = waiting(&[disk; 3]);
         reports[2] = None;
         assert_eq!(decide(&situation(0, &reports)), Decision::Wait(Wait::Reports(vec![2])));
-        let forced = Situation { forced: true, ..situation(0, &reports) };
+        let forced = Situation { forced: Some(ForceStart::Current), ..situation(0, &reports) };
         assert_eq!(decide(&forced) == Decision::Start, if_forced);
         assert_eq!(decide(&Situation { others_have_majority: true, ..forced }), Decision::Rejoin);
+    }
+}
+
+/// The fifth member is silent. Each of the others has any log, and runs already or is forced in turn.
+#[test]
+fn forced_starts_reach_a_majority_and_none_lacks_the_best_log_that_answers() {
+    for case in 0..6u64.pow(4) {
+        let kinds = [0, 1, 2, 3].map(|member| case / 6u64.pow(member) % 6);
+        let stage = |kind| if kind < 3 { Stage::Waiting } else { Stage::Started };
+        let mut reports = Vec::from(kinds.map(|kind| Some(report(log(kind % 3), stage(kind)))));
+        reports.push(None);
+        let best = log(kinds.iter().map(|kind| kind % 3).max().unwrap());
+        let running = |reports: &[Option<Report>]| {
+            let running = reports.iter().flatten().filter(|it| it.stage == Stage::Started);
+            Vec::from_iter(running.map(|it| it.disk))
+        };
+        for me in (0..4).filter(|&me| stage(kinds[me]) == Stage::Waiting) {
+            let forced = Situation { forced: Some(ForceStart::Current), ..situation(me, &reports) };
+            if decide(&forced) == Decision::Start {
+                let disk = log(kinds[me] % 3);
+                reports[me] = Some(report(disk, Stage::Started));
+                let laggards = running(&reports).iter().filter(|&&it| it != best).count();
+                assert!(disk == best || laggards < 3, "unsafe: {kinds:?}");
+            }
+        }
+        assert!(running(&reports).len() >= 3, "stuck: {kinds:?}");
     }
 }
 
