@@ -270,7 +270,7 @@ def reboot_in_outage(lab):
         reboot_host("so do a host and all gateways together", *lab.gateways)
         with lab.killed(lab.relays[0]):
             lab.reboot(host, *lab.gateways)
-            calls = [lab.call(peer, guest), lab.call_in(guest)]
+            calls = [lab.call(peer, guest), lab.call(guest, peer), lab.call_in(guest)]
             lab.expect_wait([host, *lab.gateways], calls)
     calls = [lab.call(peer, guest), lab.call_in(guest), lab.call_out(guest)]
     lab.expect("they forward within 2 s of the store's return", calls + steady, STORE_STARTS + 2)

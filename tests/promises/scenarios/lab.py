@@ -144,6 +144,9 @@ class Lab:
             time.sleep(WATCH)
         for probe in probes:
             probe.stopped = True
+        time.sleep(0.1)
+        for guest in {probe.owner for probe in probes} - {self.outside}:
+            guest.namespace.ip("neighbour flush nud incomplete")  # And what waits for an answer to ARP.
         for agent in agents:
             status, text = ask(agent)
             self.read("/healthz says that it waits", agent.name, [status, "relay" in text], [503, True])

@@ -139,9 +139,11 @@ class Probes:
 
     def _sight(self, wire, guest):
         try:
-            packet = wire.recv(2048)
+            packet, (device, *_, sender) = wire.recvfrom(2048)
         except OSError:
             raise BlockingIOError from None
+        if device == "lo" or (device == "kept" and sender.hex(":") == guest.mac):
+            return  # The guest's own packet, which its kernel has quoted or its bridge has flooded.
         at = packet.find(MAGIC)
         if 0 <= at <= len(packet) - MESSAGE.size:
             probe = MESSAGE.unpack_from(packet, at)[1]

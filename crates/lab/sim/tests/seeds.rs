@@ -4,7 +4,7 @@
 use meshgate_sim::{Coverage, FIRST_CLOCKED_SEED, Harm, Kind, Summary};
 
 const SEEDS: u64 = 300;
-const FOCUSED_SEEDS: u64 = 1_500;
+const FOCUSED_SEEDS: u64 = 1_800;
 const SEEDS_OF_OTHER_KINDS: u64 = 100;
 const CLOCKED_SEEDS: usize = 20;
 
@@ -85,10 +85,11 @@ fn sweep_into(coverage: &mut Coverage, kind: Kind, seeds: u64) -> Vec<u64> {
 #[test]
 fn focused_seeds_give_no_wrong_answer() {
     let coverage = sweep(Kind::Focused, FOCUSED_SEEDS);
-    assert!(coverage.get("audit: a reboot while every relay runs") >= 5, "{coverage}");
-    for case in
-        ["audit: datagrams after the longest wait", "guest: migrates again after a fall back"]
-    {
+    for case in [
+        "audit: datagrams after the longest wait",
+        "audit: a reboot while every relay runs",
+        "guest: migrates again after a fall back",
+    ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
 }
