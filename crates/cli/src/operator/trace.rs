@@ -189,6 +189,9 @@ fn render(Trip { hops, rules, .. }: &Trip, from: &str) -> String {
                 writeln!(text, "  {:<11} to {receiver}\n", "tunnel")
             }
             TraceOutcome::Delivered { port } => writeln!(text, "\nDelivered to port {port}."),
+            TraceOutcome::Replicated { ports, hosts } => {
+                writeln!(text, "\nCopied to {ports} port(s) on {hosts} host(s).")
+            }
             TraceOutcome::Outside => writeln!(text, "\nSent to the outside."),
             TraceOutcome::Answered => writeln!(text, "\nAnswered by {agent} itself."),
             TraceOutcome::Dropped { reason } => writeln!(text, "\nDROPPED on {agent}: {reason}"),

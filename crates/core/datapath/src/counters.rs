@@ -23,6 +23,7 @@ counters! {
     TunnelReceived = "tunnel_received": "Datagrams from other agents",
     TunnelSent = "tunnel_sent": "Tenants' packets sent to other agents",
     Redirected = "redirected": "Packets passed on to a VM's new host",
+    Replicated = "replicated": "Broadcast and multicast frames from VMs that were copied to other ports",
     WantsSent = "wants_sent": "Requests to the relay for config that a packet waits for",
     BehindHintsSent = "behind_hints_sent": "Times that another host was told that its config is old",
     RecordRenewalsSent = "record_renewals_sent": "Times that a gateway was told that the outside is keeping a flow alive",

@@ -31,8 +31,16 @@ reasons! {
     BadChecksum = "bad_checksum",
     /// Neither IPv4 nor ARP, or a protocol that cannot be translated.
     Unsupported = "unsupported",
-    /// Broadcast or multicast. Nothing floods.
+    /// Its destination is a group by its MAC address or by its IP address, but not by both.
     NotUnicast = "not_unicast",
+    /// It is a broadcast or a multicast, and no other port of the network may receive it.
+    NoReceiver = "no_receiver",
+    /// Its port or its tenant has had as many copies made as it may.
+    CopyBudget = "copy_budget",
+    /// It is of a discovery protocol, such as mDNS, and would reach too many ports.
+    TooManyReceivers = "too_many_receivers",
+    /// It is a DHCP server's or an IPv6 router's message, from a port with port security.
+    RogueServer = "rogue_server",
     /// The authentication tag is wrong.
     Forged = "forged",
     /// This agent lacks the key that it names, because one of the two has missed a rotation.

@@ -32,9 +32,14 @@ impl Mac {
         Self::openstack([d, e, f])
     }
 
+    /// Whether this is the broadcast address or a multicast one.
+    pub fn is_group(self) -> bool {
+        self.0[0] & 1 == 1
+    }
+
     /// Whether this names one station.
     pub fn is_unicast(self) -> bool {
-        self.0[0] & 1 == 0 && self.0 != [0; 6]
+        !self.is_group() && self.0 != [0; 6]
     }
 }
 

@@ -208,6 +208,13 @@ pub enum TraceOutcome {
         /// The packet as it would arrive there.
         next: TraceQuery,
     },
+    /// It is a broadcast or a multicast, and is copied.
+    Replicated {
+        /// To so many ports.
+        ports: usize,
+        /// On so many hosts.
+        hosts: usize,
+    },
     /// It leaves for the outside.
     Outside,
     /// The agent itself answers it.

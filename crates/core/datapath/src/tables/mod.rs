@@ -27,7 +27,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 pub use fleet::{Fleet, Hosts};
 pub use interfaces::Interface;
 
-pub use ports::PortEntry;
+pub use ports::{PortEntry, Receiver};
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
 pub use rules::{RemoteEndpoint, Rules, Service};
 pub use tenant::{Tenant, Touched};

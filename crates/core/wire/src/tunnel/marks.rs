@@ -131,7 +131,7 @@ impl Marks {
             Kind::Probe => among(&[ProbeOf::Gateway, ProbeOf::Host].map(Self::Probe)),
             Kind::ProbeReply => among(&[Notice::Withdrawn, Notice::Starved].map(Self::Notice)),
             Kind::Timestamp => among(&[Self::LinkFull]),
-            Kind::State | Kind::Resync | Kind::Handshake => None,
+            Kind::State | Kind::Resync | Kind::Handshake | Kind::Replicated => None,
         };
         marks.unwrap_or_default()
     }

@@ -21,6 +21,7 @@
 //! | file | its job |
 //! |---|---|
 //! | `marks` | what the header's marks mean in each direction |
+//! | `names` | which ports a replicated frame is for |
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `dealer` | what a relay gives each agent of a keyring |
 //! | `keys` | how an agent gets from that to a packet's key |
@@ -38,6 +39,7 @@ mod endpoint;
 mod escrow;
 mod keys;
 mod marks;
+mod names;
 mod peers;
 mod session;
 #[cfg(test)]
@@ -53,6 +55,7 @@ pub use escrow::Escrow;
 pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 pub use marks::{BetweenHosts, FromGateway, Marks, Notice, OpenedBy, ProbeOf};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
+pub use names::Names;
 pub use peers::{Peers, Refusal, Reply};
 pub use session::{Handshake, sequence_lead};
 pub use stamp::Stamp;
@@ -72,8 +75,8 @@ pub const OVERHEAD_BYTES: usize = IPV4_BYTES + UDP_BYTES + HEADER_BYTES + ETHERN
 /// The largest payload of one UDP datagram.
 pub const MAX_PAYLOAD_BYTES: usize = u16::MAX as usize - IPV4_BYTES - UDP_BYTES - HEADER_BYTES;
 
-/// The byte of the header with its control bit, and that bit. It is set unless the packet is
-/// [`Kind::Data`], so a socket filter or a switch can tell the two apart.
+/// The byte of the header with its control bit, and that bit. It is set unless the packet
+/// [has a frame](Kind::has_frame), so a socket filter or a switch can tell the two apart.
 pub const CONTROL_BIT: (usize, u8) = (1, 0x80);
 
 /// How many lanes there are. Each worker of an agent sends on one of the upper half, with its own sequences.
@@ -91,8 +94,7 @@ const TIMESTAMPS_AT: usize = 20;
 const WORDS_AT: usize = 24;
 const TAG_AT: usize = 72;
 
-/// What a packet carries. On the wire it is a number of three bits. Of the two that are free, 6 is set
-/// aside for replicated frames, and 7 for the load balancer.
+/// What a packet carries. On the wire it is a number of three bits. 7 is set aside for the load balancer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Kind {
     /// A tenant's Ethernet frame.
@@ -109,19 +111,34 @@ pub enum Kind {
     Resync,
     /// Nothing but [`Timestamps`], for a peer whose echoes are missing or out of date.
     Timestamp,
+    /// A tenant's Ethernet frame for the ports that it [names](Names). Nobody passes it on.
+    Replicated,
     /// A [`Handshake`], for the lane that is in place of the destination port. [`Peers::accept`] deals with these too.
     /// On the wire it is a resync with a payload.
     Handshake,
 }
 
 impl Kind {
-    const ALL: [Self; 6] =
-        [Self::Data, Self::State, Self::Probe, Self::ProbeReply, Self::Resync, Self::Timestamp];
+    const ALL: [Self; 7] = [
+        Self::Data,
+        Self::State,
+        Self::Probe,
+        Self::ProbeReply,
+        Self::Resync,
+        Self::Timestamp,
+        Self::Replicated,
+    ];
+
+    /// Whether it carries a tenant's frame.
+    #[inline]
+    pub fn has_frame(self) -> bool {
+        matches!(self, Self::Data | Self::Replicated)
+    }
 
     /// The top half of the second byte.
     fn to_bits(self) -> u8 {
         let number = if self == Self::Handshake { Self::Resync } else { self } as u8;
-        number << 4 | if self == Self::Data { 0 } else { CONTROL_BIT.1 }
+        number << 4 | if self.has_frame() { 0 } else { CONTROL_BIT.1 }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! This module decides nothing.
 
+mod copies;
 mod effects;
 mod peers;
 
@@ -24,6 +25,7 @@ use super::{
     queue::{Entry, Origin, Queues, Wait, Work},
     reach::Reach,
     recovery,
+    segment::Replicator,
     sightings::Sightings,
     tunnel,
     verdict::{Action, Reply, SideEffect, Target, Verdict},
@@ -67,6 +69,7 @@ pub struct Executor {
     /// How many the present event has made.
     fragments_made: usize,
     renewals: Renewals,
+    replicator: Replicator,
     pub sightings: Sightings,
     pub reach: Reach,
     /// No port needs to be reconciled before this.
@@ -99,6 +102,7 @@ impl Executor {
             fragments: Fragments::new(seed),
             fragments_made: 0,
             renewals: Renewals::default(),
+            replicator: Replicator::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
             ports_due: now,
@@ -115,6 +119,9 @@ impl Executor {
 
     /// When [`on_timer`](Self::on_timer) has something to do.
     pub fn due(&self) -> Time {
+        if self.replicator.has_work() {
+            return self.now;
+        }
         let config = self.config.freshness.due();
         self.ports_due.min(self.gateways.due()).min(config.max(self.now))
     }
@@ -125,6 +132,10 @@ impl Executor {
         }
         if self.config.freshness.poll(self.now) {
             sink.want(Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(self.now.0) });
+        }
+        if let Some(tenant) = self.replicator.next_tenant() {
+            self.send_copies(tenant, sink);
+            self.drain(sink);
         }
         self.end_gateway_check(sink);
         for gateway in self.gateways.take_due_probes(self.now) {
@@ -274,6 +285,10 @@ impl Executor {
                     ),
                 }
             }
+            Entry::Port { ref header, from } if copies::names_several(header) => {
+                self.side_effects = effects;
+                return self.distribute((*header, from), bytes, sink).map(|()| Next::Done);
+            }
             Entry::Port { ref header, from } => {
                 frame = Frame::parse(bytes);
                 ingress::decide(&self.view(), header, (from, came), &frame, &mut effects)
@@ -328,6 +343,7 @@ impl Executor {
                 self.output.deliver(port, frame, sink)
             }
             Verdict::Local(None) => {}
+            Verdict::Replicate(replication) => self.replicate(replication, bytes, sink)?,
             Verdict::Defer(wait, port, reason) if self.queues.has_room(wait, port) => {
                 if came == self.now
                     && !matches!(wait, Wait::Gateway | Wait::Renewal(_) | Wait::Answer(_))
@@ -470,6 +486,7 @@ impl Executor {
             gateways,
             queues,
             renewals: &self.renewals,
+            replicator: &self.replicator,
             now: *now,
             awake_since: self.awake_since,
         }

@@ -67,7 +67,7 @@ impl Executor {
                 Verdict::Local(None)
             }
             _ if is_fleets => DropReason::Unsupported.into(),
-            Kind::Data => {
+            Kind::Data | Kind::Replicated => {
                 Verdict::Recirculate { entry: Entry::Port { header, from }, skip: HEADER_BYTES }
             }
             Kind::State => {

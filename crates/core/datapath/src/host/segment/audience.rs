@@ -1,0 +1,98 @@
+//! Which ports of a network get a frame.
+
+use std::{collections::BTreeSet, fmt, net::IpAddr};
+
+use meshgate_model::{Direction, Id};
+use smallvec::SmallVec;
+
+use crate::{
+    DropReason,
+    tables::{Receiver, RemoteEndpoint, Service, Tenant},
+};
+
+/// Every guest sends some discovery traffic, so its cost grows with the square of their number.
+const MAX_DISCOVERY_RECEIVERS: usize = 256;
+
+/// Some of the ports on the sender's network. It never has the sender itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    Port(Id),
+    /// Those without port security.
+    Unsecured,
+    /// Those, and the ones whose rules admit this.
+    Admitting {
+        source: IpAddr,
+        service: Service,
+        is_discovery: bool,
+    },
+    All,
+}
+
+/// An audience that has been counted, which takes no work for each port.
+pub struct Chosen<'a> {
+    sets: SmallVec<[&'a BTreeSet<Receiver>; 4]>,
+    single: Option<Receiver>,
+    sender: Id,
+    pub count: usize,
+}
+
+impl Audience {
+    pub fn choose(self, tenant: &Tenant, sender: Id) -> Result<Chosen<'_>, DropReason> {
+        let from = tenant.ports.get(sender).ok_or(DropReason::NotHere)?;
+        let all = || tenant.ports.receivers(from.network());
+        let mut chosen = Chosen { sets: SmallVec::new(), single: None, sender, count: 0 };
+        match self {
+            Self::Port(id) => {
+                chosen.single =
+                    tenant.ports.get(id).filter(|_| id != sender).and_then(|it| it.receiver());
+            }
+            Self::Unsecured if !tenant.ports.has_unsecured() => {}
+            Self::Unsecured => chosen.sets.extend(all().filter(|it| it.0.is_none()).map(|it| it.1)),
+            Self::Admitting { source, service, .. } => {
+                let other = RemoteEndpoint {
+                    address: source,
+                    groups: &tenant.ports.groups_of(sender, source),
+                };
+                let admits =
+                    |groups| tenant.rules.allow(groups, Direction::Ingress, other, service);
+                chosen.sets.extend(all().filter(|it| it.0.is_none_or(admits)).map(|it| it.1));
+            }
+            Self::All => chosen.sets.extend(all().map(|it| it.1)),
+        }
+        let others = |set: &&BTreeSet<_>| {
+            set.len() - usize::from(from.receiver().is_some_and(|it| set.contains(&it)))
+        };
+        chosen.count = chosen.sets.iter().map(others).sum::<usize>() + chosen.single.iter().len();
+        let is_limited = matches!(self, Self::Admitting { is_discovery: true, .. });
+        match chosen.count {
+            0 => Err(DropReason::NoReceiver),
+            count if is_limited && count > MAX_DISCOVERY_RECEIVERS => {
+                Err(DropReason::TooManyReceivers)
+            }
+            _ => Ok(chosen),
+        }
+    }
+}
+
+impl fmt::Display for Audience {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Port(_) => "one port of the network",
+            Self::Unsecured => "the network's ports without port security",
+            Self::Admitting { .. } => "each port of the network whose security groups admit it",
+            Self::All => "every port of the network",
+        })
+    }
+}
+
+impl Chosen<'_> {
+    /// Sorted by host, and then by port.
+    pub fn receivers(&self) -> Vec<Receiver> {
+        let mut all = Vec::with_capacity(self.count);
+        all.extend(self.sets.iter().copied().flatten().filter(|it| it.port != self.sender));
+        all.extend(self.single);
+        // Each set is sorted already, and a stable sort merges such runs.
+        all.sort();
+        all
+    }
+}

@@ -1,0 +1,173 @@
+//! The stage for frames that stay on their network and have no flow: broadcast, multicast, and
+//! whatever is not IP.
+//!
+//! The sender's host decides who may receive such a frame, and `replicator.rs` makes the copies. Each
+//! receiver's host then checks its own port again, since either may have the older config.
+
+mod audience;
+mod replicator;
+mod traffic;
+
+use std::net::IpAddr;
+
+pub use audience::Audience;
+use meshgate_model::{Direction, Id, Mac, ObjectRef};
+use meshgate_wire::{
+    packet::{Ethernet, Fragment, Ip, PacketMeta},
+    tunnel::Header,
+};
+pub use replicator::Replicator;
+
+use self::traffic::Traffic;
+use super::{
+    local::Request,
+    verdict::Verdict,
+    view::{Frame, HostView},
+};
+use crate::{
+    DropReason,
+    fragments::Datagram,
+    pipeline::View,
+    tables::{RemoteEndpoint, Service, Tenant},
+};
+
+/// The decision to copy a port's frame to others on its network.
+#[derive(Clone, Copy, Debug)]
+pub struct Replication {
+    pub port: ObjectRef,
+    pub audience: Audience,
+    /// If it is a first fragment, its datagram. The later ones get the same audience.
+    pub begins: Option<Datagram>,
+}
+
+/// The verdict on a VM's frame that no local service has taken. `None` if it is for the pipeline.
+#[inline]
+pub fn send(host: &HostView, request: &Request) -> Option<Verdict> {
+    let packet = request.frame.packet();
+    let is_plain = |packet: Ip<&[u8]>| !traffic::is_from_server(&packet);
+    if !request.link.destination.is_group() && packet.is_some_and(is_plain) {
+        return None;
+    }
+    let first = packet.filter(|it| matches!(it.fragment(), Some(Fragment { offset: 0, .. })));
+    let (port, begins) = (request.port, first.map(|it| Datagram::of(&it.meta())));
+    Some(
+        match audience_of(host, (port, request.view), request.link, request.frame).transpose()? {
+            Ok(audience) => Verdict::Replicate(Replication { port, audience, begins }),
+            Err(reason) => reason.into(),
+        },
+    )
+}
+
+pub fn audience_of(
+    host: &HostView,
+    (port, view): (ObjectRef, &View),
+    link: Ethernet,
+    frame: &Frame,
+) -> Result<Option<Audience>, DropReason> {
+    let (is_secured, traffic) = (view.port.port_security, Traffic::of(link, frame)?);
+    if !link.source.is_unicast()
+        || is_secured && !view.tenant.ports.has_own_mac(view.id, link.source)
+    {
+        return Err(DropReason::Spoofed);
+    }
+    let port_with = |mac| view.tenant.ports.with_mac(view.port.network, mac).map(Audience::Port);
+    Ok(Some(match traffic {
+        Traffic::ForServers => Audience::Unsecured,
+        Traffic::FromServer { .. } if is_secured => return Err(DropReason::RogueServer),
+        // It may be for a client on another network.
+        Traffic::FromServer { .. } if !link.destination.is_group() => {
+            return Ok(port_with(link.destination));
+        }
+        Traffic::FromServer { client: Some(mac) } => port_with(mac).unwrap_or(Audience::Unsecured),
+        Traffic::FromServer { client: None } => Audience::All,
+        Traffic::NotIp if is_secured => return Err(DropReason::Unsupported),
+        Traffic::NotIp => port_with(link.destination).unwrap_or(Audience::Unsecured),
+        Traffic::LaterFragment(meta) => {
+            let first = host.replicator.audience_of(port, Datagram::of(&meta), host.now);
+            first.ok_or(DropReason::OrphanFragment)?
+        }
+        Traffic::Ruled(meta, service) => {
+            if is_secured {
+                check_secured_sender(view, link.source, &meta, service)?;
+            }
+            let (source, is_discovery) = (meta.key.source, traffic::is_discovery(&meta));
+            Audience::Admitting { source, service, is_discovery }
+        }
+    }))
+}
+
+fn check_secured_sender(
+    view: &View,
+    mac: Mac,
+    meta: &PacketMeta,
+    service: Service,
+) -> Result<(), DropReason> {
+    // VRRP with a virtual MAC sends its advertisements from that and the port's own address.
+    if ![mac, view.port.mac].into_iter().any(|mac| view.may_send_as(mac, meta.key.source)) {
+        return Err(DropReason::Spoofed);
+    }
+    if !is_group_address(view, meta.key.destination) {
+        return Err(DropReason::NotUnicast);
+    }
+    check_egress(view.tenant, &view.port.groups, meta, service)
+}
+
+fn check_egress(
+    tenant: &Tenant,
+    groups: &[Id],
+    meta: &PacketMeta,
+    service: Service,
+) -> Result<(), DropReason> {
+    let other = RemoteEndpoint { address: meta.key.destination, groups: &[] };
+    let is_allowed = tenant.rules.allow(groups, Direction::Egress, other, service);
+    if is_allowed { Ok(()) } else { Err(DropReason::EgressDenied) }
+}
+
+/// Whether it is a multicast address, or a broadcast one on the port's subnets.
+pub fn is_group_address(view: &View, address: IpAddr) -> bool {
+    let mut subnets = view.port.fixed_ips.iter().filter_map(|ip| view.tenant.cidr(ip.subnet));
+    address.is_multicast()
+        || matches!(address, IpAddr::V4(it) if it.is_broadcast())
+        || address.is_ipv4() && subnets.any(|it| it.prefix_len() < 31 && it.broadcast() == address)
+}
+
+/// Whether a local port may have a copy that names it.
+pub fn check_receiver(
+    host: &HostView,
+    view: &View,
+    header: &Header,
+    (link, frame): (Ethernet, &Frame),
+) -> Result<(), DropReason> {
+    let (tenant, source) = (view.tenant, header.source.port);
+    let sender = tenant.ports.get(source).ok_or(DropReason::UnknownSource)?;
+    if sender.network() != view.port.network || source == view.id {
+        return Err(DropReason::NoRoute);
+    }
+    if !sender.is_up() {
+        return Err(DropReason::AdminDown);
+    }
+    let (is_secured, is_from_secured) = (view.port.port_security, sender.has_port_security());
+    match Traffic::of(link, frame)? {
+        Traffic::ForServers | Traffic::NotIp if is_secured => Err(DropReason::IngressDenied),
+        Traffic::NotIp if is_from_secured => Err(DropReason::Unsupported),
+        Traffic::FromServer { .. } if is_from_secured => Err(DropReason::RogueServer),
+        Traffic::Ruled(meta, service) => {
+            if is_from_secured && host.config.has_revoked_since(header) {
+                let is_link_local =
+                    matches!(meta.key.source, IpAddr::V6(it) if it.is_unicast_link_local());
+                if !is_link_local && !tenant.ports.has_address(source, meta.key.source) {
+                    return Err(DropReason::Spoofed);
+                }
+                check_egress(tenant, sender.groups(), &meta, service)?;
+            }
+            let groups = &tenant.ports.groups_of(source, meta.key.source);
+            let other = RemoteEndpoint { address: meta.key.source, groups };
+            let is_allowed = !is_secured
+                || tenant.rules.allow(&view.port.groups, Direction::Ingress, other, service);
+            if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
+        }
+        // A later fragment is of no use without its first.
+        Traffic::LaterFragment(_) => Ok(()),
+        Traffic::ForServers | Traffic::NotIp | Traffic::FromServer { .. } => Ok(()),
+    }
+}

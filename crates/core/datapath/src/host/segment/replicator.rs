@@ -1,0 +1,186 @@
+//! Makes the copies of a frame: one for each host, within a budget, and a few at a time.
+//!
+//! A frame for 4,000 hosts takes milliseconds to send. So it waits in its tenant's queue, tenants take
+//! turns, and the agent reads its devices between two turns.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Bound::{Excluded, Unbounded},
+    time::Duration,
+};
+
+use meshgate_model::{HostRef, Id, ObjectRef, TenantId, TokenBucket};
+use meshgate_wire::{
+    packet::ETHERNET_BYTES,
+    tunnel::{Header, Names},
+};
+
+use super::{Audience, Replication};
+use crate::{
+    DropReason,
+    fragments::{Datagram, FragmentTable},
+    overload::MAX_AGE,
+    tables::{Hosts, Receiver, Tenant},
+    time::Time,
+};
+
+/// How many copies a port may have made in a second, and all of a tenant's ports on this host.
+const PORT_COPIES_PER_S: usize = 25_000;
+const TENANT_COPIES_PER_S: usize = 50_000;
+
+/// A budget may be spent so far ahead. Any frame passes while it is not, however large its network.
+const BURST: Duration = Duration::from_millis(500);
+
+/// So many further ports on a host count as one more copy.
+const PORTS_PER_COPY: usize = 8;
+
+/// The most copies in one turn.
+const TURN: usize = 32;
+
+/// The most fragmented datagrams that it remembers.
+const MAX_DATAGRAMS: usize = 256;
+
+#[derive(Default)]
+pub struct Replicator {
+    /// None is empty.
+    queues: BTreeMap<TenantId, VecDeque<Job>>,
+    /// Whose turn was last.
+    served: TenantId,
+    budgets: Budgets,
+    firsts: FragmentTable<(ObjectRef, Datagram), Audience, MAX_DATAGRAMS>,
+}
+
+struct Job {
+    header: Header,
+    frame: Vec<u8>,
+    /// How many bytes of names fit beside the frame.
+    room: usize,
+    receivers: Vec<Receiver>,
+    /// How many of those have had their copy.
+    done: usize,
+    /// When the frame reached this machine.
+    came: Duration,
+}
+
+/// The buckets that are not full. A tenant's own is under the port id zero.
+#[derive(Default)]
+struct Budgets {
+    buckets: BTreeMap<ObjectRef, TokenBucket>,
+    swept: Duration,
+}
+
+impl Budgets {
+    fn payers(port: ObjectRef) -> [(ObjectRef, usize); 2] {
+        [(port, PORT_COPIES_PER_S), (ObjectRef { id: Id(0), ..port }, TENANT_COPIES_PER_S)]
+    }
+
+    fn check(&self, port: ObjectRef, now: Duration) -> Result<(), DropReason> {
+        let mut buckets = Self::payers(port).into_iter().filter_map(|it| self.buckets.get(&it.0));
+        if buckets.all(|it| it.time_to_fill(now) < BURST) {
+            Ok(())
+        } else {
+            Err(DropReason::CopyBudget)
+        }
+    }
+
+    fn charge(&mut self, port: ObjectRef, receivers: &[Receiver], now: Duration) {
+        if now >= self.swept + BURST {
+            self.buckets.retain(|_, it| !it.time_to_fill(now).is_zero());
+            self.swept = now;
+        }
+        let hosts = receivers.chunk_by(|a, b| a.host == b.host).count();
+        let copies = hosts + (receivers.len() - hosts) / PORTS_PER_COPY;
+        for (payer, per_s) in Self::payers(port) {
+            self.buckets.entry(payer).or_default().charge(copies, per_s, now);
+        }
+    }
+}
+
+impl Replicator {
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        !self.queues.is_empty()
+    }
+
+    /// That of a datagram's first fragment.
+    pub fn audience_of(&self, port: ObjectRef, datagram: Datagram, now: Time) -> Option<Audience> {
+        self.firsts.get((port, datagram), now)
+    }
+
+    pub fn remember_first(
+        &mut self,
+        Replication { port, audience, begins }: Replication,
+        now: Time,
+    ) {
+        begins
+            .into_iter()
+            .for_each(|it| self.firsts.insert(port.tenant, (port, it), audience, now));
+    }
+
+    /// Queues a frame that reached this machine at `came`. Returns its receivers.
+    pub fn push(
+        &mut self,
+        (tenant, audience): (&Tenant, Audience),
+        (header, frame): (Header, &[u8]),
+        (came, now): (Duration, Duration),
+    ) -> Result<&[Receiver], DropReason> {
+        let port = ObjectRef { tenant: header.tenant, id: header.source.port };
+        let chosen = audience.choose(tenant, port.id)?;
+        // A frame for one port costs what any packet does, so it needs no budget and waits for no other.
+        let is_single = chosen.count == 1;
+        if !is_single {
+            self.budgets.check(port, now)?;
+        }
+        let mtu = tenant.ports.get(port.id).and_then(|it| tenant.mtu(it.network()));
+        let room =
+            (ETHERNET_BYTES + usize::from(mtu.unwrap_or_default())).saturating_sub(frame.len());
+        let job = Job {
+            header,
+            frame: frame.to_vec(),
+            room,
+            receivers: chosen.receivers(),
+            done: 0,
+            came,
+        };
+        let queue = self.queues.entry(port.tenant).or_default();
+        if is_single {
+            return Ok(&queue.push_front_mut(job).receivers);
+        }
+        self.budgets.charge(port, &job.receivers, now);
+        Ok(&queue.push_back_mut(job).receivers)
+    }
+
+    /// The next of the tenants that have frames waiting.
+    pub fn next_tenant(&mut self) -> Option<TenantId> {
+        let after = self.queues.range((Excluded(self.served), Unbounded));
+        self.served = *after.chain(&self.queues).next()?.0;
+        Some(self.served)
+    }
+
+    /// Gives `send` the next few copies of a tenant's oldest frame.
+    pub fn take_turn(
+        &mut self,
+        tenant: TenantId,
+        (hosts, now): (&Hosts, Duration),
+        mut send: impl FnMut(HostRef, &Header, &[u8]),
+    ) -> Result<(), DropReason> {
+        let Some(queue) = self.queues.get_mut(&tenant) else { return Ok(()) };
+        let Some(job) = queue.front_mut() else { return Ok(()) };
+        let (is_overdue, mut payload) = (now > job.came + MAX_AGE, Vec::new());
+        for _ in 0..TURN {
+            let rest = &job.receivers[job.done..];
+            let Some(&Receiver { host, .. }) = rest.first().filter(|_| !is_overdue) else { break };
+            let ports = rest.iter().take_while(|it| it.host == host).map(|it| it.port);
+            payload.clear();
+            let (destination, count) = Names::write(ports, job.room, &mut payload);
+            payload.extend_from_slice(&job.frame);
+            send(hosts.get(host), &Header { destination, ..job.header }, &payload);
+            job.done += count;
+        }
+        queue.pop_front_if(|job| is_overdue || job.done == job.receivers.len());
+        if queue.is_empty() {
+            self.queues.remove(&tenant);
+        }
+        if is_overdue { Err(DropReason::Overdue) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,98 @@
+//! The ports of each network that can receive a frame, grouped so that the rules are read once for
+//! all that have the same security groups.
+//!
+//! The index is built when a frame first needs it, so a tenant that sends no broadcast pays nothing.
+
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use meshgate_model::Id;
+
+use super::{PortEntry, Ports};
+use crate::slab::Slot;
+
+/// A port that is bound and up. Sorting keeps a host's ports together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Receiver {
+    /// In [`Hosts`](crate::tables::Hosts).
+    pub host: Slot,
+    pub port: Id,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Receivers {
+    index: OnceCell<Box<Index>>,
+    /// How many have no port security. ARP for an unknown address needs the index only if some do.
+    unsecured: u32,
+}
+
+#[derive(Debug, Default)]
+struct Index {
+    /// By network and class.
+    classes: BTreeMap<(Id, Slot), BTreeSet<Receiver>>,
+}
+
+impl Index {
+    fn set(&mut self, port: PortEntry, is_present: bool) {
+        let (key, host) = ((port.network(), port.row.class), port.row.host);
+        let (class, receiver) =
+            (self.classes.entry(key).or_default(), Receiver { host, port: port.id() });
+        if is_present {
+            class.insert(receiver);
+        } else if class.remove(&receiver) && class.is_empty() {
+            self.classes.remove(&key);
+        }
+    }
+}
+
+impl PortEntry<'_> {
+    /// `None` unless it is bound and up.
+    pub fn receiver(self) -> Option<Receiver> {
+        (self.is_bound() && self.is_up()).then(|| Receiver { host: self.row.host, port: self.id() })
+    }
+}
+
+impl Ports {
+    /// Whether any port that is bound and up has no port security.
+    #[inline]
+    pub fn has_unsecured(&self) -> bool {
+        self.receivers.unsecured > 0
+    }
+
+    /// The receivers on a network, in sets with the same security groups. Those are `None` without port security.
+    pub fn receivers(
+        &self,
+        network: Id,
+    ) -> impl Iterator<Item = (Option<&[Id]>, &BTreeSet<Receiver>)> {
+        let classes = self.index().classes.range((network, 0)..=(network, Slot::MAX));
+        classes.map(|(&(_, class), receivers)| {
+            let class = &self.classes.at(class).0;
+            (class.port_security.then_some(&class.groups[..]), receivers)
+        })
+    }
+
+    fn index(&self) -> &Index {
+        self.receivers.index.get_or_init(|| {
+            let mut index = Box::<Index>::default();
+            self.iter().filter(|it| it.receiver().is_some()).for_each(|it| index.set(it, true));
+            index
+        })
+    }
+
+    #[inline]
+    pub(super) fn index_receiver(&mut self, slot: Slot, is_present: bool) {
+        let (row, Receivers { index, unsecured }) = (&self.rows[slot], &mut self.receivers);
+        let port = PortEntry { row, class: &self.classes.at(row.class).0 };
+        if port.receiver().is_none() {
+            return;
+        }
+        if !port.has_port_security() {
+            *unsecured = if is_present { *unsecured + 1 } else { *unsecured - 1 };
+        }
+        if let Some(index) = index.get_mut() {
+            index.set(port, is_present);
+        }
+    }
+}
