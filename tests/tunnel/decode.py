@@ -15,7 +15,7 @@ import json
 import struct
 import sys
 
-KINDS = ["data", "state", "probe", "probe reply", "resync", "timestamp"]
+KINDS = ["data", "state", "probe", "probe reply", "resync", "timestamp", "replicated"]
 
 
 def xor(*blocks):

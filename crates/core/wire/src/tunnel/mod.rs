@@ -94,7 +94,7 @@ const TIMESTAMPS_AT: usize = 20;
 const WORDS_AT: usize = 24;
 const TAG_AT: usize = 72;
 
-/// What a packet carries. On the wire it is a number of three bits. 7 is set aside for the load balancer.
+/// What a packet carries. On the wire it is a number of three bits. 7 is free.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Kind {
     /// A tenant's Ethernet frame.
