@@ -52,6 +52,16 @@ At first a device without an alias was always a boot. But 0.2.0's own checks mov
 processes that silently gave its UDP a second port. Now it is a boot only on a port that has had no run. On a port that has never left its
 host it takes the last table, which does not harm a guest that did boot. Anywhere else it is unknown, which costs one write to the store.
 
+"Has had no run" was still inferred from a missing table. A host that had lost its table took a running namespace's new device for a
+boot, and a UDP socket was seen on ports 1384 and 1501.
+
+| option | verdict |
+|---|---|
+| Only the alias `meshgate: booted` is a boot. | Each new namespace of a script for 0.2.0 would need the store and every gateway before its first datagram. |
+| Keep the name in the namespace, as the alias of its `lo`. | The agent cannot write behind a veth, and a bridge may lead on to other namespaces. |
+| No namespace outlasts a reboot, so the first start after one is a boot. | An old config disk beside an empty run folder looks the same. |
+| **The host's record of the port is as old as its only binding, in the same epoch.** | Chosen. The rollback guard already had that fact. After its host has rebooted, a namespace that does not say `booted` needs the store for a term, and waits 193 s for UDP if a gateway's record has a gap too. |
+
 ## Being loud
 
 | "the hook is missing" means | verdict |

@@ -57,6 +57,16 @@ impl Guest {
         self.configure(&self.device());
     }
 
+    /// A TAP whose alias says that the guest has no connections. It is down.
+    pub fn add_booted_tap(&self) {
+        self.run(&format!(
+            "ip tuntap add new mode tap
+             ip link set new alias 'meshgate: booted'
+             ip link set new name {}",
+            self.device()
+        ));
+    }
+
     /// A veth offers every offload, which a TAP does not. The guest's end is `eth0`, and is down.
     pub fn plug_veth(&self, cloud: &Cloud) {
         cloud.fleet.run(&format!(

@@ -112,7 +112,8 @@ fn a_host_that_reboots_without_the_store_forwards_once_all_relays_have_confirmed
         eventually("the host has config", || gauge(&cloud, "host-0", "healthy") == 1);
         println!("it had config after {:.1?}", began.elapsed());
         assert_eq!(versions(&cloud, "host-0"), before);
-        guest.plug_tap();
+        guest.add_booted_tap();
+        guest.configure(&guest.device());
         guest.exchange(peer.address(), &peer);
         peer.exchange(guest.address(), &guest);
         guest.ping(SERVER, "");

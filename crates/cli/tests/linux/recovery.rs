@@ -302,10 +302,10 @@ fn a_guest_that_has_just_booted_waits_for_no_gateway() {
         power_off(guest)
     };
     let plug_without_dhcp = |guest: &Guest| {
+        guest.add_booted_tap();
         let (device, mac, address) = (guest.device(), &guest.port["mac_address"], guest.address());
         guest.run(&format!(
-            "ip tuntap add {device} mode tap
-             ip link set {device} address {mac} mtu 1370 up
+            "ip link set {device} address {mac} mtu 1370 up
              ip address add {address}/24 dev {device}
              ip route add default via 10.1.0.1"
         ));
@@ -313,7 +313,7 @@ fn a_guest_that_has_just_booted_waits_for_no_gateway() {
     check(&cloud, &guest, "the start");
 
     let guest = cut_power(&mut cloud, guest);
-    guest.run(&format!("ip tuntap add {} mode tap", guest.device()));
+    guest.add_booted_tap();
     cloud.restart("host-0");
     guest.configure(&guest.device());
     check(&cloud, &guest, "a power cut, by DHCP");
@@ -335,10 +335,7 @@ fn a_guest_that_has_just_booted_waits_for_no_gateway() {
     ["host-0", "gateway-1"].into_iter().for_each(|agent| cloud.kill(agent));
     let guest = power_off(guest);
     bind(&cloud, &guest, "host-1");
-    guest.run(&format!(
-        "ip tuntap add new mode tap; ip link set new alias 'meshgate: booted'; ip link set new name {}",
-        guest.device()
-    ));
+    guest.add_booted_tap();
     guest.configure(&guest.device());
     check(&cloud, &guest, "an evacuation with a gateway dead");
 }
@@ -399,6 +396,23 @@ fn a_running_namespace_that_is_given_a_bare_device_keeps_its_translations() {
         sender.is_heard_as_before(&format!("a new device on {host}"));
         opens_new_connections(&cloud, &guest, host);
     }
+}
+
+#[test]
+fn a_bare_device_on_a_host_that_has_lost_its_table_is_not_taken_for_a_boot() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let _mirror = Mirror::start(&cloud);
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let mut senders = [500, 501, 502].map(|port| Sender::on_port(&guest, port));
+    senders.iter_mut().for_each(|sender| sender.is_heard_as_before("the start"));
+
+    kill_and_empty_run(&mut cloud, "host-0");
+    guest.run(&format!("ip link delete {}", guest.device()));
+    cloud.restart("host-0");
+    guest.plug_tap();
+    // In another order, so that an empty table cannot choose the same public ports.
+    senders.iter_mut().rev().for_each(|sender| sender.is_heard_as_before("the loss"));
+    opens_new_connections(&cloud, &guest, "the loss");
 }
 
 #[test]

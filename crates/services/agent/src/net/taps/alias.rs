@@ -1,8 +1,8 @@
 //! The runs of guests that are network namespaces.
 //!
 //! No hypervisor reports those. Their run's name is the device's alias, so it lasts as long as the
-//! device does, and goes with it to another host. A device without one is a boot only on a port that has
-//! had no run, because a running namespace may be given a new device.
+//! device does, and goes with it to another host. A device without one is a boot only on a port that is
+//! known to have had no run, because a running namespace may be given a new device.
 
 use std::num::NonZeroU32;
 
