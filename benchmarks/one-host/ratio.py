@@ -38,8 +38,6 @@ import time
 from pathlib import Path
 from typing import Any
 
-sys.dont_write_bytecode = True
-
 from rig import HERE, Agent, Rig
 from systems import OUTSIDE, SYSTEMS, Site
 
