@@ -69,6 +69,11 @@ Linux's NAT, with 256 ports and an emptied table, gave such a stream to 9, 4 and
 
 The tunnel header had no room for the life and the term. They go in the frame's two MAC addresses, which a gateway never reads.
 
+Moves from a host of 0.2.0 lost TCP in 3 of 4 runs of the episode `rolling_upgrade` with seed 1, and we blamed unprepared moves. Logging each answer of those hosts
+showed two causes, both in the episode's rollback half. A blank table hid the real one although it was placed, and we had skipped only unplaced ones. And a host
+that has lost its state calls its new table unplaced, so we took nothing of it; now we take its TCP. After that, 1 of 4 runs failed with seed 1, and none with seeds 2 to 6.
+That run's guest moved 0.3 s after the rollback. We guess that its connection was on a spare range which the store had yet to make active.
+
 ## What it gains, and what it costs
 
 Three of the six histories now keep their connections, and three are drops. Three kinds of lost connection have gone too: a download whose

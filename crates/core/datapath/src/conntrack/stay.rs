@@ -10,7 +10,7 @@ use meshgate_schema::Schema;
 use super::{Coverage, NatTable, Past};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
-#[schema(skip_unknown, reserved(5, 9, 13, 14, 15, 16, 17, 18, 19, 20))]
+#[schema(skip_unknown, reserved(5, 9, 13, 14, 16, 17, 18, 19, 20))]
 pub struct Stay {
     /// It rises from one to the next on a host.
     #[schema(1)]
@@ -33,6 +33,9 @@ pub struct Stay {
     knowledge: Knowledge,
     #[schema(12)]
     has_opened: bool,
+    /// It is unplaced only because its host has lost its records.
+    #[schema(15)]
+    has_kept_device: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
@@ -113,13 +116,21 @@ impl Stay {
 
     /// Its number, if it only hides the one before. That release may begin one when a device is deleted.
     pub fn blank_number(self) -> Option<u32> {
-        (self.is_unplaced && !self.has_opened && !self.is_complete).then_some(self.number)
+        let has_taken_none = self.is_unplaced
+            || self.knowledge.datagrams == Datagrams::Unknown && !self.knowledge.ranges.are_known;
+        (has_taken_none && !self.has_opened && !self.is_complete).then_some(self.number)
     }
 
     /// What a child inherits, if this is sure to be the guest's last table under that binding or a later one.
+    /// One that began with a loss of state gives only its TCP connections.
     pub fn past(self, binding: Generation, epoch: Epoch) -> Option<Past> {
-        let is_placed = !self.is_unplaced && self.generation >= binding && self.epoch >= epoch.0;
-        (is_placed && self.guest == Guest::Seen).then(|| self.table().past)
+        if self.generation < binding || self.epoch < epoch.0 || self.guest != Guest::Seen {
+            return None;
+        }
+        match self.is_unplaced {
+            true => self.has_kept_device.then(Past::default),
+            false => Some(self.table().past),
+        }
     }
 }
 
@@ -135,6 +146,25 @@ mod tests {
         conntrack::{Flow, FlowTable, NatKind, Ownership, PortIndex, Side, proto_state::flag},
         time::Time,
     };
+
+    #[test]
+    fn a_table_that_has_nothing_hides_no_earlier_one_even_if_it_is_placed() {
+        let blank = Stay { number: 2, guest: Guest::Seen, ..Stay::default() };
+        assert_eq!(blank.blank_number(), Some(2));
+        assert_eq!(Stay { has_opened: true, ..blank }.blank_number(), None);
+        assert_eq!(Stay { is_complete: true, ..blank }.blank_number(), None);
+    }
+
+    #[test]
+    fn a_table_that_began_with_a_loss_of_state_gives_only_its_tcp() {
+        let placed = Stay::for_successor(Generation(8), Epoch(0), Past::BOOT);
+        let past = |has_kept_device, binding| {
+            Stay { is_unplaced: true, has_kept_device, ..placed }
+                .past(Generation(binding), Epoch(0))
+        };
+        assert_eq!(past(true, 7), Some(Past::default()));
+        assert_eq!([past(false, 7), past(true, 8)], [None, None]);
+    }
 
     #[test]
     fn an_upgraded_agent_keeps_the_flows_that_the_last_release_was_sure_of() {
