@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     DropReason,
-    conntrack::{Flow, Found, Side, State},
+    conntrack::{Flow, Found, NatTable, Side, State},
     pipeline::{CtState, FILTERED, FollowUp, Plan, Rejection},
     ports::{Event, LocalPort, Phase},
     time::{Millis, Time},
@@ -101,6 +101,11 @@ pub fn after(
         {
             return hold(host, local, source, *reason, effects);
         }
+        Err(Rejection { reason, follow_up: FollowUp::Forget(_) })
+            if !speaks_for_table(local, source) =>
+        {
+            return Some((*reason).into());
+        }
         Err(_) => return None,
     };
     let flow = ct_state.flow()?;
@@ -126,6 +131,12 @@ pub fn after(
         Source::Guest(_) | Source::OldHost(_) | Source::Detour => return None,
     };
     hold(host, local, source, refusal, effects).or(Some(refusal.into()))
+}
+
+/// A frozen table never changes. Nor does any for a frame of a run that its guest has fallen back from.
+fn speaks_for_table(local: &LocalPort, source: Source) -> bool {
+    local.table().is_some_and(NatTable::is_serving)
+        && !matches!(source, Source::OldHost(run) if !local.attachment().follows(run))
 }
 
 /// Holds a refused packet whose flow may be about to come.

@@ -325,6 +325,56 @@ fn a_run_without_a_name_takes_no_datagrams_from_the_outside() {
     assert!(world.connect(Party::Outside, "198.19.0.1:80", TCP).is_some());
 }
 
+/// Host 1 asks for no table, so only its freeze of the port shows host 0 that the guest has been away.
+#[test]
+fn a_guest_that_falls_back_from_a_run_of_unknown_origin_gets_no_second_translation() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.revert(vm, 1);
+    world.send_rarp(vm);
+    world.wait(2_000);
+    let inbound = world.connect(Party::Outside, "198.19.0.1:80", UDP).unwrap();
+    world.edit(|cloud| cloud.detail(vm).floating.clear());
+    world.fall_back(vm);
+    world.edit(|cloud| cloud.roll_back(vm));
+    assert_eq!(seen_as(&mut world, vm, &inbound.response), None);
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
+/// The handshake ends on host 1, which passes the guest's ACK on once the move is rolled back.
+#[test]
+fn a_syn_that_is_repeated_after_a_fall_back_keeps_its_port() {
+    let (mut world, vm, _) = talking();
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let (_, seen) = world.send(vm, &syn).unwrap();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    resume(&mut world, vm, 1);
+    assert!(world.send(Party::Outside, &seen.reply(Kind::tcp("SA", 499, 100))).is_some());
+    world.edit(|cloud| {
+        cloud.roll_back(vm);
+        cloud.runs_on.insert(vm, 1);
+    });
+    world.send(vm, &Packet { kind: Kind::tcp("A", 100, 500), ..syn.clone() });
+    world.fall_back(vm);
+    assert_eq!(seen_as(&mut world, vm, &syn), Some(seen.from));
+}
+
+/// The next host could not tell which run sent it.
+#[test]
+fn a_frozen_host_passes_on_no_frame_of_a_run_without_a_name() {
+    let (mut world, vm, _) = talking();
+    world.hosts[1].hypervisor.lacks_hook = true;
+    world.move_to(vm, 1);
+    world.wait(3_000);
+    world.move_to(vm, 2);
+    let late = world.packet(vm, SERVER, Kind::Udp);
+    world.arrived.clear();
+    world.inject_at(1, vm, &late.bytes());
+    assert_eq!(world.arrival(), None);
+    assert!(seen_as(&mut world, vm, &late).is_some());
+}
+
 #[test]
 fn a_late_datagram_of_the_last_life_hides_no_flow_from_the_next() {
     let mut world = World::new();
