@@ -77,8 +77,7 @@ Another scenario seemed to leak after a restore. It had shortened the hold-down 
 
 ## The last two findings
 
-Seed 5000008000462 turned clean once a guest without a table had no frames passed on. So did 5000008009708, which was never traced and may only have
-changed its course.
+Seed 5000008000462 turned clean once a guest without a table had no frames passed on. So did 5000008009708, but [only by chance](#what-looser-checks-had-hidden).
 
 For the shared port, 0ff5d263 let no term take a spare during a quarantine. All eight seeds that were replayed turned clean. But a guest whose move a restore
 has erased needs a term, and then had no new TCP through NAT for 4 minutes, which
@@ -89,4 +88,21 @@ no TCP. So the wait is a restore's price, as it is for every other grant. The ru
 any spare that was granted in an earlier epoch. That also covers a full router after the quarantine, which 0ff5d263 left open. The test's last step now demands
 that old translations go on and no SYN leaves during the quarantine, and that new connections work after it.
 
-Nobody but their author has read the changes to checks in 3b4be804, 2ef75bcd and aa930d92 in full. Each came after a failure was seen.
+## What looser checks had hidden
+
+The checks changed in 3b4be804, 2ef75bcd and aa930d92, each time after a failure was seen. A review found two of the simulator's looser than
+the documents. Mending them, and tracing that seed, showed two more wrong answers.
+
+| the check | now | what it showed | the fix |
+|---|---|---|---|
+| A fall back silenced a client whose SYN was unanswered when its guest was paused. | Half of all migrations begin with a SYN under way, and guests repeat their SYNs after every move: about 5 times a seed. | **1 seed in 5,400.** The handshake ended on the new host, which passed the guest's ACK on when the move was rolled back. The old host took that for the ACK of another flow, and removed the flow from its frozen table. The repeated SYN then got a second port. | A frame removes a flow only from a table that serves, and only if it comes from that run or its parent. |
+| Any two terms in a life excused all of a VM's datagram flows beside a gateway's gap. | Only a term that the guest left before 1.5 s without a fault counts, and only for flows from before it. | No wrong answer. | |
+| Seed 5000008009708, traced on a build from before 0ff5d263 | A host test plays its history. | **The cause was still there.** The guest moved to a run of unknown origin, which asks for no table, so the old one was never frozen. The outside opened a datagram flow to its floating IP, the address was removed, and the guest fell back. The old table counted as whole, and sent the guest's next answer through source NAT. | A run that can name no parent has the port's last table frozen. |
+
+A wrong guess: that every repeated SYN can keep its port. With that demand 1 seed in 7 failed. A run that has gone on by a term cannot tell
+a repeated SYN from a first, unless it opens no TCP for minutes. The server then has two half-open connections, and the guest completes one.
+So the check allows a new port after a term that follows a move or a lost table, or once the old port is gone, and holds all later packets to it.
+A fall back alone allows none.
+
+Other alarms were the simulator's. A guest repeated its SYN with the sequence number that its destroyed copy had reached. And one record stood for
+both connections of a reopened SYN, so the first one's port seemed to be still in use.

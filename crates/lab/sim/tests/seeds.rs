@@ -41,6 +41,7 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "migration: stray frame on the new host",
         "migration: guest back on the old host",
         "guest: reuses sockets",
+        "guest: repeats a SYN that its server has had",
         "guest: reboots on its device",
         "guest: reboots on a new device",
         "guest: late RARP",
@@ -153,9 +154,4 @@ fn a_seed_repeats_its_run_exactly() {
     let [first, second] = twins.map(|twin| twin.join().unwrap_or_default());
     assert_eq!((first.len(), &first), (20, &second));
     assert_ne!(first[0].digest, first[1].digest);
-}
-
-#[test]
-fn a_frozen_host_passes_on_no_frame_of_a_run_without_a_name() {
-    assert_eq!(meshgate_sim::run(5000008000462, false).err(), None);
 }

@@ -14,7 +14,7 @@ use crate::{
     checks::{
         Arrival, Verdict,
         audit::Audit,
-        connections::{Connections, Relation},
+        connections::{Connections, Relation, reopens},
         deadline,
         isolation::{self, Isolation},
         nonces::Nonces,
@@ -187,6 +187,10 @@ impl World {
         let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;
         let (checks, now) = (&mut self.checks, self.io.now);
         checks.trips.arrived(packet)?;
+        if reopens(packet, sent, &self.guests.connections[sent.connection], &self.history) {
+            self.guests.reopen(packet.mark);
+        }
+        let sent = self.guests.sent[packet.mark];
         let connection = &self.guests.connections[sent.connection];
         if isolation::is_routers_answer(packet, sent) {
             self.coverage.count("ping answered by a router");

@@ -1,13 +1,15 @@
 //! What guests and their hypervisors do only in runs that have a [`Complication`].
 
+use std::net::SocketAddrV4;
+
 use meshgate_model::{ObjectRef, Version};
 use rand::Rng;
 
-use super::{Connection, Guests, Side};
+use super::{Connection, Guests, Side, connection::OUTSIDE_SERVER};
 use crate::{
     nodes::{Io, Message},
     scenario::{Complication, Node},
-    workload::{History, MigrationStep, Protocol, Step},
+    workload::{History, MigrationStep, OPEN_PORT, Protocol, Step},
 };
 
 /// How many of the latest closed connections' sockets a guest takes at once, at most.
@@ -35,6 +37,10 @@ pub enum GuestAction {
     MigrateAgain,
     /// It boots with a fixed address, so that its first frame can be any packet.
     BootAtOnce,
+    /// See [`Guests::repeat_syns`].
+    RepeatSyns,
+    /// It calls the outside in its last moment on a host.
+    CallLast,
 }
 
 impl GuestAction {
@@ -50,6 +56,8 @@ impl GuestAction {
             Self::Arrive => "guest: follows its binding",
             Self::MigrateAgain => "guest: migrates again after a fall back",
             Self::BootAtOnce => "guest: boots just before an audit",
+            Self::CallLast => "guest: calls as it is paused",
+            Self::RepeatSyns => "guest: repeats a SYN that its server has had",
         }
     }
 }
@@ -68,6 +76,12 @@ impl Guests {
         match action {
             GuestAction::Speak => self.speak(id, history, held, io),
             GuestAction::ReuseSockets => self.reuse_sockets(id, history, held, io)?,
+            GuestAction::RepeatSyns => self.repeat_syns(id, history, io)?,
+            GuestAction::CallLast => {
+                vm.filter(|_| io.random.random())?;
+                let server = SocketAddrV4::new(OUTSIDE_SERVER, OPEN_PORT);
+                self.open((Some(id), server, Protocol::Tcp), history, held, io)?;
+            }
             GuestAction::LateRarp => self.send_owed_rarp(id, history, io)?,
             GuestAction::AnnounceSelf => self.announce(id, history, io)?,
             GuestAction::Notify(host) => io.send(Node::Agent(host), Message::Reported(id)),
@@ -112,6 +126,19 @@ impl Guests {
             self.open_from(from, call, history, &held, io);
         }
         (!free.is_empty()).then_some(())
+    }
+
+    /// Each must leave by the same public port as before. Returns `None` if no server has had any.
+    fn repeat_syns(&mut self, id: ObjectRef, history: &History, io: &mut Io) -> Option<()> {
+        let mut has_repeated = false;
+        for index in 0..self.connections.len() {
+            let c = &self.connections[index];
+            if c.client == Some(id) && c.awaits_answer() && c.is_live(io.now) {
+                has_repeated |= c.callee.is_some();
+                self.send(index, Side::Client, Step::Open, history, io);
+            }
+        }
+        has_repeated.then_some(())
     }
 
     /// A TCP client that has just connected may send up to 4 MiB. One segment stands for them all.

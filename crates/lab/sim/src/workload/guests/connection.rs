@@ -49,9 +49,14 @@ pub struct Connection {
     pub from: SocketAddrV4,
     pub to: SocketAddrV4,
     pub callee: Option<Callee>,
+    pub first_sequence: u32,
     /// For the client and the server: no older version of its tenant had a part in the opening.
     pub since: [Version; 2],
     pub opened_at: Now,
+    /// When the first packet that reached its server was sent.
+    pub called_at: Now,
+    /// When its client first went on in another run, or lost a table.
+    pub displaced_at: Option<Now>,
     pub is_accepted: bool,
     pub accepted_at: Now,
     pub is_established: bool,
@@ -85,6 +90,24 @@ impl Connection {
     /// Whether gateways keep a record of all that it needs: a VM's datagrams to the outside.
     pub fn is_on_record(&self) -> bool {
         self.protocol != Protocol::Tcp && [OUTSIDE_SERVER, SECOND_SERVER].contains(self.to.ip())
+    }
+
+    pub fn awaits_answer(&self) -> bool {
+        self.protocol == Protocol::Tcp && !self.is_accepted
+    }
+
+    /// Its client falls back to the copy that was paused at that time.
+    pub(super) fn rewind_client(&mut self, paused_at: Now, keeps_datagrams: bool) {
+        self.displaced_at.take_if(|at| *at == paused_at);
+        // If only the destroyed copy's SYN got through, the server's connection is that copy's.
+        let began = if self.protocol == Protocol::Tcp { self.called_at } else { self.opened_at };
+        if began > paused_at {
+            self.is_undone = !(keeps_datagrams && self.is_on_record());
+            self.is_closed |= self.is_undone;
+        } else if self.protocol == Protocol::Tcp && self.accepted_at > paused_at {
+            (self.is_accepted, self.is_established) = (false, false);
+            (self.passed_at, self.uploaded) = (self.called_at, [0; 2]);
+        }
     }
 
     /// Whether its ends still count on it.
@@ -139,8 +162,11 @@ impl Guests {
             from: Some(from).filter(|from| from.ip() != to.ip())?,
             to,
             callee: None,
+            first_sequence: (index as u32).wrapping_mul(0x9e37_79b9),
             since: [client.map_or(Version::ZERO, held), Version::ZERO],
             opened_at: io.now,
+            called_at: io.now,
+            displaced_at: None,
             is_accepted: false,
             is_established: false,
             accepted_at: io.now,
@@ -172,10 +198,12 @@ impl Guests {
         let (side, step) = match (sent.side, sent.step) {
             (Side::Client, _) if connection.callee.is_none() => {
                 connection.callee = Some(Callee { party, from: packet.from, to: packet.to });
-                connection.since[1] = version;
+                (connection.since[1], connection.called_at) = (version, sent.at);
                 (Side::Server, Step::Accept)
             }
-            (Side::Client, Step::Data) if !connection.is_accepted => (Side::Server, Step::Accept),
+            (Side::Client, Step::Open | Step::Data) if !connection.is_accepted => {
+                (Side::Server, Step::Accept)
+            }
             (Side::Client, Step::Data) if !connection.is_established => {
                 (connection.is_established, connection.established_at) = (true, io.now);
                 return self.upload(index, history, io);
@@ -191,6 +219,20 @@ impl Guests {
             _ => return,
         };
         self.send(index, side, step, history, io);
+    }
+
+    /// A SYN has come from a second source, so its server has two connections. The client goes on with the later.
+    pub fn reopen(&mut self, mark: usize) {
+        let (Sent { connection: index, at, .. }, next) = (self.sent[mark], self.connections.len());
+        let known = &mut self.connections[index];
+        let mut new = Connection { callee: None, passed_at: at, ..known.clone() };
+        let is_later = at > known.called_at;
+        let earlier = if is_later { known } else { &mut new };
+        (earlier.is_closed, earlier.is_replaced) = (true, true);
+        self.connections.push(new);
+        let marks = if is_later { mark..self.sent.len() } else { 0..mark + 1 };
+        let is_its = |it: &&mut Sent| (it.connection, it.side) == (index, Side::Client);
+        self.sent[marks].iter_mut().filter(is_its).for_each(|it| it.connection = next);
     }
 
     /// Returns the packet's mark, unless its sender no longer runs.
@@ -214,7 +256,7 @@ impl Guests {
         };
         let packet = Packet { protocol: connection.protocol, from, to, mark };
         let uploaded = connection.uploaded[side as usize];
-        let first = (index as u32).wrapping_mul(0x9e37_79b9);
+        let first = connection.first_sequence;
         let mut firsts = [first; 2];
         firsts[side as usize] = first.wrapping_add(uploaded);
         let bytes = packet.build(step, firsts);

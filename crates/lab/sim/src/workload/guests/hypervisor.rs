@@ -13,7 +13,7 @@ use super::{
 use crate::{
     nodes::{Io, Report},
     scenario::{Complication, Fleet, RandomExt},
-    workload::{History, MigrationStep, Protocol, migration},
+    workload::{History, MigrationStep, migration},
 };
 
 /// A guest that has said nothing for this long after it was resumed is announced all the same.
@@ -143,6 +143,7 @@ impl Guests {
         (vm.incoming, vm.paused, vm.stale_name) = (None, Some(old), old.name);
         (vm.moved_at, vm.term_at_move) = (Some(io.now), Some(vm.term));
         vm.hosts.insert(host);
+        vm.leave_term(io.now);
         if self.fleet.has(Complication::LateRarps) && io.random.random() {
             vm.owes_rarp = true;
             let soon = io.random.among([60, 500]);
@@ -152,10 +153,21 @@ impl Guests {
         } else if io.random.random() {
             self.announce(id, history, io);
         }
+        for connection in self.connections.iter_mut().filter(|it| it.client == Some(id)) {
+            connection.displaced_at.get_or_insert(io.now);
+        }
         if !new.knows_past {
             self.lose_past(id, io.now);
         }
+        self.plan_repeats(id, io);
         Some(())
+    }
+
+    /// A guest that goes on in another process repeats its unanswered SYNs.
+    fn plan_repeats(&mut self, id: ObjectRef, io: &mut Io) {
+        for after in [0..50, 1_000..2_000, 3_000..5_000] {
+            self.follow_ups.push((io.random.millis(after), id, GuestAction::RepeatSyns));
+        }
     }
 
     /// The guest goes on in its paused copy. As under QEMU, that knows nothing of its time on the other host.
@@ -167,15 +179,8 @@ impl Guests {
         (vm.owes_rarp, vm.has_fallen_back) = (false, true);
         let keeps_datagrams = io.random.random();
         for connection in self.connections.iter_mut().filter(|it| it.has_end(id)) {
-            // A TCP client has its connection once the server's answer has come.
-            let began = match connection.protocol {
-                Protocol::Tcp => connection.accepted_at,
-                _ => connection.opened_at,
-            };
-            if began >= paused_at && connection.client == Some(id) {
-                let is_kept = keeps_datagrams && connection.is_on_record();
-                connection.is_undone = !is_kept;
-                connection.is_closed |= !is_kept;
+            if connection.client == Some(id) {
+                connection.rewind_client(paused_at, keeps_datagrams);
             }
             // Its old table has not seen all of that handshake.
             connection.is_forgotten |=
@@ -185,6 +190,7 @@ impl Guests {
                 connection.client == Some(id) && connection.is_translated_datagram();
         }
         self.end(id, other, io);
+        self.plan_repeats(id, io);
         Some(())
     }
 

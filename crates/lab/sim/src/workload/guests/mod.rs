@@ -32,7 +32,7 @@ pub use self::{
 use super::{History, MigrationStep, migration, packet::discover};
 use crate::{
     nodes::Io,
-    scenario::{Complication, Fleet, RandomExt},
+    scenario::{Complication, Fleet, RandomExt, Scenario},
 };
 
 /// What decides whether a VM's table needs a term, and whether it can get one.
@@ -44,8 +44,8 @@ pub struct Past {
     pub has_fallen_back: bool,
     /// The store has drawn a term for it since its last move, which may be for the table that it has left.
     pub has_later_term: bool,
-    /// A late table gives its datagram flows only to the very next term.
-    pub has_second_term: bool,
+    /// A late table gives its datagram flows only to the very next term. So those from before this version may be gone.
+    pub skipped_term: Option<Version>,
     pub has_active_binding: bool,
 }
 
@@ -91,9 +91,7 @@ impl Guests {
         }
         for (id, port) in state.ports().map(|(id, port)| (ObjectRef { tenant, id }, port)) {
             let term = port.term().number;
-            self.vms.entry(id).and_modify(|vm| {
-                vm.terms += u32::from(std::mem::replace(&mut vm.term, term) != term)
-            });
+            self.vms.entry(id).and_modify(|vm| vm.note_term(term, state.version, io.now));
             if !self.is_adrift(id, port, history, io) {
                 self.follow_port(id, port, pending(port, state.version), io);
             }
@@ -236,7 +234,11 @@ impl Guests {
             vm.hosts.contains(&host) && !(is_elsewhere && vm.moved_at.is_some_and(&have_followed))
         };
         let harmed = self.vms.iter().filter(|(_, vm)| is_harmed(vm)).map(|(&id, _)| id);
-        Vec::from_iter(harmed).into_iter().for_each(|id| self.lose_past(id, now));
+        for id in Vec::from_iter(harmed) {
+            self.lose_past(id, now);
+            let own = self.connections.iter_mut().filter(|it| it.client == Some(id));
+            own.for_each(|it| it.displaced_at = Some(Now::ZERO));
+        }
     }
 
     fn lose_past(&mut self, id: ObjectRef, now: Now) {
@@ -245,14 +247,14 @@ impl Guests {
     }
 
     /// What a VM's table may lack.
-    pub fn past_of(&self, id: ObjectRef) -> Option<Past> {
+    pub fn past_of(&self, id: ObjectRef, scenario: &Scenario) -> Option<Past> {
         let vm = self.vms.get(&id)?;
         Some(Past {
             has_name: vm.running.has_hook,
             lost_at: vm.lost_past_at,
             has_fallen_back: vm.has_fallen_back,
             has_later_term: vm.term_at_move.is_some_and(|it| it != vm.term),
-            has_second_term: vm.terms > 1,
+            skipped_term: vm.skipped_term(scenario),
             has_active_binding: !vm.is_adrift && vm.migrated_to.is_none(),
         })
     }

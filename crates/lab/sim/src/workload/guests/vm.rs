@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, num::NonZeroU32};
 
-use meshgate_model::{Binding, Id, ObjectRef, RunName};
+use meshgate_model::{Binding, Id, ObjectRef, RunName, Version};
 use meshgate_sync::timing::Now;
 
 use crate::{
     nodes::{Io, Message},
-    scenario::{Node, ms},
+    scenario::{Node, Scenario, ms},
 };
 
 /// A hypervisor process. A host has at most one for each VM.
@@ -20,6 +20,15 @@ pub struct Process {
     pub has_hook: bool,
     /// Whether its report says truly where its guest's connections are.
     pub knows_past: bool,
+}
+
+#[derive(Debug)]
+pub struct SeenTerm {
+    /// The tenant's first that has it.
+    pub version: Version,
+    pub drawn_at: Now,
+    /// When the guest next moved, or got another term.
+    pub left_at: Option<Now>,
 }
 
 #[derive(Debug)]
@@ -39,9 +48,9 @@ pub struct Vm {
     pub moved_at: Option<Now>,
     /// The store's latest term for it then.
     pub term_at_move: Option<Id>,
-    /// The latest term that it has seen in the store, and how many it has seen since it booted.
+    /// The latest term that it has seen in the store, and each that it has seen since it booted.
     pub term: Id,
-    pub terms: u32,
+    pub terms: Vec<SeenTerm>,
     /// The hosts whose tables may have some of its connections.
     pub hosts: BTreeSet<usize>,
     /// When it last stopped. A restore may bring its port back, but not its connections.
@@ -80,7 +89,7 @@ impl Vm {
             moved_at: None,
             term_at_move: None,
             term: Id(0),
-            terms: 0,
+            terms: Vec::new(),
             hosts: BTreeSet::from([running.host]),
             stopped_at: Now::ZERO,
             is_running: true,
@@ -91,6 +100,25 @@ impl Vm {
             needs_lease: false,
             owes_rarp: false,
         }
+    }
+
+    pub fn note_term(&mut self, term: Id, version: Version, now: Now) {
+        if std::mem::replace(&mut self.term, term) != term {
+            self.leave_term(now);
+            self.terms.push(SeenTerm { version, drawn_at: now, left_at: None });
+        }
+    }
+
+    pub fn leave_term(&mut self, now: Now) {
+        self.terms.last_mut().map(|it| it.left_at.get_or_insert(now));
+    }
+
+    /// The version of the last term that another has followed, although it may never have got the table before it.
+    pub fn skipped_term(&self, scenario: &Scenario) -> Option<Version> {
+        let was_short = |it: &&SeenTerm| {
+            !it.left_at.is_some_and(|left| scenario.has_time_for_handover(it.drawn_at..left))
+        };
+        self.terms.split_last()?.1.iter().rfind(was_short).map(|it| it.version)
     }
 
     pub fn process_on(&self, host: usize) -> Option<Process> {
