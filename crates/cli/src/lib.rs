@@ -16,6 +16,7 @@ pub use command::{LogArgs, print_completion};
 pub use exit::Exit;
 pub use lab::LAB_COMMANDS;
 pub use operator::{Connection, lookup, parse_seconds};
+use tokio::runtime::Builder;
 
 /// Runs the command that this process was given.
 pub fn main() -> Exit {
@@ -25,8 +26,8 @@ pub fn main() -> Exit {
     let cli = command::Cli::parse();
     if let command::Command::Proxy(args) = cli.command {
         let proxy = meshgate_proxy::Proxy::prepare();
-        return run_on(Some(1), &cli.log, async {
-            Ok(tokio::spawn(proxy?.run(args)).await??.into())
+        return run_in(Builder::new_current_thread(), &cli.log, async {
+            Ok(proxy?.run(args).await?.into())
         });
     }
     let threads = matches!(cli.command, command::Command::StoreGuard(_)).then_some(1);
@@ -44,11 +45,19 @@ pub fn run_on(
     log: &LogArgs,
     command: impl Future<Output = anyhow::Result<Exit>>,
 ) -> Exit {
-    meshgate_telemetry::init_logging(log.log_format);
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let mut runtime = Builder::new_multi_thread();
     if let Some(threads) = threads {
         runtime.worker_threads(threads);
     }
+    run_in(runtime, log, command)
+}
+
+fn run_in(
+    mut runtime: Builder,
+    log: &LogArgs,
+    command: impl Future<Output = anyhow::Result<Exit>>,
+) -> Exit {
+    meshgate_telemetry::init_logging(log.log_format);
     let result = runtime.enable_all().build().map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(command);
         runtime.shutdown_timeout(Duration::from_secs(2));

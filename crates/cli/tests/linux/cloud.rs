@@ -190,8 +190,8 @@ impl Cloud {
 
     /// A process's entry in `cluster.json`.
     pub fn process(&self, name: &str) -> &Value {
-        let processes = self.manifest["processes"].as_array().unwrap();
-        processes.iter().find(|process| process["name"] == name).unwrap()
+        let lists = ["processes", "proxies"].map(|key| self.manifest[key].as_array().unwrap());
+        lists.into_iter().flatten().find(|process| process["name"] == name).unwrap()
     }
 
     fn explain_failure(&self) {

@@ -48,13 +48,19 @@ impl Tenant {
 
     /// A port with this address on a host, in use everywhere.
     pub fn port(&self, cloud: &Cloud, address: &str, host: &str) -> Value {
+        self.port_with(cloud, address, host, json!({}))
+    }
+
+    /// The same with further attributes.
+    pub fn port_with(&self, cloud: &Cloud, address: &str, host: &str, mut more: Value) -> Value {
         let network = address.parse::<Ipv4Addr>().unwrap().octets()[1];
-        let port = json!({
+        let mut port = json!({
             "network_id": self.networks[usize::from(network) - 1],
             "fixed_ips": [{"ip_address": address}],
             "security_groups": [self.group],
             "binding:host_id": host,
         });
+        port.as_object_mut().unwrap().append(more.as_object_mut().unwrap());
         let port = self.create(cloud, "port", port);
         cloud.settle();
         port

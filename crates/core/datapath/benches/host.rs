@@ -113,10 +113,7 @@ fn tenant(vms: u32, rules: u32) -> Vec<u8> {
         let (address, mac) = station(index, 1);
         let port = Port { router: Some(Id(1)), ..port_at(address, mac) };
         let (network, cidr) = (port.network, Ipv4Net::new(address, 24).unwrap().into());
-        put(
-            network.0,
-            Object::Network(Network { up: true, mtu: 1400, unknown: Default::default() }),
-        );
+        put(network.0, Object::Network(Network { up: true, mtu: 1400, ..Default::default() }));
         put(network.0 + 1, Object::Subnet(Subnet { network, cidr, ..Subnet::default() }));
         put(network.0 + 2, Object::Port(port));
     }

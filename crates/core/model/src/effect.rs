@@ -15,8 +15,8 @@ pub struct Effect {
     /// A host that lacks it could let through what the tenant has since forbidden. So receivers and
     /// gateways apply the present rules and routes to that host's packets.
     pub takes_away: bool,
-    /// It changes a rule, a route or a membership, which a host cannot notice for itself. The other
-    /// kind only adds, removes or moves a VM, and the hosts that talk to it will notice.
+    /// It changes a rule, a route, a membership or a name, which a host cannot notice for itself. The
+    /// other kind only adds, removes or moves a VM, and the hosts that talk to it will notice.
     pub is_policy: bool,
 }
 
@@ -29,7 +29,8 @@ impl Effect {
                 || new.is_some_and(Object::creation_takes_away)
         });
         let is_policy = match (old.map(Object::vm_port), new.map(Object::vm_port)) {
-            (Some(Some(_)), None) | (None, Some(Some(_))) => false,
+            (Some(Some(_)), None) => false,
+            (None, Some(Some(new))) => new.dns.is_some(),
             (Some(Some(old)), Some(Some(new))) => {
                 Port { binding: new.binding, prepared: new.prepared, ..old.clone() } != *new
             }
@@ -86,6 +87,8 @@ impl Object {
                     // These never change, or not while it is bound.
                     network: _,
                     mac: _,
+                    // A name permits nothing.
+                    dns: _,
                     // Generations and claims cover these.
                     binding: _,
                     prepared: _,
@@ -101,7 +104,7 @@ impl Object {
                         || loses(address_pairs, &new.address_pairs),
                 )
             }
-            Self::Network(Network { up, mtu: _, unknown: _ }) => {
+            Self::Network(Network { up, mtu: _, dns_domain: _, unknown: _ }) => {
                 let Self::Network(new) = new else { return None };
                 Some(*up && !new.up)
             }

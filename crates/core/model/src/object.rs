@@ -73,6 +73,9 @@ pub struct Network {
     /// The largest IP packet, which DHCP announces and routers enforce.
     #[schema(2)]
     pub mtu: u16,
+    /// A further domain of its ports' names, without the final dot. Empty for none.
+    #[schema(20)]
+    pub dns_domain: String,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -96,6 +96,11 @@ pub trait Cloud {
         1370
     }
 
+    /// The domain that every port has a name in, without the final dot.
+    fn dns_domain(&self) -> &str {
+        meshgate_model::dns::DEFAULT_DOMAIN
+    }
+
     /// Where clients reach this API, without `/v2.0`, for links.
     fn base_url(&self) -> String;
 }

@@ -40,6 +40,25 @@ pub const RESOLVER: ServiceAddress = ServiceAddress(
 /// Its UDP and TCP port.
 pub const DNS_PORT: u16 = 53;
 
+/// Whether an address is one of those, to which no part of Meshgate ever sends.
+pub fn is_service_address(address: IpAddr) -> bool {
+    [METADATA, RESOLVER].iter().any(|it| it.is(address.to_canonical()))
+}
+
+/// The HTTP that a proxy speaks with an API server.
+pub mod metadata {
+    /// The UUID of the guest's port.
+    pub const PORT_HEADER: &str = "meshgate-port";
+    /// The guest's source address.
+    pub const SOURCE_HEADER: &str = "meshgate-source";
+    /// Those that are passed on.
+    pub const METHODS: [&str; 4] = ["GET", "HEAD", "POST", "PUT"];
+    /// The longest body of a request. Nova takes a password of 1,020 bytes.
+    pub const MAX_REQUEST_BYTES: usize = 4 << 10;
+    /// That of a response. Nova takes 64 KiB of user data.
+    pub const MAX_RESPONSE_BYTES: usize = 1 << 20;
+}
+
 /// The source ports of the connections that the proxy opens to guests.
 pub const CLIENT_PORTS: RangeInclusive<u16> = 61_000..=65_535;
 
@@ -90,7 +109,7 @@ pub struct ProxyTrouble {
     /// The agent has not heard from it for seconds.
     #[schema(1)]
     pub is_down: bool,
-    /// No API server answered its last request for metadata.
+    /// No API server answers it.
     #[schema(2)]
     pub reaches_no_api: bool,
     /// No forwarder answers it.
@@ -147,7 +166,7 @@ pub struct Found {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(closed)]
 pub enum Owner {
-    /// The agent cannot say: the guest has left, or too many of its tenant's lookups wait.
+    /// The agent cannot say: the guest has left, or has had its share of lookups.
     #[default]
     #[schema(1)]
     Undecided,

@@ -23,7 +23,6 @@ mod nova;
 mod pool;
 mod seen;
 mod settings;
-mod shares;
 mod space;
 mod tap_names;
 mod view;
@@ -31,10 +30,10 @@ mod write;
 
 pub use follow::{RelayState, StoreCache};
 pub use global::describe_global_keys;
+pub use meshgate_model::Shares;
 pub use nova::{Delivery, EventName, Notifier, NovaEvent};
 pub use seen::Seen;
 pub use settings::Settings;
-pub use shares::Shares;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
     ANSWER_TIME, Answer, FleetChanges, GroupCommit, IdempotencyKey, KeyStage, Overloaded, Position,

@@ -30,6 +30,8 @@ pub struct Settings {
     pub quotas: Quotas,
     /// The largest IP packet that the network between hosts carries.
     pub underlay_mtu: u16,
+    /// The domain that every port has a name in, without the final dot.
+    pub dns_domain: String,
     /// How many NAT ports a VM gets.
     pub ranges: RangeSizes,
 }
@@ -49,6 +51,7 @@ impl Default for Settings {
             authority: 0,
             quotas: Quotas::default(),
             underlay_mtu: 1500,
+            dns_domain: meshgate_model::dns::DEFAULT_DOMAIN.into(),
             ranges: RangeSizes::default(),
         }
     }

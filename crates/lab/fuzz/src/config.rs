@@ -98,7 +98,7 @@ fn network(n: u8) -> [(Id, Object); 3] {
             Object::Network(Network {
                 up: true,
                 mtu: if n == 1 { 1370 } else { 100 },
-                unknown: Default::default(),
+                ..Network::default()
             }),
         ),
         (Id(network.0 + 2), Object::Subnet(subnet)),

@@ -10,7 +10,7 @@ use anyhow::{bail, ensure};
 use clap::{Parser, ValueEnum, builder::TypedValueParser};
 use ipnet::IpNet;
 use meshgate_datapath::FlowMemory;
-use meshgate_model::HostRole;
+use meshgate_model::{HostRole, dns};
 use tracing::level_filters::LevelFilter;
 
 use crate::{config_disk::ConfigDisk, control::ControlOptions, runs};
@@ -94,7 +94,13 @@ pub struct Args {
     #[arg(long, help_heading = "Host", value_name = "PATH", env = "MESHGATE_PROXY_SOCKET")]
     pub proxy_socket: Option<PathBuf>,
 
+    /// The domain that every port has a name in; give every API server and host the same
+    #[arg(long, help_heading = "Host", value_name = "DOMAIN", env = "MESHGATE_DNS_DOMAIN")]
+    #[arg(default_value = dns::DEFAULT_DOMAIN, value_parser = |it: &str| dns::parse_name(it.trim()))]
+    pub dns_domain: String,
+
     /// The name servers that DHCP announces on subnets without dns_nameservers; give every host the same
+    /// [default: the host's own resolver, with --proxy-socket]
     #[arg(long, help_heading = "Host", value_name = "IP,...", value_delimiter = ',')]
     #[arg(value_parser = meshgate_input::value::<Ipv4Addr>)]
     pub dns_servers: Vec<Ipv4Addr>,

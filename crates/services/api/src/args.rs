@@ -2,6 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
+use meshgate_model::dns;
 use meshgate_neutron::{Quotas, ranges::RangeSizes};
 use meshgate_store::StoreArgs;
 use meshgate_telemetry::MetricsArgs;
@@ -57,6 +58,9 @@ pub struct Args {
     /// By default a hidden one beside --audit-log
     #[arg(long, value_name = "DIR", env = "MESHGATE_API_DIR")]
     pub dir: Option<PathBuf>,
+    /// The metadata service.
+    #[command(flatten)]
+    pub metadata: crate::metadata::MetadataArgs,
     /// What clients may take of this server.
     #[command(flatten)]
     pub clients: Clients,
@@ -129,6 +133,10 @@ pub struct Limits {
     #[arg(long, value_name = "BYTES", default_value_t = Settings::default().underlay_mtu,
           value_parser = clap::value_parser!(u16).range(706..))]
     pub underlay_mtu: u16,
+    /// The domain that every port has a name in; give every API server and host the same
+    #[arg(long, value_name = "DOMAIN", env = "MESHGATE_DNS_DOMAIN")]
+    #[arg(default_value = dns::DEFAULT_DOMAIN, value_parser = |it: &str| dns::parse_name(it.trim()))]
+    pub dns_domain: String,
     /// NAT ports that a VM starts with
     #[arg(long, value_name = "N", default_value_t = RangeSizes::default().active)]
     pub nat_ports: u32,
@@ -166,6 +174,7 @@ impl Limits {
             key_lifetime: Duration::from_secs(self.key_lifetime_s.into()),
             quotas: self.default_quotas.unwrap_or_default(),
             underlay_mtu: self.underlay_mtu,
+            dns_domain: self.dns_domain.clone(),
             ranges: RangeSizes {
                 active: self.nat_ports,
                 spare: self.nat_spare_ports.unwrap_or(RangeSizes::default().spare),

@@ -5,6 +5,7 @@
 //! http       /v2.0, /identity and /meshgate/v1
 //! identity   who is calling        relays   links to them        nova   sends it events
 //! engine     follows the store, and carries out writes       audit  who did what
+//! metadata   fetches guests' metadata from Nova, for their hosts
 //! ```
 
 mod args;
@@ -14,6 +15,7 @@ mod engine;
 mod gate;
 mod http;
 mod identity;
+mod metadata;
 mod metrics;
 mod note;
 mod nova;
@@ -28,6 +30,7 @@ pub use identity::hash_password;
 use meshgate_pki::Credentials;
 use meshgate_store::Store;
 use meshgate_telemetry::{Health, registry};
+pub use metadata::MetadataArgs;
 use tokio::{
     net::TcpSocket,
     signal::unix::{SignalKind, signal},
@@ -104,6 +107,9 @@ pub async fn serve(
     let links = Links::start(&args.relays, &credentials, &engine, &mut tasks);
     if let Some(nova) = nova {
         tasks.spawn(nova::notify(nova, engine.clone()));
+    }
+    if let Some(serve) = metadata::listen(&args.metadata, &credentials, engine.clone())? {
+        tasks.spawn(serve);
     }
     let (address, tls) = (args.listen, (!args.no_tls).then_some(tls));
     let server = Server::new(args, identity, engine.clone(), links, audit.clone());

@@ -8,6 +8,7 @@ mod cost_tests;
 mod fleet;
 mod interfaces;
 mod members;
+mod names;
 mod pairs;
 #[cfg(test)]
 mod path_tests;
@@ -24,6 +25,7 @@ mod unreadable;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+pub use self::names::{NameKey, NamedPort};
 pub use fleet::{Fleet, Hosts};
 pub use interfaces::Interface;
 

@@ -268,7 +268,7 @@ proptest! {
         let mut model = Model { family, objects: BTreeMap::new() };
         let networks = (0..NETWORKS).flat_map(|n| {
             let (subnet, cidr) = family.subnet(n);
-            let network = Network { up: true, mtu: 1_400 + u16::from(n), unknown: Default::default() };
+            let network = Network { up: true, mtu: 1_400 + u16::from(n), ..Default::default() };
             [(id(NETWORK, n), Object::Network(network)), (subnet, Object::Subnet(Subnet { cidr, ..Subnet::default() }))]
         });
         for edit in networks.map(|(id, object)| Edit::Write(id, Some(object.into()))).chain(edits) {

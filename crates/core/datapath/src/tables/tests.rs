@@ -142,7 +142,7 @@ proptest! {
             let networks = (0..NETWORKS).flat_map(|n| {
                 let subnets = Family::BOTH.map(|family| family.subnet(n));
                 let subnets = subnets.map(|(id, cidr)| (id, Object::Subnet(Subnet { cidr, ..Subnet::default() })));
-                let network = Network { up: true, mtu: 1400, unknown: Default::default() };
+                let network = Network { up: true, mtu: 1400, ..Default::default() };
                 subnets.into_iter().chain([(id(2, n), Object::Network(network))])
             });
             let mut entries = Vec::new();

@@ -26,7 +26,7 @@ pub static FLOATING_IPS: Collection = Collection {
     singular: "floatingip",
     title: "Floating IP",
     missing: "FloatingIPNotFound",
-    fixed: &["floating_network_id", "floating_ip_address", "subnet_id"],
+    fixed: &["floating_network_id", "floating_ip_address", "subnet_id", "dns_name", "dns_domain"],
     editable: &["port_id", "fixed_ip_address", "router_id"],
     computed: &["status", "port_details", "port_forwardings"],
     parent: Some("port_id"),
@@ -47,6 +47,9 @@ pub static FLOATING_IPS: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
+    if let Some(name) = fields.filled("dns_name").or(fields.filled("dns_domain")) {
+        return Err(name.invalid("Meshgate publishes no names outside; name the port instead"));
+    }
     let address = fields.optional("floating_ip_address", Field::ipv4)?;
     let external = External::named_by(edit, call.caller, fields.require("floating_network_id")?)?;
     let wish = Wish { subnet: fields.given("subnet_id"), address };
@@ -196,6 +199,8 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let router = association.map(|to| to.router).or(forwarder);
     let forwardings = forwardings().filter_map(|(id, _)| forwardings::summarize(view, id));
     Some(json!({
+        "dns_domain": "",
+        "dns_name": "",
         "fixed_ip_address": association.map(|to| to.address),
         "floating_ip_address": public.address,
         "floating_network_id": public.network.uuid(),

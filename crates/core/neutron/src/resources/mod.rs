@@ -2,6 +2,7 @@
 
 pub mod action;
 mod collection;
+mod dns;
 pub mod floating_ips;
 pub mod forwardings;
 pub mod groups;

@@ -3,7 +3,7 @@
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, provider, subnets};
+use super::{Call, Collection, View, dns, provider, subnets};
 use crate::{
     Caller, Edit, Error,
     http::{Field, Result},
@@ -27,6 +27,7 @@ pub static NETWORKS: Collection = Collection {
     editable: &[
         "name",
         "admin_state_up",
+        "dns_domain",
         "is_default",
         "mtu",
         "port_security_enabled",
@@ -56,8 +57,7 @@ pub static NETWORKS: Collection = Collection {
 };
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    let object =
-        model::Network { up: true, mtu: edit.cloud.tunnel_mtu(), unknown: Default::default() };
+    let object = model::Network { up: true, mtu: edit.cloud.tunnel_mtu(), ..Default::default() };
     let zone_hints = zones::read_hints(call.fields)?;
     let network = Network { common, object, port_security: true, zone_hints, ..Network::default() };
     save(edit, id, network, call)
@@ -70,6 +70,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     fields.assign("admin_state_up", &mut network.object.up, Field::boolean)?;
+    fields.assign("dns_domain", &mut network.object.dns_domain, dns::read_domain)?;
     if let Some(field) = fields.get("mtu") {
         let most = edit.cloud.tunnel_mtu();
         let mtu = Some(field.integer_in(0..=most)?).filter(|&mtu| mtu != 0).unwrap_or(most);
@@ -142,6 +143,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "admin_state_up": network.object.up,
         "availability_zone_hints": network.zone_hints,
         "availability_zones": [zones::ZONE],
+        "dns_domain": dns::show_domain(&network.object.dns_domain),
         "mtu": network.small_mtu.filter(|_| network.object.mtu == MIN_USED_MTU).unwrap_or(network.object.mtu),
         "port_security_enabled": network.port_security,
         "router:external": network.external,

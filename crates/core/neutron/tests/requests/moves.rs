@@ -152,6 +152,6 @@ fn a_member_neither_places_ports_nor_learns_where_they_are() {
     );
     api.refused(&format!("GET ports/{port}/bindings"), json!(null), 403, "admin");
     api.refused(&format!("DELETE ports/{port}/bindings/host-1"), json!(null), 403, "admin");
-    assert!(!api.show("port", &port).to_string().contains("host-1"));
+    assert!(!api.show("port", &port).to_string().contains(r#""host-1""#));
     assert_eq!(api.get("ports?binding:host_id=host-1")["ports"], json!([]));
 }

@@ -38,7 +38,7 @@ fn a_new_port_waits_for_its_own_host_and_if_it_is_public_for_the_gateways() {
 
 #[test]
 fn it_waits_for_any_host_that_would_be_misled() {
-    let network = Object::Network(Network { up: true, mtu: 0, unknown: Default::default() });
+    let network = Object::Network(Network { up: true, mtu: 0, ..Default::default() });
     assert!(waits_for(3, &[(200, Some(network)), put(99, port(99, 2))]), "by an old policy");
     assert!(waits_for(3, &[(7, None), put(99, port(7, 2))]), "by a deleted VM at its address");
     assert!(!waits_for(3, &[(7, None), put(99, port(99, 2))]), "but not at another");

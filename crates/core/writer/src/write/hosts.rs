@@ -58,10 +58,7 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
 }
 
 fn retired(fleet: &Edit<'_>, name: &str) -> Option<(Id, RetiredName)> {
-    fleet.find(Key::named(name)).find_map(|(id, object)| match object {
-        Object::RetiredName(it) if it.name == name => Some((id, it.clone())),
-        _ => None,
-    })
+    crate::view::retired_name(fleet, name).map(|(id, it)| (id, it.clone()))
 }
 
 pub(super) fn check(Host { name, tunnel, .. }: &Host) -> Result<(), Error> {

@@ -36,10 +36,10 @@ pub struct Proxies(Vec<(ProxyProcess, Child)>);
 
 impl Proxies {
     /// Returns when each has reached its agent.
-    pub async fn start(cluster: &Cluster) -> Result<Self> {
+    pub async fn start(cluster: &Cluster, forwarders: &[SocketAddr]) -> Result<Self> {
         let mut proxies = Self::default();
         for host in cluster.layout().of_role(Role::Host) {
-            proxies.0.extend(spawn(cluster, host)?);
+            proxies.0.extend(spawn(cluster, host, forwarders)?);
         }
         let probe = Transport::new(client_config_trusting(&cluster.ca_file())?);
         let (request, deadline) =
@@ -60,19 +60,32 @@ impl Proxies {
     }
 }
 
-fn spawn(cluster: &Cluster, host: &Place) -> Result<Option<(ProxyProcess, Child)>> {
+fn spawn(
+    cluster: &Cluster,
+    host: &Place,
+    forwarders: &[SocketAddr],
+) -> Result<Option<(ProxyProcess, Child)>> {
     let agents_flag = |flag: &str| {
         cluster.launch(host.id)?.command.iter().skip_while(|word| *word != flag).nth(1)
     };
-    let Some(socket) = agents_flag("--proxy-socket") else { return Ok(None) };
+    let Some((socket, credentials)) =
+        agents_flag("--proxy-socket").zip(agents_flag("--credentials"))
+    else {
+        return Ok(None);
+    };
     // The agent has that port number only for UDP.
     let (options, metrics) = (cluster.options(), host.edge());
-    let command = vec![
+    let mut command = vec![
         options.binaries.meshgate.display().to_string(),
         "proxy".into(),
         format!("--agent-socket={socket}"),
+        format!("--credentials={credentials}"),
         format!("--metrics-listen={metrics}"),
     ];
+    let servers = cluster.layout().of_role(Role::Api).iter();
+    let servers = servers.filter_map(|server| options.metadata_address(server));
+    command.extend(servers.map(|it| format!("--metadata-servers={it}")));
+    command.extend(forwarders.iter().map(|it| format!("--dns-forwarders={it}")));
     let name = format!("proxy-{}", host.id.index);
     let log = options.dir.join(format!("logs/{name}.log"));
     let mut program = Command::new(&command[0]);

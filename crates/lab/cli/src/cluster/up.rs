@@ -1,6 +1,7 @@
 //! `meshgate up`.
 
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -49,6 +50,16 @@ pub struct UpArgs {
     #[arg(long, value_name = "IP,...", value_delimiter = ',')]
     #[arg(value_parser = meshgate_input::value::<std::net::Ipv4Addr>)]
     dns_servers: Vec<std::net::Ipv4Addr>,
+    /// The name servers that the hosts' resolvers ask for outside names [default: none]
+    #[arg(long, value_name = "IP[:PORT],...", value_delimiter = ',', requires = "taps")]
+    #[arg(value_parser = meshgate_proxy::parse_forwarder)]
+    dns_forwarders: Vec<SocketAddr>,
+    /// Serve guests their metadata from this metadata API of Nova's
+    #[arg(long, value_name = "URL", requires = "taps", requires = "nova_metadata_secret")]
+    nova_metadata_url: Option<String>,
+    /// A file with Nova's metadata_proxy_shared_secret
+    #[arg(long, value_name = "FILE", requires = "nova_metadata_url")]
+    nova_metadata_secret: Option<PathBuf>,
     /// Let the agents' admin sockets take the faults `cut` and `lose`
     #[arg(long)]
     allow_faults: bool,
@@ -78,10 +89,18 @@ pub async fn up(args: UpArgs) -> Result<()> {
     // Declared first, the locks are let go last, when every process is gone.
     let _claim = lock::claim(&dir)?;
     let (layout, _address) = settings::lay_out(&dir, &args.size)?;
+    let mut api_flags = Vec::new();
+    if let Some((url, secret)) = args.nova_metadata_url.zip(args.nova_metadata_secret) {
+        api_flags.push(format!("--nova-metadata-url={url}"));
+        api_flags
+            .push(format!("--nova-metadata-secret={}", std::path::absolute(secret)?.display()));
+    }
     let options = Options {
         tls: !args.no_tls,
         taps: args.taps,
         proxies: args.taps,
+        metadata: !api_flags.is_empty(),
+        api_flags,
         outside_tun: args.outside_tun,
         dns_servers: args.dns_servers,
         agent_metrics: true,
@@ -93,15 +112,15 @@ pub async fn up(args: UpArgs) -> Result<()> {
         ..Options::new(layout, &dir, Secret::load_or_create(&dir.join(SECRET_FILE))?)?
     };
     tokio::select! {
-        failed = serve(options) => failed,
+        failed = serve(options, &args.dns_forwarders) => failed,
         stopped = stop_signal() => stopped,
     }
 }
 
-async fn serve(options: Options) -> Result<()> {
+async fn serve(options: Options, forwarders: &[SocketAddr]) -> Result<()> {
     let mut exits = signal(SignalKind::child())?;
     let cluster = Cluster::start(options).await?;
-    let proxies = Proxies::start(&cluster).await?;
+    let proxies = Proxies::start(&cluster, forwarders).await?;
     let manifest = Manifest::publish(&cluster, proxies.processes()).await?;
     println!("{}\n\nCtrl-C or `meshgate down` stops it.", manifest.welcome(&cluster.options().dir));
     while exits.recv().await.is_some() {

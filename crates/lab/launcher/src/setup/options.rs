@@ -61,6 +61,8 @@ pub struct Options {
     pub taps: bool,
     /// Whether hosts listen for a proxy, which the caller starts.
     pub proxies: bool,
+    /// Whether API servers listen for those proxies. `api_flags` must then name Nova's metadata API.
+    pub metadata: bool,
     /// Gateway `i` reaches the outside by the TUN device with this name plus `i`, not by socket.
     pub outside_tun: Option<String>,
     /// The hosts' default name servers.
@@ -103,6 +105,7 @@ impl Options {
             tls: true,
             taps: false,
             proxies: false,
+            metadata: false,
             outside_tun: None,
             dns_servers: Vec::new(),
             rings: false,
@@ -117,6 +120,12 @@ impl Options {
             scheduling: Scheduling::Shared,
             load: Load::default(),
         })
+    }
+
+    /// Where an API server takes requests for metadata, if it does.
+    pub fn metadata_address(&self, server: &crate::Place) -> Option<std::net::SocketAddr> {
+        let nth = Layout::LAB_PORTS.checked_sub(1 + server.id.index as u16)?;
+        self.layout.lab_address(server.machine, nth).filter(|_| self.metadata)
     }
 
     /// The URL of each API server.

@@ -4,12 +4,13 @@ use std::net::Ipv4Addr;
 
 use meshgate_model::{Mac, ObjectRef};
 use meshgate_wire::packet::{Ip, Ipv4};
+use meshgate_wire::proxy::RESOLVER;
 
 use super::{Request, Service, arp, build};
 use crate::{
     DropReason,
     host::verdict::{SideEffect, Verdict},
-    services::dhcp::{self, Lease},
+    services::dhcp::{self, Defaults, Lease},
 };
 
 pub const SERVICE: Service = Service { name: "dhcp", answer };
@@ -41,13 +42,18 @@ fn spare_mac(request: &Request, address: Ipv4Addr) -> Mac {
 /// That of the port's first address with DHCP on.
 fn lease<'a>(Request { view, settings, .. }: &Request<'a>) -> Option<Lease<'a>> {
     let (port, mtu) = (view.port, view.tenant.mtu(view.port.network)?);
+    let of_port = port.dns.as_deref().map(|dns| dns.domain.as_str()).filter(|it| !it.is_empty());
+    let defaults = Defaults {
+        resolvers: match settings.has_proxy && settings.resolvers.is_empty() {
+            true => &[RESOLVER.0],
+            false => &settings.resolvers,
+        },
+        own_domain: of_port.or_else(|| view.tenant.names.as_ref()?.domain_of(port.network)),
+        cloud_domain: &settings.dns_domain,
+        has_proxy: settings.has_proxy,
+    };
     port.fixed_ips.iter().find_map(|ip| {
-        Lease::new(
-            port,
-            (ip.address, view.tenant.subnet(ip.subnet, port.network)?),
-            mtu,
-            &settings.resolvers,
-        )
+        Lease::new(port, (ip.address, view.tenant.subnet(ip.subnet, port.network)?), mtu, defaults)
     })
 }
 

@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use ipnet::IpNet;
 use meshgate_model::{DhcpOption, Port, Route, Subnet};
+use meshgate_wire::proxy::{METADATA, RESOLVER};
 
 use super::option;
 use crate::tables::v4;
@@ -12,6 +13,19 @@ use crate::tables::v4;
 const LEASE_SECONDS: u32 = 86_400;
 
 const TIMES: [u8; 3] = [option::LEASE_TIME, option::RENEWAL_TIME, option::REBINDING_TIME];
+
+/// What a lease has unless its port or its subnet says otherwise.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Defaults<'a> {
+    /// The name servers.
+    pub resolvers: &'a [Ipv4Addr],
+    /// The `dns_domain` of the port, or else of its network.
+    pub own_domain: Option<&'a str>,
+    /// The domain of a guest that uses its host's resolver, and has no other.
+    pub cloud_domain: &'a str,
+    /// Whether the host serves metadata and DNS, which the guest then needs routes to.
+    pub has_proxy: bool,
+}
 
 /// A port's address, and all that goes with it.
 #[derive(Clone, Debug)]
@@ -24,24 +38,23 @@ pub struct Lease<'a> {
     pub mtu: u16,
     subnet: Subnet,
     options: &'a [DhcpOption],
-    resolvers: &'a [Ipv4Addr],
+    defaults: Defaults<'a>,
 }
 
 impl<'a> Lease<'a> {
-    /// For the port's `address` on `subnet`. `None` if either has DHCP off. The `resolvers` are
-    /// for a subnet that names none.
+    /// For the port's `address` on `subnet`. `None` if either has DHCP off.
     pub fn new(
         port: &'a Port,
         (address, subnet): (IpAddr, Subnet),
         mtu: u16,
-        resolvers: &'a [Ipv4Addr],
+        defaults: Defaults<'a>,
     ) -> Option<Self> {
         let options = port.detail.as_ref().map_or(&[][..], |detail| &detail.dhcp_options);
         if !subnet.dhcp || options.iter().any(|it| it.code == DhcpOption::DISABLED) {
             return None;
         }
         let (address, server) = (v4(address)?, v4(server_address(port, &subnet))?);
-        Some(Self { address, server, mtu, subnet, options, resolvers })
+        Some(Self { address, server, mtu, subnet, options, defaults })
     }
 
     /// Whether a packet for this address is for every station of the subnet.
@@ -74,6 +87,7 @@ impl<'a> Lease<'a> {
             (option::DNS, octets(self.name_servers())),
             (option::MTU, mtu),
             (option::CLASSLESS_ROUTES, routes.unwrap_or_else(|| self.routes(routers.first()))),
+            (option::DOMAIN, self.own(option::DOMAIN).unwrap_or(self.domain().as_bytes()).into()),
         ];
         for DhcpOption { code, value } in self.options {
             let is_special = *code == DhcpOption::NEXT_SERVER || TIMES.contains(code);
@@ -105,14 +119,30 @@ impl<'a> Lease<'a> {
     }
 
     fn name_servers(&self) -> Vec<Ipv4Addr> {
-        let defaults = if self.subnet.dns.is_empty() { self.resolvers } else { &[] };
+        let defaults = if self.subnet.dns.is_empty() { self.defaults.resolvers } else { &[] };
         let defaults = defaults.iter().map(|&it| it.into());
         self.addresses(option::DNS, self.subnet.dns.iter().copied().chain(defaults))
     }
 
+    fn domain(&self) -> &'a str {
+        let uses_host = || self.name_servers().contains(&RESOLVER.0);
+        let of_cloud = || uses_host().then_some(self.defaults.cloud_domain);
+        self.defaults.own_domain.or_else(of_cloud).unwrap_or_default()
+    }
+
+    /// The subnet's routes, and one to each of the host's services. The host answers ARP for the server's address.
+    fn listed_routes(&self) -> Vec<Route> {
+        let given = &self.subnet.host_routes;
+        let services = [METADATA.0, RESOLVER.0].map(|it| IpNet::from(IpAddr::V4(it))).into_iter();
+        let services = services
+            .filter(|&it| self.defaults.has_proxy && given.iter().all(|own| own.destination != it))
+            .map(|destination| Route { destination, nexthop: self.server.into() });
+        given.iter().copied().chain(services).collect()
+    }
+
     /// A client that gets these ignores the router option, so they repeat the default route (RFC 3442).
     fn routes(&self, router: Option<&Ipv4Addr>) -> Vec<u8> {
-        let routes = &self.subnet.host_routes;
+        let routes = self.listed_routes();
         let router = router.filter(|_| !routes.is_empty() && !routes.iter().any(is_default));
         let default = router.map(|&it| Route { destination: IpNet::default(), nexthop: it.into() });
         let mut value = Vec::new();

@@ -14,7 +14,7 @@ use meshgate_wire::packet::{
     protocol,
 };
 
-pub use self::lease::Lease;
+pub use self::lease::{Defaults, Lease};
 use self::packing::{Need, Offered};
 use super::TTL;
 
@@ -40,6 +40,7 @@ mod option {
     pub const NETMASK: u8 = 1;
     pub const ROUTER: u8 = 3;
     pub const DNS: u8 = 6;
+    pub const DOMAIN: u8 = 15;
     pub const MTU: u8 = 26;
     pub const REQUESTED_ADDRESS: u8 = 50;
     pub const LEASE_TIME: u8 = 51;

@@ -44,7 +44,12 @@ impl Setup {
 
     fn lease(&self) -> Option<Lease<'_>> {
         let address = self.port.fixed_ips[0].address;
-        Lease::new(&self.port, (address, self.subnet.clone()), self.mtu, &OPERATORS)
+        Lease::new(
+            &self.port,
+            (address, self.subnet.clone()),
+            self.mtu,
+            Defaults { resolvers: &OPERATORS, ..Defaults::default() },
+        )
     }
 
     /// The answer to a message with these options.

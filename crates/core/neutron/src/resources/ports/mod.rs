@@ -9,7 +9,7 @@ pub mod security;
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, floating_ips, networks::NETWORKS, public};
+use super::{Call, Collection, View, dns, floating_ips, networks::NETWORKS, public};
 use crate::{
     Caller, Edit, Error,
     access::Operation,
@@ -40,11 +40,19 @@ pub static PORTS: Collection = Collection {
         "port_security_enabled",
         "allowed_address_pairs",
         "extra_dhcp_opts",
+        "dns_name",
+        "dns_domain",
         "binding:host_id",
         "binding:profile",
         "binding:vnic_type",
     ],
-    computed: &["ip_allocation", "status", "binding:vif_type", "binding:vif_details"],
+    computed: &[
+        "dns_assignment",
+        "ip_allocation",
+        "status",
+        "binding:vif_type",
+        "binding:vif_details",
+    ],
     parent: Some("network_id"),
     embeds: &[],
     actions: bindings::ACTIONS,
@@ -52,6 +60,8 @@ pub static PORTS: Collection = Collection {
         ("allowed-address-pairs", "Further addresses that a port may use"),
         ("binding", "Port binding"),
         ("binding-extended", "Several bindings for a port, for live migration"),
+        ("dns-domain-ports", "A port has a dns_domain of its own"),
+        ("dns-integration", "Ports have names, which their project's guests resolve"),
         ("extra_dhcp_opt", "Extra DHCP options"),
         ("ip_allocation", "A port shows whether it was made without an address"),
         ("ip-substring-filtering", "Ports filtered by a part of their address"),
@@ -129,6 +139,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
         security::set_aside(&mut port);
     }
     dhcp::assign(&mut port, fields)?;
+    dns::assign(edit, &mut port, fields)?;
     placement::assign(edit, id, &mut port, call)?;
     placement::require_own_device_name(edit, id, &port)?;
     let was_bound = edit.get::<Port>(id).is_some_and(Port::has_any_binding);
@@ -204,6 +215,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "security_groups": view.uuids(object.groups.iter().copied()),
         "status": status(view, id, port),
     });
+    dns::show(view.cloud, port, shown.as_object_mut()?);
     if view.caller.is_admin() {
         let names =
             ["binding:host_id", "binding:profile", "binding:vif_type", "binding:vif_details"];

@@ -49,8 +49,13 @@ impl HostShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         let mut vms = Vms::open(args, folders, registry)?;
         let (name, resolvers) = (args.name.clone(), args.dns_servers.clone());
-        let settings =
-            Settings { name, seed: rand::random(), resolvers, has_proxy: vms.proxy.is_some() };
+        let settings = Settings {
+            name,
+            seed: rand::random(),
+            resolvers,
+            has_proxy: vms.proxy.is_some(),
+            dns_domain: args.dns_domain.clone(),
+        };
         let memory = folders.flow_memory(args.flow_table_mib << 20)?;
         // Before the datapath converts the memory, so that a kill in between loses nothing.
         if memory.is_of_release_0_2() {

@@ -7,7 +7,7 @@ use meshgate_datapath::{DropReason, ProxyShares};
 use meshgate_model::ObjectRef;
 use meshgate_wire::{
     admin::{Trace, TraceOutcome, TraceStep},
-    proxy::{FromProxy, HEALTH_PERIOD, MAX_MESSAGE_BYTES, ProxyTrouble, ToProxy},
+    proxy::{FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, ProxyTrouble, ToProxy},
     stream::take_message,
 };
 use mio::Registry;
@@ -20,7 +20,9 @@ const MISSED_REPORTS: u32 = 5;
 
 pub struct Proxy {
     pub stream: ProxyStream,
-    shares: ProxyShares,
+    frames: ProxyShares,
+    /// Counted apart, because one frame of TCP can hold many queries.
+    lookups: ProxyShares,
     reported: ProxyTrouble,
     /// When that was, or when the agent started.
     reported_at: Duration,
@@ -32,8 +34,8 @@ impl Proxy {
         let stream = ProxyStream::listen(path, registry).with_context(|| {
             format!("cannot listen on {}; choose another --proxy-socket", path.display())
         })?;
-        let (shares, reported) = Default::default();
-        Ok(Some(Box::new(Self { stream, shares, reported, reported_at: clock::now() })))
+        let (frames, lookups, reported) = Default::default();
+        Ok(Some(Box::new(Self { stream, frames, lookups, reported, reported_at: clock::now() })))
     }
 
     pub fn send_frame(
@@ -45,7 +47,7 @@ impl Proxy {
         if !self.stream.has_room() {
             return Err(DropReason::NoProxy);
         }
-        if !self.shares.take(port, now) {
+        if !self.frames.take(port, now) {
             return Err(DropReason::ProxyQuota);
         }
         self.stream.send(&ToProxy::Frame(port, frame));
@@ -106,7 +108,14 @@ impl HostShell {
                     (proxy.reported, proxy.reported_at) = (trouble, now);
                 }
             }
-            FromProxy::Lookup(_) | FromProxy::Unknown => {}
+            FromProxy::Lookup(Lookup { number, port, question }) => {
+                if let Some(proxy) = &mut out.vms.proxy {
+                    let found =
+                        proxy.lookups.take(port, now).then(|| self.host.look_up(port, &question));
+                    proxy.stream.send(&ToProxy::Found(number, found.unwrap_or_default()));
+                }
+            }
+            FromProxy::Unknown => {}
         }
     }
 }

@@ -1,0 +1,154 @@
+//! The metadata service, with curl as the guests' client.
+
+use std::{fs, path::Path, sync::Arc};
+
+use meshgate_client::Request;
+use meshgate_pki::{CONTROL_NAME, Credentials};
+use serde_json::{Value, json};
+
+use crate::{
+    cloud::Cloud,
+    eventually,
+    guest::Guest,
+    sealed::{Sealed, USER_DATA_BYTES},
+    tenant::{Tenant, id},
+};
+
+const SERVERS: [&str; 2] =
+    ["11111111-1111-4111-8111-111111111111", "22222222-2222-4222-8222-222222222222"];
+
+pub fn curl(guest: &Guest, path: &str, options: &str) -> String {
+    let command = format!("curl -qs --noproxy '*' -m 60 {options} http://169.254.169.254{path}");
+    guest.try_run(&command).unwrap_or_default()
+}
+
+fn status(guest: &Guest, path: &str, options: &str) -> String {
+    curl(guest, path, &format!("-o /dev/null -w '%{{http_code}}' {options}"))
+}
+
+/// What Nova was sent.
+fn seen(guest: &Guest, options: &str) -> Value {
+    serde_json::from_str(&curl(guest, "/openstack", options)).unwrap_or_default()
+}
+
+fn server_of(guest: &Guest) -> Value {
+    seen(guest, "")["headers"]["x-instance-id"].clone()
+}
+
+#[test]
+fn a_guest_gets_only_its_own_metadata_whatever_its_address_groups_and_headers() {
+    let Some(site) = Sealed::start() else { return };
+    let guests = SERVERS.map(|server| {
+        let more = json!({"device_id": server, "security_groups": []});
+        site.boot(&Tenant::new(&site.cloud, &server[..4]), ("10.1.0.5", "host-0"), more)
+    });
+    let forged = format!(
+        "-H 'X-Instance-ID: {}' -H 'X-Tenant-ID: other' -H 'X-Forwarded-For: 10.9.9.9' \
+         -H 'X-Metadata-Provider: other' -H 'meshgate-port: {}'",
+        SERVERS[0],
+        id(&guests[0].port)
+    );
+    for (guest, server) in guests.iter().zip(SERVERS) {
+        let headers = json!({
+            "accept": "*/*", "host": "127.0.0.1:8775", "x-forwarded-for": "10.1.0.5",
+            "x-instance-id": server, "x-tenant-id": guest.port["project_id"],
+        });
+        assert_eq!(seen(guest, &forged)["headers"], headers);
+    }
+
+    let guest = &guests[1];
+    assert_eq!(curl(guest, "/openstack/latest/user_data", "").len(), USER_DATA_BYTES);
+    assert_eq!(seen(guest, "-d password")["body"], "password");
+    let long = "x".repeat(5_000);
+    for (path, options, expected) in [
+        ("/", "-X DELETE", "405"),
+        ("/", "-X 'NOT HTTP'", "400"),
+        ("/", &format!("-d {long}"), "413"),
+        ("/..%2fv2.1/servers", "", "404"),
+    ] {
+        assert_eq!(status(guest, path, options), expected, "{path} {options:.20}");
+    }
+    site.edit(&guest.port, json!({"device_id": ""}));
+    assert_eq!(status(guest, "/", ""), "404");
+}
+
+#[test]
+fn metadata_is_served_after_each_process_has_failed_and_status_names_a_dead_proxy() {
+    let Some(mut site) = Sealed::start() else { return };
+    let tenant = Tenant::new(&site.cloud, "a");
+    let guest = site.boot(&tenant, ("10.1.0.5", "host-0"), json!({"device_id": SERVERS[0]}));
+    let tasks = fs::read_dir(format!("/proc/{}/task", site.cloud.pid("proxy-0"))).unwrap();
+    for status in tasks.map(|it| fs::read_to_string(it.unwrap().path().join("status")).unwrap()) {
+        assert!(status.contains("CapPrm:\t0000000000000000"), "{status}");
+    }
+    let trace = |cloud: &Cloud, port| {
+        let (program, dir) = (env!("CARGO_BIN_EXE_meshgate"), cloud.dir.path().display());
+        let command =
+            format!("{program} trace --dir {dir} {} 169.254.169.254 --tcp {port}", id(&guest.port));
+        cloud.fleet.try_run(&command).unwrap_or_else(|text| text)
+    };
+    let text = trace(&site.cloud, 80);
+    assert!(text.contains("the host's proxy takes it") && !text.contains("no_proxy"), "{text}");
+    assert!(trace(&site.cloud, 22).contains("unsupported"));
+
+    site.cloud.kill("proxy-0");
+    eventually("the trace ends there", || trace(&site.cloud, 80).contains("no_proxy"));
+    eventually("the status says so", || site.problems().contains("start meshgate-proxy: host-0"));
+    site.cloud.restart("proxy-0");
+    assert_eq!(server_of(&guest), SERVERS[0]);
+    site.cloud.kill("host-0");
+    site.cloud.restart("host-0");
+    assert_eq!(server_of(&guest), SERVERS[0]);
+    for name in ["store-0", "api-0"] {
+        site.cloud.kill(name);
+        assert_eq!(server_of(&guest), SERVERS[0], "without {name}");
+    }
+    site.cloud.kill("api-1");
+    assert_eq!(status(&guest, "/", ""), "503");
+}
+
+/// The status that whoever has these credentials gets for a port.
+fn ask_as(cloud: &Cloud, credentials: &Credentials, port: &Value) -> u16 {
+    let address = cloud.process("api-0")["addresses"]["metadata"].as_str().unwrap();
+    let client = reqwest::Client::builder()
+        .use_preconfigured_tls(Arc::unwrap_or_clone(credentials.client_config()))
+        .resolve(CONTROL_NAME, address.parse().unwrap());
+    let client = client.no_proxy().http2_prior_knowledge().build().unwrap();
+    let request = client.get(format!("https://{CONTROL_NAME}/")).header("meshgate-port", id(port));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { request.send().await }).unwrap().status().as_u16()
+}
+
+#[test]
+fn metadata_follows_a_live_migration_and_a_host_gets_none_for_a_port_that_is_not_on_it() {
+    let Some(site) = Sealed::start() else { return };
+    let cloud = &site.cloud;
+    let tenant = Tenant::new(cloud, "a");
+    let guest = site.boot(
+        &tenant,
+        ("10.1.0.5", "host-0"),
+        json!({"device_id": SERVERS[0], "device_owner": "compute:nova"}),
+    );
+    let hosts = ["host-0", "host-1", "gateway-0"].map(|name| {
+        let socket = Path::new(cloud.process(name)["admin_socket"].as_str().unwrap());
+        Credentials::load(socket.with_file_name("credentials")).unwrap()
+    });
+    let statuses = |port| hosts.each_ref().map(|it| ask_as(cloud, it, port));
+    assert_eq!(statuses(&guest.port), [200, 421, 421]);
+
+    let bindings = format!("/v2.0/ports/{}/bindings", id(&guest.port));
+    cloud.call(Request::post(&bindings, &json!({"binding": {"host": "host-1"}})));
+    cloud.settle();
+    assert_eq!(statuses(&guest.port), [200, 200, 421]);
+    cloud.call(Request::put(format!("{bindings}/host-1/activate"), &json!({})));
+    cloud.settle();
+    assert_eq!(statuses(&guest.port), [421, 200, 421]);
+    assert_eq!(server_of(&guest), SERVERS[0]);
+
+    // A stolen host is retired, and its name goes to another machine.
+    cloud.call(Request::delete("/meshgate/v1/hosts/host-0?force=true"));
+    let host = json!({"name": "host-0", "tunnel": "127.0.0.9:6081", "role": "host"});
+    cloud.call(Request::post("/meshgate/v1/hosts", &json!({"hosts": [host]})));
+    let port = tenant.port_with(cloud, "10.1.0.6", "host-0", json!({"device_id": SERVERS[1]}));
+    assert_eq!(statuses(&port), [421; 3]);
+}

@@ -1,0 +1,132 @@
+//! Answers a guest's questions about its tenant's names and addresses, from this host's config.
+
+use std::net::IpAddr;
+
+use meshgate_model::{Id, ObjectRef, dns};
+use meshgate_wire::proxy::{Found, Owner, Question};
+
+use super::Host;
+use crate::tables::{Destination, NameKey, NamedPort, Tenant};
+
+/// How many addresses an answer has at most.
+const MAX_ADDRESSES: usize = 128;
+
+/// A `dns_name` with more labels than this is found only without a domain. It bounds a lookup's work.
+const MAX_LABELS: usize = 8;
+
+impl Host {
+    /// What the tenant of `port` has of that name or address.
+    pub fn look_up(&self, port: ObjectRef, question: &Question) -> Found {
+        let host = self.executor.view();
+        let Ok(view) = host.active_view(port) else { return Found::default() };
+        let (tenant, network) = (view.tenant, view.port.network);
+        let asker = Asker { tenant, network, cloud_domain: &host.config.settings.dns_domain };
+        let mut found = Found { mtu: tenant.mtu(network).unwrap_or(0), ..Found::default() };
+        let is_local = match question {
+            Question::Name(name) => {
+                found.addresses = asker.addresses_of(name);
+                asker.is_local(name)
+            }
+            Question::Address(address) => {
+                found.name = asker.name_of(*address);
+                is_private(*address) || tenant.private_ranges.contains(*address)
+            }
+        };
+        found.owner = match question {
+            _ if found.name.is_some() || !found.addresses.is_empty() => Owner::Tenant,
+            // To deny the domain would be to deny every name in it (RFC 8020).
+            Question::Name(name) if name == asker.cloud_domain => Owner::Tenant,
+            _ if is_local => Owner::Nobody,
+            _ => Owner::Outside,
+        };
+        found
+    }
+}
+
+struct Asker<'a> {
+    tenant: &'a Tenant,
+    network: Id,
+    cloud_domain: &'a str,
+}
+
+impl<'a> Asker<'a> {
+    fn is_local(&self, name: &str) -> bool {
+        dns::relative_to(name, self.cloud_domain).is_some()
+    }
+
+    /// A `dns_name` may have dots, so each dot may be where the domain begins.
+    fn addresses_of(&self, whole: &str) -> Vec<IpAddr> {
+        let dots = whole.match_indices('.').take(MAX_LABELS);
+        let splits = dots.map(|(at, _)| (&whole[..at], &whole[at + 1..])).chain([(whole, "")]);
+        let mut each = splits.map(|(name, domain)| {
+            let fits =
+                |it: &NamedPort| domain == &*it.domain || self.is_domain_of(it.network, domain);
+            let ports = self.nearest(NameKey::Name(name), fits);
+            let given = ports.iter().flat_map(|it| &it.addresses).copied();
+            let unnamed = dns::address_in(name).filter(|&address| {
+                ports.is_empty()
+                    && self.network_of(address).is_some_and(|it| self.is_domain_of(it, domain))
+            });
+            Vec::from_iter(given.take(MAX_ADDRESSES).chain(unnamed))
+        });
+        each.find(|addresses| !addresses.is_empty()).unwrap_or_default()
+    }
+
+    /// As in the port's `dns_assignment`.
+    fn name_of(&self, address: IpAddr) -> Option<String> {
+        let owner = self.network_of(address);
+        let is_it = |port: &NamedPort| owner.is_none_or(|network| network == port.network);
+        let given =
+            self.nearest(NameKey::Address(address), is_it).first().map(|it| it.name.to_string());
+        let name = given.or_else(|| owner.map(|_| dns::name_for(address)))?;
+        Some(format!("{name}.{}", self.cloud_domain))
+    }
+
+    fn is_domain_of(&self, network: Id, domain: &str) -> bool {
+        let own = self.tenant.names.as_ref().and_then(|names| names.domain_of(network));
+        domain.is_empty() || domain == self.cloud_domain || own == Some(domain)
+    }
+
+    /// The ports on the asker's network; or else those that its routers lead to; or else any.
+    fn nearest(&self, key: NameKey, fits: impl Fn(&NamedPort) -> bool) -> Vec<&'a NamedPort> {
+        let Some(names) = self.tenant.names.as_deref() else { return Vec::new() };
+        let on = |network| Vec::from_iter(names.find(key, network).filter(|it| fits(it)));
+        let near = on(Some(self.network));
+        if !near.is_empty() {
+            return near;
+        }
+        let all = on(None);
+        let is_routed = |ports: &&[&NamedPort]| {
+            let first = ports[0].addresses.first();
+            first.is_some_and(|&it| self.network_of(it) == Some(ports[0].network))
+        };
+        let routed = all.chunk_by(|a, b| a.network == b.network).filter(is_routed);
+        let routed = Vec::from_iter(routed.flatten().copied());
+        if routed.is_empty() { all } else { routed }
+    }
+
+    /// The network of the bound port, or of the asker's router, that the asker reaches at this fixed IP.
+    fn network_of(&self, address: IpAddr) -> Option<Id> {
+        let Tenant { ports, interfaces, .. } = self.tenant;
+        let has_it = |network: &Id| ports.with_address(*network, address).is_some();
+        if has_it(&self.network) || interfaces.with_address(self.network, address).is_some() {
+            return Some(self.network);
+        }
+        let paths = self.tenant.routed_paths(self.network, address, None);
+        let mut networks = paths.filter_map(|path| match path.destination {
+            Destination::Port(port) => Some(port.network()),
+            _ => None,
+        });
+        networks.find(has_it)
+    }
+}
+
+/// A forwarder could know such an address only as one of the underlay's (RFC 6303).
+fn is_private(address: IpAddr) -> bool {
+    match address.to_canonical() {
+        IpAddr::V4(it) => {
+            it.is_private() || it.is_link_local() || matches!(it.octets(), [100, 64..128, ..])
+        }
+        IpAddr::V6(it) => it.is_unique_local() || it.is_unicast_link_local(),
+    }
+}

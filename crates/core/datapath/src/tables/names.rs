@@ -1,0 +1,104 @@
+//! A tenant's DNS names. A tenant that has given none has no such table.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+    net::IpAddr,
+};
+
+use foldhash::quality::FixedState;
+use meshgate_model::{Id, Network, Object, Port};
+use smallvec::SmallVec;
+
+/// How many ports with one name or address a lookup reads on the asker's network, and on the others.
+const MAX_NAMESAKES: usize = 64;
+
+/// A port that has a `dns_name`.
+#[derive(Debug)]
+pub struct NamedPort {
+    pub network: Id,
+    /// Relative to any of its domains.
+    pub name: Box<str>,
+    /// Empty if it has none of its own.
+    pub domain: Box<str>,
+    pub addresses: SmallVec<[IpAddr; 1]>,
+}
+
+/// What a named port is found by.
+#[derive(Clone, Copy, Hash, PartialEq)]
+pub enum NameKey<'a> {
+    Name(&'a str),
+    Address(IpAddr),
+}
+
+impl NamedPort {
+    fn keys(&self) -> impl Iterator<Item = NameKey<'_>> {
+        let addresses = self.addresses.iter().map(|&it| NameKey::Address(it));
+        [NameKey::Name(&self.name)].into_iter().chain(addresses)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Names {
+    ports: BTreeMap<Id, Box<NamedPort>>,
+    /// The hash of a key, a network, and a port. Keys that collide cost only their own tenant answers.
+    index: BTreeSet<(u64, Id, Id)>,
+    network_domains: BTreeMap<Id, Box<str>>,
+}
+
+impl Names {
+    /// Takes one entry of an update, of any kind.
+    #[inline]
+    pub fn write(table: &mut Option<Box<Self>>, id: Id, object: Option<&Object>) {
+        if let Some(names) = table {
+            names.remove(id);
+        }
+        match object {
+            Some(Object::Port(port)) if port.dns.is_some() => {
+                table.get_or_insert_default().put_port(id, port);
+            }
+            Some(Object::Network(Network { dns_domain, .. })) if !dns_domain.is_empty() => {
+                table
+                    .get_or_insert_default()
+                    .network_domains
+                    .insert(id, dns_domain.as_str().into());
+            }
+            _ => {}
+        }
+    }
+
+    fn put_port(&mut self, id: Id, port: &Port) {
+        let Some(dns) = port.dns.as_deref().filter(|dns| !dns.name.is_empty()) else { return };
+        let named = NamedPort {
+            network: port.network,
+            name: dns.name.as_str().into(),
+            domain: dns.domain.as_str().into(),
+            addresses: port.fixed_ips.iter().map(|ip| ip.address).collect(),
+        };
+        self.index.extend(named.keys().map(|key| (hash(key), port.network, id)));
+        self.ports.insert(id, named.into());
+    }
+
+    fn remove(&mut self, id: Id) {
+        self.network_domains.remove(&id);
+        if let Some(old) = self.ports.remove(&id) {
+            old.keys().for_each(|key| _ = self.index.remove(&(hash(key), old.network, id)));
+        }
+    }
+
+    pub fn domain_of(&self, network: Id) -> Option<&str> {
+        self.network_domains.get(&network).map(Box::as_ref)
+    }
+
+    /// The ports with this key on one network, or on all in the order of their networks.
+    pub fn find(&self, key: NameKey, network: Option<Id>) -> impl Iterator<Item = &NamedPort> {
+        let (hash, last) = (hash(key), Id(u64::MAX));
+        let range = (hash, network.unwrap_or(Id(0)), Id(0))..=(hash, network.unwrap_or(last), last);
+        let ports = self.index.range(range).filter_map(|(.., id)| self.ports.get(id));
+        ports.take(MAX_NAMESAKES).map(Box::as_ref).filter(move |it| it.keys().any(|own| own == key))
+    }
+}
+
+fn hash(key: NameKey) -> u64 {
+    FixedState::default().hash_one(key)
+}

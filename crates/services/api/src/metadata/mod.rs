@@ -1,0 +1,91 @@
+//! Fetches a guest's metadata from Nova for the host that it runs on, and for no other.
+//!
+//! Nova's signature never expires, so neither it nor its secret ever goes to a host.
+
+mod listener;
+mod nova;
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+
+use axum::{
+    body::{Body, to_bytes},
+    http::{HeaderMap, Request, StatusCode},
+    response::Response,
+};
+use meshgate_model::ObjectRef;
+use meshgate_neutron::state::Port;
+use meshgate_wire::proxy::metadata::{MAX_REQUEST_BYTES, METHODS, PORT_HEADER, SOURCE_HEADER};
+
+pub use self::listener::listen;
+use self::nova::{Instance, Nova};
+use crate::engine::Engine;
+
+/// The metadata service. Give every API server the same Nova and secret.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Metadata")]
+pub struct MetadataArgs {
+    /// Take requests for metadata from the hosts' proxies on this address
+    #[arg(long, value_name = "ADDR")]
+    #[arg(requires = "nova_metadata_url", requires = "nova_metadata_secret")]
+    pub metadata_listen: Option<SocketAddr>,
+    /// Nova's metadata API: http://nova:8775
+    #[arg(long, value_name = "URL", requires = "metadata_listen")]
+    #[arg(value_parser = nova::parse_url)]
+    pub nova_metadata_url: Option<reqwest::Url>,
+    /// A file with Nova's metadata_proxy_shared_secret
+    #[arg(long, value_name = "FILE", requires = "metadata_listen")]
+    pub nova_metadata_secret: Option<PathBuf>,
+}
+
+/// What a host's certificate says.
+#[derive(Clone)]
+struct Caller {
+    name: String,
+    retirements: u32,
+}
+
+type Refusal = (StatusCode, &'static str);
+
+/// This server may only be behind, so the proxy asks another.
+const NOT_THERE: Refusal = (StatusCode::MISDIRECTED_REQUEST, "That port is not on this host.\n");
+
+struct Service {
+    engine: Arc<Engine>,
+    nova: Nova,
+}
+
+impl Service {
+    async fn answer(&self, caller: &Caller, request: Request<Body>) -> Result<Response, Refusal> {
+        let instance = self.identify(caller, request.headers())?;
+        if !METHODS.contains(&request.method().as_str()) {
+            return Err((StatusCode::METHOD_NOT_ALLOWED, "Use GET, or POST for a password.\n"));
+        }
+        let (head, body) = request.into_parts();
+        let body = to_bytes(body, MAX_REQUEST_BYTES).await;
+        let body = body.or(Err((StatusCode::PAYLOAD_TOO_LARGE, "The body is too long.\n")))?;
+        self.nova.ask(&instance, Request::from_parts(head, body)).await
+    }
+
+    /// It goes by this server's own copy of the store, and so works while the store is down.
+    fn identify(&self, caller: &Caller, headers: &HeaderMap) -> Result<Instance, Refusal> {
+        let header = |name| headers.get(name)?.to_str().ok();
+        let view = self.engine.latest().filter(|view| view.is_open()).ok_or(NOT_THERE)?;
+        let host = view.host(&caller.name);
+        let host = host.filter(|_| caller.retirements >= view.retirements(&caller.name));
+        let id = header(PORT_HEADER).and_then(|it| ObjectRef::from_uuid(it.parse().ok()?));
+        let ((host, _), id) = host.zip(id).ok_or(NOT_THERE)?;
+        let tenant = view.tenant(id.tenant).ok_or(NOT_THERE)?;
+        // A guest runs on the host of its prepared binding for a moment before the store knows.
+        let port =
+            tenant.get::<Port>(id.id).filter(|it| it.object.placed_on().any(|on| on == host));
+        let port = port.ok_or(NOT_THERE)?;
+        let server = port.device_id.parse();
+        let server =
+            server.or(Err((StatusCode::NOT_FOUND, "This port belongs to no server.\n")))?;
+        let mut own = port.object.fixed_ips.iter().map(|ip| ip.address);
+        let (first, source) =
+            (own.clone().next(), header(SOURCE_HEADER).and_then(|it| it.parse().ok()));
+        let address = own.find(|&it| Some(it) == source).or(first);
+        Ok(Instance { server, tenant: id.tenant, project: tenant.head().project.clone(), address })
+    }
+}

@@ -1,0 +1,152 @@
+//! Passes a guest's request for metadata to an API server, with the port that it came from.
+//! Only its method, path and body go along: no header of the guest's does.
+
+use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
+
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{
+    Request, Response, StatusCode,
+    body::{Bytes, Incoming},
+    header::CONTENT_TYPE,
+    server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use meshgate_pki::{CONTROL_NAME, Credentials};
+use meshgate_wire::proxy::metadata::{
+    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, METHODS, PORT_HEADER, SOURCE_HEADER,
+};
+use tokio::{net::TcpStream, time::sleep};
+
+use crate::{Ended, Peer, metrics::Metrics, servers::Servers};
+
+/// How long a guest may take to send the head of a request, and how long that may be.
+const HEAD_TIME: Duration = Duration::from_secs(30);
+const MAX_HEAD_BYTES: usize = 8 << 10;
+
+/// An API server that answers no handshake or no ping in this time is left, however slow Nova may be.
+const SILENCE_TIME: Duration = Duration::from_secs(2);
+const PING_PAUSE: Duration = Duration::from_millis(500);
+
+/// A host whose guests have all booted keeps no connection.
+const IDLE_TIME: Duration = Duration::from_secs(30);
+
+/// The pauses before each round of the API servers. A host may hear of a binding before they do.
+const ROUND_PAUSES_MS: [u64; 3] = [0, 100, 1_000];
+
+pub struct Metadata {
+    pub servers: Servers<ApiServer>,
+    metrics: Metrics,
+}
+
+pub struct ApiServer {
+    client: reqwest::Client,
+    url: reqwest::Url,
+}
+
+type Reply = Response<Full<Bytes>>;
+
+impl ApiServer {
+    fn new(address: SocketAddr, credentials: &Credentials) -> anyhow::Result<Self> {
+        let client = reqwest::Client::builder()
+            .use_preconfigured_tls(Arc::unwrap_or_clone(credentials.client_config()))
+            .resolve(CONTROL_NAME, address)
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(SILENCE_TIME)
+            .pool_idle_timeout(IDLE_TIME)
+            .http2_prior_knowledge()
+            .http2_keep_alive_interval(PING_PAUSE)
+            .http2_keep_alive_timeout(SILENCE_TIME);
+        let url = format!("https://{CONTROL_NAME}:{}", address.port()).parse()?;
+        Ok(Self { client: client.build()?, url })
+    }
+
+    /// `None` if another server should be asked.
+    async fn ask(&self, peer: Peer, request: &Request<Bytes>) -> Option<Reply> {
+        let mut url = self.url.clone();
+        url.set_path(request.uri().path());
+        let sent = (self.client.request(request.method().clone(), url))
+            .header(PORT_HEADER, peer.port.uuid().to_string())
+            .header(SOURCE_HEADER, peer.guest.to_string())
+            .body(request.body().clone());
+        let answer = sent.send().await.inspect_err(|error| tracing::debug!(?error)).ok();
+        let answer = answer.filter(|it| it.status() != StatusCode::MISDIRECTED_REQUEST)?;
+        let (head, body) = Response::from(answer).into_parts();
+        // All of it is read at once, so that a slow guest holds up no other's stream.
+        let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.ok()?;
+        let mut reply = reply(head.status, body.to_bytes());
+        reply
+            .headers_mut()
+            .extend(head.headers.get(CONTENT_TYPE).map(|it| (CONTENT_TYPE, it.clone())));
+        Some(reply)
+    }
+
+    async fn answers(&self) -> bool {
+        self.client.get(self.url.clone()).send().await.is_ok()
+    }
+}
+
+impl Metadata {
+    pub fn new(
+        addresses: &[SocketAddr],
+        credentials: &Credentials,
+        metrics: Metrics,
+    ) -> anyhow::Result<Self> {
+        let servers = addresses.iter().map(|&address| ApiServer::new(address, credentials));
+        Ok(Self { servers: Servers::new(servers.collect::<Result<_, _>>()?), metrics })
+    }
+
+    pub async fn watch_servers(&self) -> Ended {
+        self.servers.watch(ApiServer::answers).await
+    }
+
+    pub async fn attend(self: Arc<Self>, stream: TcpStream, peer: Peer) {
+        let this = &*self;
+        let service = service_fn(move |request| async move {
+            let reply = this.answer(peer, request).await;
+            let status = [("status", reply.status().as_u16())];
+            this.metrics.metadata_responses.get_or_create(&status).inc();
+            Ok::<_, Infallible>(reply)
+        });
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(MAX_HEAD_BYTES);
+        // A script that pipes its request into nc closes its half at once.
+        http.half_close(true).title_case_headers(true);
+        _ = http.serve_connection(TokioIo::new(stream), service).await;
+    }
+
+    async fn answer(&self, peer: Peer, request: Request<Incoming>) -> Reply {
+        if self.servers.is_empty() {
+            return reply(StatusCode::NOT_FOUND, "This cloud has no metadata service.\n");
+        }
+        if !METHODS.contains(&request.method().as_str()) {
+            return reply(StatusCode::METHOD_NOT_ALLOWED, "Use GET, or POST for a password.\n");
+        }
+        let (head, body) = request.into_parts();
+        let Ok(body) = Limited::new(body, MAX_REQUEST_BYTES).collect().await else {
+            return reply(StatusCode::PAYLOAD_TOO_LARGE, "The body is too long, or cut short.\n");
+        };
+        let request = Request::from_parts(head, body.to_bytes());
+        for pause in ROUND_PAUSES_MS {
+            if pause > 0 {
+                sleep(Duration::from_millis(pause)).await;
+            }
+            for (number, server) in self.servers.in_order() {
+                if let Some(reply) = server.ask(peer, &request).await {
+                    self.servers.prefer(number);
+                    return reply;
+                }
+            }
+        }
+        self.servers.suspect();
+        let text = "No API server has confirmed that this port is on this host. Try again.\n";
+        reply(StatusCode::SERVICE_UNAVAILABLE, text)
+    }
+}
+
+fn reply(status: StatusCode, body: impl Into<Bytes>) -> Reply {
+    let mut reply = Response::new(Full::new(body.into()));
+    *reply.status_mut() = status;
+    reply
+}
