@@ -74,12 +74,11 @@ class Cloud:
         self.public = self.demo.network.find_network("public").id
         self.servers = []
 
-    def create_server(self, name, networks=None):
+    def create_server(self, name, networks=None, **more):
         """Asks for a server, and does not wait for it."""
         networks, flavor = networks or [{"uuid": self.private}], self.flavors["small"]
-        created = self.demo.compute.create_server(
-            name=name, image_id=self.image, flavor_id=flavor, networks=networks
-        )
+        fields = {"image_id": self.image, "flavor_id": flavor, **more}
+        created = self.demo.compute.create_server(name=name, networks=networks, **fields)
         self.servers.append(Server(self, created.id))
         return self.servers[-1]
 

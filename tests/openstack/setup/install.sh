@@ -3,8 +3,8 @@ set -euo pipefail
 mkdir -p "$MESHGATE_LAB"
 cd "$MESHGATE_LAB"
 
-packages=(cpio curl gcc gettext-base iproute2 iputils-ping libvirt-clients libvirt-daemon
-  libvirt-daemon-driver-qemu libvirt-dev mariadb-server memcached nftables pkg-config procps
+packages=(cpio curl dnsmasq-base gcc gettext-base iproute2 iputils-ping libvirt-clients libvirt-daemon
+  libvirt-daemon-driver-qemu libvirt-dev mariadb-server memcached mmdebstrap nftables openssh-client pkg-config procps
   python3-dev python3-venv qemu-system-x86 qemu-utils rabbitmq-server rsync tcpdump)
 
 # once NAME INPUT...: runs install_NAME, unless it has succeeded with these same files.
@@ -36,6 +36,9 @@ install_guest() {
   qemu-img create -f qcow2 guest/disk.qcow2 16M
 }
 
+install_debian() { "$HERE/setup/cloud-image" "$PWD/debian"; }
+
 once packages <(echo "${packages[@]}")
 once openstack "$HERE/requirements.txt"
 once guest "$HERE"/../qemu/* "$HERE/setup/guest-init"
+once debian "$HERE/setup/cloud-image"

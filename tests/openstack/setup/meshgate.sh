@@ -3,6 +3,7 @@ render users.toml meshgate
 render nova-auth.toml meshgate
 cd meshgate
 (umask 077 && head -c 32 /dev/urandom | base64 >"$MESHGATE_SECRET")
+echo "$PASSWORD" >metadata-secret
 
 store=$CONTROLLER:2379 relay=$CONTROLLER:9697
 for role in store relay api; do
@@ -15,7 +16,9 @@ daemon start meshgate-relay meshgate relay --listen "$relay" --store "$store" \
 daemon start meshgate-api meshgate api --listen "$CONTROLLER:9696" --no-tls --store "$store" \
   --relays "$relay" --credentials api/credentials --store-credentials api/store-credentials \
   --users users.toml --metrics-listen "$CONTROLLER:9703" --keystone-url "$OS_AUTH_URL" \
-  --nova-url "http://$CONTROLLER:8774/v2.1" --nova-auth nova-auth.toml
+  --nova-url "http://$CONTROLLER:8774/v2.1" --nova-auth nova-auth.toml \
+  --metadata-listen "$CONTROLLER:9698" --nova-metadata-url "http://$CONTROLLER:8775" \
+  --nova-metadata-secret metadata-secret
 eventually meshgate init
 
 # agent MACHINE ROLE FLAG...
@@ -28,9 +31,15 @@ agent() {
     --dir "/run/$1/data" --runtime-dir "/run/$1/runtime" "${@:3}"
 }
 
+# The operator's name server. It knows one name, and asks nobody else.
+daemon start dnsmasq dnsmasq --no-daemon --conf-file=/dev/null --no-resolv --no-hosts --bind-interfaces \
+  --listen-address "$CONTROLLER" --address '/#/' --host-record "outside.example,$OUTSIDE"
+
 for host in $HYPERVISORS; do
   on "$host" nft --file "$HERE/../../deploy/taps.nft"
-  agent "$host" host --taps=link --runs "/run/$host/runs"
+  agent "$host" host --taps=link --runs "/run/$host/runs" --proxy-socket "/run/$host/proxy.sock"
+  daemon start "$host.proxy" on "$host" meshgate proxy --agent-socket "/run/$host/proxy.sock" \
+    --credentials "$host/credentials" --metadata-servers "$CONTROLLER:9698" --dns-forwarders "$CONTROLLER"
 done
 
 on gateway-0 sysctl net.ipv4.ip_forward=1

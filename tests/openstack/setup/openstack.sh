@@ -78,6 +78,7 @@ done
 for job in "${jobs[@]}"; do wait "$job"; done
 
 serve nova 8774 nova.wsgi.osapi_compute
+OS_NOVA_CONFIG_DIR=$STATE/nova serve metadata 8775 nova.wsgi.metadata
 for name in nova-conductor nova-scheduler; do
   daemon start $name $name --config-file nova/nova.conf
 done

@@ -1,4 +1,4 @@
-"""An image, two flavours, the public network, and a routed network of the project `demo`."""
+"""Two images, three flavours, the public network, and a routed network of the project `demo`."""
 
 import os
 import pathlib
@@ -29,6 +29,16 @@ upload(
     # The guest ignores the power button, so Nova need not wait for it to shut down.
     os_shutdown_timeout="0",
 )
+upload(
+    "debian",
+    "../debian/disk.qcow2",
+    "qcow2",
+    "bare",
+    kernel_id=upload("debian-kernel", "../debian/vmlinuz", "aki", "aki").id,
+    ramdisk_id=upload("debian-initramfs", "../debian/initrd", "ari", "ari").id,
+    os_command_line="console=ttyS0 root=/dev/vda rw",
+)
+admin.compute.create_flavor(name="debian", ram=384, vcpus=1, disk=1)
 admin.compute.create_flavor(name="small", ram=128, vcpus=1, disk=1)
 admin.compute.create_flavor(name="large", ram=192, vcpus=1, disk=1)
 public = admin.create_network("public", external=True)
