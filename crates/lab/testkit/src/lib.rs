@@ -9,6 +9,7 @@
 //! | start a real host or gateway, and restart it on the same files | [`HostFiles`], [`GatewayFiles`], [`SessionFile`] |
 //! | drive either role | [`Agent`] |
 //! | collect what they send | [`Outputs`] |
+//! | show that work does not grow with a tenant | [`assert_work_is_flat`], [`measure`], [`counted`] |
 //! | wait until a process is frozen | [`await_stop`] |
 //! | skip a test that needs root or a program | [`has_programs`], [`skip`] |
 //! | show a bug that is still open | [`expect_failure`] |
@@ -28,6 +29,7 @@ mod packet;
 mod processes;
 mod sessions;
 mod skips;
+mod work;
 
 pub use agent::Agent;
 pub use config::{agent_record, entries, snapshot};
@@ -39,3 +41,4 @@ pub use packet::{Kind, Packet, ethernet_frame};
 pub use processes::{await_stop, children};
 pub use sessions::SessionFile;
 pub use skips::{has_programs, skip};
+pub use work::{assert_work_is_flat, counted, measure};

@@ -1,0 +1,98 @@
+//! No packet and no small batch does work in proportion to its tenant.
+//!
+//! Thousands of hosts get the same batch in the same moment, so such work stalls them all together. A feature
+//! adds a function to [`CASES`], and to [`grow`] whatever a large tenant has many of.
+
+use meshgate_model::{Direction, Id, Object, ObjectRef, Rule};
+use meshgate_testkit::{assert_work_is_flat, measure};
+
+use crate::world::*;
+
+/// They run in this order in one world. Each gets three VMs that have talked, on hosts 0, 1 and 2.
+const CASES: &[fn(&mut World, [ObjectRef; 3])] = &[packets, rules, routes, placement];
+
+#[test]
+fn no_packet_and_no_small_batch_costs_more_in_a_larger_tenant() {
+    assert_work_is_flat([20, 1_000], |size| {
+        let mut world = World::new();
+        world.edit(|cloud| grow(cloud, size));
+        let vms = [(0, "10.0.0.5"), (1, "10.0.0.6"), (2, "10.0.1.5")];
+        let vms = world.edit(|cloud| vms.map(|(host, address)| cloud.boot(0, host, address)));
+        CASES.iter().for_each(|case| case(&mut world, vms));
+    });
+}
+
+/// Gives the first tenant so many VMs on hosts that do not run here. Every ten have a network, a group and a rule.
+fn grow(cloud: &mut Cloud, vms: usize) {
+    for nth in 0..vms {
+        let (network, group) = (10 + nth / 10, Id(5_000 + nth as u64 / 10));
+        if nth % 10 == 0 {
+            cloud.add_network(0, network as u8, 1400);
+            cloud.attach(0, ROUTER, &format!("10.0.{network}.1"));
+            cloud.add(0, Object::Rule(Rule { group, ..Rule::default() }));
+        }
+        // The pool is small, so they all share its first addresses.
+        cloud.granted = 0;
+        let vm = cloud.boot(0, 10 + nth / 8, &format!("10.0.{network}.{}", 10 + nth % 10));
+        cloud.runs_on.remove(&vm);
+        cloud.port(vm).groups = [GROUP, group][..].into();
+        for range in &mut cloud.detail(vm).ranges {
+            range.first = 8_192 + 32 * nth as u16;
+            range.last = range.first + 31;
+        }
+    }
+}
+
+fn call(world: &mut World, name: &str, from: impl Into<Party>, to: &str) -> Connection {
+    measure(name, || world.connect(from, to, TCP)).expect(name)
+}
+
+fn packets(world: &mut World, [client, ..]: [ObjectRef; 3]) {
+    let first = call(world, "the first connection", client, "10.0.0.6:80");
+    assert!(measure("a standing connection", || world.works(&first)));
+    call(world, "a routed connection", client, "10.0.1.5:80");
+    call(world, "a connection through NAT", client, SERVER);
+    measure("a datagram through NAT", || world.connect(client, SERVER, UDP)).unwrap();
+    assert!(measure("a call to nobody", || world.connect(client, "10.0.1.99:80", UDP)).is_none());
+    measure("two quiet seconds", || world.wait(2_000));
+    world.arrived.clear();
+}
+
+fn rules(world: &mut World, [client, ..]: [ObjectRef; 3]) {
+    let rule = Rule { group: GROUP, direction: Direction::Ingress, ..Rule::default() };
+    let rule = measure("a new rule", || world.edit(|cloud| cloud.add(0, Object::Rule(rule))));
+    let open = call(world, "the first connection after a new rule", client, "10.0.0.6:80");
+    measure("a deleted rule", || world.edit(|cloud| cloud.delete(rule)));
+    assert!(measure("a standing connection after a deleted rule", || world.works(&open)));
+}
+
+fn routes(world: &mut World, [client, _, middlebox]: [ObjectRef; 3]) {
+    measure("a new route", || {
+        world.edit(|cloud| {
+            cloud.port(middlebox).port_security = false;
+            cloud.route(ROUTER, "172.16.0.0/24", "10.0.1.5");
+        });
+    });
+    call(world, "the first connection by a static route", client, "172.16.0.9:80");
+    measure("a new network on the router", || {
+        world.edit(|cloud| {
+            cloud.add_network(0, 3, 1400);
+            cloud.attach(0, ROUTER, "10.0.3.1")
+        })
+    });
+    call(world, "the first connection after a new network", client, "10.0.1.5:80");
+}
+
+fn placement(world: &mut World, [client, ..]: [ObjectRef; 3]) {
+    let vm = measure("a boot", || world.vm(3, "10.0.2.5"));
+    let open = call(world, "the first connection to a new VM", client, "10.0.2.5:80");
+    measure("a new floating IP", || world.edit(|cloud| cloud.float(vm, "198.19.0.1")));
+    call(world, "a connection from the outside", Party::Outside, "198.19.0.1:80");
+    measure("a move", || {
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        world.wait(10);
+        world.edit(|cloud| cloud.bind(vm, 1));
+    });
+    assert!(measure("a standing connection after a move", || world.works(&open)));
+    measure("a deleted VM", || world.edit(|cloud| cloud.delete(vm.id)));
+}
