@@ -4,6 +4,7 @@ mod claim;
 mod file;
 pub(crate) mod fleet;
 mod numbering;
+pub(crate) mod prefixes;
 mod restore;
 mod staging;
 pub(crate) mod tending;

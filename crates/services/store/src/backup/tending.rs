@@ -130,29 +130,6 @@ fn rest_after(pass: Duration) -> Duration {
     SEALING_GAP + pass.min(MAX_SEALING_TIME) * SEALING_RESTS
 }
 
-/// Every `--store-prefix` that is in use. It reads a few keys of each, and skips the epochs.
-pub(crate) async fn prefixes(store: &Store) -> anyhow::Result<Vec<String>> {
-    let (mut prefixes, mut from) = (Vec::new(), vec![0]);
-    loop {
-        let next = Range { key: from.into(), end: vec![0].into(), limit: 1, revision: 0 };
-        let found = store.client.router.retry(next, Instant::now() + READ_TIMEOUT).await?.found;
-        let Some(entry) = found.first() else { return Ok(prefixes) };
-        let key = String::from_utf8_lossy(&entry.key);
-        let is_epoch = |&(at, _): &(usize, &str)| {
-            let digits = key.as_bytes().get(at + 3..at + 10).and_then(|it| it.strip_suffix(b"/"));
-            digits.is_some_and(|digits| digits.iter().all(u8::is_ascii_hexdigit))
-        };
-        from = match key.match_indices("/e/").find(is_epoch) {
-            Some((at, _)) => format!("{}/e0", &key[..at]).into_bytes(),
-            None => {
-                prefixes.extend(key.strip_suffix("/tip").map(str::to_owned));
-                Vec::new()
-            }
-        };
-        from = from.max([&entry.key[..], &[0]].concat());
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::peers::{Ask, Link};
 use super::process::Launch;
 use super::state::{ForcedFleet, Supervisor};
 use super::wal::Wal;
-use crate::backup::tending::{Tender, prefixes};
+use crate::backup::prefixes::Prefixes;
+use crate::backup::tending::Tender;
 use crate::etcd::logged::LoggedPuts;
 use crate::etcd::membership::Status;
 use crate::{Store, StoreArgs};
@@ -30,6 +31,7 @@ const FORCED: &str = "forced";
 const FORCED_ALONE: &str = "forced-alone";
 const FORCED_POLL: Duration = Duration::from_millis(20);
 const IDLE_POLL: Duration = Duration::from_millis(250);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Call it before etcd starts, and while the operator's order is still set.
 pub(super) fn note_start(supervisor: &Supervisor, launch: &Launch) -> io::Result<()> {
@@ -63,7 +65,7 @@ pub(super) async fn tend(supervisor: Arc<Supervisor>) {
         }
         // A database that is not checked yet must not be copied into a new epoch.
         let leads = |it: &Status| it.is_leader() && !supervisor.is_on_probation();
-        if status.is_some_and(|it| forced.is_some() || leads(&it)) {
+        if status.as_ref().is_some_and(|it| forced.is_some() || leads(it)) {
             match tenders.round(&supervisor, forced).await.map_err(|error| format!("{error:#}")) {
                 Err(error) if error != said => {
                     tracing::warn!("cannot look after the store's epochs: {error}");
@@ -71,6 +73,9 @@ pub(super) async fn tend(supervisor: Arc<Supervisor>) {
                 }
                 _ => {}
             }
+        } else if status.is_some() && !tenders.prefixes.has_met_epochs() {
+            // Now, while no write waits for this member, and not just after its election.
+            _ = tenders.list_prefixes(&supervisor).await;
         }
         sleep(pause).await;
     }
@@ -93,32 +98,42 @@ struct Tenders {
     /// Where etcd took clients when these were connected.
     address: Option<SocketAddr>,
     store: Option<Store>,
+    prefixes: Prefixes,
     by_prefix: BTreeMap<String, Tender>,
 }
 
+async fn connect(own: &Supervisor, store_prefix: &str) -> anyhow::Result<Store> {
+    let args = StoreArgs {
+        store: vec![own.own_address().to_string()],
+        store_credentials: Some(own.config.args.credentials.clone()),
+        store_prefix: store_prefix.into(),
+    };
+    Store::connect(&args).await
+}
+
 impl Tenders {
+    async fn list_prefixes(&mut self, own: &Supervisor) -> anyhow::Result<Vec<String>> {
+        let store = match &self.store {
+            Some(store) => store,
+            None => self.store.insert(connect(own, "").await?),
+        };
+        let read = |range| store.client.router.retry(range, Instant::now() + READ_TIMEOUT);
+        Ok(self.prefixes.list(read).await?)
+    }
+
     async fn round(
         &mut self,
         own: &Arc<Supervisor>,
         forced: Option<PathBuf>,
     ) -> anyhow::Result<()> {
-        let args = |store_prefix: &str| StoreArgs {
-            store: vec![own.own_address().to_string()],
-            store_credentials: Some(own.config.args.credentials.clone()),
-            store_prefix: store_prefix.into(),
-        };
-        let store = match &self.store {
-            Some(store) => store,
-            None => self.store.insert(Store::connect(&args("")).await?),
-        };
         let listed = forced.as_ref().map(fs::read).transpose()?;
         let listed = listed.and_then(|bytes| serde_json::from_slice::<ForcedFleet>(&bytes).ok());
-        for prefix in prefixes(store).await? {
+        for prefix in self.list_prefixes(own).await? {
             let listed = listed.as_ref().filter(|it| it.prefix.trim_end_matches('/') == prefix);
             let tender = match self.by_prefix.entry(prefix) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    let store = Store::connect(&args(entry.key())).await?;
+                    let store = connect(own, entry.key()).await?;
                     entry.insert(Tender::new(store))
                 }
             };
