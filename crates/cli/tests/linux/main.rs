@@ -37,6 +37,7 @@ mod restores;
 mod routers;
 mod runs;
 mod sealed;
+mod segments;
 mod spoofing;
 mod stalls;
 mod tcp;

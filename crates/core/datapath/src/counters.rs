@@ -24,6 +24,7 @@ counters! {
     TunnelSent = "tunnel_sent": "Tenants' packets sent to other agents",
     Redirected = "redirected": "Packets passed on to a VM's new host",
     Replicated = "replicated": "Broadcast and multicast frames from VMs that were copied to other ports",
+    AddressesClaimed = "addresses_claimed": "Times that a port here has taken a virtual IP",
     WantsSent = "wants_sent": "Requests to the relay for config that a packet waits for",
     BehindHintsSent = "behind_hints_sent": "Times that another host was told that its config is old",
     RecordRenewalsSent = "record_renewals_sent": "Times that a gateway was told that the outside is keeping a flow alive",

@@ -41,6 +41,8 @@ reasons! {
     TooManyReceivers = "too_many_receivers",
     /// It is a DHCP server's or an IPv6 router's message, from a port with port security.
     RogueServer = "rogue_server",
+    /// It announces an address, and its port has done that too often.
+    ClaimDamped = "claim_damped",
     /// The authentication tag is wrong.
     Forged = "forged",
     /// This agent lacks the key that it names, because one of the two has missed a rotation.

@@ -32,7 +32,12 @@ impl Effect {
             (Some(Some(_)), None) => false,
             (None, Some(Some(new))) => new.dns.is_some(),
             (Some(Some(old)), Some(Some(new))) => {
-                Port { binding: new.binding, prepared: new.prepared, ..old.clone() } != *new
+                Port {
+                    binding: new.binding,
+                    prepared: new.prepared,
+                    detail: new.detail.clone(),
+                    ..old.clone()
+                } != *new
             }
             (None | Some(_), None | Some(_)) => true,
         };
@@ -93,6 +98,7 @@ impl Object {
                     binding: _,
                     prepared: _,
                     detail: _,
+                    claims: _,
                     unknown: _,
                 } = old;
                 Some(

@@ -52,7 +52,9 @@ impl Object {
         let gateways_too = match self {
             Self::Host(host) if host.role == HostRole::Host => return Audience::Itself,
             Self::RetiredName(_) => return Audience::Itself,
-            Self::Port(port) => port.is_public() || port.router.is_some(),
+            Self::Port(port) => {
+                port.is_public() || port.router.is_some() || port.may_have_virtual_ips()
+            }
             Self::Keyring(_) => true,
             // A gateway applies rules and routes for a host that lacks a deletion.
             Self::Rule(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => true,

@@ -6,8 +6,8 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::{
-    Binding, Direction, FixedIp, Floating, Generation, HostId, HostRef, HostRole, Id, Mac,
-    NatRange, Network, Object, Port, PortDetail, RangeState, Remote, Router, Rule, Subnet,
+    AddressPair, Binding, Direction, FixedIp, Floating, Generation, HostId, HostRef, HostRole, Id,
+    Mac, NatRange, Network, Object, Port, PortDetail, RangeState, Remote, Router, Rule, Subnet,
     TenantId,
 };
 use meshgate_testkit::{agent_record, entries, host_keys, keyring};
@@ -16,6 +16,12 @@ pub const TENANT: TenantId = TenantId(1);
 pub const BYSTANDER: TenantId = TenantId(2);
 pub const MOVER: Id = Id(20);
 pub const STAYER: Id = Id(21);
+
+/// On the mover's network, without port security, and one on each host.
+pub const UNSECURED: [Id; 2] = [Id(22), Id(23)];
+
+/// An unbound port's. It has a floating IP, and the mover has it as a pair.
+pub const VIRTUAL_IP: [u8; 4] = [10, 1, 0, 24];
 
 /// Agents 1 and 2 are the hosts.
 pub const GATEWAY: u8 = 3;
@@ -75,6 +81,21 @@ pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
         (STAYER, Object::Port(stayer(tenant))),
     ];
     objects.extend([1, 2].into_iter().flat_map(network));
+    objects.extend([1, 2].into_iter().zip(UNSECURED).map(|(host, id)| {
+        let (binding, groups) = (Some(placement(host)), Default::default());
+        (
+            id,
+            Object::Port(Port { binding, groups, port_security: false, ..port(id, 1, id.0 as u8) }),
+        )
+    }));
+    let floating = vec![Floating {
+        router: ROUTER,
+        public: [198, 18, 0, 3].into(),
+        private: VIRTUAL_IP.into(),
+    }];
+    let detail =
+        (tenant == TENANT).then(|| PortDetail { floating, ..PortDetail::default() }.into());
+    objects.push((Id(24), Object::Port(Port { detail, ..port(Id(24), 1, VIRTUAL_IP[3]) })));
     entries(objects)
 }
 
@@ -141,6 +162,7 @@ fn mover(tenant: TenantId, generation: u64) -> Port {
     Port {
         binding: Some(placement(generation)),
         prepared,
+        address_pairs: vec![AddressPair { cidr: IpAddr::from(VIRTUAL_IP).into(), mac: mac(MOVER) }],
         detail: Some(detail.into()),
         ..port(MOVER, 1, 20)
     }

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddrV4;
 
+use meshgate_datapath::services::arp_request;
 use meshgate_model::{Head, HostId, Id, Mac, ObjectRef, Revision, Version};
 use meshgate_testkit::{Kind, Packet, ethernet_frame, snapshot};
 use meshgate_wire::{
@@ -12,7 +13,7 @@ use meshgate_wire::{
 
 use crate::{
     Target,
-    config::{self, MOVER, STAYER, TENANT, mac},
+    config::{self, MOVER, STAYER, TENANT, VIRTUAL_IP, mac},
     world::Action,
 };
 
@@ -101,6 +102,32 @@ fn local_questions() -> Vec<Vec<u8>> {
     ]
 }
 
+/// Announcements, questions, broadcasts and a copy, and calls to the addresses that they are about.
+fn on_the_segment() -> Vec<Vec<u8>> {
+    let (nested, unlisted) = (Mac([6; 6]), [10, 1, 0, 200]);
+    let mut steps = vec![from_vm(STAYER, &packets(STAYER_IP, unlisted)[1])];
+    for (choice, mac, address) in
+        [(0, mac(MOVER), VIRTUAL_IP), (7, nested, VIRTUAL_IP), (4, nested, unlisted)]
+    {
+        for target in [address, [10, 1, 0, 201]] {
+            steps.push(step(
+                Action::FromVm,
+                choice,
+                &arp_request((mac, address.into()), target.into()),
+            ));
+        }
+        let broadcast = ethernet_frame(mac, Mac::BROADCAST, &packets(address, [255; 4])[4]);
+        steps.push(step(Action::FromVm, choice, &broadcast));
+        steps.push(step(
+            Action::Replicated,
+            1,
+            &[&[0, 1, 0, 2, 0, 0, 0, 0], &broadcast[..]].concat(),
+        ));
+    }
+    steps.push(step(Action::FromOutside, 0, &packets(SERVER, [198, 18, 0, 3])[1]));
+    steps
+}
+
 fn scripts() -> Vec<Vec<Vec<u8>>> {
     let sent =
         |port, from, to| packets(from, to).iter().map(|one| from_vm(port, one)).collect::<Vec<_>>();
@@ -125,7 +152,7 @@ fn scripts() -> Vec<Vec<Vec<u8>>> {
         vec![step(Action::State, 1, &[1, 2, 1]), step(Action::Data, 3, &routed[0][4..])],
     ];
     let mut scripts = vec![local_questions()];
-    for traffic in [through_nat, floating, routed] {
+    for traffic in [through_nat, floating, routed, on_the_segment()] {
         scripts.extend(upsets.iter().map(|upset| [&traffic[..], upset, &traffic[..]].concat()));
     }
     scripts

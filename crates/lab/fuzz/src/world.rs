@@ -22,7 +22,7 @@ use meshgate_wire::{
 };
 
 use crate::{
-    config::{self, BYSTANDER, GATEWAY, MOVER, STAYER, TENANT, agent},
+    config::{self, BYSTANDER, GATEWAY, MOVER, STAYER, TENANT, UNSECURED, agent},
     parsers::mend,
 };
 
@@ -54,11 +54,26 @@ pub enum Action {
     Trace,
     /// From now on, each packet has waited for as many milliseconds as the choice byte says.
     Backlog,
+    /// A sealed copy of a frame. The first eight bytes are the names in its header.
+    Replicated,
 }
 
-const ACTIONS: [Action; 11] = {
+const ACTIONS: [Action; 12] = {
     use Action::*;
-    [FromVm, FromOutside, Data, State, Tamper, Wait, Move, Restart, Configure, Trace, Backlog]
+    [
+        FromVm,
+        FromOutside,
+        Data,
+        State,
+        Tamper,
+        Wait,
+        Move,
+        Restart,
+        Configure,
+        Trace,
+        Backlog,
+        Replicated,
+    ]
 };
 
 pub fn play(mut script: &[u8]) {
@@ -146,7 +161,10 @@ impl World {
         if !self.waited.is_zero() {
             self.agents.iter_mut().for_each(|it| it.load().note_cpu(CpuUse::FULL, now));
         }
-        let port = ObjectRef { tenant: TENANT, id: if choice & 2 == 0 { MOVER } else { STAYER } };
+        let port = ObjectRef {
+            tenant: TENANT,
+            id: [MOVER, STAYER, UNSECURED[0], UNSECURED[1]][usize::from(choice >> 1 & 3)],
+        };
         let Ok([Agent::Host(host), Agent::Gateway(gateway)]) =
             self.agents.get_disjoint_mut([index, 2])
         else {
@@ -165,6 +183,10 @@ impl World {
                 mend_frame(&mut bytes);
                 self.forge(Kind::Data, choice, &bytes);
             }
+            Action::Replicated => {
+                mend_frame(bytes.get_mut(8..).unwrap_or_default());
+                self.forge(Kind::Replicated, choice, &bytes);
+            }
             Action::State => self.forge(Kind::State, choice, &bytes),
             Action::Tamper => self.tampering = bytes,
             Action::Wait => self.wait(Duration::from_millis(1 << (choice % 24))),
@@ -174,8 +196,8 @@ impl World {
                 self.configure(UpdateKind::Snapshot, &config::tenant(TENANT, self.generation));
             }
             Action::Restart => {
-                let HostFiles { table, guard } = &self.files[index];
-                let words = if choice & 2 == 0 { table } else { guard }.iter();
+                let HostFiles { table, guard, claims } = &self.files[index];
+                let words = [table, guard, claims, claims][usize::from(choice >> 1 & 3)].iter();
                 for (word, &noise) in words.zip(bytes.as_chunks().0) {
                     word.fetch_xor(u64::from_le_bytes(noise), Relaxed);
                 }
@@ -216,6 +238,13 @@ impl World {
             1 => (1, [stayer, End::OUTSIDE][bit(4) as usize], mover),
             2 => (2, [stayer, End::OUTSIDE][bit(4) as usize], mover),
             _ => (2, [mover, End::OUTSIDE][bit(4) as usize], stayer),
+        };
+        let (source, destination, payload) = match payload.split_first_chunk() {
+            Some((&names, payload)) if kind == Kind::Replicated => {
+                let generation = Generation(u64::from_be_bytes(names));
+                (End { port: UNSECURED[1], ..source }, End { generation, ..mover }, payload)
+            }
+            _ => (source, destination, payload),
         };
         self.forged += 1;
         let header = Header {

@@ -19,6 +19,9 @@ use meshgate_wire::tunnel::Peers;
 
 type File = Arc<[AtomicU64]>;
 
+/// Room for 64 claims to virtual IPs.
+const CLAIM_BYTES: usize = 3 << 10;
+
 /// A host's connection state. Clones share it.
 #[derive(Clone)]
 pub struct HostFiles {
@@ -26,20 +29,22 @@ pub struct HostFiles {
     pub table: File,
     /// Its rollback guard.
     pub guard: File,
+    /// Its claims to virtual IPs.
+    pub claims: File,
 }
 
 impl HostFiles {
     /// Empty files of these sizes.
     pub fn new(table_bytes: usize, guard_bytes: usize) -> Self {
         let [table, guard] = [table_bytes, guard_bytes].map(FlowMemory::heap_words);
-        Self { table, guard }
+        Self { table, guard, claims: FlowMemory::heap_words(CLAIM_BYTES) }
     }
 
     /// Starts a host on them. It has no config yet.
     pub fn start(&self, settings: Settings, peers: Peers, now: Duration) -> Host {
         let memory =
             FlowMemory { table: Heap(self.table.clone()), guard: Heap(self.guard.clone()) };
-        Host::new(settings, memory, peers, now)
+        Host::new(settings, memory, peers, now).with_claims(Heap(self.claims.clone()))
     }
 
     /// The table as it is now.
@@ -52,9 +57,10 @@ impl HostFiles {
         overwrite(&self.table, words);
     }
 
-    /// Empties the rollback guard, as a reboot does.
+    /// Empties the rollback guard and the claims, as a reboot does.
     pub fn lose_guard(&self) {
         overwrite(&self.guard, &[]);
+        overwrite(&self.claims, &[]);
     }
 }
 
@@ -63,18 +69,20 @@ impl HostFiles {
 pub struct GatewayFiles {
     fences: File,
     nat_record: File,
+    claims: File,
 }
 
 impl GatewayFiles {
     /// Empty files of these sizes.
     pub fn new(fence_bytes: usize, nat_record_bytes: usize) -> Self {
         let [fences, nat_record] = [fence_bytes, nat_record_bytes].map(FlowMemory::heap_words);
-        Self { fences, nat_record }
+        Self { fences, nat_record, claims: FlowMemory::heap_words(CLAIM_BYTES) }
     }
 
     /// Starts a gateway on them. It has no config yet.
     pub fn start(&self, settings: GatewaySettings, peers: Peers) -> Gateway {
         Gateway::new(settings, peers)
+            .with_claims(Heap(self.claims.clone()))
             .with_fences(Heap(self.fences.clone()))
             .with_saved_record(Heap(self.nat_record.clone()))
     }

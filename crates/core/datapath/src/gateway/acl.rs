@@ -25,11 +25,13 @@ use crate::{
 pub(super) fn check(
     config: &Config,
     header: &Header,
-    claim: Claim,
+    (claim, owner): (Claim, ObjectRef),
     packet: Ip<&[u8]>,
 ) -> Result<(), DropReason> {
     let port = ObjectRef { tenant: header.tenant, id: header.source.port };
-    let Some(policy) = config.policy_for_stale(port, header.version) else { return Ok(()) };
+    let Some(policy) = config.policy_for_stale(port, owner.id, header.version) else {
+        return Ok(());
+    };
     let (Policy { rules, topology, network, .. }, meta) = (&policy, packet.meta());
     let leads_out = |&(address, router): &(IpAddr, Id)| {
         address == claim.address
@@ -57,7 +59,7 @@ pub(super) fn check(
     let other = RemoteEndpoint { address: tuple.destination, groups: &[] };
     let allows = |way, port| rules.allow(groups, way, other, Service::new(tuple.protocol, port));
     if is_inbound {
-        let answering = config.forwarded_port(port, claim, answering).unwrap_or(answering);
+        let answering = config.forwarded_port(owner, claim, answering).unwrap_or(answering);
         allows(Direction::Ingress, answering).then_some(()).ok_or(DropReason::IngressDenied)
     } else {
         allows(Direction::Egress, called).then_some(()).ok_or(DropReason::EgressDenied)

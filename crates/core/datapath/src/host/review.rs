@@ -12,6 +12,12 @@ pub fn review(executor: &mut Executor, sink: &mut dyn Sink) {
         if tenant.is_some_and(|tenant| tenant.ports.unlearn(port.id)) {
             executor.output.stats.count(Counter::PeersRefuted);
         }
+        // A port's own host keeps its claims, to save them again after a restore.
+        if executor.ports.find(port).is_none() {
+            let tables = executor.config.tenants.get_mut(&port.tenant).map(|it| &mut it.ports);
+            executor.config.claims.forget(port, tables);
+            executor.follow_addresses(port.tenant, sink);
+        }
         review_freeze(executor, port, sink);
     }
 }

@@ -15,7 +15,7 @@ use crate::{
 const BACK_TIME: Millis = Millis(2_000);
 
 const PROBE_GAP: Millis = Millis(1_000);
-const PROBE_MAC: [u8; 6] = [0x02, 0, 0, 0, 0, 0xfe];
+const PROBE_MAC: [u8; 6] = super::addresses::PROBE_MAC.0;
 
 /// Each port whose guest is known to run here, with the generation of the move that is prepared.
 #[derive(Default)]

@@ -30,14 +30,22 @@ pub fn arp_reply(request: &Arp, mac: Mac) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
 
 /// The frame that says so unasked (RFC 5227, 2.3). It changes a cache that has the address.
 pub fn arp_announcement(address: Ipv4Addr, mac: Mac) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
-    let announcement = Arp {
+    arp_request((mac, address), address)
+}
+
+/// The frame in which a station asks the network who has `target`.
+pub fn arp_request(
+    (mac, address): (Mac, Ipv4Addr),
+    target: Ipv4Addr,
+) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
+    let request = Arp {
         operation: ArpOperation::Request,
         sender_mac: mac,
         sender_ip: address,
         target_mac: Mac::default(),
-        target_ip: address,
+        target_ip: target,
     };
-    arp_frame(Mac::BROADCAST, &announcement)
+    arp_frame(Mac::BROADCAST, &request)
 }
 
 fn arp_frame(destination: Mac, arp: &Arp) -> [u8; ETHERNET_BYTES + ARP_BYTES] {

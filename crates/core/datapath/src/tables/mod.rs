@@ -29,7 +29,7 @@ pub use self::names::{NameKey, NamedPort};
 pub use fleet::{Fleet, Hosts};
 pub use interfaces::Interface;
 
-pub use ports::{PortEntry, Receiver};
+pub use ports::{Holder, PortEntry, Ports, Receiver};
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
 pub use rules::{RemoteEndpoint, Rules, Service};
 pub use tenant::{Tenant, Touched};

@@ -222,6 +222,17 @@ impl Tenant {
         })
     }
 
+    /// The address that the last router of a path finds nobody for, with its network.
+    pub fn missing_next_hop(&self, lookup: RouteLookup) -> Option<(Id, IpAddr)> {
+        let mut last = None;
+        let Err(RouteError::Nobody(address)) =
+            self.lookup_route(lookup, &mut |hop| last = Some(hop.router))
+        else {
+            return None;
+        };
+        Some((self.interface_towards(last?, address)?.network, address))
+    }
+
     /// Whether a router or a port on a network has this MAC, for packets of `destination`'s family.
     pub fn has_mac(&self, network: Id, mac: Mac, destination: IpAddr) -> bool {
         self.interfaces.with_mac(network, mac, destination).is_some()
@@ -339,6 +350,11 @@ impl Tenant {
             return Ok(Next::Port { port, link: Ethernet::ip(out.mac, mac, next_hop), mtu });
         }
         let interface = self.interfaces.with_address(out.network, next_hop);
+        if interface.is_none()
+            && let Some((port, mac)) = self.ports.neighbour(out.network, next_hop)
+        {
+            return Ok(Next::Port { port, link: Ethernet::ip(out.mac, mac, next_hop), mtu });
+        }
         let (id, entered_at) = enter(interface.ok_or(RouteError::Nobody(next_hop))?)?;
         Ok(Next::Router { id, entered_at, mtu })
     }

@@ -1,22 +1,24 @@
 //! A tenant's networks and routers without its VMs, which is all that the way to the outside depends on.
+//! Of its ports it has only those that lend a floating IP, or may borrow one.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
 use meshgate_model::{Id, Object, Port};
 use meshgate_wire::tunnel::End;
 
-use super::{Destination, Tenant};
+use super::{Destination, Hosts, Ports, Tenant};
 
 #[derive(Debug)]
 pub struct Topology {
     tables: Tenant,
+    hosts: Hosts,
     /// An interface takes its length from its subnet, which may come later in the update.
     unattached: BTreeMap<Id, Port>,
 }
 
 impl Topology {
     pub fn new(seed: u64) -> Self {
-        Self { tables: Tenant::new(seed), unattached: BTreeMap::new() }
+        Self { tables: Tenant::new(seed), hosts: Hosts::default(), unattached: BTreeMap::new() }
     }
 
     /// Takes one entry of an update, of any kind.
@@ -27,9 +29,16 @@ impl Topology {
                 self.tables.put(id, it.clone());
             }
             Some(Object::Port(port)) if port.router.is_some() => {
+                self.tables.ports.remove(id);
                 if !self.tables.attach(id, port) {
                     self.unattached.insert(id, port.clone());
                 }
+            }
+            Some(Object::Port(port))
+                if port.may_have_virtual_ips() || port.lent_addresses().is_some() =>
+            {
+                self.tables.interfaces.remove(id);
+                self.tables.ports.put(id, port, &mut self.hosts);
             }
             _ => self.tables.remove(id),
         }
@@ -39,6 +48,16 @@ impl Topology {
         for (id, port) in std::mem::take(&mut self.unattached) {
             self.tables.attach(id, &port);
         }
+    }
+
+    pub fn ports(&self) -> &Ports {
+        &self.tables.ports
+    }
+
+    /// Nobody here needs to know which addresses `edit` moves.
+    pub fn edit_ports(&mut self, edit: impl FnOnce(&mut Ports)) {
+        edit(&mut self.tables.ports);
+        self.tables.ports.take_moved_addresses();
     }
 
     pub fn is_empty(&self) -> bool {

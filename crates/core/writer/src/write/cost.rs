@@ -19,7 +19,7 @@ pub(super) fn bytes_to_each_host(id: Id, before: &Tenant, after: &Tenant) -> usi
     let [old, new] = [before, after].map(|tenant| {
         let mut object = tenant.resource(id)?.object()?;
         if let Object::Port(port) = &mut object {
-            port.detail = None;
+            port.strip_detail();
         }
         Some(object)
     });

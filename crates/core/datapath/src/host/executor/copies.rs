@@ -10,7 +10,7 @@ use crate::{
     Counter, DropReason, Sink,
     host::{
         queue::{Entry, Work},
-        segment::Replication,
+        segment::{Replica, Replication},
         verdict::SideEffect,
     },
 };
@@ -49,13 +49,20 @@ impl Executor {
     pub(super) fn send_copies(&mut self, tenant: TenantId, sink: &mut dyn Sink) {
         let Self { replicator, config, output, queues, now, .. } = self;
         let hosts_and_time = (&config.hosts, output.admission.now());
-        let turn = replicator.take_turn(tenant, hosts_and_time, |to, header, payload| {
-            if to.id != header.sender {
-                return output.tunnel(config, to, header, payload, sink);
+        let turn = replicator.take_turn(tenant, hosts_and_time, |to, replica| match replica {
+            Replica::Message(port, message) => {
+                output.state_message(config, to, port, message, sink)
             }
-            let entry = Entry::Port { header: *header, from: to.tunnel };
-            if let Err(reason) = queues.push(Work { entry, bytes: payload.to_vec(), came: *now }) {
-                output.stats.drops.count(reason);
+            Replica::Frame(header, payload) if to.id != header.sender => {
+                output.tunnel(config, to, &header, payload, sink)
+            }
+            Replica::Frame(header, payload) => {
+                let entry = Entry::Port { header, from: to.tunnel };
+                if let Err(reason) =
+                    queues.push(Work { entry, bytes: payload.to_vec(), came: *now })
+                {
+                    output.stats.drops.count(reason);
+                }
             }
         });
         if let Err(reason) = turn {

@@ -4,6 +4,7 @@ use meshgate_model::{ObjectRef, Version};
 
 use super::Executor;
 use crate::host::{
+    addresses::AddressEvent,
     commit::cut_flow,
     gateways::Expectation,
     queue::{Entry, Origin},
@@ -78,6 +79,13 @@ impl Executor {
                     output.tunnel(config, gateway, &header, &frame, sink);
                 }
             }
+            SideEffect::Address(port, event) => self.address_event(port, event, sink),
+            SideEffect::ReplicateOnce(..) if self.queues.is_draining => {}
+            SideEffect::ReplicateOnce(replication, frame) => {
+                if let Err(reason) = self.replicate(replication, &frame, sink) {
+                    self.output.stats.drops.count(reason);
+                }
+            }
             SideEffect::CheckGateway => {
                 for gateway in self.gateways.start_check(*now) {
                     output.probe(config, gateway, sink);
@@ -141,6 +149,10 @@ impl Executor {
             uptime,
         };
         let mut is_removed = false;
+        let (has_new_config, has_claims) = (
+            matches!(event, Event::Reconcile),
+            host.tenant.is_some_and(|it| it.ports.has_claims()),
+        );
         for effect in local.handle(event, host) {
             match effect {
                 Effect::Send(to, message) => {
@@ -163,7 +175,10 @@ impl Executor {
         }
         self.look_for_guest(port, (!is_removed).then_some(index), sink);
         if is_removed {
+            self.address_event(port, AddressEvent::Removed, sink);
             self.remove_port(port, index);
+        } else if has_claims {
+            self.address_event(port, AddressEvent::Reviewed { has_new_config }, sink);
         }
     }
 

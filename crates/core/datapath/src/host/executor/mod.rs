@@ -2,6 +2,7 @@
 //!
 //! This module decides nothing.
 
+mod addresses;
 mod copies;
 mod effects;
 mod peers;
@@ -16,6 +17,7 @@ use meshgate_wire::{
 };
 
 use super::{
+    addresses::Addresses,
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
     egress,
@@ -70,6 +72,7 @@ pub struct Executor {
     fragments_made: usize,
     renewals: Renewals,
     replicator: Replicator,
+    addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
     /// No port needs to be reconciled before this.
@@ -103,6 +106,7 @@ impl Executor {
             fragments_made: 0,
             renewals: Renewals::default(),
             replicator: Replicator::default(),
+            addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
             ports_due: now,
@@ -123,7 +127,7 @@ impl Executor {
             return self.now;
         }
         let config = self.config.freshness.due();
-        self.ports_due.min(self.gateways.due()).min(config.max(self.now))
+        self.ports_due.min(self.addresses.due()).min(self.gateways.due()).min(config.max(self.now))
     }
 
     pub fn on_timer(&mut self, sink: &mut dyn Sink) {
@@ -133,6 +137,7 @@ impl Executor {
         if self.config.freshness.poll(self.now) {
             sink.want(Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(self.now.0) });
         }
+        self.poll_addresses(sink);
         if let Some(tenant) = self.replicator.next_tenant() {
             self.send_copies(tenant, sink);
             self.drain(sink);
@@ -149,6 +154,9 @@ impl Executor {
             self.port_event(index, Event::Reconcile, sink);
         }
         self.admit_waiting(sink);
+        for tenant in Vec::from_iter(self.config.tenants.keys().copied()) {
+            self.follow_addresses(tenant, sink);
+        }
         self.drain(sink);
     }
 

@@ -4,16 +4,13 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use ipnet::IpNet;
 use meshgate_model::Mac;
-use meshgate_wire::{
-    packet::{Arp, ArpOperation},
-    stream::Wanted,
-};
+use meshgate_wire::packet::{Arp, ArpOperation};
 
-use super::{Request, Service, dhcp};
+use super::{Request, Service, dhcp, neighbours};
 use crate::{
     DropReason,
     host::{
-        queue::Wait,
+        addresses::Statement,
         verdict::{SideEffect, Verdict},
     },
     pipeline::View,
@@ -76,21 +73,29 @@ fn subnet_with(view: &View<'_>, address: IpAddr) -> Option<IpNet> {
 }
 
 fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
-    let Request { port, view, link, .. } = *request;
+    let Request { view, link, .. } = *request;
     let Ok(arp) = Arp::parse(request.frame.payload()) else { return DropReason::Malformed.into() };
     let is_probe = arp.sender_ip.is_unspecified();
     if link.source != arp.sender_mac || !(is_probe || view.may_send_as(link.source, arp.sender_ip))
     {
         return DropReason::Spoofed.into();
     }
-    // Nobody learns from announcements, and a VM that checks for a duplicate must hear nothing.
-    if arp.operation == ArpOperation::Reply || is_probe || arp.sender_ip == arp.target_ip {
+    let is_reply = arp.operation == ArpOperation::Reply;
+    // A VM that checks for a duplicate must not hear of its own port.
+    if is_probe {
+        if !is_reply && resolve(view, arp.target_ip).is_none() {
+            neighbours::pass_on(request, effects);
+        }
         return Verdict::Local(None);
     }
+    let is_announcement = arp.sender_ip == arp.target_ip || is_reply && link.destination.is_group();
+    let statement =
+        Statement { address: arp.sender_ip.into(), mac: arp.sender_mac, is_announcement };
+    if is_reply || is_announcement {
+        return neighbours::advertised(request, statement, effects);
+    }
+    neighbours::stated(request, statement, effects);
     let mac = resolve(view, arp.target_ip).or_else(|| dhcp::server_mac(request, arp.target_ip));
-    let Some(mac) = mac else {
-        effects.push(SideEffect::Want(port.tenant, Wanted::Address(arp.target_ip.into())));
-        return Verdict::Defer(Wait::Config, port, DropReason::NoSuchAddress);
-    };
+    let Some(mac) = mac else { return neighbours::unknown(request, arp.target_ip.into(), effects) };
     Verdict::Local(Some(request.reply(&services::arp_reply(&arp, mac))))
 }

@@ -3,6 +3,7 @@
 pub mod arp;
 mod dhcp;
 pub mod icmp;
+mod neighbours;
 pub mod proxy;
 
 use meshgate_model::ObjectRef;

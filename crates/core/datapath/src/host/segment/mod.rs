@@ -13,15 +13,17 @@ use std::net::IpAddr;
 pub use audience::Audience;
 use meshgate_model::{Direction, Id, Mac, ObjectRef};
 use meshgate_wire::{
-    packet::{Ethernet, Fragment, Ip, PacketMeta},
+    packet::{Ethernet, Ip, PacketMeta},
     tunnel::Header,
 };
-pub use replicator::Replicator;
+pub use replicator::{Replica, Replicator};
 
 use self::traffic::Traffic;
 use super::{
+    addresses::AddressEvent,
+    commit::is_first_fragment,
     local::Request,
-    verdict::Verdict,
+    verdict::{SideEffect, Verdict},
     view::{Frame, HostView},
 };
 use crate::{
@@ -40,6 +42,17 @@ pub struct Replication {
     pub begins: Option<Datagram>,
 }
 
+impl Replication {
+    pub fn new(port: ObjectRef, audience: Audience) -> Self {
+        Self { port, audience, begins: None }
+    }
+
+    fn of(request: &Request, audience: Audience) -> Self {
+        let first = request.frame.packet().filter(is_first_fragment);
+        Self { port: request.port, audience, begins: first.map(|it| Datagram::of(&it.meta())) }
+    }
+}
+
 /// The verdict on a VM's frame that no local service has taken. `None` if it is for the pipeline.
 #[inline]
 pub fn send(host: &HostView, request: &Request) -> Option<Verdict> {
@@ -48,14 +61,54 @@ pub fn send(host: &HostView, request: &Request) -> Option<Verdict> {
     if !request.link.destination.is_group() && packet.is_some_and(is_plain) {
         return None;
     }
-    let first = packet.filter(|it| matches!(it.fragment(), Some(Fragment { offset: 0, .. })));
-    let (port, begins) = (request.port, first.map(|it| Datagram::of(&it.meta())));
     Some(
-        match audience_of(host, (port, request.view), request.link, request.frame).transpose()? {
-            Ok(audience) => Verdict::Replicate(Replication { port, audience, begins }),
+        match audience_of(host, (request.port, request.view), request.link, request.frame)
+            .transpose()?
+        {
+            Ok(audience) => Verdict::Replicate(Replication::of(request, audience)),
             Err(reason) => reason.into(),
         },
     )
+}
+
+/// For a unicast packet that the pipeline has found no port for. If nobody is known to have its MAC, that may be
+/// behind a port without port security.
+pub fn flood(request: &Request) -> Option<Verdict> {
+    let Request { view, link, frame, .. } = *request;
+    let (tenant, network, destination) =
+        (view.tenant, view.port.network, frame.packet()?.destination());
+    Audience::Unsecured.choose(tenant, view.id).ok()?;
+    if tenant.has_mac(network, link.destination, destination)
+        || tenant.ports.with_mac(network, link.destination).is_some()
+    {
+        return None;
+    }
+    if let Ok(Traffic::Ruled(meta, service)) = Traffic::of(link, frame)
+        && view.port.port_security
+        && let Err(reason) = check_egress(tenant, &view.port.groups, &meta, service)
+    {
+        return Some(reason.into());
+    }
+    Some(Verdict::Replicate(Replication::new(request.port, Audience::Unsecured)))
+}
+
+/// Notes which port a frame's source MAC is behind, if that is news.
+#[inline]
+pub fn learn_source(
+    tenant: &Tenant,
+    sender: ObjectRef,
+    link: Ethernet,
+    effects: &mut Vec<SideEffect>,
+) {
+    if tenant.ports.has_unsecured()
+        && let Some(port) = tenant.ports.get(sender.id)
+        && !port.has_port_security()
+        && link.source != port.mac()
+        && link.source.is_unicast()
+        && tenant.ports.port_before(port.network(), link.source) != Some(sender.id)
+    {
+        effects.push(SideEffect::Address(sender, AddressEvent::Bridged(link.source)));
+    }
 }
 
 pub fn audience_of(
@@ -149,6 +202,11 @@ pub fn check_receiver(
     let (is_secured, is_from_secured) = (view.port.port_security, sender.has_port_security());
     match Traffic::of(link, frame)? {
         Traffic::ForServers | Traffic::NotIp if is_secured => Err(DropReason::IngressDenied),
+        Traffic::Ruled(..) | Traffic::LaterFragment(_)
+            if is_secured && !link.destination.is_group() =>
+        {
+            Err(DropReason::NoSuchAddress)
+        }
         Traffic::NotIp if is_from_secured => Err(DropReason::Unsupported),
         Traffic::FromServer { .. } if is_from_secured => Err(DropReason::RogueServer),
         Traffic::Ruled(meta, service) => {

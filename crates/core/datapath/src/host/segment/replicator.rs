@@ -1,4 +1,4 @@
-//! Makes the copies of a frame: one for each host, within a budget, and a few at a time.
+//! Makes the copies of a frame or a message: one for each host, within a budget, and a few at a time.
 //!
 //! A frame for 4,000 hosts takes milliseconds to send. So it waits in its tenant's queue, tenants take
 //! turns, and the agent reads its devices between two turns.
@@ -19,6 +19,7 @@ use super::{Audience, Replication};
 use crate::{
     DropReason,
     fragments::{Datagram, FragmentTable},
+    migration::Message,
     overload::MAX_AGE,
     tables::{Hosts, Receiver, Tenant},
     time::Time,
@@ -47,14 +48,30 @@ pub struct Replicator {
     /// Whose turn was last.
     served: TenantId,
     budgets: Budgets,
+    /// These are apart, so that a storm delays no failover.
+    message_budgets: Budgets,
     firsts: FragmentTable<(ObjectRef, Datagram), Audience, MAX_DATAGRAMS>,
 }
 
+/// What one host is sent.
+pub enum Replica<'a> {
+    Frame(Header, &'a [u8]),
+    /// About this port.
+    Message(ObjectRef, &'a Message),
+}
+
+enum Body {
+    /// `room` is how many bytes of names fit beside the frame.
+    Frame {
+        header: Header,
+        frame: Vec<u8>,
+        room: usize,
+    },
+    Message(Message),
+}
+
 struct Job {
-    header: Header,
-    frame: Vec<u8>,
-    /// How many bytes of names fit beside the frame.
-    room: usize,
+    body: Body,
     receivers: Vec<Receiver>,
     /// How many of those have had their copy.
     done: usize,
@@ -83,13 +100,11 @@ impl Budgets {
         }
     }
 
-    fn charge(&mut self, port: ObjectRef, receivers: &[Receiver], now: Duration) {
+    fn charge(&mut self, port: ObjectRef, copies: usize, now: Duration) {
         if now >= self.swept + BURST {
             self.buckets.retain(|_, it| !it.time_to_fill(now).is_zero());
             self.swept = now;
         }
-        let hosts = receivers.chunk_by(|a, b| a.host == b.host).count();
-        let copies = hosts + (receivers.len() - hosts) / PORTS_PER_COPY;
         for (payer, per_s) in Self::payers(port) {
             self.buckets.entry(payer).or_default().charge(copies, per_s, now);
         }
@@ -135,9 +150,7 @@ impl Replicator {
         let room =
             (ETHERNET_BYTES + usize::from(mtu.unwrap_or_default())).saturating_sub(frame.len());
         let job = Job {
-            header,
-            frame: frame.to_vec(),
-            room,
+            body: Body::Frame { header, frame: frame.to_vec(), room },
             receivers: chosen.receivers(),
             done: 0,
             came,
@@ -146,36 +159,69 @@ impl Replicator {
         if is_single {
             return Ok(&queue.push_front_mut(job).receivers);
         }
-        self.budgets.charge(port, &job.receivers, now);
+        let hosts = job.receivers.chunk_by(|a, b| a.host == b.host).count();
+        self.budgets.charge(port, hosts + (chosen.count - hosts) / PORTS_PER_COPY, now);
         Ok(&queue.push_back_mut(job).receivers)
     }
 
-    /// The next of the tenants that have frames waiting.
+    /// Queues a message about each receiver, ahead of the tenant's frames.
+    pub fn push_message(
+        &mut self,
+        payer: ObjectRef,
+        receivers: Vec<Receiver>,
+        message: Message,
+        now: Duration,
+    ) -> Result<(), DropReason> {
+        self.message_budgets.check(payer, now)?;
+        self.message_budgets.charge(payer, receivers.len(), now);
+        let queue = self.queues.entry(payer.tenant).or_default();
+        let place = queue.partition_point(|job| matches!(job.body, Body::Message(_)));
+        queue.insert(place, Job { body: Body::Message(message), receivers, done: 0, came: now });
+        Ok(())
+    }
+
+    /// The next of the tenants that have jobs waiting.
     pub fn next_tenant(&mut self) -> Option<TenantId> {
         let after = self.queues.range((Excluded(self.served), Unbounded));
         self.served = *after.chain(&self.queues).next()?.0;
         Some(self.served)
     }
 
-    /// Gives `send` the next few copies of a tenant's oldest frame.
+    /// Gives `send` the next few copies of a tenant's oldest job.
     pub fn take_turn(
         &mut self,
         tenant: TenantId,
         (hosts, now): (&Hosts, Duration),
-        mut send: impl FnMut(HostRef, &Header, &[u8]),
+        mut send: impl FnMut(HostRef, Replica),
     ) -> Result<(), DropReason> {
         let Some(queue) = self.queues.get_mut(&tenant) else { return Ok(()) };
         let Some(job) = queue.front_mut() else { return Ok(()) };
         let (is_overdue, mut payload) = (now > job.came + MAX_AGE, Vec::new());
         for _ in 0..TURN {
             let rest = &job.receivers[job.done..];
-            let Some(&Receiver { host, .. }) = rest.first().filter(|_| !is_overdue) else { break };
-            let ports = rest.iter().take_while(|it| it.host == host).map(|it| it.port);
-            payload.clear();
-            let (destination, count) = Names::write(ports, job.room, &mut payload);
-            payload.extend_from_slice(&job.frame);
-            send(hosts.get(host), &Header { destination, ..job.header }, &payload);
-            job.done += count;
+            let Some(&Receiver { host, port }) = rest.first().filter(|_| !is_overdue) else {
+                break;
+            };
+            job.done += match &job.body {
+                Body::Frame { header, frame, room } => {
+                    let ports = rest.iter().take_while(|it| it.host == host).map(|it| it.port);
+                    payload.clear();
+                    let (destination, count) = Names::write(ports, *room, &mut payload);
+                    payload.extend_from_slice(frame);
+                    send(
+                        hosts.get(host),
+                        Replica::Frame(Header { destination, ..*header }, &payload),
+                    );
+                    count
+                }
+                Body::Message(message) => {
+                    send(
+                        hosts.get(host),
+                        Replica::Message(ObjectRef { tenant, id: port }, message),
+                    );
+                    1
+                }
+            };
         }
         queue.pop_front_if(|job| is_overdue || job.done == job.receivers.len());
         if queue.is_empty() {

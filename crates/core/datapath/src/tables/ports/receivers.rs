@@ -32,6 +32,8 @@ pub(super) struct Receivers {
 struct Index {
     /// By network and class.
     classes: BTreeMap<(Id, Slot), BTreeSet<Receiver>>,
+    /// How many receivers each host has, on all networks.
+    hosts: BTreeMap<Slot, u32>,
 }
 
 impl Index {
@@ -39,10 +41,17 @@ impl Index {
         let (key, host) = ((port.network(), port.row.class), port.row.host);
         let (class, receiver) =
             (self.classes.entry(key).or_default(), Receiver { host, port: port.id() });
+        let count = self.hosts.entry(host).or_default();
         if is_present {
-            class.insert(receiver);
-        } else if class.remove(&receiver) && class.is_empty() {
+            *count += u32::from(class.insert(receiver));
+        } else {
+            *count -= u32::from(class.remove(&receiver));
+        }
+        if class.is_empty() {
             self.classes.remove(&key);
+        }
+        if *count == 0 {
+            self.hosts.remove(&host);
         }
     }
 }
@@ -71,6 +80,15 @@ impl Ports {
             let class = &self.classes.at(class).0;
             (class.port_security.then_some(&class.groups[..]), receivers)
         })
+    }
+
+    /// The hosts that run one of the tenant's VMs or are about to, in order.
+    pub fn hosts(&self) -> Vec<Slot> {
+        let mut all = Vec::from_iter(self.index().hosts.keys().copied());
+        all.extend(self.pending.values().map(|to| to.host));
+        all.sort();
+        all.dedup();
+        all
     }
 
     fn index(&self) -> &Index {

@@ -51,6 +51,8 @@ pub fn assign(edit: &Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()
             .filter(|(mac, text)| !text.is_empty() && *text != mac.to_string())
             .collect();
     }
+    let claims = take(&mut port.object.claims).into_iter();
+    port.object.claims = claims.filter(|claim| port.object.may_claim(claim)).collect();
     if port.object.port_security { Ok(()) } else { require_nothing_to_enforce(port, fields) }
 }
 

@@ -61,7 +61,8 @@ impl HostShell {
         if memory.is_of_release_0_2() {
             vms.taps.iter_mut().for_each(Taps::doubt_reports);
         }
-        let host = Host::new(settings, memory, folders.peers()?, clock::now());
+        let host = Host::new(settings, memory, folders.peers()?, clock::now())
+            .with_claims(folders.claims()?);
         Ok(Self { host, tag: HostTag::of(&args.name), vms, read_losses: Losses::default() })
     }
 }

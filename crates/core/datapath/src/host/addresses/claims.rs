@@ -1,0 +1,231 @@
+//! A port's own host answers for its claims. It tells the tenant's hosts and the gateways at once, and
+//! goes on until the config shows the claim. So a failover waits for no store.
+
+use std::net::IpAddr;
+
+use meshgate_model::{AddressClaim, HostRef, Id, MAX_CLAIMS, Mac, ObjectRef, TenantId};
+
+use super::{
+    Addresses, Parts, PortState, Statement,
+    candidacy::{Candidacy, Round},
+};
+use crate::{
+    Counter, DropReason, host::output::Hint, migration::Message, tables::Holder, time::Time,
+};
+
+/// A guest that has been paused for a move is told where so many virtual IPs of its network are.
+const ANNOUNCED_ON_ARRIVAL: usize = 64;
+
+impl PortState {
+    fn candidacy(&mut self, address: IpAddr, mac: Mac, now: Time) -> &mut Candidacy {
+        if self.candidacies.len() >= 2 * MAX_CLAIMS && !self.candidacies.contains_key(&address) {
+            let oldest = self.candidacies.iter().min_by_key(|(_, it)| it.used_at).map(|it| *it.0);
+            oldest.map(|it| self.candidacies.remove(&it));
+        }
+        let candidacy = self.candidacies.entry(address).or_insert_with(|| Candidacy::new(mac, now));
+        if candidacy.is_spent(now) {
+            *candidacy = Candidacy::new(mac, now);
+        }
+        candidacy
+    }
+
+    fn claim(&mut self, port: ObjectRef, (address, mac): (IpAddr, Mac), host: &mut Parts) {
+        let next = host.tables(port.tenant).and_then(|it| it.next_claim(port.id, address, mac));
+        let Some(claim) = next.filter(|_| self.pay_for_news(host)) else { return };
+        let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
+        if !host.config.claims.add(port, claim, &mut tenant.ports) {
+            return host.output.stats.drops.count(DropReason::TableFull);
+        }
+        host.output.stats.count(Counter::AddressesClaimed);
+        self.candidacy(address, mac, host.now).spread(host.now);
+    }
+}
+
+impl Addresses {
+    /// A local guest has said that it has a virtual IP.
+    pub(super) fn hear_claimant(
+        &mut self,
+        port: ObjectRef,
+        (network, statement): (Id, Statement),
+        host: &mut Parts,
+    ) {
+        let (Statement { address, mac, is_announcement }, now) = (statement, host.now);
+        let Some(tables) = host.tables(port.tenant) else { return };
+        let holder = tables.holder(network, address).map(|it| it.port);
+        let is_news = tables.next_claim(port.id, address, mac).is_some();
+        let state = self.ports.entry(port).or_default();
+        let candidacy = state.candidacy(address, mac, now);
+        let is_claim = is_announcement || holder.is_none();
+        if is_claim {
+            candidacy.mac = mac;
+        }
+        if is_claim && !is_news {
+            // Others may know of a later claim, which they will then send back.
+            candidacy.repeat(now);
+        } else if is_claim && candidacy.pay_for_announcement(now) {
+            state.claim(port, (address, mac), host);
+        } else if holder != Some(port.id) {
+            candidacy.begin_contest(now);
+            candidacy.hear_own_guest();
+            if is_claim {
+                host.output.stats.drops.count(DropReason::ClaimDamped);
+            }
+        }
+        self.set_timer(port);
+        self.follow(port.tenant, host);
+    }
+
+    /// Any port's guest has said that it has a virtual IP.
+    pub(super) fn hear_rival(
+        &mut self,
+        rival: ObjectRef,
+        (network, address): (Id, IpAddr),
+        host: &mut Parts,
+    ) {
+        let holder = host.tables(rival.tenant).and_then(|it| it.holder(network, address));
+        if holder.is_some_and(|it| it.port == rival.id) {
+            for guest in host.guests_on(rival.tenant, network) {
+                let candidacy =
+                    self.ports.get_mut(&guest).and_then(|it| it.candidacies.get_mut(&address));
+                candidacy.into_iter().for_each(Candidacy::hear_holder);
+            }
+        }
+    }
+
+    pub(super) fn hear_claims(
+        &mut self,
+        (from, port): (HostRef, ObjectRef),
+        claims: &[AddressClaim],
+        host: &mut Parts,
+    ) {
+        let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
+        let (network, mut later) = (tenant.ports.get(port.id).map(|it| it.network()), None);
+        for &claim in claims {
+            if !tenant.ports.is_saved(port.id, claim)
+                && host.config.claims.add(port, claim, &mut tenant.ports)
+            {
+                host.config.provisional.note(port, host.now);
+            }
+            let holder = network.and_then(|it| tenant.ports.holder(it, claim.address));
+            later =
+                later.or(holder.filter(|it| it.rank() > Holder { port: port.id, claim }.rank()));
+        }
+        if let Some(Holder { port: id, claim }) = later {
+            let (holder, message) =
+                (ObjectRef { id, ..port }, Message::Claims { claims: vec![claim] });
+            host.output.rate_limited(Hint::Outranked(from.id, holder), host.now, |output| {
+                output.state_message(host.config, from, holder, &message, host.sink);
+            });
+        }
+        self.review(port, true, host);
+        self.follow(port.tenant, host);
+    }
+
+    /// Tells the local guests of each address that has moved, and asks those that have lost one.
+    pub fn follow(&mut self, tenant: TenantId, host: &mut Parts) {
+        let moved = host.tables_mut(tenant).map(|it| it.take_moved_addresses()).unwrap_or_default();
+        for &(network, address) in &moved {
+            let Some(tables) = host.tables(tenant) else { return };
+            let Some((holder, mac)) = tables.resolve_exactly(network, address) else { continue };
+            let holder = holder.id();
+            for guest in host.guests_on(tenant, network).into_iter().filter(|it| it.id != holder) {
+                host.announce(guest, address, mac);
+                if let Some(lost) =
+                    host.tables(tenant).and_then(|it| it.claim_of(guest.id, address))
+                {
+                    let state = self.ports.entry(guest).or_default();
+                    state.candidacy(address, lost.mac, host.now).begin_contest(host.now);
+                    self.set_timer(guest);
+                }
+            }
+        }
+        if !moved.is_empty() {
+            host.queues.retry_unaddressed(tenant);
+        }
+    }
+
+    /// Takes up the claims of a port that has come here, or that a restart or a restore has left unsaved.
+    pub(super) fn review(&mut self, port: ObjectRef, has_news: bool, host: &mut Parts) {
+        let (network, now) = (host.network_of_guest(port), host.now);
+        let Some(config) = host.ports.find(port).and_then(|it| it.config.as_ref()) else { return };
+        let state = self.ports.entry(port).or_default();
+        let has_arrived = !std::mem::replace(&mut state.was_active, network.is_some());
+        let Some(network) = network.filter(|_| has_news || has_arrived) else { return };
+        let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
+        host.config.claims.mirror(port, &mut tenant.ports);
+        for claim in tenant.ports.claims_of(port.id) {
+            let candidacy = state.candidacy(claim.address, claim.mac, now);
+            if !tenant.ports.is_saved(port.id, claim) {
+                candidacy.repeat(now);
+            }
+            if has_arrived {
+                candidacy.begin_contest(now);
+            }
+        }
+        self.set_timer(port);
+        if has_arrived && config.own_hosts().nth(1).is_some() {
+            let held = tenant.ports.held_addresses(network).take(ANNOUNCED_ON_ARRIVAL);
+            let holders =
+                held.filter_map(|it| Some((it, tenant.ports.resolve_exactly(network, it)?)));
+            let others = holders.filter(|(_, (holder, _))| holder.id() != port.id);
+            for (address, mac) in Vec::from_iter(others.map(|(address, (_, mac))| (address, mac))) {
+                host.announce(port, address, mac);
+            }
+        }
+    }
+
+    pub(super) fn poll_claims(&mut self, port: ObjectRef, host: &mut Parts) {
+        self.poll_contests(port, host);
+        let config = host.ports.find(port).and_then(|it| it.config.as_ref());
+        let is_placed_here =
+            config.is_some_and(|it| it.placed_on().any(|on| Some(on) == host.config.id()));
+        let (state, tables) = (self.ports.get_mut(&port), host.tables(port.tenant));
+        let Some((state, tables)) = state.zip(tables) else { return };
+        let (network, mut held, mut unsaved) =
+            (tables.get(port.id).map(|it| it.network()), Vec::new(), Vec::new());
+        for (&address, candidacy) in &mut state.candidacies {
+            let claim = tables.claim_of(port.id, address);
+            let is_done = !is_placed_here || claim.is_none_or(|it| tables.is_saved(port.id, it));
+            let Some(should_save) = candidacy.poll_spread(is_done, host.now) else { continue };
+            let holder = network.and_then(|it| tables.holder(it, address));
+            held.extend(claim.filter(|_| holder.is_some_and(|it| it.port == port.id)));
+            unsaved.extend(claim.filter(|_| should_save));
+        }
+        host.spread(port, &held);
+        unsaved.into_iter().for_each(|claim| host.save(port, claim));
+        self.set_timer(port);
+    }
+
+    fn poll_contests(&mut self, port: ObjectRef, host: &mut Parts) {
+        let Some(state) = self.ports.get_mut(&port) else { return };
+        let (place, mut rounds) =
+            (host.network_of_guest(port).zip(host.tables(port.tenant)), Vec::new());
+        for (&address, candidacy) in &mut state.candidacies {
+            match place.and_then(|(network, tables)| tables.holder(network, address)) {
+                Some(holder) if holder.port != port.id => {
+                    let round = candidacy.poll_contest(host.now);
+                    rounds.extend(round.map(|it| (it, address, candidacy.mac, holder.port)));
+                }
+                _ => candidacy.end_contest(),
+            }
+        }
+        for (round, address, mac, holder) in rounds {
+            match round {
+                Round::AskBoth => {
+                    host.ask_guest(port, address);
+                    self.ask(port, &[holder], address, host);
+                }
+                Round::TakeOver => {
+                    self.ports.entry(port).or_default().claim(port, (address, mac), host)
+                }
+            }
+        }
+        self.follow(port.tenant, host);
+    }
+
+    fn set_timer(&mut self, port: ObjectRef) {
+        let due =
+            self.ports.get(&port).and_then(|it| it.candidacies.values().map(Candidacy::due).min());
+        self.timers.extend(due.filter(|&it| it != Time::NEVER).map(|it| (it, port)));
+    }
+}

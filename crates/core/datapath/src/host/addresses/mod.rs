@@ -1,0 +1,251 @@
+//! Where an address is, if the config gives it to no single port.
+//!
+//! A *virtual IP* is in a pair, or is an unbound port's. It goes to the port that has claimed it last, and
+//! that is saved. Any other address may be behind a port without port security. Hosts ask for those, and only cache them.
+//!
+//! ```text
+//! claims.rs      makes, spreads and saves the claims of local ports, and takes those of others
+//! candidacy.rs   the timers and the damping of one claim
+//! parts.rs       the frames and the messages
+//! ```
+
+mod candidacy;
+mod claims;
+mod parts;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    time::Duration,
+};
+
+use meshgate_model::{AddressClaim, HostRef, Id, Mac, ObjectRef, TenantId, TokenBucket};
+pub use parts::Parts;
+
+use self::candidacy::Candidacy;
+use super::output::Hint;
+use crate::{
+    DropReason,
+    migration::Message,
+    time::{Millis, Time},
+};
+
+/// The source of a host's own questions to its guests.
+pub const PROBE_MAC: Mac = Mac([0x02, 0, 0, 0, 0, 0xfe]);
+
+/// How many of a port's announcements a second go to other hosts, and how many at once.
+const NEWS_PER_S: usize = 20;
+const NEWS_BURST: usize = 512;
+
+/// For how long a guest's answer goes to the host that asked, and how many such questions a port may have open.
+const ANSWER_TIME: Millis = Millis(1_000);
+const MAX_ASKERS: usize = 4_096;
+
+/// How often the cached addresses that routers use are asked for again.
+const SWEEP_GAP: Millis = Millis(5_000);
+
+/// A guest says that it has an address.
+#[derive(Clone, Copy, Debug)]
+pub struct Statement {
+    pub address: IpAddr,
+    pub mac: Mac,
+    /// It is a gratuitous ARP, or an unsolicited neighbour advertisement.
+    pub is_announcement: bool,
+}
+
+impl From<Statement> for Message {
+    fn from(Statement { address, mac, is_announcement }: Statement) -> Self {
+        Self::Has { address, mac, is_announcement }
+    }
+}
+
+/// Each is about one port.
+#[derive(Debug)]
+pub enum AddressEvent {
+    /// By its guest, on this host.
+    Stated(Statement),
+    /// The same, by way of its own host.
+    Reported(Statement),
+    /// That host says that it has made these.
+    Claims(HostRef, Vec<AddressClaim>),
+    /// That host asks whether its guest has this address.
+    WhoHas(HostRef, IpAddr),
+    /// It has sent a frame from this MAC, which is not its own.
+    Bridged(Mac),
+    /// Its packet waits for a router to find this address on this network.
+    Sought(Id, IpAddr),
+    /// It is local, and has had an event.
+    Reviewed { has_new_config: bool },
+    /// It is no longer local.
+    Removed,
+}
+
+pub struct Addresses {
+    ports: BTreeMap<ObjectRef, PortState>,
+    /// When ports have something to do. An entry may be out of date.
+    timers: BTreeSet<(Time, ObjectRef)>,
+    sweep_at: Time,
+}
+
+/// Only a local port that has had to do with such addresses has one.
+#[derive(Default)]
+struct PortState {
+    candidacies: BTreeMap<IpAddr, Candidacy>,
+    /// The hosts that wait for its guest's answer, and until when.
+    askers: BTreeMap<(IpAddr, HostRef), Time>,
+    news: TokenBucket,
+    was_active: bool,
+}
+
+impl Default for Addresses {
+    fn default() -> Self {
+        Self { ports: BTreeMap::new(), timers: BTreeSet::new(), sweep_at: Time::NEVER }
+    }
+}
+
+impl PortState {
+    fn pay_for_news(&mut self, host: &mut Parts) -> bool {
+        let is_paid = self.news.take(1, NEWS_PER_S, NEWS_BURST, Duration::from_millis(host.now.0));
+        if !is_paid {
+            host.output.stats.drops.count(DropReason::ClaimDamped);
+        }
+        is_paid
+    }
+}
+
+impl Addresses {
+    #[inline]
+    pub fn due(&self) -> Time {
+        self.timers.first().map_or(self.sweep_at, |it| it.0.min(self.sweep_at))
+    }
+
+    pub fn handle(&mut self, port: ObjectRef, event: AddressEvent, host: &mut Parts) {
+        match event {
+            AddressEvent::Stated(statement) => self.hear_guest(port, statement, host),
+            AddressEvent::Reported(statement) => self.hear_of_guest(port, statement, host),
+            AddressEvent::Claims(from, claims) => self.hear_claims((from, port), &claims, host),
+            AddressEvent::WhoHas(asker, address) => self.ask_for((asker, port), address, host),
+            AddressEvent::Bridged(mac) => {
+                host.tables_mut(port.tenant).into_iter().for_each(|it| it.learn_mac(port.id, mac));
+            }
+            AddressEvent::Sought(network, address) => self.seek(port, (network, address), host),
+            AddressEvent::Reviewed { has_new_config } => self.review(port, has_new_config, host),
+            AddressEvent::Removed => {
+                // Its claims are now another host's to repeat.
+                if self.ports.remove(&port).is_some() {
+                    host.config.provisional.note(port, host.now);
+                }
+            }
+        }
+    }
+
+    pub fn on_timer(&mut self, host: &mut Parts) {
+        while let Some(&timer @ (_, port)) = self.timers.first().filter(|it| it.0 <= host.now) {
+            self.timers.remove(&timer);
+            self.poll_claims(port, host);
+        }
+        if host.now >= self.sweep_at {
+            self.sweep_at = Time::NEVER;
+            for tenant in Vec::from_iter(host.config.tenants.keys().copied()) {
+                self.sweep(tenant, host);
+            }
+        }
+    }
+
+    fn hear_guest(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) {
+        let (state, now) = (self.ports.entry(port).or_default(), host.now);
+        let askers =
+            state.askers.extract_if(.., |it, &mut until| it.0 == statement.address || now > until);
+        let askers = Vec::from_iter(askers.filter(|it| now <= it.1).map(|((_, asker), _)| asker));
+        let answer = Statement { is_announcement: false, ..statement };
+        let Some((network, tables)) = host.network_of_guest(port).zip(host.tables(port.tenant))
+        else {
+            return;
+        };
+        let is_secured = tables.get(port.id).is_some_and(|it| it.has_port_security());
+        if is_secured || tables.is_virtual_ip(network, statement.address) {
+            self.hear_claimant(port, (network, statement), host);
+            self.hear_of_guest(port, answer, host);
+        } else if statement.is_announcement && state.pay_for_news(host) {
+            host.tell_hosts(port, statement.into());
+            self.hear_of_guest(port, statement, host);
+        } else {
+            self.hear_of_guest(port, answer, host);
+        }
+        for asker in askers {
+            if Some(asker.id) != host.config.id() {
+                host.send(asker, port, &answer.into());
+            }
+        }
+    }
+
+    fn hear_of_guest(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) {
+        let Statement { address, mac, is_announcement } = statement;
+        let Some(tables) = host.tables_mut(port.tenant) else { return };
+        let Some(network) = tables.get(port.id).map(|it| it.network()) else { return };
+        if tables.is_virtual_ip(network, address) {
+            return self.hear_rival(port, (network, address), host);
+        }
+        if !tables.learn_address(port.id, address, mac) {
+            return;
+        }
+        self.sweep_at = self.sweep_at.min(host.now + SWEEP_GAP);
+        // Two of a guest's waiting questions would otherwise wake each other without end.
+        if !(host.queues.is_draining && host.network_of_guest(port).is_some()) {
+            host.queues.retry_unaddressed(port.tenant);
+        }
+        if is_announcement {
+            for guest in host.guests_on(port.tenant, network).into_iter().filter(|&it| it != port) {
+                host.announce(guest, address, mac);
+            }
+        }
+    }
+
+    fn seek(&mut self, payer: ObjectRef, (network, address): (Id, IpAddr), host: &mut Parts) {
+        let mut may_ask = false;
+        let hint = Hint::WhoHas(ObjectRef { id: network, ..payer }, address);
+        host.output.rate_limited(hint, host.now, |_| may_ask = true);
+        let Some(tables) = host.tables(payer.tenant).filter(|_| may_ask) else { return };
+        let unsecured = tables.receivers(network).filter(|it| it.0.is_none()).flat_map(|it| it.1);
+        self.ask(payer, &Vec::from_iter(unsecured.map(|it| it.port)), address, host);
+    }
+
+    /// Asks the guests of those ports, wherever they run, whether they have an address.
+    fn ask(&mut self, payer: ObjectRef, ports: &[Id], address: IpAddr, host: &mut Parts) {
+        let Some((me, tables)) = host.config.fleet.me.zip(host.tables(payer.tenant)) else {
+            return;
+        };
+        let receivers = ports.iter().filter_map(|&id| tables.get(id)?.receiver()).collect();
+        host.send_to_each(payer, receivers, Message::WhoHas { address });
+        ports.iter().for_each(|&id| self.ask_for((me, ObjectRef { id, ..payer }), address, host));
+    }
+
+    fn ask_for(&mut self, (asker, port): (HostRef, ObjectRef), address: IpAddr, host: &mut Parts) {
+        if host.network_of_guest(port).is_none() {
+            // No config may tell the asker of a move.
+            let moved = host.ports.find(port).and_then(|it| it.ownership().frozen_for());
+            if let Some(to) = moved.filter(|_| Some(asker.id) != host.config.id()) {
+                host.send(asker, port, &Message::Moved { generation: to.generation });
+            }
+            return;
+        }
+        let askers = &mut self.ports.entry(port).or_default().askers;
+        if askers.len() >= MAX_ASKERS {
+            askers.retain(|_, &mut until| host.now <= until);
+        }
+        if askers.len() < MAX_ASKERS {
+            askers.insert((address, asker), host.now + ANSWER_TIME);
+            host.ask_guest(port, address);
+        }
+    }
+
+    fn sweep(&mut self, tenant: TenantId, host: &mut Parts) {
+        let Some(used) = host.tables_mut(tenant).and_then(|it| it.sweep_neighbours()) else {
+            return;
+        };
+        self.sweep_at = host.now + SWEEP_GAP;
+        for (id, address) in used {
+            self.ask(ObjectRef { tenant, id }, &[id], address, host);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! What a host says about an address, to its guests and to other agents.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use meshgate_model::{
+    AddressClaim, HostRef, Id, Mac, ObjectRef, RangeNeed, RangeRequest, TenantId,
+};
+
+use super::PROBE_MAC;
+use crate::{
+    Sink,
+    host::{config::Config, output::Output, queue::Queues, segment::Replicator},
+    migration::Message,
+    ports::{LocalPorts, Phase},
+    services,
+    tables::{Ports, Receiver},
+    time::Time,
+};
+
+/// So many claims fit one datagram, on any underlay.
+const CLAIMS_PER_MESSAGE: usize = 24;
+
+pub struct Parts<'a> {
+    pub config: &'a mut Config,
+    pub ports: &'a LocalPorts,
+    pub output: &'a mut Output,
+    pub replicator: &'a mut Replicator,
+    pub queues: &'a mut Queues,
+    pub sink: &'a mut dyn Sink,
+    pub now: Time,
+}
+
+impl Parts<'_> {
+    pub(super) fn tables(&self, tenant: TenantId) -> Option<&Ports> {
+        self.config.tenant(tenant).map(|it| &it.ports)
+    }
+
+    pub(super) fn tables_mut(&mut self, tenant: TenantId) -> Option<&mut Ports> {
+        self.config.tenants.get_mut(&tenant).map(|it| &mut it.ports)
+    }
+
+    /// The network of a port whose guest runs here.
+    pub(super) fn network_of_guest(&self, port: ObjectRef) -> Option<Id> {
+        let local = self.ports.find(port).filter(|it| it.phase() == Phase::Active)?;
+        let network = local.config.as_ref().filter(|it| it.up)?.network;
+        self.config.tenant(port.tenant)?.mtu(network).map(|_| network)
+    }
+
+    pub(super) fn guests_on(&self, tenant: TenantId, network: Id) -> Vec<ObjectRef> {
+        let all = self.ports.of_tenant(tenant).filter_map(|it| Some(self.ports.get(it)?.id()));
+        all.filter(|&it| self.network_of_guest(it) == Some(network)).collect()
+    }
+
+    /// Corrects a guest's cache of neighbours.
+    pub(super) fn announce(&mut self, guest: ObjectRef, address: IpAddr, mac: Mac) {
+        let IpAddr::V4(address) = address else { return };
+        self.output.deliver(guest, &services::arp_announcement(address, mac), self.sink);
+    }
+
+    /// Asks a guest whether it has an address. It learns nothing of use from the question.
+    pub(super) fn ask_guest(&mut self, guest: ObjectRef, address: IpAddr) {
+        let IpAddr::V4(address) = address else { return };
+        self.output.deliver(
+            guest,
+            &services::arp_request((PROBE_MAC, Ipv4Addr::UNSPECIFIED), address),
+            self.sink,
+        );
+    }
+
+    pub(super) fn send(&mut self, to: HostRef, about: ObjectRef, message: &Message) {
+        self.output.state_message(self.config, to, about, message, self.sink);
+    }
+
+    /// Sends a message about each of those ports to its host, unless that is this one. `payer` is charged.
+    pub(super) fn send_to_each(
+        &mut self,
+        payer: ObjectRef,
+        mut receivers: Vec<Receiver>,
+        message: Message,
+    ) {
+        let own = self.config.id().and_then(|me| self.config.hosts.slot_of(me));
+        receivers.retain(|it| Some(it.host) != own);
+        if let Err(reason) =
+            self.replicator.push_message(payer, receivers, message, self.output.admission.now())
+        {
+            self.output.stats.drops.count(reason);
+        }
+    }
+
+    /// Every host of a tenant may route to any of its networks, so all of them are told.
+    pub(super) fn tell_hosts(&mut self, about: ObjectRef, message: Message) {
+        let hosts = self.tables(about.tenant).map(Ports::hosts).unwrap_or_default();
+        let receivers = hosts.into_iter().map(|host| Receiver { host, port: about.id });
+        self.send_to_each(about, receivers.collect(), message);
+    }
+
+    pub(super) fn spread(&mut self, port: ObjectRef, claims: &[AddressClaim]) {
+        for claims in claims.chunks(CLAIMS_PER_MESSAGE) {
+            let message = Message::Claims { claims: claims.to_vec() };
+            for (&id, &tunnel) in &self.config.fleet.gateways {
+                self.output.state_message(
+                    self.config,
+                    HostRef { id, tunnel },
+                    port,
+                    &message,
+                    self.sink,
+                );
+            }
+            self.tell_hosts(port, message);
+        }
+    }
+
+    pub(super) fn save(&mut self, port: ObjectRef, claim: AddressClaim) {
+        let Some((local, tenant)) = self.ports.find(port).zip(self.config.tenant(port.tenant))
+        else {
+            return;
+        };
+        self.sink.ask_ranges(RangeRequest {
+            port,
+            generation: local.end().generation,
+            seen: tenant.version,
+            need: RangeNeed::Grow { ports: 0 },
+            router: None,
+            in_use: None,
+            term: None,
+            claim: Some(claim),
+        });
+    }
+}

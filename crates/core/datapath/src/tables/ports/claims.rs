@@ -1,0 +1,207 @@
+//! Which port has each virtual IP: of the ports that are bound and up, the one with the highest claim.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
+
+use ipnet::IpNet;
+use meshgate_model::{AddressClaim, Id, Mac, Port};
+
+use super::{PortEntry, Ports};
+
+/// A port with one of its claims.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holder {
+    pub port: Id,
+    pub claim: AddressClaim,
+}
+
+impl Holder {
+    pub fn rank(self) -> Rank {
+        (self.claim.number, self.port)
+    }
+}
+
+/// A claim's number and its port.
+type Rank = (u64, Id);
+
+const LOWEST: Rank = (0, Id(0));
+const HIGHEST: Rank = (u64::MAX, Id(u64::MAX));
+
+#[derive(Debug, Default)]
+pub(super) struct Claims {
+    by_port: BTreeMap<Id, BTreeMap<IpAddr, Entry>>,
+    /// Each key here and below begins with the network.
+    by_address: BTreeSet<(Id, IpAddr, Rank)>,
+    by_mac: BTreeSet<(Id, Mac, Rank)>,
+    /// The addresses whose holder may differ from the one in `reported`.
+    touched: BTreeSet<(Id, IpAddr)>,
+    reported: BTreeMap<(Id, IpAddr), (Id, Mac)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    network: Id,
+    latest: AddressClaim,
+    /// The one that the config has.
+    saved: Option<AddressClaim>,
+}
+
+impl Claims {
+    fn set(&mut self, port: Id, address: IpAddr, new: Option<Entry>) {
+        let own = self.by_port.entry(port).or_default();
+        if let Some(Entry { network, latest, .. }) = own.remove(&address) {
+            self.by_address.remove(&(network, address, (latest.number, port)));
+            self.by_mac.remove(&(network, latest.mac, (latest.number, port)));
+            self.touched.insert((network, address));
+        }
+        if let Some(new @ Entry { network, latest, .. }) = new {
+            own.insert(address, new);
+            self.by_address.insert((network, address, (latest.number, port)));
+            self.by_mac.insert((network, latest.mac, (latest.number, port)));
+            self.touched.insert((network, address));
+        } else if own.is_empty() {
+            self.by_port.remove(&port);
+        }
+    }
+}
+
+/// The claims under one key, highest first.
+fn ranks<K: Copy + Ord>(
+    index: &BTreeSet<(Id, K, Rank)>,
+    network: Id,
+    key: K,
+) -> impl Iterator<Item = Rank> {
+    index.range((network, key, LOWEST)..=(network, key, HIGHEST)).rev().map(|it| it.2)
+}
+
+impl Ports {
+    /// `None` if no port that is bound and up has claimed it.
+    #[inline]
+    pub fn holder(&self, network: Id, address: IpAddr) -> Option<Holder> {
+        let port = self.first_live(ranks(&self.claims.as_ref()?.by_address, network, address))?;
+        Some(Holder { port, claim: self.claim_of(port, address)? })
+    }
+
+    /// As [`resolve`](Self::resolve), but a pair counts only if it is for this one address.
+    pub fn resolve_exactly(&self, network: Id, address: IpAddr) -> Option<(PortEntry<'_>, Mac)> {
+        self.resolve(network, address, IpNet::from(address).prefix_len() - 1)
+    }
+
+    /// Whether the config or a claim names an address. It is taken to be no bound port's own.
+    pub fn is_virtual_ip(&self, network: Id, address: IpAddr) -> bool {
+        self.slot_with_address(network, address).is_some()
+            || self.resolve_exactly(network, address).is_some()
+    }
+
+    /// A virtual MAC goes with the last address that was claimed with it.
+    #[inline]
+    pub(super) fn holder_of_mac(&self, network: Id, mac: Mac) -> Option<Id> {
+        let port = self.first_live(ranks(&self.claims.as_ref()?.by_mac, network, mac))?;
+        (self.has_own_mac(port, mac) || !self.has_mac(network, mac)).then_some(port)
+    }
+
+    fn first_live(&self, ranks: impl Iterator<Item = Rank>) -> Option<Id> {
+        ranks.map(|it| it.1).find(|&id| self.get(id).is_some_and(|it| it.receiver().is_some()))
+    }
+
+    /// Whether any port has ever had a claim here.
+    #[inline]
+    pub fn has_claims(&self) -> bool {
+        self.claims.is_some()
+    }
+
+    /// A port's latest, even if it has lost.
+    pub fn claim_of(&self, port: Id, address: IpAddr) -> Option<AddressClaim> {
+        self.claim_entry(port, address).map(|it| it.latest)
+    }
+
+    /// The same for all its addresses.
+    pub fn claims_of(&self, port: Id) -> Vec<AddressClaim> {
+        let own = self.claims.as_ref().and_then(|it| it.by_port.get(&port));
+        own.into_iter().flat_map(BTreeMap::values).map(|it| it.latest).collect()
+    }
+
+    /// Whether the config has that claim of the port's, or a later one.
+    pub fn is_saved(&self, port: Id, claim: AddressClaim) -> bool {
+        let saved = self.claim_entry(port, claim.address).and_then(|it| it.saved);
+        saved.is_some_and(|it| it.number >= claim.number)
+    }
+
+    /// The claim that would outrank every known one, also those of ports that are down. `None` if the port has it.
+    pub fn next_claim(&self, port: Id, address: IpAddr, mac: Mac) -> Option<AddressClaim> {
+        let network = self.get(port)?.network();
+        let Some(claims) = &self.claims else {
+            return Some(AddressClaim { address, mac, number: 1 });
+        };
+        let highest = ranks(&claims.by_address, network, address).next();
+        let own = self.claim_of(port, address).filter(|it| it.mac == mac);
+        if own.is_some_and(|it| highest == Some((it.number, port))) {
+            return None;
+        }
+        let rivals = highest.into_iter().chain(ranks(&claims.by_mac, network, mac).next());
+        let numbers =
+            rivals.map(|it| it.0).chain(self.claims_of(port).into_iter().map(|it| it.number));
+        Some(AddressClaim { address, mac, number: numbers.max().unwrap_or(0).saturating_add(1) })
+    }
+
+    /// Takes a claim ahead of the config, unless the port may not make it or has a later one.
+    pub fn add_claim(&mut self, port: Id, claim: AddressClaim) {
+        let Some(slot) = self.slot_of(port) else { return };
+        let mut pairs = self.extras.get(&slot).into_iter().flat_map(|it| it.pairs.iter().flatten());
+        let is_allowed = !self.at(slot).has_port_security()
+            || pairs.any(|it| it.mac == claim.mac && it.cidr.contains(&claim.address));
+        let (network, old) = (self.at(slot).network(), self.claim_entry(port, claim.address));
+        if is_allowed && old.is_none_or(|it| it.latest.number < claim.number) {
+            let new = Entry { network, latest: claim, saved: old.and_then(|it| it.saved) };
+            self.claims.get_or_insert_default().set(port, claim.address, Some(new));
+        }
+    }
+
+    /// Goes back to what the config says.
+    pub fn unclaim(&mut self, port: Id, address: IpAddr) {
+        let saved =
+            self.claim_entry(port, address).and_then(|it| Some(Entry { latest: it.saved?, ..it }));
+        self.claims.iter_mut().for_each(|claims| claims.set(port, address, saved));
+    }
+
+    /// The addresses that have another holder or another MAC than at the last call, each with its network.
+    pub fn take_moved_addresses(&mut self) -> Vec<(Id, IpAddr)> {
+        let touched = self.claims.as_mut().map(|it| std::mem::take(&mut it.touched));
+        let has_moved = |&key: &(Id, IpAddr)| {
+            let holder = self.holder(key.0, key.1).map(|it| (it.port, it.claim.mac));
+            let reported = &mut self.claims.get_or_insert_default().reported;
+            let before = reported.remove(&key);
+            reported.extend(holder.map(|it| (key, it)));
+            before != holder
+        };
+        touched.into_iter().flatten().filter(has_moved).collect()
+    }
+
+    /// The addresses on a network that had a holder at that call.
+    pub fn held_addresses(&self, network: Id) -> impl Iterator<Item = IpAddr> {
+        let all =
+            self.claims.iter().flat_map(move |it| it.reported.range((network, [0; 4].into())..));
+        all.map(|(key, _)| *key).take_while(move |key| key.0 == network).map(|key| key.1)
+    }
+
+    #[inline]
+    pub(super) fn put_saved_claims(&mut self, id: Id, port: &Port) {
+        for &claim in &port.claims {
+            let entry = Entry { network: port.network, latest: claim, saved: Some(claim) };
+            self.claims.get_or_insert_default().set(id, claim.address, Some(entry));
+        }
+    }
+
+    #[inline]
+    pub(super) fn remove_claims(&mut self, port: Id) {
+        for claim in self.claims_of(port) {
+            self.claims.get_or_insert_default().set(port, claim.address, None);
+        }
+    }
+
+    fn claim_entry(&self, port: Id, address: IpAddr) -> Option<Entry> {
+        self.claims.as_ref()?.by_port.get(&port)?.get(&address).copied()
+    }
+}
