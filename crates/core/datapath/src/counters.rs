@@ -71,6 +71,10 @@ impl Stats {
         self.events[counter as usize] += 1;
     }
 
+    pub(crate) fn add(&mut self, counter: Counter, packets: u16) {
+        self.events[counter as usize] += u64::from(packets);
+    }
+
     /// The drops, and those of the `counters` that the role has.
     pub(crate) fn report(&self, counters: &[Counter]) -> admin::Counters {
         let drops =

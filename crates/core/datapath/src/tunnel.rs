@@ -48,7 +48,12 @@ pub fn open(
     (sealed, keys): (Sealed, &TenantKeys),
     datagram: &mut [u8],
 ) -> Result<Opened, DropReason> {
-    endpoint.open(me.id, keys, &sealed, datagram)?;
+    if admission.is_decrypted() {
+        // Its key may have been withdrawn meanwhile.
+        endpoint.keys.receiving((me.id, sealed.claimed().sender), keys, sealed.key())?;
+    } else {
+        endpoint.open(me.id, keys, &sealed, datagram)?;
+    }
     Ok(Opened { sealed, from, came: admission.came(), is_retry: false })
 }
 

@@ -7,7 +7,7 @@ use etherparse::{
     IpHeaders, IpNumber, Ipv4Header, Ipv6Extensions, Ipv6Header, Ipv6RawExtHeader, PacketBuilder,
     checksum::Sum16BitWords,
 };
-use meshgate_wire::offload::{Framing, expand, expand_bare};
+use meshgate_wire::offload::{Burst, Framing, expand, expand_bare};
 
 /// From `linux/virtio_net.h`.
 const GSO_TCPV4: u8 = 1;
@@ -133,10 +133,41 @@ impl Case {
     }
 }
 
-fn pieces(mut read: Vec<u8>) -> Option<Vec<Vec<u8>>> {
+/// Whatever is taken for a burst must give the same pieces.
+fn pieces(read: Vec<u8>) -> Option<Vec<Vec<u8>>> {
     let mut pieces = Vec::new();
-    expand(&mut read, Framing::Ip, &mut Vec::new(), |one| pieces.push(one.to_vec())).ok()?;
+    let cut =
+        expand(&mut read.clone(), Framing::Ip, &mut Vec::new(), |it| pieces.push(it.to_vec()));
+    assert!(pieces_of_burst(read).is_none_or(|it| it == pieces));
+    cut.ok().map(|()| pieces)
+}
+
+fn pieces_of_burst(mut read: Vec<u8>) -> Option<Vec<Vec<u8>>> {
+    let (burst, head, data) = Burst::from_device(&mut read, Framing::Ip)?;
+    let mut pieces = vec![head.to_vec()];
+    for (index, data) in (1..).zip(data.chunks(burst.step())) {
+        pieces.push(Vec::new());
+        burst.write_segment(index, data, &mut pieces[index]);
+    }
     Some(pieces)
+}
+
+#[test]
+fn only_plain_tcp_of_either_family_is_a_burst_and_its_pieces_join_again() {
+    for case in cases() {
+        let is_plain =
+            case.tunnel == Tunnel::None && matches!(case.family, Family::V4 | Family::V6);
+        let cut = pieces_of_burst(case.read(&[7; 2_501], 1_000));
+        assert_eq!(cut.is_some(), is_plain && case.is_tcp, "{case:?}");
+        let Some(cut) = cut else { continue };
+        let burst = Burst::join(&cut[0], cut[1..].iter().map(Vec::as_slice), Framing::Ip).unwrap();
+        assert_eq!(pieces([&burst.device_headers()[..], &[7; 2_501]].concat()).unwrap(), cut);
+        for at in 0..cut[1].len() {
+            let mut other = cut[1].clone();
+            other[at] ^= 1;
+            assert!(Burst::join(&cut[0], [&other[..]], Framing::Ip).is_none(), "{case:?}: {at}");
+        }
+    }
 }
 
 #[test]

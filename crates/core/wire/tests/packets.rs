@@ -4,7 +4,7 @@
 
 use etherparse::{IpHeaders, Ipv4Header, PacketBuilder, PacketBuilderStep};
 use meshgate_wire::{
-    offload::{Coalescer, Framing, VIRTIO_BYTES, expand},
+    offload::{Burst, Framing, VIRTIO_BYTES, expand},
     packet::{BadPacket, Ipv4, Transport, Tuple, checksum::Sum, icmp, protocol},
 };
 use proptest::{collection::vec, prelude::*};
@@ -70,12 +70,17 @@ fn segments(data: &[u8], size: usize) -> Vec<Vec<u8>> {
     data.chunks(size).enumerate().map(segment).collect()
 }
 
-fn coalesce(packets: &[Vec<u8>]) -> Vec<Vec<u8>> {
-    let (mut coalescer, mut writes) = (Coalescer::new(Framing::Ip), Vec::new());
-    for packet in packets {
-        coalescer.push(packet, |bytes| writes.push(bytes.to_vec()));
+/// What a device is given for these packets.
+fn coalesce(mut packets: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut writes = Vec::new();
+    while let Some((head, rest)) = packets.split_first() {
+        let burst = Burst::join(head, rest.iter().map(Vec::as_slice), Framing::Ip);
+        let joined;
+        (joined, packets) = packets.split_at(1 + burst.map_or(0, |it| it.tail().segments.into()));
+        let mut write = burst.map_or(vec![0; VIRTIO_BYTES], |it| it.device_headers().to_vec());
+        joined.iter().for_each(|it| write.extend(&it[burst.map_or(0, |it| it.data_at())..]));
+        writes.push(write);
     }
-    coalescer.flush(|bytes| writes.push(bytes.to_vec()));
     writes
 }
 

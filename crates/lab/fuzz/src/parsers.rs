@@ -10,7 +10,7 @@ use meshgate_sync::follow::{
 };
 use meshgate_wire::{
     admin::{Answer, Query},
-    offload::{Coalescer, Framing, VIRTIO_BYTES, expand, expand_bare},
+    offload::{Burst, Framing, VIRTIO_BYTES, expand, expand_bare},
     packet::{Arp, Ethernet, Ipv4, checksum::Sum},
     stream::{FromAgent, FromApi, RelayCall, RelayProbe, ToAgent, ToApi, take_message},
     vm::{Announcement, VmDatagram},
@@ -51,13 +51,17 @@ pub fn packet(input: &[u8]) {
 }
 
 pub fn offload(input: &[u8]) {
-    let (mut bytes, mut coalescer) = (input.to_vec(), Coalescer::new(Framing::Ip));
+    let (mut bytes, mut pieces) = (input.to_vec(), Vec::new());
     mend(bytes.get_mut(10..).unwrap_or_default());
     let _ = expand(&mut bytes.clone(), Framing::Ethernet, &mut Vec::new(), |_| {});
     let mut bare = [&[0; 14], bytes.get(VIRTIO_BYTES..).unwrap_or_default()].concat();
     let _ = expand_bare(&mut bare, true, &mut Vec::new(), |_| {});
-    let _ = expand(&mut bytes, Framing::Ip, &mut Vec::new(), |one| coalescer.push(one, |_| {}));
-    coalescer.flush(|_| {});
+    black_box(Burst::from_device(&mut bytes.clone(), Framing::Ip).map(|it| it.0.device_headers()));
+    let _ = expand(&mut bytes, Framing::Ip, &mut Vec::new(), |one| pieces.push(one.to_vec()));
+    if let Some((head, rest)) = pieces.split_first() {
+        let burst = Burst::join(head, rest.iter().map(Vec::as_slice), Framing::Ip);
+        black_box(burst.map(|it| it.device_headers()));
+    }
 }
 
 pub fn datagram(input: &[u8]) {

@@ -157,7 +157,7 @@ impl World {
     fn act(&mut self, action: Action, choice: u8, mut bytes: Vec<u8>) {
         self.now += Duration::from_millis(1);
         let (index, now) = (usize::from(choice & 1), self.now);
-        let arrival = Arrival { now, waited: self.waited };
+        let arrival = Arrival::after(self.waited, now);
         if !self.waited.is_zero() {
             self.agents.iter_mut().for_each(|it| it.load().note_cpu(CpuUse::FULL, now));
         }
@@ -281,7 +281,7 @@ impl World {
             }
             let from = agent(header.sender.0 as u8).tunnel;
             let receiver = &mut self.agents[usize::from(number) - 1];
-            let arrival = Arrival { now: self.now, waited: self.waited };
+            let arrival = Arrival::after(self.waited, self.now);
             receiver.note_lag(arrival);
             receiver.receive(from, &mut datagram, arrival, &mut self.outputs);
         }

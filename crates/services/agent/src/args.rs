@@ -18,6 +18,9 @@ use crate::{config_disk::ConfigDisk, control::ControlOptions, runs};
 /// Without the `lab` feature, its flags are hidden and refused.
 const HAS_LAB: bool = cfg!(feature = "lab");
 
+/// Several would reorder packets by more than the replay window takes.
+const MAX_DEFAULT_WORKERS: usize = 1;
+
 const EXAMPLES: &str = "\
 Examples:
   meshgate-agent --name host-7 --role host --tunnel 10.0.0.7:6081 --taps=link \\
@@ -66,6 +69,11 @@ pub struct Args {
     /// limit [default: the device's speed or tbf rate; 10000 if it states neither]
     #[arg(long, value_name = "MBIT_S")]
     pub link_mbit_s: Option<NonZeroU32>,
+
+    /// How many threads forward packets; each VM's have one of them. It may change at any restart
+    /// [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
+    pub workers: Option<u8>,
 
     /// Every relay
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
@@ -249,6 +257,10 @@ impl Args {
             has_socket || self.ring_socket.is_none(),
             "--ring-socket needs --vm-listen or --outside-listen"
         );
+        ensure!(
+            self.has_real_devices() || self.workers.is_none(),
+            "--workers needs --taps or --outside-tun"
+        );
         if self.role == HostRole::Host {
             ensure!(has_vms, "a host needs --taps or --vm-listen");
             let for_gateway = has_outside || !self.protect.is_empty();
@@ -280,6 +292,16 @@ impl Args {
     /// Whether it serves TAP or TUN devices, and not only the sockets of an emulation.
     pub(crate) fn has_real_devices(&self) -> bool {
         self.taps.is_some() || self.outside_tun.is_some()
+    }
+
+    /// An emulated agent has one thread, because thousands share a machine.
+    pub(crate) fn worker_count(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        match self.workers {
+            Some(workers) => workers.into(),
+            None if self.has_real_devices() => cores().min(MAX_DEFAULT_WORKERS),
+            None => 1,
+        }
     }
 
     pub(crate) fn config_disk(&self) -> ConfigDisk {

@@ -1,4 +1,4 @@
-//! Measures what the packet thread uses of its CPU and its link, for [`Load`].
+//! Measures what a worker uses of its CPU and its link, for [`Load`].
 
 use std::{
     net::IpAddr,
@@ -24,6 +24,7 @@ type LinkRequest = (IpAddr, [u64; 2]);
 type LinkReading = (Reading, [u64; 2]);
 
 pub struct Gauges {
+    worker: u8,
     /// When the CPU time was last read, and what it was.
     read_at: Duration,
     cpu_time: Duration,
@@ -39,10 +40,11 @@ pub struct Gauges {
 }
 
 impl Gauges {
-    pub fn new(args: &Args) -> Self {
+    pub fn new(args: &Args, worker: u8) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from) as f32;
         let agents = f32::from(args.agents_on_machine.get());
         Self {
+            worker,
             read_at: clock::now(),
             cpu_time: clock::thread_cpu_time(),
             has_caught_up: true,
@@ -55,12 +57,17 @@ impl Gauges {
         }
     }
 
-    /// The packet thread has nothing left to read.
+    /// The worker has nothing left to read.
     pub fn note_caught_up(&mut self) {
         self.has_caught_up = true;
     }
 
-    /// Call it at the start of each turn.
+    #[inline]
+    pub fn is_due(&self, now: Duration) -> bool {
+        self.is_reading || now >= self.read_at + READING_GAP
+    }
+
+    /// Call it at the start of each turn in which it [is due](Self::is_due).
     #[inline]
     pub fn update(&mut self, load: &mut Load, tunnel_bytes: [u64; 2], now: Duration) {
         if self.is_reading {
@@ -80,7 +87,7 @@ impl Gauges {
         let (cpu_time, cores, has_caught_up) =
             (clock::thread_cpu_time(), self.cores, self.has_caught_up);
         let (elapsed, used) = (now - self.read_at, cpu_time.saturating_sub(self.cpu_time));
-        load.note_cpu(CpuUse { elapsed, used, cores, has_caught_up }, now);
+        load.note_cpu(CpuUse { worker: self.worker, elapsed, used, cores, has_caught_up }, now);
         (self.read_at, self.cpu_time, self.has_caught_up) = (now, cpu_time, false);
     }
 

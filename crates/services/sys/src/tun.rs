@@ -40,6 +40,8 @@ pub enum Kind {
     Tap,
     /// Bare IP packets.
     Tun,
+    /// The same, where each file that attaches is one more queue, and the kernel spreads flows over those.
+    MultiQueueTun,
 }
 
 /// Attaches to a device, making it if there is none. The device outlives the process, with its
@@ -137,11 +139,19 @@ fn open(name: &str, kind: Kind) -> io::Result<File> {
         io::Error::other(format!("cannot open /dev/net/tun, which should have mode 0666: {error}"))
     })?;
     let mut request = request_for(name);
-    let kind = if kind == Kind::Tap { libc::IFF_TAP } else { libc::IFF_TUN };
+    let kind = match kind {
+        Kind::Tap => libc::IFF_TAP,
+        Kind::Tun => libc::IFF_TUN,
+        Kind::MultiQueueTun => libc::IFF_TUN | libc::IFF_MULTI_QUEUE,
+    };
     request.ifr_ifru.ifru_flags = (kind | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as libc::c_short;
     // SAFETY: this request reads and writes one `ifreq`, whose name ends in a zero.
     check(unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETIFF, &raw mut request) })?;
-    set(&device, libc::TUNSETOFFLOAD, (libc::TUN_F_CSUM | libc::TUN_F_TSO4).into())?;
+    set(
+        &device,
+        libc::TUNSETOFFLOAD,
+        (libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6).into(),
+    )?;
     Ok(device)
 }
 

@@ -45,7 +45,7 @@ impl Backlog {
     }
 
     #[cold]
-    fn count(&mut self, Arrival { now, waited }: Arrival) {
+    fn count(&mut self, Arrival { now, waited, .. }: Arrival) {
         if now >= self.interval_end {
             let was_bad = self.late_packets > 0 && self.late_packets >= self.packets / 4;
             let score = match was_bad {
@@ -66,7 +66,7 @@ impl Backlog {
 
     /// Whether a packet that would open a connection is refused.
     #[inline]
-    pub fn sheds(&self, Arrival { now, waited }: Arrival) -> bool {
+    pub fn sheds(&self, Arrival { now, waited, .. }: Arrival) -> bool {
         self.is_overloaded(now) && waited > SHORT_WAIT
     }
 }
@@ -79,7 +79,7 @@ mod tests {
     fn shed(wait_ms: impl Fn(u64) -> u64) -> Vec<u64> {
         let (mut backlog, ms) = (Backlog::default(), Duration::from_millis);
         let is_shed = |&at: &u64| {
-            let arrival = Arrival { now: ms(at), waited: ms(wait_ms(at)) };
+            let arrival = Arrival::after(ms(wait_ms(at)), ms(at));
             backlog.note(arrival);
             backlog.sheds(arrival)
         };

@@ -69,12 +69,13 @@ impl<T> FairQueue<T> {
         self.bytes + tenant.map_or(0, |it| it.bytes) + port.map_or(0, |it| it.bytes) < MAX_BYTES
     }
 
-    /// Copies a packet in. Ask [`has_room`](Self::has_room) first.
-    pub fn push(&mut self, owner: ObjectRef, context: T, packet: &[u8]) {
-        let size = Self::size_of(packet);
+    /// Ask [`has_room`](Self::has_room) first.
+    pub fn push(&mut self, owner: ObjectRef, context: T, packet: impl Into<Vec<u8>>) {
+        let bytes = packet.into();
+        let size = Self::size_of(&bytes);
         self.bytes += size;
         let queue = self.tenants.grow(owner.tenant, size).grow(owner.id, size);
-        queue.push_back(Queued { context, bytes: packet.to_vec() });
+        queue.push_back(Queued { context, bytes });
     }
 
     /// Gives `serve` the packet whose turn it is, and charges its owner the time that `serve` returns.
@@ -184,7 +185,7 @@ mod tests {
         ];
         let (mut queue, mut used) = (FairQueue::default(), [0u64; 5]);
         for (index, &(owner, _)) in ports.iter().enumerate() {
-            (0..20_000).for_each(|_| queue.push(owner, index, &[]));
+            (0..20_000).for_each(|_| queue.push(owner, index, []));
         }
         while used.iter().sum::<u64>() < 90_000 {
             queue.serve_one(|Queued { context: index, .. }| {
@@ -198,10 +199,10 @@ mod tests {
     #[test]
     fn a_tenant_pays_for_a_costly_packet_although_its_queue_is_then_empty() {
         let (mut queue, mut used) = (FairQueue::default(), [0, 0]);
-        (0..100_000).for_each(|_| queue.push(port(2, 1), 1, &[]));
+        (0..100_000).for_each(|_| queue.push(port(2, 1), 1, []));
         while used[1] < 50_000 {
             if !queue.holds(port(1, 1)) {
-                queue.push(port(1, 1), 0, &[]);
+                queue.push(port(1, 1), 0, []);
             }
             queue.serve_one(|Queued { context: index, .. }| {
                 used[index] += [1_000, 2][index];
@@ -216,12 +217,12 @@ mod tests {
         let mut queue = FairQueue::default();
         for id in 0..100 {
             while queue.has_room(port(1, id)) {
-                queue.push(port(1, id), false, &[0; 1_400]);
+                queue.push(port(1, id), false, [0; 1_400]);
             }
         }
         assert!(queue.bytes <= MAX_BYTES / 2 + 1_500);
         assert!(queue.has_room(port(2, 1)));
-        queue.push(port(2, 1), true, &[0; 1_400]);
+        queue.push(port(2, 1), true, [0; 1_400]);
         let (mut waited, mut is_served) = (Duration::ZERO, false);
         while !is_served {
             queue.serve_one(|packet| {
@@ -237,7 +238,7 @@ mod tests {
         let (mut queue, mut last) = (FairQueue::default(), BTreeMap::new());
         for number in 0..1_000 {
             let owner = port(number % 3, number % 7);
-            queue.push(owner, (owner, number), &vec![0; number as usize]);
+            queue.push(owner, (owner, number), vec![0; number as usize]);
         }
         let mut serve = |Queued { context: (owner, number), .. }| {
             assert!(last.insert(owner, number) < Some(number));

@@ -5,6 +5,8 @@
 
 use std::{net::IpAddr, time::Duration};
 
+use super::per_worker::PerWorker;
+
 /// An agent that uses this part of the CPU time that it could have is busy.
 const BUSY_SHARE: f32 = 0.5;
 
@@ -21,9 +23,11 @@ const TUNNEL_SHARE: f32 = 0.25;
 /// It counts as full for this long after. Shedding overshoots, and leaves the link idle for a second or two.
 const LINK_MEMORY: Duration = Duration::from_secs(3);
 
-/// What the packet thread has used since the last reading.
+/// What a worker has used since the last reading.
 #[derive(Clone, Copy, Debug)]
 pub struct CpuUse {
+    /// Which.
+    pub worker: u8,
     /// The time since then.
     pub elapsed: Duration,
     /// The CPU time.
@@ -47,8 +51,13 @@ pub struct LinkUse {
 
 impl CpuUse {
     /// An agent that has not caught up for a while, for a simulation.
-    pub const FULL: Self =
-        Self { elapsed: CATCH_UP_TIME, used: CATCH_UP_TIME, cores: f32::MAX, has_caught_up: false };
+    pub const FULL: Self = Self {
+        worker: 0,
+        elapsed: CATCH_UP_TIME,
+        used: CATCH_UP_TIME,
+        cores: f32::MAX,
+        has_caught_up: false,
+    };
 }
 
 impl LinkUse {
@@ -59,10 +68,15 @@ impl LinkUse {
 /// Where an agent's shell says what it measures.
 #[derive(Debug, Default)]
 pub struct Load {
-    cpu_share: f32,
-    cpu_busy_until: Duration,
+    cpu: PerWorker<Cpu>,
     link_full_until: Duration,
     late_peer: Option<IpAddr>,
+}
+
+#[derive(Debug, Default)]
+struct Cpu {
+    share: f32,
+    busy_until: Duration,
 }
 
 impl Load {
@@ -70,9 +84,10 @@ impl Load {
     pub fn note_cpu(&mut self, cpu: CpuUse, now: Duration) {
         let share = cpu.used.div_duration_f32(cpu.elapsed) / cpu.cores;
         let weight = cpu.elapsed.div_duration_f32(CPU_MEMORY).min(1.0);
-        self.cpu_share += (share - self.cpu_share) * weight;
+        let own = self.cpu.of(cpu.worker);
+        own.share += (share - own.share) * weight;
         if !cpu.has_caught_up && cpu.used >= CATCH_UP_TIME {
-            self.cpu_busy_until = now + CPU_MEMORY;
+            own.busy_until = now + CPU_MEMORY;
         }
     }
 
@@ -94,8 +109,12 @@ impl Load {
     }
 
     #[inline]
-    pub(super) fn fills_cpu(&self, now: Duration) -> bool {
-        self.cpu_share >= BUSY_SHARE || now < self.cpu_busy_until
+    pub(super) fn fills_cpu(&self, worker: u8, now: Duration) -> bool {
+        self.cpu.get(worker).is_some_and(|it| it.share >= BUSY_SHARE || now < it.busy_until)
+    }
+
+    pub(super) fn busy_workers(&self, now: Duration) -> impl Iterator<Item = u8> {
+        self.cpu.workers().filter(move |&worker| self.fills_cpu(worker, now))
     }
 
     pub(super) fn fills_link(&self, now: Duration) -> bool {
@@ -119,12 +138,13 @@ mod tests {
             ("it was stopped with a packet in hand", 1, 1.0, false, false),
         ] {
             let (mut load, elapsed) = (Load::default(), 100 * MS);
-            let cpu = CpuUse { elapsed, used: used_ms * MS, cores, has_caught_up };
+            let cpu = CpuUse { worker: 2, elapsed, used: used_ms * MS, cores, has_caught_up };
             (1..=30).for_each(|n| load.note_cpu(cpu, n * elapsed));
-            assert_eq!(load.fills_cpu(30 * elapsed), is_busy, "{what}");
+            assert_eq!(load.fills_cpu(2, 30 * elapsed), is_busy, "{what}");
+            assert!(!load.fills_cpu(1, 30 * elapsed), "{what}: another worker");
             let idle = CpuUse { used: Duration::ZERO, has_caught_up: true, ..cpu };
             (31..=40).for_each(|n| load.note_cpu(idle, n * elapsed));
-            assert!(!load.fills_cpu(40 * elapsed), "{what}");
+            assert!(!load.fills_cpu(2, 40 * elapsed), "{what}");
         }
     }
 

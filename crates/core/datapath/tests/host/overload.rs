@@ -205,7 +205,7 @@ fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_wait
                     keep_busy(&mut world);
                 }
                 let host = world.hosts[0].host.as_mut().unwrap();
-                host.note_lag(Arrival { now: world.now, waited: lag_ms * MS });
+                host.note_lag(Arrival::after(lag_ms * MS, world.now));
                 host.note_lag(world.now.into());
                 assert!(world.works(&inside));
             }
@@ -227,7 +227,7 @@ fn hosts_shed_for_a_starved_gateway_only_what_would_cross_it() {
         for _ in 0..100 {
             world.wait(50);
             keep_busy(&mut world);
-            let oldest = Arrival { now: world.now, waited: lag_ms * MS };
+            let oldest = Arrival::after(lag_ms * MS, world.now);
             world.gateways.iter_mut().for_each(|node| node.gateway.note_lag(oldest));
             assert!(world.works(&outbound));
         }

@@ -33,12 +33,12 @@ const GRE_HAS_CHECKSUM: u8 = 0x80;
 const GRE_CHECKSUM_AT: usize = 4;
 
 /// An IP header in the frame, with any options or extension headers.
-#[derive(Clone, Copy)]
-struct IpHeader {
-    at: usize,
-    end: usize,
-    is_ipv6: bool,
-    protocol: u8,
+#[derive(Clone, Copy, Debug)]
+pub(super) struct IpHeader {
+    pub at: usize,
+    pub end: usize,
+    pub is_ipv6: bool,
+    pub protocol: u8,
 }
 
 /// Gives `each` the pieces of a frame whose first IP header is at `ip_at`.
@@ -110,7 +110,7 @@ fn transport_len(virtio: VirtioHeader, ip: IpHeader, frame: &[u8]) -> Option<usi
 }
 
 /// Makes a copy of the whole's TCP header fit the piece that starts at `offset`.
-fn advance_tcp(tcp: &mut [u8], offset: usize, is_last: bool) {
+pub(super) fn advance_tcp(tcp: &mut [u8], offset: usize, is_last: bool) {
     let sequence = be32(tcp, 4).wrapping_add(offset as u32);
     tcp[4..8].copy_from_slice(&sequence.to_be_bytes());
     if offset != 0 {
@@ -123,7 +123,7 @@ fn advance_tcp(tcp: &mut [u8], offset: usize, is_last: bool) {
 
 impl IpHeader {
     /// The header at this place, if it is that of a whole packet which ends with the frame.
-    fn parse(frame: &[u8], at: usize) -> Option<Self> {
+    pub fn parse(frame: &[u8], at: usize) -> Option<Self> {
         let packet = frame.get(at..).filter(|it| it.len() >= IPV4_BYTES)?;
         match packet[0] {
             0x45..=0x4f if usize::from(be16(packet, 2)) == packet.len() => {
@@ -148,9 +148,13 @@ impl IpHeader {
     }
 
     /// Makes the header fit the piece with this `index`.
-    fn finish(self, piece: &mut [u8], index: usize) {
-        let length = piece.len() - self.at;
-        let header = &mut piece[self.at..self.end];
+    pub fn finish(self, piece: &mut [u8], index: usize) {
+        self.describe(piece, piece.len(), index);
+    }
+
+    /// The same for a piece of that length, of which only the `headers` are at hand.
+    pub fn describe(self, headers: &mut [u8], piece_len: usize, index: usize) {
+        let (header, length) = (&mut headers[self.at..self.end], piece_len - self.at);
         if self.is_ipv6 {
             put16(header, 4, (length - IPV6_BYTES) as u16);
         } else {
@@ -161,17 +165,21 @@ impl IpHeader {
     }
 
     /// Sets the length and the checksum of the TCP or UDP that follows it.
-    fn finish_transport(self, piece: &mut [u8]) {
-        let (header, transport) = piece[self.at..].split_at_mut(self.end - self.at);
+    pub fn finish_transport(self, piece: &mut [u8]) {
+        let (pseudo, transport) = (self.pseudo_header(piece, piece.len()), &mut piece[self.end..]);
         let (length, is_udp) = (transport.len() as u16, self.protocol == protocol::UDP);
         let checksum_at = if is_udp { UDP_CHECKSUM_AT } else { TCP_CHECKSUM_AT };
         if is_udp {
             put16(transport, 4, length);
         }
         put16(transport, checksum_at, 0);
-        let addresses = if self.is_ipv6 { &header[8..IPV6_BYTES] } else { &header[12..IPV4_BYTES] };
-        let pseudo = Sum::of(addresses).word(self.protocol.into()).word(length);
         put16(transport, checksum_at, never_zero(pseudo.bytes(transport).checksum()));
+    }
+
+    pub fn pseudo_header(self, headers: &[u8], piece_len: usize) -> Sum {
+        let header = &headers[self.at..];
+        let addresses = if self.is_ipv6 { &header[8..IPV6_BYTES] } else { &header[12..IPV4_BYTES] };
+        Sum::of(addresses).word(self.protocol.into()).word((piece_len - self.end) as u16)
     }
 
     /// The same for a tunnel, which may do without a checksum.

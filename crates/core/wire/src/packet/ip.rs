@@ -71,6 +71,14 @@ impl<B: AsRef<[u8]>> Ip<B> {
         Self::parse(EtherType::of_packet(buffer.as_ref()), buffer)
     }
 
+    /// Has a TCP segment's [`transport`](Self::transport) count this much further data, which follows it in a burst.
+    #[inline]
+    pub fn add_tail(&mut self, bytes: u16) {
+        if let Transport::Tcp(tcp) = either!(self, packet => &mut packet.transport) {
+            tcp.payload_len = tcp.payload_len.saturating_add(bytes);
+        }
+    }
+
     /// The same packet, read-only.
     #[inline]
     pub fn view(&self) -> Ip<&[u8]> {

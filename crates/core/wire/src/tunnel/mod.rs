@@ -23,6 +23,7 @@
 //! | `marks` | what the header's marks mean in each direction |
 //! | `names` | which ports a replicated frame is for |
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
+//! | `burst` | lets a worker seal and open consecutive packets by itself |
 //! | `dealer` | what a relay gives each agent of a keyring |
 //! | `keys` | how an agent gets from that to a packet's key |
 //! | `escrow` | seals the keyrings that agents hand back after a restore |
@@ -33,6 +34,7 @@
 //! | `arrivals` | the same, where timestamps are missing or have wrapped |
 
 mod arrivals;
+mod burst;
 mod cipher;
 mod dealer;
 mod endpoint;
@@ -49,6 +51,7 @@ mod timestamps;
 
 use std::net::SocketAddrV4;
 
+pub use burst::{Sealer, is_followed_by};
 pub use dealer::{Dealer, for_gateways};
 pub use endpoint::{Endpoint, Outgoing, Recipient};
 pub use escrow::Escrow;
@@ -78,6 +81,12 @@ pub const MAX_PAYLOAD_BYTES: usize = u16::MAX as usize - IPV4_BYTES - UDP_BYTES 
 /// The byte of the header with its control bit, and that bit. It is set unless the packet
 /// [has a frame](Kind::has_frame), so a socket filter or a switch can tell the two apart.
 pub const CONTROL_BIT: (usize, u8) = (1, 0x80);
+
+/// Where the low halves are of the tenant and the source port, and of the tenant and the destination port.
+/// A socket filter chooses the worker by those.
+pub const SOURCE_KEY_AT: [usize; 2] = [WORDS_AT + 4, WORDS_AT + 12];
+/// See [`SOURCE_KEY_AT`].
+pub const DESTINATION_KEY_AT: [usize; 2] = [WORDS_AT + 4, WORDS_AT + 28];
 
 /// How many lanes there are. Each worker of an agent sends on one of the upper half, with its own sequences.
 pub const LANES: u8 = 16;
@@ -238,6 +247,11 @@ impl Header {
     /// Appends the datagram for `receiver` to `out`. Only an [`Endpoint`] sees to it that no lane,
     /// `salt` and sequence are used twice under one key.
     pub fn seal(&self, key: &PacketKey, salt: u32, payload: &[u8], out: &mut Vec<u8>) {
+        seal_with(&self.to_bytes(key, salt), key, out, |out| out.extend_from_slice(payload));
+    }
+
+    #[inline]
+    fn to_bytes(self, key: &PacketKey, salt: u32) -> [u8; TAG_AT] {
         debug_assert!(self.private_source.is_none() || self.destination == End::OUTSIDE);
         debug_assert!(self.lane < LANES);
         let marks = self.marks.to_bits();
@@ -265,13 +279,24 @@ impl Header {
             self.version.0,
         ];
         bytes[WORDS_AT..].copy_from_slice(words.map(u64::to_be_bytes).as_flattened());
-        out.extend_from_slice(&bytes);
-        let tag_at = out.len();
-        out.extend_from_slice(&[0; HEADER_BYTES - TAG_AT]);
-        out.extend_from_slice(payload);
-        let (tag, payload) = out[tag_at..].split_at_mut(HEADER_BYTES - TAG_AT);
-        tag.copy_from_slice(&key.cipher.encrypt(&nonce(&bytes, key), &bytes, payload));
+        bytes
     }
+}
+
+/// Appends a datagram to `out`, with the payload that `write` appends.
+#[inline]
+fn seal_with(
+    header: &[u8; TAG_AT],
+    key: &PacketKey,
+    out: &mut Vec<u8>,
+    write: impl FnOnce(&mut Vec<u8>),
+) {
+    out.extend_from_slice(header);
+    let tag_at = out.len();
+    out.extend_from_slice(&[0; HEADER_BYTES - TAG_AT]);
+    write(out);
+    let (tag, payload) = out[tag_at..].split_at_mut(HEADER_BYTES - TAG_AT);
+    tag.copy_from_slice(&key.cipher.encrypt(&nonce(header, key), header, payload));
 }
 
 /// The lane, the salt and the sequence. Both directions share a key, so it also says which this is.

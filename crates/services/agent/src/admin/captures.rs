@@ -41,6 +41,10 @@ impl Captures {
         }
     }
 
+    pub fn has(&self, port: ObjectRef) -> bool {
+        self.0.iter().any(|recorder| recorder.port == port)
+    }
+
     /// The frames numbered `from` or later; none for zero, which starts a capture.
     pub fn collect(&mut self, port: ObjectRef, from: u64, now: Duration) -> Capture {
         let running = self.0.iter().position(|recorder| recorder.port == port);

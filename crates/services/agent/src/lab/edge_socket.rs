@@ -2,7 +2,7 @@
 
 use std::{
     net::{SocketAddr, UdpSocket},
-    rc::Rc,
+    sync::Arc,
 };
 
 use mio::Registry;
@@ -32,7 +32,7 @@ impl EdgeSocket {
     }
 
     /// For reading.
-    pub fn handle(&self) -> Rc<UdpSocket> {
+    pub fn handle(&self) -> Arc<UdpSocket> {
         self.socket.handle()
     }
 

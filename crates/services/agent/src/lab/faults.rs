@@ -2,7 +2,7 @@
 
 use meshgate_wire::admin::{Answer, Counters, Query};
 
-use crate::{control::RelayClient, net::Source, worker::Workers};
+use crate::{control::RelayClient, worker::Workers};
 
 /// Loses a share of the datagrams that are sent to other agents.
 #[derive(Default)]
@@ -12,9 +12,13 @@ pub struct PacketLoss {
 }
 
 impl PacketLoss {
+    pub fn is_on(&self) -> bool {
+        self.share > 0.0
+    }
+
     /// Draws whether the next datagram is lost, and counts it if it is.
     pub fn drop_next(&mut self) -> bool {
-        let is_lost = self.share > 0.0 && rand::random::<f64>() < self.share;
+        let is_lost = self.is_on() && rand::random::<f64>() < self.share;
         self.lost += u64::from(is_lost);
         is_lost
     }
@@ -45,7 +49,7 @@ pub fn inject_fault(
         }
         Query::Delay { ms } if ms.is_none_or(|[least, most]| least <= most) => {
             workers
-                .inspect(move |_, tunnel| tunnel.slow_link.set(ms, &tunnel.socket(Source::Tunnel)))
+                .inspect(move |_, tunnel| tunnel.slow_link.set(ms))
                 .map_err(|error| format!("cannot delay datagrams: {error}"))?;
             tracing::warn!(?ms, "fault: datagrams are delayed");
         }

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr, UdpSocket},
-    rc::Rc,
+    sync::Arc,
 };
 
 use ipnet::Ipv4Net;
@@ -44,7 +44,7 @@ impl OutsideSocket {
     }
 
     /// For reading.
-    pub fn handle(&self) -> Rc<UdpSocket> {
+    pub fn handle(&self) -> Arc<UdpSocket> {
         self.socket.handle()
     }
 

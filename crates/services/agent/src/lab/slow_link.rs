@@ -13,8 +13,10 @@ const STEP: Duration = Duration::from_millis(700);
 /// When a datagram is due, where it goes, its bytes, and the socket that sends it.
 type Held = (Instant, SocketAddr, Vec<u8>, Arc<UdpSocket>);
 
-#[derive(Default)]
-pub struct SlowLink(Option<Box<Line>>);
+pub struct SlowLink {
+    socket: Arc<UdpSocket>,
+    line: Option<Box<Line>>,
+}
 
 struct Line {
     /// The least and the most delay. `None` once the fault is over.
@@ -27,8 +29,16 @@ struct Line {
 }
 
 impl SlowLink {
-    pub fn set(&mut self, range_ms: Option<[u32; 2]>, socket: &UdpSocket) -> std::io::Result<()> {
-        if let Some(line) = &mut self.0 {
+    pub fn new(socket: Arc<UdpSocket>) -> Self {
+        Self { socket, line: None }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.line.is_some()
+    }
+
+    pub fn set(&mut self, range_ms: Option<[u32; 2]>) -> std::io::Result<()> {
+        if let Some(line) = &mut self.line {
             line.range_ms = range_ms;
             return Ok(());
         }
@@ -40,16 +50,16 @@ impl SlowLink {
             }
         })?;
         let (step, socket) =
-            ((Instant::now(), Duration::ZERO, Duration::ZERO), socket.try_clone()?);
-        self.0 = Some(Box::new(Line { range_ms, step, socket: Arc::new(socket), queue }));
+            ((Instant::now(), Duration::ZERO, Duration::ZERO), self.socket.try_clone()?);
+        self.line = Some(Box::new(Line { range_ms, step, socket: Arc::new(socket), queue }));
         Ok(())
     }
 
     /// Returns whether it has taken the datagram.
     #[inline]
     pub fn hold(&mut self, to: SocketAddr, datagram: &[u8]) -> bool {
-        self.0.take_if(|it| it.range_ms.is_none() && Arc::strong_count(&it.socket) == 1);
-        let Some(line) = &mut self.0 else { return false };
+        self.line.take_if(|it| it.range_ms.is_none() && Arc::strong_count(&it.socket) == 1);
+        let Some(line) = &mut self.line else { return false };
         let due = Instant::now() + line.delay();
         line.queue.send((due, to, datagram.to_vec(), line.socket.clone())).is_ok()
     }

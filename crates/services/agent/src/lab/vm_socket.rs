@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     net::{SocketAddr, UdpSocket},
-    rc::Rc,
+    sync::Arc,
 };
 
 use meshgate_datapath::Guest;
@@ -48,7 +48,7 @@ impl VmSocket {
     }
 
     /// For reading.
-    pub fn handle(&self) -> Rc<UdpSocket> {
+    pub fn handle(&self) -> Arc<UdpSocket> {
         self.socket.handle()
     }
 

@@ -13,6 +13,7 @@ use meshgate_wire::{
     digest::Digests,
     offload::Framing,
     stream::Update,
+    tunnel::{PacketKey, Sealed},
 };
 
 use super::*;
@@ -47,6 +48,8 @@ impl Role for Dying {
     fn owner(&self, _: &Origin, _: &[u8]) -> Option<ObjectRef> { None }
     fn authenticate(&mut self, _: SocketAddr, _: &mut [u8], _: Arrival, _: &mut Uplink) -> Option<Authenticated> { None }
     fn receive(&mut self, _: Origin, _: &mut [u8], _: Arrival, _: &mut Uplink) {}
+    fn key_for(&mut self, _: &Sealed) -> Option<PacketKey> { None }
+    fn accept_tail(&mut self, _: &Sealed, _: u16) -> bool { false }
     fn outputs(&self) -> u64 { 0 }
     fn load(&mut self) -> &mut Load { &mut self.load }
     fn note_lag(&mut self, _: Arrival) {}
@@ -94,12 +97,14 @@ fn a_device_that_signals_an_error_once_is_read_until_it_has_failed() {
     let (reader, writer) = io::pipe().unwrap();
     drop(reader);
     let device = Device::new(File::from(OwnedFd::from(writer)), Framing::Ethernet);
-    Source::Device(0).watch(&*device.file, poll.registry()).unwrap();
-    let uplink = Uplink::new(Tunnel::open(&args, poll.registry()).unwrap());
-    let worker = Worker {
+    Source::Device(0).watch(&device.file.raw, poll.registry()).unwrap();
+    let (tunnel, mut outbound) =
+        Tunnel::open(&args, std::slice::from_ref(poll.registry())).unwrap();
+    let worker = parking_lot::Mutex::new(Worker {
         role: Dying { device, reads: 0, losses: Losses::default(), load: Load::default() },
-        uplink,
-    };
-    let Err(error) = PacketLoop::new(&args, poll, worker, Turns(100)).run();
+        uplink: Uplink::new(tunnel, outbound.remove(0)),
+        timekeeper: None,
+    });
+    let Err(error) = PacketLoop::new(&args, poll, Access::new(&worker, None), Turns(100)).run();
     assert_eq!(error.to_string(), "it is gone");
 }

@@ -1,7 +1,8 @@
 //! Receiving with `recvmmsg`.
 
 use std::{
-    io,
+    fs::File,
+    io::{self, Read},
     net::SocketAddr,
     os::fd::{AsFd, AsRawFd},
     ptr,
@@ -14,14 +15,22 @@ use crate::{check, prefetch};
 /// The most messages in one call.
 const BATCH_MESSAGES: usize = 16;
 
+/// A batch should have about this many bytes at most, so that they stay in the processor's cache until they are sent.
+const BATCH_BYTES: usize = 256 << 10;
+
 /// Holds any datagram, or any run of them. The odd cache lines keep slots in different sets.
 const SLOT_BYTES: usize = (64 << 10) + 192;
 
 /// Room for one batch. Pages that no datagram has reached take no memory.
 pub struct Inbox {
     batch: Box<Batch>,
-    /// How many headers the last call overwrote. Most calls use one, so only those are set again.
+    /// How many headers the last batch overwrote. Most use one, so only those are set again.
     used: usize,
+    /// The messages that have yet to be [drained](Self::drain), and their bytes.
+    filled: usize,
+    bytes: usize,
+    /// The average length of the last that were received. The next are taken to be as long.
+    usual_bytes: usize,
 }
 
 /// In this order, a batch of one short datagram touches one page.
@@ -60,7 +69,8 @@ unsafe impl Send for Inbox {}
 impl Default for Inbox {
     fn default() -> Self {
         // SAFETY: a batch holds only integers and raw pointers, for which zeros are valid.
-        Self { batch: unsafe { Box::new_zeroed().assume_init() }, used: BATCH_MESSAGES }
+        let batch = unsafe { Box::new_zeroed().assume_init() };
+        Self { batch, used: BATCH_MESSAGES, filled: 0, bytes: 0, usual_bytes: 1 }
     }
 }
 
@@ -72,8 +82,9 @@ impl Inbox {
         socket: &impl AsFd,
         mut each: impl FnMut(SocketAddr, &mut [u8]),
     ) -> bool {
-        let received = self.try_receive(socket, |Received { from, bytes, .. }| each(from, bytes));
-        received.unwrap_or_else(|error| Self::may_have_more(&error))
+        let has_more = self.fill_from(socket);
+        self.drain().for_each(|Received { from, bytes, .. }| each(from, bytes));
+        has_more
     }
 
     /// Asks for the memory that one short datagram will use.
@@ -83,64 +94,83 @@ impl Inbox {
         prefetch(&self.batch.bytes, SHORT_BYTES);
     }
 
-    /// Whether a UDP socket should be read again after this error. It may be a past send's, which is
-    /// reported once.
-    pub fn may_have_more(error: &io::Error) -> bool {
-        error.kind() == io::ErrorKind::ConnectionRefused
+    /// Fills the batch from a UDP socket, and returns whether more may be queued.
+    pub fn fill_from(&mut self, socket: &impl AsFd) -> bool {
+        let room = self.room();
+        match self.fill(room, socket) {
+            Ok(count) => count == room,
+            // That is a past send's, and is reported once.
+            Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
+        }
     }
 
-    /// As [`receive`](Self::receive), with more about each datagram, and with the error.
-    pub fn try_receive(
-        &mut self,
-        socket: &impl AsFd,
-        each: impl FnMut(Received<'_>),
-    ) -> io::Result<bool> {
-        self.receive_up_to(BATCH_MESSAGES, socket, each)
+    /// How many more messages the batch should take.
+    #[inline]
+    pub fn room(&self) -> usize {
+        let by_bytes = BATCH_BYTES.saturating_sub(self.bytes).div_ceil(self.usual_bytes);
+        by_bytes.min(BATCH_MESSAGES - self.filled)
     }
 
-    /// The same for only the next message.
-    pub fn try_receive_one(
-        &mut self,
-        socket: &impl AsFd,
-        each: impl FnMut(Received<'_>),
-    ) -> io::Result<()> {
-        self.receive_up_to(1, socket, each).map(drop)
-    }
-
-    fn receive_up_to(
-        &mut self,
-        most: usize,
-        socket: &impl AsFd,
-        mut each: impl FnMut(Received<'_>),
-    ) -> io::Result<bool> {
+    /// Adds at most so many messages to the batch, and returns how many it has added.
+    pub fn fill(&mut self, most: usize, socket: &impl AsFd) -> io::Result<usize> {
         self.arm();
-        let (fd, headers) = (socket.as_fd().as_raw_fd(), self.batch.headers.as_mut_ptr());
+        let headers = &mut self.batch.headers[self.filled..BATCH_MESSAGES.min(self.filled + most)];
+        let (fd, length) = (socket.as_fd().as_raw_fd(), headers.len() as _);
         // SAFETY: `arm` pointed each header at its own slot and buffer, with their true lengths.
         // They are on the heap, are never resized, and nothing else refers to them now.
-        self.used = check(unsafe {
+        let count = check(unsafe {
             libc::recvmmsg(
                 fd,
-                headers,
-                most.min(BATCH_MESSAGES) as _,
+                headers.as_mut_ptr(),
+                length,
                 libc::MSG_DONTWAIT as _,
                 ptr::null_mut(),
             )
         })?;
+        self.count(count);
+        Ok(count)
+    }
+
+    /// Adds one read of a device to the batch, which must have [`room`](Self::room).
+    pub fn read(&mut self, mut device: &File) -> io::Result<()> {
+        self.arm();
+        let length =
+            device.read(&mut self.batch.bytes[self.filled * SLOT_BYTES..][..SLOT_BYTES])?;
+        let header = &mut self.batch.headers[self.filled];
+        // A TAP returns the length of a frame that did not fit.
+        (header.msg_len, header.msg_hdr.msg_controllen) = (length.min(SLOT_BYTES) as _, 0);
+        self.count(1);
+        Ok(())
+    }
+
+    /// Empties the batch. A message that is a run gives each of its datagrams.
+    #[inline]
+    pub fn drain(&mut self) -> impl Iterator<Item = Received<'_>> {
+        let filled = std::mem::take(&mut self.filled);
+        (self.used, self.bytes) = (self.used.max(filled), 0);
         // The kernel's timestamps are from the wall clock. A step of that misjudges only this queue.
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Batch { headers, slots, bytes } = &mut *self.batch;
-        let buffers = bytes.chunks_mut(SLOT_BYTES).take(self.used);
-        for ((buffer, slot), header) in buffers.zip(slots).zip(headers) {
-            let (from, message) = (slot.from.into(), &mut buffer[..header.msg_len as usize]);
+        let messages = bytes.chunks_mut(SLOT_BYTES).zip(slots).zip(headers).take(filled);
+        messages.flat_map(move |((buffer, slot), header)| {
+            let (from, mut rest) = (slot.from.into(), Some(&mut buffer[..header.msg_len as usize]));
             let (came, segment_bytes) = read_controls(&header.msg_hdr);
             let waited = came.map_or(Duration::ZERO, |came| now.saturating_sub(came));
-            let mut each = |bytes| each(Received { from, bytes, waited });
-            match segment_bytes {
-                Some(bytes) => message.chunks_mut(bytes).for_each(each),
-                None => each(message),
-            }
-        }
-        Ok(self.used == BATCH_MESSAGES)
+            std::iter::from_fn(move || {
+                let all = rest.take()?;
+                let (bytes, more) =
+                    all.split_at_mut(all.len().min(segment_bytes.unwrap_or(usize::MAX)));
+                rest = Some(more).filter(|it| !it.is_empty());
+                Some(Received { from, bytes, waited })
+            })
+        })
+    }
+
+    fn count(&mut self, messages: usize) {
+        let added = &self.batch.headers[self.filled..][..messages];
+        let bytes: usize = added.iter().map(|it| it.msg_len as usize).sum();
+        (self.filled, self.bytes) = (self.filled + messages, self.bytes + bytes);
+        self.usual_bytes = (bytes / messages.max(1)).max(1);
     }
 
     fn arm(&mut self) {

@@ -4,6 +4,7 @@
 mod address;
 mod inbox;
 mod outbox;
+mod steering;
 
 use std::{
     io,
@@ -14,8 +15,9 @@ use std::{
 pub use inbox::{Inbox, Received};
 pub use outbox::Outbox;
 use socket2::{Domain, Socket, Type};
+pub use steering::{Steering, bind_beside};
 
-use crate::options::{set_buffers, set_option, set_value};
+use crate::options::{set_buffers, set_option};
 
 /// Most datagrams that come alone are no longer than this.
 const SHORT_BYTES: usize = 320;
@@ -26,33 +28,6 @@ pub fn bind(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
     set_buffers(&socket, buffer_bytes)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
-}
-
-/// Binds a second socket to the address of `first`. It gets the datagrams whose byte `at` has a bit
-/// of `mask` set, and `first` gets all others.
-pub fn bind_beside(
-    first: &UdpSocket,
-    (at, mask): (usize, u8),
-    buffer_bytes: usize,
-) -> io::Result<UdpSocket> {
-    // `first` was bound without this option, so no other process can have the address too.
-    set_option(first, libc::SOL_SOCKET, libc::SO_REUSEPORT, 1)?;
-    let address = first.local_addr()?;
-    let second = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-    set_buffers(&second, buffer_bytes)?;
-    second.set_reuse_port(true)?;
-    second.bind(&address.into())?;
-    // Classic BPF, which needs no privilege. It returns the socket's place in the order of binding.
-    let step = |code: u32, jt, k| libc::sock_filter { code: code as u16, jt, jf: 0, k };
-    let mut steps = [
-        step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, at as u32),
-        step(libc::BPF_JMP | libc::BPF_JSET | libc::BPF_K, 1, mask.into()),
-        step(libc::BPF_RET | libc::BPF_K, 0, 0),
-        step(libc::BPF_RET | libc::BPF_K, 0, 1),
-    ];
-    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
-    set_value(&second, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)?;
-    Ok(second.into())
 }
 
 /// Datagrams for a neighbour that does not answer ARP count against the socket while they wait, 208 KiB
@@ -127,25 +102,6 @@ mod tests {
     }
 
     #[test]
-    fn a_second_socket_takes_the_marked_datagrams_and_no_third_can_bind() {
-        let first = bind(([127, 0, 0, 1], 0).into(), 1 << 20).unwrap();
-        let (second, address) =
-            (bind_beside(&first, (1, 0x80), 1 << 20).unwrap(), first.local_addr().unwrap());
-        assert!(bind(address, 1 << 20).is_err());
-        for _ in 0..20 {
-            let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
-            for (socket, datagram) in [(&first, [0xff, 0x7f]), (&second, [0, 0xc0])] {
-                sender.send_to(&datagram, address).unwrap();
-                socket.set_nonblocking(false).unwrap();
-                socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
-                let mut received = [0; 2];
-                socket.recv(&mut received).unwrap();
-                assert_eq!(received, datagram);
-            }
-        }
-    }
-
-    #[test]
     fn a_run_of_datagrams_has_its_time_in_the_queue() {
         let socket = bind(([127, 0, 0, 1], 0).into(), 1 << 20).unwrap();
         enable_gro(&socket).and_then(|()| enable_timestamps(&socket)).unwrap();
@@ -159,7 +115,8 @@ mod tests {
             outbox.flush(&socket);
             std::thread::sleep(pause);
             waits.clear();
-            _ = inbox.try_receive(&socket, |datagram| waits.push(datagram.waited));
+            inbox.fill_from(&socket);
+            waits.extend(inbox.drain().map(|datagram| datagram.waited));
         }
     }
 

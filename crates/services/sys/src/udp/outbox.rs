@@ -51,8 +51,14 @@ struct Parts {
 impl Outbox {
     /// Queues one datagram, made of `parts` in order.
     pub fn push(&mut self, to: SocketAddr, parts: &[&[u8]]) {
+        self.push_with(to, |out| parts.iter().for_each(|part| out.extend_from_slice(part)));
+    }
+
+    /// Queues the datagram that `write` appends.
+    #[inline]
+    pub fn push_with(&mut self, to: SocketAddr, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.bytes.len();
-        parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
+        write(&mut self.bytes);
         let (end, length) = (self.bytes.len(), self.bytes.len() - start);
         match self.runs.last_mut() {
             Some(run) if run.takes(to, length) => run.bytes.end = end,
@@ -74,6 +80,11 @@ impl Outbox {
     /// Whether it is time to [`flush`](Self::flush).
     pub fn is_full(&self) -> bool {
         self.bytes.len() >= FULL_BYTES || self.runs.len() >= FULL_MESSAGES
+    }
+
+    /// For a caller that would rather flush early than at any moment.
+    pub fn is_half_full(&self) -> bool {
+        self.bytes.len() >= FULL_BYTES / 2 || self.runs.len() >= FULL_MESSAGES / 2
     }
 
     /// Sends everything, and returns how many datagrams the kernel refused. Those are lost.

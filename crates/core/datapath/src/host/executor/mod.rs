@@ -265,7 +265,7 @@ impl Executor {
         let mut frame = Frame::default();
         let mut verdict = match *entry {
             Entry::Vm { port, origin } => {
-                frame = Frame::parse(bytes);
+                frame = self.parse(bytes);
                 if let Origin::Device(Some(guest)) = origin {
                     self.follow_guest(port, guest, sink);
                 }
@@ -298,7 +298,7 @@ impl Executor {
                 return self.distribute((*header, from), bytes, sink).map(|()| Next::Done);
             }
             Entry::Port { ref header, from } => {
-                frame = Frame::parse(bytes);
+                frame = self.parse(bytes);
                 ingress::decide(&self.view(), header, (from, came), &frame, &mut effects)
             }
             Entry::Tunnel { from } => {
@@ -369,6 +369,14 @@ impl Executor {
             }
         }
         Ok(Next::Done)
+    }
+
+    /// Conntrack takes a burst for one long segment. To all else it is as long as its head.
+    #[inline]
+    fn parse<'a>(&self, bytes: &'a mut [u8]) -> Frame<'a> {
+        let mut frame = Frame::parse(bytes);
+        frame.ip.iter_mut().for_each(|packet| packet.add_tail(self.output.admission.tail().bytes));
+        frame
     }
 
     /// The port's frames are this guest's. Those of any other that are pending must not pass for them.
@@ -450,9 +458,15 @@ impl Executor {
     #[inline]
     fn emit(&mut self, target: &Target, frame: &[u8], sink: &mut dyn Sink) {
         match *target {
-            Target::Vm(port) => self.output.deliver(port, frame, sink),
+            Target::Vm(port) => {
+                if self.output.deliver_burst(port, frame, sink).is_none() {
+                    self.output.deliver(port, frame, sink);
+                }
+            }
             Target::Host(to, ref header) => {
-                self.output.tunnel(&self.config, to, header, frame, sink);
+                if self.output.tunnel_burst(&self.config, (to, header), frame, sink).is_none() {
+                    self.output.tunnel(&self.config, to, header, frame, sink);
+                }
                 if header.destination != End::OUTSIDE && self.reach.sent(to.id, self.now) {
                     self.output.ping(&self.config, to, &[], sink);
                 }

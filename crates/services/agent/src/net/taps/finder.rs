@@ -66,7 +66,7 @@ impl Finder {
             Job::Search(mut wanted, earlier) => {
                 let found = search.run(&mut wanted, earlier).into_iter().map(|found| {
                     if let Some(keeper) = keeper.as_ref().filter(|_| found.side == TapSide::Link) {
-                        keeper.keep(&found.file.file);
+                        keeper.keep(&found.file.file.raw);
                     }
                     let link = links.query(&found.port.tap_name());
                     (found, link)
@@ -109,11 +109,11 @@ fn start_closer(keeper: Option<Arc<Keeper>>) -> io::Result<Sender<Device>> {
     let (to_close, closing) = mpsc::channel::<Device>();
     thread::Builder::new().name("device-closer".into()).spawn(move || {
         for Device { file, .. } in closing {
-            // The packet thread may hold it until the end of its turn, and must not be the last to.
+            // A worker may hold it until the end of its turn, and must not be the last to.
             while Arc::strong_count(&file) > 1 {
                 thread::sleep(Duration::from_millis(1));
             }
-            keeper.iter().for_each(|keeper| keeper.release(&file));
+            keeper.iter().for_each(|keeper| keeper.release(&file.raw));
         }
     })?;
     Ok(to_close)

@@ -12,7 +12,6 @@ mod owners;
 mod search;
 #[cfg(test)]
 mod tests;
-mod writer;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,9 +37,8 @@ use self::{
     guests::Attached,
     owners::Owners,
     search::{Found, Peer, Search, Wanted},
-    writer::Writer,
 };
-use super::{Losses, Source};
+use super::{DeviceFile, Source, tunnel::Assignment};
 use crate::{Args, args::TapSide, clock, runs::Reports};
 
 /// The kernel sends no event for a device in another namespace, nor when another process closes a
@@ -61,7 +59,9 @@ pub struct Taps {
     has_ever_searched: bool,
     events_seen: u64,
     filter_failures: Arc<AtomicU64>,
-    registry: Registry,
+    /// Each worker's.
+    registries: Vec<Registry>,
+    assignment: Assignment,
     links: Arc<Links>,
     /// By a number that is never used again, so a late event cannot name another port's device.
     devices: BTreeMap<usize, Attached>,
@@ -86,11 +86,11 @@ pub struct Taps {
     lost: Vec<ObjectRef>,
     searching_since: Duration,
     next_search: Duration,
-    writer: Writer,
 }
 
 impl Taps {
-    pub fn open(args: &Args, side: TapSide, registry: &Registry) -> anyhow::Result<Self> {
+    pub fn open(args: &Args, side: TapSide, workers: &[Registry]) -> anyhow::Result<Self> {
+        let registry = &workers[0];
         let links = Links::watch().context("cannot watch for devices")?;
         Source::Links.watch(&links, registry)?;
         let filters = Filters::start().context("cannot open a netlink socket")?;
@@ -107,7 +107,8 @@ impl Taps {
             events_seen: 0,
             filter_failures,
             has_new_port: false,
-            registry: registry.try_clone()?,
+            registries: workers.iter().map(Registry::try_clone).collect::<Result<_, _>>()?,
+            assignment: Assignment::new(args.role, workers.len()),
             links,
             devices: BTreeMap::new(),
             numbers: BTreeMap::new(),
@@ -124,7 +125,6 @@ impl Taps {
             lost: Vec::new(),
             searching_since: Duration::ZERO,
             next_search: Duration::ZERO,
-            writer: Writer::start().context("cannot start a thread")?,
         })
     }
 
@@ -272,23 +272,14 @@ impl Taps {
         self.has_yet_to_search && !self.missing.is_empty()
     }
 
-    /// Returns `false` if the port has no device.
-    pub fn send(&mut self, port: ObjectRef, frame: &[u8]) -> bool {
-        let device = self.numbers.get(&port).and_then(|number| self.devices.get(number));
-        device.map(|device| self.writer.push(&device.file.file, frame)).is_some()
-    }
-
-    pub fn flush(&mut self) {
-        self.writer.flush();
+    /// Where to write a port's frames, if it has a device.
+    pub fn file(&self, port: ObjectRef) -> Option<&Arc<DeviceFile>> {
+        Some(&self.devices.get(self.numbers.get(&port)?)?.file.file)
     }
 
     /// How often it could not keep a device's frames from the host's kernel.
     pub fn filter_failures(&self) -> u64 {
         self.filter_failures.load(Relaxed)
-    }
-
-    pub fn losses(&self) -> Losses {
-        self.writer.losses
     }
 
     fn search_soon(&mut self, at: Duration) {
@@ -299,7 +290,8 @@ impl Taps {
         let Found { port, file, ifindex, id, peer, .. } = found;
         let number = self.next_number;
         self.next_number += 1;
-        if let Err(error) = Source::Device(number).watch(&*file.file, &self.registry) {
+        let registry = &self.registries[self.assignment.worker_of(port)];
+        if let Err(error) = Source::Device(number).watch(&file.file.raw, registry) {
             self.finder.close(file);
             return tracing::warn!(device = port.tap_name(), %error, "cannot watch a device");
         }

@@ -18,10 +18,7 @@ use meshgate_testkit::skip;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::*;
-use crate::{
-    net::DeviceReader,
-    runs::{Name, Origin, Process, Report, ReportedDevice},
-};
+use crate::runs::{Name, Origin, Process, Report, ReportedDevice};
 
 fn ip(words: &str) -> bool {
     Command::new("ip").args(words.split(' ')).output().is_ok_and(|it| it.status.success())
@@ -75,7 +72,7 @@ fn start_agent(runs: &tempfile::TempDir, poll: &mio::Poll) -> (Taps, String) {
     let flags = "agent --name a --dir d --runtime-dir r --credentials c \
         --tunnel 10.0.0.1:1 --relays 10.0.0.2:1 --role host --taps=link --runs";
     let args = Args::parse_from(flags.split_whitespace().chain(runs.path().to_str()));
-    let mut taps = Taps::open(&args, TapSide::Link, poll.registry()).unwrap();
+    let mut taps = Taps::open(&args, TapSide::Link, std::slice::from_ref(poll.registry())).unwrap();
     let port = ObjectRef { tenant: TenantId::of_project("a"), id: Id(1) };
     taps.set_present(port, true, Duration::ZERO);
     (taps, port.tap_name())
@@ -138,8 +135,9 @@ impl Site {
 
     /// How many frames the first device gives.
     fn read(&mut self) -> io::Result<usize> {
-        let (device, mut frames) = (self.taps.readable(0).unwrap().clone(), 0);
-        let read = DeviceReader::default().read(&device, &mut Inbox::default(), |_, _| frames += 1);
+        let mut inbox = Inbox::default();
+        let read = self.taps.readable(0).unwrap().read(&mut inbox, &mut 0);
+        let frames = inbox.drain().count();
         assert!(read.is_ok() || frames == 0);
         read.map(|_| frames)
     }

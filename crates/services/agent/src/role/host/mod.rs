@@ -6,16 +6,17 @@ mod proxy;
 use std::{io, net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{
-    Arrival, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
+    Arrival, BurstTunnel, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
     overload::{Authenticated, Load},
 };
 use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
     digest::Digests,
+    offload::Burst,
     proxy::ProxyTrouble,
     stream::{Devices, FromAgent, Update, Want},
-    tunnel::{Outgoing, Sealed},
+    tunnel::{Outgoing, PacketKey, Sealed},
     vm::VmDatagram,
 };
 use mio::Registry;
@@ -28,7 +29,7 @@ use crate::{
     clock,
     folders::Folders,
     lab::{Rings, VmSocket},
-    net::{Losses, Source, Taps},
+    net::{Exit, Losses, Source, Taps},
     worker::Freshness,
 };
 
@@ -46,8 +47,8 @@ struct Outputs<'a> {
 }
 
 impl HostShell {
-    pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
-        let mut vms = Vms::open(args, folders, registry)?;
+    pub fn open(args: &Args, folders: &Folders, workers: &[Registry]) -> anyhow::Result<Self> {
+        let mut vms = Vms::open(args, folders, workers)?;
         let (name, resolvers) = (args.name.clone(), args.dns_servers.clone());
         let settings = Settings {
             name,
@@ -132,6 +133,14 @@ impl Role for HostShell {
         }
     }
 
+    fn key_for(&mut self, sealed: &Sealed) -> Option<PacketKey> {
+        self.host.key_for(sealed)
+    }
+
+    fn accept_tail(&mut self, head: &Sealed, count: u16) -> bool {
+        self.host.accept_tail(head, count)
+    }
+
     fn authenticate(
         &mut self,
         from: SocketAddr,
@@ -170,6 +179,9 @@ impl Role for HostShell {
             Origin::Device(number) => {
                 if let Some(port) = out.vms.port_of(number).filter(|_| !bytes.is_empty()) {
                     out.vms.captures.offer(port, bytes, arrival.now);
+                    // A capture must see each segment of a burst.
+                    let tail = Some(arrival.tail).filter(|_| !out.vms.captures.has(port));
+                    let arrival = Arrival { tail: tail.unwrap_or_default(), ..arrival };
                     self.host.from_vm(port, bytes, arrival, &mut out);
                 }
             }
@@ -218,7 +230,6 @@ impl Role for HostShell {
     }
 
     fn flush(&mut self) {
-        self.vms.taps.iter_mut().for_each(Taps::flush);
         self.vms.socket.iter_mut().for_each(VmSocket::flush);
         self.vms.proxy.iter_mut().for_each(|proxy| proxy.stream.flush());
     }
@@ -306,9 +317,6 @@ impl Inspect for HostShell {
         if let Some(socket) = &self.vms.socket {
             socket.losses().report(&mut counters);
         }
-        if let Some(taps) = &self.vms.taps {
-            taps.losses().report(&mut counters);
-        }
         counters
     }
 
@@ -335,15 +343,25 @@ impl Inspect for HostShell {
 
 impl Sink for Outputs<'_> {
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
-        let Vms { taps, socket, captures, not_attached, .. } = self.vms;
-        captures.offer(port, frame, self.now);
-        let sent = taps.as_mut().is_some_and(|taps| taps.send(port, frame))
-            || socket.as_mut().is_some_and(|socket| socket.send(port, frame));
-        *not_attached += u64::from(!sent);
+        self.vms.captures.offer(port, frame, self.now);
+        let sent = self.vms.write_to_device(port, frame, &mut self.uplink.outbound)
+            || self.vms.socket.as_mut().is_some_and(|socket| socket.send(port, frame));
+        self.vms.not_attached += u64::from(!sent);
+    }
+
+    fn deliver_burst(&mut self, port: ObjectRef, burst: Burst) -> bool {
+        let taps = self.vms.taps.as_ref().filter(|_| !self.vms.captures.has(port));
+        let Some(file) = taps.and_then(|taps| taps.file(port)) else { return false };
+        self.uplink.outbound.burst = Some(Box::new((Exit::Device(file.clone()), burst)));
+        true
     }
 
     fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
-        self.uplink.tunnel.send(to, packet);
+        self.uplink.send(to, packet);
+    }
+
+    fn burst_tunnel(&mut self) -> Option<&mut dyn BurstTunnel> {
+        self.uplink.burst_tunnel()
     }
 
     fn send_to_proxy(&mut self, port: ObjectRef, frame: Vec<u8>) -> Result<(), DropReason> {
@@ -355,11 +373,11 @@ impl Sink for Outputs<'_> {
     }
 
     fn probe_device(&mut self, port: ObjectRef, frame: &[u8]) {
-        self.vms.taps.iter_mut().for_each(|taps| _ = taps.send(port, frame));
+        self.vms.write_to_device(port, frame, &mut self.uplink.outbound);
     }
 
     fn probe_guest(&mut self, port: ObjectRef, frame: &[u8]) {
-        if !self.vms.taps.as_mut().is_some_and(|taps| taps.send(port, frame)) {
+        if !self.vms.write_to_device(port, frame, &mut self.uplink.outbound) {
             self.vms.socket.iter_mut().for_each(|socket| _ = socket.send(port, frame));
         }
     }

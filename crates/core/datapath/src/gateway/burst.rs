@@ -1,0 +1,54 @@
+//! A gateway's part in [bursts](crate::burst).
+
+use meshgate_model::HostRef;
+use meshgate_wire::{
+    offload::{Burst, Framing},
+    tunnel::{Header, PacketKey, Recipient, Sealed},
+};
+
+use super::{Gateway, GatewaySink};
+use crate::{Counter, burst};
+
+impl Gateway {
+    /// As [`Host::key_for`](crate::Host::key_for).
+    pub fn key_for(&mut self, sealed: &Sealed) -> Option<PacketKey> {
+        let (keys, _) = self.config.keys(sealed.claimed().tenant).ok()?;
+        burst::key_for(&mut self.endpoint, (self.config.id()?, &keys), sealed)
+    }
+
+    /// As [`Host::accept_tail`](crate::Host::accept_tail).
+    pub fn accept_tail(&mut self, head: &Sealed, count: u16) -> bool {
+        burst::accept_tail(&mut self.endpoint, head, count, self.admission.now())
+    }
+
+    /// `None` unless the packet in hand has left for the outside with its tail.
+    #[inline]
+    pub(super) fn send_burst_outside(
+        &mut self,
+        head: &[u8],
+        sink: &mut impl GatewaySink,
+    ) -> Option<()> {
+        let burst = Burst::led_by(head, Framing::Ip, self.admission.tail())?;
+        sink.outside_burst(burst).then(|| self.stats.add(Counter::Outbound, burst.tail().segments))
+    }
+
+    /// The same towards a host.
+    #[inline]
+    pub(super) fn tunnel_burst(
+        &mut self,
+        (to, header): (HostRef, Header),
+        head: &[u8],
+        sink: &mut impl GatewaySink,
+    ) -> Option<()> {
+        let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail())?;
+        let (tunnel, (keys, version)) =
+            sink.burst_tunnel().zip(self.config.keys(header.tenant).ok())?;
+        let header = Header { sender: self.id()?, version, ..header };
+        let (now, count) = (self.admission.now(), usize::from(burst.tail().segments) + 1);
+        let recipient = Recipient { id: to.id, is_gateway: true };
+        let sealer = self.endpoint.sealer(recipient, &keys, (&header, count), now).ok()?;
+        tunnel.send_burst(to.tunnel, sealer, burst);
+        self.admission.send_tail();
+        Some(())
+    }
+}

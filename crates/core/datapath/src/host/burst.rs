@@ -1,0 +1,66 @@
+//! A host's part in [bursts](crate::burst).
+
+use meshgate_model::{HostRef, ObjectRef};
+use meshgate_wire::{
+    offload::{Burst, Framing},
+    tunnel::{Header, PacketKey, Recipient, Sealed},
+};
+
+use super::{Host, config::Config, output::Output};
+use crate::{Counter, Sink, burst};
+
+impl Host {
+    /// The key with which the agent may decrypt this datagram itself, and those that have the same header.
+    pub fn key_for(&mut self, sealed: &Sealed) -> Option<PacketKey> {
+        let config = &self.executor.config;
+        let own = config.id().zip(config.keys(sealed.claimed().tenant))?;
+        burst::key_for(&mut self.executor.output.endpoint, own, sealed)
+    }
+
+    /// Extends the proof of a datagram that has just been [authenticated](Self::authenticate) to the `count` after it,
+    /// which the agent has decrypted. If that fails, each must be authenticated by itself.
+    pub fn accept_tail(&mut self, head: &Sealed, count: u16) -> bool {
+        let Output { endpoint, admission, stats, .. } = &mut self.executor.output;
+        let is_accepted = burst::accept_tail(endpoint, head, count, admission.now());
+        stats.add(Counter::TunnelReceived, if is_accepted { count } else { 0 });
+        is_accepted
+    }
+}
+
+/// Each is for the frame of the packet in hand, and gives `None` unless that has left with its tail.
+impl Output {
+    #[inline]
+    pub fn deliver_burst(
+        &mut self,
+        port: ObjectRef,
+        head: &[u8],
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail())?;
+        sink.deliver_burst(port, burst).then(|| self.count_burst(Counter::VmSent))
+    }
+
+    #[inline]
+    pub fn tunnel_burst(
+        &mut self,
+        config: &Config,
+        (to, header): (HostRef, &Header),
+        head: &[u8],
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail())?;
+        let (tunnel, keys) = sink.burst_tunnel().zip(config.keys(header.tenant))?;
+        let (now, count) = (self.admission.now(), usize::from(burst.tail().segments) + 1);
+        let header = Header { timestamps: self.endpoint.peers.timestamps(to.id, now), ..*header };
+        let is_gateway = config.fleet.gateways.contains_key(&to.id);
+        let recipient = Recipient { id: to.id, is_gateway };
+        let sealer = self.endpoint.sealer(recipient, keys, (&header, count), now).ok()?;
+        tunnel.send_burst(to.tunnel, sealer, burst);
+        self.count_burst(Counter::TunnelSent);
+        Some(())
+    }
+
+    fn count_burst(&mut self, counter: Counter) {
+        self.stats.add(counter, self.admission.send_tail() + 1);
+    }
+}

@@ -1,0 +1,64 @@
+//! Consecutive packets with one header, which a worker seals or opens without its [`Endpoint`].
+
+use std::time::Duration;
+
+use super::{
+    BadTunnel, Endpoint, HEADER_BYTES, Header, PacketKey, Recipient, SENDER_AT, SEQUENCE_AT,
+    TAG_AT, TenantKeys, is_control, seal_with,
+};
+
+/// The right to seal a number of packets. It cannot be copied, so none of its nonces is used twice.
+#[derive(Debug)]
+pub struct Sealer {
+    key: PacketKey,
+    /// Of the next packet.
+    header: [u8; TAG_AT],
+    left: usize,
+}
+
+impl Endpoint {
+    /// Sets aside the nonces of `count` packets with this header.
+    pub fn sealer(
+        &mut self,
+        to: Recipient,
+        tenant: &TenantKeys,
+        (header, count): (&Header, usize),
+        now: Duration,
+    ) -> Result<Sealer, BadTunnel> {
+        let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?.clone();
+        let (lane, salt, sequence) = self.peers.next_nonce(to.id, now);
+        for _ in 1..count {
+            self.peers.next_nonce(to.id, now);
+        }
+        let header = Header { lane, sequence, ..*header }.to_bytes(&key, salt);
+        Ok(Sealer { key, header, left: count })
+    }
+}
+
+impl Sealer {
+    /// Appends the next datagram to `out`, with the payload that `write` appends. Past its count it does nothing.
+    #[inline]
+    pub fn seal(&mut self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+        let Some(left) = self.left.checked_sub(1) else { return };
+        seal_with(&self.header, &self.key, out, write);
+        (self.header, self.left) = (next_header(self.header), left);
+    }
+}
+
+/// Whether two datagrams of tenants have the same header, but for consecutive sequences.
+#[inline]
+pub fn is_followed_by(datagram: &[u8], next: &[u8]) -> bool {
+    let headers = datagram.first_chunk().zip(next.first_chunk());
+    next.len() >= HEADER_BYTES
+        && !is_control(datagram)
+        && headers.is_some_and(|(&first, next)| next_header(first) == *next)
+}
+
+#[inline]
+fn next_header(mut header: [u8; TAG_AT]) -> [u8; TAG_AT] {
+    let mut word = [0; 8];
+    word[1..].copy_from_slice(&header[SEQUENCE_AT..SENDER_AT]);
+    let next = u64::from_be_bytes(word) + 1;
+    header[SEQUENCE_AT..SENDER_AT].copy_from_slice(&next.to_be_bytes()[1..]);
+    header
+}

@@ -1,0 +1,196 @@
+//! Reads one worker's sockets, rings and devices, and works out how long each packet has waited there.
+
+mod dispatch;
+mod tunnel;
+
+use std::time::Duration;
+
+use meshgate_datapath::{
+    Prefetch,
+    overload::{Leftovers, MAX_WAIT},
+};
+use meshgate_sys::udp::{Inbox, Received};
+use meshgate_wire::offload::{Burst, expand, expand_bare};
+
+use self::dispatch::{Dispatcher, Packet, Pieces, longer_if_overdue};
+use crate::{
+    access::Access,
+    cache::Cache,
+    clock,
+    net::{Device, Source},
+    role::{Edge, Origin, Role},
+};
+
+/// How many datagrams one batch takes from the rings. It is as many as from a socket.
+const RING_BATCH: usize = 16;
+
+/// Long enough to empty a TAP's queue of packets that are only dropped.
+const FLUSH_TIME: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Intake {
+    inbox: Inbox,
+    /// Space for one datagram from a ring, or one piece of a device's frame.
+    scratch: Vec<u8>,
+    /// How long the worker has just been stalled for, and until when that is held against a device's frames.
+    stall: Option<(Duration, Duration)>,
+    /// When this turn began. A stall can come after that too.
+    turn_began: Duration,
+    /// For how long before that no device was read.
+    unread_for: Duration,
+    /// And for how long before that the device in hand was left unemptied through stalls.
+    left_for: Duration,
+    /// How often that device has been read in this turn.
+    reads: usize,
+    dispatcher: Dispatcher,
+}
+
+impl Intake {
+    /// A TAP's or TUN's file has no timestamps. So after the worker has been stalled for too long, all
+    /// that is in one is taken to have waited throughout.
+    pub fn note_stall(&mut self, length: Duration, now: Duration) {
+        (self.turn_began, self.unread_for) = (now, length);
+        self.stall = match length > MAX_WAIT {
+            true => Some((length, now + FLUSH_TIME)),
+            false => self.stall.filter(|&(_, until)| now < until),
+        };
+    }
+
+    /// Takes about `packets` from a source at most, and returns whether more may be waiting.
+    pub fn read<R: Role>(
+        &mut self,
+        source: Source,
+        packets: usize,
+        access: &mut Access<R>,
+    ) -> bool {
+        let end = self.dispatcher.count + packets;
+        while self.dispatcher.count < end && !self.is_held_back(source, access) {
+            if !self.read_batch(source, access) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The same for a source whose packets may have no timestamps.
+    pub fn read_edge<R: Role>(
+        &mut self,
+        source: Source,
+        leftovers: &mut Leftovers,
+        packets: usize,
+        access: &mut Access<R>,
+    ) -> bool {
+        let before = self.dispatcher.count;
+        (self.left_for, self.reads) = (leftovers.stalled_for(), 0);
+        let has_more = self.read(source, packets, access);
+        leftovers.note_turn(self.unread_for, self.dispatcher.count - before);
+        has_more
+    }
+
+    /// A VM's device is not read while its port has packets in the queue. What is left there delays no
+    /// other VM, and overflows at no cost to the agent.
+    fn is_held_back<R: Role>(&self, source: Source, access: &mut Access<R>) -> bool {
+        let Source::Device(number) = source else { return false };
+        let mut port = || access.hold().role.owner(&Origin::Device(number), &[]);
+        R::HAS_VMS && self.has_queue() && port().is_some_and(|it| self.dispatcher.queue.holds(it))
+    }
+
+    /// Forwards queued packets for a while, and returns how many packets this turn has read.
+    pub fn end_turn<R: Role>(&mut self, access: &mut Access<R>) -> usize {
+        self.dispatcher.end_turn(access)
+    }
+
+    pub fn prefetch(&self) {
+        self.inbox.prefetch();
+        Cache.fetch(self.scratch.as_slice());
+    }
+
+    pub fn has_queue(&self) -> bool {
+        !self.dispatcher.queue.is_empty()
+    }
+
+    fn read_batch<R: Role>(&mut self, source: Source, access: &mut Access<R>) -> bool {
+        let now = access.tick();
+        match source {
+            Source::Tunnel | Source::ControlSocket => {
+                let has_more = self.inbox.fill_from(access.release().socket(source));
+                tunnel::take_all(self.inbox.drain(), (source, now), &mut self.dispatcher, access);
+                has_more
+            }
+            Source::RingDoorbell => [clock::slewed(); RING_BATCH].into_iter().all(|slewed| {
+                let (rings, datagram) = (access.hold().role.rings(), &mut self.scratch);
+                let next = rings.and_then(|rings| rings.receive(datagram, slewed));
+                let Some((from, waited)) = next else { return false };
+                let came = now.saturating_sub(waited);
+                self.dispatcher.take(Packet::new(Origin::Guests(from), datagram, came), access);
+                true
+            }),
+            _ => match access.hold().role.edge(source, now) {
+                None => false,
+                Some(Edge::Device(number, device)) => self.read_device(number, &device, access),
+                Some(Edge::Socket(socket)) => {
+                    let has_more = self.inbox.fill_from(&socket);
+                    for Received { from, bytes, waited } in self.inbox.drain() {
+                        let came = now.saturating_sub(waited);
+                        self.dispatcher
+                            .take(Packet::new(Origin::Guests(from), bytes, came), access);
+                    }
+                    has_more
+                }
+            },
+        }
+    }
+
+    #[inline(never)]
+    fn read_device<R: Role>(
+        &mut self,
+        number: usize,
+        device: &Device,
+        access: &mut Access<R>,
+    ) -> bool {
+        let began = access.now;
+        access.release();
+        let reading = match device.read(&mut self.inbox, &mut self.reads) {
+            Ok(reading) => reading,
+            Err(error) => {
+                access.hold().role.on_device_failure(number, &error, began);
+                return false;
+            }
+        };
+        let guess = (!device.is_socket).then(|| self.guess_arrival(access.tick()));
+        let (origin, mut malformed) = (Origin::Device(number), reading.inexpressible);
+        let mut frames = self.inbox.drain().peekable();
+        while let Some(Received { bytes, waited, .. }) = frames.next() {
+            let (came, doubt) = guess.unwrap_or((began.saturating_sub(waited), Duration::ZERO));
+            let mut take = |bytes: &mut [u8], tail: Option<(&Burst, &[&[u8]])>| {
+                let packet = Packet { doubt, tail, ..Packet::new(origin, bytes, came) };
+                self.dispatcher.take(packet, access);
+            };
+            let cut = if reading.ends_bare && frames.peek().is_none() {
+                expand_bare(bytes, device.offers_ufo, &mut self.scratch, |it| take(it, None))
+            } else if let Some((burst, head, data)) = Burst::from_device(bytes, device.framing) {
+                take(head, Some((&burst, &Pieces::from_iter(data.chunks(burst.step())))));
+                Ok(())
+            } else {
+                expand(bytes, device.framing, &mut self.scratch, |it| take(it, None))
+            };
+            malformed += u64::from(cut.is_err());
+        }
+        // A flood of those must not keep the worker at this device.
+        self.dispatcher.count += malformed as usize;
+        if malformed + reading.overflows > 0 {
+            let losses = access.hold().role.read_losses();
+            losses.malformed += malformed;
+            losses.queue_full += reading.overflows;
+        }
+        reading.has_more
+    }
+
+    /// When a frame without a timestamp came, and how much earlier that may have been.
+    fn guess_arrival(&self, now: Duration) -> (Duration, Duration) {
+        let doubt = self.left_for + self.unread_for;
+        let stall = self.stall.map_or(Duration::ZERO, |(length, _)| length);
+        let waited = longer_if_overdue(now.saturating_sub(self.turn_began), doubt);
+        (now.saturating_sub(waited.max(stall)), doubt)
+    }
+}
