@@ -62,6 +62,25 @@ fn the_gateways_report_no_flow_from_before_a_boot() {
 }
 
 #[test]
+fn a_flow_that_two_earlier_lives_shared_disputes_none_of_the_next() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let (_, old) = world.send(vm, &request).unwrap();
+    world.boot(vm);
+    assert_eq!(world.send(vm, &request).unwrap().1.from, old.from);
+    world.restart(0, Disk::Blank);
+    world.boot(vm);
+    world.connect(vm, SERVER, UDP).unwrap();
+    let (_, new) = world.send(vm, &request).unwrap();
+    assert_ne!(new.from, old.from, "the socket needs another translation for this test");
+    world.wait(1_000);
+    world.restart(0, Disk::Empty);
+    assert_eq!(world.send(vm, &request).unwrap().1.from, new.from);
+    assert_eq!(world.count("flows_disputed"), 0);
+}
+
+#[test]
 fn a_syn_that_the_old_host_passes_on_late_does_not_replace_an_open_connection() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
