@@ -9,6 +9,7 @@
 #![cfg(test)]
 
 mod addresses;
+mod balancers;
 mod borders;
 mod bystanders;
 mod cloud;

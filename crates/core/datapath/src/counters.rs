@@ -39,10 +39,13 @@ counters! {
     FlowsDisputed = "flows_disputed": "Lost flows that were dropped because the gateways' reports disagreed",
     FlowsRecovered = "flows_recovered": "Lost flows that a gateway's record gave back",
     PeersRefuted = "peers_refuted": "Times that another agent had said of a port what the store never did",
+    HealthChecks = "health_checks": "Checks that monitors sent to members of load balancers",
     Held = "held": "Packets that waited for config, a move or a first fragment",
     Inbound = "inbound": "Packets sent on from the outside to a host",
     Outbound = "outbound": "Packets sent on from a host to the outside",
     Hairpinned = "hairpinned": "Packets from a VM to a public address of this cloud",
+    Balanced = "balanced": "Connections from the outside that were given a member of a load balancer",
+    MembersAsked = "members_asked": "Times that a member's host was asked whether it has a connection",
     PingsAnswered = "pings_answered": "Pings for the public address of a router that were answered",
     ProbesAnswered = "probes_answered": "Probes from hosts that were answered",
 }

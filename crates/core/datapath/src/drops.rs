@@ -79,6 +79,12 @@ reasons! {
     EgressDenied = "egress_denied",
     /// No ingress rule allows it.
     IngressDenied = "ingress_denied",
+    /// The load balancer has no listener for its protocol and port.
+    NoListener = "no_listener",
+    /// Its source is in none of the listener's `allowed_cidrs`.
+    SourceNotAllowed = "source_not_allowed",
+    /// No member of the listener's pool can take a new connection.
+    NoMember = "no_member",
     /// It belongs to no known connection, and cannot open one.
     NoFlow = "no_flow",
     /// It may belong to a connection whose state was lost.

@@ -52,6 +52,8 @@ impl Object {
             Self::Port(port) => !port.is_public(),
             Self::Subnet(subnet) => subnet.public_pools.is_none(),
             Self::Rule(_) | Self::Network(_) | Self::Router(_) => true,
+            Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
+            Self::Member(_) | Self::Monitor(_) => false,
             Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) | Self::Unknown(_) => false,
         }
     }
@@ -61,6 +63,8 @@ impl Object {
             // Each of these only allows, or only describes.
             Self::Port(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
+            Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
+            Self::Member(_) | Self::Monitor(_) => false,
             // A newer release's kind may forbid something.
             Self::Unknown(_) => true,
         }
@@ -71,6 +75,9 @@ impl Object {
             // Every current host and gateway refuses the packets of a VM that is deleted.
             Self::Port(port) => port.router.is_some(),
             Self::Rule(_) | Self::Unknown(_) => true,
+            // Both ends of a balanced connection check these, whatever the other holds.
+            Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
+            Self::Member(_) | Self::Monitor(_) => false,
             // The API removes these only after their last port.
             Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
             Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
@@ -132,6 +139,8 @@ impl Object {
                 unknown: _,
             }) => None,
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) => None,
+            Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => None,
+            Self::Member(_) | Self::Monitor(_) => None,
             Self::RetiredName(_) | Self::Unknown(_) => None,
         }
     }

@@ -6,7 +6,7 @@ use ipnet::IpNet;
 use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Keyring, Port, Rule};
+use crate::{Balancer, Id, Keyring, Listener, Member, Monitor, Pool, Port, Rule};
 
 /// One piece of a tenant's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -28,6 +28,16 @@ pub enum Object {
     Host(Host),
     #[schema(8)]
     RetiredName(RetiredName),
+    #[schema(1010, must_understand)]
+    Balancer(Balancer),
+    #[schema(1011, must_understand)]
+    Listener(Listener),
+    #[schema(1012, must_understand)]
+    Pool(Pool),
+    #[schema(1013, must_understand)]
+    Member(Member),
+    #[schema(1014, must_understand)]
+    Monitor(Monitor),
     /// A kind from a newer release, which this one may pass on and otherwise ignore.
     #[schema(unknown)]
     Unknown(Unknown),
@@ -58,6 +68,8 @@ impl Object {
             Self::Keyring(_) => true,
             // A gateway applies rules and routes for a host that lacks a deletion.
             Self::Rule(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => true,
+            Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => true,
+            Self::Member(_) | Self::Monitor(_) => true,
             Self::Host(_) => false,
             // A newer agent of either role may have a use for it.
             Self::Unknown(_) => true,

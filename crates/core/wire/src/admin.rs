@@ -166,6 +166,15 @@ pub enum TraceEntry {
         /// The receiving port, or none for the outside.
         destination: Option<Uuid>,
     },
+    /// From another agent, for a load balancer's member.
+    Member {
+        /// The sending port, or none for the outside.
+        source: Option<Uuid>,
+        /// The receiving port.
+        destination: Uuid,
+        /// The member on that port.
+        member: Uuid,
+    },
     /// From the outside, at a gateway.
     Outside,
 }

@@ -1,12 +1,12 @@
 //! The stream between a host's agent and its proxy, on a Unix socket. It is framed like a [relay's](crate::stream).
 
 use std::{
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     ops::RangeInclusive,
     time::Duration,
 };
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{HttpCheck, Mac, ObjectRef};
 use meshgate_schema::Schema;
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,9 @@ pub enum ToProxy {
     /// The reply to the [`FromProxy::Lookup`] with this number.
     #[schema(2)]
     Found(u64, Found),
+    /// Check a load balancer's member, once.
+    #[schema(10)]
+    Check(Box<Check>),
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,
@@ -96,9 +99,45 @@ pub enum FromProxy {
     /// It is running.
     #[schema(3)]
     Health(ProxyTrouble),
+    /// Whether this member has passed the [`ToProxy::Check`] with this number.
+    #[schema(10)]
+    Checked(ObjectRef, u32, bool),
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,
+}
+
+/// An HTTP request for a load balancer's member.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Check {
+    /// Which.
+    #[schema(1)]
+    pub member: ObjectRef,
+    /// To put in the reply.
+    #[schema(2)]
+    pub number: u32,
+    /// The member's.
+    #[schema(3)]
+    pub port: ObjectRef,
+    /// What to call.
+    #[schema(4)]
+    pub called: SocketAddr,
+    /// The MAC that goes with that.
+    #[schema(5)]
+    pub guest_mac: Mac,
+    /// The address to call from.
+    #[schema(6)]
+    pub own: IpAddr,
+    /// The MAC that goes with that.
+    #[schema(7)]
+    pub own_mac: Mac,
+    /// What to ask, and what must come back.
+    #[schema(8)]
+    pub http: HttpCheck,
+    /// How long that may take.
+    #[schema(9)]
+    pub timeout: Duration,
 }
 
 /// What keeps a host's proxy from serving its guests.

@@ -3,6 +3,7 @@
 //! It is a process apart from the agent, so that nothing a guest sends to it can stop packets.
 //! It keeps no config and no file, so it may be killed at any time.
 
+mod checks;
 mod dns;
 mod link;
 mod metadata;
@@ -144,6 +145,9 @@ impl Proxy {
         };
 
         let hear = |message| match message {
+            ToProxy::Check(check) => {
+                _ = tokio::spawn(checks::run(stack.clone(), link.clone(), check))
+            }
             ToProxy::Frame(port, frame) => {
                 metrics.frames_dropped.inc_by(stack.take_frame(port, &frame).is_none().into());
             }

@@ -10,6 +10,8 @@ const COUNTERS: &[Counter] = &[
     Counter::Inbound,
     Counter::Outbound,
     Counter::Hairpinned,
+    Counter::Balanced,
+    Counter::MembersAsked,
     Counter::PingsAnswered,
     Counter::ProbesAnswered,
     Counter::Held,

@@ -2,8 +2,8 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::{HostId, TenantId};
-use meshgate_wire::tunnel::Header;
+use meshgate_model::{HostId, ObjectRef, TenantId};
+use meshgate_wire::{packet::FlowKey, tunnel::Header};
 
 use super::claims::Endpoint;
 use crate::{
@@ -45,6 +45,12 @@ pub(super) struct Queues {
     pub fragments: Pending<Datagram, ()>,
     /// Datagrams whose senders have yet to answer a challenge.
     pub unproved: Pending<HostId, Opened>,
+    /// Packets for a load balancer whose connection's member is being sought, with when each came.
+    pub sought: Pending<FlowKey, Time>,
+    /// The same for new connections that wait for a lease, by pool.
+    pub for_member: Pending<ObjectRef, Time>,
+    /// When to try those again.
+    pub members_due: Option<Time>,
 }
 
 impl Queues {
@@ -53,6 +59,8 @@ impl Queues {
         self.replies.expire(millis(now), drops);
         self.fragments.expire(millis(now), drops);
         self.unproved.expire(millis(now), drops);
+        self.sought.expire(millis(now), drops);
+        self.for_member.expire(millis(now), drops);
     }
 
     pub fn await_answer(
@@ -85,6 +93,8 @@ impl Queues {
             self.replies.deadline(),
             self.fragments.deadline(),
             self.unproved.deadline(),
+            self.sought.deadline(),
+            self.members_due,
         ];
         deadlines.into_iter().flatten().min().map(|at| Duration::from_millis(at.0))
     }
@@ -93,16 +103,25 @@ impl Queues {
 /// Copies a packet into one of the queues. If its time runs out, it is dropped for `reason`.
 pub(super) fn defer<K: Copy + Ord, C>(
     queue: &mut Pending<K, C>,
-    (tenant, key, context): (TenantId, K, C),
+    owner: (TenantId, K, C),
     packet: &[u8],
     reason: DropReason,
     now: Duration,
 ) -> Result<(), DropReason> {
+    defer_until(queue, owner, packet, reason, millis(now) + MAX_WAIT)
+}
+
+pub(super) fn defer_until<K: Copy + Ord, C>(
+    queue: &mut Pending<K, C>,
+    (tenant, key, context): (TenantId, K, C),
+    packet: &[u8],
+    reason: DropReason,
+    deadline: Time,
+) -> Result<(), DropReason> {
     if !queue.has_room(key, tenant, LIMITS) {
         return Err(DropReason::HoldFull);
     }
-    let (bytes, deadline) = (packet.to_vec(), millis(now) + MAX_WAIT);
-    queue.push(Waiting { key, tenant, context, bytes, deadline, reason });
+    queue.push(Waiting { key, tenant, context, bytes: packet.to_vec(), deadline, reason });
     Ok(())
 }
 

@@ -32,6 +32,8 @@ pub struct First {
     pub address: IpAddr,
     /// The datagram's new identification, if it got one.
     pub number: Option<u16>,
+    /// Its source and destination ports, before any translation.
+    pub ports: (u16, u16),
 }
 
 #[derive(Debug, Default)]

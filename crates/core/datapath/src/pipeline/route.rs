@@ -140,6 +140,11 @@ pub fn check_mtu(
     Err(too_big(path, first_router.map_or(unspecified(destination), |interface| interface.address)))
 }
 
+/// The same for a path whose errors come `from` that address.
+pub fn check_fit(meta: &PacketMeta, path: &RoutePath, from: IpAddr) -> Result<(), Rejection> {
+    if is_too_big(meta, path) { Err(too_big(path, from)) } else { Ok(()) }
+}
+
 fn is_too_big(meta: &PacketMeta, path: &RoutePath) -> bool {
     meta.length > path.mtu.into() && meta.dont_fragment
 }

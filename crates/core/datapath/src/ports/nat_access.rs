@@ -100,6 +100,16 @@ impl LocalPort {
         }
     }
 
+    /// The same for the datagrams that load balancers have brought. Those end with the guest's life.
+    #[inline]
+    pub fn knows_balanced_from(&self) -> Time {
+        match self.serving().filter(|it| self.datagrams(it) != Coverage::Barred) {
+            Some(table) if table.past.is_complete && !table.past.has_forgotten => Time::ZERO,
+            Some(table) => table.term_since + WHOLE_AFTER,
+            None => Time::NEVER,
+        }
+    }
+
     /// Why a packet through NAT is dropped as unconfirmed, and what to do about it.
     pub fn explain_missing(&self, now: Time, uptime: Time) -> String {
         let Some(table) = self.table() else {

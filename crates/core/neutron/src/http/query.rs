@@ -27,6 +27,34 @@ impl Query {
         Ok(query)
     }
 
+    /// With Neutron's spelling in place of Octavia's.
+    pub fn without_octavias_spelling(mut self) -> Self {
+        let aliases = [
+            ("load_balancer_id", "loadbalancer_id"),
+            ("health_monitor_id", "healthmonitor_id"),
+            ("enabled", "admin_state_up"),
+        ];
+        for (alias, name) in aliases {
+            if let Some(values) = self.0.remove(alias) {
+                self.0.entry(name.into()).or_default().extend(values);
+            }
+        }
+        let split = |lists: &[String]| {
+            Vec::from_iter(lists.iter().flat_map(|it| it.split(',')).map(String::from))
+        };
+        self.0.entry("fields".into()).and_modify(|fields| *fields = split(fields));
+        for term in split(&self.0.remove("sort").unwrap_or_default()) {
+            let (key, direction) = term.split_once(':').unwrap_or((&term, "asc"));
+            self.0.entry("sort_key".into()).or_default().push(key.into());
+            self.0.entry("sort_dir".into()).or_default().push(direction.to_lowercase());
+        }
+        self
+    }
+
+    pub fn is_true(&self, name: &str) -> bool {
+        self.last(name).is_some_and(|it| it.eq_ignore_ascii_case("true") || it == "1")
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[String])> {
         self.0.iter().map(|(name, values)| (name.as_str(), values.as_slice()))
     }

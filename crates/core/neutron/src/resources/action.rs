@@ -14,7 +14,7 @@ use crate::{
 #[derive(Debug)]
 pub struct Action {
     pub method: Method,
-    /// What follows the resource's id. A `*` stands for any one segment.
+    /// What follows the resource's id, if anything. A `*` stands for any one segment.
     pub path: &'static str,
     pub run: Run,
     pub class: Class,
@@ -22,6 +22,8 @@ pub struct Action {
     pub needs: Operation,
     /// Whatever body is sent goes unread.
     pub ignores_body: bool,
+    /// A parameter that the query must have, and have as true.
+    pub flag: Option<&'static str>,
 }
 
 /// What an action does, and what its reply is.
@@ -59,11 +61,15 @@ pub struct Arguments<'a> {
 impl Action {
     pub const fn new(method: Method, path: &'static str, run: Run) -> Self {
         let needs = if matches!(method, Method::Get) { Operation::See } else { Operation::Change };
-        Self { method, path, run, class: Class::Ordinary, needs, ignores_body: false }
+        Self { method, path, run, class: Class::Ordinary, needs, ignores_body: false, flag: None }
     }
 
     pub const fn class(self, class: Class) -> Self {
         Self { class, ..self }
+    }
+
+    pub const fn if_flagged(self, flag: &'static str) -> Self {
+        Self { flag: Some(flag), ..self }
     }
 
     pub const fn ignoring_body(self) -> Self {

@@ -109,6 +109,11 @@ impl Collection {
             .any(|list| list.contains(&name))
     }
 
+    /// Whether it is a part of the Load Balancer API.
+    pub fn is_octavias(&self) -> bool {
+        self.path.starts_with("lbaas/") || self.kind == Kind::Member
+    }
+
     pub fn not_found(&self, id: &str) -> Error {
         let message = format!("{} {} could not be found.", self.title, excerpt(id));
         Error::new(404, self.missing, message)
@@ -137,14 +142,17 @@ impl Collection {
         let common = view.tenant.resource(id)?.common()?;
         let mut shown = (self.show)(view, id)?;
         let project = &view.tenant.head().project;
+        // Octavia writes no zone, and Go's clients refuse one.
+        let zone = |it| it == 'Z' && self.is_octavias();
+        let time = |seconds| json!(timestamp(seconds).trim_end_matches(zone));
         let standard = [
             json!(view.tenant.uuid(id)),
             json!(project),
             json!(project),
             json!(common.description),
             json!(common.tags),
-            json!(timestamp(common.created_at)),
-            json!(timestamp(common.updated_at)),
+            time(common.created_at),
+            time(common.updated_at),
             json!(common.revision),
         ];
         let map = shown.as_object_mut()?;

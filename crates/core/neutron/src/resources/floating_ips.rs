@@ -6,7 +6,7 @@ use meshgate_model::{FixedIp, Floating, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
-    Call, Collection, View, forwardings,
+    Call, Collection, View, forwardings, lbaas,
     ports::{self, PORTS},
     public::{External, Wish},
 };
@@ -102,7 +102,7 @@ fn associate(edit: &mut Edit<'_>, id: Id, port: Id, fields: Fields<'_>) -> Resul
     detail.floating.push(translation(floating.public, association));
     edit.put(port, target);
     edit.put(id, FloatingIp { association: Some(association), ..floating });
-    Ok(())
+    lbaas::ports::follow_vip(edit, port)
 }
 
 fn require_no_forwardings(tenant: &Tenant, id: Id) -> Result<()> {
@@ -120,7 +120,7 @@ fn disassociate(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     port.detail_mut().floating.retain(|via| via.public != floating.public.address);
     edit.put(old.port, port);
     edit.put(id, floating);
-    Ok(())
+    lbaas::ports::follow_vip(edit, old.port)
 }
 
 pub(super) fn translation(public: PublicAddress, to: Association) -> Floating {

@@ -148,6 +148,7 @@ fn add(edit: &mut Edit<'_>, id: Id, new: PortForwarding) -> Result<()> {
     check_neighbours(edit, new.port, &new)?;
     detail.forwards.push(new.forward);
     edit.put(new.port, port);
+    super::lbaas::ports::follow_vip(edit, new.port)?;
     edit.touch(new.floating_ip);
     edit.put(id, new);
     Ok(())

@@ -6,6 +6,7 @@ mod dns;
 pub mod floating_ips;
 pub mod forwardings;
 pub mod groups;
+pub mod lbaas;
 pub mod networks;
 pub mod ports;
 pub mod provider;
@@ -29,4 +30,9 @@ pub static COLLECTIONS: &[&Collection] = &[
     &rules::defaults::DEFAULT_RULES,
     &floating_ips::FLOATING_IPS,
     &forwardings::FORWARDINGS,
+    &lbaas::balancers::BALANCERS,
+    &lbaas::listeners::LISTENERS,
+    &lbaas::pools::POOLS,
+    &lbaas::members::MEMBERS,
+    &lbaas::monitors::MONITORS,
 ];

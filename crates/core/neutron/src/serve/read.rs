@@ -104,7 +104,7 @@ impl<'a> Reader<'a> {
                 "name": collection.singular,
             })
         };
-        let top = COLLECTIONS.iter().copied().filter(|collection| collection.nested.is_none());
+        let top = COLLECTIONS.iter().copied().filter(|it| it.nested.is_none() && !it.is_octavias());
         Response::json(200, &json!({"resources": top.map(describe).collect::<Vec<_>>()}))
     }
 

@@ -60,6 +60,11 @@ impl Request {
         if_match: Option<&str>,
     ) -> Result<Self> {
         let (method, query) = (Method::parse(method)?, Query::parse(query)?);
+        let query = if path.starts_with("/v2.0/lbaas/") {
+            query.without_octavias_spelling()
+        } else {
+            query
+        };
         let route = Route::parse(path, method, &query)?;
         if method != Method::Get && caller.role == Role::Reader {
             return Err(Error::forbidden("Changing a project", "the member role"));
@@ -180,7 +185,9 @@ impl Request {
             }
             (Route::Collection(collection, _), _) => {
                 let first = *self.new_resources(collection).ok()?.0.first()?;
-                let parent = || Target::of_object(first.given(collection.parent?)?.str().ok()?);
+                let named = |name| Target::of_object(first.filled(name)?.str().ok()?);
+                let others = ["vip_network_id", "vip_port_id", "listener_id"];
+                let parent = || collection.parent.into_iter().chain(others).find_map(named);
                 named_project(first).ok()?.map(Target::of_project).or_else(parent)
             }
             _ => None,

@@ -69,7 +69,7 @@ impl Route {
             ["quotas", project] => Self::Quotas(QuotaRoute::Limits(project.into())),
             ["quotas", project, "default"] => Self::Quotas(QuotaRoute::Defaults(project.into())),
             ["quotas", project, "details"] => Self::Quotas(QuotaRoute::Details(project.into())),
-            _ => Self::of_resources(COLLECTIONS, None, &segments, method)?,
+            _ => Self::of_resources(COLLECTIONS, None, &segments, (method, query))?,
         })
     }
 
@@ -78,7 +78,7 @@ impl Route {
         collections: &[&'static Collection],
         under: Option<Item>,
         segments: &[&str],
-        method: Method,
+        (method, query): (Method, &Query),
     ) -> Result<Self> {
         let parent = under.as_ref().map(|item| item.collection.kind);
         let (collection, rest) = (collections.iter())
@@ -87,16 +87,19 @@ impl Route {
             .ok_or_else(Error::no_such_path)?;
         let [id, below @ ..] = rest else { return Ok(Self::Collection(collection, under)) };
         let item = Item { collection, id: (*id).into() };
-        match below {
-            [] => return Ok(Self::Item(item, under)),
-            _ if under.is_some() => return Err(Error::no_such_path()),
-            ["tags"] => return Ok(Self::Tags(item, None)),
-            &["tags", tag] => return Ok(Self::Tags(item, Some(tag.into()))),
-            _ => {}
-        }
-        match choose(collection.actions.iter(), |it| it.path, below, |it| it.method == method)? {
-            Some((action, segment)) => Ok(Self::Action(item, action, segment)),
-            None => Self::of_resources(collections, Some(item), below, method),
+        let takes =
+            |it: &Action| it.method == method && it.flag.is_none_or(|flag| query.is_true(flag));
+        match (choose(collection.actions.iter(), |it| it.path, below, takes), below) {
+            (Ok(Some((action, segment))), _) if under.is_none() => {
+                Ok(Self::Action(item, action, segment))
+            }
+            (_, []) => Ok(Self::Item(item, under)),
+            _ if under.is_some() => Err(Error::no_such_path()),
+            (_, ["tags"]) => Ok(Self::Tags(item, None)),
+            (_, &["tags", tag]) => Ok(Self::Tags(item, Some(tag.into()))),
+            // A nested collection takes the methods that an action at its path does not.
+            (action, _) => Self::of_resources(collections, Some(item), below, (method, query))
+                .map_err(|missing| action.err().unwrap_or(missing)),
         }
     }
 
@@ -160,7 +163,7 @@ fn after<'a, 's>(path: &str, segments: &'a [&'s str]) -> Option<&'a [&'s str]> {
 /// If `segments` are `path`, the one that stands for its `*`, or else "".
 fn fit<'a>(path: &str, segments: &[&'a str]) -> Option<&'a str> {
     let pairs = || path.split('/').zip(segments.iter().copied());
-    let fits = path.split('/').count() == segments.len()
+    let fits = path.split_terminator('/').count() == segments.len()
         && pairs().all(|(name, given)| name == "*" || is_same(name, given));
     fits.then(|| pairs().find(|&(name, _)| name == "*").map_or("", |(_, given)| given))
 }
@@ -176,7 +179,12 @@ mod tests {
             Collection { path: "qos/policies", nested: None, ..FLOATING_IPS };
         let parse = |path: &str| {
             let segments: Vec<_> = path.split('/').collect();
-            Route::of_resources(&[&POLICIES, &FORWARDINGS], None, &segments, Method::Get)
+            Route::of_resources(
+                &[&POLICIES, &FORWARDINGS],
+                None,
+                &segments,
+                (Method::Get, &Query::default()),
+            )
         };
         assert!(matches!(parse("qos/policies"), Ok(Route::Collection(_, None))));
         assert!(matches!(parse("qos/policies/1"), Ok(Route::Item(it, None)) if it.id == "1"));

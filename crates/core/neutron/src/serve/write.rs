@@ -113,7 +113,7 @@ impl Request {
                 let message = "This request takes too much work, and changed nothing. Split it up.";
                 return Err(Error::new(413, "ChangeTooLarge", message));
             }
-            let id = self.create(edit, of, Call { caller: &self.caller, fields, under })?;
+            let id = Self::create(edit, of, Call { caller: &self.caller, fields, under })?;
             // Now as well as at the end, so that a request far over its quota costs little.
             quotas::enforce(&self.caller, before, edit).map(|()| id)
         };
@@ -130,7 +130,7 @@ impl Request {
         Ok(Response { created, ..response })
     }
 
-    fn create(&self, edit: &mut Edit<'_>, of: &Collection, call: Call<'_>) -> Result<Id> {
+    pub(crate) fn create(edit: &mut Edit<'_>, of: &Collection, call: Call<'_>) -> Result<Id> {
         let fields = call.fields;
         check_names(of, fields, &[of.fixed, &["project_id", "tenant_id", "tags"]], |name| {
             format!("Attribute '{name}' not allowed in POST")
@@ -139,7 +139,7 @@ impl Request {
         // An admin may name an object of a tenant that does not exist; the lookup below says so.
         let exists = !edit.head().project.is_empty();
         if exists && project.is_some_and(|project| project != edit.head().project) {
-            return Err(Error::bad_request(if self.caller.is_admin() {
+            return Err(Error::bad_request(if call.caller.is_admin() {
                 "Everything in one request must have the same 'project_id'"
             } else {
                 "Specifying 'project_id' or 'tenant_id' other than the authenticated project in \
@@ -148,7 +148,6 @@ impl Request {
         }
         let mut common = Common::new(edit.cloud.now());
         assign_common(&mut common, fields)?;
-        fields.assign("tags", &mut common.tags, tags::read_list)?;
         let id = if of.kind == Kind::Port { edit.take_port_id() } else { edit.take_id() };
         (of.create)(edit, id, common, call)?;
         Ok(id)
@@ -159,10 +158,20 @@ impl Request {
         if self.method == Method::Delete {
             return (of.delete)(edit, id, &self.caller);
         }
-        let update = of.update.ok_or_else(Error::no_such_method)?;
+        of.update.ok_or_else(Error::no_such_method)?;
         let fields = self.wrapped(of.singular)?;
+        Self::update(edit, of, id, Call { caller: &self.caller, fields, under: None })
+    }
+
+    pub(crate) fn update(
+        edit: &mut Edit<'_>,
+        of: &Collection,
+        id: Id,
+        call: Call<'_>,
+    ) -> Result<()> {
+        let (update, fields) = (of.update.ok_or_else(Error::no_such_method)?, call.fields);
         check_names(of, fields, &[], |name| format!("Cannot update read-only attribute {name}"))?;
-        update(edit, id, Call { caller: &self.caller, fields, under: None })?;
+        update(edit, id, call)?;
         edit_common(edit, id, |common| assign_common(common, fields))
     }
 
@@ -240,6 +249,7 @@ fn check_names(
 
 fn assign_common(common: &mut Common, fields: Fields<'_>) -> Result<()> {
     fields.assign("name", &mut common.name, Field::text)?;
+    fields.assign("tags", &mut common.tags, tags::read_list)?;
     fields.assign("description", &mut common.description, Field::text)
 }
 

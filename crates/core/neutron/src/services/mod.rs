@@ -3,6 +3,7 @@
 mod agents;
 mod auto_topology;
 mod ip_availability;
+mod lbaas;
 pub mod zones;
 
 use meshgate_model::ObjectRef;
@@ -19,6 +20,7 @@ pub static SERVICES: &[&Service] = &[
     &agents::AGENTS,
     &auto_topology::AUTO_TOPOLOGY,
     &ip_availability::IP_AVAILABILITY,
+    &lbaas::LBAAS,
     &zones::ZONES,
     &PROVIDERS,
 ];

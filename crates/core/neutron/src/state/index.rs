@@ -54,6 +54,12 @@ pub enum Key {
     RangeOn(Id),
     /// The record of this further public address of this router.
     NatAddress(Id, IpAddr),
+    /// The listener of this load balancer that has this protocol and port.
+    ListenerAt(Id, u8, u16),
+    /// The member of this pool that has this address and port.
+    MemberIn(Id, IpAddr, u16),
+    /// The members with this address on this subnet.
+    MemberAt(Id, IpAddr),
 }
 
 pub(super) type Keys = SmallVec<[Key; 12]>;
@@ -122,6 +128,20 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::NatAddress(NatAddress { router, public, .. }) => {
             keys.extend([names(*router), Key::NatAddress(*router, public.address.into())]);
         }
+        Resource::Balancer(it) => keys.extend([it.object.port, it.subnet].map(names)),
+        Resource::Listener(listener) => {
+            let model::Listener { balancer, protocol, protocol_port, pool, .. } = listener.object;
+            keys.extend([names(balancer), Key::ListenerAt(balancer, protocol, protocol_port)]);
+            keys.extend(pool.map(names));
+        }
+        Resource::Pool(pool) => keys.push(names(pool.object.balancer)),
+        Resource::Member(member) => {
+            let model::Member { pool, address, protocol_port, port, .. } = member.object;
+            keys.extend([names(pool), Key::MemberIn(pool, address, protocol_port)]);
+            keys.extend(port.map(names));
+            keys.extend(member.subnet.map(|subnet| Key::MemberAt(subnet, address)));
+        }
+        Resource::Monitor(monitor) => keys.push(names(monitor.object.pool)),
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
         Resource::Bare(_)
         | Resource::Network(_)

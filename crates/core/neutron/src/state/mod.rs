@@ -2,6 +2,7 @@
 
 pub(crate) mod bootstrap;
 mod index;
+pub mod lbaas;
 mod nat_space;
 mod quotas;
 mod resource;

@@ -6,7 +6,7 @@
 use meshgate_model::{DecodeError, Object, Record};
 use meshgate_schema::{Message, Schema, Unknown};
 
-use super::types::*;
+use super::{lbaas, types::*};
 
 /// A type that a tenant holds by id.
 pub trait Stored: Clone + Into<Resource> {
@@ -159,6 +159,11 @@ resources! {
     #[schema(13)] SubnetPool(SubnetPool): shown, unsent, Some(("subnetpool", 100));
     #[schema(14)] DefaultRule(DefaultRule): shown, unsent, None;
     #[schema(20)] AgentDescription(AgentDescription): hidden, unsent, None;
+    #[schema(40)] Balancer(lbaas::Balancer): shown, sent, Some(("load_balancer", 1_000));
+    #[schema(41)] Listener(lbaas::Listener): shown, sent, Some(("listener", 2_000));
+    #[schema(42)] Pool(lbaas::MemberPool): shown, sent, Some(("pool", 2_000));
+    #[schema(43)] Member(lbaas::Member): shown, sent, Some(("member", 20_000));
+    #[schema(44)] Monitor(lbaas::Monitor): shown, sent, Some(("health_monitor", 2_000));
 }
 
 impl Resource {

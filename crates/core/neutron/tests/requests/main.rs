@@ -6,6 +6,7 @@
     reason = "the tests look into the tenants that requests wrote"
 )]
 
+mod balancers;
 mod cloud;
 mod consistency;
 mod floating_ips;

@@ -62,6 +62,12 @@ impl Ethernet {
         Self { destination, source, ether_type }
     }
 
+    /// The header of an answer.
+    #[must_use]
+    pub fn reversed(self) -> Self {
+        Self { source: self.destination, destination: self.source, ..self }
+    }
+
     /// The header on the wire.
     pub fn to_bytes(self) -> [u8; ETHERNET_BYTES] {
         let mut bytes = [0; ETHERNET_BYTES];

@@ -22,13 +22,17 @@ pub enum Marks {
     LinkFull,
 }
 
-/// A packet of an outside connection, between its VM's host and a middlebox's.
+/// A packet between two ports that a middlebox or a load balancer has a part in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BetweenHosts {
     /// It came from the outside for the source port, whose host has translated it.
     Translated = 2,
     /// It is for the outside, and the destination port's host must translate it.
     HandedBack = 4,
+    /// It is for a load balancer. The destination port has the member that its Ethernet header names.
+    ToMember = 1,
+    /// It is a member's reply, which the source port's host has translated.
+    FromMember = 3,
 }
 
 /// Who opened the packet's flow.
@@ -126,7 +130,8 @@ impl Marks {
                     .map(Self::FromGateway),
             ),
             Kind::Data => {
-                among(&[BetweenHosts::Translated, BetweenHosts::HandedBack].map(Self::BetweenHosts))
+                use BetweenHosts::{FromMember, HandedBack, ToMember, Translated};
+                among(&[Translated, HandedBack, ToMember, FromMember].map(Self::BetweenHosts))
             }
             Kind::Probe => among(&[ProbeOf::Gateway, ProbeOf::Host].map(Self::Probe)),
             Kind::ProbeReply => among(&[Notice::Withdrawn, Notice::Starved].map(Self::Notice)),
@@ -147,7 +152,12 @@ mod tests {
     fn each_direction_reads_the_bits_that_release_0_2_0_sends() {
         let (port, outside) = (End { port: Id(7), generation: Generation(1) }, End::OUTSIDE);
         for (kind, source, destination, meanings) in [
-            (Kind::Data, port, port, "2 BetweenHosts(Translated) 4 BetweenHosts(HandedBack)"),
+            (
+                Kind::Data,
+                port,
+                port,
+                "1 BetweenHosts(ToMember) 2 BetweenHosts(Translated) 3 BetweenHosts(FromMember) 4 BetweenHosts(HandedBack)",
+            ),
             (Kind::Data, port, outside, "2 ToGateway(Vm) 4 ToGateway(Outside)"),
             (
                 Kind::Data,

@@ -160,6 +160,7 @@ fn token_document(session: &Session, methods: &Value, Root(root): &Root) -> Valu
         "roles": roles,
         "catalog": [
             service("network", "neutron", root),
+            service("load-balancer", "octavia", &format!("{root}{}", super::octavia::PATH)),
             service("identity", "keystone", &format!("{root}/identity/v3")),
         ],
     }})

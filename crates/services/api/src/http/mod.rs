@@ -13,6 +13,7 @@ mod login;
 mod memory;
 mod metered;
 mod networking;
+mod octavia;
 mod opening;
 mod operator;
 mod reply;
@@ -88,6 +89,7 @@ impl Server {
         Router::new()
             .route("/", get(discovery::versions))
             .merge(login::routes())
+            .merge(octavia::routes())
             .merge(operator::routes())
             .method_not_allowed_fallback(async || Reply::from(Error::no_such_method()))
             .fallback(networking::handle)

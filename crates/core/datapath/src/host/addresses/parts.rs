@@ -2,9 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr};
 
-use meshgate_model::{
-    AddressClaim, HostRef, Id, Mac, ObjectRef, RangeNeed, RangeRequest, TenantId,
-};
+use meshgate_model::{AddressClaim, HostRef, Id, Mac, ObjectRef, RangeRequest, TenantId};
 
 use super::PROBE_MAC;
 use crate::{
@@ -115,15 +113,7 @@ impl Parts<'_> {
         else {
             return;
         };
-        self.sink.ask_ranges(RangeRequest {
-            port,
-            generation: local.end().generation,
-            seen: tenant.version,
-            need: RangeNeed::Grow { ports: 0 },
-            router: None,
-            in_use: None,
-            term: None,
-            claim: Some(claim),
-        });
+        let request = RangeRequest::about(port, local.end().generation, tenant.version);
+        self.sink.ask_ranges(RangeRequest { claim: Some(claim), ..request });
     }
 }

@@ -91,6 +91,7 @@ impl Executor {
                     output.probe(config, gateway, sink);
                 }
             }
+            SideEffect::Balancer(event) => self.balancer_event(event, sink),
             SideEffect::Count(counter) => output.stats.count(counter),
         }
     }

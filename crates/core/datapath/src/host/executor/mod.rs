@@ -18,6 +18,7 @@ use meshgate_wire::{
 
 use super::{
     addresses::Addresses,
+    balancer::Monitors,
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
     egress,
@@ -75,6 +76,7 @@ pub struct Executor {
     addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
+    pub monitors: Monitors,
     /// No port needs to be reconciled before this.
     ports_due: Time,
     /// Empty between packets. It is kept so that a packet needs no allocation.
@@ -109,6 +111,7 @@ impl Executor {
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
+            monitors: Monitors::default(),
             ports_due: now,
             side_effects: Vec::new(),
         }
@@ -127,7 +130,11 @@ impl Executor {
             return self.now;
         }
         let config = self.config.freshness.due();
-        self.ports_due.min(self.addresses.due()).min(self.gateways.due()).min(config.max(self.now))
+        self.ports_due
+            .min(self.addresses.due())
+            .min(self.monitors.due())
+            .min(self.gateways.due())
+            .min(config.max(self.now))
     }
 
     pub fn on_timer(&mut self, sink: &mut dyn Sink) {
@@ -142,6 +149,7 @@ impl Executor {
             self.send_copies(tenant, sink);
             self.drain(sink);
         }
+        self.run_monitors(sink);
         self.end_gateway_check(sink);
         for gateway in self.gateways.take_due_probes(self.now) {
             self.output.probe(&self.config, gateway, sink);
@@ -279,10 +287,12 @@ impl Executor {
                     recovery::before(&self.view(), local, link, (came, waited), &mut effects);
                     self.apply_side_effects(&mut effects, sink);
                 }
+                let is_answer = !self.monitors.is_empty() && self.take_answer(port, &frame, sink);
                 let local = index.and_then(|index| self.ports.get(index));
                 // What even an overdue frame shows about its guest must not be lost.
                 match frame.packet().map(|packet| self.output.admission.check_early(port, packet)) {
                     Some(Err(reason)) => reason.into(),
+                    _ if is_answer => Verdict::Local(None),
                     _ => egress::decide(
                         &self.view(),
                         port,
@@ -509,6 +519,7 @@ impl Executor {
             queues,
             renewals: &self.renewals,
             replicator: &self.replicator,
+            monitors: &self.monitors,
             now: *now,
             awake_since: self.awake_since,
         }

@@ -29,6 +29,9 @@ pub fn resolve(view: &View<'_>, address: Ipv4Addr) -> Option<Mac> {
     if let Some(interface) = tenant.interfaces.with_address(network, address) {
         return Some(interface.mac);
     }
+    if let Some(mac) = view.balancer_mac(address) {
+        return Some(mac);
+    }
     let length = subnet_with(view, address).map_or(31, |cidr| cidr.prefix_len());
     tenant.ports.resolve(network, address, length).map(|(_, mac)| mac)
 }

@@ -9,7 +9,7 @@ pub mod security;
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, dns, floating_ips, networks::NETWORKS, public};
+use super::{Call, Collection, View, dns, floating_ips, lbaas, networks::NETWORKS, public};
 use crate::{
     Caller, Edit, Error,
     access::Operation,
@@ -147,7 +147,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
         ranges::release(edit, &mut port);
     }
     settle(edit, id, port);
-    Ok(())
+    lbaas::ports::follow(edit, id)
 }
 
 /// Stores a port, with the NAT ranges that it now needs.
@@ -186,7 +186,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     }
     ranges::release(edit, &mut port);
     edit.remove(id);
-    Ok(())
+    lbaas::ports::follow(edit, id)
 }
 
 pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {

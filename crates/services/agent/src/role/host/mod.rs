@@ -382,6 +382,10 @@ impl Sink for Outputs<'_> {
         }
     }
 
+    fn check_http(&mut self, check: meshgate_wire::proxy::Check) -> Result<(), DropReason> {
+        self.vms.proxy.as_mut().ok_or(DropReason::NoProxy)?.send_check(check)
+    }
+
     fn ask_ranges(&mut self, ask: RangeRequest) {
         self.uplink.requests.push(FromAgent::Ranges(ask));
     }

@@ -7,7 +7,7 @@ use meshgate_datapath::{DropReason, ProxyShares};
 use meshgate_model::ObjectRef;
 use meshgate_wire::{
     admin::{Trace, TraceOutcome, TraceStep},
-    proxy::{FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, ProxyTrouble, ToProxy},
+    proxy::{Check, FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, ProxyTrouble, ToProxy},
     stream::take_message,
 };
 use mio::Registry;
@@ -52,6 +52,11 @@ impl Proxy {
         }
         self.stream.send(&ToProxy::Frame(port, frame));
         Ok(())
+    }
+
+    pub fn send_check(&mut self, check: Check) -> Result<(), DropReason> {
+        let has_room = self.stream.has_room();
+        has_room.then(|| self.stream.send(&ToProxy::Check(check.into()))).ok_or(DropReason::NoProxy)
     }
 
     pub fn trouble(&self, now: Duration) -> ProxyTrouble {
@@ -103,6 +108,9 @@ impl HostShell {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         match message {
             FromProxy::Frame(port, frame) => self.host.from_proxy(port, &frame, now, &mut out),
+            FromProxy::Checked(member, number, has_passed) => {
+                self.host.end_check((member, number), has_passed, now, &mut out)
+            }
             FromProxy::Health(trouble) => {
                 if let Some(proxy) = &mut out.vms.proxy {
                     (proxy.reported, proxy.reported_at) = (trouble, now);

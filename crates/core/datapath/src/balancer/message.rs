@@ -1,0 +1,106 @@
+//! What a chooser and a member's host tell each other.
+
+use std::net::SocketAddr;
+
+use meshgate_model::{HostRef, Id, Mac};
+use meshgate_schema::Schema;
+use meshgate_wire::packet::{Ethernet, FlowKey, Tcp, TcpFlags, Transport};
+
+use crate::time::Millis;
+
+/// No guest's unicast frame is for a MAC that begins like this.
+const MEMBER_PREFIX: [u8; 4] = [0xff, 0, 0, 0];
+
+/// The Ethernet header of a client's packet on its way to a member. It has the member's id in place of the
+/// MAC addresses, which the member's host fills in.
+pub fn link_to(member: Id, key: &FlowKey) -> Ethernet {
+    let ([a, b, c, d], [e, f, low @ ..]) = (MEMBER_PREFIX, member.0.to_be_bytes());
+    Ethernet::ip(Mac(low), Mac([a, b, c, d, e, f]), key.destination)
+}
+
+/// Undoes [`link_to`].
+#[inline]
+pub fn member_named_by(link: Ethernet) -> Option<Id> {
+    let ([prefix @ .., a, b], [c, d, e, f, g, h]) = (link.destination.0, link.source.0);
+    (prefix == MEMBER_PREFIX).then(|| Id(u64::from_be_bytes([a, b, c, d, e, f, g, h])))
+}
+
+/// A monitor's verdict on a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Health {
+    #[schema(1)]
+    pub member: Id,
+    #[schema(2)]
+    pub is_healthy: bool,
+    /// How long a chooser may go by it.
+    #[schema(3)]
+    pub lasts: Millis,
+}
+
+/// The tuple of a client's packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Connection {
+    #[schema(1)]
+    protocol: u8,
+    #[schema(2)]
+    client: SocketAddr,
+    #[schema(3)]
+    service: SocketAddr,
+}
+
+impl From<FlowKey> for Connection {
+    fn from(key: FlowKey) -> Self {
+        Self {
+            protocol: key.protocol,
+            client: (key.source, key.source_port).into(),
+            service: (key.destination, key.destination_port).into(),
+        }
+    }
+}
+
+impl Connection {
+    pub fn key(self) -> FlowKey {
+        FlowKey {
+            protocol: self.protocol,
+            source: self.client.ip(),
+            source_port: self.client.port(),
+            destination: self.service.ip(),
+            destination_port: self.service.port(),
+        }
+    }
+}
+
+/// A gateway's question whether a member has a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Seek {
+    #[schema(1)]
+    pub asker: HostRef,
+    #[schema(2)]
+    pub member: Id,
+    #[schema(3)]
+    pub connection: Connection,
+    /// Those of a client's segment. They tell its connection from an earlier one with the same tuple.
+    #[schema(4)]
+    pub sequence: Option<u32>,
+    #[schema(5)]
+    pub acknowledgement: Option<u32>,
+}
+
+impl Seek {
+    /// As much of the client's packet as the question has.
+    pub fn transport(&self) -> Transport {
+        self.sequence.map_or(Transport::Other, |sequence| {
+            Transport::Tcp(Tcp {
+                flags: self.acknowledgement.map_or(TcpFlags(0), |_| TcpFlags::ACK),
+                sequence,
+                acknowledgement: self.acknowledgement.unwrap_or_default(),
+                opening_clock: 0,
+                header_len: 0,
+                payload_len: 0,
+            })
+        })
+    }
+}

@@ -1,0 +1,23 @@
+//! What hosts and gateways share of load balancing. docs/internals/balancers.md has the whole design.
+//!
+//! A *chooser* is the client's host, or a gateway. It picks a member, and sends the packet there as it is. The
+//! member's host translates, and takes no segment of a connection that it does not have.
+//!
+//! | file | its job |
+//! |---|---|
+//! | `tables.rs` | a tenant's balancers |
+//! | `spread.rs` | which member a new connection gets |
+//! | `pool.rs` | what a chooser has heard of the members' health |
+//! | `message.rs` | what a chooser and a member's host tell each other |
+//! | `pipeline/balancer/` | the decisions of the client's host and of the member's |
+//! | `host/balancer/` | a host's answers to choosers, and its health checks |
+//! | `gateway/balancer/` | a gateway's choice, and its search for a connection's member |
+
+mod message;
+mod pool;
+mod spread;
+mod tables;
+
+pub use message::{Connection, Health, Seek, link_to, member_named_by};
+pub use pool::ASK_GAP;
+pub use tables::{Balancers, Service};

@@ -1,0 +1,217 @@
+//! A pool's members, and what a chooser has heard of their health.
+//!
+//! A member's host answers with a *lease*: its monitor's verdict, and how long that cannot change. A monitored
+//! member gets a new connection only under a lease. New connections drive all asking, so an idle pool costs nothing,
+//! and a dead host needs nobody to report it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+    ops::Bound,
+};
+
+use meshgate_model::{Id, Member, Monitor, Pool};
+use meshgate_wire::packet::FlowKey;
+
+use super::{
+    Health,
+    spread::{Spread, mix},
+};
+use crate::time::{Millis, Time};
+
+/// A question that has no answer is repeated after this.
+pub const ASK_GAP: Millis = Millis(50);
+
+/// A member without a lease is passed over once so many questions have had no answer. It is then asked less often.
+const MAX_UNANSWERED: u8 = 4;
+const SILENT_GAP: Millis = Millis(1_000);
+
+/// How many members besides its own one new connection asks about.
+const MAX_FURTHER_ASKED: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Lease {
+    /// `None` until its host has answered, or has failed to.
+    is_healthy: Option<bool>,
+    until: Time,
+    ask_at: Time,
+    unanswered: u8,
+}
+
+/// A pool's parts come in any order, so this exists while any of them does.
+#[derive(Debug, Default)]
+pub struct PoolTable {
+    pub config: Option<Pool>,
+    monitor: Option<(Id, Monitor)>,
+    members: BTreeMap<Id, (Member, Lease)>,
+    by_endpoint: BTreeSet<(IpAddr, u16, Id)>,
+    /// The ordinary members, and the backups.
+    spreads: [Spread; 2],
+    /// The members that are not known to be healthy, by when to ask.
+    doubtful: BTreeSet<(Time, Id)>,
+}
+
+impl PoolTable {
+    pub fn monitor(&self) -> Option<&Monitor> {
+        self.monitor.as_ref().map(|it| &it.1).filter(|it| it.up)
+    }
+
+    pub fn member(&self, id: Id) -> Option<&Member> {
+        self.members.get(&id).map(|it| &it.0)
+    }
+
+    pub fn member_at(&self, address: IpAddr, port: u16) -> Option<&Member> {
+        let mut found =
+            self.by_endpoint.range((address, port, Id(0))..=(address, port, Id(u64::MAX)));
+        self.member(found.next()?.2)
+    }
+
+    /// Oldest first.
+    pub fn members_after(&self, id: Id) -> impl Iterator<Item = Id> {
+        self.members.range((Bound::Excluded(id), Bound::Unbounded)).map(|it| *it.0)
+    }
+
+    /// Whether a member's monitor has taken it out, or its host is silent.
+    pub fn is_out(&self, id: Id) -> bool {
+        self.members.get(&id).is_some_and(|it| it.1.is_healthy == Some(false))
+    }
+
+    /// Whether [`poll`](Self::poll) has anyone to ask, for a connection that has this member.
+    pub fn needs_poll(&self, id: Id, now: Time) -> bool {
+        self.monitor().is_some()
+            && (self.is_due(id, now) || self.doubtful.first().is_some_and(|it| it.0 <= now))
+    }
+
+    fn is_due(&self, id: Id, now: Time) -> bool {
+        self.members.get(&id).is_some_and(|it| it.1.ask_at <= now)
+    }
+
+    /// Whether a member that has been picked may get the connection now. If not, [`poll`](Self::poll) and pick again.
+    pub fn has_lease(&self, id: Id, now: Time) -> bool {
+        self.monitor().is_none() || self.members.get(&id).is_some_and(|it| now < it.1.until)
+    }
+
+    /// The member for a new connection.
+    pub fn pick(&self, key: &FlowKey) -> Option<Id> {
+        self.spreads.iter().find_map(|it| it.pick(self.hash(key)))
+    }
+
+    /// What that gave before the member `first_new` was made.
+    pub fn pick_before(&self, key: &FlowKey, first_new: Id) -> Option<Id> {
+        self.spreads.iter().find_map(|it| it.pick_before(self.hash(key), first_new))
+    }
+
+    /// The members to ask about for the sake of a connection, which has a `member` or waits for one. Each comes
+    /// with its port.
+    pub fn poll(&mut self, key: &FlowKey, member: Option<Id>, now: Time) -> Vec<(Id, Id)> {
+        if self.monitor().is_none() {
+            return Vec::new();
+        }
+        let mut asked = Vec::new();
+        // Twice, because the first may find its member silent, and the connection then waits for another.
+        for _ in 0..2 {
+            let own = member.or_else(|| self.pick(key)).filter(|&id| self.is_due(id, now));
+            asked.extend(own.inspect(|&id| self.note_question(id, now)));
+        }
+        for _ in 0..MAX_FURTHER_ASKED {
+            let Some(&(_, id)) = self.doubtful.first().filter(|it| it.0 <= now) else { break };
+            self.note_question(id, now);
+            asked.push(id);
+        }
+        asked.into_iter().filter_map(|id| Some((id, self.member(id)?.port?))).collect()
+    }
+
+    fn note_question(&mut self, id: Id, now: Time) {
+        self.edit_lease(id, |lease| {
+            let is_silent = lease.unanswered >= MAX_UNANSWERED && now >= lease.until;
+            lease.is_healthy = if is_silent { Some(false) } else { lease.is_healthy };
+            lease.ask_at = now + if is_silent { SILENT_GAP } else { ASK_GAP };
+            lease.unanswered = lease.unanswered.saturating_add(1);
+        });
+    }
+
+    /// Takes an answer. Returns whether a connection may have waited for it.
+    pub fn hear(&mut self, Health { member, is_healthy, lasts }: Health, now: Time) -> bool {
+        let mut is_news = false;
+        if self.monitor().is_some() {
+            self.edit_lease(member, |lease| {
+                is_news = lease.is_healthy != Some(is_healthy) || is_healthy && now >= lease.until;
+                let ask_at = now.saturating_add(if is_healthy { lasts / 2 } else { lasts });
+                let until = now.saturating_add(lasts);
+                *lease = Lease { is_healthy: Some(is_healthy), until, ask_at, unanswered: 0 };
+            });
+        }
+        is_news
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.config.is_none() && self.monitor.is_none() && self.members.is_empty()
+    }
+
+    /// Leases follow from a monitor's times, so they end with it.
+    pub(super) fn set_monitor(&mut self, id: Id, monitor: Option<Monitor>) {
+        // One update may bring a monitor before it deletes the last.
+        if monitor.is_some() || self.monitor.as_ref().is_some_and(|it| it.0 == id) {
+            self.monitor = monitor.map(|it| (id, it));
+            for member in Vec::from_iter(self.members_after(Id(0))) {
+                self.edit_lease(member, |lease| *lease = Lease::default());
+            }
+        }
+    }
+
+    /// Returns what it replaces.
+    pub(super) fn set_member(&mut self, id: Id, member: Option<Member>) -> Option<Member> {
+        self.index(id, false);
+        let old = self.members.remove(&id);
+        if let Some((old, _)) = &old {
+            self.by_endpoint.remove(&(old.address, old.protocol_port, id));
+        }
+        if let Some(member) = member {
+            let checked = |it: &Member| (it.port, it.monitor_address, it.monitor_port);
+            let kept = old.as_ref().filter(|old| checked(&old.0) == checked(&member));
+            self.by_endpoint.insert((member.address, member.protocol_port, id));
+            self.members.insert(id, (member, kept.map(|it| it.1).unwrap_or_default()));
+            self.index(id, true);
+        }
+        old.map(|it| it.0)
+    }
+
+    fn edit_lease(&mut self, id: Id, edit: impl FnOnce(&mut Lease)) {
+        self.index(id, false);
+        self.members.entry(id).and_modify(|it| edit(&mut it.1));
+        self.index(id, true);
+    }
+
+    fn index(&mut self, id: Id, is_in: bool) {
+        let takes_connections = |it: &Member| it.up && it.port.is_some() && it.weight > 0;
+        let Some((member, lease)) = self.members.get(&id).filter(|it| takes_connections(&it.0))
+        else {
+            return;
+        };
+        if lease.is_healthy != Some(false) {
+            self.spreads[usize::from(member.is_backup)].set(
+                id,
+                (member.block, member.weight),
+                is_in,
+            );
+        }
+        if is_in && lease.is_healthy != Some(true) {
+            self.doubtful.insert((lease.ask_at, id));
+        } else {
+            self.doubtful.remove(&(lease.ask_at, id));
+        }
+    }
+
+    /// Agents of all releases should agree on it, or gateways must search for their connections.
+    fn hash(&self, key: &FlowKey) -> u64 {
+        let address = match key.source {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits(),
+        };
+        let by_source = self.config.as_ref().is_some_and(|it| it.by_source);
+        let port = if by_source { 0 } else { key.source_port.into() };
+        [(address >> 64) as u64, address as u64, port]
+            .into_iter()
+            .fold(0, |hash, word| mix(hash ^ word))
+    }
+}

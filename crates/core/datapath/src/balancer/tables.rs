@@ -1,0 +1,192 @@
+//! One tenant's balancers, in the shape that packets look them up.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
+
+use meshgate_model::{Balancer, Id, Listener, Member, Object};
+use meshgate_wire::packet::FlowKey;
+
+use super::{Health, pool::PoolTable};
+use crate::{DropReason, time::Time};
+
+/// An index. The id is part of each entry, because an update may give a key away before it takes it back.
+#[derive(Debug)]
+struct Ids<K>(BTreeSet<(K, Id)>);
+
+impl<K> Default for Ids<K> {
+    fn default() -> Self {
+        Self(BTreeSet::new())
+    }
+}
+
+impl<K: Copy + Ord> Ids<K> {
+    fn get(&self, key: K) -> impl Iterator<Item = Id> {
+        self.0.range((key, Id(0))..).take_while(move |it| it.0 == key).map(|it| it.1)
+    }
+
+    fn replace<I: IntoIterator<Item = K>>(&mut self, id: Id, [old, new]: [I; 2]) {
+        old.into_iter().for_each(|key| _ = self.0.remove(&(key, id)));
+        self.0.extend(new.into_iter().map(|key| (key, id)));
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Balancers {
+    balancers: BTreeMap<Id, Balancer>,
+    listeners: BTreeMap<Id, Listener>,
+    pools: BTreeMap<Id, PoolTable>,
+    /// The pool of each member and monitor.
+    pool_ids: BTreeMap<Id, Id>,
+    /// Balancers, by VIP and by floating IP.
+    by_address: Ids<IpAddr>,
+    /// Listeners, by balancer, protocol and port.
+    by_service: Ids<(Id, u8, u16)>,
+    /// Members, by their port and their pool.
+    by_port: Ids<(Id, Id)>,
+}
+
+/// A listener that carries connections, with its balancer and its pool.
+#[derive(Clone, Copy)]
+pub struct Service<'a> {
+    pub balancer: &'a Balancer,
+    pub listener: &'a Listener,
+    pub pool_id: Id,
+    pub pool: &'a PoolTable,
+}
+
+impl Balancers {
+    /// Takes a part of a balancer, or any deletion. A tenant has tables only while it has something in them.
+    pub fn write(tables: &mut Option<Box<Self>>, id: Id, object: Option<Object>) {
+        match object {
+            Some(object) => tables.get_or_insert_default().put(id, object),
+            None => {
+                tables.iter_mut().for_each(|it| it.remove(id));
+                tables.take_if(|it| {
+                    it.balancers.is_empty() && it.listeners.is_empty() && it.pools.is_empty()
+                });
+            }
+        }
+    }
+
+    pub fn balancer(&self, id: Id) -> Option<&Balancer> {
+        self.balancers.get(&id)
+    }
+
+    /// The balancers that have this VIP, each on another network, or this floating IP.
+    pub fn with_address(&self, address: IpAddr) -> impl Iterator<Item = (Id, &Balancer)> {
+        self.by_address.get(address).filter_map(|id| Some((id, self.balancer(id)?)))
+    }
+
+    /// What serves a client's packet for a balancer.
+    pub fn service(&self, balancer: Id, key: &FlowKey) -> Result<Service<'_>, DropReason> {
+        let mut ids = self.by_service.get((balancer, key.protocol, key.destination_port));
+        let listener = ids.next().and_then(|id| self.listeners.get(&id));
+        let (balancer, listener) =
+            self.balancer(balancer).zip(listener).ok_or(DropReason::NoListener)?;
+        if !listener.allows(key.source) {
+            return Err(DropReason::SourceNotAllowed);
+        }
+        let pool = listener.pool.and_then(|id| self.pools.get_key_value(&id));
+        let (&pool_id, pool) = pool.ok_or(DropReason::NoMember)?;
+        if !(balancer.up && listener.up && pool.config.as_ref().is_some_and(|it| it.up)) {
+            return Err(DropReason::AdminDown);
+        }
+        Ok(Service { balancer, listener, pool_id, pool })
+    }
+
+    pub fn pool(&self, id: Id) -> Option<&PoolTable> {
+        self.pools.get(&id)
+    }
+
+    pub fn pool_mut(&mut self, id: Id) -> Option<&mut PoolTable> {
+        self.pools.get_mut(&id)
+    }
+
+    pub fn member(&self, id: Id) -> Option<&Member> {
+        self.pool(*self.pool_ids.get(&id)?)?.member(id)
+    }
+
+    pub fn members_on(&self, port: Id, pool: Id) -> impl Iterator<Item = Id> {
+        self.by_port.get((port, pool))
+    }
+
+    /// See [`PoolTable::hear`].
+    pub fn hear(&mut self, health: Health, now: Time) -> bool {
+        let pool = self.pool_ids.get(&health.member).and_then(|id| self.pools.get_mut(id));
+        pool.is_some_and(|it| it.hear(health, now))
+    }
+
+    /// The members that `id` stands for: a member itself, or those of a monitor, or those on a port.
+    pub fn members_of(&self, id: Id) -> Vec<Id> {
+        match self.pool_ids.get(&id).and_then(|&pool| self.pool(pool)) {
+            Some(pool) if pool.member(id).is_some() => vec![id],
+            Some(pool) => pool.members_after(Id(0)).collect(),
+            None => {
+                let from = self.by_port.0.range(((id, Id(0)), Id(0))..);
+                from.take_while(|it| it.0.0 == id).map(|it| it.1).collect()
+            }
+        }
+    }
+
+    fn put(&mut self, id: Id, object: Object) {
+        match object {
+            Object::Balancer(balancer) => self.set_balancer(id, Some(balancer)),
+            Object::Listener(listener) => self.set_listener(id, Some(listener)),
+            Object::Pool(pool) => self.pools.entry(id).or_default().config = Some(pool),
+            Object::Member(member) => {
+                self.pool_ids.insert(id, member.pool);
+                self.set_member(member.pool, id, Some(member));
+            }
+            Object::Monitor(monitor) => {
+                self.pool_ids.insert(id, monitor.pool);
+                self.pools.entry(monitor.pool).or_default().set_monitor(id, Some(monitor));
+            }
+            _ => {}
+        }
+    }
+
+    /// A delete does not say which kind it is of.
+    fn remove(&mut self, id: Id) {
+        self.set_balancer(id, None);
+        self.set_listener(id, None);
+        let pool_id = self.pool_ids.remove(&id).unwrap_or(id);
+        let Some(pool) = self.pools.get_mut(&pool_id) else { return };
+        pool.config.take_if(|_| pool_id == id);
+        pool.set_monitor(id, None);
+        self.set_member(pool_id, id, None);
+        if self.pools[&pool_id].is_empty() {
+            self.pools.remove(&pool_id);
+        }
+    }
+
+    fn set_balancer(&mut self, id: Id, new: Option<Balancer>) {
+        let addresses =
+            |it: &Balancer| it.floating.map(|it| it.public).into_iter().chain([it.address]);
+        let old = self.balancers.remove(&id);
+        self.by_address.replace(id, [&old, &new].map(|it| it.iter().flat_map(addresses)));
+        self.balancers.extend(new.map(|it| (id, it)));
+    }
+
+    fn set_listener(&mut self, id: Id, new: Option<Listener>) {
+        let service = |it: &Listener| (it.balancer, it.protocol, it.protocol_port);
+        let old = self.listeners.remove(&id);
+        self.by_service.replace(id, [&old, &new].map(|it| it.as_ref().map(service)));
+        self.listeners.extend(new.map(|it| (id, it)));
+    }
+
+    fn set_member(&mut self, pool: Id, id: Id, new: Option<Member>) {
+        let port = new.as_ref().and_then(|it| it.port);
+        let old = self.pools.entry(pool).or_default().set_member(id, new);
+        self.by_port.replace(id, [old.and_then(|it| it.port), port].map(|it| it.zip(Some(pool))));
+    }
+}
+
+impl<'a> Service<'a> {
+    /// A member that may carry connections, with its port.
+    pub fn member(self, id: Id) -> Option<(&'a Member, Id)> {
+        let member = self.pool.member(id).filter(|it| it.up)?;
+        Some((member, member.port?))
+    }
+}

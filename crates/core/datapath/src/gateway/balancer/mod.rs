@@ -1,0 +1,250 @@
+//! A packet from the outside for a balancer's floating IP, and a member's reply.
+
+mod cache;
+mod search;
+
+use std::time::Duration;
+
+use meshgate_model::{Direction, Id, ObjectRef, TenantId};
+use meshgate_wire::{
+    packet::{FlowKey, Ip, Transport},
+    tunnel::{End, Header, Kind},
+};
+
+pub(super) use self::cache::Cache;
+use self::cache::Entry;
+use super::{
+    Gateway, GatewaySink,
+    claims::{Claim, Endpoint},
+    config::Config,
+    forward::{flow_of, is_opening},
+    queues::{defer_until, millis},
+};
+use crate::{
+    Counter, DropReason,
+    balancer::{ASK_GAP, Health, Service, link_to},
+    migration::Message,
+    pending::Waiting,
+    tables::{self, RemoteEndpoint},
+    time::{Millis, Time},
+};
+
+/// How long a new connection waits for a member. A client repeats its SYN after a second.
+const MEMBER_WAIT: Millis = Millis(900);
+
+impl Config {
+    /// The balancer that has this port, and that floating IP on it.
+    pub(super) fn balancer_on(&self, port: ObjectRef, address: std::net::IpAddr) -> Option<Id> {
+        let mut balancers = self.balancers(port.tenant)?.with_address(address);
+        balancers.find(|it| it.1.port == port.id).map(|it| it.0)
+    }
+
+    /// What serves the packets that a client on the outside sends with this tuple.
+    pub(super) fn service(
+        &self,
+        tenant: TenantId,
+        tuple: FlowKey,
+    ) -> Result<Service<'_>, DropReason> {
+        let owner =
+            self.claims.owner(Endpoint::destination(tuple)).filter(|it| it.1.tenant == tenant);
+        let balancer = owner.and_then(|(_, port)| self.balancer_on(port, tuple.destination));
+        let (balancers, id) = self.balancers(tenant).zip(balancer).ok_or(DropReason::NotOwner)?;
+        balancers.service(id, &tuple)
+    }
+}
+
+impl Gateway {
+    /// Sends a packet to its connection's member, or holds it until that is known. It first `came` at that time.
+    pub(super) fn balance(
+        &mut self,
+        tenant: TenantId,
+        packet: Ip<&[u8]>,
+        (came, now): (Time, Duration),
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let tuple = flow_of(packet);
+        let service = self.config.service(tenant, tuple)?;
+        let can_open = is_opening(packet) || packet.transport() == Transport::Udp;
+        let is_kept = |id| service.member(id).is_some() && !(can_open && service.pool.is_out(id));
+        let known = match self.connections.get(tenant, tuple) {
+            // A SYN may begin another connection with the same tuple, which a draining member must not get.
+            Some(Entry::Known(id))
+                if is_opening(packet) && service.pool.pick(&tuple) != Some(id) =>
+            {
+                None
+            }
+            Some(Entry::Known(id)) if is_kept(id) => Some(id),
+            _ if can_open => None,
+            _ => return self.search(tenant, packet, now, sink),
+        };
+        let chosen = match known.filter(|_| !is_opening(packet)) {
+            Some(id) => Some(id),
+            None => service.pool.pick(&tuple).filter(|&id| service.pool.has_lease(id, millis(now))),
+        };
+        let pool = ObjectRef { tenant, id: service.pool_id };
+        let is_monitored = service.pool.monitor().is_some();
+        if can_open && chosen.is_none_or(|id| service.pool.needs_poll(id, millis(now))) {
+            self.poll_pool(pool, &tuple, chosen, millis(now), sink);
+        }
+        let Some(id) = chosen else {
+            if !is_monitored {
+                return Err(DropReason::NoMember);
+            }
+            self.queues.members_due.get_or_insert(millis(now) + ASK_GAP);
+            let queue = &mut self.queues.for_member;
+            return defer_until(
+                queue,
+                (tenant, pool, came),
+                packet.bytes(),
+                DropReason::NoMember,
+                came + MEMBER_WAIT,
+            );
+        };
+        self.send_to_member(ObjectRef { tenant, id }, packet, now, sink)?;
+        if known.is_none() {
+            self.connections.set(tenant, tuple, Entry::Known(id), millis(now));
+            self.stats.count(Counter::Balanced);
+        }
+        Ok(())
+    }
+
+    pub(super) fn send_to_member(
+        &mut self,
+        member: ObjectRef,
+        packet: Ip<&[u8]>,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let port = self.config.balancers(member.tenant).and_then(|it| it.member(member.id)?.port);
+        let port = ObjectRef { id: port.ok_or(DropReason::NoMember)?, ..member };
+        let link = link_to(member.id, &packet.key());
+        self.admit(port, packet)?;
+        self.send_by(port, (link, packet.bytes()), false, sink)?;
+        if packet.fragment().is_some_and(|it| it.offset == 0) {
+            for later in self.pass_first_fragment(member, packet, now) {
+                let result = self.send_by(port, (link, &later.bytes), false, sink);
+                self.count(result);
+            }
+        }
+        Ok(())
+    }
+
+    fn poll_pool(
+        &mut self,
+        pool: ObjectRef,
+        key: &FlowKey,
+        member: Option<Id>,
+        now: Time,
+        sink: &mut impl GatewaySink,
+    ) {
+        let Some(asker) = self.config.me() else { return };
+        let table = self.config.balancers_mut(pool.tenant).and_then(|it| it.pool_mut(pool.id));
+        for (member, id) in table.map(|it| it.poll(key, member, now)).unwrap_or_default() {
+            self.ask(ObjectRef { id, ..pool }, &Message::AskHealth { asker, member }, sink);
+        }
+    }
+
+    /// Sends a question to a port's host. Returns whether it has one.
+    fn ask(&mut self, port: ObjectRef, question: &Message, sink: &mut impl GatewaySink) -> bool {
+        let destination = End { port: port.id, ..End::OUTSIDE };
+        let header =
+            Header { kind: Kind::State, tenant: port.tenant, destination, ..Header::default() };
+        let binding = self.binding_of(port);
+        binding.and_then(|to| self.send_sealed(to.host, header, &question.encode(), sink)).is_ok()
+    }
+
+    pub(super) fn hear_health(
+        &mut self,
+        tenant: TenantId,
+        health: Health,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) {
+        let Some(balancers) = self.config.balancers_mut(tenant) else { return };
+        let pool = balancers.member(health.member).map(|it| ObjectRef { tenant, id: it.pool });
+        if let Some(pool) = pool.filter(|_| balancers.hear(health, millis(now))) {
+            let waiting = self.queues.for_member.take_key(pool);
+            self.balance_again(waiting, now, sink);
+        }
+    }
+
+    /// Tries the connections again that wait for a member, so that a silent one is asked again, and then passed over.
+    pub(super) fn retry_balancing(&mut self, now: Duration, sink: &mut impl GatewaySink) {
+        if self.queues.members_due.take_if(|due| *due <= millis(now)).is_some() {
+            let waiting = self.queues.for_member.take(|_| true);
+            self.balance_again(waiting, now, sink);
+        }
+    }
+
+    fn balance_again<K>(
+        &mut self,
+        waiting: Vec<Waiting<K, Time>>,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) {
+        for Waiting { tenant, context: came, bytes, .. } in waiting {
+            let result =
+                Ip::parse_bare(&bytes[..]).map_err(|_| DropReason::Malformed).and_then(|packet| {
+                    self.hold_down.check(packet.destination(), tenant)?;
+                    self.balance(tenant, packet, (came, now), sink)
+                });
+            self.count(result);
+        }
+    }
+
+    /// The verdict on a host's packet, if its source is the floating IP of one of that tenant's balancers.
+    pub(super) fn check_reply(
+        &self,
+        header: &Header,
+        packet: Ip<&[u8]>,
+    ) -> Option<Result<(Claim, ObjectRef), DropReason>> {
+        let balancers = self.config.balancers(header.tenant)?;
+        let (claim, owner) = self
+            .config
+            .claims
+            .first_on(packet.source())
+            .filter(|it| it.1.tenant == header.tenant)?;
+        let balancer = self.config.balancer_on(owner, packet.source())?;
+        let (port, request) =
+            (ObjectRef { id: header.source.port, ..owner }, flow_of(packet).reversed());
+        let check = || {
+            self.hold_down.check_claim(claim, owner)?;
+            self.binding_of(port)?;
+            if packet.transport() == Transport::LaterFragment {
+                return Ok(());
+            }
+            if (request.destination, request.source) != (packet.source(), packet.destination()) {
+                return Err(DropReason::Spoofed);
+            }
+            let service = balancers.service(balancer, &request)?;
+            let mut members = balancers
+                .members_on(port.id, service.pool_id)
+                .filter_map(|id| service.member(id))
+                .peekable();
+            members.peek().ok_or(DropReason::NotOwner)?;
+            // The member's rules, for a host that lacks a change which took a permission away.
+            let Some(policy) = self.config.policy_for_stale(port, owner.id, header.version) else {
+                return Ok(());
+            };
+            let remote = match service.balancer.keeps_source {
+                true => RemoteEndpoint { address: request.source, groups: &[] },
+                false => RemoteEndpoint {
+                    address: service.balancer.address,
+                    groups: self.config.groups(owner),
+                },
+            };
+            let admits = |groups, port| {
+                policy.rules.allow(
+                    groups,
+                    Direction::Ingress,
+                    remote,
+                    tables::Service::new(request.protocol, port),
+                )
+            };
+            let is_allowed = members
+                .any(|(it, _)| policy.groups.is_none_or(|groups| admits(groups, it.protocol_port)));
+            if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
+        };
+        Some(check().map(|()| (claim, owner)))
+    }
+}

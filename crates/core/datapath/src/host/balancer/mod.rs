@@ -1,0 +1,177 @@
+//! What a host tells choosers about its members, and what it asks as a chooser.
+
+mod monitors;
+mod probes;
+mod trace;
+
+use std::time::Duration;
+
+use meshgate_model::{HostRef, Id, ObjectRef, TenantId};
+use meshgate_wire::{
+    packet::{FlowKey, PacketMeta, protocol},
+    tunnel::Header,
+};
+pub use monitors::Monitors;
+
+use super::{
+    Host,
+    executor::Executor,
+    queue::Wait,
+    verdict::{SideEffect, Verdict},
+    view::HostView,
+};
+use crate::{
+    DropReason, Sink,
+    balancer::{ASK_GAP, Health},
+    conntrack::Side,
+    migration::Message,
+    pipeline::CtState,
+    ports::Phase,
+    tables::Tenant,
+};
+
+#[derive(Debug)]
+pub enum Event {
+    /// A connection to this pool has that member, or waits for one.
+    Poll(ObjectRef, Box<FlowKey>, Option<Id>),
+    /// A chooser asks about a member on this host.
+    Asked(HostRef, ObjectRef),
+    /// The answer.
+    Heard(TenantId, Health),
+}
+
+/// Has the leases renewed that a packet from this port's VM relies on. Returns a verdict if it must wait for one.
+/// An open TCP connection needs none.
+pub fn check_lease(
+    host: &HostView,
+    (port, tenant): (ObjectRef, &Tenant),
+    ct_state: &CtState,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Verdict> {
+    let flow = ct_state
+        .flow()
+        .filter(|it| it.protocol() != protocol::TCP || !it.proto.has_answered(Side::Peer))?;
+    let balancers = tenant.balancers.as_ref()?;
+    let id = balancers.member(flow.peer)?.pool;
+    let pool = balancers.pool(id)?;
+    let must_wait = matches!(ct_state, CtState::New(_)) && !pool.has_lease(flow.peer, host.now);
+    if must_wait || pool.needs_poll(flow.peer, host.now) {
+        let poll = Event::Poll(
+            ObjectRef { id, ..port },
+            flow.original.into(),
+            (!must_wait).then_some(flow.peer),
+        );
+        effects.push(SideEffect::Balancer(poll));
+    }
+    must_wait.then_some(Verdict::Defer(Wait::Member(port.tenant), port, DropReason::NoMember))
+}
+
+/// Tells a gateway that it has sent a packet to a member that lacks its connection.
+pub fn disown(
+    host: &HostView,
+    header: &Header,
+    (member, meta): (Id, &PacketMeta),
+    reason: DropReason,
+    effects: &mut Vec<SideEffect>,
+) {
+    if reason == DropReason::NoFlow
+        && let Some(&tunnel) = host.config.fleet.gateways.get(&header.sender)
+    {
+        let connection = meta.quoted.map_or(meta.key, FlowKey::reversed).into();
+        let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
+        let message = Message::Sought { member, connection, is_here: false };
+        effects.push(SideEffect::Send(HostRef { id: header.sender, tunnel }, port, message));
+    }
+}
+
+/// Answers a chooser's question about a member on a port. If the port has moved, the question follows it once.
+pub fn answer(
+    host: &HostView,
+    header: &Header,
+    asker: HostRef,
+    question: Message,
+) -> Option<SideEffect> {
+    let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
+    let local = host.ports.find(port).filter(|it| it.phase() == Phase::Active);
+    let elsewhere = host.location(port).filter(|it| Some(it.host.id) != host.config.id());
+    match (question, elsewhere) {
+        (question, Some(to)) if local.is_none() && asker.id == header.sender => {
+            Some(SideEffect::Send(to.host, port, question))
+        }
+        (Message::Seek(seek), _) => {
+            let (member, connection) = (seek.member, seek.connection);
+            let view = local.and_then(|it| host.of_port(it).ok());
+            let is_here = view
+                .is_some_and(|it| it.has_connection(member, &connection.key(), seek.transport()));
+            Some(SideEffect::Send(asker, port, Message::Sought { member, connection, is_here }))
+        }
+        (Message::AskHealth { member, .. }, _) => {
+            Some(SideEffect::Balancer(Event::Asked(asker, ObjectRef { id: member, ..port })))
+        }
+        _ => None,
+    }
+}
+
+impl Host {
+    /// Takes the proxy's result of a member's HTTP check with that number.
+    pub fn end_check(
+        &mut self,
+        (member, number): (ObjectRef, u32),
+        has_passed: bool,
+        now: Duration,
+        sink: &mut impl Sink,
+    ) {
+        self.wake(now, sink);
+        self.executor.end_check(member, number, has_passed, sink);
+        self.executor.drain(sink);
+    }
+}
+
+impl Executor {
+    pub fn balancer_event(&mut self, event: Event, sink: &mut dyn Sink) {
+        match event {
+            Event::Poll(pool, key, member) => self.poll_pool(pool, &key, member, sink),
+            Event::Asked(asker, member) => self.answer_health(asker, member, sink),
+            Event::Heard(tenant, health) => {
+                let balancers =
+                    self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());
+                if balancers.is_some_and(|it| it.hear(health, self.now)) {
+                    self.queues.retry_waiting_for(Wait::Member(tenant));
+                }
+            }
+        }
+    }
+
+    fn poll_pool(
+        &mut self,
+        ObjectRef { tenant, id }: ObjectRef,
+        key: &FlowKey,
+        member: Option<Id>,
+        sink: &mut dyn Sink,
+    ) {
+        let balancers = self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());
+        let pool = balancers.and_then(|it| it.pool_mut(id)).filter(|it| it.monitor().is_some());
+        let Some((pool, asker)) = pool.zip(self.config.fleet.me) else { return };
+        if member.is_none() {
+            self.monitors.retry_at(tenant, self.now + ASK_GAP);
+        }
+        for (member, port) in pool.poll(key, member, self.now) {
+            let port = ObjectRef { tenant, id: port };
+            let is_here = self.ports.find(port).is_some_and(|it| it.phase() == Phase::Active);
+            if is_here {
+                self.answer_health(asker, ObjectRef { tenant, id: member }, sink);
+                // The answer has come before the packet that waits for it is held.
+                self.monitors.retry_at(tenant, self.now);
+            } else if let Some(to) = self.view().location(port).filter(|it| it.host.id != asker.id)
+            {
+                self.output.state_message(
+                    &self.config,
+                    to.host,
+                    port,
+                    &Message::AskHealth { asker, member },
+                    sink,
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! The packets of a health check. They come from the VIP. If connections do too, the member's groups must admit that.
+//!
+//! | monitor | the host sends | it passes on | it fails on |
+//! |---|---|---|---|
+//! | TCP | a SYN | a SYN-ACK, which gets a reset | a reset, or silence |
+//! | UDP | an empty datagram, and an ARP probe | the probe's answer alone | an ICMP error, or silence |
+//! | HTTP | the request, by way of its proxy | an expected status | anything else |
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
+
+use meshgate_model::{Balancer, Id, Monitor, ObjectRef};
+use meshgate_wire::packet::{
+    Ethernet, FlowKey, IpHeader, TCP_BYTES, TcpFlags, Transport, protocol,
+};
+use meshgate_wire::proxy::{CLIENT_PORTS, Check};
+
+use crate::{
+    Sink,
+    host::{
+        executor::Executor,
+        sightings,
+        view::{Frame, HostView},
+    },
+    pipeline::BALANCER_PORTS,
+    ports::Phase,
+    time::Millis,
+};
+
+/// How many source ports checks take in turn, from the end of those of connections.
+const PORTS: u32 = 1_000;
+
+/// How long after a sign of life the guest's ICMP error may come. It may have had to resolve the VIP first.
+const ERROR_TIME: Millis = Millis(100);
+
+const TTL: u8 = 64;
+
+/// What a member's check calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Target {
+    pub port: ObjectRef,
+    pub called: SocketAddr,
+    pub vip: IpAddr,
+    balancer: Id,
+    /// That of the packets from the VIP.
+    link: Ethernet,
+}
+
+impl Target {
+    /// `None` unless the member is on this host, and is to be checked.
+    pub fn of<'a>(host: &HostView<'a>, id: ObjectRef) -> Option<(Self, &'a Monitor)> {
+        let tenant = host.config.tenant(id.tenant)?;
+        let balancers = tenant.balancers.as_ref()?;
+        let member = balancers.member(id.id).filter(|it| it.up)?;
+        let port = host.ports.find(ObjectRef { id: member.port?, ..id })?.id();
+        let pool = balancers.pool(member.pool)?;
+        let called = (
+            member.monitor_address.unwrap_or(member.address),
+            member.monitor_port.unwrap_or(member.protocol_port),
+        );
+        let balancer = pool.config.as_ref()?.balancer;
+        let &Balancer { port: own, address: vip, .. } = balancers.balancer(balancer)?;
+        let link =
+            Ethernet::ip(tenant.ports.get(own)?.mac(), tenant.ports.get(port.id)?.mac(), vip);
+        Some((Self { port, called: called.into(), vip, balancer, link }, pool.monitor()?))
+    }
+}
+
+/// A frame without data. A datagram has no use for the flags and the sequence number.
+fn frame(link: Ethernet, key: FlowKey, flags: TcpFlags, sequence: u32) -> Vec<u8> {
+    let FlowKey { source, destination, protocol, .. } = key;
+    let ports = [key.source_port, key.destination_port].map(u16::to_be_bytes);
+    let tcp =
+        [sequence.to_be_bytes(), [0; 4], [(TCP_BYTES as u8 / 4) << 4, flags.0, 0xff, 0xff], [0; 4]];
+    let rest = if protocol == protocol::TCP { tcp.as_flattened() } else { &[0; 4] };
+    let mut frame = link.to_bytes().to_vec();
+    IpHeader { source, destination, protocol, ttl: TTL }
+        .write(&mut frame, &[ports.as_flattened(), rest]);
+    frame
+}
+
+fn source_port(number: u32) -> u16 {
+    BALANCER_PORTS.end + (number % PORTS) as u16
+}
+
+impl Executor {
+    /// Returns whether a connection from the balancer could have come as far. `None` if the port is not active here.
+    pub(super) fn send_probe(
+        &mut self,
+        member: ObjectRef,
+        number: u32,
+        sink: &mut dyn Sink,
+    ) -> Option<bool> {
+        let check = self.monitors.checks.get(&member)?;
+        let (target, protocol) = (check.target, check.monitor.protocol);
+        let local = self.ports.find(target.port).filter(|it| it.phase() == Phase::Active)?;
+        let is_admitted = self.view().of_port(local).is_ok_and(|view| {
+            let balancer =
+                view.tenant.balancers.as_ref().and_then(|it| it.balancer(target.balancer));
+            balancer.is_some_and(|it| {
+                it.keeps_source || view.admits(it, protocol, target.called.port())
+            })
+        });
+        if !is_admitted {
+            return Some(false);
+        }
+        let link = target.link;
+        if let Some(http) = check.monitor.http.as_deref().cloned() {
+            let (
+                Target { port, called, vip: own, .. },
+                Ethernet { source: own_mac, destination: guest_mac, .. },
+            ) = (target, link);
+            let timeout = Duration::from_millis(check.timeout().0);
+            let sent = sink.check_http(Check {
+                member,
+                number,
+                port,
+                called,
+                guest_mac,
+                own,
+                own_mac,
+                http,
+                timeout,
+            });
+            return Some(sent.map_err(|reason| self.output.stats.drops.count(reason)).is_ok());
+        }
+        let (destination, destination_port) = (target.called.ip(), target.called.port());
+        let key = FlowKey {
+            protocol,
+            source: target.vip,
+            source_port: source_port(number),
+            destination,
+            destination_port,
+        };
+        self.output.deliver(target.port, &frame(link, key, TcpFlags::SYN, number), sink);
+        if protocol != protocol::TCP {
+            self.monitors.awaiting_guest.insert((target.port, member.id));
+            sightings::probe(local).inspect(|it| sink.probe_guest(target.port, it));
+        }
+        Some(true)
+    }
+
+    /// Reads a VM's frame for the checks that are under way. Returns whether it is only for them.
+    pub fn take_answer(&mut self, port: ObjectRef, frame: &Frame, sink: &mut dyn Sink) -> bool {
+        self.note_guest(port, frame);
+        let Some((link, meta)) = frame.link.zip(frame.packet().map(|it| it.meta())) else {
+            return false;
+        };
+        let key = meta.quoted.map_or(meta.key, FlowKey::reversed);
+        if key.destination_port < BALANCER_PORTS.end {
+            return false;
+        }
+        let mut is_taken = false;
+        for member in self.monitors.members_at(port, key.destination, key.source_port) {
+            let check = self.monitors.checks.get(&member);
+            let check = check.filter(|it| {
+                (it.monitor.protocol, it.target.called.ip()) == (key.protocol, key.source)
+            });
+            let Some((target, running)) = check.map(|it| (it.target, it.running)) else { continue };
+            if CLIENT_PORTS.contains(&key.destination_port) {
+                // The proxy knows a conversation by its MACs too, and the guest may answer by way of a router.
+                let sent = sink.send_to_proxy(
+                    port,
+                    [&target.link.reversed().to_bytes(), frame.payload()].concat(),
+                );
+                sent.unwrap_or_else(|reason| self.output.stats.drops.count(reason));
+                return true;
+            }
+            match meta.transport {
+                Transport::Tcp(tcp) => {
+                    let is_open = tcp.flags.has(TcpFlags::SYN);
+                    if is_open && !is_taken {
+                        let reset = self::frame(
+                            link.reversed(),
+                            key.reversed(),
+                            TcpFlags::RST,
+                            tcp.acknowledgement,
+                        );
+                        self.output.deliver(port, &reset, sink);
+                    }
+                    self.end_check(member, tcp.acknowledgement.wrapping_sub(1), is_open, sink);
+                }
+                transport => {
+                    let number = running.filter(|&it| source_port(it) == key.destination_port);
+                    number.inspect(|&it| {
+                        self.end_check(member, it, transport == Transport::Udp, sink)
+                    });
+                }
+            }
+            is_taken = true;
+        }
+        is_taken
+    }
+
+    fn note_guest(&mut self, port: ObjectRef, frame: &Frame) {
+        let own = (port, Id(0))..=(port, Id(u64::MAX));
+        let mac = || Some(self.ports.find(port)?.config.as_ref()?.mac);
+        let is_guests = |_: &_| frame.link.map(|it| it.source) == mac();
+        for (_, id) in Vec::from_iter(self.monitors.awaiting_guest.extract_if(own, is_guests)) {
+            let member = ObjectRef { id, ..port };
+            self.monitors.checks.entry(member).and_modify(|it| it.passes_in_silence = true);
+            self.monitors.wake(member, self.now + ERROR_TIME);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The client's host: it chooses a member, and keeps the choice in the flow.
+
+use meshgate_model::Id;
+use meshgate_wire::{
+    packet::{PacketMeta, protocol},
+    tunnel::BetweenHosts,
+};
+
+use super::{groups_of, member, packet_of, path_to, to_vm};
+use crate::{
+    DropReason,
+    balancer::{Service, link_to},
+    conntrack::{Flow, Found, Side},
+    pipeline::{
+        CtState, FollowUp, Plan, Rejection, View, acl,
+        conntrack::{self, Packet},
+        established,
+    },
+};
+
+/// A packet from the VM for that balancer.
+pub fn request<'a>(
+    view: &View<'a>,
+    balancer: Id,
+    meta: &PacketMeta,
+    packet: &Packet,
+    on_tuple: Option<&Found>,
+) -> Result<Plan<'a>, Rejection> {
+    let balancers = view.tenant.balancers.as_ref().ok_or(DropReason::NoListener)?;
+    let service = balancers.service(balancer, &packet.key)?;
+    let found = on_tuple
+        .filter(|it| !packet.reopens(&it.flow) && !chooses_again(service, packet, &it.flow));
+    let (member, ct_state) = match found {
+        Some(found) => {
+            let check =
+                |flow: &Flow| acl::check_with(view, flow, groups_of(view, service.balancer));
+            (found.flow.peer, established::follow(view, packet, found, check)?)
+        }
+        None => open(view, service, packet).map(|flow| (flow.peer, CtState::New(flow)))?,
+    };
+    let port = service.member(member).and_then(|(_, port)| view.tenant.ports.get(port));
+    let follow_up = found.map_or(FollowUp::None, |it| FollowUp::Cut(it.slot));
+    let port = port.ok_or(Rejection { reason: DropReason::FlowCut, follow_up })?;
+    let path = path_to(view, port, link_to(member, &packet.key), meta)?;
+    Ok(Plan { ct_state, path, marks: Some(BetweenHosts::ToMember) })
+}
+
+/// Datagrams leave a member that has failed or gone, and so does a SYN that nobody has answered.
+fn chooses_again(service: Service, packet: &Packet, flow: &Flow) -> bool {
+    let is_bound = flow.protocol() == protocol::TCP && flow.proto.has_answered(Side::Peer);
+    packet.can_open()
+        && !is_bound
+        && (service.member(flow.peer).is_none() || service.pool.is_out(flow.peer))
+}
+
+fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejection> {
+    let flow = conntrack::new_flow(view, packet, Id::default())?;
+    acl::check_with(view, &flow, groups_of(view, service.balancer))?;
+    let follow_up =
+        service.pool.monitor().map_or(FollowUp::None, |_| FollowUp::AskPool(service.pool_id));
+    let peer = service
+        .pool
+        .pick(&packet.key)
+        .ok_or(Rejection { reason: DropReason::NoMember, follow_up })?;
+    Ok(Flow { peer, ..flow })
+}
+
+impl<'a> View<'a> {
+    /// Decides on a member's reply, which the host of the port `source` has translated. If that host `is_stale`,
+    /// it lacks a change that took a permission away.
+    pub fn reply_of_member(
+        &self,
+        source: Id,
+        meta: &PacketMeta,
+        is_stale: bool,
+    ) -> Result<Plan<'a>, Rejection> {
+        let packet = packet_of(self, Side::Peer, meta)?;
+        let key = &packet.key.reversed();
+        let closed =
+            || self.flows.find_closed(self.port_index, (Side::Vm, key), packet.transport, self.now);
+        let found = self.flows.find(self.port_index, key, self.now).or_else(closed);
+        let found = found.ok_or(DropReason::NoFlow)?;
+        let (service, member) = member::named(self, found.flow.peer, key)?;
+        let port =
+            self.tenant.ports.get(source).filter(|it| member.port == Some(source) && it.is_up());
+        let port = port.ok_or(DropReason::FlowCut)?;
+        if is_stale {
+            member::check_rules(self, (service, member, port), (self.id, key))?;
+        }
+        let check = |flow: &Flow| {
+            member::check_route(self, self.port.network, service.balancer)?;
+            acl::check_with(self, flow, groups_of(self, service.balancer))
+        };
+        to_vm(self, established::follow(self, &packet, &found, check)?, None)
+    }
+}

@@ -1,0 +1,326 @@
+//! The member's host: it translates, and takes no segment of a connection that it does not have. So a
+//! chooser that is stale or wrong can lose a packet, but cannot bring it to a second member.
+
+use std::{net::IpAddr, ops::Range};
+
+use meshgate_model::{Balancer, Direction, Id, Member};
+use meshgate_wire::{
+    packet::{Ethernet, FlowKey, PacketMeta, TcpFlags, Transport, protocol},
+    tunnel::BetweenHosts,
+};
+
+use super::{groups_of, leads_to, packet_of, path_to, to_vm};
+use crate::{
+    DropReason,
+    balancer::Service,
+    conntrack::{Flow, Found, NatKind, Side, State},
+    pipeline::{
+        CtState, Plan, Rejection, View,
+        conntrack::{self, Packet, Peer},
+        established, route,
+    },
+    tables::{self, Destination, PortEntry, RemoteEndpoint, RoutePath, Start, unspecified},
+};
+
+/// The ports of the VIP that connections come from. Health checks use those above.
+pub const SOURCE_PORTS: Range<u16> = 1_024..60_000;
+
+/// A new connection tries so many ports, this far apart. Long-lived connections lie side by side.
+const PORT_TRIES: u32 = 128;
+const PORT_STRIDE: u32 = 36_449;
+
+const OUTSIDE: Id = Peer::OUTSIDE.id;
+
+impl<'a> View<'a> {
+    /// Decides on a client's packet for a member on this port. It comes from the port `source`, which may stand
+    /// for the outside. If that port's host `is_stale`, it lacks a change that took a permission away.
+    pub fn request_for_member(
+        &self,
+        (source, member): (Id, Id),
+        meta: &PacketMeta,
+        is_stale: bool,
+    ) -> Result<Plan<'a>, Rejection> {
+        let packet = packet_of(self, Side::Peer, meta)?;
+        let (service, member) = named(self, member, &packet.key)?;
+        if is_stale && source != OUTSIDE {
+            check_client(self, service.balancer, (source, &packet.key))?;
+        }
+        let on_tuple = self.balanced_flow(&packet.key, packet.transport);
+        let own = on_tuple.filter(|it| it.flow.peer == source && serves(member, &it.flow));
+        let ct_state = match own.filter(|it| !packet.reopens(&it.flow)) {
+            Some(found) if !fits(self, &found.flow, packet.transport) => {
+                return Err(DropReason::NoFlow.into());
+            }
+            Some(found) => established::follow(self, &packet, &found, |it| check(self, it))?,
+            None => {
+                let flow = conntrack::new_flow(self, &packet, source)?;
+                check_new(self, (service, member), &flow)?;
+                let translated =
+                    translate(self, (service.balancer, member), &flow, on_tuple.map(|it| it.flow))?;
+                CtState::New(flow.with_nat(NatKind::Balanced, translated))
+            }
+        };
+        let mut plan =
+            to_vm(self, ct_state, Some(self.link_from(service.balancer, member.address)?))?;
+        if source == OUTSIDE {
+            plan.path.mtu = self.tenant.mtu(self.port.network).ok_or(DropReason::AdminDown)?;
+            route::check_fit(meta, &plan.path, meta.key.destination)?;
+        }
+        Ok(plan)
+    }
+
+    /// Whether a member on this port has the connection that a packet from the outside belongs to.
+    pub fn has_connection(&self, member: Id, key: &FlowKey, transport: Transport) -> bool {
+        let found = self.balanced_flow(key, transport).zip(named(self, member, key).ok());
+        found.is_some_and(|(Found { flow, .. }, (_, member))| {
+            flow.peer == OUTSIDE && serves(member, &flow) && fits(self, &flow, transport)
+        })
+    }
+
+    /// Whether this port's groups let a balancer's own address call it.
+    pub fn admits(&self, balancer: &Balancer, protocol: u8, port: u16) -> bool {
+        let remote =
+            RemoteEndpoint { address: balancer.address, groups: groups_of(self, balancer) };
+        let service = tables::Service::new(protocol, port);
+        !self.port.port_security
+            || self.tenant.rules.allow(&self.port.groups, Direction::Ingress, remote, service)
+    }
+
+    /// The Ethernet header with which a balancer's packet comes to an address of this port.
+    pub fn link_from(&self, balancer: &Balancer, address: IpAddr) -> Result<Ethernet, DropReason> {
+        let port = self.tenant.ports.get(balancer.port).ok_or(DropReason::NoRoute)?;
+        Ok(Ethernet::ip(port.mac(), self.port.mac, address))
+    }
+
+    fn balanced_flow(&self, key: &FlowKey, transport: Transport) -> Option<Found> {
+        let closed =
+            || self.flows.find_closed(self.port_index, (Side::Peer, key), transport, self.now);
+        let found = self.flows.find_translated(self.port_index, key, self.now).or_else(closed);
+        found.filter(|it| it.flow.nat == Some(NatKind::Balanced))
+    }
+}
+
+/// A packet from the VM in a balanced flow.
+pub fn reply<'a>(
+    view: &View<'a>,
+    meta: &PacketMeta,
+    packet: &Packet,
+    found: &Found,
+) -> Result<Plan<'a>, Rejection> {
+    let flow = &found.flow;
+    let mut ct_state = established::follow(view, packet, found, |it| check(view, it))?;
+    // The guest may still have another client's connection on this tuple, whose flow is gone. None of its data may
+    // reach this client. A bare ACK must: the client answers that with a reset, which frees the tuple.
+    if let Transport::Tcp(tcp) = packet.transport
+        && !flow.proto.has_answered(Side::Vm)
+        && !flow.is_answered_by(tcp)
+    {
+        if tcp.payload_len > 0 || tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN) {
+            return Err(DropReason::NoFlow.into());
+        }
+        ct_state = CtState::Related(*flow);
+    }
+    let balancer = of_flow(view, flow)?.0.balancer;
+    if flow.peer == OUTSIDE {
+        let router = balancer.floating.ok_or(DropReason::FlowCut)?.router;
+        let path = RoutePath::direct(Destination::Outside { router, snat: false });
+        return Ok(Plan { ct_state, path, marks: None });
+    }
+    let client = view.tenant.ports.get(flow.peer).ok_or(DropReason::NoSuchAddress)?;
+    let path =
+        path_to(view, client, link_to_client(view, balancer, client, flow.original.source), meta)?;
+    Ok(Plan { ct_state, path, marks: Some(BetweenHosts::FromMember) })
+}
+
+fn link_to_client(
+    view: &View,
+    balancer: &Balancer,
+    client: PortEntry,
+    address: IpAddr,
+) -> Ethernet {
+    let ports = &view.tenant.ports;
+    // The address may be in a pair that has a MAC of its own.
+    let pair = ports.resolve(client.network(), address, 0).filter(|it| it.0.id() == client.id());
+    let source = ports.get(balancer.port).map(PortEntry::mac).unwrap_or_default();
+    Ethernet::ip(source, pair.map_or(client.mac(), |it| it.1), address)
+}
+
+/// A member, if it serves the packets that a client sends with this tuple.
+pub fn named<'a>(
+    view: &View<'a>,
+    id: Id,
+    key: &FlowKey,
+) -> Result<(Service<'a>, &'a Member), DropReason> {
+    find(view, key, |service| service.pool.member(id))
+}
+
+fn of_flow<'a>(view: &View<'a>, flow: &Flow) -> Result<(Service<'a>, &'a Member), DropReason> {
+    find(view, &flow.original, |it| it.pool.member_at(flow.reply.source, flow.reply.source_port))
+}
+
+fn find<'a>(
+    view: &View<'a>,
+    key: &FlowKey,
+    member_of: impl Fn(Service<'a>) -> Option<&'a Member>,
+) -> Result<(Service<'a>, &'a Member), DropReason> {
+    let mut reason = DropReason::FlowCut;
+    let balancers = view.tenant.balancers.as_ref().ok_or(reason)?;
+    for (id, _) in balancers.with_address(key.destination) {
+        match balancers.service(id, key).map(|service| (service, member_of(service))) {
+            Ok((service, Some(member))) if member.up => return Ok((service, member)),
+            Ok(_) => {}
+            Err(refusal) => reason = refusal,
+        }
+    }
+    Err(reason)
+}
+
+fn serves(member: &Member, flow: &Flow) -> bool {
+    (flow.reply.source, flow.reply.source_port) == (member.address, member.protocol_port)
+}
+
+fn fits(view: &View, flow: &Flow, transport: Transport) -> bool {
+    let Transport::Tcp(tcp) = transport else { return true };
+    flow.may_be_continued_by(tcp, || view.flows.exact_since(view.port_index))
+}
+
+/// Whether the config still allows a flow.
+fn check(view: &View, flow: &Flow) -> Result<(), DropReason> {
+    check_new(view, of_flow(view, flow)?, flow)
+}
+
+fn check_new(
+    view: &View,
+    (service, member): (Service, &Member),
+    flow: &Flow,
+) -> Result<(), DropReason> {
+    let (balancer, key) = (service.balancer, &flow.original);
+    let me = view.tenant.ports.get(view.id).filter(|_| member.port == Some(view.id));
+    let served = (service, member, me.ok_or(DropReason::FlowCut)?);
+    if flow.peer == OUTSIDE {
+        let floating = balancer.floating.filter(|it| it.public == key.destination);
+        let router = floating.ok_or(DropReason::NotOwner)?.router;
+        if !leads_to(view, Start::Outside(router), balancer) {
+            return Err(DropReason::NoRoute);
+        }
+        // As in `antispoof::check_outside_source`, posing as the tenant must gain nothing.
+        let anyone = FlowKey { source: unspecified(key.source), ..*key };
+        let admits_anyone = || {
+            service.listener.allows(anyone.source)
+                && check_rules(view, served, (OUTSIDE, &anyone)).is_ok()
+        };
+        if view.tenant.routes_inside(router, key.source)
+            || view.tenant.private_ranges.contains(key.source) && !admits_anyone()
+        {
+            return Err(DropReason::InsideSource);
+        }
+    } else if key.destination != balancer.address {
+        return Err(DropReason::NotOwner);
+    }
+    check_rules(view, served, (flow.peer, key))
+}
+
+/// Whether a member sees the client's own address. A VM cannot be called from an address that it has itself.
+fn sees_client(view: &View, balancer: &Balancer, port: Id, (client, key): (Id, &FlowKey)) -> bool {
+    let owner =
+        || view.tenant.ports.with_address(view.tenant.ports.get(port)?.network(), key.source);
+    balancer.keeps_source && client != port && owner().is_none_or(|it| it.id() != port)
+}
+
+/// The ingress rules of a member's port, for a client's port and tuple.
+pub fn check_rules(
+    view: &View,
+    (service, member, port): (Service, &Member, PortEntry),
+    (client, key): (Id, &FlowKey),
+) -> Result<(), DropReason> {
+    let (address, groups) = match sees_client(view, service.balancer, port.id(), (client, key)) {
+        true => (key.source, view.tenant.ports.groups_of(client, key.source)),
+        false => (service.balancer.address, groups_of(view, service.balancer).into()),
+    };
+    let (remote, called) = (
+        RemoteEndpoint { address, groups: &groups },
+        tables::Service::new(key.protocol, member.protocol_port),
+    );
+    let is_allowed = !port.has_port_security()
+        || view.tenant.rules.allow(port.groups(), Direction::Ingress, remote, called);
+    if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
+}
+
+/// Whether a network still has a way to a balancer.
+pub fn check_route(view: &View, network: Id, balancer: &Balancer) -> Result<(), DropReason> {
+    let is_on_it = view.tenant.ports.get(balancer.port).is_some_and(|it| it.network() == network);
+    let mut routers = view.tenant.interfaces.ipv4_on(network);
+    let has_way =
+        is_on_it || routers.any(|it| leads_to(view, Start::Network(network, it.mac), balancer));
+    if has_way { Ok(()) } else { Err(DropReason::NoRoute) }
+}
+
+/// What the client's own host would check, if it were current.
+fn check_client(
+    view: &View,
+    balancer: &Balancer,
+    (client, key): (Id, &FlowKey),
+) -> Result<(), DropReason> {
+    let port = view.tenant.ports.get(client).ok_or(DropReason::UnknownSource)?;
+    view.tenant.mtu(port.network()).filter(|_| port.is_up()).ok_or(DropReason::AdminDown)?;
+    check_route(view, port.network(), balancer)?;
+    let remote = RemoteEndpoint { address: balancer.address, groups: groups_of(view, balancer) };
+    let called = tables::Service::new(key.protocol, key.destination_port);
+    match () {
+        () if !port.has_port_security() => Ok(()),
+        () if !view.tenant.ports.has_address(client, key.source) => Err(DropReason::Spoofed),
+        () if view.tenant.rules.allow(port.groups(), Direction::Egress, remote, called) => Ok(()),
+        () => Err(DropReason::EgressDenied),
+    }
+}
+
+/// The tuple that the member is to see. `replaced` is the flow that had the client's.
+fn translate(
+    view: &View,
+    (balancer, member): (&Balancer, &Member),
+    flow: &Flow,
+    replaced: Option<Flow>,
+) -> Result<FlowKey, DropReason> {
+    let key = FlowKey {
+        destination: member.address,
+        destination_port: member.protocol_port,
+        ..flow.original
+    };
+    let is_live = |it: &Flow| it.state() != State::Closed && !it.proto.is_cut();
+    match replaced {
+        // The guest may have that port in TIME_WAIT, and only the same client's numbers are sure to end that.
+        Some(old) if old.peer == flow.peer && serves(member, &old) => {
+            return Ok(old.translated(Side::Peer));
+        }
+        // Two ports have the client's address, and the first still has its connection.
+        Some(old)
+            if old.peer != flow.peer
+                && key.protocol == protocol::TCP
+                && is_live(&old)
+                && view.tenant.ports.get(old.peer).is_some() =>
+        {
+            return Err(DropReason::TupleTaken);
+        }
+        _ => {}
+    }
+    let user = |key: &FlowKey| view.flows.find(view.port_index, &key.reversed(), view.now);
+    if sees_client(view, balancer, view.id, (flow.peer, &flow.original)) {
+        return if user(&key).is_some_and(|it| is_live(&it.flow)) {
+            Err(DropReason::TupleTaken)
+        } else {
+            Ok(key)
+        };
+    }
+    // The guest may still be sending to another client at a port whose flow was lost.
+    if key.protocol != protocol::TCP && view.now < view.knows_balanced_from {
+        return Err(DropReason::Unconfirmed);
+    }
+    // Ports are taken in turn, so that each stays unused as long as it can.
+    let count = SOURCE_PORTS.len() as u32;
+    let turn = view.flows.balanced_so_far(view.port_index) % count;
+    let ports =
+        (0..PORT_TRIES).map(|n| SOURCE_PORTS.start + ((turn + n * PORT_STRIDE) % count) as u16);
+    let mut keys =
+        ports.map(|source_port| FlowKey { source: balancer.address, source_port, ..key });
+    keys.find(|key| user(key).is_none()).ok_or(DropReason::NatExhausted)
+}

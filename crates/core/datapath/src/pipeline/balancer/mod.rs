@@ -1,0 +1,141 @@
+//! Load balancing. It takes the place of routing, the ACL and NAT for both legs of a balanced connection.
+//!
+//! ```text
+//! request   client > its host (client.rs: choose) or a gateway > the member's host (member.rs: NAT) > member
+//! reply     member > its host (member.rs: NAT) > the client's host (client.rs) or a gateway > client
+//! ```
+//!
+//! Between the two hosts a packet has the client's address and the balancer's. The client's flow is not translated,
+//! and its peer is the *member's* id. The member's flow is [`NatKind::Balanced`], and its peer is the client's port.
+
+mod client;
+mod member;
+
+use std::net::IpAddr;
+
+pub use member::SOURCE_PORTS;
+use meshgate_model::{Balancer, Id, Mac};
+use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
+
+use super::{CtState, Plan, Rejection, View, conntrack::Packet, route};
+use crate::{
+    DropReason,
+    conntrack::{Found, NatKind, Side},
+    tables::{Destination, PortEntry, RouteError, RouteLookup, RoutePath, Start},
+};
+
+/// The decision on a VM's packet, if a balancer has a part in it. `on_tuple` is the flow that has its tuple.
+#[inline]
+pub fn from_vm<'a>(
+    view: &View<'a>,
+    (link, meta): (Ethernet, &PacketMeta),
+    packet: &Packet,
+    on_tuple: Option<&Found>,
+) -> Option<Result<Plan<'a>, Rejection>> {
+    // Such a flow outlasts its balancer, so that its packets never leave untranslated.
+    let is_reply =
+        |it: &&Found| it.flow.nat == Some(NatKind::Balanced) && !packet.reopens(&it.flow);
+    if let Some(found) = on_tuple.filter(is_reply) {
+        return Some(member::reply(view, meta, packet, found));
+    }
+    let start = Start::Network(view.port.network, link.destination);
+    let mut balancers = view.tenant.balancers.as_ref()?.with_address(packet.key.destination);
+    let (id, _) = balancers
+        .find(|(_, it)| it.address == packet.key.destination && leads_to(view, start, it))?;
+    Some(client::request(view, id, meta, packet, on_tuple))
+}
+
+/// The same for a later fragment.
+pub fn fragment_from_vm<'a>(
+    view: &View<'a>,
+    link: Ethernet,
+    meta: &PacketMeta,
+) -> Option<Result<Plan<'a>, Rejection>> {
+    let packet = packet_of(view, Side::Vm, meta).ok()?;
+    let found = view.flows.find(view.port_index, &packet.key, view.now)?;
+    from_vm(view, (link, meta), &packet, Some(&found))
+}
+
+/// Refuses a packet straight from another port, if the VM could not tell it from a balancer's connection.
+#[inline]
+pub fn check_direct(view: &View, meta: &PacketMeta) -> Result<(), DropReason> {
+    if view.tenant.balancers.is_none() {
+        return Ok(());
+    }
+    let packet = Packet::new(Side::Peer, meta)?;
+    let found = view.flows.find(view.port_index, &packet.key.reversed(), view.now);
+    let is_taken =
+        found.is_some_and(|it| it.flow.nat == Some(NatKind::Balanced) && !packet.reopens(&it.flow));
+    if is_taken { Err(DropReason::TupleTaken) } else { Ok(()) }
+}
+
+impl View<'_> {
+    /// The MAC of the balancer that has an address on this port's network.
+    pub fn balancer_mac(&self, address: IpAddr) -> Option<Mac> {
+        let balancers = self.tenant.balancers.as_ref()?.with_address(address);
+        let mut ports = balancers
+            .filter(|it| it.1.address == address)
+            .filter_map(|it| self.tenant.ports.get(it.1.port));
+        ports.find(|port| port.network() == self.port.network).map(PortEntry::mac)
+    }
+}
+
+/// A later fragment gets the ports of its first, and so finds the same flow.
+fn packet_of(view: &View, side: Side, meta: &PacketMeta) -> Result<Packet, DropReason> {
+    let mut packet = Packet::new(side, meta)?;
+    if meta.transport == Transport::LaterFragment {
+        let first = view.fragments.find(view.port_index, side, meta, view.now);
+        (packet.key.source_port, packet.key.destination_port) =
+            first.ok_or(DropReason::OrphanFragment)?.ports;
+    }
+    Ok(packet)
+}
+
+/// Whether a packet for a VIP would come to the balancer's port. Other networks may have the same address.
+fn leads_to(view: &View, start: Start, balancer: &Balancer) -> bool {
+    let (tenant, destination) = (view.tenant, balancer.address);
+    let Some(port) = tenant.ports.get(balancer.port) else { return false };
+    if matches!(start, Start::Network(network, mac) if (network, mac) == (port.network(), port.mac()))
+    {
+        return true;
+    }
+    let (lookup, mut last) = (RouteLookup { start, destination, ttl: u8::MAX }, None);
+    let path = tenant.lookup_route(lookup, &mut |hop| last = Some(hop));
+    let way_out =
+        last.and_then(|hop| tenant.interfaces.connected(hop.router, destination, hop.route?.0));
+    matches!(path, Ok(_) | Err(RouteError::Nobody(_)))
+        && way_out.is_some_and(|it| it.network == port.network())
+}
+
+/// The groups that a balancer's address stands for.
+fn groups_of<'a>(view: &View<'a>, balancer: &Balancer) -> &'a [Id] {
+    view.tenant.ports.get(balancer.port).map_or(&[], PortEntry::groups)
+}
+
+/// The way from this port's VM to the other end's port, whose network may have a smaller MTU.
+fn path_to<'a>(
+    view: &View<'a>,
+    port: PortEntry<'a>,
+    link: Ethernet,
+    meta: &PacketMeta,
+) -> Result<RoutePath<'a>, Rejection> {
+    let mtu =
+        view.tenant.mtu(port.network()).filter(|_| port.is_up()).ok_or(DropReason::AdminDown)?;
+    let mtu = if port.network() == view.port.network { u16::MAX } else { mtu };
+    let path = RoutePath { link: Some(link), mtu, ..RoutePath::direct(Destination::Port(port)) };
+    route::check_fit(meta, &path, meta.key.destination).map(|()| path)
+}
+
+/// The plan to hand a packet to this port's VM.
+fn to_vm<'a>(
+    view: &View<'a>,
+    ct_state: CtState,
+    link: Option<Ethernet>,
+) -> Result<Plan<'a>, Rejection> {
+    let me = view.tenant.ports.get(view.id).ok_or(DropReason::NotHere)?;
+    Ok(Plan {
+        ct_state,
+        path: RoutePath { link, ..RoutePath::direct(Destination::Port(me)) },
+        marks: None,
+    })
+}

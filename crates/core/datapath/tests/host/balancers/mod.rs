@@ -1,0 +1,296 @@
+//! Load balancers: who gets a connection, and what ends one.
+
+mod chaos;
+mod monitors;
+
+use std::collections::BTreeMap;
+
+use meshgate_datapath::DropReason;
+use meshgate_model::{Balancer, Id, Listener, Member, Object, ObjectRef, Pool, TenantId};
+
+use crate::world::*;
+
+const VIP: &str = "10.0.0.100:80";
+const PUBLIC: &str = "198.19.0.1:80";
+
+/// A balancer whose listeners for TCP and UDP share one pool, and a client on another subnet and the last host.
+struct Site {
+    world: World,
+    balancer: Id,
+    listeners: [Id; 2],
+    pool: Id,
+    client: ObjectRef,
+    members: Vec<(Id, ObjectRef)>,
+}
+
+impl Site {
+    /// The members take turns on the other hosts.
+    fn new(keeps_source: bool, members: usize) -> Self {
+        let mut world = World::new();
+        let client = world.vm(HOSTS - 1, "10.0.2.5");
+        let (balancer, listeners, pool) = world.edit(|cloud| {
+            let port = cloud.boot(0, 0, "10.0.0.100");
+            cloud.runs_on.remove(&port);
+            cloud.rebound.remove(&port);
+            (cloud.port(port).binding, cloud.detail(port).ranges) = (None, Vec::new());
+            cloud.float(port, "198.19.0.1");
+            let floating = cloud.detail(port).floating[0];
+            let balancer = Balancer {
+                port: port.id,
+                address: floating.private,
+                up: true,
+                keeps_source,
+                floating: Some(floating),
+                ..Default::default()
+            };
+            let balancer = cloud.add(0, Object::Balancer(balancer));
+            let pool =
+                cloud.add(0, Object::Pool(Pool { balancer, up: true, ..Default::default() }));
+            let listener = |protocol| Listener {
+                balancer,
+                protocol,
+                protocol_port: 80,
+                pool: Some(pool),
+                up: true,
+                ..Default::default()
+            };
+            (balancer, [6, 17].map(|it| cloud.add(0, Object::Listener(listener(it)))), pool)
+        });
+        let mut site = Self { world, balancer, listeners, pool, client, members: Vec::new() };
+        (0..members).for_each(|_| site.add_member());
+        site
+    }
+
+    fn add_member(&mut self) {
+        let (count, pool) = (self.members.len(), self.pool);
+        let member = self.world.edit(|cloud| {
+            let vm = cloud.boot(
+                0,
+                count % (HOSTS - 1),
+                &format!("10.0.{}.{}", count % 2, 101 + count / 2),
+            );
+            let (address, block) =
+                (cloud.address(vm).into(), count as u16 / u16::from(Member::BLOCK));
+            let member = Member {
+                pool,
+                address,
+                protocol_port: 8080,
+                port: Some(vm.id),
+                block,
+                ..Default::default()
+            };
+            (cloud.add(0, Object::Member(member)), vm)
+        });
+        self.members.push(member);
+    }
+
+    fn edit(&mut self, id: Id, edit: impl FnOnce(&mut Object)) {
+        self.world.edit(|cloud| edit(cloud.objects(TenantId(1)).get_mut(&id).unwrap()));
+    }
+
+    fn edit_member(&mut self, at: usize, edit: impl FnOnce(&mut Member)) {
+        self.edit(self.members[at].0, |it| {
+            if let Object::Member(it) = it {
+                edit(it)
+            }
+        });
+    }
+
+    fn callers(&self) -> [(Party, &'static str); 2] {
+        [(self.client.into(), VIP), (Party::Outside, PUBLIC)]
+    }
+
+    /// So many of TCP and of UDP, from the client and from the outside.
+    fn connect_all(&mut self, count: usize) -> Vec<Connection> {
+        let calls = self
+            .callers()
+            .into_iter()
+            .flat_map(|it| [(it, TCP), (it, UDP)])
+            .cycle()
+            .take(4 * count);
+        calls
+            .map(|((from, to), protocol)| self.world.connect(from, to, protocol).unwrap())
+            .collect()
+    }
+
+    /// How many of those each member gets.
+    fn shares(&mut self, count: usize) -> Vec<usize> {
+        let all = self.connect_all(count);
+        self.members
+            .iter()
+            .map(|it| all.iter().filter(|c| c.server == it.1.into()).count())
+            .collect()
+    }
+}
+
+#[test]
+fn members_share_new_connections_by_weight_and_a_backup_waits_its_turn() {
+    let mut site = Site::new(false, 3);
+    site.edit_member(0, |it| it.weight = 3);
+    site.edit_member(2, |it| it.is_backup = true);
+    assert!(matches!(site.shares(100)[..], [270..=330, 70..=130, 0]));
+
+    let open = site.connect_all(5);
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight = 0));
+    assert_eq!(site.shares(5), [0, 0, 20]);
+    assert!(open.iter().all(|it| site.world.works(it)), "a draining member keeps what it has");
+}
+
+#[test]
+fn persistence_keeps_an_address_with_its_member_while_others_leave() {
+    let mut site = Site::new(false, 8);
+    site.edit(site.pool, |it| {
+        if let Object::Pool(it) = it {
+            it.by_source = true
+        }
+    });
+    let first = site.shares(5);
+    assert!(first.iter().all(|it| it % 10 == 0), "{first:?}");
+    for at in (0..8).filter(|&at| first[at] == 0) {
+        site.edit_member(at, |it| it.up = false);
+        assert_eq!(site.shares(5), first);
+    }
+}
+
+#[test]
+fn a_gateway_finds_anothers_connections_after_the_pool_has_grown() {
+    let mut site = Site::new(false, 10);
+    let open =
+        Vec::from_iter((0..200).map(|_| site.world.connect(Party::Outside, PUBLIC, TCP).unwrap()));
+    (0..100).for_each(|_| site.add_member());
+    site.world.gateways[1].is_dead = true;
+    assert!(open.iter().all(|it| site.world.client_speaks(it)));
+    let asked = |site: &Site| site.world.gateways[0].counters().counters["members_asked"];
+    let first = asked(&site);
+    assert!(first < 5 * 200, "{first} questions");
+    assert!(open.iter().all(|it| site.world.client_speaks(it)));
+    assert_eq!(asked(&site), first, "it asks once for each connection");
+}
+
+#[test]
+fn a_segment_goes_past_a_member_that_has_an_earlier_connection_with_its_tuple() {
+    let mut site = Site::new(false, 2);
+    site.edit_member(1, |it| it.weight = 0);
+    let old = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+    let swap = |site: &mut Site| (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    swap(&mut site);
+    (site.world.last_port, site.world.first_number) = (site.world.last_port - 1, 1 << 30);
+    let mut new = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+    assert_eq!((new.request.from, new.server), (old.request.from, site.members[1].1.into()));
+    swap(&mut site);
+    site.world.gateways[1].is_dead = true;
+    new.request.kind = Kind::tcp("A", (1 << 30) + 110, 510);
+    assert!(site.world.client_speaks(&new));
+}
+
+#[test]
+fn a_member_that_has_lost_its_flows_sends_no_client_anothers_data() {
+    let mut site = Site::new(false, 1);
+    let [stream, datagrams] =
+        [TCP, UDP].map(|it| site.world.connect(Party::Outside, PUBLIC, it).unwrap());
+    site.world.restart(0, Disk::Empty);
+    site.world.wait(2_000);
+    assert!(site.world.is_dead(&stream) && site.world.is_dead(&datagrams));
+
+    let syn = site.world.packet(site.client, VIP, Kind::tcp("S", 1 << 30, 0));
+    let (_, seen) = site.world.send(site.client, &syn).unwrap();
+    assert_eq!(seen.from, stream.response.to, "the new connection has the old one's port");
+    let challenge = Packet { data: Vec::new(), ..stream.response.clone() };
+    assert_eq!(site.world.send(stream.server, &challenge).unwrap().0, site.client.into());
+    assert_eq!(site.world.send(stream.server, &stream.response), None);
+
+    assert!(site.world.connect(site.client, VIP, UDP).is_none());
+    site.world.wait(194_000);
+    assert!(site.world.connect(site.client, VIP, UDP).is_some());
+}
+
+#[test]
+fn what_a_tenant_forbids_ends_open_connections_while_either_end_is_current() {
+    type Change = fn(&mut Site);
+    fn delete(site: &mut Site, id: Id) {
+        site.world.edit(|cloud| cloud.delete(id));
+    }
+    let changes: BTreeMap<&str, Change> = BTreeMap::from([
+        ("the member's rule", (|site| delete(site, Cloud::INGRESS)) as Change),
+        ("the member", |site| delete(site, site.members[0].0)),
+        ("the balancer", |site| delete(site, site.balancer)),
+        ("the member's state", |site| site.edit_member(0, |it| it.up = false)),
+        ("allowed_cidrs", |site| {
+            for id in site.listeners {
+                site.edit(id, |it| {
+                    if let Object::Listener(it) = it {
+                        it.allowed = vec![net("192.0.2.0/24")]
+                    }
+                });
+            }
+        }),
+    ]);
+    for (case, change) in changes {
+        for (keeps_source, is_member_stale) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let mut site = Site::new(keeps_source, 1);
+            let open = site.connect_all(1);
+            site.world.cut(if is_member_stale { 0 } else { HOSTS - 1 }, true);
+            site.world.gateways.iter_mut().for_each(|it| it.is_cut = !is_member_stale);
+            change(&mut site);
+            let revoked = [(TenantId(1), site.world.cloud.tenants[&TenantId(1)].0)];
+            site.world.gateways.iter_mut().for_each(|it| it.gateway.learn_revocations(&revoked));
+            for connection in &open {
+                let is_cut = !site.world.server_speaks(connection)
+                    && (is_member_stale || site.world.is_dead(connection));
+                assert!(is_cut, "{case}, {is_member_stale}, {connection:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_stale_client_is_held_to_its_present_egress_rules() {
+    let mut site = Site::new(false, 1);
+    site.world.cut(HOSTS - 1, true);
+    site.world.edit(|cloud| cloud.delete(Cloud::EGRESS));
+    assert!(site.world.connect(site.client, VIP, TCP).is_none());
+    assert_eq!(site.world.drops(DropReason::EgressDenied), 1);
+}
+
+#[test]
+fn a_vip_answers_neither_another_tenant_nor_the_outside_posing_as_its_own() {
+    let mut site = Site::new(false, 1);
+    let stranger = site.world.edit(|cloud| cloud.boot(1, 0, "10.0.0.7"));
+    assert!(site.world.connect(stranger, VIP, TCP).is_none());
+    assert!(site.world.connect(stranger, PUBLIC, TCP).is_some());
+    let posing = Packet::new("10.0.2.5:1".parse().unwrap(), PUBLIC.parse().unwrap(), Kind::Udp);
+    assert_eq!(site.world.send(Party::Outside, &posing), None);
+    assert_eq!(site.world.drops(DropReason::InsideSource), 1);
+}
+
+#[test]
+fn icmp_errors_are_translated_both_ways_through_any_gateway() {
+    let mut site = Site::new(false, 3);
+    let open = site.connect_all(2);
+    for it in &open {
+        let seen = it.response.reply(it.request.kind.clone());
+        let (to, error) = site.world.send(it.server, &seen.refusal()).unwrap();
+        assert!(
+            matches!(error.kind, Kind::Error(_, quoted) if (to, quoted.to) == (it.client, it.request.to))
+        );
+    }
+    site.world.gateways[1].is_dead = true;
+    for it in &open {
+        let seen = it.request.reply(it.response.kind.clone());
+        let (to, error) = site.world.send(it.client, &seen.refusal()).unwrap();
+        assert!(
+            matches!(error.kind, Kind::Error(_, quoted) if (to, quoted.to) == (it.server, it.response.to))
+        );
+    }
+}
+
+#[test]
+fn a_direct_call_cannot_take_the_tuple_of_a_balanced_connection() {
+    let mut site = Site::new(true, 1);
+    let open = site.world.connect(site.client, VIP, TCP).unwrap();
+    let direct = Packet::new(open.request.from, open.response.from, Kind::tcp("S", 1 << 30, 0));
+    assert_eq!(site.world.send(site.client, &direct), None);
+    assert!(site.world.works(&open));
+}

@@ -1,0 +1,132 @@
+//! Health checks, and the leases that choosers go by.
+
+use std::collections::BTreeSet;
+
+use meshgate_model::Monitor;
+
+use super::*;
+
+/// A TCP monitor checks every second. Two failures take a member out, and one success brings it back.
+struct Monitored {
+    site: Site,
+    /// The members whose port is closed.
+    closed: BTreeSet<usize>,
+}
+
+impl Monitored {
+    fn new(members: usize, closed: impl IntoIterator<Item = usize>) -> Self {
+        let mut site = Site::new(false, members);
+        site.world.diverts =
+            |to, frame| to != Party::Outside && frame[34..36] >= 60_000_u16.to_be_bytes()[..];
+        let monitor = Monitor {
+            pool: site.pool,
+            up: true,
+            protocol: 6,
+            delay_s: 1,
+            timeout_s: 1,
+            rise: 1,
+            fall: 2,
+            ..Default::default()
+        };
+        site.world.edit(|cloud| cloud.add(0, Object::Monitor(monitor)));
+        site.world.store_down = true;
+        let mut monitored = Self { site, closed: closed.into_iter().collect() };
+        monitored.wait(100);
+        monitored
+    }
+
+    /// The guests answer their checks meanwhile.
+    fn wait(&mut self, millis: u64) {
+        let Site { world, members, .. } = &mut self.site;
+        for _ in 0..millis / 10 {
+            world.wait(10);
+            world
+                .gateways
+                .iter_mut()
+                .for_each(|it| it.gateway.on_timer(world.now, &mut it.outputs));
+            for (to, frame) in std::mem::take(&mut world.diverted) {
+                let check = Packet::parse([&frame[14..]]);
+                let is_closed = self.closed.iter().any(|&at| to == members[at].1.into());
+                if let Kind::Tcp(flags, sequence, _) = &check.kind
+                    && flags == "S"
+                {
+                    let answer =
+                        Kind::tcp(if is_closed { "AR" } else { "SA" }, 7, sequence.wrapping_add(1));
+                    world.inject(to, &check.reply(answer).bytes());
+                }
+            }
+            world.settle();
+        }
+    }
+
+    /// Each caller sends so many SYNs. Gives how many each member gets within that time.
+    fn syns(&mut self, count: usize, millis: u64) -> Vec<usize> {
+        self.site.world.arrived.clear();
+        for (from, to) in self.site.callers().repeat(count) {
+            let syn = self.site.world.packet(from, to, Kind::tcp("S", 1, 0));
+            self.site.world.inject(from, &syn.bytes());
+            self.site.world.settle();
+        }
+        self.wait(millis);
+        let Site { world, members, .. } = &self.site;
+        members
+            .iter()
+            .map(|it| world.arrived.iter().filter(|(to, ..)| *to == it.1.into()).count())
+            .collect()
+    }
+}
+
+#[test]
+fn a_failed_member_gets_no_connection_after_its_monitors_time_and_comes_back() {
+    let mut it = Monitored::new(2, []);
+    assert!(!it.syns(10, 0).contains(&0));
+    it.closed.insert(0);
+    (0..21).for_each(|_| _ = it.syns(2, 100));
+    assert_eq!(it.syns(10, 0), [0, 20]);
+    it.closed.clear();
+    it.wait(1_200);
+    assert!(!it.syns(10, 0).contains(&0));
+}
+
+#[test]
+fn a_dead_host_costs_a_quiet_chooser_a_short_wait_and_a_busy_one_none() {
+    for is_busy in [false, true] {
+        let mut it = Monitored::new(2, []);
+        it.syns(10, 0);
+        it.site.world.hosts[0].host = None;
+        (0..21).for_each(|_| _ = it.syns(if is_busy { 5 } else { 0 }, 100));
+        assert_eq!(it.syns(10, if is_busy { 0 } else { 250 }), [0, 20], "{is_busy}");
+    }
+}
+
+#[test]
+fn a_first_connection_finds_the_one_healthy_member_of_a_hundred() {
+    let mut it = Monitored::new(100, (0..100).filter(|&at| at != 77));
+    assert_eq!(it.syns(1, 0)[77], 2);
+}
+
+#[test]
+fn an_idle_pool_sends_nothing_between_agents() {
+    let mut it = Monitored::new(3, []);
+    it.syns(5, 3_000);
+    it.site.world.capture.clear();
+    it.wait(5_000);
+    assert!(
+        it.site.world.capture.iter().all(|it| it.open().0.tenant == TenantId::FLEET)
+            && it.site.world.count("health_checks") >= 3 * 8
+    );
+}
+
+#[test]
+fn a_member_is_checked_afresh_after_a_restart_and_on_its_new_host() {
+    let mut it = Monitored::new(1, []);
+    it.site.world.store_down = false;
+    it.site.world.restart(0, Disk::Kept);
+    assert_eq!(it.syns(1, 20), [2]);
+    it.site.world.move_to(it.site.members[0].1, HOSTS - 1);
+    it.wait(3_000);
+    assert_eq!(it.syns(1, 20), [2]);
+    it.closed.insert(0);
+    it.wait(2_200);
+    assert_eq!(it.syns(1, 20), [0]);
+}

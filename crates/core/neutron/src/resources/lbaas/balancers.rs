@@ -1,0 +1,227 @@
+//! Load balancers themselves.
+
+use meshgate_model::{self as model, FixedIp, Format, Id};
+use serde_json::{Map, Value, json};
+
+use super::{
+    assign_up, children, create_parts, listeners::LISTENERS, pools::POOLS, references,
+    require_unused, status, unsupported, word,
+};
+use crate::{
+    Caller, Edit, Error, Request, Response,
+    http::{Field, Fields, Method, Result},
+    resources::{
+        Call, Collection, View,
+        action::{Action, Arguments, Class, Run},
+        ports::PORTS,
+        subnets::SUBNETS,
+    },
+    state::{Common, Kind, Port, Subnet, lbaas::Balancer},
+};
+
+/// Each name, what it means, and whether members see the client's address. The first is the default.
+pub const PROVIDERS: [(&str, &str, bool); 3] = [
+    ("amphora", "Members see the load balancer's address.", false),
+    ("octavia", "Another name for amphora.", false),
+    ("ovn", "Members see the client's address.", true),
+];
+
+/// The `device_owner` of a VIP's port.
+const OWNER: &str = "Octavia";
+
+const NO_APPLIANCE: &str =
+    "A load balancer has no machine of its own: every host and gateway carries it";
+
+pub static BALANCERS: Collection = Collection {
+    kind: Kind::Balancer,
+    path: "lbaas/loadbalancers",
+    plural: "loadbalancers",
+    singular: "loadbalancer",
+    title: "Load Balancer",
+    missing: "NotFound",
+    fixed: &[
+        "vip_address",
+        "vip_port_id",
+        "vip_subnet_id",
+        "vip_network_id",
+        "additional_vips",
+        "provider",
+        "flavor_id",
+        "availability_zone",
+        "listeners",
+        "pools",
+    ],
+    editable: &["name", "tags", "admin_state_up", "vip_qos_policy_id", "vip_sg_ids"],
+    computed: &["provisioning_status", "operating_status"],
+    parent: Some("vip_subnet_id"),
+    embeds: &[Kind::Listener, Kind::Pool],
+    actions: &[
+        Action::new(Method::Delete, "", Run::Write(delete_all))
+            .if_flagged("cascade")
+            .class(Class::FarReaching),
+        Action::new(Method::Get, "status", Run::Show(status::tree)),
+        Action::new(Method::Get, "statuses", Run::Show(status::tree)),
+        Action::new(Method::Get, "stats", Run::Show(status::statistics)),
+        Action::new(
+            Method::Put,
+            "failover",
+            Run::Write(|_, _, _| Err(unsupported("failover", NO_APPLIANCE))),
+        )
+        .ignoring_body(),
+    ],
+    extensions: &[],
+    since: Format::THIRD,
+    nested: None,
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
+    require_unused(fields, &["flavor_id", "availability_zone"], NO_APPLIANCE)?;
+    require_unused(fields, &["additional_vips"], "Make a load balancer for each address")?;
+    let names = PROVIDERS.map(|it| it.0);
+    let provider =
+        fields.filled("provider").map_or(Ok(names[0].into()), |it| word(it, &names, (&[], "")))?;
+    let keeps_source = PROVIDERS.iter().any(|it| it.0 == provider && it.2);
+
+    let given = fields.filled("vip_port_id").map(|it| PORTS.named_by(edit, it)).transpose()?;
+    let port_id = given.map_or_else(|| create_port(edit, id, call), Ok)?;
+    let mut port: Port = edit.copy(port_id)?;
+    if !port.device_id.is_empty()
+        || port.has_any_binding()
+        || !children(edit, port_id, Kind::Balancer).is_empty()
+    {
+        return Err(Error::conflict(
+            "PortInUse",
+            format!("Port {} is in use.", edit.uuid(port_id)),
+        ));
+    }
+    let FixedIp { subnet, address } = choose_address(edit, &port, fields)?;
+    (port.device_owner, port.device_id) = (OWNER.into(), format!("lb-{}", edit.uuid(id)));
+    edit.put(port_id, port);
+
+    let object =
+        model::Balancer { port: port_id, address, up: true, keeps_source, ..Default::default() };
+    edit.put(
+        id,
+        Balancer {
+            common,
+            object,
+            subnet,
+            provider,
+            owns_port: given.is_none(),
+            ..Default::default()
+        },
+    );
+    super::ports::follow_vip(edit, port_id)?;
+    update(edit, id, call)?;
+    create_parts(edit, &POOLS, id, call)?;
+    create_parts(edit, &LISTENERS, id, call)
+}
+
+fn create_port(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<Id> {
+    let value = |name| call.fields.filled(name).map(|it| it.value.clone());
+    let network_of = |subnet: Field<'_>| {
+        let text = Collection::uuid_text(subnet)?;
+        let owner = edit.owner_of(text);
+        let id = SUBNETS.find_for(call.caller, &owner, text, crate::access::Operation::See)?;
+        Ok::<_, Error>(json!(owner.get::<Subnet>(id).map(|it| owner.uuid(it.object.network))))
+    };
+    let network = value("vip_network_id").or(call
+        .fields
+        .filled("vip_subnet_id")
+        .map(network_of)
+        .transpose()?);
+    let network = network.ok_or_else(|| {
+        Error::bad_request("VIP must contain one of: vip_port_id, vip_network_id, vip_subnet_id.")
+    })?;
+    let wish = [("subnet_id", "vip_subnet_id"), ("ip_address", "vip_address")];
+    let wish: Map<_, _> =
+        wish.into_iter().filter_map(|(key, name)| Some((key.into(), value(name)?))).collect();
+    let name = json!(format!("octavia-lb-{}", edit.uuid(id)));
+    let mut body = Map::from_iter([
+        ("network_id".into(), network),
+        ("name".into(), name),
+        ("security_groups".into(), json!([])),
+    ]);
+    body.extend((!wish.is_empty()).then(|| ("fixed_ips".into(), json!([wish]))));
+    Request::create(edit, &PORTS, Call { fields: Fields::new(&body), under: None, ..call })
+}
+
+/// As in Octavia, a port that has both families gives its IPv4 address.
+fn choose_address(edit: &Edit<'_>, port: &Port, fields: Fields<'_>) -> Result<FixedIp> {
+    let address = fields.filled("vip_address").map(Field::address).transpose()?;
+    let subnet = fields.filled("vip_subnet_id").map(|it| SUBNETS.named_by(edit, it)).transpose()?;
+    let fits = |ip: &&FixedIp| {
+        address.is_none_or(|it| it == ip.address) && subnet.is_none_or(|it| it == ip.subnet)
+    };
+    match port.object.fixed_ips.iter().filter(fits).min_by_key(|ip| ip.address.is_ipv6()) {
+        Some(ip) if ip.address.is_ipv6() => Err(unsupported("an IPv6 VIP", "Use an IPv4 subnet")),
+        Some(&ip) => Ok(ip),
+        None => Err(Error::senseless(
+            "loadbalancer",
+            "The VIP's port has no such address. Its network needs a subnet",
+        )),
+    }
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    require_unused(call.fields, &["vip_qos_policy_id"], "Meshgate has no QoS")?;
+    require_unused(call.fields, &["vip_sg_ids"], "Use the listeners' allowed_cidrs")?;
+    let mut balancer: Balancer = edit.copy(id)?;
+    assign_up(call.fields, &mut balancer.object.up)?;
+    edit.put(id, balancer);
+    Ok(())
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    if [Kind::Listener, Kind::Pool].iter().any(|&kind| !children(edit, id, kind).is_empty()) {
+        let message = format!(
+            "Cannot delete Load Balancer {} with children. Delete them first, or use cascade.",
+            edit.uuid(id)
+        );
+        return Err(Error::bad_request(message));
+    }
+    let Balancer { object, owns_port, .. } = edit.copy(id)?;
+    edit.remove(id);
+    if owns_port {
+        return (PORTS.delete)(edit, object.port, caller);
+    }
+    let port: Port = edit.copy(object.port)?;
+    edit.put(object.port, Port { device_id: String::new(), device_owner: String::new(), ..port });
+    Ok(())
+}
+
+fn delete_all(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Response> {
+    for of in [&LISTENERS, &POOLS] {
+        children(edit, id, of.kind)
+            .into_iter()
+            .try_for_each(|it| (of.delete)(edit, it, given.caller))?;
+    }
+    delete(edit, id, given.caller).map(|()| Response::empty(204))
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    let tenant = view.tenant;
+    let Balancer { object, subnet, provider, .. } = tenant.get(id)?;
+    Some(json!({
+        "additional_vips": [],
+        "admin_state_up": object.up,
+        "availability_zone": null,
+        "flavor_id": null,
+        "listeners": references(view, children(tenant, id, Kind::Listener)),
+        "operating_status": status::of_balancer(view, id),
+        "pools": references(view, children(tenant, id, Kind::Pool)),
+        "provider": provider,
+        "provisioning_status": status::ACTIVE,
+        "vip_address": object.address,
+        "vip_network_id": tenant.uuid(tenant.get::<Port>(object.port)?.object.network),
+        "vip_port_id": tenant.uuid(object.port),
+        "vip_qos_policy_id": null,
+        "vip_sg_ids": [],
+        "vip_subnet_id": tenant.uuid(*subnet),
+    }))
+}

@@ -1,0 +1,265 @@
+//! Members, one at a time and in a batch.
+
+use std::{collections::BTreeSet, net::IpAddr};
+
+use meshgate_model::{self as model, FixedIp, Format, Id};
+use serde_json::{Value, json};
+
+use super::{
+    MAX_PARTS, assign_or, assign_up, children, parts, ports, require_unused, status, unsupported,
+};
+use crate::{
+    Caller, Edit, Error, Request, Response, Tenant,
+    http::{Field, Fields, Result},
+    resources::{Call, Collection, Nested, View, action::Arguments, subnets::SUBNETS},
+    state::{
+        Common, Key, Kind, Port, Subnet,
+        lbaas::{Balancer, Member, MemberPool},
+    },
+};
+
+pub static MEMBERS: Collection = Collection {
+    kind: Kind::Member,
+    path: "members",
+    plural: "members",
+    singular: "member",
+    title: "Member",
+    missing: "NotFound",
+    fixed: &["address", "protocol_port", "subnet_id", "request_sriov"],
+    editable: &[
+        "name",
+        "tags",
+        "admin_state_up",
+        "weight",
+        "backup",
+        "monitor_address",
+        "monitor_port",
+    ],
+    computed: &["provisioning_status", "operating_status"],
+    parent: None,
+    embeds: &[],
+    actions: &[],
+    extensions: &[],
+    since: Format::THIRD,
+    nested: Some(Nested {
+        under: Kind::Pool,
+        parent_of: |tenant, id| Some(tenant.get::<Member>(id)?.object.pool),
+    }),
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+fn read_address(field: Field<'_>) -> Result<IpAddr> {
+    field.str()?.parse().map_err(|_| field.is_not("a valid IP address"))
+}
+
+fn read_endpoint(fields: Fields<'_>) -> Result<(IpAddr, u16)> {
+    Ok((
+        read_address(fields.require("address")?)?,
+        fields.require("protocol_port")?.integer_in(1..=u16::MAX)?,
+    ))
+}
+
+fn duplicate((address, port): (IpAddr, u16)) -> Error {
+    let message = format!(
+        "Duplicate member with ip {address} and protocol_port {port} is already in this pool."
+    );
+    Error::conflict("DuplicateMemberEntry", message)
+}
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    require_unused(call.fields, &["request_sriov"], "Meshgate has no SR-IOV")?;
+    let (pool_id, (address, protocol_port)) =
+        (call.under.ok_or_else(Error::no_such_path)?, read_endpoint(call.fields)?);
+    if edit.ids(Key::MemberIn(pool_id, address, protocol_port)).next().is_some() {
+        return Err(duplicate((address, protocol_port)));
+    }
+    let mut pool: MemberPool = edit.copy(pool_id)?;
+    let named_subnet =
+        call.fields.filled("subnet_id").map(|it| SUBNETS.named_by(edit, it)).transpose()?;
+    let subnet = find_subnet(edit, &edit.copy(pool.object.balancer)?, named_subnet, address)?;
+
+    let sizes = &mut pool.block_sizes;
+    let block = sizes.iter().position(|&size| size < model::Member::BLOCK).unwrap_or(sizes.len());
+    if block * usize::from(model::Member::BLOCK) >= MAX_PARTS {
+        return Err(Error::conflict(
+            "OverQuota",
+            format!("No pool can have over {MAX_PARTS} members."),
+        ));
+    }
+    sizes.resize(sizes.len().max(block + 1), 0);
+    sizes[block] += 1;
+    edit.put(pool_id, pool);
+
+    let object = model::Member {
+        pool: pool_id,
+        address,
+        protocol_port,
+        block: block as u16,
+        ..Default::default()
+    };
+    edit.put(id, Member { common, object, named_subnet, subnet, ..Default::default() });
+    ports::resolve(edit, id)?;
+    update(edit, id, call)
+}
+
+/// The subnet that has a member's address. One that is set aside for documentation needs none: no provider reaches it.
+fn find_subnet(
+    tenant: &Tenant,
+    balancer: &Balancer,
+    named: Option<Id>,
+    address: IpAddr,
+) -> Result<Option<Id>> {
+    let has_it =
+        |id: &Id| tenant.get::<Subnet>(*id).is_some_and(|it| it.object.cidr.contains(&address));
+    let starts = || named.into_iter().chain([balancer.subnet]);
+    let mut routers = starts().flat_map(|it| tenant.routers_on(it));
+    let found = starts()
+        .find(has_it)
+        .or_else(|| routers.find_map(|it| Some(tenant.connected_subnet(it.0, address.into())?.0)));
+    let Some((id, subnet)) = found.and_then(|id| Some((id, &tenant.get::<Subnet>(id)?.object)))
+    else {
+        let why = "A member must be a port's fixed IP, on its subnet_id, on the VIP's subnet, or on another subnet of their routers";
+        return if is_for_documents(address) {
+            Ok(None)
+        } else {
+            Err(unsupported(format_args!("the member {address}"), why))
+        };
+    };
+    let vip = balancer.object.address;
+    let owner = ports::owner(tenant, FixedIp { subnet: id, address });
+    let why = match () {
+        () if vip.is_ipv4() != address.is_ipv4() => "It must be of the same IP version as the VIP",
+        () if owner.is_some_and(|port| !children(tenant, port, Kind::Balancer).is_empty()) => {
+            "It is a load balancer's VIP"
+        }
+        () if id == balancer.subnet => return Ok(Some(id)),
+        () if subnet.cidr.contains(&vip) => "Its subnet overlaps the VIP's",
+        () if subnet.gateway.is_none() && subnet.host_routes.is_empty() => {
+            "Its subnet has no route back to the VIP"
+        }
+        () => return Ok(Some(id)),
+    };
+    Err(unsupported(format_args!("the member {address}"), why))
+}
+
+/// RFC 5737 and RFC 3849.
+fn is_for_documents(address: IpAddr) -> bool {
+    match address {
+        IpAddr::V4(address) => address.is_documentation(),
+        IpAddr::V6(address) => address.segments()[..2] == [0x2001, 0xdb8],
+    }
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    let (fields, mut member) = (call.fields, edit.copy::<Member>(id)?);
+    let object = &mut member.object;
+    assign_up(fields, &mut object.up)?;
+    assign_or(fields, "weight", (&mut object.weight, 1), |it| it.integer_in(0..=256))?;
+    assign_or(fields, "backup", (&mut object.is_backup, false), Field::boolean)?;
+    assign_or(fields, "monitor_port", (&mut object.monitor_port, None), |it| {
+        it.integer_in(1..=u16::MAX).map(Some)
+    })?;
+    let port = object.port.and_then(|port| edit.get::<Port>(port));
+    assign_or(fields, "monitor_address", (&mut object.monitor_address, None), |field| {
+        let address = read_address(field)?;
+        match port.is_none_or(|it| it.object.fixed_ips.iter().any(|ip| ip.address == address)) {
+            true => Ok(Some(address)),
+            false => Err(unsupported(
+                format_args!("the monitor_address {address}"),
+                "It must be a fixed IP of the member's own port",
+            )),
+        }
+    })?;
+    edit.put(id, member);
+    Ok(())
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    let Member { object, .. } = edit.copy(id)?;
+    let mut pool: MemberPool = edit.copy(object.pool)?;
+    if let Some(size) = pool.block_sizes.get_mut(usize::from(object.block)) {
+        *size = size.saturating_sub(1);
+    }
+    edit.put(object.pool, pool);
+    edit.remove(id);
+    object.port.into_iter().for_each(|port| ports::mark(edit, port));
+    Ok(())
+}
+
+/// A batch that deletes the members which it does not list.
+pub(super) fn replace_all(edit: &mut Edit<'_>, pool: Id, given: Arguments<'_>) -> Result<Response> {
+    let listed: BTreeSet<_> =
+        read_batch(edit, pool, given)?.into_iter().filter_map(|it| it.0).collect();
+    for id in children(edit, pool, Kind::Member).into_iter().filter(|id| !listed.contains(id)) {
+        delete(edit, id, given.caller)?;
+    }
+    add_all(edit, pool, given)
+}
+
+/// A batch that only adds and changes. A member that is there already keeps its id, and so its connections.
+pub(super) fn add_all(edit: &mut Edit<'_>, pool: Id, given: Arguments<'_>) -> Result<Response> {
+    for (known, call) in read_batch(edit, pool, given)? {
+        let Some(id) = known else {
+            Request::create(edit, &MEMBERS, call)?;
+            continue;
+        };
+        call.fields
+            .only(&[MEMBERS.fixed, MEMBERS.editable, &["project_id", "tenant_id"]].concat())?;
+        // As in Octavia, what the batch leaves out goes back to its default, but for the name and the tags.
+        let value = |name: &str| {
+            call.fields
+                .get(name)
+                .map(|it| it.value.clone())
+                .or((!["name", "tags"].contains(&name)).then_some(Value::Null))
+        };
+        let changes = MEMBERS
+            .editable
+            .iter()
+            .filter_map(|&name| Some((name.to_owned(), value(name)?)))
+            .collect();
+        let before = edit.copy::<Member>(id)?;
+        Request::update(edit, &MEMBERS, id, Call { fields: Fields::new(&changes), ..call })?;
+        if edit.get(id) != Some(&before) {
+            edit.touch(id);
+        }
+    }
+    Ok(Response::empty(202))
+}
+
+/// Each entry, with the member that it stands for if there is one.
+fn read_batch<'a>(
+    tenant: &Tenant,
+    pool: Id,
+    given: Arguments<'a>,
+) -> Result<Vec<(Option<Id>, Call<'a>)>> {
+    given.body.only(&["members"])?.require("members")?;
+    let mut seen = BTreeSet::new();
+    let read = |call: Call<'a>| {
+        let endpoint @ (address, port) = read_endpoint(call.fields)?;
+        let known = tenant.ids(Key::MemberIn(pool, address, port)).next();
+        if seen.insert(endpoint) { Ok((known, call)) } else { Err(duplicate(endpoint)) }
+    };
+    parts(Call { caller: given.caller, fields: given.body, under: None }, pool, "members")?
+        .into_iter()
+        .map(read)
+        .collect()
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    let Member { object, named_subnet, .. } = view.tenant.get(id)?;
+    Some(json!({
+        "address": object.address,
+        "admin_state_up": object.up,
+        "backup": object.is_backup,
+        "monitor_address": object.monitor_address,
+        "monitor_port": object.monitor_port,
+        "operating_status": status::of_member(view, object),
+        "protocol_port": object.protocol_port,
+        "provisioning_status": status::ACTIVE,
+        "subnet_id": named_subnet.map(|subnet| view.tenant.uuid(subnet)),
+        "weight": object.weight,
+    }))
+}

@@ -1,0 +1,132 @@
+//! `operating_status`, which is worked out for each read from what the members' hosts have reported.
+
+use meshgate_model::{self as model, Id};
+use serde_json::{Value, json};
+
+use super::{children, monitors, unsupported};
+use crate::{
+    http::Result,
+    resources::View,
+    state::{
+        Kind, Port,
+        lbaas::{Balancer, Listener, Member, MemberPool, Monitor},
+    },
+};
+
+/// The only `provisioning_status`. A write that is answered is saved, and nothing is left to provision.
+pub const ACTIVE: &str = "ACTIVE";
+
+const ONLINE: &str = "ONLINE";
+const OFFLINE: &str = "OFFLINE";
+const DEGRADED: &str = "DEGRADED";
+const ERROR: &str = "ERROR";
+
+pub fn online_if(is_up: bool) -> &'static str {
+    if is_up { ONLINE } else { OFFLINE }
+}
+
+fn is_up(view: View<'_>, balancer: Id) -> bool {
+    view.tenant.get::<Balancer>(balancer).is_some_and(|it| it.object.up)
+}
+
+pub fn of_balancer(view: View<'_>, id: Id) -> &'static str {
+    let pools = Vec::from_iter(
+        children(view.tenant, id, Kind::Pool).into_iter().map(|it| of_pool(view, it)),
+    );
+    [ERROR, DEGRADED]
+        .into_iter()
+        .find(|it| pools.contains(it))
+        .unwrap_or(online_if(is_up(view, id)))
+}
+
+pub fn of_listener(view: View<'_>, listener: &model::Listener) -> &'static str {
+    online_if(listener.up && is_up(view, listener.balancer))
+}
+
+pub fn of_pool(view: View<'_>, id: Id) -> &'static str {
+    let is_used =
+        view.tenant.naming::<Listener>(id).any(|it| of_listener(view, &it.1.object) == ONLINE);
+    if !is_used || view.tenant.get::<MemberPool>(id).is_none_or(|it| !it.object.up) {
+        return OFFLINE;
+    }
+    let members =
+        view.tenant.naming::<Member>(id).take(if is_monitored(view, id) { usize::MAX } else { 0 });
+    let failures = Vec::from_iter(
+        members.filter(|it| it.1.object.up).map(|it| health(view, &it.1.object) == ERROR),
+    );
+    match (failures.contains(&true), failures.contains(&false)) {
+        (false, _) => ONLINE,
+        (true, true) => DEGRADED,
+        (true, false) => ERROR,
+    }
+}
+
+fn is_monitored(view: View<'_>, pool: Id) -> bool {
+    view.tenant.naming::<Monitor>(pool).any(|it| it.1.object.up)
+}
+
+pub fn of_member(view: View<'_>, member: &model::Member) -> &'static str {
+    match () {
+        () if !member.up => OFFLINE,
+        () if !is_monitored(view, member.pool) => "NO_MONITOR",
+        () => health(view, member),
+    }
+}
+
+fn health(view: View<'_>, member: &model::Member) -> &'static str {
+    // A host that has died cannot report that, but its ports are no longer active.
+    let is_active = |id| {
+        view.tenant
+            .get::<Port>(id)
+            .is_some_and(|it| view.cloud.is_active(view.tenant.object_ref(id), it))
+    };
+    match member.is_healthy {
+        _ if !member.port.is_some_and(is_active) => ERROR,
+        Some(false) => ERROR,
+        Some(true) if member.weight == 0 => "DRAINING",
+        Some(true) => ONLINE,
+        None => OFFLINE,
+    }
+}
+
+/// The statuses of a balancer and of all its parts.
+pub fn tree(view: View<'_>, id: Id, _: &str) -> Result<Value> {
+    let tenant = view.tenant;
+    let node = |id, status: &str, mut more: Value| {
+        let name = tenant.resource(id).and_then(|it| it.common()).map(|it| &it.name);
+        (more["id"], more["name"]) = (json!(tenant.uuid(id)), json!(name));
+        (more["provisioning_status"], more["operating_status"]) = (ACTIVE.into(), status.into());
+        more
+    };
+    let member = |(id, Member { object, .. }): (Id, &Member)| {
+        node(
+            id,
+            of_member(view, object),
+            json!({"address": object.address, "protocol_port": object.protocol_port}),
+        )
+    };
+    let monitor = |(id, Monitor { object, .. }): (Id, &Monitor)| {
+        node(id, online_if(object.up), json!({"type": monitors::type_of(object)}))
+    };
+    let pool = |id| {
+        let members = Value::from_iter(tenant.naming(id).map(member));
+        let mut shown = node(id, of_pool(view, id), json!({"members": members}));
+        tenant.naming(id).for_each(|it| shown["health_monitor"] = monitor(it));
+        shown
+    };
+    let listener = |(id, Listener { object, .. }): (Id, &Listener)| {
+        node(
+            id,
+            of_listener(view, object),
+            json!({"pools": Value::from_iter(object.pool.map(pool))}),
+        )
+    };
+    let listeners = Value::from_iter(tenant.naming(id).map(listener));
+    Ok(
+        json!({"statuses": {"loadbalancer": node(id, of_balancer(view, id), json!({"listeners": listeners}))}}),
+    )
+}
+
+pub fn statistics(_: View<'_>, _: Id, _: &str) -> Result<Value> {
+    Err(unsupported("statistics", "No one machine sees all of a load balancer's traffic"))
+}

@@ -1,0 +1,107 @@
+//! Load balancers.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Routed, column, text};
+
+fn member(last: u8) -> Value {
+    json!({"address": format!("10.0.0.{last}"), "protocol_port": 8080})
+}
+
+/// A balancer at 10.0.0.2 with one listener, and a pool of these members.
+fn tree(api: &mut Api, members: Value) -> (Routed, Value, String) {
+    let routed = api.routed("10.0.0.0/24");
+    let pool = json!({"name": "web", "protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": members});
+    let listener = json!({"protocol": "TCP", "protocol_port": 80, "default_pool": {"name": "web"}});
+    let body = json!({"loadbalancer": {"vip_subnet_id": routed.subnet, "listeners": [listener], "pools": [pool]}});
+    let balancer = api.ok("POST lbaas/loadbalancers", body)["loadbalancer"].take();
+    let pool = format!("lbaas/pools/{}", text(&balancer["pools"][0]["id"]));
+    (routed, balancer, pool)
+}
+
+#[test]
+fn a_tree_is_made_whole_and_only_cascade_deletes_it() {
+    let mut api = Api::new();
+    let (_, balancer, pool) = tree(&mut api, json!([member(9)]));
+    assert_eq!(api.get(&pool)["pool"]["listeners"], balancer["listeners"]);
+    let port = text(&balancer["vip_port_id"]);
+    let ip = api.create("floatingip", json!({"floating_network_id": api.public, "port_id": port}));
+    api.refused(&format!("DELETE ports/{port}"), Value::Null, 409, "has the VIP");
+    api.refused(&format!("PUT ports/{port}"), json!({"port": {"fixed_ips": []}}), 409, "");
+    let path = format!("lbaas/loadbalancers/{}", text(&balancer["id"]));
+    api.refused(&format!("DELETE {path}?cascade=false"), Value::Null, 400, "with children");
+    api.sign_in("bob").refused(&format!("DELETE {path}?cascade=true"), Value::Null, 404, "");
+
+    api.sign_in("alice").delete(&format!("{path}?cascade=True"));
+    assert_eq!(api.show("floatingip", &ip)["port_id"], Value::Null);
+    assert_eq!(
+        [&api.get("ports?device_owner=Octavia")["ports"], &api.get("lbaas/pools")["pools"]],
+        [&json!([]); 2]
+    );
+}
+
+#[test]
+fn a_batch_writes_only_the_members_that_differ() {
+    let mut api = Api::new();
+    let (_, _, pool) = tree(&mut api, (10..210).map(member).collect());
+    let ids = |api: &mut Api| column(&api.get(&format!("{pool}/members"))["members"], "id");
+    let (before, line) = (ids(&mut api), format!("PUT {pool}/members"));
+    api.ok(&line, json!({"members": Value::from_iter((11..211).map(member))}));
+    assert_eq!((api.records(), &ids(&mut api)[0]), (2, &before[1]));
+    api.ok(&format!("{line}?additive_only=true"), json!({"members": [member(5)]}));
+    assert_eq!(ids(&mut api).as_array().unwrap().len(), 201);
+    api.refused(&line, json!({"members": [member(6), member(6)]}), 409, "Duplicate");
+    api.refused(&line, json!({}), 400, "members");
+}
+
+#[test]
+fn a_member_follows_its_address_from_port_to_port() {
+    let mut api = Api::new();
+    let (routed, ..) = tree(&mut api, json!([member(3)]));
+    let [first, second] = [(); 2].map(|()| api.port(&routed.network));
+    let marks = |api: &Api| [&first, &second].map(|it| api.sent(it).1.is_member);
+    assert_eq!(marks(&api), [true, false]);
+    for (port, address) in [(&first, "10.0.0.9"), (&second, "10.0.0.3")] {
+        api.set("port", port, json!({"fixed_ips": [{"ip_address": address}]}));
+    }
+    assert_eq!(marks(&api), [false, true]);
+    api.delete(&format!("ports/{second}"));
+    assert_eq!(api.records(), 2, "the member loses its port in the same write");
+}
+
+#[test]
+fn what_the_datapath_would_not_do_is_refused() {
+    let mut api = Api::new();
+    let (_, balancer, pool) = tree(&mut api, json!([]));
+    let listener = format!("PUT lbaas/listeners/{}", text(&balancer["listeners"][0]["id"]));
+    let (add, pool) = (format!("POST {pool}/members"), format!("PUT {pool}"));
+    for (line, body, words) in [
+        (
+            &listener,
+            json!({"listener": {"insert_headers": {"X-Forwarded-For": "true"}}}),
+            "insert_headers",
+        ),
+        (&listener, json!({"listener": {"connection_limit": 100}}), "connection_limit"),
+        (&listener, json!({"listener": {"timeout_client_data": 86_400_000}}), "keepalives"),
+        (&pool, json!({"pool": {"lb_algorithm": "LEAST_CONNECTIONS"}}), "LEAST_CONNECTIONS"),
+        (&pool, json!({"pool": {"session_persistence": {"type": "HTTP_COOKIE"}}}), "HTTP_COOKIE"),
+        (&pool, json!({"pool": {"tls_enabled": true}}), "tls_enabled"),
+        (&add, json!({"member": {"address": "172.16.0.1", "protocol_port": 80}}), "fixed IP"),
+        (&add, json!({"member": member(2)}), "VIP"),
+    ] {
+        api.refused(line, body, 501, words);
+    }
+}
+
+#[test]
+fn a_quota_counts_the_members_of_a_batch() {
+    let mut api = Api::new();
+    let (_, _, pool) = tree(&mut api, json!([member(9)]));
+    api.refused("PUT lbaas/quotas/alice", json!({"quota": {"member": 9}}), 403, "admin");
+    api.sign_in("admin").ok("PUT lbaas/quotas/alice", json!({"quota": {"member": 2}}));
+    let (line, batch) =
+        (format!("PUT {pool}/members"), json!({"members": ([5, 6, 7].map(member))}));
+    api.sign_in("alice").refused(&line, batch.clone(), 409, "'member'");
+    api.sign_in("admin").ok("DELETE lbaas/quotas/alice", Value::Null);
+    api.sign_in("alice").ok(&line, batch);
+}

@@ -1,0 +1,61 @@
+//! The Load Balancer service. Its resources are served with the Networking API's, but it has its own root,
+//! versions and form of error.
+
+use std::sync::Arc;
+
+use axum::{
+    Json, Router,
+    extract::{Request, State},
+    routing::{any, get},
+};
+use meshgate_neutron::Error;
+use serde_json::{Value, json};
+
+use super::{Reply, Server, discovery::Root, networking};
+
+/// What follows the server's own URL in the catalog.
+pub const PATH: &str = "/load-balancer";
+
+/// Clients choose what to ask for by this. Octavia's later versions add nothing that Meshgate has.
+const NEWEST_MINOR: u8 = 16;
+
+pub fn routes() -> Router<Arc<Server>> {
+    Router::new()
+        .route(PATH, get(versions))
+        .route(&format!("{PATH}/"), get(versions))
+        .route(&format!("{PATH}/{{*rest}}"), any(handle))
+}
+
+/// Go clients take the last for the newest.
+async fn versions(Root(root): Root) -> Json<Value> {
+    let version = |minor| {
+        let status = if minor == NEWEST_MINOR { "CURRENT" } else { "SUPPORTED" };
+        json!({"id": format!("v2.{minor}"), "status": status, "links": [{"rel": "self", "href": format!("{root}{PATH}/v2")}]})
+    };
+    Json(json!({"versions": Value::from_iter((0..=NEWEST_MINOR).map(version))}))
+}
+
+async fn handle(server: State<Arc<Server>>, mut request: Request) -> Reply {
+    let mut reply =
+        match request.uri().path_and_query().and_then(|it| inner_path(it.as_str())?.parse().ok()) {
+            Some(uri) => {
+                *request.uri_mut() = uri;
+                networking::handle(server, request).await.unwrap_or_else(|refusal| refusal)
+            }
+            None => Error::no_such_path().into(),
+        };
+    let response = &mut reply.0.response;
+    if !response.is_success() {
+        let error: Value = serde_json::from_slice(&response.body).unwrap_or_default();
+        let blamed = if response.status < 500 { "Client" } else { "Server" };
+        let fault = json!({"faultcode": blamed, "faultstring": error["NeutronError"]["message"], "debuginfo": null});
+        response.body = fault.to_string().into();
+    }
+    reply
+}
+
+fn inner_path(path: &str) -> Option<String> {
+    let rest = path.strip_prefix(PATH)?;
+    let rest = rest.strip_prefix("/v2/").or(rest.strip_prefix("/v2.0/"))?;
+    (rest.starts_with("lbaas/") || rest.starts_with("octavia/")).then(|| format!("/v2.0/{rest}"))
+}

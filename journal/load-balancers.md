@@ -1,0 +1,62 @@
+# Load balancers without an appliance
+
+## The problem
+
+Kubernetes' cloud controller exits at its start without a `load-balancer` service, and Cluster API, Gardener and Magnum need one too.
+Octavia boots a VM for each. Ours had to be only config, and to keep the five promises: a connection keeps its member through a change of the
+pool, a restart, a gateway's death and a move of either end, or is dropped. Gateways share no state, and may be stale.
+
+## Who translates
+
+| option | what speaks against it |
+|---|---|
+| The client's host, for traffic inside a tenant | Outside traffic needs a second implementation on the member's host. Two clients' hosts would pick the same port of the VIP. The flow would belong to a run, so every client would need the hook and terms. |
+| **The member's host, always** | The packet must name the member. The MACs have room, since that host fills them in anyway. |
+
+The client's flow then has no translation, and moves as any firewall flow does. No rule of [NAT state](nat-state.md) changed.
+
+## How a gateway finds a connection's member
+
+The plan was buckets that list current and earlier members, with a segment passed along that list. It was not built:
+
+- The list must be in the store, and a monitor's verdict must count with the store down. A connection that began while a member was out is in no list.
+- A bounded list breaks connections once a pool has changed often enough. Rolling 100 nodes of a cluster does that.
+- Passing a packet from host to host weakens promise 4, and ends at the first dead host.
+
+| option | what speaks against it |
+|---|---|
+| The member in TCP's timestamps | Not every client sends them. |
+| Hosts tell all gateways of each connection | State leaves the hosts of the flow, and a restarted gateway must still ask. |
+| A hash alone, and a search when its member says no | Every change of the pool sets off searches, and UDP changes members. |
+| **A cache, and a search when that misses** | A search that finds nobody asks every member, so it needs a budget. |
+
+All safety lies in one rule on the member's host, and all that a gateway holds is a hint. The order of the search matters: if the pool has only grown,
+a connection's member is one that the hash picked at some earlier size, and there are about ln(new size / old size) of those.
+
+Attacking the rule gave two cases, and each has a test. A member may hold a dead connection with the same tuple as a live one elsewhere, so the
+question carries the segment's numbers. And a guest may still send on a VIP's port whose flow was lost, which would reach the next client to get that port.
+
+## Picking
+
+| option | what speaks against it |
+|---|---|
+| True round robin | After a gateway's death, each of its connections costs a search of half the pool. Several choosers take no exact turns anyway. |
+| A ring, or Maglev's table | Each host of the tenant holds every pool, and an edit rebuilds a table. |
+| A tree of weights | One member's failure moves other members' persistent clients. |
+| Rendezvous hashing | Its cost grows with the pool. |
+| **The same in blocks of 64** | Beyond 64 members, a change moves up to twice the least possible. |
+
+`LEAST_CONNECTIONS` and `connection_limit` need one place that sees all connections, so they are refused.
+
+## Health
+
+| option | what speaks against it |
+|---|---|
+| Verdicts in the store | They freeze in an outage, and a dead host reports nothing. |
+| Each member's host sends heartbeats to all choosers | A cluster of 1,000 nodes sends a million messages in each period, also when idle. |
+| **Choosers ask for leases** | A quiet chooser's connection waits one round trip. |
+
+A lease lasts until the first instant at which the monitor could change its verdict. So no verdict need be pushed, and a dead host is out no later than a dead member.
+
+TCP and UDP checks are single packets, made in the datapath: they work on emulated hosts, and while the proxy is down. HTTP needs a TCP stack, so the proxy makes those requests.
+The first version failed every HTTP check of a member on another subnet. Its replies go to its router's MAC, and the proxy knows a conversation by its MACs too.
