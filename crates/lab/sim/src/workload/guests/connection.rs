@@ -1,6 +1,9 @@
 //! One connection, and what its two ends send and answer.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, SocketAddrV4},
+};
 
 use meshgate_datapath::timeouts;
 use meshgate_model::{ObjectRef, Port, Version};
@@ -233,6 +236,24 @@ impl Guests {
         let marks = if is_later { mark..self.sent.len() } else { 0..mark + 1 };
         let is_its = |it: &&mut Sent| (it.connection, it.side) == (index, Side::Client);
         self.sent[marks].iter_mut().filter(is_its).for_each(|it| it.connection = next);
+    }
+
+    /// If no SYN has got through yet, those of a destroyed copy that are still under way open a connection of its own.
+    pub(super) fn disown_syns(&mut self, vm: ObjectRef, paused_at: Now) {
+        let mut copies = BTreeMap::new();
+        for sent in self.sent.iter_mut().rev().take_while(|it| it.at > paused_at) {
+            let known = self.connections[sent.connection].clone();
+            if known.client == Some(vm) && known.awaits_answer() && known.callee.is_none() {
+                sent.connection = *copies.entry(sent.connection).or_insert_with(|| {
+                    self.connections.push(Connection {
+                        is_closed: true,
+                        is_replaced: true,
+                        ..known
+                    });
+                    self.connections.len() - 1
+                });
+            }
+        }
     }
 
     /// Returns the packet's mark, unless its sender no longer runs.

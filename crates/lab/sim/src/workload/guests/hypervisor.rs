@@ -189,6 +189,7 @@ impl Guests {
             connection.is_forgotten |=
                 connection.client == Some(id) && connection.is_translated_datagram();
         }
+        self.disown_syns(id, paused_at);
         self.end(id, other, io);
         self.plan_repeats(id, io);
         Some(())
