@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
-use meshgate_modelcheck::{Clause, LARGE, Setup, search};
+use meshgate_modelcheck::{Clause, LARGE, Setup, replays, search};
 
 /// Searches a model of the rules by which NAT state follows a guest.
 #[derive(Parser)]
@@ -12,6 +12,8 @@ enum Command {
     Safety,
     /// Print a shortest wrong history without each clause
     Clauses,
+    /// Search the model of the tunnel's rules against replays
+    Replays,
     /// Run one search
     Search(Setup),
 }
@@ -27,6 +29,11 @@ fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Safety => LARGE.into_iter().all(is_safe),
         Command::Clauses => !refutations.any(is_safe),
+        Command::Replays => replays::Setup::all((2, 2), 2, 2).iter().all(|setup| {
+            let (states, failure) = replays::search(setup);
+            println!("{setup:?}: {states} states, and taken twice after {failure:?}");
+            failure.is_none()
+        }),
         Command::Search(setup) => is_safe(setup),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
