@@ -76,6 +76,7 @@ explore: ## Run the simulator on 2,500 seeds of each of its nine kinds; ARGS='--
 model: ## Search a model of the rules for connection state, with all rules and without each
 	$(CARGO) run --release -p meshgate-modelcheck -- clauses
 	$(CARGO) run --release -p meshgate-modelcheck -- safety
+	$(CARGO) run --release -p meshgate-modelcheck -- replays
 
 hooks: ## Check that every mutant and planted bug still finds its place in the code
 	python3 -B tests/mutants/run.py --fit

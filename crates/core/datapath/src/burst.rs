@@ -4,12 +4,12 @@
 //! If the head then leaves at once, the sink is given the burst in its place, and sends every segment. Otherwise
 //! the agent passes the other segments one by one.
 
-use std::{net::SocketAddr, time::Duration};
+use std::net::SocketAddr;
 
 use meshgate_model::HostId;
 use meshgate_wire::{
     offload::Burst,
-    tunnel::{Endpoint, Header, Kind, PacketKey, Sealed, Sealer, TenantKeys},
+    tunnel::{Endpoint, Kind, PacketKey, Sealed, Sealer, TenantKeys},
 };
 
 /// The way to other agents, as far as it takes whole bursts.
@@ -29,14 +29,6 @@ pub(crate) fn key_for(
 }
 
 /// Whether the `count` authentic datagrams that follow an accepted one are all first copies. If so, they are accepted.
-pub(crate) fn accept_tail(
-    endpoint: &mut Endpoint,
-    head: &Sealed,
-    count: u16,
-    now: Duration,
-) -> bool {
-    (1..=u64::from(count)).all(|n| {
-        let header = Header { sequence: head.claimed().sequence + n, ..*head.claimed() };
-        endpoint.peers.accept((&header, head.salt(), &[]), now, &mut None).is_ok()
-    })
+pub(crate) fn accept_tail(endpoint: &mut Endpoint, head: &Sealed, count: u16) -> bool {
+    count == 0 || endpoint.peers.accept_following(head.claimed(), head.salt(), count.into())
 }

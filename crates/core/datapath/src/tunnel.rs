@@ -64,28 +64,31 @@ pub fn accept(
     me: HostRef,
     (opened, keys): (&Opened, &TenantKeys),
     datagram: &[u8],
-    reply: impl FnOnce(Outgoing<'_>),
+    mut reply: impl FnMut(Outgoing<'_>),
 ) -> Result<Taken, DropReason> {
     let Opened { sealed, from, came, is_retry } = opened;
     let (header, now) = (sealed.claimed(), admission.now());
-    let (peers, mut owed) = (&mut endpoint.peers, None);
+    let (peers, mut owed, mut echo) = (&mut endpoint.peers, None, None);
     let packet = (header, sealed.salt(), datagram.get(HEADER_BYTES..).unwrap_or_default());
-    let verdict = match peers.accept(packet, now, &mut owed) {
+    let verdict = match peers.accept(packet, (*came, now), &mut owed) {
         Ok(()) if header.kind == Kind::Handshake => Ok(Taken::Answer),
         Err(_) if header.kind == Kind::Handshake => Ok(Taken::Nothing),
-        Ok(()) => admission
-            .check_age(peers, (header, from.ip(), *came), me, |it| owed = Some(it.into()))
-            .map(|()| Taken::Packet(*header)),
+        verdict @ (Ok(()) | Err(Refusal::Late)) => {
+            let (arrival, is_late) = ((header, from.ip(), *came), verdict.is_err());
+            let owe = |it: Header| echo = Some(it.into());
+            let in_time = admission.check_age(peers, arrival, (me, is_late), owe);
+            in_time.and(verdict.or(Err(DropReason::TooOld))).map(|()| Taken::Packet(*header))
+        }
         // Its sender has answered for another session.
         Err(Refusal::Unproved) if *is_retry => return Err(DropReason::Replayed),
         Err(Refusal::Unproved) => Ok(Taken::Held(Opened { is_retry: true, ..*opened })),
         Err(Refusal::Replayed) => Err(DropReason::Replayed),
     };
-    if let Some(owed) = owed {
+    for owed in owed.iter().chain(&echo) {
         let keys = if owed.header.tenant == TenantId::FLEET { &TenantKeys::FLEET } else { keys };
         let to = Recipient { id: header.sender, is_gateway: sealed.key().is_outside };
         let header = Header { sender: me.id, ..owed.header };
-        endpoint.seal(to, keys, &header, owed.payload(), now).map(reply)?;
+        endpoint.seal(to, keys, &header, owed.payload(), now).map(&mut reply)?;
     }
     verdict
 }

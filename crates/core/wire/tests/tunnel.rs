@@ -21,7 +21,8 @@ const HEADER: Header = Header {
     private_source: None,
     sender: SENDER,
     version: Version(7),
-    lane: 3,
+    path: 5,
+    is_dated: true,
     sequence: 8,
     timestamps: Timestamps::from_bits(0x5234_5678),
 };
@@ -92,11 +93,11 @@ fn every_bit_and_the_length_are_covered() {
 
 /// The payloads are all zeros, so each ciphertext is a key stream.
 #[test]
-fn no_two_directions_lanes_or_lives_share_a_key_stream() {
+fn no_two_directions_or_lives_share_a_key_stream() {
     let mut streams = std::collections::BTreeSet::new();
     for (sender, id) in [(SENDER, RECEIVER), (RECEIVER, SENDER)] {
-        for (lane, seed) in [(0, 1), (1, 1), (0, 2)] {
-            let mut endpoint = Endpoint::new(Peers::in_memory(4, 0).on_lane(lane), 1, seed);
+        for seed in [1, 2] {
+            let mut endpoint = Endpoint::new(Peers::in_memory(4, 0), 1, seed);
             endpoint.keys = share_of(sender);
             for _ in 0..2 {
                 let (to, header) =

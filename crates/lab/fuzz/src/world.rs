@@ -257,7 +257,8 @@ impl World {
             private_source: None,
             sender: agent(4).id,
             version: Version(self.version.0 + bit(6)),
-            lane: 0,
+            path: 0,
+            is_dated: false,
             sequence: self.forged,
             timestamps: Timestamps::from_bits(
                 payload.last_chunk().map_or(0, |&bytes| u32::from_be_bytes(bytes)) * bit(7) as u32,

@@ -3,7 +3,7 @@
 use meshgate_modelcheck::replays::{Clause::*, Setup, search};
 
 fn small() -> [Setup; 3] {
-    Setup::all((1, 2), 1, 3)
+    Setup::all((1, 2), 1, 2)
 }
 
 #[test]

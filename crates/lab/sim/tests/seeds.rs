@@ -53,6 +53,7 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "fault: backlog",
         "fault: slow link",
         "packet under a rotated key",
+        "packet of a dated session",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }

@@ -1,10 +1,10 @@
 //! Keys that tests agree on, so that one can read and write what any agent sends.
 
-use std::{sync::LazyLock, time::Duration};
+use std::sync::LazyLock;
 
 use meshgate_model::{HostId, Id, Keyring, Object, Secret, TenantId};
 use meshgate_wire::tunnel::{
-    Dealer, End, HEADER_BYTES, Handshake, Header, Kind, LANES, PairKeys, Peers, Sealed, TenantKeys,
+    Dealer, HEADER_BYTES, Handshake, Header, Kind, PairKeys, Peers, Sealed, TenantKeys,
     for_gateways,
 };
 
@@ -71,9 +71,7 @@ pub fn open(datagram: &[u8], receiver: HostId) -> Option<(Header, Vec<u8>)> {
 }
 
 fn handshake_from(sender: HostId) -> Header {
-    let (kind, lane) = (Kind::Handshake, LANES / 2);
-    let destination = End { port: Id(lane.into()), ..End::default() };
-    Header { kind, sender, lane, destination, ..Header::default() }
+    Header { kind: Kind::Handshake, sender, ..Header::default() }
 }
 
 /// If `datagram` is a handshake for `me`, the answer that makes its sender take what [`seal`] writes.
@@ -87,9 +85,9 @@ pub fn answer(datagram: &[u8], me: HostId) -> Option<Vec<u8>> {
 pub fn introduced(mut peers: Peers, senders: impl IntoIterator<Item = u64>) -> Peers {
     for header in senders.into_iter().map(HostId).map(handshake_from) {
         let (probe, mut reply) = (Header { kind: Kind::Probe, ..header }, None);
-        peers.accept((&probe, 0, &[]), Duration::ZERO, &mut reply).unwrap_err();
+        peers.accept((&probe, 0, &[]), Default::default(), &mut reply).unwrap_err();
         let answer = Handshake::answering(&Handshake::parse(reply.unwrap().payload()).unwrap(), 0);
-        peers.accept((&header, 0, answer.payload()), Duration::ZERO, &mut None).unwrap();
+        peers.accept((&header, 0, answer.payload()), Default::default(), &mut None).unwrap();
     }
     peers
 }

@@ -18,7 +18,7 @@ impl Gateway {
 
     /// As [`Host::accept_tail`](crate::Host::accept_tail).
     pub fn accept_tail(&mut self, head: &Sealed, count: u16) -> bool {
-        burst::accept_tail(&mut self.endpoint, head, count, self.admission.now())
+        burst::accept_tail(&mut self.endpoint, head, count)
     }
 
     /// `None` unless the packet in hand has left for the outside with its tail.

@@ -20,8 +20,8 @@ impl Host {
     /// Extends the proof of a datagram that has just been [authenticated](Self::authenticate) to the `count` after it,
     /// which the agent has decrypted. If that fails, each must be authenticated by itself.
     pub fn accept_tail(&mut self, head: &Sealed, count: u16) -> bool {
-        let Output { endpoint, admission, stats, .. } = &mut self.executor.output;
-        let is_accepted = burst::accept_tail(endpoint, head, count, admission.now());
+        let Output { endpoint, stats, .. } = &mut self.executor.output;
+        let is_accepted = burst::accept_tail(endpoint, head, count);
         stats.add(Counter::TunnelReceived, if is_accepted { count } else { 0 });
         is_accepted
     }

@@ -101,7 +101,7 @@ fn a_flow_has_one_renewal_under_way() {
     assert!(world.count("record_renewals_sent") <= 2);
 }
 
-/// Agents with many peers are spared this. Their first contacts are not, and 4,000 hosts have many.
+/// Nothing writes to the store here, so sessions have no date.
 #[test]
 fn an_exchange_after_a_short_pause_costs_no_more_packets_than_any_other() {
     let mut world = World::new();

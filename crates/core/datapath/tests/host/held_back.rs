@@ -88,14 +88,14 @@ fn a_stream_that_the_underlay_stalls_is_not_delivered_late() {
 }
 
 #[test]
-fn a_one_way_stream_gets_one_timestamp_and_so_shows_a_delay_that_grows() {
+fn a_one_way_stream_needs_no_timestamp_to_show_a_delay_that_grows() {
     let mut stream = Stream::new(false);
     for _ in 0..600 {
         stream.world.wait(1_000);
         assert!(stream.sends());
     }
     let timestamps = stream.world.capture.iter().filter(|it| it.kind() == tunnel::Kind::Timestamp);
-    assert_eq!(timestamps.count(), 1);
+    assert_eq!(timestamps.count(), 0);
     let data = stream.world.capture.iter().filter(|it| it.is_data());
     let salts = Vec::from_iter(data.map(|it| tunnel::Sealed::parse(&it.bytes).unwrap().salt()));
     assert!(salts.iter().all(|&it| it == salts[0]), "it has needed a second session");
@@ -123,8 +123,7 @@ fn a_stream_loses_no_packet_to_a_short_delay_or_after_an_outage() {
     }
 }
 
-/// The first has no echo yet, and the second's wraps. Each comes before a silence would be noticed,
-/// and what the receiver says to it is lost.
+/// The first has no echo yet, and the second's wraps. What the receiver says to each is lost.
 #[test]
 fn packets_that_the_underlay_lets_go_one_by_one_are_not_delivered_late() {
     for (is_answered, gap_ms) in [(false, 3_000), (true, 44_000)] {
@@ -132,6 +131,6 @@ fn packets_that_the_underlay_lets_go_one_by_one_are_not_delivered_late() {
         let held = [0; 3].map(|_| stream.hold());
         stream.world.loses_handshakes = true;
         let taken = held.map(|it| (stream.world.wait(gap_ms), stream.takes(&it)).1);
-        meshgate_testkit::expect_failure("held-back-packets-arrive-late", || assert!(!taken[2]));
+        assert_eq!(taken, [false; 3]);
     }
 }

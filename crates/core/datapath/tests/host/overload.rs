@@ -263,9 +263,7 @@ fn a_packet_that_crosses_the_first_after_a_reboot_is_not_too_old() {
 
 #[test]
 fn a_packet_from_a_peer_that_has_lost_all_since_a_reboot_is_not_too_old() {
-    meshgate_testkit::expect_failure("packets-dropped-after-a-reboot", || {
-        assert!(!(0..131).any(is_old_echo_too_old))
-    });
+    assert!(!(0..131).any(is_old_echo_too_old));
 }
 
 /// The client asks again, which begins a new session, and no reply has come before.

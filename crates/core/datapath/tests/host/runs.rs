@@ -385,7 +385,7 @@ fn a_late_datagram_of_the_last_life_hides_no_flow_from_the_next() {
     assert_eq!(seen_as(&mut world, vm, &request), Some(live));
     let last = world.capture.iter().rfind(|it| it.is_data() && it.to == sent.to).unwrap();
     let (header, frame) = (last.open().0, sent.open().1);
-    world.forge((0, sent.to), Header { sequence: header.sequence + 1_000, ..header }, &frame);
+    world.forge((0, sent.to), Header { sequence: header.sequence + (1 << 32), ..header }, &frame);
     assert!(world.arrival().is_some());
     world.restart(0, Disk::Empty);
     assert_eq!(seen_as(&mut world, vm, &request), Some(live));

@@ -26,11 +26,9 @@ impl Endpoint {
         now: Duration,
     ) -> Result<Sealer, BadTunnel> {
         let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?.clone();
-        let (lane, salt, sequence) = self.peers.next_nonce(to.id, now);
-        for _ in 1..count {
-            self.peers.next_nonce(to.id, now);
-        }
-        let header = Header { lane, sequence, ..*header }.to_bytes(&key, salt);
+        let mut header = *header;
+        let salt = self.peers.number(to.id, &mut header, count.max(1) as u64, now);
+        let header = header.to_bytes(&key, salt);
         Ok(Sealer { key, header, left: count })
     }
 }

@@ -33,6 +33,8 @@ pub struct Outgoing<'a> {
     pub datagram: &'a [u8],
     /// Its payload before it was encrypted. This is for captures, and must not leave the machine.
     pub clear: &'a [u8],
+    /// See [`Header::path`].
+    pub path: u8,
 }
 
 impl Endpoint {
@@ -46,7 +48,7 @@ impl Endpoint {
         }
     }
 
-    /// Gives the packet its lane and sequence, and encrypts it.
+    /// Gives the packet its nonce, and encrypts it.
     #[inline]
     pub fn seal<'a>(
         &'a mut self,
@@ -57,10 +59,11 @@ impl Endpoint {
         now: Duration,
     ) -> Result<Outgoing<'a>, BadTunnel> {
         let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?;
-        let (lane, salt, sequence) = self.peers.next_nonce(to.id, now);
+        let mut header = *header;
+        let salt = self.peers.number(to.id, &mut header, 1, now);
         self.datagram.clear();
-        Header { lane, sequence, ..*header }.seal(key, salt, clear, &mut self.datagram);
-        Ok(Outgoing { datagram: &self.datagram, clear })
+        header.seal(key, salt, clear, &mut self.datagram);
+        Ok(Outgoing { datagram: &self.datagram, clear, path: header.path })
     }
 
     /// As [`Sealed::open`], for agent `me`. Unless the error is [`BadTunnel::Tag`], `datagram` is untouched.

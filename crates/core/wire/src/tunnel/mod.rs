@@ -3,7 +3,7 @@
 //! ```text
 //!  0  format
 //!  1  control bit, kind (3 bits), "outside key" bit, marks (3 bits)
-//!  2  the numbers of the fleet's key and the tenant's (2 bits each), lane (4 bits)
+//!  2  the numbers of the fleet's key and the tenant's (2 bits each), path (3 bits), "dated" bit
 //!  3  salt (4 bytes), sequence (7), sender (6)
 //! 20  one bit for "forwarded", and 31 of timestamps
 //! 24  tenant, source port and generation, destination port and generation,
@@ -28,25 +28,30 @@
 //! | `keys` | how an agent gets from that to a packet's key |
 //! | `escrow` | seals the keyrings that agents hand back after a restore |
 //! | `cipher` | the AEAD |
-//! | `peers` | the table of sessions |
-//! | `session` | nonces for sending, replay windows for receiving, and the challenge that opens those |
-//! | `timestamps` | a packet's age |
-//! | `arrivals` | the same, where timestamps are missing or have wrapped |
+//! | `peers` | which nonce a packet gets, and whether one is the first copy |
+//! | `session`, `table` | what that keeps for each peer, and where |
+//! | `sequence`, `holes` | sequences that are also times, and the replay windows |
+//! | `dates`, `handshake` | the two proofs that a session is new |
+//! | `timestamps` | round trips |
 
-mod arrivals;
 mod burst;
 mod cipher;
+mod dates;
 mod dealer;
 mod endpoint;
 mod escrow;
+mod handshake;
+mod holes;
 mod keys;
 mod marks;
 mod names;
 mod peers;
+mod sequence;
 mod session;
 #[cfg(test)]
 mod session_tests;
 mod stamp;
+mod table;
 mod timestamps;
 
 use std::net::SocketAddrV4;
@@ -55,12 +60,13 @@ pub use burst::{Sealer, is_followed_by};
 pub use dealer::{Dealer, for_gateways};
 pub use endpoint::{Endpoint, Outgoing, Recipient};
 pub use escrow::Escrow;
+pub use handshake::Handshake;
 pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 pub use marks::{BetweenHosts, FromGateway, Marks, Notice, OpenedBy, ProbeOf};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use names::Names;
 pub use peers::{Peers, Refusal, Reply};
-pub use session::{Handshake, sequence_lead};
+pub use sequence::sequence_lead;
 pub use stamp::Stamp;
 pub use timestamps::{PathSample, Timestamps};
 
@@ -88,8 +94,12 @@ pub const SOURCE_KEY_AT: [usize; 2] = [WORDS_AT + 4, WORDS_AT + 12];
 /// See [`SOURCE_KEY_AT`].
 pub const DESTINATION_KEY_AT: [usize; 2] = [WORDS_AT + 4, WORDS_AT + 28];
 
-/// How many lanes there are. Each worker of an agent sends on one of the upper half, with its own sequences.
-pub const LANES: u8 = 16;
+/// How many values [`Header::path`] can have.
+pub const PATHS: u8 = 8;
+
+/// Release 0.2.0 reads the path and the "dated" bit as one number, its *lane*, and itself sends this one.
+const FIRST_LANE: u8 = 8;
+const LANE: u8 = 0xf;
 
 /// The first byte's top bits. Equipment that takes the port for Geneve's sees a version that it does not know.
 const NOT_GENEVE: u8 = 0xc0;
@@ -115,14 +125,13 @@ pub enum Kind {
     Probe,
     /// "Yes", with the probe's payload. A gateway that is out of service stays silent.
     ProbeReply,
-    /// "Go on from this sequence", which is in place of the version, on the lane that is in place of the
-    /// destination port. [`Peers::accept`] makes these, and does all that they ask.
+    /// Release 0.2.0 sends it for a packet from before its window. It is ignored.
     Resync,
     /// Nothing but [`Timestamps`], for a peer whose echoes are missing or out of date.
     Timestamp,
     /// A tenant's Ethernet frame for the ports that it [names](Names). Nobody passes it on.
     Replicated,
-    /// A [`Handshake`], for the lane that is in place of the destination port. [`Peers::accept`] deals with these too.
+    /// A [`Handshake`]. [`Peers::accept`] makes these, and does all that they ask.
     /// On the wire it is a resync with a payload.
     Handshake,
 }
@@ -215,9 +224,11 @@ pub struct Header {
     pub sender: HostId,
     /// The version of the tenant that decided the trip.
     pub version: Version,
-    /// The sender's worker. [`Endpoint::seal`] sets it.
-    pub lane: u8,
-    /// 56 bits that count the lane's packets to this receiver. [`Endpoint::seal`] sets it.
+    /// Which of its UDP ports the sender uses. [`Endpoint::seal`] clears it unless the receiver knows of paths.
+    pub path: u8,
+    /// Its salt is a revision of the store, in the epoch of `version`. [`Endpoint::seal`] sets it.
+    pub is_dated: bool,
+    /// 56 bits that rise with each packet to this receiver, and with time. [`Endpoint::seal`] sets it.
     pub sequence: u64,
     /// From [`Peers::timestamps`], on [`Kind::Data`] and [`Kind::Timestamp`].
     pub timestamps: Timestamps,
@@ -244,7 +255,7 @@ pub enum BadTunnel {
 }
 
 impl Header {
-    /// Appends the datagram for `receiver` to `out`. Only an [`Endpoint`] sees to it that no lane,
+    /// Appends the datagram for `receiver` to `out`. Only an [`Endpoint`] sees to it that no
     /// `salt` and sequence are used twice under one key.
     pub fn seal(&self, key: &PacketKey, salt: u32, payload: &[u8], out: &mut Vec<u8>) {
         seal_with(&self.to_bytes(key, salt), key, out, |out| out.extend_from_slice(payload));
@@ -253,7 +264,7 @@ impl Header {
     #[inline]
     fn to_bytes(self, key: &PacketKey, salt: u32) -> [u8; TAG_AT] {
         debug_assert!(self.private_source.is_none() || self.destination == End::OUTSIDE);
-        debug_assert!(self.lane < LANES);
+        debug_assert!(self.path < PATHS);
         let marks = self.marks.to_bits();
         debug_assert_eq!(
             Marks::from_bits(marks, self.kind, self.source, self.destination),
@@ -263,7 +274,8 @@ impl Header {
         let mut bytes = [0; TAG_AT];
         bytes[0] = NOT_GENEVE | TUNNEL_FORMAT;
         bytes[1] = self.kind.to_bits() | if is_outside { OUTSIDE_KEY } else { 0 } | marks;
-        bytes[2] = fleet << 6 | tenant << 4 | self.lane;
+        bytes[2] =
+            fleet << 6 | tenant << 4 | (self.path << 1 | u8::from(self.is_dated)) ^ FIRST_LANE;
         bytes[SALT_AT..SEQUENCE_AT].copy_from_slice(&salt.to_be_bytes());
         bytes[SEQUENCE_AT..SENDER_AT].copy_from_slice(&self.sequence.to_be_bytes()[1..]);
         let [a, b, c, _, _, d, e, f] = self.sender.0.to_be_bytes();
@@ -302,7 +314,7 @@ fn seal_with(
 /// The lane, the salt and the sequence. Both directions share a key, so it also says which this is.
 fn nonce(header: &[u8; TAG_AT], key: &PacketKey) -> [u8; 12] {
     let mut nonce = [0; 12];
-    nonce[0] = u8::from(key.is_from_higher_id) << 4 | header[2] & (LANES - 1);
+    nonce[0] = u8::from(key.is_from_higher_id) << 4 | header[2] & LANE;
     nonce[1..].copy_from_slice(&header[SALT_AT..SENDER_AT]);
     nonce
 }
@@ -351,7 +363,8 @@ impl Sealed {
             private_source,
             sender: HostId(((sender / HostId::PER_EPOCH) << 40) | (sender % HostId::PER_EPOCH)),
             version: Version(word(5)),
-            lane: bytes[2] & (LANES - 1),
+            path: (bytes[2] & LANE ^ FIRST_LANE) >> 1,
+            is_dated: bytes[2] & 1 == 1,
             sequence: u64_at(SEQUENCE_AT) >> 8,
             timestamps: Timestamps::from_bits(bits),
         };

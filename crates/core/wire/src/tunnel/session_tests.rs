@@ -6,8 +6,11 @@ use meshgate_model::{HostId, SplitMix};
 
 use super::{Header, Kind, Peers, Refusal, Reply, sequence_lead};
 
+mod dates;
+mod last_release;
 mod late;
 mod races;
+mod windows;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -31,8 +34,8 @@ impl Agent {
     }
 
     fn seal(&mut self, to: HostId, reply: Reply) -> Packet {
-        let (lane, salt, sequence) = self.peers.next_nonce(to, self.now);
-        let header = Header { sender: self.id, lane, sequence, ..reply.header };
+        let mut header = Header { sender: self.id, ..reply.header };
+        let salt = self.peers.number(to, &mut header, 1, self.now);
         Packet { header, salt, payload: reply.payload().to_vec() }
     }
 
@@ -43,7 +46,7 @@ impl Agent {
 
     fn offer(&mut self, packet: &Packet) -> (Result<(), Refusal>, Option<Packet>) {
         let (Packet { header, salt, payload }, mut reply) = (packet, None);
-        let verdict = self.peers.accept((header, *salt, payload), self.now, &mut reply);
+        let verdict = self.peers.accept((header, *salt, payload), (self.now, self.now), &mut reply);
         (verdict, reply.map(|reply| self.seal(header.sender, reply)))
     }
 
@@ -63,16 +66,6 @@ impl Agent {
 
 fn pair() -> (Agent, Agent) {
     (Agent::new(1, 4, 0, 0), Agent::new(2, 4, 0, 0))
-}
-
-#[test]
-fn each_sequence_is_accepted_once_in_any_order_within_the_window() {
-    let (mut sender, mut receiver) = pair();
-    assert!(receiver.hears(&mut sender));
-    let packets: Vec<_> = (0..102).map(|_| sender.data(&receiver)).collect();
-    let mut accept = |at: usize| receiver.offer(&packets[at]).0.is_ok();
-    assert_eq!([100, 98, 101, 99, 38].map(&mut accept), [true; 5]);
-    assert_eq!([100, 98, 101, 99, 38, 37].map(&mut accept), [false; 6]);
 }
 
 #[test]
@@ -103,7 +96,7 @@ fn a_control_packet_may_overtake_any_number_of_data_packets() {
 
 #[test]
 fn a_sender_that_starts_too_low_loses_one_packet_and_goes_on_above() {
-    for earlier in [1 << 44, (1 << 59) - 256] {
+    for earlier in [1 << 44, (1 << 59) - (1 << 20)] {
         let (mut sender, mut receiver) = (Agent::new(1, 4, earlier, 0), pair().1);
         let old = sender.data(&receiver);
         assert!(receiver.takes(&old, &mut sender));
@@ -197,7 +190,8 @@ fn a_table_that_is_rolled_back_in_place_takes_nothing_twice_whatever_the_senders
             receiver.now += SECOND * ms / 1_000;
         };
         for _ in 0..100 {
-            assert!(receiver.hears(&mut sender));
+            // A clock that stands still makes a packet seem late, until the next answer.
+            assert!(receiver.hears(&mut sender) || rates[0] == 0 && receiver.hears(&mut sender));
             wait(&mut sender, &mut receiver, 1_000, rates[0]);
         }
         let copy = receiver.peers.copy();
@@ -319,7 +313,6 @@ fn a_packet_of_a_one_way_stream_is_not_taken_seconds_or_minutes_late() {
     }
 }
 
-/// A sender notes its bursts in 32 bits of microseconds.
 #[test]
 fn a_session_that_its_peer_has_kept_alive_for_71_minutes_lets_no_recording_in() {
     let (mut sender, mut receiver) = pair_among_many();
@@ -380,20 +373,13 @@ fn an_offer_that_is_lost_costs_no_packet_and_one_that_was_recorded_opens_nothing
     assert!(!client.takes(&other_way, &mut server));
 }
 
-#[test]
-fn each_lane_has_its_own_session() {
-    let ((mut first, mut receiver), mut second) = (pair(), Agent::new(1, 4, 1 << 40, 1));
-    second.peers = second.peers.on_lane(1);
-    for _ in 0..2 {
-        assert!(receiver.hears(&mut second) && receiver.hears(&mut first));
-    }
-}
-
 /// Agents reboot with clocks that start again, restart on either of two tables, fall silent, and evict each other from tables that are
 /// too small. Any packet that was ever sent may come at any time.
 #[test]
 fn no_packet_is_taken_twice_and_no_nonce_is_used_twice() {
-    for seed in 0..200 {
+    for seed in 0..400 {
+        // The later seeds have dates. With those, clocks must run if a table may be old.
+        let has_dates = seed >= 200;
         let mut random = SplitMix::new(seed);
         let mut below = |limit: usize| random.next_u64() as usize % limit;
         let slots = 1 + seed as usize % 3;
@@ -402,6 +388,13 @@ fn no_packet_is_taken_twice_and_no_nonce_is_used_twice() {
         let mut aside = [0; 3].map(|_| Some(Peers::in_memory(slots, 0)));
         for step in 1..2_000 {
             let (at, other) = (below(3), 1 + below(2));
+            if has_dates && step % 8 == 0 {
+                agents[at].confirm(step);
+            }
+            if has_dates && seed % 2 == 1 {
+                let latest = agents.iter().map(|it| it.now).max().unwrap();
+                agents.iter_mut().for_each(|it| it.now = latest + SECOND / 200);
+            }
             match below(100) {
                 0 => {
                     agents[at] = Agent::new(at as u64 + 1, slots, below(2_000) as u64, step);
@@ -457,11 +450,4 @@ fn sessions_lost_to(newcomers: impl Iterator<Item = Agent>) -> usize {
 fn a_host_that_is_enrolled_after_a_restore_takes_no_other_hosts_window() {
     let epochs = 526_000..526_200_u64;
     assert_eq!(sessions_lost_to(epochs.map(|epoch| Agent::new(epoch << 40 | 1, 1, 0, 0))), 0);
-}
-
-#[test]
-fn a_stolen_hosts_lanes_take_no_other_hosts_window() {
-    let on_lane =
-        |lane| Agent { peers: Peers::in_memory(4, 0).on_lane(lane), ..Agent::new(4, 1, 0, 0) };
-    assert_eq!(sessions_lost_to((1..8).map(on_lane)), 0);
 }

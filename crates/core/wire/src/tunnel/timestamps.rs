@@ -57,7 +57,7 @@ impl Timestamps {
         }
     }
 
-    pub(super) fn has_echo(self) -> bool {
+    fn has_echo(self) -> bool {
         self.echo != NO_ECHO
     }
 
@@ -86,10 +86,8 @@ pub struct PathSample {
     pub is_recent: bool,
     /// No other packet of that sender's has come in this second.
     pub is_first_this_second: bool,
-    /// A later packet came seconds ago, whatever its round trip says.
-    pub is_overtaken: bool,
-    /// Its sender has gone on for a while without a timestamp to echo, and should be sent one.
-    pub is_one_way: bool,
+    /// Its sender is of release 0.2.0, so only its round trip shows how old it is.
+    pub shows_age: bool,
     /// The packet that was sent before it has not come.
     pub follows_gap: bool,
 }
@@ -97,7 +95,7 @@ pub struct PathSample {
 impl PathSample {
     /// Whether the packet may have been on the network for seconds.
     pub fn is_too_old(&self) -> bool {
-        self.is_overtaken || self.round_trip > Some(MAX_ROUND_TRIP)
+        self.shows_age && self.round_trip > Some(MAX_ROUND_TRIP)
     }
 }
 
@@ -112,8 +110,6 @@ pub(super) struct PeerClock {
     /// No timestamp that the peer has taken from this table is older. A longer round trip than the time
     /// since can only come from the echo of a clock from before a reboot.
     first_sent_ms: U64,
-    /// Zero until the peer may have taken a timestamp: it has been answered, or has sent an echo that may be true.
-    may_be_known: u8,
 }
 
 /// The peer has been sent a timestamp. Until then, it echoes a clock from before a reboot.
@@ -145,15 +141,6 @@ impl PeerClock {
         }
     }
 
-    /// The peer has yet to take anything of the session that `began` then. Before its first answer it has
-    /// taken no earlier one either. After that it may have, and its echo may be on the way.
-    pub fn note_challenge(&mut self, began: Duration) {
-        if self.may_be_known == 0 {
-            self.first_sent_ms.set(self.first_sent_ms.get().max(began.as_millis() as u64));
-        }
-        self.may_be_known = 1;
-    }
-
     /// The peer has just shown that its table is of that `age`. A timestamp from before may be of another clock,
     /// and an echo of it would make this agent's packets seem late.
     pub fn forget_older_than(&mut self, age: Duration, now: Duration) {
@@ -176,7 +163,6 @@ impl PeerClock {
         let longest = came.saturating_sub(Duration::from_millis(self.first_sent_ms.get()));
         let round_trip =
             round_trip.filter(|&time| time <= longest + longest / DRIFT_PARTS + ROUNDING);
-        self.may_be_known |= u8::from(round_trip.is_some());
         let is_first_this_second = is_newest && self.heard.get() & TICK_MASK != second(came);
         if is_newest {
             let was_quick = self.silence_s(came).is_some() && self.heard.get() & WAS_QUICK != 0;
@@ -189,12 +175,13 @@ impl PeerClock {
             self.heard.set(second(came) | if is_kept || is_quick { WAS_QUICK } else { 0 });
         }
         let is_recent = stamps.is_echo_recent;
-        PathSample { round_trip, is_recent, is_first_this_second, ..PathSample::default() }
-    }
-
-    /// Whether a packet that leaves now has an echo.
-    pub fn is_known(&self, now: Duration) -> bool {
-        self.silence_s(now).is_some()
+        PathSample {
+            round_trip,
+            is_recent,
+            is_first_this_second,
+            shows_age: true,
+            follows_gap: false,
+        }
     }
 
     /// `None` if the peer has not been heard for so long that its clock is unknown.
@@ -272,17 +259,5 @@ mod tests {
         let (mut at_b, s) = (PeerClock::default(), Duration::from_secs);
         at_b.measure(PeerClock::default().stamp(s(70)), true, s(5));
         assert_eq!(PeerClock::default().measure(at_b.stamp(s(9)), true, s(2)).round_trip, None);
-    }
-
-    #[test]
-    fn an_echo_long_after_timestamps_that_the_peer_never_took_is_ignored() {
-        let s = Duration::from_secs;
-        for old_clock in 0..131 {
-            let (mut rebooted, mut at_b) = (PeerClock::default(), PeerClock::default());
-            at_b.measure(PeerClock::default().stamp(s(old_clock)), true, s(5));
-            rebooted.stamp(s(1));
-            rebooted.note_challenge(s(100));
-            assert!(!rebooted.measure(at_b.stamp(s(5)), true, s(101)).is_too_old());
-        }
     }
 }

@@ -29,6 +29,9 @@ impl Nonces {
             "agent {from} sent agent {to} sequence {sequence} with salt {salt:x?} twice"
         );
         used.insert(place, sequence);
+        if lane & 1 == 1 {
+            coverage.count("packet of a dated session");
+        }
         if keys != 0 {
             coverage.count("packet under a rotated key");
         }

@@ -142,6 +142,7 @@ impl Executor {
             self.reconcile_all(sink);
         }
         if self.config.freshness.poll(self.now) {
+            self.output.endpoint.peers.ask_store(self.now.0, self.output.admission.now());
             sink.want(Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(self.now.0) });
         }
         self.poll_addresses(sink);

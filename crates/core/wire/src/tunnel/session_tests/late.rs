@@ -57,19 +57,3 @@ fn a_copy_of_a_packet_that_was_taken_does_not_end_its_session() {
         assert_eq!(receiver.offer(&sender.data(&receiver)).0, Ok(()));
     }
 }
-
-/// Data without an echo would draw a challenge that lets in only the sender's last bursts.
-#[test]
-fn a_pause_ends_a_session_whose_echo_is_missing_or_will_not_last() {
-    for has_echo in [false, true] {
-        let (mut sender, mut receiver) = pair_among_many();
-        let before = sender.data(&receiver);
-        (sender.now, receiver.now) = (sender.now + 5 * SECOND, receiver.now + 5 * SECOND);
-        if has_echo {
-            sender.finds_late(&mut receiver, Duration::ZERO);
-        }
-        let after = sender.data(&receiver);
-        assert_eq!(after.header.timestamps.has_echo(), has_echo);
-        assert!(after.salt != before.salt && receiver.takes(&after, &mut sender));
-    }
-}

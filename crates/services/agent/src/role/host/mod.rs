@@ -78,7 +78,11 @@ impl Role for HostShell {
     fn heard_relay(&mut self, freshness: Freshness, now: Duration) {
         if freshness.is_current {
             let waited = now.saturating_sub(freshness.received_at);
-            self.host.heard_relay(freshness.staleness + waited, freshness.echo, now);
+            self.host.heard_relay(
+                freshness.staleness + waited,
+                (freshness.revision, freshness.echo),
+                now,
+            );
         }
     }
 
