@@ -88,7 +88,7 @@ pub fn unspill_tables() {
 }
 
 fn tables() -> impl Iterator<Item = &'static Table> {
-    TABLES.iter().filter_map(OnceLock::get)
+    TABLES.iter().map_while(OnceLock::get)
 }
 
 fn map(path: &Path, bytes: usize, stale: StaleFile) -> io::Result<*mut c_void> {

@@ -96,7 +96,7 @@ impl Fanout {
         }
         self.followers.clear();
         for stream in self.by_host.values().copied().collect::<Vec<_>>() {
-            self.subscribe(stream, Backlog { after: before, since: now }, now);
+            self.subscribe(stream, Backlog::new(before, now), now);
         }
         self.admit_waiting(now);
     }
@@ -143,7 +143,7 @@ impl Fanout {
         }
         let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
         subscriber.identity = Some((host, role));
-        let backlog = Backlog { after: subscriber.floor, since: now };
+        let backlog = Backlog::new(subscriber.floor, now);
         self.unconfirmed.extend(subscriber.is_unconfirmed.then_some(stream));
         if let Some(earlier) = self.stream_of(host) {
             self.refuse(
@@ -229,7 +229,7 @@ impl Fanout {
             |(host, _)| self.catalog.tenants.get(&id).is_some_and(|tenant| tenant.names(host));
         if subscriber.identity.is_some_and(names) && subscriber.following.insert(id) {
             subscriber.lingering.insert(id, now + LINGER);
-            subscriber.mark_dirty(id, Backlog { after: self.catalog.revision, since: now });
+            subscriber.mark_dirty(id, Backlog::new(self.catalog.revision, now));
             self.followers.entry(id).or_default().hosts.insert(stream);
             self.enqueue(stream, Priority::Own);
         }
@@ -240,7 +240,7 @@ impl Fanout {
         let ended: Vec<_> = subscriber.lingering.extract_if(.., |_, until| *until <= now).collect();
         for (id, _) in ended {
             subscriber.following.remove(&id);
-            subscriber.mark_dirty(id, Backlog { after: self.catalog.revision, since: now });
+            subscriber.mark_dirty(id, Backlog::new(self.catalog.revision, now));
             self.followers.entry(id).or_default().hosts.remove(&stream);
         }
     }

@@ -145,17 +145,20 @@ fn placements_and_devices_are_news_and_an_idle_fleet_has_none() {
 }
 
 #[test]
-fn a_host_that_asks_is_confirmed_without_waiting_for_its_heartbeat() {
-    let mut rig = Rig::new(2);
-    rig.pass(100);
-    let batches = |rig: &Rig| [1, 2].map(|host| rig.agents[&host].batches);
-    let [other, host] = batches(&rig);
-    let want = Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(7) };
-    rig.fanout.want(rig.agents[&2].stream.unwrap(), want, rig.now);
-    rig.pass(20);
-    assert_eq!(batches(&rig), [other, host + 1]);
-    rig.pass(300);
-    let [_, after] = batches(&rig);
-    rig.pass(300);
-    assert_eq!(batches(&rig)[1], after, "then it is left in peace");
+fn a_confirmation_comes_with_the_next_batch_and_at_once_for_the_last_release() {
+    for is_old in [false, true] {
+        let mut rig = Rig::new(2);
+        rig.agents.get_mut(&2).unwrap().is_old = is_old;
+        rig.connect(2);
+        let batches = rig.agents[&2].batches;
+        let want = Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(7) };
+        rig.fanout.want(rig.agents[&2].stream.unwrap(), want, rig.now);
+        for ms in [20, 600] {
+            rig.pass(ms);
+            assert_eq!(rig.agents[&2].batches, batches + usize::from(is_old));
+            assert_eq!(rig.agents[&2].echo == 7, is_old);
+        }
+        rig.pass(500);
+        assert_eq!(rig.agents[&2].echo, 7);
+    }
 }
