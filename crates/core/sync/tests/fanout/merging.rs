@@ -1,4 +1,4 @@
-//! A large tenant's hosts are woken, and answer, only as often as somebody needs it.
+//! A large tenant's hosts are woken only as often as somebody needs it.
 
 use meshgate_model::*;
 use meshgate_sync::fanout::Presence;
@@ -38,31 +38,16 @@ fn placement_that_a_host_has_not_asked_for_reaches_it_in_few_batches_and_within_
 }
 
 #[test]
-fn a_run_of_edits_is_applied_at_once_and_confirmed_together() {
+fn an_edit_takes_the_placement_along_and_one_over_the_budget_waits_only_for_the_round() {
     let mut rig = large_tenant();
-    rig.agents.get_mut(&3).unwrap().is_old = true;
-    let before = rig.agents[&BYSTANDER].replies;
-    add_rule(&mut rig, 0);
-    assert_eq!(rig.agents[&BYSTANDER].replies, before + 1, "a lone edit is confirmed at once");
-    for n in 1..=50 {
-        rig.pass(40);
-        add_rule(&mut rig, n);
-        assert!((2..=HOSTS).all(|host| rig.current(TENANT).contains(&host)));
-        progress(&rig);
-    }
-    assert!(rig.agents[&BYSTANDER].replies - before <= 14);
-    rig.pass(500);
-    assert_eq!(progress(&rig).applied, rig.revision);
-}
-
-#[test]
-fn a_port_waits_for_an_earlier_edit_whose_confirmations_are_held_back() {
-    let mut rig = large_tenant();
-    (0..2).for_each(|n| add_rule(&mut rig, n));
     rig.write(TENANT, 100, Some(Object::Port(port(100, 2))));
-    assert!(progress(&rig).awaited.contains_key(&TENANT));
-    rig.pass(500);
-    assert!(progress(&rig).awaited.is_empty());
+    add_rule(&mut rig, 0);
+    assert!((2..=HOSTS).all(|host| rig.current(TENANT).contains(&host)));
+    (1..40).for_each(|n| add_rule(&mut rig, n));
+    rig.write(TENANT, 101, Some(Object::Port(port(101, 2))));
+    assert!(!rig.current(TENANT).contains(&BYSTANDER));
+    rig.pass(220);
+    assert_eq!(progress(&rig).applied, rig.revision);
 }
 
 #[test]
