@@ -71,6 +71,11 @@ impl<'a> Line<'a> {
             .collect()
     }
 
+    /// Whether its member led when it was opened.
+    pub fn is_leader(&self) -> bool {
+        self.route.is_leader()
+    }
+
     pub async fn read(&self, range: Range) -> Result<Ranged, CallError> {
         let began = Instant::now();
         loop {

@@ -50,6 +50,12 @@ pub(crate) struct Route {
     choice: Choice,
 }
 
+impl Route {
+    pub fn is_leader(&self) -> bool {
+        self.choice.is_leader
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Choice {
     term: u64,

@@ -6,10 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
+use futures_util::future::try_join_all;
 use meshgate_model::{Change, DecodeError, Snapshot};
+use tokio::time::timeout;
 
 use super::Client;
 use super::checksum::{accompanied, read_both, verify_companions};
@@ -20,6 +23,8 @@ use super::read::{TipRead, add, read_pages};
 use super::router::{Router, Unavailable};
 use super::second_opinion::{NO_SECOND_MEMBER, SecondOpinion};
 use crate::etcd::kv::{Event, KeyValue, Range, Watch};
+
+const FOLLOWER_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Client {
     /// The store at some moment after `from` was read, and the epoch key of that moment.
@@ -50,7 +55,12 @@ impl Client {
     ) -> anyhow::Result<Option<(Snapshot, TipRead)>> {
         let first = Line::open(router).await?;
         let others = first.others().await;
-        let lines: Vec<_> = [&first].into_iter().chain(&others).collect();
+        let mut lines: Vec<_> = [&first].into_iter().chain(&others).collect();
+        // A long read holds up a member's writes, so the leader is spared it if two others will do.
+        let followers = Vec::from_iter(lines.iter().copied().filter(|it| !it.is_leader()).take(2));
+        if followers.len() == 2 && self.can_read(&followers).await {
+            lines.sort_by_key(|line| line.is_leader());
+        }
         // The first two members that agree are believed.
         let mut pairs = Vec::from_iter(others.is_empty().then_some((&first, None)));
         for (at, &second) in lines.iter().enumerate() {
@@ -79,6 +89,12 @@ impl Client {
             is_disputed = true;
         }
         bail!("the store's members hold different records, so one is damaged; see their logs")
+    }
+
+    /// A member that names a leader may still be far behind it, or cut off.
+    async fn can_read(&self, lines: &[&Line<'_>]) -> bool {
+        let read = lines.iter().map(|line| line.read(Range::key(self.keys.epoch_key())));
+        matches!(timeout(FOLLOWER_PATIENCE, try_join_all(read)).await, Ok(Ok(_)))
     }
 
     async fn read_and_watch(
