@@ -23,7 +23,7 @@ use meshgate_pki::{Authority, Credentials, control_name};
 use meshgate_store::Store;
 use meshgate_sync::follow::Follower;
 use meshgate_wire::stream::{
-    Batch, FromAgent, MAX_DOWN_BYTES, ToAgent, Update, UpdateKind, take_message,
+    Batch, FromAgent, MAX_DOWN_BYTES, RelayProbe, ToAgent, Update, UpdateKind, take_message,
 };
 use mio::{Events, Poll, Token, net::TcpStream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -48,7 +48,7 @@ async fn main() {
         let own = (first..hosts).step_by(GROUPS).map(|n| (n, relays[n / GROUPS % relays.len()]));
         subscribe(own);
     }
-    println!("hosts,vms,relays,median_ms,slowest_ms,relay_cores,mib_per_relay,start_s");
+    println!("hosts,vms,relays,median_ms,slowest_ms,relay_cores,mib_per_relay,start_s,one_start_s");
     for hosts in if given.is_empty() { vec![4000, 10_000, 20_000, 40_000] } else { given } {
         measure(hosts).await;
     }
@@ -59,6 +59,7 @@ async fn measure(hosts: usize) {
     let store = members.client().await;
     let vms = fill(&store, hosts).await;
     authority().issue_control("relay", &[]).unwrap().save(members.path("relay")).unwrap();
+    let one_start_s = time_one_start(&members).as_secs_f64();
     let (address, started) = (members.address(0).ip(), Instant::now());
     let relays = relay_addresses(address, hosts);
     let relays = Vec::from_iter(relays.iter().map(|relay| start_relay(&members, *relay)));
@@ -92,9 +93,31 @@ async fn measure(hosts: usize) {
     let mib = relays.iter().map(resident_mib).max().unwrap();
     times.sort_unstable();
     let (median, slowest) = (times[times.len() / 2], times[times.len() - 1]);
-    println!("{hosts},{vms},{},{median},{slowest},{cores:.2},{mib},{start_s}", relays.len());
+    println!(
+        "{hosts},{vms},{},{median},{slowest},{cores:.2},{mib},{start_s},{one_start_s:.1}",
+        relays.len()
+    );
     for mut child in groups.into_iter().chain(relays) {
         child.kill().and_then(|()| child.wait()).unwrap();
+    }
+}
+
+/// How long a relay takes to read the store while no other does.
+fn time_one_start(members: &Members) -> Duration {
+    let address = SocketAddr::new(members.address(0).ip(), 9699);
+    let socket = std::net::UdpSocket::bind((address.ip(), 0)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    let (started, mut relay, mut reply) = (Instant::now(), start_relay(members, address), [0; 64]);
+    loop {
+        let Ok(length) = socket.recv(&mut reply) else {
+            socket.send_to(&RelayProbe::default().encode(), address).unwrap();
+            continue;
+        };
+        if RelayProbe::decode(&reply[..length]).unwrap().revision > Revision::ZERO {
+            let took = started.elapsed();
+            relay.kill().and_then(|()| relay.wait()).unwrap();
+            return took;
+        }
     }
 }
 
