@@ -7,7 +7,7 @@ use meshgate_model::{
 };
 use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, Update, UpdateKind};
 
-use super::{held_ids::HeldIds, log::RollbackGuard};
+use super::{held_ids::HeldObjects, log::RollbackGuard};
 
 /// Why a batch must not be used. Reconnecting repairs each: the new hello says what is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,8 +28,7 @@ pub enum Rejected {
 pub struct Follower {
     revision: Revision,
     held: BTreeMap<TenantId, Version>,
-    /// The ids of each tenant's objects.
-    objects: BTreeMap<TenantId, HeldIds>,
+    objects: HeldObjects,
     /// Those of its keyrings, and the mark of the fleet's.
     receipts: BTreeMap<TenantId, Receipt>,
     mark: u64,
@@ -104,18 +103,17 @@ impl Follower {
         &self.held
     }
 
-    /// How many objects it holds. That takes a while to count.
+    /// About how many objects it holds. That takes a while to count.
     pub fn count_objects(&self) -> usize {
-        self.objects.values().map(HeldIds::len).sum()
+        self.objects.rough_count()
     }
 
     /// The message that opens a stream.
     pub fn hello(&self) -> FromAgent {
         let (mut objects, mut room) = (Vec::new(), MAX_UP_BYTES / 2);
-        for (tenant, ids) in &self.objects {
-            let ids = ids.to_set();
+        for (tenant, ids) in self.objects.to_sets() {
             if let Some(left) = room.checked_sub(ids.max_encoded_bytes()) {
-                objects.push((*tenant, ids));
+                objects.push((tenant, ids));
                 room = left;
             }
         }
@@ -182,16 +180,15 @@ impl Follower {
             if !matches!(update.kind, UpdateKind::Delta(_)) {
                 self.revoked.remove(&update.tenant);
                 self.held.remove(&update.tenant);
-                self.objects.remove(&update.tenant);
+                self.objects.forget(update.tenant);
                 self.receipts.remove(&update.tenant);
             }
             if update.kind != UpdateKind::Leave {
                 self.held.insert(update.tenant, update.version);
                 self.revoked.insert(update.tenant, revoked);
-                let ids = self.objects.entry(update.tenant).or_default();
                 let mut keyring = None;
                 for entry in update.entries() {
-                    ids.set(entry.id, !entry.is_delete());
+                    self.objects.set(update.tenant, entry.id, !entry.is_delete());
                     keyring = Some(entry).filter(|it| it.id == Id::SECRET).or(keyring);
                 }
                 if let Some(Ok(Some(Object::Keyring(keyring)))) = keyring.map(|it| it.object()) {

@@ -1,16 +1,59 @@
-//! The ids of the objects that a host holds of one tenant.
+//! The ids of the objects that a host holds.
 
 use std::collections::BTreeMap;
 
-use meshgate_model::Id;
+use meshgate_model::{Id, TenantId};
 use meshgate_wire::stream::IdSet;
 
 /// Ports' ids are scattered, so that about 128 of them differ only in so many low bits.
 const LOW_BITS: u32 = 22;
 
-/// It takes about six bytes for each, where an [`IdSet`] takes over 30 for a port.
+/// So many changes are filed together. One by one, each would wait for memory that has long gone cold.
+const MAX_UNFILED: usize = 128;
+
+/// Only a rare hello needs them, so they are kept up to date lazily.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct HeldIds {
+pub(super) struct HeldObjects {
+    tenants: BTreeMap<TenantId, HeldIds>,
+    unfiled: Vec<(TenantId, Id, bool)>,
+}
+
+impl HeldObjects {
+    /// Adds the id, or removes it.
+    pub fn set(&mut self, tenant: TenantId, id: Id, present: bool) {
+        self.unfiled.push((tenant, id, present));
+        if self.unfiled.len() == MAX_UNFILED {
+            self.file();
+        }
+    }
+
+    pub fn forget(&mut self, tenant: TenantId) {
+        self.unfiled.retain(|it| it.0 != tenant);
+        self.tenants.remove(&tenant);
+    }
+
+    fn file(&mut self) {
+        for (tenant, id, present) in self.unfiled.drain(..) {
+            self.tenants.entry(tenant).or_default().set(id, present);
+        }
+    }
+
+    /// Without the latest few changes.
+    pub fn rough_count(&self) -> usize {
+        self.tenants.values().map(HeldIds::len).sum()
+    }
+
+    /// As a hello lists them.
+    pub fn to_sets(&self) -> impl Iterator<Item = (TenantId, IdSet)> {
+        let mut all = self.clone();
+        all.file();
+        all.tenants.into_iter().map(|(tenant, ids)| (tenant, ids.to_set()))
+    }
+}
+
+/// One tenant's. It takes about six bytes for each, where an [`IdSet`] takes over 30 for a port.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct HeldIds {
     /// The low bits, in order, by the high ones.
     runs: BTreeMap<u64, Vec<u32>>,
 }
@@ -34,7 +77,6 @@ impl HeldIds {
         self.runs.values().map(Vec::len).sum()
     }
 
-    /// As a hello lists them.
     pub fn to_set(&self) -> IdSet {
         let mut set = IdSet::default();
         for (high, run) in &self.runs {

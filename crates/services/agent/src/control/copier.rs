@@ -60,6 +60,10 @@ impl Copier {
         }
     }
 
+    pub fn prefetch(&self) {
+        meshgate_sys::prefetch(&*self.shared, usize::MAX);
+    }
+
     pub fn look<T>(&self, read: impl FnOnce(&LogCopy) -> T) -> T {
         read(&lock(&self.shared).copy)
     }
