@@ -7,6 +7,7 @@ use std::{
 };
 
 use meshgate_model::*;
+use meshgate_testkit::{assert_work_is_flat, measure};
 use meshgate_wire::stream::{Want, Wanted};
 
 use crate::{
@@ -73,4 +74,28 @@ fn a_bulk_change_costs_a_relay_no_more_while_hosts_wait_for_other_addresses() {
     };
     let (calm, waiting) = (time(0), time(64));
     assert!(waiting < 4 * calm, "{waiting:?}, against {calm:?}");
+}
+
+#[test]
+fn a_small_change_costs_a_relay_no_more_in_a_tenant_with_more_vms() {
+    assert_work_is_flat([50, 2_000], |vms| {
+        let mut rig = Rig::new(8);
+        let vm = |id, host| Some(Object::Port(port(id, host)));
+        (0..vms as u64).for_each(|n| rig.write(TENANT, 100 + n, vm(100 + n, 100 + n)));
+        (2..=8).for_each(|n| rig.write(TENANT, n, vm(n, n)));
+        rig.pass(20_000);
+        let changes = [
+            ("a new rule", 50, Some(Object::Rule(Rule::default()))),
+            ("a deleted rule", 50, None),
+            ("a boot", 51, vm(51, 2)),
+            ("a move", 51, vm(51, 3)),
+            ("a deleted VM", 51, None),
+        ];
+        for (name, id, object) in changes {
+            measure(name, || {
+                rig.write(TENANT, id, object);
+                rig.pass(400);
+            });
+        }
+    });
 }
