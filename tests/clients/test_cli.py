@@ -57,7 +57,8 @@ def test_networks_subnets_and_ports(run):
         1,
     )
     assert column(run("subnet list --network www --long"), "Subnet") == ["10.0.0.0/24"]
-    run("subnet create six --network www --ip-version 6 --subnet-range fd00::/64", fails="IPv6")
+    run("subnet create six --network www --ip-version 6 --subnet-range fd00::/64 --ipv6-address-mode slaac")
+    run("subnet delete six")
 
     run(
         "port create vm --network www --enable-port-security --tag db --mac-address 02:00:00:00:00:01"

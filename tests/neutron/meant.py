@@ -57,6 +57,7 @@ MEANT = {
         accepted(r'"10.8.0.0/16", "10.8.0.0/16"|"1300"}, {"opt_name": "mtu"|"internal_port_range": "90:91"'),
         accepted(r'^POST subnet {"allocation_pools"|^POST subnets .*"10.1.0.0/24"|"<default>", "direction"'),
         accepted(r'{"quota": {"network": 0}}|<network>\?x=1'),
+        accepted(r'"ip_address": "(::/0|fd00:1::f816:3eff:feab:cd03)"'),
     ],
     "Every attribute is a filter and a sort key": [r"^GET \S+\?\S+ => 400 -> 200$"],
     "Further attributes are shown": [r' => (\w+\.\S+|tenant_id): "absent" -> '],
@@ -66,10 +67,6 @@ MEANT = {
     ],
     "A marker and page_reverse work without a limit": [r"^GET networks\?(?!.*limit=[1-9]).*(marker=[<x]|page_reverse)"],
     # Meshgate takes less.
-    "IPv6 addresses": [
-        refused(r"^(POST|PUT) port .*(?i:fd00):"),
-        r'^(POST|PUT) (port|subnetpool) .*"fd00::.* => error',
-    ],
     "What the datapath would not enforce": [
         refused(r'"240.0.0.0/24"|"gateway_ip": "(10.9.0.1|0.0.0.0)"|"service_types": \["|"stateful": false|"direct"'),
         refused(r'"network:router_interface"}|"MTU"|port_forwarding {"protocol": "(icmp|sctp)"'),
@@ -82,6 +79,7 @@ MEANT = {
     "Subnet pools have a quota": [r"quota.subnetpool(.limit)?: -1 -> 100"],
     # Both refuse, or both accept.
     "A refusal has another name": [
+        r'host_routes.* => error: "InvalidInput" -> "InvalidRoutes"',
         r' => error: "(HTTPBadRequest|BadRequest|InvalidInput|AddrFormatError|\w+Exhausted|\w*Prefix\w+)" -> '
         r'"(HTTPBadRequest|BadRequest|InvalidInput|MalformedRequestBody)"',
         r'"protocol": "(0|sctp|udplite)", "port.* => error',

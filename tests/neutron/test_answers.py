@@ -2,6 +2,7 @@
 
 import collections
 
+import ipv6  # noqa: F401 (it adds to SCENARIOS)
 import pytest
 import queries  # noqa: F401 (it adds to SCENARIOS)
 from meant import reason_for

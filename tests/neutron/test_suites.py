@@ -14,8 +14,7 @@ SUITES = r"^(tempest\.api\.network|neutron_tempest_plugin\.api)\."
 
 # Why a test may fail: a pattern for its name and its traceback. The first that fits counts.
 CAUSES = {
-    "IPv6 addresses": r"Meshgate does not carry IPv6 yet",
-    "shared networks and pools": r"never lets two projects share|serves only its own project",
+    "shared networks": r"never lets two projects share",
     "ports on an external network": r"An external network has no ports|in _verify_gateway_port"
     r"|test_delete_external_networks_with_floating_ip",
     "an admin's resource that names another project's": r"test_associate_floating_ip_with_port_from_another_project"

@@ -43,6 +43,9 @@ pub struct Args {
     /// The caller's address, if not its port's first
     #[arg(long, value_name = "IP")]
     source: Option<IpAddr>,
+    /// Use the ports' IPv6 addresses, although they have IPv4 ones too
+    #[arg(short = '6', long)]
+    ipv6: bool,
     #[command(flatten)]
     output: Output,
     #[command(flatten)]
@@ -108,26 +111,52 @@ async fn first_packet(
         )
     } else {
         let port = lookup::port(client, &args.from).await?;
-        let (host, source) = (lookup::host_of(&port)?.to_owned(), args.source.or(port.address()));
-        (host, TraceEntry::Vm { port: port.id }, source, Some(port))
+        (
+            lookup::host_of(&port)?.to_owned(),
+            TraceEntry::Vm { port: port.id },
+            args.source,
+            Some(port),
+        )
     };
-    let destination = destination(client, &args.to, caller.as_ref()).await?;
+    let lacks_ipv4 =
+        caller.as_ref().is_some_and(|it| address_of(it, false).is_some_and(|it| it.is_ipv6()));
+    let is_ipv6 = args.ipv6 || lacks_ipv4 || source.is_some_and(|it: IpAddr| it.is_ipv6());
+    let destination = destination(client, &args.to, caller.as_ref(), is_ipv6).await?;
+    let source = source.or_else(|| address_of(caller.as_ref()?, destination.is_ipv6()));
+    if source.is_some_and(|it| it.is_ipv6() != destination.is_ipv6()) {
+        bail!("{} has no address of the same IP version as {destination}", args.from);
+    }
     let (protocol, destination_port) = match (args.service.tcp, args.service.udp) {
         (Some(port), _) => (6, port),
         (_, Some(port)) => (17, port),
-        (None, None) => (1, 0),
+        (None, None) => (if destination.is_ipv4() { 1 } else { 58 }, 0),
     };
     let source_port = args.source_port;
     Ok((agent, TraceQuery { entry, protocol, source, source_port, destination, destination_port }))
 }
 
-async fn destination(client: &Client, to: &str, caller: Option<&Port>) -> Result<IpAddr> {
+/// Its first address of that family, or else its first.
+fn address_of(port: &Port, is_ipv6: bool) -> Option<IpAddr> {
+    port.fixed_ips.iter().map(|it| it.ip_address).min_by_key(|it| it.is_ipv6() != is_ipv6)
+}
+
+async fn destination(
+    client: &Client,
+    to: &str,
+    caller: Option<&Port>,
+    is_ipv6: bool,
+) -> Result<IpAddr> {
     if let Ok(address) = to.parse() {
         return Ok(address);
     }
     let port = lookup::port(client, to).await?;
+    if is_ipv6 {
+        return address_of(&port, true)
+            .filter(IpAddr::is_ipv6)
+            .with_context(|| format!("{to} has no IPv6 address"));
+    }
     if caller.is_some_and(|caller| caller.project_id == port.project_id) {
-        return port.address().with_context(|| format!("{to} has no address"));
+        return address_of(&port, false).with_context(|| format!("{to} has no address"));
     }
     let floating = client.floating_ip_of(port.id).await?;
     floating

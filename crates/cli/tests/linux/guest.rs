@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{self, Read, Write},
-    net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
     ops::Deref,
     thread,
 };
@@ -96,15 +96,20 @@ impl Guest {
 impl Namespace {
     /// One answered ping, with these further options.
     #[track_caller]
-    pub fn ping(&self, to: Ipv4Addr, options: &str) -> String {
+    pub fn ping(&self, to: impl std::fmt::Display, options: &str) -> String {
         self.run(&format!("ping -n -c 1 -i 0.2 -w {} {options} {to}", PATIENCE.as_secs()))
     }
 
     /// Opens a connection to a listener in `callee`, by way of `address`.
     /// Gives the caller's end, and where the callee sees it come from. The callee echoes.
-    pub fn call(&self, address: Ipv4Addr, callee: &Namespace) -> (TcpStream, SocketAddr) {
-        let listener =
-            callee.inside(|| TcpListener::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
+    pub fn call(&self, address: impl Into<IpAddr>, callee: &Namespace) -> (TcpStream, SocketAddr) {
+        let address: IpAddr = address.into();
+        let any: IpAddr = if address.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        let listener = callee.inside(|| TcpListener::bind((any, OPEN_PORT)).unwrap());
         let dial = || TcpStream::connect_timeout(&(address, OPEN_PORT).into(), PATIENCE);
         let caller = self.inside(dial).unwrap_or_else(|error| panic!("calling {address}: {error}"));
         caller.set_read_timeout(Some(PATIENCE)).unwrap();
@@ -120,7 +125,8 @@ impl Namespace {
     }
 
     /// Sends a megabyte there and back over TCP, and gives the caller's address as seen.
-    pub fn exchange(&self, address: Ipv4Addr, callee: &Namespace) -> String {
+    pub fn exchange(&self, address: impl Into<IpAddr>, callee: &Namespace) -> String {
+        let address = address.into();
         let (stream, seen) = self.call(address, callee);
         let (sent, mut echoed): (Vec<_>, _) =
             ((0..1 << 20).map(|n| (n % 251) as u8).collect(), vec![]);

@@ -23,6 +23,7 @@ mod flows;
 mod fragments;
 mod guest;
 mod health;
+mod ipv6;
 mod losses;
 mod metadata;
 mod migration;

@@ -16,6 +16,7 @@ use crate::{
     echoes::Echoes,
     eventually,
     guest::Guest,
+    ipv6,
     losses::Losses,
     namespace::Namespace,
     qemu::{self, Hypervisor, Qemu},
@@ -86,7 +87,8 @@ impl Site {
         self.cloud.counters(self.hosts[host].name).unwrap_or_default()[kind][name].take()
     }
 
-    fn call_from(&self, caller: &Namespace, address: Ipv4Addr) -> TcpStream {
+    fn call_from(&self, caller: &Namespace, address: impl Into<std::net::IpAddr>) -> TcpStream {
+        let address = address.into();
         caller
             .inside(|| TcpStream::connect_timeout(&(address, OPEN_PORT).into(), PATIENCE).unwrap())
     }
@@ -242,4 +244,47 @@ fn outages() {
             (worst_in - plain_in).max(snat - plain_out),
         );
     }
+}
+
+#[test]
+fn a_running_guest_gets_ipv6_in_every_mode_and_keeps_those_connections_through_a_move() {
+    let site = meshgate_testkit::has_programs(&["dhclient", "bash"]).then(|| Site::start(&[]));
+    let Some(mut site) = site.flatten() else { return };
+    for host in &site.hosts {
+        host.namespace.run(concat!(
+            "nft -f ",
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../deploy/taps.nft"
+        ));
+    }
+    // Without those rules, the host's kernel has kept the guest from its link-local address.
+    site.vm.run("for off in 1 0; do echo $off >/proc/sys/net/ipv6/conf/eth0/disable_ipv6; done");
+    ipv6::enable(&site.cloud);
+    ipv6::open_firewall(&site.cloud, &site.tenant);
+    let [.., leased] =
+        ipv6::MODES.map(|it| ipv6::add_subnet(&site.cloud, &site.tenant, 0, it, None));
+    let change = json!({"fixed_ips": [site.vm.port["fixed_ips"][0], {"subnet_id": leased["id"]}]});
+    let path = format!("/v2.0/ports/{}", id(&site.vm.port));
+    site.cloud.call(Request::put(path, &json!({"port": change})));
+    // Busybox has no DHCPv6 client, so the guest is sent this machine's.
+    let rule = json!({"security_group_id": site.tenant.group, "direction": "ingress"});
+    site.tenant.create(&site.cloud, "security_group_rule", rule);
+    site.vm.run("(nc -l -p 9 -e tar x; touch unpacked) & until netstat -ltn | grep -q ':9 '; do sleep 0.1; done");
+    site.neighbour.run(&format!(
+        "bash -c 'tar ch /sbin/dhclient $(ldd /sbin/dhclient | grep -o \"/[^ ]*\") >/dev/tcp/{}/9'",
+        site.vm.address()
+    ));
+    site.vm.run("until [ -e unpacked ] && ! ip address | grep -q tentative; do sleep 0.1; done");
+    site.vm.run("printf '#!/bin/sh\\nip address add $new_ip6_address/128 dev eth0; true' >script; chmod +x script; touch leases");
+    site.vm.run("/sbin/dhclient -6 -1 -v -sf /script -lf /leases -pf /pid eth0");
+
+    let addresses = ipv6::addresses(&site.cloud, &site.vm.port);
+    let connections =
+        Vec::from_iter(addresses.iter().map(|&it| site.call_from(&site.cloud.internet, it)));
+    assert_eq!(connections.len(), 3);
+    assert_alive(&connections, "before the move");
+    site.migrate(site.prepare());
+    assert_alive(&connections, "after the move");
+    site.activate();
+    assert_alive(&connections, "once it is recorded");
 }

@@ -158,7 +158,7 @@ fn segmented_udp_and_tcp_cross_a_guests_own_vxlan() {
                 Vec::from_iter(std::iter::from_fn(next)).iter().eq(sent.chunks(DATAGRAM_BYTES))
             });
         }
-        assert_eq!(one.exchange([172, 16, net, 2].into(), other), format!("172.16.{net}.1"));
+        assert_eq!(one.exchange([172, 16, net, 2], other), format!("172.16.{net}.1"));
     }
     assert_eq!(cloud.drops("host-0", &["malformed"]), Some(0));
 }

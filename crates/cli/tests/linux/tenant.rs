@@ -12,9 +12,9 @@ pub const OPEN_PORT: u16 = 5000;
 
 pub struct Tenant {
     project: String,
-    networks: Vec<Value>,
+    pub networks: Vec<Value>,
     pub router: Value,
-    group: Value,
+    pub group: Value,
 }
 
 impl Tenant {

@@ -49,8 +49,8 @@ impl Object {
     /// Whether gateways need it only to check stale hosts' packets, so that nothing waits for them to have it.
     pub fn is_for_checks(&self) -> bool {
         match self {
-            Self::Port(port) => !port.is_public(),
-            Self::Subnet(subnet) => subnet.public_pools.is_none(),
+            Self::Port(port) => !port.is_public() && !port.has_ipv6(),
+            Self::Subnet(subnet) => subnet.public_pools.is_none() && !subnet.is_routed,
             Self::Rule(_) | Self::Network(_) | Self::Router(_) => true,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) => false,
@@ -136,6 +136,9 @@ impl Object {
                 dns: _,
                 host_routes: _,
                 public_pools: _,
+                address_mode: _,
+                ra_mode: _,
+                is_routed: _,
                 unknown: _,
             }) => None,
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) => None,

@@ -6,7 +6,7 @@ use ipnet::IpNet;
 use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 
-use crate::{Balancer, Id, Keyring, Listener, Member, Monitor, Pool, Port, Rule};
+use crate::{Balancer, Id, Ipv6Mode, Keyring, Listener, Member, Monitor, Pool, Port, Rule};
 
 /// One piece of a tenant's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -63,7 +63,10 @@ impl Object {
             Self::Host(host) if host.role == HostRole::Host => return Audience::Itself,
             Self::RetiredName(_) => return Audience::Itself,
             Self::Port(port) => {
-                port.is_public() || port.router.is_some() || port.may_have_virtual_ips()
+                port.is_public()
+                    || port.router.is_some()
+                    || port.may_have_virtual_ips()
+                    || port.has_ipv6()
             }
             Self::Keyring(_) => true,
             // A gateway applies rules and routes for a host that lacks a deletion.
@@ -120,6 +123,15 @@ pub struct Subnet {
     /// sent such a subnet, and take no packet from the outside with a source in one of those.
     #[schema(7)]
     pub public_pools: Option<PublicPools>,
+    /// How guests get their IPv6 addresses. See [`Subnet::ipv6_mode`].
+    #[schema(10)]
+    pub address_mode: Option<Ipv6Mode>,
+    /// The same, if it is set. An `address_mode` without it means that a guest may be the router that advertises.
+    #[schema(11)]
+    pub ra_mode: Option<Ipv6Mode>,
+    /// It is an IPv6 prefix from a shared pool, which gateways route to this tenant. That never changes.
+    #[schema(12)]
+    pub is_routed: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

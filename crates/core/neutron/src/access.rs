@@ -6,7 +6,7 @@ use crate::{
     Caller, Error, Tenant,
     http::Result,
     resources::{Collection, public},
-    state::DefaultRule,
+    state::{AddressScope, DefaultRule, SubnetPool},
 };
 
 /// What a caller wants to do with a resource.
@@ -37,10 +37,14 @@ pub fn authorize(
     operation: Operation,
 ) -> Result<(), Refusal> {
     let is_public = || public::is_visible(owner, id);
+    let is_shared = || {
+        owner.get(id).is_some_and(|it: &SubnetPool| it.is_shared)
+            || owner.get(id).is_some_and(|it: &AddressScope| it.is_shared)
+    };
     let is_default_rule = || owner.get::<DefaultRule>(id).is_some();
     match operation {
         _ if caller.is_admin() => Ok(()),
-        _ if !sees_all_of(caller, owner) && !is_public() && !is_default_rule() => {
+        _ if !sees_all_of(caller, owner) && !is_public() && !is_shared() && !is_default_rule() => {
             Err(Refusal::Hidden)
         }
         Operation::See => Ok(()),
@@ -48,6 +52,9 @@ pub fn authorize(
         // Every tenant uses it, whichever project it is in.
         Operation::Change if is_public() => {
             Err(Refusal::NeedsAdmin("Changing an external network"))
+        }
+        Operation::Change if is_shared() => {
+            Err(Refusal::NeedsAdmin("Changing a shared subnet pool or address scope"))
         }
         Operation::Change if is_default_rule() => {
             Err(Refusal::NeedsAdmin("Changing a default security group rule"))

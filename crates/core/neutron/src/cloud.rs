@@ -2,11 +2,12 @@
 
 use std::{net::Ipv4Addr, time::Duration};
 
+use ipnet::IpNet;
 use meshgate_model::{Format, Formats, Host, HostId, HostRef, ObjectRef, TenantId, Version};
 
 use crate::{
     ranges::RangeSizes,
-    state::{Key, Pool, Port, Quotas, Tenant},
+    state::{Ipv4Pool, Key, Port, Quotas, Tenant},
 };
 
 /// The committed state of the whole cloud, the clock, and chance.
@@ -23,7 +24,7 @@ pub trait Cloud {
     /// Every tenant, in any order. Only an admin's list asks.
     fn tenants(&self) -> Vec<Tenant>;
 
-    /// The tenants for which [`Tenant::has_external_networks`] holds, in any order.
+    /// The tenants for which [`Tenant::concerns_all`] holds, in any order.
     fn external_tenants(&self) -> Vec<Tenant>;
 
     /// The ports of all tenants that have this [`ObjectRef::tap_number`].
@@ -158,6 +159,19 @@ pub trait Claims {
     /// Gives up an address that this tenant holds.
     fn release(&mut self, address: Ipv4Addr);
 
+    /// Takes a range of a shared subnet pool for the subnet `holder`.
+    fn claim_prefix(
+        &mut self,
+        request: &PrefixRequest<'_>,
+        holder: ObjectRef,
+    ) -> Result<IpNet, ClaimError>;
+
+    /// Gives up such a range.
+    fn release_prefix(&mut self, pool: ObjectRef, prefix: IpNet);
+
+    /// Has this write saved only if no other has meanwhile done the same, or claimed a range.
+    fn lock_pools(&mut self);
+
     /// Whether any tenant holds an address of this subnet.
     fn in_use(&self, subnet: &PublicSubnet) -> bool;
 
@@ -187,9 +201,33 @@ pub struct PublicSubnet {
     /// Its whole range.
     pub cidr: ipnet::Ipv4Net,
     /// The part that is handed out unasked, in rising order.
-    pub pools: Vec<Pool>,
+    pub pools: Vec<Ipv4Pool>,
     /// The pools of all the subnets of its network, of which a tenant's share is worked out.
-    pub network_pools: Vec<Pool>,
+    pub network_pools: Vec<Ipv4Pool>,
+}
+
+/// What a new subnet asks of a subnet pool.
+#[derive(Clone, Copy, Debug)]
+pub struct PrefixRequest<'a> {
+    /// Which pool.
+    pub pool: ObjectRef,
+    /// All its ranges.
+    pub prefixes: &'a [IpNet],
+    /// A range that is known to lie in those, or any.
+    pub wanted: Option<IpNet>,
+    /// Its prefix length, which is at least 1.
+    pub length: u8,
+    /// The most addresses of the pool that the tenant may have.
+    pub quota: Option<u128>,
+    /// After its first range, the tenant may have no more addresses than it leaves free.
+    pub must_share: bool,
+}
+
+impl PrefixRequest<'_> {
+    /// How many addresses it asks for.
+    pub fn size(&self) -> u128 {
+        1 << self.prefixes.first().map_or(0, |it| it.max_prefix_len().saturating_sub(self.length))
+    }
 }
 
 /// What may keep a tenant from taking one more address out of the pool.

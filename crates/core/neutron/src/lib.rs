@@ -25,7 +25,9 @@ mod services;
 pub mod state;
 mod steps;
 
-pub use cloud::{Agent, ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet, Whereabouts};
+pub use cloud::{
+    Agent, ClaimError, ClaimLimits, Claims, Cloud, PrefixRequest, PublicSubnet, Whereabouts,
+};
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
 pub use resources::ports::bindings::{end_move, rebind};

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use imbl::{OrdMap, OrdSet};
 use meshgate_model::{Id, Revision, TenantId, Version};
-use meshgate_neutron::state::{Pool, Runs};
+use meshgate_neutron::state::{Ipv4Pool, Runs};
 
 use crate::global::Claim;
 
@@ -38,13 +38,13 @@ impl PublicPool {
             Some(Claim::Released(tenant, at)) => _ = self.resting.remove(&(tenant, at, address)),
             Some(Claim::Rested(since)) => _ = self.rested.remove(&(since, address)),
             Some(Claim::Held(_)) => {}
-            None => self.ever_used.insert(PUBLIC, address.into()),
+            None => self.ever_used.insert(PUBLIC, address.to_bits().into()),
         }
         match claim {
             Some(Claim::Released(tenant, at)) => _ = self.resting.insert((tenant, at, address)),
             Some(Claim::Rested(since)) => _ = self.rested.insert((since, address)),
             Some(Claim::Held(_)) => {}
-            None => self.ever_used.remove(PUBLIC, address.into()),
+            None => self.ever_used.remove(PUBLIC, address.to_bits().into()),
         }
         if let Some(tenant) = old.and_then(Claim::tenant) {
             *self.charged.entry(tenant).or_insert(1) -= 1;
@@ -83,15 +83,20 @@ impl PublicPool {
     }
 
     /// The addresses of `pools` that have had their rest, longest rested first.
-    pub fn rested(&self, pools: &[Pool]) -> impl Iterator<Item = Ipv4Addr> {
+    pub fn rested(&self, pools: &[Ipv4Pool]) -> impl Iterator<Item = Ipv4Addr> {
         let all = self.rested.iter().map(|&(_, address)| address);
         all.filter(|&address| pools.iter().any(|pool| pool.contains(address)))
     }
 
     /// The addresses of `pools` that nobody ever had, from `start` up.
-    pub fn never_used(&self, pools: &[Pool], start: Ipv4Addr) -> impl Iterator<Item = Ipv4Addr> {
+    pub fn never_used(
+        &self,
+        pools: &[Ipv4Pool],
+        start: Ipv4Addr,
+    ) -> impl Iterator<Item = Ipv4Addr> {
         pools.iter().flat_map(move |pool| {
-            let next = |from| self.ever_used.first_free(PUBLIC, from);
+            let next =
+                |from: u32| u32::try_from(self.ever_used.first_free(PUBLIC, from.into())?).ok();
             let first = next(pool.start.max(start).into());
             std::iter::successors(first, move |last| next(last.checked_add(1)?))
                 .map(Ipv4Addr::from_bits)

@@ -109,8 +109,7 @@ fn network(n: u8) -> [(Id, Object); 3] {
         dhcp: true,
         dns: Vec::new(),
         host_routes: Vec::new(),
-        public_pools: None,
-        unknown: Default::default(),
+        ..Subnet::default()
     };
     [
         // The second is narrow, so that short inputs are fragmented.

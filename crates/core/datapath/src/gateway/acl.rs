@@ -2,9 +2,7 @@
 //!
 //! A gateway keeps no flows, so the host says who opened one.
 
-use std::net::IpAddr;
-
-use meshgate_model::{Direction, Id, ObjectRef};
+use meshgate_model::{Direction, ObjectRef};
 use meshgate_wire::{
     packet::{Ip, Transport, icmp},
     tunnel::{Header, Marks, OpenedBy},
@@ -33,11 +31,16 @@ pub(super) fn check(
         return Ok(());
     };
     let (Policy { rules, topology, network, .. }, meta) = (&policy, packet.meta());
-    let leads_out = |&(address, router): &(IpAddr, Id)| {
-        address == claim.address
-            && topology.leads_out(*network, router, meta.key.destination, may_be_pinned(&meta))
+    let leads_out =
+        |router| topology.leads_out(*network, router, meta.key.destination, may_be_pinned(&meta));
+    let has_route = match claim.kind {
+        ClaimKind::Prefix => leads_out(None),
+        _ => policy
+            .routers
+            .iter()
+            .any(|&(address, router)| address == claim.address && leads_out(Some(router))),
     };
-    if !policy.routers.iter().any(leads_out) {
+    if !has_route {
         return Err(DropReason::NoRoute);
     }
     let Some(groups) = policy.groups else { return Ok(()) };

@@ -90,7 +90,7 @@ impl Share {
     /// `claim` is the owner's largest on its address. `None` if it has the address to itself.
     pub fn of(claim: Claim, owner: ObjectRef, sharers: &Sharers) -> Option<Self> {
         match claim.kind {
-            ClaimKind::Floating => None,
+            ClaimKind::Floating | ClaimKind::Prefix => None,
             // No other VM has these ports, so none has these numbers.
             ClaimKind::Range => Some(Self {
                 first: claim.first.into(),

@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, Ipv4Addr},
+    net::IpAddr,
     ops::Bound::{Excluded, Unbounded},
 };
 
@@ -14,9 +14,9 @@ use meshgate_model::{ObjectRef, TenantId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PublicBlock {
     /// Its lowest address.
-    pub first: Ipv4Addr,
+    pub first: IpAddr,
     /// Its highest.
-    pub last: Ipv4Addr,
+    pub last: IpAddr,
     /// A VM has some of it.
     pub is_used: bool,
     /// It overlaps the fleet's own addresses, whose routes must stay as they are.

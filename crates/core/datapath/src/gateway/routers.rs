@@ -73,6 +73,15 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         self.hold_down.check(request.destination(), router.tenant)?;
+        self.send_echo_reply(request, now, sink)
+    }
+
+    pub(super) fn send_echo_reply(
+        &mut self,
+        request: Ip<&[u8]>,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
         let (mut frame, link) = (Vec::new(), Ethernet::ipv4(Mac::default(), Mac::default()));
         if !services::echo_reply(&mut frame, link, request) {
             return Err(DropReason::Unsupported);

@@ -69,10 +69,10 @@ pub fn before(
     }
 }
 
-/// The host's own kernel sends on a TAP device too, but from another MAC address, or only IPv6.
+/// The host's own kernel sends on a TAP device too, but from another MAC address, or see `Frame::link_unless_kernels`.
 #[inline]
 fn is_from_guest(port: &Port, link: Ethernet) -> bool {
-    matches!(link.ether_type, EtherType::IPV4 | EtherType::ARP | EtherType::RARP)
+    matches!(link.ether_type, EtherType::IPV4 | EtherType::IPV6 | EtherType::ARP | EtherType::RARP)
         && (link.source == port.mac || port.address_pairs.iter().any(|it| it.mac == link.source))
 }
 

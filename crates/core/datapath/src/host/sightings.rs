@@ -7,7 +7,8 @@ use meshgate_model::{Generation, ObjectRef};
 use super::view::HostView;
 use crate::{
     ports::{LocalPort, Phase},
-    tables::v4,
+    services::ndp,
+    tables::{v4, v6},
     time::{Millis, Time},
 };
 
@@ -115,7 +116,11 @@ pub fn unheard_from(host: &HostView, local: &LocalPort) -> Option<Time> {
 /// A guest that is resumed where it was has no reason of its own to speak.
 pub fn probe(local: &LocalPort) -> Option<Vec<u8>> {
     let port = local.config.as_ref()?;
-    let address = port.fixed_ips.iter().find_map(|ip| v4(ip.address))?;
+    let Some(address) = port.fixed_ips.iter().find_map(|ip| v4(ip.address)) else {
+        // A solicitation from no address would make a booting guest give up its own.
+        let (from, target) = (meshgate_model::Mac(PROBE_MAC), v6(port.fixed_ips.first()?.address)?);
+        return Some(ndp::solicitation((from, from.link_local()), target));
+    };
     let request = [8, 6, 0, 1, 8, 0, 6, 4, 0, 1];
     let addresses = [&PROBE_MAC[..], &[0; 4], &[0; 6], &address.octets()].concat();
     Some([&port.mac.0[..], &PROBE_MAC, &request, &addresses].concat())

@@ -32,14 +32,16 @@ pub fn may_send_as(port: &Port, mac: Mac, address: IpAddr) -> bool {
     !port.port_security
         || mac == port.mac && port.fixed_ips.iter().any(|ip| ip.address == address)
         || port.address_pairs.iter().any(|pair| pair.mac == mac && pair.cidr.contains(&address))
+        || address == mac.link_local()
+            && (mac == port.mac || port.address_pairs.iter().any(|pair| pair.mac == mac))
 }
 
 /// The reverse path check, for a connection that the outside opens. One that exists needs none, so
 /// ICMP errors pass from any source, and a new route cuts nothing.
 pub fn check_outside_source(view: &View, flow: &Flow) -> Result<(), DropReason> {
     debug_assert_eq!(flow.opener, Side::Peer);
-    let (source, router) =
-        (flow.original.source, nat::router_with(view, flow.original.destination));
+    let (source, to) = (flow.original.source, flow.original.destination);
+    let router = view.tenant.router_of_prefix(to).or_else(|| nat::router_with(view, to));
     // A subnet of the tenant that this router does not reach may overlap a private network on the
     // outside. Its addresses get in only where the rules admit everyone, so posing as one gains nothing.
     let anyone = RemoteEndpoint { address: unspecified(source), groups: &[] };

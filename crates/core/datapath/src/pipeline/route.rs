@@ -4,7 +4,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::Id;
+use meshgate_model::{Id, has_link_scope};
 use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
 
 use super::{FollowUp, Rejection, View, conntrack::Packet, filters::is_routed_past};
@@ -41,6 +41,9 @@ pub fn from_vm<'a>(
         && let Some(link) = correct_stale_mac(view, link, destination)
     {
         return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
+    }
+    if has_link_scope(meta.key.source) && path.is_ok_and(|path| path.hops > 0) {
+        return Err(RouteError::NoRoute(link.destination.link_local().into()));
     }
     // All else for a router's public address is for the VMs that share it.
     if meta.is_ping()
@@ -87,7 +90,9 @@ pub fn from_outside<'a>(
         };
         Rejection { reason: failure.reason(), follow_up }
     })?;
-    if path.destination.peer() != Some(view.id) && !is_routed_past(view, router, private, view.id) {
+    // IPv6 needs no translation here, so a gateway sends it straight to a middlebox.
+    let goes_on = || private.is_ipv4() && is_routed_past(view, router, private, view.id);
+    if path.destination.peer() != Some(view.id) && !goes_on() {
         return Err(DropReason::NoRoute.into());
     }
     if is_too_big(meta, &path) {

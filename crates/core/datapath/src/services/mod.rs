@@ -1,9 +1,11 @@
-//! What an agent answers by itself, so that nothing floods: ARP, DHCP and ICMP.
+//! What an agent answers by itself, so that nothing floods: ARP, neighbour discovery, DHCP and ICMP.
 //!
 //! These only build. The caller decides whether to answer, and each function appends to `out`.
 
 pub mod dhcp;
+pub mod dhcpv6;
 mod icmp;
+pub mod ndp;
 
 use std::net::Ipv4Addr;
 

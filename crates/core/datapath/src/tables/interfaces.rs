@@ -101,9 +101,14 @@ impl Interfaces {
         }
     }
 
-    /// All the IPv4 interfaces on a network.
-    pub fn ipv4_on(&self, network: Id) -> impl Iterator<Item = Interface> {
-        self.v4.on_network_from(network, Ipv4Addr::UNSPECIFIED).map(Interface::of_any_family)
+    /// The interfaces on a network that are of the same family as `first`, in order from that address up.
+    pub fn on_network(&self, network: Id, first: IpAddr) -> impl Iterator<Item = Interface> {
+        let (v4, v6) = match first {
+            IpAddr::V4(ip) => (Some(self.v4.on_network_from(network, ip)), None),
+            IpAddr::V6(ip) => (None, self.v6.as_ref().map(|it| it.on_network_from(network, ip))),
+        };
+        let v6 = v6.into_iter().flatten().map(Interface::of_any_family);
+        v4.into_iter().flatten().map(Interface::of_any_family).chain(v6)
     }
 
     /// The router's interface on the subnet of this length that holds `address`.

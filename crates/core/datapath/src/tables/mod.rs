@@ -30,6 +30,7 @@ pub use fleet::{Fleet, Hosts};
 pub use interfaces::Interface;
 
 pub use ports::{Holder, PortEntry, Ports, Receiver};
+pub use prefixes::Lengths;
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
 pub use rules::{RemoteEndpoint, Rules, Service};
 pub use tenant::{Tenant, Touched};
@@ -41,6 +42,14 @@ pub fn v4(address: IpAddr) -> Option<Ipv4Addr> {
     match address {
         IpAddr::V4(address) => Some(address),
         IpAddr::V6(_) => None,
+    }
+}
+
+/// The same for IPv6.
+pub fn v6(address: IpAddr) -> Option<Ipv6Addr> {
+    match address {
+        IpAddr::V4(_) => None,
+        IpAddr::V6(address) => Some(address),
     }
 }
 

@@ -105,6 +105,10 @@ impl Prefixes {
         }
     }
 
+    pub fn has_ipv6(&self) -> bool {
+        !self.v6.is_empty()
+    }
+
     /// Whether any of them holds the address.
     pub fn contains(&self, address: IpAddr) -> bool {
         self.lengths.longest_first(any_length(address)).any(|length| match address {

@@ -4,7 +4,7 @@
 
 use std::{net::IpAddr, ops::Range};
 
-use meshgate_model::{Id, Mac};
+use meshgate_model::{Id, Mac, has_link_scope};
 use meshgate_wire::{packet::Ethernet, tunnel::End};
 use smallvec::SmallVec;
 
@@ -208,10 +208,11 @@ impl Tenant {
     ) -> impl Iterator<Item = RoutePath<'_>> {
         let (is_up, mut routers) = (self.mtu(network).is_some(), SmallVec::<[Id; 4]>::new());
         // A router may have an interface on each of the network's subnets, and all lead the same way.
-        let first_hops = self.interfaces.ipv4_on(network).filter(move |it| {
-            let place = routers.binary_search(&it.router).err().filter(|_| is_up && it.up);
-            place.map(|place| routers.insert(place, it.router)).is_some()
-        });
+        let first_hops =
+            self.interfaces.on_network(network, unspecified(destination)).filter(move |it| {
+                let place = routers.binary_search(&it.router).err().filter(|_| is_up && it.up);
+                place.map(|place| routers.insert(place, it.router)).is_some()
+            });
         first_hops.enumerate().filter_map(move |(number, interface)| {
             let start = Start::Network(network, interface.mac);
             let lookup = RouteLookup { start, destination, ttl: u8::MAX };
@@ -249,6 +250,19 @@ impl Tenant {
         self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)
     }
 
+    /// The router by which packets from the outside enter for an address in a routed prefix: the first on that
+    /// subnet that is up and has a gateway.
+    #[inline]
+    pub fn router_of_prefix(&self, address: IpAddr) -> Option<Id> {
+        let IpAddr::V6(ip) = address else { return None };
+        let (_, &(prefix, network, _)) = self.routed.range(..=ip).next_back()?;
+        let on_subnet = self.interfaces.on_network(network, prefix.addr());
+        let leads_out = |id| self.routers.get(&id).is_some_and(|it| it.up && it.external);
+        let mut on_subnet = on_subnet.take_while(|it| prefix.contains(&it.address));
+        let interface = on_subnet.find(|it| it.up && leads_out(it.router))?;
+        prefix.contains(&address).then_some(interface.router)
+    }
+
     /// The first address that a router has on its external network.
     pub fn public_address(&self, router: Id) -> Option<IpAddr> {
         self.routers.get(&router)?.public_address
@@ -275,6 +289,11 @@ impl Tenant {
             Start::Outside(router) => (router, unspecified(destination)),
             Start::Network(network, mac) => {
                 match self.interfaces.with_mac(network, mac, destination) {
+                    Some(interface) if has_link_scope(destination) => {
+                        enter(interface)?;
+                        let is_its_own = destination == interface.mac.link_local();
+                        return is_its_own.then_some(path).ok_or(RouteError::Nobody(destination));
+                    }
                     Some(interface) => enter(interface)?,
                     None => {
                         let port = self.ports.switch(network, mac, destination);

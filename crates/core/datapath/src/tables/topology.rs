@@ -1,12 +1,13 @@
 //! A tenant's networks and routers without its VMs, which is all that the way to the outside depends on.
-//! Of its ports it has only those that lend a floating IP, or may borrow one.
+//! Of its ports it has only those that have IPv6, lend a floating IP, or may borrow one.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
 use meshgate_model::{Id, Object, Port};
 use meshgate_wire::tunnel::End;
 
-use super::{Destination, Hosts, Ports, Tenant};
+use super::{Destination, Hosts, Ports, RouteError, RouteLookup, Start, Tenant};
+use crate::DropReason;
 
 #[derive(Debug)]
 pub struct Topology {
@@ -35,7 +36,9 @@ impl Topology {
                 }
             }
             Some(Object::Port(port))
-                if port.may_have_virtual_ips() || port.lent_addresses().is_some() =>
+                if port.has_ipv6()
+                    || port.may_have_virtual_ips()
+                    || port.lent_addresses().is_some() =>
             {
                 self.tables.interfaces.remove(id);
                 self.tables.ports.put(id, port, &mut self.hosts);
@@ -64,11 +67,39 @@ impl Topology {
         !self.tables.has_layout()
     }
 
-    /// Whether a packet from `network` can leave by `router`.
-    pub fn leads_out(&self, network: Id, router: Id, destination: IpAddr, is_pinned: bool) -> bool {
+    /// Whether a port may send from a routed IPv6 address.
+    pub fn check_sender(&self, id: Id, source: IpAddr) -> Result<(), DropReason> {
+        match self.tables.ports.get(id).ok_or(DropReason::UnknownSource)? {
+            port if !port.is_up() => Err(DropReason::AdminDown),
+            port if port.has_port_security() && !self.tables.ports.has_address(id, source) => {
+                Err(DropReason::NotOwner)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The port that a packet from the outside for such an address goes to. `None` if it is a router's own.
+    pub fn port_for(&self, destination: IpAddr) -> Result<Option<Id>, DropReason> {
+        let router = self.tables.router_of_prefix(destination).ok_or(DropReason::NoRoute)?;
+        let lookup = RouteLookup { start: Start::Outside(router), destination, ttl: u8::MAX };
+        match self.tables.lookup_route(lookup, &mut |_| ()).map_err(RouteError::reason)?.destination
+        {
+            Destination::Outside { .. } => Err(DropReason::NoRoute),
+            inside => Ok(inside.peer()),
+        }
+    }
+
+    /// Whether a packet from `network` can leave by `router`, or without one by any.
+    pub fn leads_out(
+        &self,
+        network: Id,
+        router: Option<Id>,
+        destination: IpAddr,
+        is_pinned: bool,
+    ) -> bool {
         let pinned_to = is_pinned.then_some(End::OUTSIDE.port);
         self.tables.routed_paths(network, destination, pinned_to).any(
-            |path| matches!(path.destination, Destination::Outside { router: by, .. } if by == router),
+            |path| matches!(path.destination, Destination::Outside { router: by, .. } if router.is_none_or(|it| it == by)),
         )
     }
 }

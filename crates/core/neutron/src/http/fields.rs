@@ -6,7 +6,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use ipnet::{IpNet, Ipv4Net};
+use ipnet::IpNet;
 use meshgate_model::Mac;
 use serde_json::{Map, Value};
 
@@ -17,8 +17,6 @@ pub const MAX_TEXT_CHARS: usize = 255;
 
 /// How much of a bad value an error repeats.
 const EXCERPT_CHARS: usize = 80;
-
-const NO_IPV6: &str = "Meshgate does not carry IPv6 yet; use IPv4";
 
 /// The start of some text from a client, to repeat in an error.
 pub fn excerpt(text: &str) -> String {
@@ -192,25 +190,25 @@ impl<'a> Field<'a> {
         number.ok_or_else(|| self.is_not(format_args!("from {} to {}", range.start(), range.end())))
     }
 
-    /// Accepts only the IP version that the datapath carries.
-    pub fn ip_version(self) -> Result<()> {
+    /// 4 or 6.
+    pub fn ip_version(self) -> Result<u8> {
         match self.integer()? {
-            4 => Ok(()),
-            6 => Err(self.invalid(NO_IPV6)),
+            4 => Ok(4),
+            6 => Ok(6),
             _ => Err(self.is_not("4 or 6")),
         }
     }
 
+    /// For NAT, which serves no other family.
     pub fn ipv4(self) -> Result<Ipv4Addr> {
-        match self.str()?.parse() {
-            Ok(IpAddr::V4(address)) => Ok(address),
-            Ok(IpAddr::V6(_)) => Err(self.invalid(NO_IPV6)),
-            Err(_) => Err(self.is_not("a valid IP address")),
+        match self.address()? {
+            IpAddr::V4(address) => Ok(address),
+            IpAddr::V6(_) => Err(self.is_not("an IPv4 address; IPv6 is routed without NAT")),
         }
     }
 
     pub fn address(self) -> Result<IpAddr> {
-        self.ipv4().map(IpAddr::V4)
+        self.str()?.parse().map_err(|_| self.is_not("a valid IP address"))
     }
 
     /// An address of either family, perhaps with a prefix length or a netmask. Host bits are kept.
@@ -229,11 +227,10 @@ impl<'a> Field<'a> {
     }
 
     /// A range with its prefix length. Host bits are cleared, as Neutron does.
-    pub fn cidr(self) -> Result<Ipv4Net> {
+    pub fn cidr(self) -> Result<IpNet> {
         match self.any_prefix()? {
-            IpNet::V4(range) if self.str()?.contains('/') => Ok(range.trunc()),
-            IpNet::V4(_) => Err(self.is_not("a valid CIDR, such as 10.0.0.0/24")),
-            IpNet::V6(_) => Err(self.invalid(NO_IPV6)),
+            range if self.str()?.contains('/') => Ok(range.trunc()),
+            _ => Err(self.is_not("a valid CIDR, such as 10.0.0.0/24")),
         }
     }
 

@@ -154,11 +154,12 @@ pub(super) fn reach(
 }
 
 fn choose_address(port: &Port, address: Option<IpAddr>) -> Result<FixedIp> {
-    let ips = port.object.fixed_ips.as_slice();
+    let ips = port.object.fixed_ips.iter().copied();
+    let ips = &Vec::from_iter(ips.filter(|ip| ip.address.is_ipv4()))[..];
     let chosen = match (address, ips) {
         _ if port.object.router.is_some() => Err("The port belongs to a router".into()),
         (Some(address), _) => (ips.iter().find(|ip| ip.address == address))
-            .ok_or_else(|| format!("The port does not have fixed ip {address}")),
+            .ok_or_else(|| format!("The port does not have the fixed IPv4 address {address}")),
         (None, [only]) => Ok(only),
         (None, []) => Err("The port has no fixed IPv4 address".into()),
         (None, _) => Err("The port has multiple fixed IPv4 addresses; name one".into()),

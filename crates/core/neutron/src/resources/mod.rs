@@ -1,6 +1,7 @@
 //! What each kind of resource means: its checks, its effects on others, and how it is shown.
 
 pub mod action;
+pub mod address_scopes;
 mod collection;
 mod dns;
 pub mod floating_ips;
@@ -23,6 +24,7 @@ pub static COLLECTIONS: &[&Collection] = &[
     &networks::NETWORKS,
     &subnets::SUBNETS,
     &subnet_pools::SUBNET_POOLS,
+    &address_scopes::ADDRESS_SCOPES,
     &ports::PORTS,
     &routers::ROUTERS,
     &groups::GROUPS,

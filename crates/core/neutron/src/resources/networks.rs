@@ -11,8 +11,9 @@ use crate::{
     state::{Common, Key, Kind, Network},
 };
 
-/// The least that IPv4 needs, RFC 791.
+/// The least that each family needs, RFC 791 and RFC 8200.
 const MIN_IPV4_MTU: u16 = 68;
+const MIN_IPV6_MTU: u16 = 1280;
 /// What every IPv4 host takes. Hosts use no less, or one frame could become 1,355 fragments.
 const MIN_USED_MTU: u16 = 576;
 
@@ -76,8 +77,8 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
         let mtu = Some(field.integer_in(0..=most)?).filter(|&mtu| mtu != 0).unwrap_or(most);
         network.object.mtu = mtu.max(MIN_USED_MTU);
         network.small_mtu = Some(mtu).filter(|&mtu| mtu < MIN_USED_MTU);
-        if edit.ids(Key::Names(id, Kind::Subnet)).next().is_some() {
-            require_room_for_ipv4(&network)?;
+        for (_, subnet) in edit.naming::<crate::state::Subnet>(id) {
+            require_room(&network, subnet.object.cidr)?;
         }
     }
     fields.assign("port_security_enabled", &mut network.port_security, Field::boolean)?;
@@ -107,9 +108,11 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
     Ok(())
 }
 
-pub fn require_room_for_ipv4(network: &Network) -> Result<()> {
-    if network.small_mtu.is_some_and(|mtu| mtu < MIN_IPV4_MTU) {
-        let message = format!("A network with an IPv4 subnet needs an mtu of {MIN_IPV4_MTU}.");
+pub fn require_room(network: &Network, subnet: ipnet::IpNet) -> Result<()> {
+    let (version, least) =
+        if subnet.addr().is_ipv4() { (4, MIN_IPV4_MTU) } else { (6, MIN_IPV6_MTU) };
+    if network.small_mtu.unwrap_or(network.object.mtu) < least {
+        let message = format!("A network with an IPv{version} subnet needs an mtu of {least}.");
         return Err(Error::conflict("NetworkMTUSubnetConflict", message));
     }
     Ok(())
@@ -118,7 +121,7 @@ pub fn require_room_for_ipv4(network: &Network) -> Result<()> {
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     require_unused(edit, id)?;
     for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {
-        edit.remove(subnet);
+        subnets::remove(edit, subnet);
     }
     edit.remove(id);
     Ok(())

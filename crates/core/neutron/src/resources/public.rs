@@ -11,7 +11,7 @@ use crate::{
     access::Operation,
     directory,
     http::{Field, Result},
-    state::{Key, Kind, Network, PublicAddress, Resource, Subnet},
+    state::{Network, Pool, PublicAddress, Resource, Subnet},
 };
 
 /// Whether every tenant may see this resource.
@@ -28,8 +28,9 @@ pub fn subnet(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
     let subnet = owner.get::<Subnet>(id).filter(|_| is_visible(owner, id))?;
     let IpNet::V4(cidr) = subnet.object.cidr else { return None };
     let siblings = owner.naming::<Subnet>(subnet.object.network);
-    let network_pools = siblings.flat_map(|(_, sibling)| &sibling.pools).copied().collect();
-    let pools = subnet.pools.clone();
+    let network_pools =
+        siblings.flat_map(|(_, sibling)| &sibling.pools).filter_map(Pool::ipv4).collect();
+    let pools = subnet.pools.iter().filter_map(Pool::ipv4).collect();
     Some(PublicSubnet { id: owner.object_ref(id), cidr, pools, network_pools })
 }
 
@@ -153,7 +154,9 @@ impl External {
     }
 
     fn subnets_for(&self, caller: &Caller, wish: Wish<'_>) -> Result<Vec<PublicSubnet>> {
-        let mut ids: Vec<_> = self.owner.ids(Key::Names(self.network, Kind::Subnet)).collect();
+        let subnets = self.owner.naming::<Subnet>(self.network);
+        let mut ids: Vec<_> =
+            subnets.filter(|it| it.1.object.cidr.addr().is_ipv4()).map(|it| it.0).collect();
         if ids.is_empty() {
             let reason = format!("Network {} does not contain any IPv4 subnet", self.id().uuid());
             return Err(Error::senseless("external network", reason));
@@ -186,5 +189,5 @@ fn limits_for(edit: &Edit<'_>, caller: &Caller) -> ClaimLimits {
 /// What lies outside the pools is the operator's own.
 fn may_choose(caller: &Caller, subnet: &Subnet, address: Ipv4Addr) -> bool {
     let usable = subnet.admits(address.into()) && subnet.object.gateway != Some(address.into());
-    usable && (caller.is_admin() || subnet.pools.iter().any(|pool| pool.contains(address)))
+    usable && (caller.is_admin() || subnet.pools.iter().any(|pool| pool.contains(address.into())))
 }

@@ -1,17 +1,24 @@
-//! Subnet pools: ranges from which a tenant's subnets are cut, so that they never overlap.
+//! Subnet pools: ranges from which subnets are cut, so that they never overlap.
+//!
+//! A shared pool serves every project. Gateways route the subnets of a shared IPv6 pool.
 
-use std::net::{IpAddr, Ipv4Addr};
-
-use ipnet::{IpNet, Ipv4Net};
-use meshgate_model::{Format, Id};
+use ipnet::IpNet;
+use meshgate_model::{self as model, Format, Id, Object, ObjectRef, PublicPools};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View};
+use super::{Call, Collection, View, address_scopes, subnets};
 use crate::{
-    Caller, Edit, Error, Tenant,
-    http::{Field, Fields, Result},
-    state::{Common, Key, Kind, Subnet, SubnetPool},
+    Caller, ClaimError, Edit, Error, PrefixRequest,
+    access::Operation,
+    http::{Field, Result},
+    state::{
+        Common, Key, Kind, Subnet, SubnetPool,
+        numbers::{free_ranges, size_of_range},
+    },
 };
+
+/// A pool, which may be another tenant's.
+pub type Origin = (ObjectRef, SubnetPool);
 
 const MAX_PREFIXES: usize = 64;
 
@@ -37,7 +44,10 @@ pub static SUBNET_POOLS: Collection = Collection {
     parent: None,
     embeds: &[],
     actions: &[],
-    extensions: &[("subnet_allocation", "Subnet pools")],
+    extensions: &[
+        ("subnet_allocation", "Subnet pools"),
+        ("default-subnetpools", "A default subnet pool for each IP version"),
+    ],
     since: Format::FIRST,
     nested: None,
     create,
@@ -47,20 +57,14 @@ pub static SUBNET_POOLS: Collection = Collection {
 };
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    // First, so that an IPv6 pool is refused as one.
-    call.fields.require("prefixes")?.list(MAX_PREFIXES, Field::cidr)?;
+    let prefixes = call.fields.require("prefixes")?.list(MAX_PREFIXES, Field::cidr)?;
+    let is_shared = call.fields.optional("shared", Field::boolean)?.unwrap_or_default();
+    let mut pool = SubnetPool { common, prefixes, is_shared, ..SubnetPool::default() };
     // Neutron's defaults.
-    let min_length = call.fields.optional("min_prefixlen", read_length)?.unwrap_or(8);
-    let (default_length, max_length) = (min_length, 32);
-    let pool = SubnetPool {
-        common,
-        prefixes: Vec::new(),
-        default_length,
-        min_length,
-        max_length,
-        quota: None,
-        unknown: Default::default(),
-    };
+    (pool.min_length, pool.max_length) = if pool.ip_version() == 4 { (8, 32) } else { (64, 128) };
+    pool.default_length =
+        call.fields.optional("min_prefixlen", read_length)?.unwrap_or(pool.min_length);
+    pool.announcement = (is_shared && pool.ip_version() == 6).then(|| edit.take_id());
     save(edit, id, pool, call)
 }
 
@@ -70,42 +74,111 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 
 fn save(edit: &mut Edit<'_>, id: Id, mut pool: SubnetPool, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
-    for name in ["shared", "is_default"] {
-        if fields.optional(name, Field::boolean)? == Some(true) {
-            call.caller.require_admin("Sharing a subnet pool")?;
-            return Err(Error::invalid(name, "A subnet pool serves only its own project"));
-        }
+    let was_default = pool.is_default;
+    fields.assign("is_default", &mut pool.is_default, Field::boolean)?;
+    if pool.is_shared || pool.is_default != was_default {
+        call.caller.require_admin("Sharing a subnet pool, or setting is_default,")?;
+        edit.claims.lock_pools();
     }
-    fields.unset("address_scope_id", "Meshgate has no address scopes")?;
     fields.assign("default_quota", &mut pool.quota, |it| it.integer_in(0..=u64::MAX).map(Some))?;
     if let Some(field) = fields.get("prefixes") {
-        let prefixes = Ipv4Net::aggregate(&field.list(MAX_PREFIXES, Field::cidr)?);
-        let is_kept = |old: &Ipv4Net| prefixes.iter().any(|new| new.contains(old));
+        let prefixes = IpNet::aggregate(&field.list(MAX_PREFIXES, Field::cidr)?);
+        let is_kept = |old: &IpNet| prefixes.iter().any(|new| new.contains(old));
         if prefixes.is_empty() || !pool.prefixes.iter().all(is_kept) {
             return Err(field.invalid("A pool needs a prefix, and may only grow"));
+        }
+        if prefixes.iter().any(|it| it.addr().is_ipv4() != prefixes[0].addr().is_ipv4()) {
+            return Err(field
+                .invalid("They must have one IP version")
+                .named("PrefixVersionMismatch"));
         }
         pool.prefixes = prefixes;
     }
     fields.assign("default_prefixlen", &mut pool.default_length, read_length)?;
     fields.assign("min_prefixlen", &mut pool.min_length, read_length)?;
     fields.assign("max_prefixlen", &mut pool.max_length, read_length)?;
-    if !(pool.min_length..=pool.max_length).contains(&pool.default_length) {
-        let message = "default_prefixlen must lie between min_prefixlen and max_prefixlen.";
+    let is_too_long = pool.ip_version() == 4 && pool.max_length > 32;
+    if is_too_long || !(pool.min_length..=pool.max_length).contains(&pool.default_length) {
+        let message = "default_prefixlen must lie between min_prefixlen and max_prefixlen, which is at most 32 for IPv4.";
         return Err(Error::new(400, "IllegalSubnetPoolPrefixBounds", message));
+    }
+    address_scopes::assign(edit, id, &mut pool, call)?;
+    if pool.is_shared || pool.is_default || pool.scope.is_some() || pool.ip_version() == 6 {
+        edit.require_format(
+            Format::THIRD,
+            "shared, default, scoped or IPv6 subnet pools",
+            call.caller,
+        )?;
+    }
+    if pool.is_default && !was_default && any_default(edit, pool.ip_version()).is_some() {
+        let reason = "A default subnetpool for this IP family has already been set";
+        return Err(Error::invalid("is_default", reason).named("InvalidInput"));
+    }
+    if let Some(announcement) = pool.announcement {
+        pool.prefixes.iter().try_for_each(|&it| subnets::check_cidr("prefixes", it))?;
+        let ranges = pool.prefixes.iter().map(|it| (it.network(), it.broadcast())).collect();
+        let public_pools = Some(PublicPools { ranges });
+        edit.put(
+            announcement,
+            Object::Subnet(model::Subnet { public_pools, ..Default::default() }),
+        );
     }
     edit.put(id, pool);
     Ok(())
 }
 
 fn read_length(field: Field<'_>) -> Result<u8> {
-    field.integer_in(1..=32)
+    field.integer_in(1..=128)
 }
 
-/// The range for a new subnet of pool `id`: its `cidr`, or a free one of its `prefixlen`.
-pub fn allocate(edit: &Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Ipv4Net> {
-    let pool: SubnetPool = edit.copy(id)?;
-    let cidr = fields.optional("cidr", Field::cidr)?;
-    let length = match (cidr, fields.optional("prefixlen", read_length)?) {
+fn any_default(edit: &Edit<'_>, version: u8) -> Option<Origin> {
+    let others = edit.cloud.external_tenants();
+    let others = others.iter().filter(|it| it.id() != edit.id());
+    others.chain([&**edit]).find_map(|owner| {
+        let mut pools = owner.find::<SubnetPool>(Key::CloudWide);
+        let (id, pool) = pools.find(|(_, it)| it.is_default && it.ip_version() == version)?;
+        Some((owner.object_ref(id), pool.clone()))
+    })
+}
+
+/// The default pool of an IP version, if this tenant may use it.
+pub fn default_for(edit: &Edit<'_>, version: u8) -> Option<Origin> {
+    any_default(edit, version).filter(|(at, pool)| pool.is_shared || at.tenant == edit.id())
+}
+
+/// The pool that a new subnet asks for, if any.
+pub fn read_origin(edit: &Edit<'_>, call: Call<'_>, version: u8) -> Result<Option<Origin>> {
+    let wants_default =
+        call.fields.optional("use_default_subnetpool", Field::boolean)? == Some(true);
+    let Some(field) = call.fields.given("subnetpool_id") else {
+        let missing =
+            || Error::senseless("subnets", format!("No default subnetpool found for IPv{version}"));
+        return wants_default.then(|| default_for(edit, version).ok_or_else(missing)).transpose();
+    };
+    if wants_default {
+        let reason = "subnetpool_id and use_default_subnetpool cannot both be specified";
+        return Err(Error::senseless("subnets", reason));
+    }
+    if field.value == "prefix_delegation" {
+        return Err(field.invalid("Meshgate has no prefix delegation; use a shared subnet pool"));
+    }
+    let text = Collection::uuid_text(field)?;
+    let owner = edit.owner_of(text);
+    let id = SUBNET_POOLS.find_for(call.caller, &owner, text, Operation::See)?;
+    let pool = owner.get::<SubnetPool>(id).filter(|it| it.is_shared || owner.id() == edit.id());
+    let pool = pool.ok_or_else(|| SUBNET_POOLS.not_found(text))?;
+    Ok(Some((owner.object_ref(id), pool.clone())))
+}
+
+/// The range for the new `subnet`: its `cidr`, or a free one of its `prefixlen`.
+pub fn allocate(
+    edit: &mut Edit<'_>,
+    subnet: Id,
+    (at, pool): &Origin,
+    call: Call<'_>,
+) -> Result<IpNet> {
+    let wanted = call.fields.optional("cidr", Field::cidr)?;
+    let length = match (wanted, call.fields.optional("prefixlen", read_length)?) {
         (Some(_), Some(_)) => return Err(Error::invalid("prefixlen", "Give it or cidr, not both")),
         (Some(cidr), None) => cidr.prefix_len(),
         (None, length) => length.unwrap_or(pool.default_length),
@@ -114,53 +187,80 @@ pub fn allocate(edit: &Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Ipv4Net> 
         let reason = format!("The pool gives /{} to /{}", pool.min_length, pool.max_length);
         return Err(Error::invalid("prefixlen", reason));
     }
-    let size = |length: u8| 1u64 << (32 - length);
-    let used = || edit.naming::<Subnet>(id).map(|(_, it)| size(it.object.cidr.prefix_len()));
-    if pool.quota.is_some_and(|quota| quota != 0 && used().sum::<u64>() + size(length) > quota) {
-        let message = "The pool's default_quota of addresses would be exceeded.";
-        return Err(Error::conflict("SubnetPoolQuotaExceeded", message));
-    }
-    let mut prefixes = pool.prefixes.iter();
-    let found = match cidr {
-        Some(cidr) => Some(cidr).filter(|&cidr| {
-            prefixes.any(|p| p.contains(&cidr)) && edit.subnet_within(id, cidr.into()).is_none()
-        }),
-        None => prefixes.find_map(|&prefix| free_range(edit, id, prefix, length)),
+    let unit_bits = if pool.ip_version() == 4 { 0 } else { 64 };
+    let request = PrefixRequest {
+        pool: *at,
+        prefixes: &pool.prefixes,
+        wanted,
+        length,
+        quota: pool.quota.filter(|&it| it != 0).map(|it| u128::from(it) << unit_bits),
+        must_share: pool.quota.is_none() && !call.caller.is_admin(),
     };
-    found.ok_or_else(|| {
-        let message = format!("Subnet pool {} has no such range free.", edit.uuid(id));
-        Error::conflict("SubnetAllocationError", message)
-    })
+    let holder = edit.object_ref(subnet);
+    let found = match wanted {
+        Some(cidr) if !pool.prefixes.iter().any(|it| it.contains(&cidr)) => Err(ClaimError::Taken),
+        _ if pool.is_shared => edit.claims.claim_prefix(&request, holder),
+        _ => allocate_own(edit, &request),
+    };
+    found.map_err(|refusal| explain(refusal, *at))
 }
 
-/// Looks above the highest subnet first, so that gaps are searched only once that fails.
-fn free_range(tenant: &Tenant, pool: Id, prefix: Ipv4Net, length: u8) -> Option<Ipv4Net> {
-    let first_from = |start: Ipv4Addr| {
-        let mut range = Ipv4Net::new(start, length).ok()?.trunc();
-        while prefix.contains(&range) {
-            let Some((_, taken)) = tenant.subnet_within(pool, range.into()) else {
-                return Some(range);
-            };
-            let IpNet::V4(taken) = taken.object.cidr else { return None };
-            let next = u32::from(taken.broadcast().max(range.broadcast())).checked_add(1)?;
-            range = Ipv4Net::new(next.into(), length).ok()?;
+/// The same from a pool that no other tenant uses.
+fn allocate_own(
+    edit: &Edit<'_>,
+    request: &PrefixRequest<'_>,
+) -> std::result::Result<IpNet, ClaimError> {
+    let pool = request.pool.id;
+    let used = || edit.naming::<Subnet>(pool).map(|(_, it)| size_of_range(it.object.cidr));
+    if request.quota.is_some_and(|it| used().fold(request.size(), u128::saturating_add) > it) {
+        return Err(ClaimError::OverQuota(None));
+    }
+    let taken = |range| edit.subnet_within(pool, range).map(|(_, it)| it.object.cidr);
+    if let Some(cidr) = request.wanted {
+        return taken(cidr).map_or(Ok(cidr), |_| Err(ClaimError::Taken));
+    }
+    // Above the highest subnet first, so that gaps are searched only once that fails.
+    let free_in = |&prefix: &IpNet| {
+        let first_from = |start| free_ranges(prefix, (start, request.length), taken).next();
+        let key = |address| Key::SubnetAt(pool, address);
+        let above = match edit.scan(key(prefix.network())..=key(prefix.broadcast())).next_back() {
+            Some((Key::SubnetAt(_, highest), _)) => first_from(highest),
+            _ => None,
+        };
+        above.or_else(|| first_from(prefix.network()))
+    };
+    request.prefixes.iter().find_map(free_in).ok_or(ClaimError::Exhausted(None))
+}
+
+fn explain(refusal: ClaimError, pool: ObjectRef) -> Error {
+    let why = match refusal {
+        ClaimError::OverQuota(_) => {
+            let message = "The pool's default_quota, or without one this project's share of the pool, \
+                           would be exceeded. Its deleted subnets count while they are in quarantine.";
+            return Error::conflict("SubnetPoolQuotaExceeded", message);
         }
-        None
+        ClaimError::Taken | ClaimError::Exhausted(None) => String::new(),
+        ClaimError::Resting(wait)
+        | ClaimError::Exhausted(Some(wait))
+        | ClaimError::Restored(wait) => format!(
+            " A prefix is in quarantine after another project has released it, and all are after \
+             a restore. Try again in {} s; it takes longer if a gateway is down.",
+            wait.as_secs() + 1
+        ),
     };
-    let key = |address: Ipv4Addr| Key::SubnetAt(pool, address.into());
-    let above = match tenant.scan(key(prefix.network())..=key(prefix.broadcast())).next_back() {
-        Some((Key::SubnetAt(_, IpAddr::V4(highest)), _)) => first_from(highest),
-        _ => None,
-    };
-    above.or_else(|| first_from(prefix.network()))
+    let message = format!("Subnet pool {} has no such range free.{why}", pool.uuid());
+    Error::conflict("SubnetAllocationError", message)
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
-    if edit.ids(Key::Names(id, Kind::Subnet)).next().is_some() {
+    let pool: SubnetPool = edit.copy(id)?;
+    let is_used_elsewhere = pool.is_shared
+        && !address_scopes::parts_of::<Subnet>(edit, edit.object_ref(id), true).is_empty();
+    if is_used_elsewhere || edit.ids(Key::Names(id, Kind::Subnet)).next().is_some() {
         let message = "Unable to delete subnet pool: Subnet pool has existing allocations.";
         return Err(Error::new(400, "SubnetPoolDeleteError", message));
     }
-    edit.remove(id);
+    pool.announcement.into_iter().chain([id]).for_each(|it| edit.remove(it));
     Ok(())
 }
 
@@ -168,14 +268,14 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let pool = view.tenant.get::<SubnetPool>(id)?;
     // Neutron shows the lengths as text.
     Some(json!({
-        "address_scope_id": null,
+        "address_scope_id": pool.scope.map(ObjectRef::uuid),
         "default_prefixlen": pool.default_length.to_string(),
         "default_quota": pool.quota,
-        "ip_version": 4,
-        "is_default": false,
+        "ip_version": pool.ip_version(),
+        "is_default": pool.is_default,
         "max_prefixlen": pool.max_length.to_string(),
         "min_prefixlen": pool.min_length.to_string(),
         "prefixes": pool.prefixes,
-        "shared": false,
+        "shared": pool.is_shared,
     }))
 }

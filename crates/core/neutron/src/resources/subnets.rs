@@ -1,23 +1,27 @@
 //! Subnets and their allocation pools.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use ipnet::Ipv4Net;
-use meshgate_model::{self as model, Format, Id};
+use ipnet::IpNet;
+use meshgate_model::{self as model, Format, Id, Ipv6Mode};
 use serde_json::{Value, json};
 
 use super::{
     Call, Collection, View,
     networks::{self, NETWORKS},
+    ports::addresses,
     public,
     routers::routes,
-    subnet_pools::{self, SUBNET_POOLS},
+    subnet_pools,
 };
 use crate::{
     Caller, Edit, Error,
     access::Operation,
     http::{Field, Fields, Result},
-    state::{Common, Key, Kind, Network, Pool, Port, Subnet},
+    state::{
+        Common, Key, Kind, Network, Pool, Port, Subnet,
+        numbers::{address_at, ip_version, number_of, overlap},
+    },
 };
 
 /// Neutron's defaults, which keep a DHCP reply within one packet.
@@ -25,14 +29,18 @@ const MAX_NAME_SERVERS: usize = 5;
 const MAX_HOST_ROUTES: usize = 20;
 const MAX_POOLS: usize = 64;
 
-/// The longest prefix that leaves room for a gateway and a VM.
-const MAX_PREFIX: u8 = 30;
+/// The fewest bits that leave room for a gateway and a VM.
+const MIN_HOST_BITS: u8 = 2;
 
-/// "This network", loopback, and multicast with all above it: no VM can have such an address.
-const UNUSABLE: [Ipv4Net; 3] = [
-    Ipv4Net::new_assert(Ipv4Addr::UNSPECIFIED, 8),
-    Ipv4Net::new_assert(Ipv4Addr::new(127, 0, 0, 0), 8),
-    Ipv4Net::new_assert(Ipv4Addr::new(224, 0, 0, 0), 3),
+/// No VM can have such an address. For IPv4: "this network", loopback, and multicast with all above it.
+/// For IPv6: loopback and those that embed an IPv4 address, link-local, and multicast.
+const UNUSABLE: [IpNet; 6] = [
+    IpNet::new_assert(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 8),
+    IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(127, 0, 0, 0)), 8),
+    IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(224, 0, 0, 0)), 3),
+    IpNet::new_assert(IpAddr::V6(Ipv6Addr::UNSPECIFIED), 16),
+    IpNet::new_assert(IpAddr::V6(Ipv6Addr::from_bits(0xfe80 << 112)), 10),
+    IpNet::new_assert(IpAddr::V6(Ipv6Addr::from_bits(0xff00 << 112)), 8),
 ];
 
 pub static SUBNETS: Collection = Collection {
@@ -79,22 +87,25 @@ pub static SUBNETS: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
-    fields.require("ip_version")?.ip_version()?;
-    fields.unset("ipv6_address_mode", "It is not valid when ip_version is 4")?;
-    fields.unset("ipv6_ra_mode", "It is not valid when ip_version is 4")?;
-    fields.optional("use_default_subnetpool", |it| it.fixed(false, "There is no default pool"))?;
-    let origin = fields.optional("subnetpool_id", |pool| SUBNET_POOLS.named_by(edit, pool))?;
-    let cidr = match (origin, fields.given("prefixlen")) {
-        (Some(pool), _) => subnet_pools::allocate(edit, pool, fields)?,
+    let version = fields.require("ip_version")?.ip_version()?;
+    if version == 6 {
+        edit.require_format(Format::THIRD, "IPv6 subnets", call.caller)?;
+    }
+    let address_mode = fields.optional("ipv6_address_mode", read_mode)?;
+    let ra_mode = fields.optional("ipv6_ra_mode", read_mode)?;
+    let pool = subnet_pools::read_origin(edit, call, version)?;
+    let cidr = match (&pool, fields.given("prefixlen")) {
+        (Some(pool), _) => subnet_pools::allocate(edit, id, pool, call)?,
         (None, Some(length)) => return Err(length.invalid("It needs a subnetpool_id")),
         (None, None) => fields.require("cidr")?.cidr()?,
     };
-    check_cidr(cidr)?;
+    require_version("cidr", cidr.addr(), version)?;
+    check_cidr("cidr", cidr)?;
     let network = Collection::uuid_text(fields.require("network_id")?)?;
     NETWORKS.find_for(call.caller, &edit.owner_of(network), network, Operation::Change)?;
     let network = NETWORKS.find(edit, network)?;
-    networks::require_room_for_ipv4(&edit.copy(network)?)?;
-    if edit.subnet_within(network, cidr.into()).is_some() {
+    networks::require_room(&edit.copy(network)?, cidr)?;
+    if edit.subnet_within(network, cidr).is_some() {
         let message = format!(
             "Invalid input for operation: Requested subnet with cidr: {cidr} for network: {} \
              overlaps with another subnet.",
@@ -102,11 +113,25 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         );
         return Err(Error::new(400, "InvalidInput", message));
     }
-    let gateway = cidr.hosts().next().map(IpAddr::V4);
-    let object =
-        model::Subnet { network, cidr: cidr.into(), gateway, dhcp: true, ..Default::default() };
-    let mut subnet =
-        Subnet { common, object, pools: Vec::new(), origin, unknown: Default::default() };
+    // As in Neutron, an IPv6 subnet with a given `cidr` has its gateway at its very first address.
+    let offset = u128::from(version == 4 || fields.given("cidr").is_none());
+    let gateway = address_at(number_of(cidr.network()) + offset, cidr.addr());
+    let (shared_origin, origin) = match pool {
+        Some((at, pool)) if pool.is_shared => (Some(at), None),
+        other => (None, other.map(|it| it.0.id)),
+    };
+    let (dhcp, is_routed) = (true, version == 6 && shared_origin.is_some());
+    let object = model::Subnet {
+        network,
+        cidr,
+        gateway,
+        dhcp,
+        address_mode,
+        ra_mode,
+        is_routed,
+        ..Default::default()
+    };
+    let mut subnet = Subnet { common, object, origin, shared_origin, ..Subnet::default() };
     assign(&mut subnet, fields)?;
     if subnet.pools.is_empty() {
         subnet.pools = default_pools(cidr, subnet.object.gateway);
@@ -114,7 +139,38 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     check_pools(&subnet)?;
     save(edit, id, subnet);
     edit.touch(network);
-    Ok(())
+    addresses::join_automatic(edit, id)
+}
+
+fn read_mode(field: Field<'_>) -> Result<Ipv6Mode> {
+    serde_json::from_value(field.str()?.into())
+        .map_err(|_| field.is_not("slaac, dhcpv6-stateless or dhcpv6-stateful"))
+}
+
+fn invalid_input(field: &str, reason: impl std::fmt::Display) -> Error {
+    Error::invalid(field, reason).named("InvalidInput")
+}
+
+fn require_version(field: &str, address: IpAddr, version: u8) -> Result<()> {
+    if ip_version(address) == version {
+        return Ok(());
+    }
+    Err(invalid_input(field, format_args!("'{address}' does not match the ip_version '{version}'")))
+}
+
+fn check_modes(subnet: &model::Subnet) -> Result<()> {
+    let reason = match (subnet.address_mode, subnet.ra_mode) {
+        (None, None) => return Ok(()),
+        _ if subnet.cidr.addr().is_ipv4() => "It is not valid when ip_version is 4",
+        _ if !subnet.dhcp => "It needs enable_dhcp",
+        (Some(a), Some(b)) if a != b => "It must be the same as ipv6_ra_mode, if both are set",
+        _ if subnet.is_automatic() && subnet.cidr.prefix_len() != 64 => {
+            "Automatic addresses need a /64"
+        }
+        _ => return Ok(()),
+    };
+    let field = if subnet.address_mode.is_some() { "ipv6_address_mode" } else { "ipv6_ra_mode" };
+    Err(invalid_input(field, reason))
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
@@ -136,22 +192,22 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 /// Puts a subnet, with a copy of its pools for the gateways if its network is external.
 pub fn save(edit: &mut Edit<'_>, id: Id, mut subnet: Subnet) {
     let is_external = edit.get(subnet.object.network).is_some_and(|n: &Network| n.external);
-    let pools = subnet.pools.iter().map(|pool| (pool.start.into(), pool.end.into()));
+    let pools = subnet.pools.iter().map(|pool| (pool.start, pool.end));
+    // Nothing takes an address on an external IPv6 subnet.
+    let pools = pools.filter(|it| it.0.is_ipv4());
     subnet.object.public_pools =
         is_external.then(|| meshgate_model::PublicPools { ranges: pools.collect() });
     edit.put(id, subnet);
 }
 
-fn check_cidr(cidr: Ipv4Net) -> Result<()> {
-    if cidr.prefix_len() > MAX_PREFIX {
-        return Err(Error::invalid(
-            "cidr",
-            format_args!("The prefix may be at most /{MAX_PREFIX}"),
-        ));
+pub(super) fn check_cidr(field: &str, cidr: IpNet) -> Result<()> {
+    let longest = cidr.max_prefix_len() - MIN_HOST_BITS;
+    if cidr.prefix_len() > longest {
+        return Err(Error::invalid(field, format_args!("The prefix may be at most /{longest}")));
     }
-    match UNUSABLE.iter().find(|bad| bad.contains(&cidr) || cidr.contains(*bad)) {
+    match UNUSABLE.iter().find(|&&bad| overlap(bad, cidr)) {
         Some(bad) => {
-            Err(Error::invalid("cidr", format_args!("It overlaps the reserved range {bad}")))
+            Err(Error::invalid(field, format_args!("It overlaps the reserved range {bad}")))
         }
         None => Ok(()),
     }
@@ -171,6 +227,13 @@ fn assign(subnet: &mut Subnet, fields: Fields<'_>) -> Result<()> {
     })?;
     fields
         .assign("host_routes", &mut object.host_routes, |f| f.set(MAX_HOST_ROUTES, routes::read))?;
+    let version = ip_version(object.cidr.addr());
+    object.dns.iter().try_for_each(|&it| require_version("dns_nameservers", it, version))?;
+    object
+        .host_routes
+        .iter()
+        .try_for_each(|it| require_version("host_routes", it.nexthop, version))?;
+    check_modes(object)?;
     if let Some(types) = fields.filled("service_types") {
         return Err(types.invalid("Any port may use any subnet, so leave it empty"));
     }
@@ -183,7 +246,8 @@ fn assign(subnet: &mut Subnet, fields: Fields<'_>) -> Result<()> {
 
 fn read_pool(field: Field<'_>) -> Result<Pool> {
     let ends = field.object(&["start", "end"])?;
-    let pool = Pool { start: ends.require("start")?.ipv4()?, end: ends.require("end")?.ipv4()? };
+    let pool =
+        Pool { start: ends.require("start")?.address()?, end: ends.require("end")?.address()? };
     if pool.start > pool.end {
         let message = format!("The allocation pool {} is not valid.", field.shown());
         return Err(Error::new(400, "InvalidAllocationPool", message));
@@ -192,23 +256,23 @@ fn read_pool(field: Field<'_>) -> Result<Pool> {
 }
 
 /// Every host address but the gateway's.
-fn default_pools(cidr: Ipv4Net, gateway: Option<IpAddr>) -> Vec<Pool> {
-    let (first, last) = (u32::from(cidr.network()) + 1, u32::from(cidr.broadcast()) - 1);
-    let runs = match gateway {
-        Some(IpAddr::V4(gateway)) => {
-            vec![(first, u32::from(gateway) - 1), (u32::from(gateway) + 1, last)]
-        }
-        _ => vec![(first, last)],
+fn default_pools(cidr: IpNet, gateway: Option<IpAddr>) -> Vec<Pool> {
+    let first = number_of(cidr.network()) + 1;
+    let last = number_of(cidr.broadcast()) - u128::from(cidr.addr().is_ipv4());
+    let runs = match gateway.map(number_of) {
+        Some(gateway) => vec![(first, gateway - 1), (gateway + 1, last)],
+        None => vec![(first, last)],
     };
+    let at = |number| address_at(number, cidr.addr());
     let runs = runs.into_iter().filter(|(start, end)| start <= end);
-    runs.map(|(start, end)| Pool { start: start.into(), end: end.into() }).collect()
+    runs.filter_map(|(start, end)| Some(Pool { start: at(start)?, end: at(end)? })).collect()
 }
 
 fn check_pools(subnet: &Subnet) -> Result<()> {
     let cidr = subnet.object.cidr;
     let mut previous: Option<&Pool> = None;
     for pool @ &Pool { start, end } in &subnet.pools {
-        if !(subnet.admits(start.into()) && subnet.admits(end.into())) {
+        if !(subnet.admits(start) && subnet.admits(end)) {
             let message =
                 format!("The allocation pool {start}-{end} spans beyond the subnet cidr {cidr}.");
             return Err(Error::new(400, "OutOfBoundsAllocationPool", message));
@@ -217,7 +281,7 @@ fn check_pools(subnet: &Subnet) -> Result<()> {
             let message = format!("Found overlapping allocation pools at {start} for {cidr}.");
             return Err(Error::conflict("OverlappingAllocationPools", message));
         }
-        if let Some(IpAddr::V4(gateway)) = subnet.object.gateway
+        if let Some(gateway) = subnet.object.gateway
             && pool.contains(gateway)
         {
             let message =
@@ -234,6 +298,7 @@ pub fn is_claimed(edit: &Edit<'_>, id: Id) -> bool {
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    addresses::leave_automatic(edit, id)?;
     if edit.ports_on(id).next().is_some() || is_claimed(edit, id) {
         let message = format!(
             "Unable to complete operation on subnet {}: One or more ports have an IP allocation \
@@ -243,12 +308,22 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
         return Err(Error::conflict("SubnetInUse", message));
     }
     edit.touch(edit.copy::<Subnet>(id)?.object.network);
-    edit.remove(id);
+    remove(edit, id);
     Ok(())
 }
 
+/// Deletes an unused subnet, and gives its range back to its pool.
+pub fn remove(edit: &mut Edit<'_>, id: Id) {
+    if let Some((pool, cidr)) =
+        edit.get(id).and_then(|it: &Subnet| Some((it.shared_origin?, it.object.cidr)))
+    {
+        edit.claims.release_prefix(pool, cidr);
+    }
+    edit.remove(id);
+}
+
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    let Subnet { object, pools, origin, .. } = view.tenant.get(id)?;
+    let Subnet { object, pools, origin, shared_origin, .. } = view.tenant.get(id)?;
     Some(json!({
         "allocation_pools": pools,
         "cidr": object.cidr,
@@ -256,13 +331,13 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "enable_dhcp": object.dhcp,
         "gateway_ip": object.gateway,
         "host_routes": object.host_routes,
-        "ip_version": 4,
-        "ipv6_address_mode": null,
-        "ipv6_ra_mode": null,
+        "ip_version": ip_version(object.cidr.addr()),
+        "ipv6_address_mode": object.address_mode,
+        "ipv6_ra_mode": object.ra_mode,
         "network_id": view.tenant.uuid(object.network),
         "router:external": view.tenant.get::<Network>(object.network)?.external,
         "service_types": [],
         "shared": false,
-        "subnetpool_id": origin.map(|pool| view.tenant.uuid(pool)),
+        "subnetpool_id": origin.map(|pool| view.tenant.uuid(pool)).or(shared_origin.map(|it| it.uuid())),
     }))
 }

@@ -123,7 +123,8 @@ fn sources(reader: Reader<'_>, of: &Collection) -> Option<Vec<Tenant>> {
     let tenants: Vec<_> = if of.kind == Kind::DefaultRule {
         vec![reader.project(directory::CLOUD_PROJECT)]
     } else if !caller.is_admin() {
-        let shows_external = matches!(of.kind, Kind::Network | Kind::Subnet);
+        let shows_external =
+            matches!(of.kind, Kind::Network | Kind::Subnet | Kind::SubnetPool | Kind::AddressScope);
         let others = if shows_external { reader.cloud.external_tenants() } else { Vec::new() };
         others.into_iter().chain([reader.project(&caller.project)]).collect()
     } else if let Some(projects) = given(&["project_id", "tenant_id"]) {
@@ -169,6 +170,7 @@ fn ids(
     } else if !sees_all_of(caller, tenant) && of.kind != Kind::DefaultRule {
         let networks = tenant.ids(Key::External);
         let ids = networks.flat_map(|network| naming(network).chain([network]));
+        let ids = ids.chain(tenant.ids(Key::CloudWide));
         ids.filter(|&id| authorize(caller, tenant, id, Operation::See).is_ok()).collect()
     } else if narrows(&"id") {
         local("id").collect()

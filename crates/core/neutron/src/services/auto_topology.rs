@@ -17,6 +17,7 @@ use crate::{
         networks::NETWORKS,
         provider,
         routers::{ROUTERS, interfaces},
+        subnet_pools,
         subnets::SUBNETS,
     },
     state::{Common, Network, Router, Subnet},
@@ -99,6 +100,13 @@ fn get(edit: &mut Edit<'_>, Asked { caller, segment, .. }: Asked<'_>) -> Result<
     let router = create(edit, caller, &ROUTERS, "router", &fields)?;
     let interface = json!({"subnet_id": edit.uuid(subnet)});
     interfaces::add(edit, router, as_fields(&interface)?)?;
+    if subnet_pools::default_for(edit, 6).is_some() {
+        let fields = json!({"network_id": edit.uuid(network), "ip_version": 6, "use_default_subnetpool": true,
+            "ipv6_ra_mode": "slaac", "ipv6_address_mode": "slaac", "prefixlen": 64});
+        let subnet = create(edit, caller, &SUBNETS, "subnet_v6", &fields)?;
+        let interface = json!({"subnet_id": edit.uuid(subnet)});
+        interfaces::add(edit, router, as_fields(&interface)?)?;
+    }
     edit.put(network, Network { auto_router: Some(router), ..edit.copy(network)? });
     let created = [network, subnet, router].map(|id| edit.uuid(id)).into();
     Ok(Response { created, ..reply(edit.uuid(network), &edit.head().project) })
@@ -127,7 +135,7 @@ fn delete(edit: &mut Edit<'_>, Asked { caller, segment, .. }: Asked<'_>) -> Resu
     let Some((network, router)) = existing(edit) else { return Ok(Response::empty(204)) };
     if edit.get::<Router>(router).is_some() {
         let own = edit.interfaces(router).filter(|(_, port)| port.object.network == network);
-        for port in own.map(|(id, _)| edit.uuid(id)).collect::<Vec<_>>() {
+        for port in own.map(|(id, _)| edit.uuid(id)).collect::<std::collections::BTreeSet<_>>() {
             interfaces::remove(edit, router, as_fields(&json!({"port_id": port}))?)?;
         }
         (ROUTERS.delete)(edit, router, caller)?;

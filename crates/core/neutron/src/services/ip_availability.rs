@@ -11,7 +11,10 @@ use crate::{
     Cloud, Response, Tenant, directory,
     http::{Method, Result},
     resources::networks::NETWORKS,
-    state::{Network, Subnet},
+    state::{
+        Network, Subnet,
+        numbers::{number_of, size_of_range},
+    },
 };
 
 pub static IP_AVAILABILITY: Service = Service {
@@ -65,33 +68,28 @@ fn read(asked: Asked<'_>) -> Result<Response> {
 }
 
 /// Of one subnet, or of several.
-#[derive(Clone, Copy, Default, serde::Serialize)]
+#[derive(Clone, Copy, Default)]
 struct Counts {
-    total_ips_in_subnet: u64,
-    total_ips_in_allocation_pool: u64,
-    used_ips_in_subnet: u64,
-    used_ips_in_allocation_pool: u64,
+    total_ips_in_subnet: u128,
+    total_ips_in_allocation_pool: u128,
+    used_ips_in_subnet: u128,
+    used_ips_in_allocation_pool: u128,
     /// Neutron's older figure: that of the pools, or of the whole range if there is no pool.
-    #[serde(skip)]
-    total_ips: u64,
+    total_ips: u128,
 }
 
 impl Counts {
     fn of(subnet: &Subnet, used: &[IpAddr]) -> Self {
-        let range = 1 << (32 - u32::from(subnet.object.cidr.prefix_len()).min(32));
-        let sizes = subnet.pools.iter().map(|it| it.end.to_bits() - it.start.to_bits());
-        let pooled = sizes.map(|size| u64::from(size) + 1).sum();
-        let is_pooled = |address: &&IpAddr| {
-            subnet
-                .pools
-                .iter()
-                .any(|it| (IpAddr::V4(it.start)..=IpAddr::V4(it.end)).contains(*address))
-        };
+        let cidr = subnet.object.cidr;
+        let range = size_of_range(cidr);
+        let pooled =
+            subnet.pools.iter().map(|it| number_of(it.end) - number_of(it.start) + 1).sum();
+        let is_pooled = |address: &&IpAddr| subnet.pools.iter().any(|it| it.contains(**address));
         Self {
-            total_ips_in_subnet: range - 2,
+            total_ips_in_subnet: if cidr.addr().is_ipv4() { range - 2 } else { range },
             total_ips_in_allocation_pool: pooled,
-            used_ips_in_subnet: used.len() as u64,
-            used_ips_in_allocation_pool: used.iter().filter(is_pooled).count() as u64,
+            used_ips_in_subnet: used.len() as u128,
+            used_ips_in_allocation_pool: used.iter().filter(is_pooled).count() as u128,
             total_ips: if subnet.pools.is_empty() { range } else { pooled },
         }
     }
@@ -105,11 +103,21 @@ impl Counts {
     }
 
     fn beside(self, mut shown: Value) -> Value {
-        shown["ip_availability_details"] = json!(self);
-        shown["total_ips"] = self.total_ips.into();
-        shown["used_ips"] = self.used_ips_in_subnet.into();
+        shown["ip_availability_details"] = json!({
+            "total_ips_in_subnet": count(self.total_ips_in_subnet),
+            "total_ips_in_allocation_pool": count(self.total_ips_in_allocation_pool),
+            "used_ips_in_subnet": count(self.used_ips_in_subnet),
+            "used_ips_in_allocation_pool": count(self.used_ips_in_allocation_pool),
+        });
+        shown["total_ips"] = count(self.total_ips);
+        shown["used_ips"] = count(self.used_ips_in_subnet);
         shown
     }
+}
+
+/// A count beyond 64 bits is rounded, as most JSON readers would do anyway.
+fn count(number: u128) -> Value {
+    u64::try_from(number).map_or(json!(number as f64), Value::from)
 }
 
 fn ip_version(subnet: &Subnet) -> u8 {

@@ -30,8 +30,8 @@ pub enum Key {
     InterfaceOn(Id),
     /// The subnet of this network, or of this subnet pool, that starts at this address.
     SubnetAt(Id, IpAddr),
-    /// The subnets of this network that have a free address in a pool.
-    WithRoom(Id),
+    /// The subnets of this network and IP version that hand out addresses from a pool, and have one free.
+    WithRoom(Id, u8),
     /// The ports with this digest of a `device_id`.
     Device(u64),
     /// The ports with this [`tap_number`](model::ObjectRef::tap_number).
@@ -46,6 +46,10 @@ pub enum Key {
     Named(u64),
     /// The external networks.
     External,
+    /// The subnet pools and address scopes that are shared or default.
+    CloudWide,
+    /// The subnets of this shared pool, or the pools of this address scope. That may be another tenant's.
+    PartOf(model::ObjectRef),
     /// The default security group.
     DefaultGroup,
     /// Finds nothing, but marks these ports of this public address as taken.
@@ -104,10 +108,16 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Network(network) if network.external => keys.push(Key::External),
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;
+            keys.extend(subnet.shared_origin.map(Key::PartOf));
             for parent in std::iter::once(network).chain(subnet.origin) {
                 keys.extend([names(parent), Key::SubnetAt(parent, cidr.network())]);
             }
         }
+        Resource::SubnetPool(pool) => {
+            keys.extend(pool.scope.map(Key::PartOf));
+            keys.extend((pool.is_shared || pool.is_default).then_some(Key::CloudWide));
+        }
+        Resource::AddressScope(scope) => keys.extend(scope.is_shared.then_some(Key::CloudWide)),
         Resource::Port(port) => {
             keys.push(Key::Tap(id.tap_number()));
             port_keys(port, &mut keys);
@@ -149,7 +159,6 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         | Resource::Group(_)
         | Resource::Quota(_)
         | Resource::AgentDescription(_)
-        | Resource::SubnetPool(_)
         | Resource::DefaultRule(_)
         | Resource::Unknown(_) => {}
     }

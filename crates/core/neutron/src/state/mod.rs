@@ -4,6 +4,7 @@ pub(crate) mod bootstrap;
 mod index;
 pub mod lbaas;
 mod nat_space;
+pub mod numbers;
 mod quotas;
 mod resource;
 mod runs;

@@ -159,6 +159,7 @@ resources! {
     #[schema(13)] SubnetPool(SubnetPool): shown, unsent, Some(("subnetpool", 100));
     #[schema(14)] DefaultRule(DefaultRule): shown, unsent, None;
     #[schema(20)] AgentDescription(AgentDescription): hidden, unsent, None;
+    #[schema(30)] AddressScope(AddressScope): shown, unsent, Some(("address_scope", 100));
     #[schema(40)] Balancer(lbaas::Balancer): shown, sent, Some(("load_balancer", 1_000));
     #[schema(41)] Listener(lbaas::Listener): shown, sent, Some(("listener", 2_000));
     #[schema(42)] Pool(lbaas::MemberPool): shown, sent, Some(("pool", 2_000));

@@ -5,16 +5,16 @@ use meshgate_model::Id;
 
 /// Maps a subnet and the first number of a run to its last. Runs never touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Runs(OrdMap<(Id, u32), u32>);
+pub struct Runs(OrdMap<(Id, u128), u128>);
 
 impl Runs {
     /// The lowest unused number that is not below `from`.
-    pub fn first_free(&self, subnet: Id, from: u32) -> Option<u32> {
+    pub fn first_free(&self, subnet: Id, from: u128) -> Option<u128> {
         self.run_at(subnet, from).map_or(Some(from), |(_, last)| last.checked_add(1))
     }
 
     /// Marks a number as used.
-    pub fn insert(&mut self, subnet: Id, number: u32) {
+    pub fn insert(&mut self, subnet: Id, number: u128) {
         if self.run_at(subnet, number).is_some() {
             return;
         }
@@ -25,7 +25,7 @@ impl Runs {
     }
 
     /// Marks a number as unused.
-    pub fn remove(&mut self, subnet: Id, number: u32) {
+    pub fn remove(&mut self, subnet: Id, number: u128) {
         let Some((first, last)) = self.run_at(subnet, number) else { return };
         if first < number {
             self.0.insert((subnet, first), number - 1);
@@ -37,7 +37,7 @@ impl Runs {
         }
     }
 
-    fn run_at(&self, subnet: Id, number: u32) -> Option<(u32, u32)> {
+    fn run_at(&self, subnet: Id, number: u128) -> Option<(u128, u128)> {
         let (&(owner, first), &last) = self.0.get_prev(&(subnet, number))?;
         (owner == subnet && number <= last).then_some((first, last))
     }

@@ -1,6 +1,6 @@
 //! One tenant at one version.
 
-use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use imbl::{OrdMap, OrdSet, ordmap::DiffItem};
 use meshgate_model::{
@@ -12,6 +12,7 @@ use super::{
     Key, Kind, Resource, Stored, Subnet,
     index::{self, Keys},
     nat_space::NatSpace,
+    numbers::{ip_version, number_of},
     runs::Runs,
 };
 use crate::steps;
@@ -199,13 +200,18 @@ impl Tenant {
         self.find(Key::Names(id, T::KIND))
     }
 
-    /// Whether every tenant may see a part of this one.
+    /// Whether every tenant may see a part of this one, or must know of it.
+    pub fn concerns_all(&self) -> bool {
+        self.has_external_networks() || self.ids(Key::CloudWide).next().is_some()
+    }
+
+    /// Whether it has a network of public addresses.
     pub fn has_external_networks(&self) -> bool {
         self.ids(Key::External).next().is_some()
     }
 
     /// The lowest address number, from `from` up, that no port has on `subnet`.
-    pub(crate) fn first_free(&self, subnet: Id, from: u32) -> Option<u32> {
+    pub(crate) fn first_free(&self, subnet: Id, from: u128) -> Option<u128> {
         steps::take(1);
         self.used_addresses.first_free(subnet, from)
     }
@@ -232,7 +238,10 @@ impl Tenant {
             self.list(key, id);
         }
         if let Some(Resource::Subnet(subnet)) = old.as_deref().map(Entry::resource) {
-            self.index.remove(&(Key::WithRoom(subnet.object.network), id));
+            self.index.remove(&(
+                Key::WithRoom(subnet.object.network, ip_version(subnet.object.cidr.addr())),
+                id,
+            ));
         }
         self.note_room(id);
         old
@@ -241,10 +250,13 @@ impl Tenant {
     /// Brings [`Key::WithRoom`] up to date, if `id` is a subnet.
     fn note_room(&mut self, id: Id) {
         let Some(subnet) = self.get::<Subnet>(id) else { return };
-        let has_room = subnet.pools.iter().any(|pool| {
-            self.first_free(id, pool.start.into()).is_some_and(|free| free <= pool.end.into())
-        });
-        let entry = (Key::WithRoom(subnet.object.network), id);
+        let has_room = !subnet.object.is_automatic()
+            && subnet.pools.iter().any(|pool| {
+                self.first_free(id, number_of(pool.start))
+                    .is_some_and(|free| free <= number_of(pool.end))
+            });
+        let entry =
+            (Key::WithRoom(subnet.object.network, ip_version(subnet.object.cidr.addr())), id);
         match (has_room, self.index.contains(&entry)) {
             (true, false) => drop(self.index.insert(entry)),
             (false, true) => drop(self.index.remove(&entry)),
@@ -263,8 +275,8 @@ impl Tenant {
             Key::Kind(kind) => self.counts[kind as usize] += 1,
             Key::HostName(_) => self.bound_ports += 1,
             Key::NatAddress(router, address) => self.nat_space.add_further(router, id, address),
-            Key::Address(subnet, IpAddr::V4(address)) => {
-                self.used_addresses.insert(subnet, address.into());
+            Key::Address(subnet, address) => {
+                self.used_addresses.insert(subnet, number_of(address));
                 self.note_room(subnet);
             }
             _ => {}
@@ -282,8 +294,8 @@ impl Tenant {
             Key::HostName(_) => self.bound_ports -= 1,
             Key::NatAddress(router, address) => self.nat_space.remove_further(router, id, address),
             // A stored change may list an address's new owner before its old one.
-            Key::Address(subnet, IpAddr::V4(address)) if self.ids(key).next().is_none() => {
-                self.used_addresses.remove(subnet, address.into());
+            Key::Address(subnet, address) if self.ids(key).next().is_none() => {
+                self.used_addresses.remove(subnet, number_of(address));
                 self.note_room(subnet);
             }
             _ => {}

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{IpAddr, Ipv4Addr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
 };
 
 use ipnet::IpNet;
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::{Key, Port, Router, Subnet, Tenant};
 
 const LOWEST: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
-const HIGHEST: IpAddr = IpAddr::V4(Ipv4Addr::BROADCAST);
+const HIGHEST: IpAddr = IpAddr::V6(Ipv6Addr::from_bits(u128::MAX));
 
 /// Some subnets, each with the routers on it that do source NAT.
 pub(crate) type SnatRouters = BTreeMap<Id, SmallVec<[Id; 1]>>;
@@ -31,7 +31,9 @@ impl Tenant {
     ) -> SmallVec<[Id; 1]> {
         let translates = |(_, router): &(Id, &Router)| router.object.external && router.object.snat;
         let mut routers = SmallVec::<[Id; 1]>::new();
-        for ip in port.object.fixed_ips.iter().filter(|_| port.needs_ranges()) {
+        for ip in
+            port.object.fixed_ips.iter().filter(|ip| ip.address.is_ipv4() && port.needs_ranges())
+        {
             let find = || self.routers_on(ip.subnet).filter(translates).map(|(id, _)| id).collect();
             routers.extend_from_slice(known.entry(ip.subnet).or_insert_with(find));
         }
@@ -57,7 +59,7 @@ impl Tenant {
         keys.filter_map(|(key, _)| if let Key::Address(_, it) = key { Some(it) } else { None })
     }
 
-    /// A router's interfaces, each of which has exactly one address.
+    /// A router's interfaces, each once for each of its addresses.
     pub fn interfaces(&self, router: Id) -> impl Iterator<Item = (Id, &Port)> {
         self.scan(Key::Interface(router, LOWEST)..=Key::Interface(router, HIGHEST))
             .filter_map(|(_, id)| Some((id, self.get(id)?)))
@@ -68,13 +70,30 @@ impl Tenant {
         self.overlapping(
             range,
             |address| Key::Interface(router, address),
-            |port| Some(self.get::<Port>(port)?.object.fixed_ips.first()?.subnet),
+            |key, port| {
+                let mut ips = self.get::<Port>(port)?.object.fixed_ips.iter();
+                Some(ips.find(|ip| Key::Interface(router, ip.address) == key)?.subnet)
+            },
         )
+    }
+
+    /// A network's subnets of one IP version, lowest first.
+    pub(crate) fn subnets_of(
+        &self,
+        network: Id,
+        version: u8,
+    ) -> impl Iterator<Item = (Id, &Subnet)> {
+        let (first, last) = match version {
+            4 => (LOWEST, Ipv4Addr::BROADCAST.into()),
+            _ => (Ipv6Addr::UNSPECIFIED.into(), HIGHEST),
+        };
+        let found = self.scan(Key::SubnetAt(network, first)..=Key::SubnetAt(network, last));
+        found.filter_map(|(_, id)| Some((id, self.get(id)?)))
     }
 
     /// A subnet of a network or a subnet pool that shares an address with `range`.
     pub(crate) fn subnet_within(&self, parent: Id, range: IpNet) -> Option<(Id, &Subnet)> {
-        self.overlapping(range, |address| Key::SubnetAt(parent, address), Some)
+        self.overlapping(range, |address| Key::SubnetAt(parent, address), |_, id| Some(id))
     }
 
     /// The subnets searched are disjoint and each is indexed by an address inside it, so only
@@ -83,12 +102,12 @@ impl Tenant {
         &self,
         range: IpNet,
         key: impl Fn(IpAddr) -> Key,
-        subnet_of: impl Fn(Id) -> Option<Id>,
+        subnet_of: impl Fn(Key, Id) -> Option<Id>,
     ) -> Option<(Id, &Subnet)> {
         let start = range.network();
         let below = self.scan(key(LOWEST)..=key(start)).next_back();
         let above = self.scan(key(start)..=key(HIGHEST)).next();
-        let nearest = below.into_iter().chain(above).filter_map(|(_, id)| subnet_of(id));
+        let nearest = below.into_iter().chain(above).filter_map(|(key, id)| subnet_of(key, id));
         nearest.filter_map(|id| Some((id, self.get::<Subnet>(id)?))).find(|(_, subnet)| {
             subnet.object.cidr.contains(&start) || range.contains(&subnet.object.cidr.network())
         })

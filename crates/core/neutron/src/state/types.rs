@@ -103,31 +103,36 @@ pub struct Subnet {
     /// The addresses that are handed out unasked. They do not overlap.
     #[schema(2)]
     pub pools: Vec<Pool>,
-    /// The subnet pool that its range was cut from.
+    /// The subnet pool that its range was cut from, unless that is shared.
     #[schema(3)]
     pub origin: Option<Id>,
+    /// That pool, if it is. The subnet then has a claim on its range.
+    #[schema(10)]
+    pub shared_origin: Option<ObjectRef>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
 }
 
 impl Subnet {
-    /// Whether a port can have `address`: it is inside, and is neither the first nor the last.
+    /// Whether a port can have `address`: it is inside, and is neither the first nor the last
+    /// of an IPv4 subnet.
     pub fn admits(&self, address: IpAddr) -> bool {
         let cidr = self.object.cidr;
-        cidr.contains(&address) && address != cidr.network() && address != cidr.broadcast()
+        cidr.contains(&address)
+            && (address.is_ipv6() || address != cidr.network() && address != cidr.broadcast())
     }
 }
 
 /// Ranges from which subnets are cut. Hosts never hear of it.
-#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct SubnetPool {
     /// The standard attributes.
     #[schema(1)]
     pub common: Common,
     /// The ranges, merged and in order.
     #[schema(2)]
-    pub prefixes: Vec<ipnet::Ipv4Net>,
+    pub prefixes: Vec<ipnet::IpNet>,
     /// The prefix length of a subnet that asks for none.
     #[schema(3)]
     pub default_length: u8,
@@ -137,9 +142,45 @@ pub struct SubnetPool {
     /// The longest.
     #[schema(5)]
     pub max_length: u8,
-    /// The most addresses that its subnets may have together. Zero is no limit.
+    /// The most IPv4 addresses or IPv6 /64s that one project's subnets may have together. Zero is no limit.
     #[schema(6)]
     pub quota: Option<u64>,
+    /// Every project may cut subnets from it. That never changes.
+    #[schema(10)]
+    pub is_shared: bool,
+    /// It serves `use_default_subnetpool` for its family.
+    #[schema(11)]
+    pub is_default: bool,
+    /// Its address scope.
+    #[schema(12)]
+    pub scope: Option<ObjectRef>,
+    /// For a shared IPv6 pool, the bare [`model::Subnet`] that tells gateways its prefixes.
+    #[schema(13)]
+    pub announcement: Option<Id>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
+impl SubnetPool {
+    /// That of all its prefixes.
+    pub fn ip_version(&self) -> u8 {
+        self.prefixes.first().map_or(4, |it| super::numbers::ip_version(it.addr()))
+    }
+}
+
+/// A set of subnet pools that never overlap. Hosts never hear of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct AddressScope {
+    /// The standard attributes.
+    #[schema(1)]
+    pub common: Common,
+    /// 4 or 6.
+    #[schema(2)]
+    pub ip_version: u8,
+    /// Every project may put its pools in it.
+    #[schema(3)]
+    pub is_shared: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -151,13 +192,35 @@ pub struct SubnetPool {
 pub struct Pool {
     /// The lowest.
     #[schema(1)]
-    pub start: Ipv4Addr,
+    pub start: IpAddr,
     /// The highest.
     #[schema(2)]
-    pub end: Ipv4Addr,
+    pub end: IpAddr,
 }
 
 impl Pool {
+    /// Whether `address` is in it.
+    pub fn contains(&self, address: IpAddr) -> bool {
+        (self.start..=self.end).contains(&address)
+    }
+
+    /// The same run, if it is of that family.
+    pub fn ipv4(&self) -> Option<Ipv4Pool> {
+        let (IpAddr::V4(start), IpAddr::V4(end)) = (self.start, self.end) else { return None };
+        Some(Ipv4Pool { start, end })
+    }
+}
+
+/// A [`Pool`] of public addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ipv4Pool {
+    /// The lowest.
+    pub start: Ipv4Addr,
+    /// The highest.
+    pub end: Ipv4Addr,
+}
+
+impl Ipv4Pool {
     /// Whether `address` is in it.
     pub fn contains(&self, address: Ipv4Addr) -> bool {
         (self.start..=self.end).contains(&address)
@@ -207,6 +270,9 @@ pub struct Port {
     /// It was made with an empty list of addresses, so Nova must not demand one.
     #[schema(20)]
     pub is_unaddressed: bool,
+    /// Its DHCPv6 options as they were given.
+    #[schema(30)]
+    pub dhcpv6_options: Vec<DhcpOption>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -35,7 +35,7 @@ impl Cloud for Memory {
     }
 
     fn external_tenants(&self) -> Vec<Tenant> {
-        self.tenants.values().filter(|tenant| tenant.has_external_networks()).cloned().collect()
+        self.tenants.values().filter(|tenant| tenant.concerns_all()).cloned().collect()
     }
 
     /// Every `host-N` is enrolled, with id N.
@@ -73,9 +73,9 @@ impl Cloud for Memory {
     }
 }
 
-/// Who holds each public address.
+/// Who holds each public address, and the ranges that are taken from shared pools.
 #[derive(Clone, Default)]
-pub struct Addresses(pub imbl::OrdMap<Ipv4Addr, ObjectRef>);
+pub struct Addresses(pub imbl::OrdMap<Ipv4Addr, ObjectRef>, pub Vec<ipnet::IpNet>);
 
 impl Claims for Addresses {
     fn claim(
@@ -94,6 +94,24 @@ impl Claims for Addresses {
         self.0.insert(address, owner);
         Ok(address)
     }
+
+    fn claim_prefix(
+        &mut self,
+        request: &meshgate_neutron::PrefixRequest<'_>,
+        _: ObjectRef,
+    ) -> Result<ipnet::IpNet, ClaimError> {
+        use meshgate_neutron::state::numbers::{free_ranges, overlap};
+        let within = request.wanted.unwrap_or(request.prefixes[0]);
+        let taken = |range| self.1.iter().copied().find(|&it| overlap(it, range));
+        let found = free_ranges(within, (within.network(), request.length), taken).next();
+        found.inspect(|&it| self.1.push(it)).ok_or(ClaimError::Taken)
+    }
+
+    fn release_prefix(&mut self, _: ObjectRef, prefix: ipnet::IpNet) {
+        self.1.retain(|&it| it != prefix);
+    }
+
+    fn lock_pools(&mut self) {}
 
     fn release(&mut self, address: Ipv4Addr) {
         assert!(self.0.remove(&address).is_some(), "{address} was not held");

@@ -47,7 +47,7 @@ fn a_bad_port_is_refused_by_field() {
         (json!({"mac_address": "ff:ff:ff:ff:ff:ff"}), 400, "mac_address"),
         (json!({"fixed_ips": [{"ip_address": "10.0.0.2"}]}), 409, "IpAddressAlreadyAllocated"),
         (json!({"fixed_ips": [{"ip_address": "10.0.0.255"}]}), 400, "InvalidIpForNetwork"),
-        (json!({"fixed_ips": [{"ip_address": "fd00::1"}]}), 400, "IPv6"),
+        (json!({"fixed_ips": [{"ip_address": "fd00::1"}]}), 400, "not a valid IP"),
         (
             json!({"port_security_enabled": false, "allowed_address_pairs": pair}),
             409,
@@ -76,7 +76,7 @@ fn a_bad_subnet_is_refused_by_field() {
         ("cidr", json!("10.0.0.0/8"), 400, "overlaps with another subnet"),
         ("cidr", json!("127.0.0.0/24"), 400, "reserved"),
         ("cidr", json!("10.0.0.0/31"), 400, "cidr"),
-        ("ip_version", json!(6), 400, "IPv6"),
+        ("ip_version", json!(6), 400, "does not match"),
         ("gateway_ip", json!("10.9.9.9"), 400, "gateway_ip"),
         ("allocation_pools", json!([pool(1, 9)]), 409, "GatewayConflict"),
         ("allocation_pools", json!([pool(2, 9), pool(9, 20)]), 409, "Overlapping"),

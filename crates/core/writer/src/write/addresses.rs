@@ -6,11 +6,14 @@
 use std::{cell::Cell, net::Ipv4Addr, time::Duration};
 
 use imbl::OrdMap;
+use ipnet::IpNet;
 use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
-    ClaimError, ClaimLimits, Claims, PublicSubnet, ranges::RangeSizes, state::Pool,
+    ClaimError, ClaimLimits, Claims, PrefixRequest, PublicSubnet, ranges::RangeSizes,
+    state::Ipv4Pool,
 };
 
+use super::prefixes::Prefixes;
 use crate::{
     RequestContext,
     global::{Claim, GlobalKey},
@@ -39,13 +42,22 @@ pub(super) struct Addresses<'a> {
     pool: PublicPool,
     edits: OrdMap<Ipv4Addr, Claim>,
     relied_on_disuse: Cell<bool>,
+    prefixes: Prefixes<'a>,
 }
 
 impl<'a> Addresses<'a> {
     /// For the change that takes `tenant` to `version`.
     pub fn new(context: RequestContext<'a>, tenant: TenantId, version: Version) -> Self {
         let (pool, edits) = (context.view.pool.clone(), OrdMap::new());
-        Self { context, tenant, version, pool, edits, relied_on_disuse: Cell::default() }
+        Self {
+            context,
+            tenant,
+            version,
+            pool,
+            edits,
+            relied_on_disuse: Cell::default(),
+            prefixes: Prefixes::new(context, tenant, version),
+        }
     }
 
     /// Adds the writes, and guards on all that was assumed. Returns what it wrote.
@@ -70,6 +82,7 @@ impl<'a> Addresses<'a> {
         if self.relied_on_disuse.get() {
             transaction.global_guards.push(GlobalKey::LastClaim.holding(view.last_claim.as_ref()));
         }
+        self.prefixes.finish(transaction);
         self.edits
     }
 
@@ -145,7 +158,7 @@ impl<'a> Addresses<'a> {
     }
 
     /// One that was never used, or else one of the longest rested.
-    fn free(&self, pools: &[Pool]) -> Option<Ipv4Addr> {
+    fn free(&self, pools: &[Ipv4Pool]) -> Option<Ipv4Addr> {
         let first_unused = |start| self.pool.never_used(pools, start).next();
         let unused = first_unused(self.anywhere_in(pools)?);
         unused.or_else(|| first_unused(Ipv4Addr::UNSPECIFIED)).or_else(|| {
@@ -155,7 +168,7 @@ impl<'a> Addresses<'a> {
         })
     }
 
-    fn anywhere_in(&self, pools: &[Pool]) -> Option<Ipv4Addr> {
+    fn anywhere_in(&self, pools: &[Ipv4Pool]) -> Option<Ipv4Addr> {
         let mut offset = self.context.random_u64().checked_rem(pools.iter().map(size).sum())?;
         pools.iter().find_map(|pool| {
             let inside = (offset < size(pool)).then(|| pool.start.to_bits() + offset as u32);
@@ -165,14 +178,14 @@ impl<'a> Addresses<'a> {
     }
 
     /// For a refusal's message. It looks at only some of the resting addresses, to stay cheap.
-    fn soonest_free(&self, pools: &[Pool]) -> Option<Duration> {
+    fn soonest_free(&self, pools: &[Ipv4Pool]) -> Option<Duration> {
         let is_pooled = |address| pools.iter().any(|pool| pool.contains(address));
         let resting = self.pool.resting().filter(|&(.., address)| is_pooled(address));
         resting.take(MAX_CANDIDATES).map(|(id, at, _)| self.context.view.rest_left(id, at)).min()
     }
 }
 
-fn size(pool: &Pool) -> u64 {
+fn size(pool: &Ipv4Pool) -> u64 {
     u64::from(pool.end.to_bits().saturating_sub(pool.start.to_bits())) + 1
 }
 
@@ -208,6 +221,22 @@ impl Claims for Addresses<'_> {
 
     fn release(&mut self, address: Ipv4Addr) {
         self.set(address, Claim::Released(self.tenant, self.version));
+    }
+
+    fn claim_prefix(
+        &mut self,
+        request: &PrefixRequest<'_>,
+        holder: ObjectRef,
+    ) -> Result<IpNet, ClaimError> {
+        self.prefixes.claim(request, holder)
+    }
+
+    fn release_prefix(&mut self, pool: ObjectRef, prefix: IpNet) {
+        self.prefixes.release(pool, prefix);
+    }
+
+    fn lock_pools(&mut self) {
+        self.prefixes.is_exclusive = true;
     }
 
     fn in_use(&self, subnet: &PublicSubnet) -> bool {

@@ -9,6 +9,7 @@ mod hosts;
 mod jobs;
 mod keys;
 mod pace;
+mod prefixes;
 mod queue;
 mod rates;
 pub(crate) mod receipts;

@@ -6,7 +6,7 @@ use std::{
     net::{IpAddr, Ipv4Addr},
 };
 
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use netlink_packet_core::{
     NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REPLACE, NLM_F_REQUEST, NetlinkMessage,
     NetlinkPayload,
@@ -105,14 +105,14 @@ impl Kernel {
 
     /// The route for a packet that this machine sends or, with `from`, for one that it forwards from
     /// that source address and link. The latter also fails if forwarding is off, or the reverse path filter would drop the packet.
-    pub fn route(&self, to: impl Into<IpAddr>, from: Option<(Ipv4Addr, u32)>) -> Option<Route> {
+    pub fn route(&self, to: impl Into<IpAddr>, from: Option<(IpAddr, u32)>) -> Option<Route> {
         let (mut request, to) = (RouteMessage::default(), to.into());
         (request.header.address_family, request.header.destination_prefix_length) =
             if to.is_ipv4() { (AddressFamily::Inet, 32) } else { (AddressFamily::Inet6, 128) };
         request.attributes.push(RouteAttribute::Destination(to.into()));
         if let Some((source, link)) = from {
-            request.header.source_prefix_length = 32;
-            let source = RouteAttribute::Source(RouteAddress::Inet(source));
+            request.header.source_prefix_length = request.header.destination_prefix_length;
+            let source = RouteAttribute::Source(source.into());
             request.attributes.extend([source, RouteAttribute::Iif(link)]);
         }
         let Message::NewRoute(reply) = self.ask(Message::GetRoute(request), 0)? else {
@@ -123,7 +123,7 @@ impl Kernel {
             match attribute {
                 RouteAttribute::Oif(index) => link = Some(index),
                 RouteAttribute::Gateway(RouteAddress::Inet(address)) => next_hop = Some(address),
-                RouteAttribute::Via(_) => is_on_link = false,
+                RouteAttribute::Via(_) | RouteAttribute::Gateway(_) => is_on_link = false,
                 _ => {}
             }
         }
@@ -134,7 +134,7 @@ impl Kernel {
         })
     }
 
-    pub fn set_own_route(&self, prefix: Ipv4Net, route: OwnRoute) -> io::Result<()> {
+    pub fn set_own_route(&self, prefix: IpNet, route: OwnRoute) -> io::Result<()> {
         let mut request = own_route(prefix);
         let metric = match route {
             OwnRoute::Into(link) => {
@@ -152,24 +152,26 @@ impl Kernel {
         self.change(Message::NewRoute(request), NLM_F_CREATE | NLM_F_REPLACE)
     }
 
-    pub fn remove_own_routes(&self, prefix: Ipv4Net) {
+    pub fn remove_own_routes(&self, prefix: IpNet) {
         let mut request = own_route(prefix);
         request.header.scope = RouteScope::NoWhere;
         while self.change(Message::DelRoute(request.clone()), 0).is_ok() {}
     }
 
     /// The prefixes that have an [`OwnRoute`].
-    pub fn own_routes(&self) -> Option<BTreeSet<Ipv4Net>> {
+    pub fn own_routes(&self) -> Option<BTreeSet<IpNet>> {
         let mut request = RouteMessage::default();
-        (request.header.address_family, request.header.protocol) =
-            (AddressFamily::Inet, OWN_PROTOCOL);
+        request.header.protocol = OWN_PROTOCOL;
         let mut all = BTreeSet::new();
         dump(Message::GetRoute(request), |reply| {
             let Message::NewRoute(RouteMessage { header, attributes, .. }) = reply else { return };
             for attribute in attributes.into_iter().filter(|_| header.protocol == OWN_PROTOCOL) {
-                if let RouteAttribute::Destination(RouteAddress::Inet(address)) = attribute {
-                    all.extend(Ipv4Net::new(address, header.destination_prefix_length));
-                }
+                let address = match attribute {
+                    RouteAttribute::Destination(RouteAddress::Inet(address)) => address.into(),
+                    RouteAttribute::Destination(RouteAddress::Inet6(address)) => address.into(),
+                    _ => continue,
+                };
+                all.extend(IpNet::new(address, header.destination_prefix_length));
             }
         })?;
         Some(all)
@@ -177,9 +179,8 @@ impl Kernel {
 
     /// The addresses at which the machine answers on its links, broadcast addresses too. Those of
     /// the loopback device are left out, because a cloud on one machine has its outside there.
-    pub fn link_addresses(&self) -> Option<Vec<Ipv4Addr>> {
-        let mut request = AddressMessage::default();
-        request.header.family = AddressFamily::Inet;
+    pub fn link_addresses(&self) -> Option<Vec<IpAddr>> {
+        let request = AddressMessage::default();
         let mut all = Vec::new();
         dump(Message::GetAddress(request), |reply| {
             let Message::NewAddress(AddressMessage { header, attributes, .. }) = reply else {
@@ -187,14 +188,20 @@ impl Kernel {
             };
             for attribute in attributes.into_iter().filter(|_| header.index != LOOPBACK) {
                 match attribute {
-                    AddressAttribute::Local(IpAddr::V4(address)) => {
-                        let subnet = Ipv4Net::new(address, header.prefix_len).ok();
+                    AddressAttribute::Local(address @ IpAddr::V4(_)) => {
+                        let subnet = IpNet::new(address, header.prefix_len).ok();
                         all.extend(
                             subnet.filter(|it| it.prefix_len() < 31).map(|it| it.broadcast()),
                         );
                         all.push(address);
                     }
-                    AddressAttribute::Broadcast(address) => all.push(address),
+                    AddressAttribute::Broadcast(address) => all.push(address.into()),
+                    // A machine that forwards also answers at each subnet's first address.
+                    AddressAttribute::Local(address)
+                    | AddressAttribute::Address(address @ IpAddr::V6(_)) => {
+                        all.extend(IpNet::new(address, header.prefix_len).map(|it| it.network()));
+                        all.push(address);
+                    }
                     _ => {}
                 }
             }
@@ -316,12 +323,13 @@ pub(super) fn dump(request: Message, mut each: impl FnMut(Message)) -> Option<()
     }
 }
 
-fn own_route(prefix: Ipv4Net) -> RouteMessage {
+fn own_route(prefix: IpNet) -> RouteMessage {
     let mut route = RouteMessage::default();
-    route.header.address_family = AddressFamily::Inet;
+    route.header.address_family =
+        if prefix.addr().is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 };
     route.header.destination_prefix_length = prefix.prefix_len();
     (route.header.table, route.header.protocol) = (RouteHeader::RT_TABLE_MAIN, OWN_PROTOCOL);
-    route.attributes.push(RouteAttribute::Destination(RouteAddress::Inet(prefix.network())));
+    route.attributes.push(RouteAttribute::Destination(prefix.network().into()));
     route
 }
 

@@ -6,7 +6,7 @@
 use std::{
     collections::VecDeque,
     io,
-    net::Ipv4Addr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
     sync::{Arc, Mutex, PoisonError},
     thread,
     time::Duration,
@@ -28,6 +28,11 @@ const MISSES_ALLOWED: u32 = 3;
 /// Three root name servers. A default route leads to them, and so does a full BGP table.
 const INTERNET: [Ipv4Addr; 3] =
     [Ipv4Addr::new(198, 41, 0, 4), Ipv4Addr::new(192, 5, 5, 241), Ipv4Addr::new(202, 12, 27, 33)];
+
+/// The first of those, by IPv6.
+const IPV6_INTERNET: Ipv6Addr = Ipv6Addr::new(0x2001, 0x503, 0xba3e, 0, 0, 0, 2, 0x30);
+
+const IPV6_FORWARDING: &str = "/proc/sys/net/ipv6/conf/all/forwarding";
 
 /// Without a default route, this many of the tenants' destinations stand for the outside.
 const MAX_DESTINATIONS: usize = 8;
@@ -52,7 +57,7 @@ pub struct Traffic {
 pub struct Findings {
     pub verdict: Verdict,
     /// Where the machine's own kernel answers.
-    pub own_addresses: Vec<Ipv4Addr>,
+    pub own_addresses: Vec<IpAddr>,
 }
 
 /// The packet thread's end of the check.
@@ -112,7 +117,7 @@ struct Checker {
     /// For how long the kernel has had a route to none of them.
     rounds_without_route: u32,
     way_in: WayIn,
-    own_addresses: Vec<Ipv4Addr>,
+    own_addresses: Vec<IpAddr>,
     next_hop: NextHop,
 }
 
@@ -122,14 +127,36 @@ impl Checker {
             self.own_addresses = addresses;
         }
         let tun = self.kernel.link_named(&self.tun).filter(|tun| tun.is_up);
-        let coverage = public.map_or_else(Coverage::default, |blocks| {
+        let [coverage, ipv6] = public.map_or_else(Default::default, |blocks| {
             self.way_in.mend(&self.kernel, tun.as_ref(), &blocks, &self.own_addresses)
         });
         let verdict = match self.gives_verdict {
-            true => self.judge(tun, &coverage, destination),
+            true => match self.judge(tun.clone(), &coverage, destination) {
+                // The mildest state, so that a gateway which carries IPv4 still counts as better than one which does not.
+                (UplinkState::Up | UplinkState::NoDefaultRoute, _)
+                    if let Some(why) = tun.as_ref().and_then(|it| self.ipv6_trouble(it, &ipv6)) =>
+                {
+                    (UplinkState::NoDefaultRoute, why)
+                }
+                verdict => verdict,
+            },
             false => Verdict::default(),
         };
         Findings { verdict, own_addresses: self.own_addresses.clone() }
+    }
+
+    fn ipv6_trouble(&self, tun: &Link, coverage: &Coverage) -> Option<String> {
+        if let Some(prefix) = coverage.unrouted {
+            return Some(format!("the IPv6 pool ({prefix}) is not routed to {}", tun.name));
+        }
+        let from = (coverage.routed.filter(|_| coverage.is_used)?, tun.index);
+        // IPv6's route lookups succeed even while the kernel forwards nothing.
+        if std::fs::read(IPV6_FORWARDING).is_ok_and(|it| it.starts_with(b"0")) {
+            return Some(
+                "the kernel forwards no IPv6; set net.ipv6.conf.all.forwarding=1".to_owned(),
+            );
+        }
+        way_to(&self.kernel, IPV6_INTERNET.into(), Some(from), tun).err()
     }
 
     fn judge(
@@ -170,7 +197,8 @@ impl Checker {
             return Err(if coverage.routed.is_some() { lost(why) } else { down(why) });
         }
         let from = coverage.routed.map(|public| (public, tun.index));
-        let way_to = |kernel: &Kernel, to| way_to(kernel, to, from, &tun).map_err(lost);
+        let way_to =
+            |kernel: &Kernel, to: Ipv4Addr| way_to(kernel, to.into(), from, &tun).map_err(lost);
 
         let by_targets = first_ok(self.targets.iter().map(|&to| way_to(&self.kernel, to)));
         self.must_reach_targets |= matches!(by_targets, Some(Ok(_)));
@@ -197,8 +225,8 @@ impl Checker {
 
 fn way_to(
     kernel: &Kernel,
-    to: Ipv4Addr,
-    from: Option<(Ipv4Addr, u32)>,
+    to: IpAddr,
+    from: Option<(IpAddr, u32)>,
     tun: &Link,
 ) -> Result<Option<Neighbour>, String> {
     let Some(route) = kernel.route(to, from).filter(|route| route.link != tun.index) else {

@@ -5,10 +5,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::Ipv4Addr,
+    net::IpAddr,
 };
 
-use ipnet::{Ipv4Net, Ipv4Subnets};
+use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
 use meshgate_datapath::gateway::PublicBlock;
 
 use super::routes::{Kernel, Link, OwnRoute};
@@ -20,32 +20,32 @@ const PREFIXES_PER_ROUND: usize = 64;
 #[derive(Default)]
 pub struct Coverage {
     /// One that leads into a TUN device, or an unused one if VMs have none.
-    pub routed: Option<Ipv4Addr>,
+    pub routed: Option<IpAddr>,
     /// One that does not.
-    pub unrouted: Option<Ipv4Addr>,
+    pub unrouted: Option<IpAddr>,
+    pub is_used: bool,
 }
 
 #[derive(Default)]
 pub struct WayIn {
     /// Whether each prefix was routed in when it was last looked at.
-    verdicts: BTreeMap<Ipv4Net, bool>,
+    verdicts: BTreeMap<IpNet, bool>,
     /// The prefixes that have routes by this process or an earlier one. `None` until the kernel has said.
-    own: Option<BTreeSet<Ipv4Net>>,
+    own: Option<BTreeSet<IpNet>>,
     next: usize,
 }
 
 impl WayIn {
-    /// `local` are the machine's own addresses.
+    /// `local` are the machine's own addresses. The result is for IPv4, and then for IPv6.
     pub fn mend(
         &mut self,
         kernel: &Kernel,
         tun: Option<&Link>,
         blocks: &[PublicBlock],
-        local: &[Ipv4Addr],
-    ) -> Coverage {
-        let prefixes: BTreeMap<Ipv4Net, &PublicBlock> = (blocks.iter())
-            .flat_map(|it| Ipv4Subnets::new(it.first, it.last, 0).map(move |net| (net, it)))
-            .collect();
+        local: &[IpAddr],
+    ) -> [Coverage; 2] {
+        let prefixes: BTreeMap<IpNet, &PublicBlock> =
+            (blocks.iter()).flat_map(|it| prefixes_of(it).map(move |net| (net, it))).collect();
         self.verdicts.retain(|prefix, _| prefixes.contains_key(prefix));
         if self.own.is_none() {
             self.own = kernel.own_routes();
@@ -74,14 +74,28 @@ impl WayIn {
             self.verdicts.insert(prefix, way == Way::In);
         }
 
-        let find = |is_routed: bool, must_be_used: bool| {
-            let fits = |prefix: &Ipv4Net| prefixes[prefix].is_used || !must_be_used;
-            let mut found = self.verdicts.iter().filter(|it| *it.1 == is_routed && fits(it.0));
-            found.next().map(|(prefix, _)| prefix.network())
-        };
-        let is_any_used = blocks.iter().any(|block| block.is_used);
-        Coverage { routed: find(true, is_any_used), unrouted: find(false, true) }
+        [true, false].map(|is_ipv4| {
+            let is_alike = |block: &PublicBlock| block.first.is_ipv4() == is_ipv4;
+            let find = |is_routed: bool, must_be_used: bool| {
+                let fits =
+                    |block: &PublicBlock| is_alike(block) && (block.is_used || !must_be_used);
+                let mut found =
+                    self.verdicts.iter().filter(|it| *it.1 == is_routed && fits(prefixes[it.0]));
+                found.next().map(|(prefix, _)| prefix.network())
+            };
+            let is_used = blocks.iter().any(|block| is_alike(block) && block.is_used);
+            Coverage { routed: find(true, is_used), unrouted: find(false, true), is_used }
+        })
     }
+}
+
+fn prefixes_of(block: &PublicBlock) -> impl Iterator<Item = IpNet> {
+    let subnets: Option<IpSubnets> = match (block.first, block.last) {
+        (IpAddr::V4(first), IpAddr::V4(last)) => Some(Ipv4Subnets::new(first, last, 0).into()),
+        (IpAddr::V6(first), IpAddr::V6(last)) => Some(Ipv6Subnets::new(first, last, 0).into()),
+        _ => None,
+    };
+    subnets.into_iter().flatten()
 }
 
 /// Where the kernel sends a prefix. The later, the less this can do about it.
@@ -100,11 +114,11 @@ struct Lookup<'a> {
 }
 
 impl Lookup<'_> {
-    fn way_of(&mut self, prefix: Ipv4Net) -> Way {
+    fn way_of(&mut self, prefix: IpNet) -> Way {
         self.way_to(prefix.network()).max(self.way_to(prefix.broadcast()))
     }
 
-    fn way_to(&mut self, address: Ipv4Addr) -> Way {
+    fn way_to(&mut self, address: IpAddr) -> Way {
         let Some(route) = self.kernel.route(address, None) else { return Way::Elsewhere };
         let ask = || self.kernel.link(route.link).is_some_and(|link| link.is_tun);
         match *self.is_tun.entry(route.link).or_insert_with(ask) {

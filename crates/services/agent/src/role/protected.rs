@@ -3,25 +3,26 @@
 //! It is not told where the store, the API servers or an operator's other machines are. So it
 //! keeps tenants from every private range, unless the operator says that a part belongs to the outside.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::{IpNet, Ipv4Net};
 
 /// RFC 6598. An emulated outside has its servers there.
 pub const SHARED_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10);
 
-/// RFC 1918, and that.
-const PRIVATE_RANGES: [Ipv4Net; 4] = [
-    Ipv4Net::new_assert(Ipv4Addr::new(10, 0, 0, 0), 8),
-    Ipv4Net::new_assert(Ipv4Addr::new(172, 16, 0, 0), 12),
-    Ipv4Net::new_assert(Ipv4Addr::new(192, 168, 0, 0), 16),
-    SHARED_RANGE,
+/// RFC 1918, that, and IPv6's unique local addresses.
+const PRIVATE_RANGES: [IpNet; 5] = [
+    IpNet::V4(Ipv4Net::new_assert(Ipv4Addr::new(10, 0, 0, 0), 8)),
+    IpNet::V4(Ipv4Net::new_assert(Ipv4Addr::new(172, 16, 0, 0), 12)),
+    IpNet::V4(Ipv4Net::new_assert(Ipv4Addr::new(192, 168, 0, 0), 16)),
+    IpNet::V4(SHARED_RANGE),
+    IpNet::new_assert(IpAddr::V6(Ipv6Addr::from_bits(0xfc << 120)), 7),
 ];
 
 /// What may neither be reached nor send packets in: the fleet's `own` addresses, and the networks
 /// that are `named`. If none is, each private range that holds one of those addresses stands for them.
 pub fn protected(named: &[IpNet], outside: &[IpNet], own: &[IpAddr]) -> Vec<IpNet> {
-    let holds_own = |range: &&Ipv4Net| own.iter().any(|ip| IpNet::V4(**range).contains(ip));
+    let holds_own = |range: &&IpNet| own.iter().any(|ip| range.contains(ip));
     let guessed = PRIVATE_RANGES.iter().filter(holds_own).filter(|_| named.is_empty());
     let mut protected = without(guessed, outside);
     protected.extend(own.iter().map(|&ip| IpNet::from(ip)).chain(named.iter().copied()));
@@ -33,9 +34,9 @@ pub fn private(outside: &[IpNet]) -> Vec<IpNet> {
     without(PRIVATE_RANGES.iter(), outside)
 }
 
-fn without<'a>(ranges: impl Iterator<Item = &'a Ipv4Net>, outside: &[IpNet]) -> Vec<IpNet> {
+fn without<'a>(ranges: impl Iterator<Item = &'a IpNet>, outside: &[IpNet]) -> Vec<IpNet> {
     let mut kept = Vec::new();
-    let mut private = ranges.copied().map(IpNet::V4).collect::<Vec<_>>();
+    let mut private = ranges.copied().collect::<Vec<_>>();
     while let Some(range) = private.pop() {
         if outside.iter().any(|hole| hole.contains(&range)) {
             continue;

@@ -18,6 +18,7 @@ use meshgate_wire::{
 
 use super::{
     addresses::Addresses,
+    advertiser::Advertiser,
     balancer::Monitors,
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
@@ -77,6 +78,7 @@ pub struct Executor {
     pub sightings: Sightings,
     pub reach: Reach,
     pub monitors: Monitors,
+    pub advertiser: Advertiser,
     /// No port needs to be reconciled before this.
     ports_due: Time,
     /// Empty between packets. It is kept so that a packet needs no allocation.
@@ -112,6 +114,7 @@ impl Executor {
             sightings: Sightings::default(),
             reach: Reach::default(),
             monitors: Monitors::default(),
+            advertiser: Advertiser::default(),
             ports_due: now,
             side_effects: Vec::new(),
         }
@@ -129,7 +132,7 @@ impl Executor {
         if self.replicator.has_work() {
             return self.now;
         }
-        let config = self.config.freshness.due();
+        let config = self.config.freshness.due().min(self.advertiser.due());
         self.ports_due
             .min(self.addresses.due())
             .min(self.monitors.due())
@@ -151,6 +154,7 @@ impl Executor {
             self.drain(sink);
         }
         self.run_monitors(sink);
+        self.send_due_advertisements(sink);
         self.end_gateway_check(sink);
         for gateway in self.gateways.take_due_probes(self.now) {
             self.output.probe(&self.config, gateway, sink);
@@ -281,7 +285,7 @@ impl Executor {
                 let index = self.ports.index_of(port);
                 if let Origin::Device(_) = origin
                     && let Some((local, link)) =
-                        index.and_then(|it| self.ports.get(it)).zip(frame.link)
+                        index.and_then(|it| self.ports.get(it)).zip(frame.link_unless_kernels())
                 {
                     let admission = &self.output.admission;
                     let waited = Millis::from(admission.now() - admission.came());

@@ -1,9 +1,9 @@
 //! Answers a VM's ARP requests, and corrects its cache.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 
 use ipnet::IpNet;
-use meshgate_model::Mac;
+use meshgate_model::{Mac, has_link_scope};
 use meshgate_wire::packet::{Arp, ArpOperation};
 
 use super::{Request, Service, dhcp, neighbours};
@@ -15,7 +15,7 @@ use crate::{
     },
     pipeline::View,
     services,
-    tables::v4,
+    tables::unspecified,
 };
 
 pub const SERVICE: Service = Service { name: "arp", answer };
@@ -24,7 +24,7 @@ pub const SERVICE: Service = Service { name: "arp", answer };
 const MAX_ANNOUNCED_ROUTERS: usize = 4;
 
 /// The MAC of the router or the bound port that has an address on a VM's network.
-pub fn resolve(view: &View<'_>, address: Ipv4Addr) -> Option<Mac> {
+pub fn resolve(view: &View<'_>, address: impl Into<IpAddr>) -> Option<Mac> {
     let (tenant, network, address) = (view.tenant, view.port.network, address.into());
     if let Some(interface) = tenant.interfaces.with_address(network, address) {
         return Some(interface.mac);
@@ -32,21 +32,31 @@ pub fn resolve(view: &View<'_>, address: Ipv4Addr) -> Option<Mac> {
     if let Some(mac) = view.balancer_mac(address) {
         return Some(mac);
     }
-    let length = subnet_with(view, address).map_or(31, |cidr| cidr.prefix_len());
+    let is_routers = |&mac: &Mac| tenant.interfaces.with_mac(network, mac, address).is_some();
+    if let Some(mac) = Mac::of_link_local(address).filter(is_routers) {
+        return Some(mac);
+    }
+    let off_subnet = if address.is_ipv4() { 31 } else { 127 };
+    let length = subnet_with(view, address).map_or(off_subnet, |cidr| cidr.prefix_len());
     tenant.ports.resolve(network, address, length).map(|(_, mac)| mac)
 }
 
 /// The address that a guest resolves to reach `destination`, if it has its subnets' routes.
-pub fn next_hop(view: &View<'_>, destination: IpAddr) -> Option<Ipv4Addr> {
+pub fn next_hop(view: &View<'_>, destination: IpAddr) -> Option<IpAddr> {
+    if has_link_scope(destination) {
+        return Some(destination);
+    }
     let subnets = view.port.fixed_ips.iter();
     let subnets = subnets.filter_map(|ip| view.tenant.subnet(ip.subnet, view.port.network));
     let routes = subnets.flat_map(|subnet| {
-        let default = subnet.gateway.map(|gateway| (IpNet::default(), gateway));
-        let given = subnet.host_routes.into_iter().map(|route| (route.destination, route.nexthop));
+        let default = subnet.gateway.map(|gateway| (IpNet::new_assert(gateway, 0), gateway));
+        // Only DHCPv4 carries routes.
+        let given = subnet.host_routes.into_iter().filter(|it| it.nexthop.is_ipv4());
+        let given = given.map(|route| (route.destination, route.nexthop));
         default.into_iter().chain(given).chain([(subnet.cidr, destination)])
     });
     let routes = routes.filter(|(net, _)| net.contains(&destination));
-    routes.max_by_key(|(net, _)| net.prefix_len()).and_then(|(_, next)| v4(next))
+    routes.max_by_key(|(net, _)| net.prefix_len()).map(|(_, next)| next)
 }
 
 /// For a packet that had nowhere to go. If nobody has its MAC, the guest is told who has its next
@@ -59,12 +69,21 @@ pub fn correct_cache(request: &Request, destination: IpAddr, effects: &mut Vec<S
     let (next_hop, is_routed) =
         (next_hop(view, destination), subnet_with(view, destination).is_none());
     // The guest may have routes of its own.
-    let routers = view.tenant.interfaces.ipv4_on(network).take_while(|_| is_routed);
+    let routers = view
+        .tenant
+        .interfaces
+        .on_network(network, unspecified(destination))
+        .take_while(|_| is_routed);
     let routers = routers.filter(|it| subnet_with(view, it.address).is_some());
-    let routers = routers.filter_map(|it| v4(it.address)).filter(|&it| Some(it) != next_hop);
+    let routers = routers.map(|it| it.address).filter(|&it| Some(it) != next_hop);
     for address in next_hop.into_iter().chain(routers.take(MAX_ANNOUNCED_ROUTERS)) {
         if let Some(mac) = resolve(view, address).filter(|&mac| mac != view.port.mac) {
-            let frame = services::arp_announcement(address, mac);
+            let frame = match address {
+                IpAddr::V4(address) => services::arp_announcement(address, mac).to_vec(),
+                IpAddr::V6(address) => {
+                    super::ndp::advertisement(view, (mac, address), services::ndp::ALL_NODES)
+                }
+            };
             effects.push(SideEffect::ReportToVm(request.reply(&frame)));
         }
     }

@@ -2,12 +2,14 @@
 
 pub mod arp;
 mod dhcp;
+pub mod dhcpv6;
 pub mod icmp;
+mod ndp;
 mod neighbours;
 pub mod proxy;
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::packet::{EtherType, Ethernet, Ip};
+use meshgate_wire::packet::{EtherType, Ethernet, Ip, Transport, icmpv6};
 
 use super::{
     Settings,
@@ -38,6 +40,15 @@ pub fn classify(request: &Request) -> Option<&'static Service> {
     match (request.link.ether_type, &request.frame.ip) {
         (EtherType::ARP, _) => Some(&arp::SERVICE),
         (_, Some(Ip::V4(packet))) if dhcp::takes(request, packet.view()) => Some(&dhcp::SERVICE),
+        (_, Some(Ip::V6(packet))) if dhcpv6::takes(request, packet.view()) => {
+            Some(&dhcpv6::SERVICE)
+        }
+        (_, Some(Ip::V6(packet)))
+            if let Transport::Icmp { kind, .. } = packet.transport()
+                && icmpv6::DISCOVERY.contains(&kind) =>
+        {
+            ndp::service_for(request, kind)
+        }
         (_, Some(packet)) if request.settings.has_proxy => proxy::service_for(packet.destination()),
         _ => None,
     }

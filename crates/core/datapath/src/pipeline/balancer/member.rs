@@ -249,7 +249,8 @@ pub fn check_rules(
 /// Whether a network still has a way to a balancer.
 pub fn check_route(view: &View, network: Id, balancer: &Balancer) -> Result<(), DropReason> {
     let is_on_it = view.tenant.ports.get(balancer.port).is_some_and(|it| it.network() == network);
-    let mut routers = view.tenant.interfaces.ipv4_on(network);
+    let mut routers =
+        view.tenant.interfaces.on_network(network, crate::tables::unspecified(balancer.address));
     let has_way =
         is_on_it || routers.any(|it| leads_to(view, Start::Network(network, it.mac), balancer));
     if has_way { Ok(()) } else { Err(DropReason::NoRoute) }

@@ -8,7 +8,10 @@ use crate::{
     Edit, Error, Tenant,
     http::{Field, Fields, Result},
     resources::subnets::SUBNETS,
-    state::{Key, Port, Subnet},
+    state::{
+        Key, Port, Subnet,
+        numbers::{address_at, number_of},
+    },
 };
 
 const MAX_FIXED_IPS: usize = 32;
@@ -27,10 +30,89 @@ pub(super) fn assign(edit: &Edit<'_>, id: Id, port: &mut Port, fields: Fields<'_
         set_mac(edit, id, port, mac)?;
     }
     if let Some(field) = fields.given("fixed_ips") {
-        let wishes =
+        let mut wishes =
             field.list(MAX_FIXED_IPS, |wish| read_wish(edit, port.object.network, wish))?;
-        port.object.fixed_ips = fulfil(edit, id, &port.object.fixed_ips, &wishes)?.into();
+        if port.object.router.is_none() {
+            wishes.iter_mut().try_for_each(|wish| check_wish(edit, port, wish))?;
+        }
+        let mut ips = fulfil(edit, id, &port.object.fixed_ips, &wishes)?;
+        // As in Neutron, a list that leaves out an automatic address does not take it away.
+        let held = port.object.fixed_ips.iter().filter(|ip| is_automatic(edit, ip.subnet));
+        let kept =
+            Vec::from_iter(held.filter(|held| ips.iter().all(|ip| ip.subnet != held.subnet)));
+        ips.extend(kept);
+        port.object.fixed_ips = ips.into();
         require_public_targets(port)?;
+    }
+    follow_mac(edit, id, port)
+}
+
+fn is_automatic(tenant: &Tenant, subnet: Id) -> bool {
+    tenant.get(subnet).is_some_and(|it: &Subnet| it.object.is_automatic())
+}
+
+/// A guest makes its own address on an automatic subnet.
+fn check_wish(tenant: &Tenant, port: &Port, wish: &mut Wish) -> Result<()> {
+    let Some(Subnet { object: subnet, .. }) = tenant.get(wish.subnet) else { return Ok(()) };
+    let automatic = subnet.automatic_address(port.object.mac);
+    let is_held = |address| port.object.fixed_ips.iter().any(|ip| ip.address == address);
+    if let Some(address) =
+        wish.address.filter(|&it| !is_held(it) && automatic.is_some_and(|own| own != it))
+    {
+        let message = format!(
+            "IPv6 address {address} cannot be directly assigned to a port on subnet {}, as the \
+             subnet is configured for automatic addresses.",
+            tenant.uuid(wish.subnet)
+        );
+        return Err(Error::new(400, "AllocationOnAutoAddressSubnet", message));
+    }
+    wish.address = automatic.or(wish.address);
+    Ok(())
+}
+
+/// Brings a port's automatic addresses in line with its MAC.
+fn follow_mac(tenant: &Tenant, id: Id, port: &mut Port) -> Result<()> {
+    if port.object.fixed_ips.len() > MAX_FIXED_IPS {
+        let reason = format!("A port may have {MAX_FIXED_IPS} addresses, with the automatic ones");
+        return Err(Error::invalid("fixed_ips", reason));
+    }
+    let (mac, is_vms) = (port.object.mac, port.object.router.is_none());
+    for ip in port.object.fixed_ips.iter_mut().filter(|ip| is_vms && ip.address.is_ipv6()) {
+        if let Some(address) =
+            tenant.get(ip.subnet).and_then(|it: &Subnet| it.object.automatic_address(mac))
+        {
+            ip.address = address;
+            require_free(tenant, id, *ip)?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives each VM's port on a network its address on a new automatic subnet.
+pub fn join_automatic(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
+    let object = edit.copy::<Subnet>(subnet)?.object;
+    let ports = edit.naming::<Port>(object.network).take_while(|_| object.is_automatic());
+    let ports = ports.filter(|(_, it)| it.object.router.is_none());
+    for id in Vec::from_iter(ports.map(|it| it.0)) {
+        let mut port: Port = edit.copy(id)?;
+        port.object.fixed_ips.push(FixedIp { subnet, address: object.cidr.network() });
+        follow_mac(edit, id, &mut port)?;
+        edit.put(id, port);
+        edit.touch(id);
+    }
+    Ok(())
+}
+
+/// Takes those addresses away again, before that subnet is deleted.
+pub fn leave_automatic(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
+    let is_automatic = is_automatic(edit, subnet);
+    for id in Vec::from_iter(edit.ports_on(subnet).take_while(|_| is_automatic)) {
+        let mut port: Port = edit.copy(id)?;
+        if port.object.router.is_none() {
+            port.object.fixed_ips.retain(|ip| ip.subnet != subnet);
+            edit.put(id, port);
+            edit.touch(id);
+        }
     }
     Ok(())
 }
@@ -60,23 +142,38 @@ pub fn free_mac(edit: &Edit<'_>, network: Id) -> Result<Mac> {
     })
 }
 
-/// An address on the network's oldest subnet that has one, or none if it has no subnets.
-pub(super) fn any_address(tenant: &Tenant, network: Id) -> Result<Option<FixedIp>> {
-    if tenant.naming::<Subnet>(network).next().is_none() {
-        return Ok(None);
+/// For each IP version that the network hands out, an address on its oldest subnet that has one.
+pub fn default_addresses(tenant: &Tenant, network: Id) -> Result<Vec<FixedIp>> {
+    let mut ips = Vec::new();
+    for version in [4, 6] {
+        if tenant.subnets_of(network, version).any(|(_, it)| !it.object.is_automatic()) {
+            let found = tenant
+                .ids(Key::WithRoom(network, version))
+                .find_map(|it| lowest_free(tenant, it, &[]));
+            ips.push(found.ok_or_else(|| exhausted(tenant, "on network", network))?);
+        }
     }
-    let found =
-        tenant.ids(Key::WithRoom(network)).find_map(|subnet| lowest_free(tenant, subnet, &[]));
-    found.map(Some).ok_or_else(|| exhausted(tenant, "on network", network))
+    Ok(ips)
+}
+
+/// A new port gets these besides, whatever it asks for.
+pub(super) fn automatic_addresses(
+    tenant: &Tenant,
+    network: Id,
+    mac: Mac,
+) -> impl Iterator<Item = FixedIp> {
+    tenant.subnets_of(network, 6).filter_map(move |(subnet, it)| {
+        Some(FixedIp { subnet, address: it.object.automatic_address(mac)? })
+    })
 }
 
 /// `taken` are addresses that the port in hand has been given, and the tenant has not yet seen.
 fn lowest_free(tenant: &Tenant, subnet: Id, taken: &[FixedIp]) -> Option<FixedIp> {
-    let ip = |number: u32| FixedIp { subnet, address: IpAddr::V4(number.into()) };
     tenant.get::<Subnet>(subnet)?.pools.iter().find_map(|pool| {
-        let first = tenant.first_free(subnet, pool.start.into());
+        let ip = |number| Some(FixedIp { subnet, address: address_at(number, pool.start)? });
+        let first = tenant.first_free(subnet, number_of(pool.start));
         let free = std::iter::successors(first, |n| tenant.first_free(subnet, n.checked_add(1)?));
-        free.take_while(|&number| number <= pool.end.into()).map(ip).find(|ip| !taken.contains(ip))
+        free.map_while(ip).take_while(|ip| ip.address <= pool.end).find(|ip| !taken.contains(ip))
     })
 }
 

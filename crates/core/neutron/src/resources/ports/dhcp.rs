@@ -1,6 +1,9 @@
 //! Extra DHCP options. Clients use dnsmasq's names and notation; hosts are sent the bytes.
 
-use std::{collections::BTreeMap, net::Ipv4Addr};
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, Ipv6Addr},
+};
 
 use meshgate_model as model;
 use serde_json::{Value, json};
@@ -30,6 +33,12 @@ enum Format {
     Routes,
     /// `true` or `false`.
     Switch,
+    /// Each may be in brackets.
+    Ipv6Addresses,
+    /// Like `Domains`, but DHCPv6 allows no pointers.
+    WholeDomains,
+    /// Addresses, each in a suboption of its own, RFC 5908.
+    NtpServers,
 }
 
 /// The options that a tenant may set, from RFC 2132 and its successors.
@@ -66,42 +75,70 @@ const OPTIONS: [(&str, u8, Format); 30] = [
     ("dhcp_disabled", model::DhcpOption::DISABLED, Format::Switch),
 ];
 
+/// The same for DHCPv6, from RFC 3646 and its successors.
+const IPV6_OPTIONS: [(&str, u8, Format); 9] = [
+    ("sip-server", 22, Format::Ipv6Addresses),
+    ("dns-server", 23, Format::Ipv6Addresses),
+    ("domain-search", 24, Format::WholeDomains),
+    ("nis-server", 27, Format::Ipv6Addresses),
+    ("sntp-server", 31, Format::Ipv6Addresses),
+    ("information-refresh-time", 32, Format::Number(4)),
+    ("ntp-server", 56, Format::NtpServers),
+    ("bootfile-url", 59, Format::Text),
+    ("dhcp_disabled", model::DhcpOption::DISABLED, Format::Switch),
+];
+
+/// One of those two.
+type Known = &'static [(&'static str, u8, Format)];
+
 /// As in Neutron, an empty value withholds the router or the routes, and is an error elsewhere.
 const MAY_BE_EMPTY: [u8; 2] = [3, 121];
 
 /// As in Neutron, options that are not named stay, and a null value removes one.
 pub fn assign(port: &mut Port, fields: Fields<'_>) -> Result<()> {
     let Some(field) = fields.given(FIELD) else { return Ok(()) };
-    for (name, value) in field.list(MAX_OPTIONS, read)? {
-        let (code, _) = lookup(&name)?;
-        port.dhcp_options.retain(|option| lookup(&option.name).is_ok_and(|old| old.0 != code));
-        port.dhcp_options.extend(value.map(|value| DhcpOption { name, value }));
+    port.detail_mut().dhcp_options = merge(&mut port.dhcp_options, field, 4, &OPTIONS)?;
+    port.detail_mut().dhcpv6_options = merge(&mut port.dhcpv6_options, field, 6, &IPV6_OPTIONS)?;
+    Ok(())
+}
+
+/// Takes the options of one IP `version` into those `given` so far, and encodes all.
+fn merge(
+    given: &mut Vec<DhcpOption>,
+    field: Field<'_>,
+    version: u8,
+    known: Known,
+) -> Result<Vec<model::DhcpOption>> {
+    for (_, name, value) in field.list(MAX_OPTIONS, read)?.into_iter().filter(|it| it.0 == version)
+    {
+        let (code, _) = lookup(known, &name)?;
+        given.retain(|option| lookup(known, &option.name).is_ok_and(|old| old.0 != code));
+        given.extend(value.map(|value| DhcpOption { name, value }));
     }
-    let mut encoded = port.dhcp_options.iter().map(encode).collect::<Result<Vec<_>>>()?;
+    let mut encoded = given.iter().map(|it| encode(known, it)).collect::<Result<Vec<_>>>()?;
     encoded.retain(|it| it.code != model::DhcpOption::DISABLED || it.value == [1]);
     if encoded.iter().map(|option| 2 + option.value.len()).sum::<usize>() > MAX_OPTION_BYTES {
         return Err(field.invalid(format_args!("They may take {MAX_OPTION_BYTES} bytes in all")));
     }
-    port.detail_mut().dhcp_options = encoded;
-    Ok(())
+    Ok(encoded)
 }
 
-fn read(field: Field<'_>) -> Result<(String, Option<String>)> {
+fn read(field: Field<'_>) -> Result<(u8, String, Option<String>)> {
     let fields = field.object(&["opt_name", "opt_value", "ip_version"])?;
-    fields.optional("ip_version", Field::ip_version)?;
-    Ok((fields.require("opt_name")?.text()?, fields.optional("opt_value", Field::text)?))
+    let version = fields.optional("ip_version", Field::ip_version)?.unwrap_or(4);
+    Ok((version, fields.require("opt_name")?.text()?, fields.optional("opt_value", Field::text)?))
 }
 
-fn lookup(name: &str) -> Result<(u8, Format)> {
-    let known = OPTIONS.iter().find(|option| option.0 == name || name.parse() == Ok(option.1));
+fn lookup(all: Known, name: &str) -> Result<(u8, Format)> {
+    let known = all.iter().find(|option| option.0 == name || name.parse() == Ok(option.1));
     known.map(|&(_, code, format)| (code, format)).ok_or_else(|| {
-        let names = OPTIONS.map(|option| option.0).join(", ");
+        let names = Vec::from_iter(all.iter().map(|option| option.0)).join(", ");
         Error::invalid(FIELD, format!("'{}' is none of {names}, or their numbers", excerpt(name)))
     })
 }
 
-fn encode(option: &DhcpOption) -> Result<model::DhcpOption> {
-    let (code, format) = lookup(&option.name)?;
+fn encode(known: Known, option: &DhcpOption) -> Result<model::DhcpOption> {
+    let (code, format) = lookup(known, &option.name)?;
     if option.value.is_empty() && MAY_BE_EMPTY.contains(&code) {
         return Ok(model::DhcpOption { code, value: Vec::new() });
     }
@@ -114,6 +151,9 @@ fn encode(option: &DhcpOption) -> Result<model::DhcpOption> {
 
 fn bytes(text: &str, format: Format) -> Option<Vec<u8>> {
     let address = |text: &str| Some(text.parse::<Ipv4Addr>().ok()?.octets().to_vec());
+    let ipv6 = |text: &str| {
+        Some(text.trim_matches(['[', ']']).parse::<Ipv6Addr>().ok()?.octets().to_vec())
+    };
     let items: Vec<_> = text.split(',').map(str::trim).collect();
     let parts: Option<Vec<Vec<u8>>> = match format {
         Format::Text => return Some(text.as_bytes().to_vec()),
@@ -124,6 +164,11 @@ fn bytes(text: &str, format: Format) -> Option<Vec<u8>> {
         }
         Format::Switch => return Some(vec![text.to_lowercase().parse::<bool>().ok()?.into()]),
         Format::Addresses => items.into_iter().map(address).collect(),
+        Format::Ipv6Addresses => items.into_iter().map(ipv6).collect(),
+        Format::NtpServers => {
+            items.iter().map(|it| Some([vec![0, 1, 0, 16], ipv6(it)?].concat())).collect()
+        }
+        Format::WholeDomains => items.into_iter().map(|it| domains(&[it])).collect(),
         Format::Domains => return domains(&items),
         Format::Routes => (items.chunks(2))
             .map(|route| Some([prefix(route[0])?, address(route.get(1)?)?].concat()))
@@ -160,6 +205,6 @@ fn prefix(text: &str) -> Option<Vec<u8>> {
 }
 
 pub fn show(port: &Port) -> Value {
-    let show = |o: &DhcpOption| json!({"opt_name": o.name, "opt_value": o.value, "ip_version": 4});
-    port.dhcp_options.iter().map(show).collect()
+    let show = |version: u8| move |o: &DhcpOption| json!({"opt_name": o.name, "opt_value": o.value, "ip_version": version});
+    port.dhcp_options.iter().map(show(4)).chain(port.dhcpv6_options.iter().map(show(6))).collect()
 }

@@ -94,8 +94,9 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         port.object.mac = addresses::free_mac(edit, network)?;
     }
     if fields.given("fixed_ips").is_none() {
-        port.object.fixed_ips.extend(addresses::any_address(edit, network)?);
+        port.object.fixed_ips.extend(addresses::default_addresses(edit, network)?);
     }
+    port.object.fixed_ips.extend(addresses::automatic_addresses(edit, network, port.object.mac));
     port.is_unaddressed = fields.given("fixed_ips").is_some_and(|ips| *ips.value == json!([]));
     security::join_default_group(edit, &mut port, fields)?;
     save(edit, id, port, call)

@@ -84,8 +84,9 @@ fn read_pair(field: Field<'_>, own: Mac) -> Result<(AddressPair, String)> {
         fields.require("ip_address").map_err(|it| it.named("AllowedAddressPairsMissingIP"))?;
     // Terraform writes a MAC that is left out as empty text.
     let mac = fields.given("mac_address").filter(|mac| mac.value != "").map(Field::mac);
-    let cidr = if address.str()?.contains('/') { address.cidr()? } else { address.ipv4()?.into() };
-    let pair = AddressPair { cidr: cidr.into(), mac: mac.unwrap_or(Ok(own))? };
+    let cidr =
+        if address.str()?.contains('/') { address.cidr()? } else { address.address()?.into() };
+    let pair = AddressPair { cidr, mac: mac.unwrap_or(Ok(own))? };
     Ok((pair, address.text()?))
 }
 

@@ -1,4 +1,6 @@
-//! A router's interfaces: ports that it owns, each with one address.
+//! A router's interfaces: ports that it owns, each with one address on each of its subnets.
+
+use std::collections::BTreeSet;
 
 use meshgate_model::{FixedIp, Id, Mac};
 use serde_json::{Value, json};
@@ -23,11 +25,22 @@ pub fn add(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value>
         (None, Some(subnet)) => (edit.take_port_id(), gateway_port(edit, subnet)?),
         _ => return Err(Error::senseless("router", "Specify one of subnet_id and port_id")),
     };
-    let &[ip] = port.object.fixed_ips.as_slice() else {
-        return Err(Error::senseless("router", "Router port must have exactly one fixed IP"));
+    let ips = port.object.fixed_ips.clone();
+    let subnets = BTreeSet::from_iter(ips.iter().map(|ip| ip.subnet));
+    let ipv4_count = ips.iter().filter(|ip| ip.address.is_ipv4()).count();
+    let Some(&ip) = ips
+        .iter()
+        .max_by_key(|ip| ip.address)
+        .filter(|_| ipv4_count <= 1 && subnets.len() == ips.len())
+    else {
+        let reason =
+            "Router port must have a fixed IP, at most one of IPv4, and at most one on a subnet";
+        return Err(Error::senseless("router", reason));
     };
-    require_no_overlap(edit, router, ip.subnet)?;
-    addresses::require_free(edit, id, ip)?;
+    for &ip in &ips {
+        require_no_overlap(edit, router, ip.subnet)?;
+        addresses::require_free(edit, id, ip)?;
+    }
     port.device_id = edit.uuid(router).to_string();
     port.device_owner = ROUTER_INTERFACE.to_owned();
     port.object.router = Some(router);
@@ -35,18 +48,27 @@ pub fn add(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value>
     let reply = describe(edit, router, id, &port, ip);
     edit.put(id, port);
     edit.touch(router);
-    settle_if_snat(edit, router, ip.subnet);
+    ips.iter().for_each(|&ip| settle_if_snat(edit, router, ip));
     Ok(reply)
 }
 
-/// `remove_router_interface`. The port goes too, however it was made.
+/// `remove_router_interface`. The port goes with its last address, however it was made.
 pub fn remove(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value> {
     let (id, ip) = find(edit, router, fields)?;
-    require_unneeded(edit, router, ip.subnet)?;
-    let reply = describe(edit, router, id, &edit.copy(id)?, ip);
-    edit.remove(id);
+    let (mut lost, mut kept): (Port, Port) = (edit.copy(id)?, edit.copy(id)?);
+    let is_lost = |it: &mut FixedIp| *it == ip || fields.given("port_id").is_some();
+    lost.object.fixed_ips.retain(is_lost);
+    kept.object.fixed_ips.retain(|it| !is_lost(it));
+    lost.object.fixed_ips.iter().try_for_each(|ip| require_unneeded(edit, router, ip.subnet))?;
+    let reply = describe(edit, router, id, &lost, ip);
+    if kept.object.fixed_ips.is_empty() {
+        edit.remove(id);
+    } else {
+        edit.put(id, kept);
+        edit.touch(id);
+    }
     edit.touch(router);
-    settle_if_snat(edit, router, ip.subnet);
+    lost.object.fixed_ips.iter().for_each(|&ip| settle_if_snat(edit, router, ip));
     Ok(reply)
 }
 
@@ -130,7 +152,7 @@ fn find(tenant: &Tenant, router: Id, fields: Fields<'_>) -> Result<(Id, FixedIp)
     };
     let interface = |id| {
         let port = tenant.get::<Port>(id).filter(|port| port.object.router == Some(router))?;
-        Some((id, *port.object.fixed_ips.first()?))
+        Some((id, *port.object.fixed_ips.iter().min_by_key(|ip| Some(ip.subnet) != subnet)?))
     };
     match candidates.into_iter().find_map(interface) {
         Some((_, ip)) if subnet.is_some_and(|subnet| subnet != ip.subnet) => {
@@ -166,8 +188,8 @@ fn require_unneeded(edit: &Edit<'_>, router: Id, subnet: Id) -> Result<()> {
     Err(Error::conflict(kind, message))
 }
 
-fn settle_if_snat(edit: &mut Edit<'_>, router: Id, subnet: Id) {
-    if edit.get::<Router>(router).is_some_and(|router| router.object.snat) {
+fn settle_if_snat(edit: &mut Edit<'_>, router: Id, FixedIp { subnet, address }: FixedIp) {
+    if address.is_ipv4() && edit.get::<Router>(router).is_some_and(|router| router.object.snat) {
         settle_subnets(edit, &[subnet]);
     }
 }
@@ -179,7 +201,7 @@ fn describe(tenant: &Tenant, router: Id, id: Id, port: &Port, ip: FixedIp) -> Va
         "port_id": tenant.uuid(id),
         "project_id": tenant.head().project,
         "subnet_id": tenant.uuid(ip.subnet),
-        "subnet_ids": [tenant.uuid(ip.subnet)],
+        "subnet_ids": Vec::from_iter(port.object.fixed_ips.iter().map(|ip| tenant.uuid(ip.subnet))),
         "tenant_id": tenant.head().project,
     })
 }

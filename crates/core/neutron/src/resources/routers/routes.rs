@@ -18,10 +18,12 @@ const MAX_NEXT_HOPS: usize = 32;
 
 pub fn read(field: Field<'_>) -> Result<Route> {
     let fields = field.object(&["destination", "nexthop"])?;
-    Ok(Route {
-        destination: fields.require("destination")?.cidr()?.into(),
-        nexthop: fields.require("nexthop")?.address()?,
-    })
+    let destination = fields.require("destination")?.cidr()?;
+    let route = Route { destination, nexthop: fields.require("nexthop")?.address()? };
+    if destination.addr().is_ipv4() != route.nexthop.is_ipv4() {
+        return Err(invalid(&route, "the two have different IP versions"));
+    }
+    Ok(route)
 }
 
 /// Reads the `routes` attribute.

@@ -1,0 +1,112 @@
+//! Answers a VM's neighbour discovery.
+//!
+//! An answer goes only to the asker's device, so a question may come from any link-local address.
+
+use std::net::{IpAddr, Ipv6Addr};
+
+use meshgate_model::{Mac, has_link_scope};
+use meshgate_wire::{
+    packet::{Ip, icmpv6},
+    stream::Wanted,
+};
+
+use super::{Request, Service, arp, proxy};
+use crate::{
+    DropReason,
+    host::{
+        advertiser::advertisements,
+        queue::Wait,
+        verdict::{SideEffect, Verdict},
+    },
+    pipeline::View,
+    services::ndp::{self, ALL_NODES, NeighbourMessage, RouterAdvertisement, Station},
+};
+
+const SERVICE: Service = Service { name: "ndp", answer };
+
+/// For an ICMPv6 message of this type. A guest without port security may be a router, and hears the solicitations
+/// that the host has no answer to.
+pub fn service_for(request: &Request, kind: u8) -> Option<&'static Service> {
+    let is_taken = match kind {
+        icmpv6::NEIGHBOUR_SOLICITATION | icmpv6::NEIGHBOUR_ADVERTISEMENT => true,
+        icmpv6::ROUTER_SOLICITATION => !advertised(request).is_empty(),
+        _ => false,
+    };
+    is_taken.then_some(&SERVICE)
+}
+
+/// The frame that tells `to` who has an address. A port without port security may be a router, and an answer that
+/// denied it would cost the guest its routes.
+pub fn advertisement(view: &View, owner @ (mac, _): Station, to: Station) -> Vec<u8> {
+    let (tenant, network, address) = (view.tenant, view.port.network, mac.link_local().into());
+    let is_router = tenant.interfaces.with_mac(network, mac, address).is_some()
+        || tenant.ports.with_address(network, address).is_some_and(|it| !it.has_port_security());
+    ndp::advertisement(owner, to, is_router)
+}
+
+fn advertised(request: &Request) -> Vec<RouterAdvertisement> {
+    advertisements(request.view.tenant, (request.port, request.view.port), request.settings)
+}
+
+fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
+    let Request { view, link, .. } = *request;
+    let Some(packet @ Ip::V6(header)) = request.frame.packet().filter(|&it| ndp::is_valid(it))
+    else {
+        return DropReason::Malformed.into();
+    };
+    let (source, message) = (header.source(), packet.payload());
+    let checked = if has_link_scope(source.into()) { link.source.link_local() } else { source };
+    if !view.may_send_as(link.source, checked) {
+        return DropReason::Spoofed.into();
+    }
+    match (message[0], NeighbourMessage::parse(message)) {
+        (icmpv6::ROUTER_SOLICITATION, _) => {
+            let replies = advertised(request).into_iter().map(|it| request.reply(&it.to_frame()));
+            effects.extend(replies.map(SideEffect::ReportToVm));
+            Verdict::Local(None)
+        }
+        (icmpv6::NEIGHBOUR_SOLICITATION, Some(it)) if source.is_unspecified() => {
+            defend(request, it.target)
+        }
+        (icmpv6::NEIGHBOUR_SOLICITATION, Some(it))
+            if it.mac.is_none_or(|mac| mac == link.source) =>
+        {
+            resolve(request, source, it.target, effects)
+        }
+        (icmpv6::NEIGHBOUR_ADVERTISEMENT, Some(it))
+            if view.may_send_as(it.mac.unwrap_or(link.source), it.target) =>
+        {
+            Verdict::Local(None)
+        }
+        (icmpv6::NEIGHBOUR_SOLICITATION | icmpv6::NEIGHBOUR_ADVERTISEMENT, None) => {
+            DropReason::Malformed.into()
+        }
+        _ => DropReason::Spoofed.into(),
+    }
+}
+
+/// Duplicate address detection. Several ports may share a pair, so no address of the port's own is a duplicate.
+fn defend(request: &Request, target: Ipv6Addr) -> Verdict {
+    let view = request.view;
+    let is_own = view.tenant.ports.has_address(view.id, target.into());
+    let owner = arp::resolve(view, target).filter(|&mac| !is_own && mac != request.link.source);
+    Verdict::Local(owner.map(|mac| request.reply(&advertisement(view, (mac, target), ALL_NODES))))
+}
+
+fn resolve(
+    request: &Request,
+    asker: Ipv6Addr,
+    target: Ipv6Addr,
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    let (&Request { port, view, link, .. }, address) = (request, IpAddr::V6(target));
+    let is_proxys = request.settings.has_proxy && proxy::service_for(address).is_some();
+    let proxys = is_proxys.then(|| {
+        Mac::of_gateway(meshgate_model::ObjectRef { id: view.port.network, ..port }, address)
+    });
+    let Some(mac) = proxys.or_else(|| arp::resolve(view, target)) else {
+        effects.push(SideEffect::Want(port.tenant, Wanted::Address(address)));
+        return Verdict::Defer(Wait::Config, port, DropReason::NoSuchAddress);
+    };
+    Verdict::Local(Some(request.reply(&advertisement(view, (mac, target), (link.source, asker)))))
+}

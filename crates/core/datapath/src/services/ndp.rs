@@ -1,0 +1,145 @@
+//! The messages of IPv6's neighbour discovery, RFC 4861.
+
+use std::net::Ipv6Addr;
+
+use ipnet::Ipv6Net;
+use meshgate_model::{Ipv6Mode, Mac};
+use meshgate_wire::packet::{Ethernet, Ip, IpHeader, icmpv6, protocol};
+
+/// No packet with this hop limit has passed a router.
+const HOP_LIMIT: u8 = 255;
+
+const SOURCE_MAC: u8 = 1;
+const TARGET_MAC: u8 = 2;
+const PREFIX: u8 = 3;
+const MTU: u8 = 5;
+const NAME_SERVERS: u8 = 25;
+
+const FROM_ROUTER: u8 = 0x80;
+const SOLICITED: u8 = 0x40;
+const OVERRIDE: u8 = 0x20;
+
+/// The longest that a router may be advertised for (RFC 8319). Prefixes and name servers get as long.
+const LIFETIME_SECONDS: u16 = u16::MAX;
+
+/// A station's or a group's addresses.
+pub type Station = (Mac, Ipv6Addr);
+
+/// Every station of a network.
+pub const ALL_NODES: Station =
+    (Mac([0x33, 0x33, 0, 0, 0, 1]), Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1));
+
+/// A neighbour solicitation or advertisement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NeighbourMessage {
+    /// The address that it is about.
+    pub target: Ipv6Addr,
+    /// The MAC in its option, if it has one.
+    pub mac: Option<Mac>,
+    /// It answers a solicitation.
+    pub is_solicited: bool,
+}
+
+/// Whether a receiver would believe this discovery message. None has a use for an extension header (RFC 6980).
+pub fn is_valid(packet: Ip<&[u8]>) -> bool {
+    packet.ttl() == HOP_LIMIT
+        && packet.header_len() == meshgate_wire::packet::IPV6_BYTES
+        && packet.payload().get(1) == Some(&0)
+        && !packet.has_bad_checksum()
+}
+
+impl NeighbourMessage {
+    /// Reads an ICMPv6 message of either type. `None` if it is malformed, or names two MACs.
+    pub fn parse(message: &[u8]) -> Option<Self> {
+        let (header, rest) = message.split_first_chunk::<8>()?;
+        let (&target, mut options) = rest.split_first_chunk::<16>()?;
+        let mut mac = None;
+        while !options.is_empty() {
+            let &[kind, length @ 1..=u8::MAX, a, b, c, d, e, f, ..] = options else { return None };
+            let named = Mac([a, b, c, d, e, f]);
+            if matches!(kind, SOURCE_MAC | TARGET_MAC) && *mac.get_or_insert(named) != named {
+                return None;
+            }
+            options = options.get(usize::from(length) * 8..)?;
+        }
+        let target = Some(Ipv6Addr::from(target)).filter(|it| !it.is_multicast())?;
+        Some(Self { target, mac, is_solicited: header[4] & SOLICITED != 0 })
+    }
+}
+
+/// The frame in which `from` asks the network who has `target`.
+pub fn solicitation(from: Station, target: Ipv6Addr) -> Vec<u8> {
+    let [.., a, b, c] = target.octets();
+    let group = [0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff, a, b, c];
+    let to = (Mac([0x33, 0x33, 0xff, a, b, c]), group.into());
+    let header = [icmpv6::NEIGHBOUR_SOLICITATION, 0, 0, 0, 0, 0, 0, 0];
+    frame(from, to, &[&header, &target.octets(), &[SOURCE_MAC, 1], &from.0.0])
+}
+
+/// The frame in which `owner` says that it has its address. If it is a router and does not say so, the
+/// receiver drops its routes by it.
+pub fn advertisement(owner: Station, to: Station, is_router: bool) -> Vec<u8> {
+    let flags = OVERRIDE
+        | if is_router { FROM_ROUTER } else { 0 }
+        | if to == ALL_NODES { 0 } else { SOLICITED };
+    let header = [icmpv6::NEIGHBOUR_ADVERTISEMENT, 0, 0, 0, flags, 0, 0, 0];
+    frame(owner, to, &[&header, &owner.1.octets(), &[TARGET_MAC, 1], &owner.0.0])
+}
+
+/// What a guest is told of one subnet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RouterAdvertisement {
+    /// It comes from this MAC's link-local address.
+    pub sender: Mac,
+    /// The sender is a default router.
+    pub is_default: bool,
+    /// The subnet.
+    pub prefix: Ipv6Net,
+    /// Without this, the guest is to stop using the prefix.
+    pub is_preferred: bool,
+    /// How the guest gets its address.
+    pub mode: Ipv6Mode,
+    /// The network's.
+    pub mtu: u16,
+    /// RFC 8106.
+    pub name_servers: Vec<Ipv6Addr>,
+}
+
+impl RouterAdvertisement {
+    /// Its frame.
+    pub fn to_frame(&self) -> Vec<u8> {
+        const MANAGED: u8 = 0x80;
+        const OTHER_SETTINGS: u8 = 0x40;
+        const ON_LINK: u8 = 0x80;
+        const AUTONOMOUS: u8 = 0x40;
+        let (flags, prefix_flags) = match self.mode {
+            Ipv6Mode::Slaac => (0, ON_LINK | AUTONOMOUS),
+            Ipv6Mode::Dhcpv6Stateless => (OTHER_SETTINGS, ON_LINK | AUTONOMOUS),
+            Ipv6Mode::Dhcpv6Stateful => (MANAGED | OTHER_SETTINGS, ON_LINK),
+        };
+        let seconds = |is_alive| if is_alive { LIFETIME_SECONDS } else { 0 };
+        let lifetime = u32::from(seconds(self.is_preferred)).to_be_bytes();
+        let mut message = vec![icmpv6::ROUTER_ADVERTISEMENT, 0, 0, 0, super::TTL, flags];
+        message.extend(seconds(self.is_default).to_be_bytes());
+        message.extend([0; 8]);
+        message.extend([SOURCE_MAC, 1].iter().chain(&self.sender.0));
+        message.extend([MTU, 1, 0, 0, 0, 0].iter().chain(&self.mtu.to_be_bytes()));
+        message.extend([PREFIX, 4, self.prefix.prefix_len(), prefix_flags]);
+        message.extend([lifetime, lifetime, [0; 4]].as_flattened());
+        message.extend(self.prefix.network().octets());
+        if !self.name_servers.is_empty() {
+            let length = (1 + 2 * self.name_servers.len()) as u8;
+            message.extend([NAME_SERVERS, length, 0, 0].iter().chain(&lifetime));
+            message.extend(self.name_servers.iter().flat_map(Ipv6Addr::octets));
+        }
+        frame((self.sender, self.sender.link_local()), ALL_NODES, &[&message])
+    }
+}
+
+fn frame(from: Station, to: Station, message: &[&[u8]]) -> Vec<u8> {
+    let (source, destination) = (from.1.into(), to.1.into());
+    let mut frame = Ethernet::ip(from.0, to.0, source).to_bytes().to_vec();
+    IpHeader { source, destination, protocol: protocol::ICMPV6, ttl: HOP_LIMIT }
+        .write(&mut frame, message);
+    frame
+}

@@ -1,0 +1,127 @@
+//! Address scopes: sets of subnet pools that never overlap. As with OVN, they change no packet's way.
+
+use meshgate_model::{Format, Id, ObjectRef};
+use serde_json::{Value, json};
+
+use super::{Call, Collection, View};
+use crate::{
+    Caller, Edit, Error,
+    access::Operation,
+    http::{Field, Result},
+    state::{AddressScope, Common, Key, Kind, Stored, SubnetPool, numbers::overlap},
+};
+
+pub static ADDRESS_SCOPES: Collection = Collection {
+    kind: Kind::AddressScope,
+    path: "address-scopes",
+    plural: "address_scopes",
+    singular: "address_scope",
+    title: "Address scope",
+    missing: "AddressScopeNotFound",
+    fixed: &["ip_version"],
+    editable: &["name", "shared"],
+    computed: &[],
+    parent: None,
+    embeds: &[],
+    actions: &[],
+    extensions: &[("address-scope", "Address scopes")],
+    since: Format::THIRD,
+    nested: None,
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    let ip_version = call.fields.require("ip_version")?.ip_version()?;
+    edit.put(id, AddressScope { common, ip_version, ..AddressScope::default() });
+    update(edit, id, call)
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    let scope: AddressScope = edit.copy(id)?;
+    match call.fields.optional("shared", Field::boolean)? {
+        Some(true) => {
+            call.caller.require_admin("Sharing an address scope")?;
+            edit.put(id, AddressScope { is_shared: true, ..scope });
+        }
+        Some(false) if scope.is_shared => {
+            let refusal = Error::invalid("shared", "Shared address scope can't be unshared");
+            return Err(refusal.named("AddressScopeUpdateError"));
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Applies a pool's `address_scope_id`, and checks its prefixes against the scope's other pools.
+pub(super) fn assign(
+    edit: &mut Edit<'_>,
+    id: Id,
+    pool: &mut SubnetPool,
+    call: Call<'_>,
+) -> Result<()> {
+    let text = match call.fields.get("address_scope_id") {
+        Some(_) => {
+            call.fields.optional("address_scope_id", Collection::uuid_text)?.map(String::from)
+        }
+        None => pool.scope.map(|it| it.uuid().to_string()),
+    };
+    pool.scope = None;
+    let Some(text) = text else { return Ok(()) };
+    let owner = edit.owner_of(&text);
+    let at =
+        owner.object_ref(ADDRESS_SCOPES.find_for(call.caller, &owner, &text, Operation::See)?);
+    let scope =
+        owner.get::<AddressScope>(at.id).filter(|it| it.is_shared || at.tenant == edit.id());
+    let scope = scope.cloned().ok_or_else(|| ADDRESS_SCOPES.not_found(&text))?;
+    if scope.ip_version != pool.ip_version() {
+        let refusal = Error::invalid("address_scope_id", "The scope has another ip_version");
+        return Err(refusal.named("IllegalSubnetPoolIpVersionAssociationToAddressScope"));
+    }
+    let others = parts_of::<SubnetPool>(edit, at, scope.is_shared);
+    let mut taken =
+        others.iter().filter(|it| it.0 != edit.object_ref(id)).flat_map(|it| &it.1.prefixes);
+    if taken.any(|&other| pool.prefixes.iter().any(|&own| overlap(own, other))) {
+        let message = "Failed to associate address scope: subnetpools within an address scope must \
+                       have unique prefixes.";
+        return Err(Error::conflict("AddressScopePrefixConflict", message));
+    }
+    pool.scope = Some(at);
+    Ok(())
+}
+
+/// The pools of a scope, or the subnets of a shared pool. If that `is_shared`, they are those of every tenant,
+/// and the write is saved only if none has come meanwhile.
+pub(super) fn parts_of<T: Stored>(
+    edit: &mut Edit<'_>,
+    whole: ObjectRef,
+    is_shared: bool,
+) -> Vec<(ObjectRef, T)> {
+    let mut others = Vec::new();
+    if is_shared {
+        edit.claims.lock_pools();
+        others = edit.cloud.tenants();
+    }
+    let tenants = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
+    let parts = tenants.flat_map(|tenant| {
+        tenant.find::<T>(Key::PartOf(whole)).map(|(id, part)| (tenant.object_ref(id), part.clone()))
+    });
+    parts.collect()
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    let scope: AddressScope = edit.copy(id)?;
+    if !parts_of::<SubnetPool>(edit, edit.object_ref(id), scope.is_shared).is_empty() {
+        let message = format!("Address scope {} still has subnet pools.", edit.uuid(id));
+        return Err(Error::conflict("AddressScopeInUse", message));
+    }
+    edit.remove(id);
+    Ok(())
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    let scope = view.tenant.get::<AddressScope>(id)?;
+    Some(json!({"ip_version": scope.ip_version, "shared": scope.is_shared}))
+}

@@ -1,0 +1,144 @@
+//! Claims on the ranges of shared subnet pools.
+//!
+//! Each range is a global key. Two of the usual length overlap only if they are the same, so a guard on that key
+//! is enough between those. Any other claim, and any edit to a shared pool, is *exclusive*: it is saved only if
+//! its server has seen every earlier claim, and a claim is saved only if its server has seen every exclusive one.
+//!
+//! Gateways route an IPv6 range, so that gets a new tenant by the same rule as a public address.
+
+use imbl::{OrdMap, OrdSet};
+use ipnet::IpNet;
+use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
+use meshgate_neutron::{
+    ClaimError, PrefixRequest,
+    state::numbers::{free_ranges, size_of_range},
+};
+
+use crate::{
+    RequestContext,
+    global::{Claim, GlobalKey, PrefixKey},
+};
+
+/// Claimants choose at random among the lowest free ranges, so that they seldom race for one: among one
+/// for every four that are taken, and no more than this many.
+const MAX_CANDIDATES: usize = 128;
+
+/// The claims and releases of one change. A clone is a point to go back to.
+#[derive(Clone)]
+pub(super) struct Prefixes<'a> {
+    context: RequestContext<'a>,
+    tenant: TenantId,
+    version: Version,
+    /// The view's, with this change. No two in one space overlap.
+    claims: OrdMap<PrefixKey, Claim>,
+    edits: OrdSet<PrefixKey>,
+    pub is_exclusive: bool,
+}
+
+/// IPv6 ranges are public, so all pools share one space. Each IPv4 pool has its own.
+fn key(pool: ObjectRef, prefix: IpNet) -> PrefixKey {
+    (Some(pool).filter(|_| prefix.addr().is_ipv4()), prefix)
+}
+
+impl<'a> Prefixes<'a> {
+    /// For the change that takes `tenant` to `version`.
+    pub fn new(context: RequestContext<'a>, tenant: TenantId, version: Version) -> Self {
+        let claims = context.view.prefixes.clone();
+        Self { context, tenant, version, claims, edits: OrdSet::new(), is_exclusive: false }
+    }
+
+    /// Adds the writes, and guards on all that was assumed.
+    pub fn finish(&self, transaction: &mut Transaction) {
+        if self.edits.is_empty() && !self.is_exclusive {
+            return;
+        }
+        let (view, mark) = (self.context.view, self.context.random_u64());
+        let Transaction { globals, global_guards: guards, .. } = transaction;
+        for &prefix in &self.edits {
+            let (key, claim) = (GlobalKey::Prefix(prefix), self.claims.get(&prefix));
+            globals.push(key.holding(claim));
+            guards.push(key.holding(view.prefixes.get(&prefix)));
+        }
+        guards.push(GlobalKey::LastExclusivePrefix.holding(view.last_exclusive_prefix.as_ref()));
+        globals.push(GlobalKey::LastPrefix.holding(Some(&mark)));
+        if self.is_exclusive {
+            guards.push(GlobalKey::LastPrefix.holding(view.last_prefix.as_ref()));
+            globals.push(GlobalKey::LastExclusivePrefix.holding(Some(&mark)));
+        }
+    }
+
+    pub fn claim(
+        &mut self,
+        request: &PrefixRequest<'_>,
+        holder: ObjectRef,
+    ) -> Result<IpNet, ClaimError> {
+        let is_routed = request.prefixes.iter().any(|it| it.addr().is_ipv6());
+        if let Some(wait) = self.context.view.rest_left_after_restore().filter(|_| is_routed) {
+            return Err(ClaimError::Restored(wait));
+        }
+        let prefix = self.choose(request)?;
+        self.is_exclusive |= request.length != if is_routed { 64 } else { 24 };
+        self.set(key(request.pool, prefix), Some(Claim::Held(holder)));
+        Ok(prefix)
+    }
+
+    pub fn release(&mut self, pool: ObjectRef, prefix: IpNet) {
+        let quarantined =
+            prefix.addr().is_ipv6().then_some(Claim::Released(self.tenant, self.version));
+        self.set(key(pool, prefix), quarantined);
+    }
+
+    fn set(&mut self, key: PrefixKey, claim: Option<Claim>) {
+        self.claims = self.claims.alter(|_| claim, key);
+        self.edits.insert(key);
+    }
+
+    /// A tenant first takes back what it has in quarantine, so that taking and releasing ties up no more.
+    fn choose(&self, request: &PrefixRequest<'_>) -> Result<IpNet, ClaimError> {
+        let PrefixRequest { pool, prefixes, wanted, length, .. } = *request;
+        let in_pool = || prefixes.iter().flat_map(|&it| self.overlapping(pool, it));
+        let (mut count, mut own) = (0, 0);
+        let mut free = prefixes.iter().map(|&it| size_of_range(it)).fold(0, u128::saturating_add);
+        for (prefix, claim) in in_pool() {
+            let (is_own, size) = (claim.tenant() == Some(self.tenant), size_of_range(prefix));
+            let fits = prefix.prefix_len() == length
+                && wanted.is_none_or(|it| it == prefix)
+                && prefixes.iter().any(|it| it.contains(&prefix));
+            if is_own && fits && matches!(claim, Claim::Released(..)) {
+                return Ok(prefix);
+            }
+            (count, free) = (count + 1, free.saturating_sub(size));
+            own = if is_own { size.saturating_add(own) } else { own };
+        }
+        let (then, left) = (request.size().saturating_add(own), free.checked_sub(request.size()));
+        let has_its_share = request.must_share && own > 0 && left.is_some_and(|it| then > it);
+        if has_its_share || request.quota.is_some_and(|quota| then > quota) {
+            return Err(ClaimError::OverQuota(None));
+        }
+
+        let wait = |(_, claim)| match claim {
+            Claim::Released(tenant, at) => Some(self.context.view.rest_left(tenant, at)),
+            Claim::Held(_) | Claim::Rested(_) => None,
+        };
+        if let Some(prefix) = wanted {
+            let refusal = |other| Err(wait(other).map_or(ClaimError::Taken, ClaimError::Resting));
+            return self.overlapping(pool, prefix).next().map_or(Ok(prefix), refusal);
+        }
+        let taken = |range| self.overlapping(pool, range).next().map(|it| it.0);
+        let free = prefixes.iter().flat_map(|&it| free_ranges(it, (it.network(), length), taken));
+        let skipped = self.context.random_u64() as usize % MAX_CANDIDATES.min(1 + count / 4);
+        let soonest = || in_pool().filter_map(wait).take(MAX_CANDIDATES).min();
+        free.take(skipped + 1).last().ok_or_else(|| ClaimError::Exhausted(soonest()))
+    }
+
+    /// The claims that share an address with `range`, in order.
+    fn overlapping(&self, pool: ObjectRef, range: IpNet) -> impl Iterator<Item = (IpNet, Claim)> {
+        let (first, last) = (key(pool, range), key(pool, range.broadcast().into()));
+        let around = self.claims.range(..first).next_back();
+        let around = around.filter(|(it, _)| it.0 == first.0 && it.1.contains(&range));
+        around
+            .into_iter()
+            .chain(self.claims.range(first..=last))
+            .map(|(key, &claim)| (key.1, claim))
+    }
+}
