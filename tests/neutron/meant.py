@@ -72,6 +72,7 @@ MEANT = {
         refused(r'"network:router_interface"}|"MTU"|port_forwarding {"protocol": "(icmp|sctp)"'),
         refused(r'"protocol": "(sctp|udplite)", "port|^PUT floatingips/<second> '),
     ],
+    "No name is published outside": [refused(r'floatingip {"dns_')],
     "Attributes of extensions that Meshgate lacks": [
         r"\.(ipv[46]_address_scope|qinq|vlan_transparent|flavor_id|standard_attr_id|distributed|ha|ha_vr_id|gw_port_id"
         r'|enable_default_route_\w+|rbac_policy|router_route): .* -> "absent"',

@@ -93,6 +93,23 @@ for title, kind, base, table, by in [
 
 
 @scenario
+def dns_names(cloud: Transcript) -> None:
+    furnish(cloud)
+    cloud.ask("PUT", "networks/<network>", {"network": {"dns_domain": "net.example."}})
+    for change in [
+        {"dns_name": "db"},
+        {"dns_domain": "port.example."},
+        {"fixed_ips": [{"ip_address": "10.0.0.6"}, {"ip_address": "10.0.0.7"}]},
+        {"dns_name": ""},
+        {"dns_name": "web", "fixed_ips": []},
+    ]:
+        cloud.ask("PUT", "ports/<port>", {"port": change})
+    cloud.ask("PUT", "ports/<interface>", {"port": {"dns_name": "router"}})
+    cloud.list("port", "dns_name=web")
+    cloud.list("network", "dns_domain=net.example.")
+
+
+@scenario
 def rule_ports(cloud: Transcript) -> None:
     cloud.make("security_group", "group", {})
     kinds = [("IPv4", it) for it in [None, "0", "tcp", "icmp", "sctp", "udplite", "gre"]] + [("IPv6", "icmp")]

@@ -89,6 +89,9 @@ class Transcript:
         """Without what two right answers may differ in."""
         if key in CHOSEN:
             return type(value).__name__
+        if isinstance(value, dict) and "fqdn" in value and self.is_chosen("ip_address", value["ip_address"]):
+            spelled = re.sub("[.:]", "-", value["ip_address"])
+            value = {name: inner.replace(spelled, "chosen") for name, inner in value.items()}
         if isinstance(value, dict):
             return {name: self.plain(inner, name) for name, inner in value.items()}
         if isinstance(value, list):

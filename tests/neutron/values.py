@@ -41,7 +41,13 @@ ROUTES = [
     [route("10.0.0.0/24")],
 ]
 
+LONG_NAME = ".".join(["x" * 63] * 4)
+DNS = [None, "", 7, ".", "db", "DB", "db.", "a.b", "a.b.", "a..b.", "-a.", "a-", "a_b", "é.", " a", "7", "a.7", "a.7."]
+DNS_NAME = [*DNS, "x" * 63, "x" * 64, LONG_NAME[:240], LONG_NAME[:241], "cloud.example.", "a.B.cloud.example."]
+DNS_DOMAIN = [*DNS, "Corp.Example.", f"{LONG_NAME[:252]}.", f"{LONG_NAME[:253]}."]
+
 NETWORK = STANDARD | {
+    "dns_domain": DNS_DOMAIN,
     "name": TEXT,
     "admin_state_up": FLAG,
     "port_security_enabled": FLAG[:4],
@@ -90,6 +96,9 @@ SUBNETPOOL = NAMED | {
 }
 
 PORT = NAMED | {
+    "dns_name": DNS_NAME,
+    "dns_domain": DNS_DOMAIN,
+    "dns_assignment": [[]],
     "network_id": [*ID, "<public>"],
     "admin_state_up": FLAG[:5],
     "mac_address": [None, "", "FA:16:3E:AB:CD:EF", "fa-16-3e-ab-cd-ef", "fa16.3eab.cdef", "fa163eabcdef"]
@@ -209,6 +218,8 @@ RULE_PORTS = [
 RULE_PORTS += [("", ""), (-1, -1)]
 
 FLOATING_IP = STANDARD | {
+    "dns_name": ["", "db"],
+    "dns_domain": ["", "a.b."],
     "floating_network_id": [*ID, "<network>"],
     "subnet_id": [*ID, "<public-subnet>", "<subnet>"],
     "floating_ip_address": [None, "", "10.9.0.1"],
