@@ -145,6 +145,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} ports on {{ $labels.instance }} have no device, and carry nothing. `meshgate status` lists them."
+      - alert: MeshgateProxyFailing
+        expr: meshgate_agent_proxy_failing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Guests on {{ $labels.instance }} get no metadata or no DNS. `meshgate status` says why."
       - alert: MeshgateHookMissing
         expr: meshgate_agent_hook_missing > 0
         for: 1m

@@ -16,6 +16,9 @@ scrape_configs:
   - job_name: meshgate-host
     static_configs:
       - targets: ["10.0.1.1:9704", "10.0.1.2:9704"]
+  - job_name: meshgate-proxy
+    static_configs:
+      - targets: ["10.0.1.1:9706", "10.0.1.2:9706"]
   - job_name: meshgate-gateway
     static_configs:
       - targets: ["10.0.2.1:9705", "10.0.2.2:9705"]

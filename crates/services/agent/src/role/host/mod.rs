@@ -314,9 +314,9 @@ impl Inspect for HostShell {
             self.host.ports_without_run().count() as u64,
         );
         counters.gauge(
-            "proxy_down",
-            "1 if this host should have a proxy, and has not heard from it for 5 s",
-            self.proxy_trouble(now).is_down.into(),
+            "proxy_failing",
+            "1 if this host's proxy is down, or reaches no API server or no DNS forwarder",
+            (self.proxy_trouble(now) != ProxyTrouble::default()).into(),
         );
         if let Some(socket) = &self.vms.socket {
             socket.losses().report(&mut counters);
