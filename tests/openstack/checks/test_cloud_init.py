@@ -8,7 +8,7 @@ import time
 
 from cloud import HYPERVISORS, OUTSIDE, eventually, run
 
-USER_DATA = b"#cloud-config\nwrite_files: [{path: /run/greeting, content: hello}]\n"
+USER_DATA = b"#cloud-config\nlocale: false\nwrite_files: [{path: /run/greeting, content: hello}]\n"
 METADATA = "curl -sf http://169.254.169.254/openstack/latest/meta_data.json"
 
 
@@ -45,7 +45,8 @@ def test_cloud_init_gets_its_key_and_a_resolver_also_after_a_migration(cloud, pe
     def ssh(command):
         options = ["BatchMode=yes", "ConnectTimeout=20", "IdentitiesOnly=yes", "IdentityAgent=none"]
         options += ["StrictHostKeyChecking=no", "UserKnownHostsFile=/dev/null"]
-        login = ["ssh", "-F", "none", "-i", key, *(f"-o{option}" for option in options)]
+        # The one on the PATH is Nova's way between hypervisors.
+        login = ["/usr/bin/ssh", "-F", "none", "-i", key, *(f"-o{option}" for option in options)]
         login += [f"debian@{server.address}", command]
         return subprocess.run(login, check=False, capture_output=True, text=True).stdout
 
