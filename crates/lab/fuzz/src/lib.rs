@@ -5,6 +5,7 @@
 
 mod config;
 mod parsers;
+mod proxy;
 mod seeds;
 mod world;
 
@@ -20,9 +21,11 @@ enum Target {
     Stored,
     Admin,
     World,
+    Query,
+    ProxyFrame,
 }
 
-const TARGETS: [fn(&[u8]); 7] = [
+const TARGETS: [fn(&[u8]); 9] = [
     parsers::packet,
     parsers::offload,
     parsers::datagram,
@@ -30,6 +33,8 @@ const TARGETS: [fn(&[u8]); 7] = [
     parsers::stored,
     parsers::admin,
     world::play,
+    proxy::query,
+    proxy::frame,
 ];
 
 /// Gives an input to the target that its first byte names.

@@ -36,6 +36,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     ];
     seeds.extend(packets.iter().map(|packet| of(Target::Packet, packet)));
     seeds.extend(scripts().iter().map(|steps| of(Target::World, &steps.concat())));
+    seeds.extend(crate::proxy::QUERIES.map(|query| of(Target::Query, query)));
+    let link = Ethernet::ipv4(mac(MOVER), mac(STAYER)).to_bytes();
+    seeds.extend(
+        packets.iter().map(|packet| of(Target::ProxyFrame, &[&link, &packet[..]].concat())),
+    );
     seeds
 }
 
