@@ -68,6 +68,15 @@ fn a_guest_gets_only_its_own_metadata_whatever_its_address_groups_and_headers() 
     ] {
         assert_eq!(status(guest, path, options), expected, "{path} {options:.20}");
     }
+
+    // Some guests have a route of their own that puts all of 169.254.0.0/16 on the link.
+    let device = guest.device();
+    guest.run(&format!(
+        "ip route add 169.254.0.0/16 dev {device}; ip address add 10.1.0.99 dev {device}"
+    ));
+    site.edit(&guest.port, json!({"allowed_address_pairs": [{"ip_address": "0.0.0.0/0"}]}));
+    assert_eq!(status(guest, "/", "--interface 10.1.0.5"), "200");
+    assert_eq!(status(guest, "/", "--interface 10.1.0.99"), "404");
     site.edit(&guest.port, json!({"device_id": ""}));
     assert_eq!(status(guest, "/", ""), "404");
 }
@@ -115,6 +124,8 @@ fn ask_as(cloud: &Cloud, credentials: &Credentials, port: &Value) -> u16 {
         .resolve(CONTROL_NAME, address.parse().unwrap());
     let client = client.no_proxy().http2_prior_knowledge().build().unwrap();
     let request = client.get(format!("https://{CONTROL_NAME}/")).header("meshgate-port", id(port));
+    let request =
+        request.header("meshgate-source", port["fixed_ips"][0]["ip_address"].as_str().unwrap());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { request.send().await }).unwrap().status().as_u16()
 }

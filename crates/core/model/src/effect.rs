@@ -175,6 +175,13 @@ mod tests {
     }
 
     #[test]
+    fn a_new_port_is_policy_only_if_it_has_a_name() {
+        let is_policy =
+            |dns| Effect::of(None, Some(&Object::Port(Port { dns, ..Port::default() }))).is_policy;
+        assert!(is_policy(Some(Box::default())) && !is_policy(None));
+    }
+
+    #[test]
     fn only_a_write_that_forbids_something_takes_away() {
         let port = |router, groups: &[u64]| {
             let groups = groups.iter().copied().map(Id).collect();

@@ -9,7 +9,8 @@ use meshgate_testkit::{assert_work_is_flat, measure};
 use crate::world::*;
 
 /// They run in this order in one world. Each gets three VMs that have talked, on hosts 0, 1 and 2.
-const CASES: &[fn(&mut World, [ObjectRef; 3])] = &[packets, rules, routes, placement];
+const CASES: &[fn(&mut World, [ObjectRef; 3])] =
+    &[packets, rules, routes, placement, crate::names::costs];
 
 #[test]
 fn no_packet_and_no_small_batch_costs_more_in_a_larger_tenant() {
@@ -35,6 +36,7 @@ fn grow(cloud: &mut Cloud, vms: usize) {
         cloud.granted = 0;
         let vm = cloud.boot(0, 10 + nth / 8, &format!("10.0.{network}.{}", 10 + nth % 10));
         cloud.runs_on.remove(&vm);
+        crate::names::name(cloud, vm, &format!("vm-{nth}"));
         cloud.port(vm).groups = [GROUP, group][..].into();
         for range in &mut cloud.detail(vm).ranges {
             range.first = 8_192 + 32 * nth as u16;

@@ -5,7 +5,11 @@
 mod listener;
 mod nova;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+    sync::Arc,
+};
 
 use axum::{
     body::{Body, to_bytes},
@@ -83,9 +87,13 @@ impl Service {
         let server =
             server.or(Err((StatusCode::NOT_FOUND, "This port belongs to no server.\n")))?;
         let mut own = port.object.fixed_ips.iter().map(|ip| ip.address);
-        let (first, source) =
-            (own.clone().next(), header(SOURCE_HEADER).and_then(|it| it.parse().ok()));
-        let address = own.find(|&it| Some(it) == source).or(first);
+        // A guest that routes for others must not fetch its own metadata for them.
+        let address = match header(SOURCE_HEADER).and_then(|it| it.parse().ok()) {
+            Some(IpAddr::V6(source)) if source.is_unicast_link_local() => own.next(),
+            source => own.find(|&it| Some(it) == source),
+        };
+        let address =
+            address.ok_or((StatusCode::NOT_FOUND, "Ask from one of the port's fixed IPs.\n"))?;
         Ok(Instance { server, tenant: id.tenant, project: tenant.head().project.clone(), address })
     }
 }

@@ -4,7 +4,7 @@ use std::{
     net::{IpAddr, SocketAddr},
     path::Path,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
@@ -35,13 +35,15 @@ const MAX_WAITING: usize = 16_384;
 const REQUEST_TIME: Duration = Duration::from_secs(60);
 const CONNECT_TIME: Duration = Duration::from_secs(5);
 
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
+
 /// Whose metadata is asked for. All of it comes from the store.
 pub struct Instance {
     pub server: Uuid,
     pub tenant: TenantId,
     /// Nova answers only if it is the server's too, so a tenant gains nothing by another's `device_id`.
     pub project: String,
-    pub address: Option<IpAddr>,
+    pub address: IpAddr,
 }
 
 pub struct Nova {
@@ -51,6 +53,7 @@ pub struct Nova {
     waiting: Mutex<Shares<TenantId>>,
     turns: Gate<TenantId>,
     at_work: Semaphore,
+    complained_at: Mutex<Option<Instant>>,
 }
 
 /// A request's place among those that wait.
@@ -106,6 +109,7 @@ impl Nova {
             waiting: Shares::new(MAX_WAITING).into(),
             turns: Gate::new(AT_ONCE_PER_TENANT),
             at_work: Semaphore::new(AT_ONCE),
+            complained_at: Mutex::default(),
         })
     }
 
@@ -117,12 +121,21 @@ impl Nova {
         let in_turn = async {
             let _turn = (self.turns.enter(of.tenant).await, self.at_work.acquire().await);
             self.send(of, url, request).await.map_err(|error| {
-                tracing::debug!("cannot fetch metadata from Nova: {error:#}");
+                self.complain(&format!("{error:#}"));
                 (StatusCode::BAD_GATEWAY, "Nova's metadata API cannot be reached. Try again.\n")
             })
         };
         let late = (StatusCode::GATEWAY_TIMEOUT, "Nova's metadata API is too slow. Try again.\n");
         timeout(REQUEST_TIME, in_turn).await.or(Err(late))?
+    }
+
+    /// Guests decide how often this happens, so most times are not logged.
+    fn complain(&self, why: &str) {
+        let mut last = self.complained_at.lock();
+        if last.is_none_or(|at| at.elapsed() > COMPLAINT_PAUSE) {
+            *last = Some(Instant::now());
+            tracing::warn!("cannot fetch metadata from Nova: {why}");
+        }
     }
 
     fn join_queue(&self, tenant: TenantId) -> Option<Waiting<'_>> {
@@ -140,18 +153,26 @@ impl Nova {
         request: Request<Bytes>,
     ) -> anyhow::Result<Response> {
         let server = of.server.to_string();
-        let mut signed = (self.client.request(request.method().clone(), url))
-            .header(
-                "X-Instance-ID-Signature",
-                hex::encode(hmac::sign(&self.key, server.as_bytes())),
-            )
-            .header("X-Instance-ID", server)
-            .header("X-Tenant-ID", &of.project);
-        if let Some(address) = of.address {
-            signed = signed.header("X-Forwarded-For", address.to_string());
-        }
+        let signature = hex::encode(hmac::sign(&self.key, server.as_bytes()));
+        let send = || {
+            (self.client.request(request.method().clone(), url.clone()))
+                .header("X-Instance-ID", &server)
+                .header("X-Instance-ID-Signature", &signature)
+                .header("X-Tenant-ID", &of.project)
+                .header("X-Forwarded-For", of.address.to_string())
+                .body(request.body().clone())
+                .send()
+        };
+        let answer = match send().await {
+            // Nova may have closed an idle connection just as it was used again.
+            Err(error) if !error.is_connect() && request.method().is_safe() => send().await,
+            answer => answer,
+        };
         let (head, body) =
-            hyper::Response::from(signed.body(request.into_body()).send().await?).into_parts();
+            hyper::Response::from(answer.map_err(reqwest::Error::without_url)?).into_parts();
+        if head.status == StatusCode::FORBIDDEN {
+            self.complain("it refuses the signature; check --nova-metadata-secret");
+        }
         let mut response =
             Response::new(to_bytes(Body::new(body), MAX_RESPONSE_BYTES).await?.into());
         *response.status_mut() = head.status;

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use meshgate_model::{Mac, ObjectRef};
 use meshgate_wire::packet::{Ip, Ipv4};
-use meshgate_wire::proxy::RESOLVER;
+use meshgate_wire::proxy::{RESOLVER, is_service_address};
 
 use super::{Request, Service, arp, build};
 use crate::{
@@ -29,9 +29,11 @@ fn is_for_us(request: &Request, packet: Ipv4<&[u8]>) -> bool {
         && dhcp::Request::parse(&packet).is_none_or(|it| it.client() == port.mac)
 }
 
-/// What ARP says of the server's address while no router and no VM has that.
+/// What ARP says of the server's address, or of the proxy's, while no router and no VM has that.
 pub fn server_mac(request: &Request, address: Ipv4Addr) -> Option<Mac> {
-    lease(request).is_some_and(|it| it.server == address).then(|| spare_mac(request, address))
+    let is_proxys = request.settings.has_proxy && is_service_address(address.into());
+    (is_proxys || lease(request).is_some_and(|it| it.server == address))
+        .then(|| spare_mac(request, address))
 }
 
 /// A router that takes the address later gets the same, so guests have nothing to relearn.

@@ -1,0 +1,103 @@
+//! What a host says of its tenants' names, and which frames it gives its proxy.
+
+use meshgate_datapath::DropReason;
+use meshgate_model::{ObjectRef, dns::PortName};
+use meshgate_testkit::{counted, measure};
+use meshgate_wire::proxy::Question;
+
+use crate::world::*;
+
+pub fn name(cloud: &mut Cloud, vm: ObjectRef, name: &str) {
+    cloud.port(vm).dns = Some(PortName { name: name.into(), ..PortName::default() }.into());
+}
+
+fn boot_named(world: &mut World, tenant: u64, address: &str, called: &str) -> ObjectRef {
+    world.edit(|cloud| {
+        let vm = cloud.boot(tenant, 1, address);
+        name(cloud, vm, called);
+        vm
+    })
+}
+
+/// The owner, and then the answers, that a VM on host 0 gets for a name or an address.
+fn ask(world: &World, vm: ObjectRef, text: &str) -> String {
+    let question = text.parse().map_or_else(|_| Question::Name(text.into()), Question::Address);
+    let found = counted(|| world.hosts[0].host.as_ref().unwrap().look_up(vm, &question));
+    let answers = found.addresses.iter().map(ToString::to_string).chain(found.name);
+    Vec::from_iter([format!("{:?}", found.owner)].into_iter().chain(answers)).join(" ")
+}
+
+#[test]
+fn a_name_stands_for_the_nearest_ports_that_have_it_and_never_for_another_tenants() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| (cloud.add_network(0, 9, 1400), cloud.boot(1, 0, "10.0.0.5")));
+    boot_named(&mut world, 1, "10.0.0.8", "db");
+    let places = ["10.0.0.7", "10.0.1.7", "10.0.9.7"];
+    let ports = places.map(|address| boot_named(&mut world, 0, address, "db"));
+    for (port, address) in ports.into_iter().zip(places) {
+        assert_eq!(ask(&world, vm, "db.cloud"), format!("Tenant {address}"));
+        assert_eq!(ask(&world, vm, address), "Tenant db.cloud");
+        world.edit(|cloud| cloud.delete(port.id));
+        assert_eq!(ask(&world, vm, address), "Nobody");
+    }
+    assert_eq!([ask(&world, vm, "db.cloud"), ask(&world, vm, "10.0.0.8")], ["Nobody"; 2]);
+}
+
+#[test]
+fn only_names_and_addresses_that_may_be_outside_are_left_to_a_forwarder() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let elsewhere = boot_named(&mut world, 0, "10.0.0.7", "a.b");
+    for (question, expected) in [
+        ("a.b", "Tenant 10.0.0.7"),
+        ("a.b.cloud", "Tenant 10.0.0.7"),
+        ("host-10-0-0-1", "Tenant 10.0.0.1"),
+        ("cloud", "Tenant"),
+        ("www.example.cloud", "Nobody"),
+        ("100.64.0.1", "Nobody"),
+        ("fd00::1", "Nobody"),
+        ("::ffff:172.16.0.1", "Nobody"),
+        ("a.b.example", "Outside"),
+        ("host-10-0-0-1.example", "Outside"),
+        ("a.owncloud", "Outside"),
+        ("203.0.113.1", "Outside"),
+        ("", "Outside"),
+    ] {
+        assert_eq!(ask(&world, vm, question), expected, "{question}");
+    }
+    assert_eq!(ask(&world, elsewhere, "a.b"), "Undecided");
+}
+
+#[test]
+fn no_packet_for_a_service_address_leaves_its_host_and_the_proxy_is_offered_only_its_own() {
+    use DropReason::{NoProxy, Spoofed, Unsupported};
+    let mut world = World::new();
+    world.hosts[0].has_proxy = true;
+    world.restart(0, Disk::Kept);
+    let (vm, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+    let tcp = Kind::tcp("S", 1, 0);
+    for (source, to, kind, reason) in [
+        (vm, "169.254.169.254:80", tcp, NoProxy),
+        (vm, "169.254.169.253:53", tcp, NoProxy),
+        (vm, "169.254.169.253:53", Kind::Udp, NoProxy),
+        (vm, "169.254.169.254:53", Kind::Udp, Unsupported),
+        (vm, "169.254.169.254:443", tcp, Unsupported),
+        (vm, "169.254.169.253:80", tcp, Unsupported),
+        (neighbour, "169.254.169.254:80", tcp, Spoofed),
+    ] {
+        let (packet, before) = (world.packet(source, to, kind), world.drops(reason));
+        assert!(world.send(vm, &packet).is_none());
+        assert_eq!(world.drops(reason), before + 1, "{to} {kind:?}");
+    }
+}
+
+/// A case of the test in `scaling`.
+pub fn costs(world: &mut World, [client, ..]: [ObjectRef; 3]) {
+    let vm = measure("a named port", || boot_named(world, 0, "10.0.1.77", "db"));
+    for question in ["db.cloud", "10.0.1.77", "host-10-0-1-77"] {
+        assert!(measure(question, || ask(world, client, question)).starts_with("Tenant "));
+    }
+    assert_eq!(measure("an outside name", || ask(world, client, "a.b.example")), "Outside");
+    measure("a deleted named port", || world.edit(|cloud| cloud.delete(vm.id)));
+}
