@@ -26,8 +26,8 @@ from typing import Any
 sys.dont_write_bytecode = True
 sys.path += ["tests", "tests/contract"]
 
-import guest_services as services  # noqa: E402
-from linux import open_socket, sh, wait_for  # noqa: E402
+import guest_services as services  # type: ignore[import-not-found]  # noqa: E402
+from linux import open_socket, sh, wait_for  # type: ignore[import-not-found]  # noqa: E402
 
 PORTS_PER_HOST = 22.5
 REQUESTS_PER_BOOT = 20
@@ -87,7 +87,7 @@ class Cloud:
 
 
 def address(port: Port) -> str:
-    return port["fixed_ips"][0]["ip_address"]
+    return str(port["fixed_ips"][0]["ip_address"])
 
 
 def timed(what: str, is_right: Callable[[], object], count: int, pause: float = 0.002) -> None:
@@ -101,11 +101,11 @@ def timed(what: str, is_right: Callable[[], object], count: int, pause: float = 
     print(f"{what}: p50 {times[count // 2]:.2f} ms, p99 {times[count * 99 // 100]:.2f} ms, {wrong} of {count} failed")
 
 
-def resolves(guest: Port, name: str, expected: str) -> bool:
+def resolves(guest: Port, name: str, expected: str) -> object:
     return services.resolve(open_socket(guest["dns_name"]), name, 2) == expected
 
 
-def gets_metadata(guest: Port) -> bool:
+def gets_metadata(guest: Port) -> object:
     """Within cloud-init's 10 s."""
     answer = services.fetch(open_socket(guest["dns_name"], socket.SOCK_STREAM), 10)
     return answer == f"{guest['device_id']} {guest['project_id']}"
@@ -161,7 +161,7 @@ def main(options: argparse.Namespace) -> None:
     services.require_sandbox()
     print(f"{len(far)} ports on {options.hosts} hosts; agent {cloud.memory('host-0')}, proxy {cloud.memory('proxy-0')}")
 
-    def resolves_any() -> bool:
+    def resolves_any() -> object:
         port = random.choice(far)
         return resolves(guest, f"{port['dns_name']}.openstacklocal", address(port))
 

@@ -67,6 +67,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [stays](stays.md): one table for each run of a guest, in place of rules for merging; the rival that kept them.
 - [nat-state](nat-state.md): taking a table by the name of its guest's process, in place of inference from bindings, RARPs and timers.
 - [hook](hook.md): how the hypervisor says where a guest came from; namespaces; what a missing hook looks like.
+- [proxy](proxy.md): where guests' TCP for metadata and DNS ends, who may sign for Nova, and when a new name must resolve.
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
 - [encryption](encryption.md): keys for each pair without a handshake, AEGIS against AES-GCM, rotation, and stolen hosts.

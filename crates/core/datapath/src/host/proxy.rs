@@ -7,10 +7,9 @@ use meshgate_model::{Id, ObjectRef, TenantId, TokenBucket};
 use super::Host;
 use crate::Sink;
 
-/// The frames a second that all guests together may send to the proxy, that one tenant may, and that one port may.
+/// The frames a second that all guests together may send to the proxy, and that one tenant may.
 const HOST_RATE: usize = 20_000;
 const TENANT_RATE: usize = 10_000;
-const PORT_RATE: usize = 5_000;
 
 /// A sender that has been quiet may send the frames of this part of a second at once.
 const BURSTS_PER_S: usize = 5;
@@ -57,12 +56,13 @@ impl ProxyShares {
         }
         let tenant_rate = TENANT_RATE.min(HOST_RATE / self.tenants.len().max(1));
         let (tenant, ports) = self.tenants.entry(port.tenant).or_default();
-        // One part is left over, so that a port that has been quiet finds the tenant's bucket full.
-        let port_rate = PORT_RATE.min(tenant_rate / (ports.len() + 1));
-        let take = |bucket: &mut TokenBucket, rate: usize| {
-            bucket.take(1, rate, MIN_BURST.max(rate / BURSTS_PER_S), now)
-        };
-        take(ports.entry(port.id).or_default(), port_rate) && take(tenant, tenant_rate)
+        let port_rate = tenant_rate / (ports.len() + 1);
+        let burst = |rate: usize| MIN_BURST.max(rate / BURSTS_PER_S);
+        let is_in_share =
+            ports.entry(port.id).or_default().take(1, port_rate, burst(port_rate), now);
+        // A port may use what its tenant's others leave, but the last half of the burst is kept for those.
+        let depth = burst(tenant_rate) / if is_in_share { 1 } else { 2 };
+        tenant.take(1, tenant_rate, depth, now)
     }
 }
 
@@ -86,6 +86,6 @@ mod tests {
             }
         }
         let share = 10 * HOST_RATE / taken.len();
-        assert!(taken.iter().all(|it| (share * 2 / 5..share * 6 / 5).contains(it)), "{taken:?}");
+        assert!(taken.iter().all(|it| (share * 3 / 4..share * 6 / 5).contains(it)), "{taken:?}");
     }
 }

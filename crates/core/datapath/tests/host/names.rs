@@ -76,19 +76,19 @@ fn no_packet_for_a_service_address_leaves_its_host_and_the_proxy_is_offered_only
     world.hosts[0].has_proxy = true;
     world.restart(0, Disk::Kept);
     let (vm, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));
-    let tcp = Kind::tcp("S", 1, 0);
+    let tcp = || Kind::tcp("S", 1, 0);
     for (source, to, kind, reason) in [
-        (vm, "169.254.169.254:80", tcp, NoProxy),
-        (vm, "169.254.169.253:53", tcp, NoProxy),
+        (vm, "169.254.169.254:80", tcp(), NoProxy),
+        (vm, "169.254.169.253:53", tcp(), NoProxy),
         (vm, "169.254.169.253:53", Kind::Udp, NoProxy),
         (vm, "169.254.169.254:53", Kind::Udp, Unsupported),
-        (vm, "169.254.169.254:443", tcp, Unsupported),
-        (vm, "169.254.169.253:80", tcp, Unsupported),
-        (neighbour, "169.254.169.254:80", tcp, Spoofed),
+        (vm, "169.254.169.254:443", tcp(), Unsupported),
+        (vm, "169.254.169.253:80", tcp(), Unsupported),
+        (neighbour, "169.254.169.254:80", tcp(), Spoofed),
     ] {
         let (packet, before) = (world.packet(source, to, kind), world.drops(reason));
         assert!(world.send(vm, &packet).is_none());
-        assert_eq!(world.drops(reason), before + 1, "{to} {kind:?}");
+        assert_eq!(world.drops(reason), before + 1, "{to}");
     }
 }
 
