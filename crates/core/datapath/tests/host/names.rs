@@ -1,13 +1,13 @@
 //! What a host says of its tenants' names, and which frames it gives its proxy.
 
 use meshgate_datapath::DropReason;
-use meshgate_model::{ObjectRef, dns::PortName};
+use meshgate_model::{Object, ObjectRef, dns::PortName};
 use meshgate_testkit::{counted, measure};
 use meshgate_wire::proxy::Question;
 
 use crate::world::*;
 
-pub fn name(cloud: &mut Cloud, vm: ObjectRef, name: &str) {
+fn name(cloud: &mut Cloud, vm: ObjectRef, name: &str) {
     cloud.port(vm).dns = Some(PortName { name: name.into(), ..PortName::default() }.into());
 }
 
@@ -92,12 +92,25 @@ fn no_packet_for_a_service_address_leaves_its_host_and_the_proxy_is_offered_only
     }
 }
 
-/// A case of the test in `scaling`.
+/// A case of the test in `scaling`. Only here has every port a name, because the harness's copies of
+/// so many strings leave work in the allocator that the next batch would be charged with.
 pub fn costs(world: &mut World, [client, ..]: [ObjectRef; 3]) {
-    let vm = measure("a named port", || boot_named(world, 0, "10.0.1.77", "db"));
-    for question in ["db.cloud", "10.0.1.77", "host-10-0-1-77"] {
-        assert!(measure(question, || ask(world, client, question)).starts_with("Tenant "));
-    }
-    assert_eq!(measure("an outside name", || ask(world, client, "a.b.example")), "Outside");
-    measure("a deleted named port", || world.edit(|cloud| cloud.delete(vm.id)));
+    let name_all = |cloud: &mut Cloud, is_named: bool| {
+        for (id, object) in cloud.objects(client.tenant).iter_mut() {
+            let Object::Port(port) = object else { continue };
+            port.dns =
+                is_named.then(|| PortName { name: id.0.to_string(), ..PortName::default() }.into());
+        }
+    };
+    world.edit(|cloud| name_all(cloud, true));
+    boot_named(world, 0, "10.0.1.77", "db");
+    // A lookup alone grows with the depth of two trees, by up to a half.
+    measure("four lookups, and a connection", || {
+        for question in ["db.cloud", "10.0.1.77", "host-10-0-1-77"] {
+            assert!(ask(world, client, question).starts_with("Tenant "));
+        }
+        assert_eq!(ask(world, client, "a.b.example"), "Outside");
+        world.connect(client, "10.0.1.77:80", TCP).unwrap();
+    });
+    world.edit(|cloud| name_all(cloud, false));
 }

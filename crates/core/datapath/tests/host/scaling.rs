@@ -36,7 +36,6 @@ fn grow(cloud: &mut Cloud, vms: usize) {
         cloud.granted = 0;
         let vm = cloud.boot(0, 10 + nth / 8, &format!("10.0.{network}.{}", 10 + nth % 10));
         cloud.runs_on.remove(&vm);
-        crate::names::name(cloud, vm, &format!("vm-{nth}"));
         cloud.port(vm).groups = [GROUP, group][..].into();
         for range in &mut cloud.detail(vm).ranges {
             range.first = 8_192 + 32 * nth as u16;
