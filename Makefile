@@ -66,6 +66,7 @@ test-steps: bin/etcd
 	else echo "SKIPPED make-hooks: it needs Python 3.11"; fi
 	@# Without its guest, a test that needs one says that it was skipped.
 	-@! command -v qemu-system-x86_64 >/dev/null || $(MAKE) --no-print-directory guest
+	cd etcd && CGO_ENABLED=0 go test -buildvcs=false -vet=off .
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
 	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
 	$(CARGO) test --profile $(PROFILE) --workspace --no-default-features --lib --quiet the_packaged_agent

@@ -1,6 +1,6 @@
 // Stock etcd. Under a supervisor, its ports are opened here and not by etcd, so that strangers
 // cannot fill them (lobby.go), and so that a member takes clients as soon as it has caught up.
-// It also says how quick its disk is (vitals.go).
+// It also says how quick its disk is (vitals.go), and hashes its database without stopping writes (hash.go).
 package main
 
 import (
@@ -150,6 +150,6 @@ func clientServer(cfg *embed.Config, etcd *etcdserver.EtcdServer) (*grpc.Server,
 	if every, timeout := cfg.GRPCKeepAliveInterval, cfg.GRPCKeepAliveTimeout; every > 0 && timeout > 0 {
 		options = append(options, grpc.KeepaliveParams(keepalive.ServerParameters{Time: every, Timeout: timeout}))
 	}
-	server := v3rpc.Server(etcd, nil, nil, options...)
+	server := v3rpc.Server(etcd, nil, hashFromSnapshot(etcd), options...)
 	return server, serveVitals(server)
 }

@@ -1,0 +1,121 @@
+// etcd's HashKV, computed from a snapshot. etcd's own holds the index and then the database locked while it
+// goes through every key, and applies no write meanwhile. See journal/write-tail.md.
+//
+// Members of the last release answer with etcd's own, so the two must agree. hash_test.go checks that.
+package main
+
+import (
+	"bytes"
+	"context"
+	"hash/crc32"
+	"iter"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The history is read in so many spans of revisions, to bound the memory.
+const spans = 256
+
+// Leaves every refusal to etcd.
+func hashFromSnapshot(etcd *etcdserver.EtcdServer) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, stock grpc.UnaryHandler) (any, error) {
+		asked, isHash := request.(*pb.HashKVRequest)
+		if !isHash {
+			return stock(ctx, request)
+		}
+		if caller, err := etcd.AuthInfoFromCtx(ctx); err != nil || etcd.AuthStore().IsAdminPermitted(caller) != nil {
+			return stock(ctx, request)
+		}
+		database := etcd.Backend()
+		history := takeSnapshot(etcd.KV(), database)
+		defer history.RUnlock()
+		revision := asked.Revision
+		if revision == 0 {
+			revision = history.latest
+		}
+		// A member that has just been sent its leader's database has read the revisions of that one.
+		if revision < history.compacted || revision > history.latest || etcd.Backend() != database {
+			return stock(ctx, request)
+		}
+		header := &pb.ResponseHeader{
+			ClusterId: uint64(etcd.Cluster().ID()),
+			MemberId:  uint64(etcd.MemberID()),
+			Revision:  history.latest,
+			RaftTerm:  etcd.Term(),
+		}
+		hash := history.hash(revision)
+		return &pb.HashKVResponse{Header: header, Hash: hash, CompactRevision: history.compacted, HashRevision: revision}, nil
+	}
+}
+
+type snapshot struct {
+	backend.ReadTx
+	compacted, latest int64
+}
+
+func takeSnapshot(store mvcc.KV, database backend.Backend) snapshot {
+	// No compaction begins while this is open.
+	read := store.Read(mvcc.ConcurrentReadTxMode, traceutil.TODO())
+	defer read.End()
+	return snapshot{database.ConcurrentReadTx(), read.FirstRev(), read.Rev()}
+}
+
+// Of what has been compacted, only the keys that are live at the revision count, since members delete the
+// rest at different times.
+func (s snapshot) hash(revision int64) uint32 {
+	live := map[string]mvcc.Revision{}
+	if s.compacted > 0 {
+		for at, entry := range s.upTo(revision) {
+			if mvcc.IsTombstone(at) {
+				delete(live, string(keyOf(entry)))
+			} else {
+				live[string(keyOf(entry))] = mvcc.BytesToRev(at)
+			}
+		}
+	}
+	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	sum.Write(schema.Key.Name())
+	for at, entry := range s.upTo(revision) {
+		written := mvcc.BytesToRev(at)
+		isDead := written.Main <= s.compacted && len(live) > 0 && live[string(keyOf(entry))] != written
+		if !isDead && !(written.Main == s.compacted && mvcc.IsTombstone(at)) {
+			sum.Write(at)
+			sum.Write(entry)
+		}
+	}
+	return sum.Sum32()
+}
+
+// Every put and deletion in order, each as its revision and its encoded KeyValue.
+func (s snapshot) upTo(revision int64) iter.Seq2[[]byte, []byte] {
+	bound := func(main int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: main}, mvcc.NewRevBytes()) }
+	return func(yield func(at, entry []byte) bool) {
+		var last []byte
+		for from, step := int64(0), revision/spans+1; from <= revision; from += step {
+			revisions, entries := s.UnsafeRange(schema.Key, bound(from), bound(min(from+step, revision+1)), 0)
+			for nth, at := range revisions {
+				// Until the next write, etcd's buffer repeats the entries that it has just saved.
+				if bytes.Compare(at, last) <= 0 {
+					continue
+				}
+				last = at
+				if !yield(at, entries[nth]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// The key is a KeyValue's first field. A damaged entry gives some other key, or none, and so another hash.
+func keyOf(entry []byte) []byte {
+	key, _ := protowire.ConsumeBytes(entry[min(1, len(entry)):])
+	return key
+}
