@@ -177,7 +177,11 @@ fn candidate(answers: &[Option<Leaderless>], term: u64) -> Option<usize> {
     (voters.count() >= majority(answers.len())).then_some(best)
 }
 
-async fn post(supervisor: &Supervisor, message: RaftMessage, own: &Status) -> anyhow::Result<()> {
+pub(super) async fn post(
+    supervisor: &Supervisor,
+    message: RaftMessage,
+    own: &Status,
+) -> anyhow::Result<()> {
     let config = &supervisor.config;
     let post = message.post(own, raft_address(config.local()), config.credentials.client_config());
     timeout(config.election_timeout(), post).await?

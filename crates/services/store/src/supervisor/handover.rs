@@ -2,7 +2,7 @@
 //!
 //! Every write waits for the leader's disk and CPU, and for only a majority of the followers. So each
 //! follower's supervisor compares the members. If a majority would be far quicker than the leader, the first
-//! of those asks it to hand over. Where all are as slow, as under overload, the leader stays.
+//! of those takes over. Where all are as slow, as under overload, the leader stays.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::decision::majority;
+use super::election::post;
 use super::state::Supervisor;
+use crate::etcd::RaftMessage;
 use crate::etcd::membership::{GetVitals, MoveLeader, Status, Vitals};
 
 /// The pause between two questions to a member varies, so that they do not keep step with a throttle.
@@ -66,8 +68,14 @@ pub(super) async fn relieve(supervisor: &Supervisor, status: &Status, leader: us
             tracing::warn!(?pace, "the leader {name} is far slower than a majority; taking over");
             supervisor.metrics.handovers.inc();
             let ask = async {
+                // Such a leader takes two more syncs to hand over. It sends entries only between syncs, so
+                // the followers' logs are level, and this member can win an election without it.
+                if pace.is_some_and(|it| it.vitals.has_slow_disk()) {
+                    return post(supervisor, RaftMessage::TimeoutNow, status).await;
+                }
                 let connection = supervisor.connect(members[leader].address).await?;
-                anyhow::Ok(connection.call(MoveLeader { to: status.header.member_id }).await?)
+                connection.call(MoveLeader { to: status.header.member_id }).await?;
+                Ok(())
             };
             // A handover holds writes up, so one that fails is not repeated at once.
             _ = tokio::join!(timeout(HANDOVER_TIMEOUT, ask), sleep(HANDOVER_TIMEOUT));
