@@ -14,7 +14,7 @@ use meshgate_wire::stream::Progress;
 use meshgate_writer::{RelayState, Seen, StoreCache};
 use tokio::{
     sync::{mpsc, oneshot, watch},
-    task::JoinSet,
+    task::{JoinSet, spawn_blocking},
     time::{Interval, MissedTickBehavior, interval},
 };
 
@@ -190,16 +190,23 @@ impl Follower {
         self.engine.metrics.name_awaited(self.cache.rotation_awaits());
         let unconfirmed = self.cache.unconfirmed_time(self.engine.now());
         self.engine.metrics.gateways_unconfirmed_seconds.set(unconfirmed.as_secs_f64());
-        if self.engine.now() >= self.next_move_count {
-            self.next_move_count = self.engine.now() + MOVE_COUNT_GAP;
-            let stuck = self.cache.view().stuck_moves(super::unix_seconds()).count();
-            self.engine.metrics.moves_stuck.set(stuck as i64);
-        }
         let backlog = self.engine.queues.schedule(|scheduler| scheduler.backlog());
         self.engine.metrics.writes_queued.set(backlog as i64);
         let FleetReport { store_stale, relays, .. } = self.report();
         let stale = store_stale.unwrap_or(self.engine.now());
-        self.engine.metrics.observe(self.cache.view(), stale, relays.len());
+        let counts_moves = self.engine.now() >= self.next_move_count;
+        if counts_moves {
+            self.next_move_count = self.engine.now() + MOVE_COUNT_GAP;
+        }
+        // These go through every agent or every port, and no commit may wait for that.
+        let (engine, view) = (self.engine.clone(), self.cache.view().clone());
+        spawn_blocking(move || {
+            engine.metrics.observe(&view, stale, relays.len());
+            if counts_moves {
+                let stuck = view.stuck_moves(super::unix_seconds()).count();
+                engine.metrics.moves_stuck.set(stuck as i64);
+            }
+        });
     }
 }
 
