@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::future::{BoxFuture, FutureExt, Shared};
 use meshgate_client::{Outcome, Request, StatusCode};
 use meshgate_guests::{Notice, Step};
 use meshgate_workload::{
@@ -28,6 +29,9 @@ const STATUS_PAUSE: Duration = Duration::from_millis(30);
 /// The same for a boot that is timed. Its time can be too long by one pause.
 const TIMED_STATUS_PAUSE: Duration = Duration::from_millis(3);
 
+/// Ends when a change is due. An exact timer takes a thread, so the changes of one moment share it.
+type Due = Shared<BoxFuture<'static, ()>>;
+
 /// Hears what becomes of changes.
 pub(crate) trait ChangeListener: Send + Sync + 'static {
     /// A step of a change happens now, or at `not_before` if that is later.
@@ -43,7 +47,11 @@ impl ApiDriver {
         let finished: Arc<Vec<SetOnce<()>>> =
             Arc::new(self.plan.changes.iter().map(|_| SetOnce::new()).collect());
         let mut running = JoinSet::new();
+        let mut last_due: Option<(Micros, Due)> = None;
         for (index, change) in (0..).zip(&self.plan.changes) {
+            last_due.take_if(|(at, _)| *at != change.at);
+            let timer = || (change.at, clock.until_exactly(change.at).boxed().shared());
+            let due = last_due.get_or_insert_with(timer).1.clone();
             clock.until(change.at.saturating_sub(PREPARE_LEAD)).await;
             let (api_driver, listener, finished) =
                 (self.clone(), listener.clone(), finished.clone());
@@ -59,7 +67,7 @@ impl ApiDriver {
                     index,
                     change,
                 };
-                let booted = turn.take().await;
+                let booted = turn.take(due).await;
                 let _ = finished[index as usize].set(());
                 if let Some(vm) = booted {
                     tokio::join!(turn.await_active(vm), turn.read_elsewhere(vm));
@@ -82,13 +90,13 @@ struct ChangeRun<'a> {
 
 impl ChangeRun<'_> {
     /// Returns the VM, if one has booted.
-    async fn take(&self) -> Option<VmIx> {
+    async fn take(&self, due: Due) -> Option<VmIx> {
         let (api_driver, tenant) = (self.api_driver, self.change.tenant);
         if let Action::Move { vm, to } = self.change.action {
             self.migrate(vm, to).await;
             return None;
         }
-        self.clock.until_exactly(self.change.at).await;
+        due.await;
         match self.change.action {
             Action::CreateTenant => _ = api_driver.create_tenant(tenant, self.policy()).await,
             Action::DeleteTenant => _ = api_driver.delete_tenant(tenant, self.policy()).await,
