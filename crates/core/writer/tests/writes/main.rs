@@ -13,6 +13,7 @@ mod ranges;
 mod restores;
 mod rig;
 mod rotations;
+mod scaling;
 mod scheduler;
 mod store;
 mod stranded;
