@@ -9,7 +9,7 @@ use meshgate_model::{self as model, Id, Mac, Object, Remote};
 use siphasher::sip::SipHasher13;
 use smallvec::{SmallVec, smallvec};
 
-use super::{Kind, NatAddress, Port, Resource};
+use super::{Kind, Port, Resource};
 
 /// A way to find resources. Those that hold a digest can collide, so check what they find.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,8 +103,10 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
     let mut keys: Keys = smallvec![Key::Kind(kind)];
     keys.extend(resource.common().filter(|c| !c.name.is_empty()).map(|c| Key::named(&c.name)));
     match resource {
-        Resource::Bare(Object::Host(host)) => keys.push(Key::named(&host.name)),
-        Resource::Bare(Object::RetiredName(it)) => keys.push(Key::named(&it.name)),
+        Resource::Bare(it) if let Object::Host(host) = &**it => keys.push(Key::named(&host.name)),
+        Resource::Bare(it) if let Object::RetiredName(it) = &**it => {
+            keys.push(Key::named(&it.name))
+        }
         Resource::Network(network) if network.external => keys.push(Key::External),
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;
@@ -135,8 +137,8 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::PortForwarding(f) => {
             keys.extend([f.floating_ip, f.port, f.forward.via.router].map(names));
         }
-        Resource::NatAddress(NatAddress { router, public, .. }) => {
-            keys.extend([names(*router), Key::NatAddress(*router, public.address.into())]);
+        Resource::NatAddress(it) => {
+            keys.extend([names(it.router), Key::NatAddress(it.router, it.public.address.into())]);
         }
         Resource::Balancer(it) => keys.extend([it.object.port, it.subnet].map(names)),
         Resource::Listener(listener) => {

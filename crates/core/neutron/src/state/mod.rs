@@ -1,6 +1,7 @@
 //! A tenant as the API sees it: its resources, and the indexes that keep each write cheap.
 
 pub(crate) mod bootstrap;
+mod entries;
 mod index;
 pub mod lbaas;
 mod nat_space;

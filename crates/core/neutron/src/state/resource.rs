@@ -46,15 +46,14 @@ macro_rules! column {
 
 macro_rules! resources {
     ($(#[$number:meta] $variant:ident($type:ty): $shown:ident, $sent:ident, $quota:expr;)*) => {
-        /// Whatever a tenant holds under an id.
+        /// Whatever a tenant holds under an id. Each is boxed, or a rule would take as much room as a port.
         #[derive(Clone, Debug, PartialEq, Eq, Schema)]
         #[allow(missing_docs, reason = "each variant is its type")]
-        #[allow(clippy::large_enum_variant, reason = "most resources are the largest kind, ports")]
         pub enum Resource {
             /// An object with no `meta`.
             #[schema(1)]
-            Bare(Object),
-            $(#[$number] $variant($type),)*
+            Bare(Box<Object>),
+            $(#[$number] $variant(Box<$type>),)*
             /// A kind from a newer release. It is left as it is, and no request finds it.
             #[schema(unknown)]
             Unknown(Unknown),
@@ -104,7 +103,7 @@ macro_rules! resources {
             /// The part of it that hosts are sent.
             pub fn object(&self) -> Option<Object> {
                 match self {
-                    Self::Bare(object) => Some(object.clone()),
+                    Self::Bare(object) => Some(Object::clone(object)),
                     $(Self::$variant(it) => column!($sent, $variant, get it),)*
                     Self::Unknown(_) => None,
                 }
@@ -127,7 +126,7 @@ macro_rules! stored {
     ($($variant:ident($type:ty)),*) => {$(
         impl From<$type> for Resource {
             fn from(value: $type) -> Self {
-                Self::$variant(value)
+                Self::$variant(Box::new(value))
             }
         }
 
@@ -177,7 +176,7 @@ impl Resource {
     /// The inverse of [`to_record`](Self::to_record).
     pub fn from_record(record: &Record) -> Result<Self, DecodeError> {
         if record.meta.is_empty() {
-            return record.object.clone().map(Self::Bare).ok_or(DecodeError::Damaged);
+            return record.object.clone().map(Self::from).ok_or(DecodeError::Damaged);
         }
         let mut resource = Self::decode(&record.meta)?;
         if let Some(object) = &record.object {

@@ -2,7 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use imbl::{OrdMap, OrdSet, ordmap::DiffItem};
+use imbl::{OrdMap, ordmap::DiffItem};
 use meshgate_model::{
     Change, DecodeError, Head, Id, KEY_OVERHEAD_BYTES, ObjectRef, TenantId, encode_stored,
 };
@@ -10,6 +10,7 @@ use uuid::Uuid;
 
 use super::{
     Key, Kind, Resource, Stored, Subnet,
+    entries::Index,
     index::{self, Keys},
     nat_space::NatSpace,
     numbers::{ip_version, number_of},
@@ -29,7 +30,7 @@ pub struct Tenant {
     id: TenantId,
     pub(crate) head: Head,
     resources: OrdMap<Id, Arc<Entry>>,
-    index: OrdSet<(Key, Id)>,
+    index: Index,
     used_addresses: Runs,
     pub(crate) nat_space: NatSpace,
     counts: [u32; Kind::COUNT],
@@ -72,7 +73,7 @@ impl Tenant {
             id,
             head: Head::default(),
             resources: OrdMap::new(),
-            index: OrdSet::new(),
+            index: Index::default(),
             used_addresses: Runs::default(),
             nat_space: NatSpace::default(),
             counts: [0; Kind::COUNT],
@@ -169,17 +170,17 @@ impl Tenant {
 
     /// The ids that `key` finds, oldest first.
     pub fn ids(&self, key: Key) -> impl DoubleEndedIterator<Item = Id> + '_ {
-        self.scan(key..=key).map(|(_, id)| id)
+        steps::take(2);
+        self.index.ids(key).inspect(|_| steps::take(1))
     }
 
-    /// The index entries in a range of keys, in order.
+    /// The index entries in a range of keys that hold an address or a host, in order.
     pub fn scan(
         &self,
         keys: RangeInclusive<Key>,
     ) -> impl DoubleEndedIterator<Item = (Key, Id)> + '_ {
         steps::take(2);
-        let entries = self.index.range((*keys.start(), Id(0))..=(*keys.end(), Id(u64::MAX)));
-        entries.copied().inspect(|_| steps::take(1))
+        self.index.scan(keys).inspect(|_| steps::take(1))
     }
 
     /// The `T`s that `key` finds, oldest first.
@@ -238,7 +239,7 @@ impl Tenant {
             self.list(key, id);
         }
         if let Some(Resource::Subnet(subnet)) = old.as_deref().map(Entry::resource) {
-            self.index.remove(&(
+            self.index.remove((
                 Key::WithRoom(subnet.object.network, ip_version(subnet.object.cidr.addr())),
                 id,
             ));
@@ -257,9 +258,9 @@ impl Tenant {
             });
         let entry =
             (Key::WithRoom(subnet.object.network, ip_version(subnet.object.cidr.addr())), id);
-        match (has_room, self.index.contains(&entry)) {
-            (true, false) => drop(self.index.insert(entry)),
-            (false, true) => drop(self.index.remove(&entry)),
+        match (has_room, self.index.contains(entry)) {
+            (true, false) => self.index.insert(entry),
+            (false, true) => _ = self.index.remove(entry),
             _ => {}
         }
     }
@@ -287,7 +288,7 @@ impl Tenant {
         if let Key::NatPorts(address, first, last) = key {
             return self.nat_space.count(address, first..=last, -1);
         }
-        let was_listed = self.index.remove(&(key, id)).is_some();
+        let was_listed = self.index.remove((key, id));
         match key {
             Key::Host(_) if was_listed && self.ids(key).next().is_none() => self.hosts -= 1,
             Key::Kind(kind) => self.counts[kind as usize] -= 1,
