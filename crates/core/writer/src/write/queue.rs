@@ -175,6 +175,11 @@ impl<T> WriteQueue<T> {
         self.in_flight.is_none() && !(self.queue.is_empty() && self.awaiting_read.is_empty())
     }
 
+    /// Whether it holds a copy of its tenant, which a poll frees once the view has caught up.
+    pub fn is_ahead_of_view(&self) -> bool {
+        self.in_flight.is_none() && self.unobserved.is_some()
+    }
+
     /// The next thing to ask of the store.
     pub fn poll(&mut self, context: RequestContext<'_>) -> Option<Step> {
         self.poll_within(Scope::All, context)
