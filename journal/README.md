@@ -49,6 +49,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [write-overload](write-overload.md): more writes than the store can take, and why refusing them was not enough.
 - [store-client](store-client.md): knowing whether a write happened, and whether a watch is current.
 - [writes](writes.md): one transaction and no read; rival servers; retries.
+- [write-tail](write-tail.md): two reads that stopped every commit, and what is left of a write's p99.
 - [nova](nova.md): when a port is `ACTIVE`, and what real Nova must be told and when.
 - [public-addresses](public-addresses.md): when an address or a range may have a new owner.
 - [hold-down](hold-down.md): how long a released address rests, on which clock, and one quota for all addresses.
