@@ -30,6 +30,9 @@ async fn check(asked: Option<Scheduling>) -> Scheduling {
     let restart = Fault::Kill { victims: vec![Role::Host.at(1)], disk: Disk::Empty };
     cluster.begin(&restart).await.unwrap();
     cluster.end(&restart).await.unwrap();
+    assert!(!is_real_time(cluster.pid(Role::Host.at(1)).unwrap()));
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    cluster.rebalance().await.unwrap();
 
     let (used, all) = (cluster.scheduling(), cores(0));
     let (mut hosts, mut others) = (BTreeSet::new(), BTreeSet::new());
@@ -52,7 +55,8 @@ async fn hosts_have_cores_of_their_own_only_if_asked() {
     assert_eq!(check(None).await, Scheduling::Shared);
     let own_cores = cores(0).len();
     if own_cores > 1 && own_cores == std::thread::available_parallelism().unwrap().get() {
-        let may = std::thread::spawn(meshgate_sys::run_in_order_of_waking).join().unwrap().is_ok();
+        let may =
+            std::thread::spawn(|| meshgate_sys::run_in_order_of_waking(0)).join().unwrap().is_ok();
         let nearest = if may { Scheduling::RealTime } else { Scheduling::Split };
         assert_eq!(check(Some(Scheduling::RealTime)).await, nearest);
     }

@@ -76,13 +76,13 @@ pub fn has_no_writer(path: &Path) -> bool {
 
 /// From now on this thread, and what it spawns, waits for a core on waking instead of seizing one.
 pub fn wake_without_preempting() -> io::Result<()> {
-    set_scheduler(libc::SCHED_BATCH, 0)
+    set_scheduler(0, libc::SCHED_BATCH, 0)
 }
 
-/// From now on this thread, and what it spawns, has the lowest real-time priority. Such threads run
+/// From now on that thread (0 is the caller), and what it spawns, has the lowest real-time priority. Such threads run
 /// in order of waking, each until it sleeps or yields, or for a tenth of a second at most.
-pub fn run_in_order_of_waking() -> io::Result<()> {
-    set_scheduler(libc::SCHED_RR, 1)
+pub fn run_in_order_of_waking(thread: u32) -> io::Result<()> {
+    set_scheduler(thread, libc::SCHED_RR, 1)
 }
 
 /// Whether this thread has a real-time priority.
@@ -91,10 +91,10 @@ pub fn is_real_time() -> bool {
     matches!(unsafe { libc::sched_getscheduler(0) }, libc::SCHED_FIFO | libc::SCHED_RR)
 }
 
-fn set_scheduler(policy: libc::c_int, sched_priority: libc::c_int) -> io::Result<()> {
+fn set_scheduler(thread: u32, policy: libc::c_int, sched_priority: libc::c_int) -> io::Result<()> {
     let parameters = libc::sched_param { sched_priority };
     // SAFETY: it only reads `parameters`, which outlives the call.
-    check(unsafe { libc::sched_setscheduler(0, policy, &parameters) }).map(drop)
+    check(unsafe { libc::sched_setscheduler(thread.cast_signed(), policy, &parameters) }).map(drop)
 }
 
 /// Gives freed heap pages back to the kernel, which glibc does not do for the middle of its heap.

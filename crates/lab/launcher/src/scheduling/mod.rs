@@ -10,7 +10,11 @@ mod placement;
 mod priority;
 mod split;
 
-use std::thread;
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -29,6 +33,9 @@ const CROWD_PER_CORE: usize = 16;
 
 /// A host that uses more than this is busy. Most use a tenth of it.
 const BUSY_CORES: f64 = 0.03;
+
+/// A host has read its config this long after its start.
+const START_TIME: Duration = Duration::from_secs(1);
 
 /// How a machine's processes share its cores.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -61,6 +68,8 @@ pub(crate) struct Scheduler {
     priorities: Priorities,
     /// `None` if all are shared.
     cores: Option<Mutex<Cores>>,
+    /// When each host was last started, and whether it has its own core and priority yet.
+    started: Mutex<BTreeMap<usize, (Instant, bool)>>,
     _idle_polling: Option<IdlePolling>,
 }
 
@@ -80,7 +89,12 @@ impl Scheduler {
             .filter(|_| is_real_time && is_alone && options.load.connections_per_s > 0.0)
             .and_then(|split| IdlePolling::start(split.hosts().len() + split.others().len()));
         let cores = split.map(|split| Mutex::new(Cores::new(split, &demand, is_real_time)));
-        Self { priorities: Priorities::of(options), cores, _idle_polling }
+        Self {
+            priorities: Priorities::of(options),
+            cores,
+            started: Mutex::default(),
+            _idle_polling,
+        }
     }
 
     pub fn scheduling(&self) -> Scheduling {
@@ -96,22 +110,40 @@ impl Scheduler {
     }
 
     /// Runs `spawn` so that the process which it starts has `id`'s cores and priority from its first
-    /// moment.
+    /// moment. But a host that restarts uses what time any core has left, until it is running.
     ///
     /// On Linux both belong to a thread, and a child inherits them. So a short-lived thread takes
     /// them on, which needs no hook between fork and exec, and leaves the launcher as it was.
     pub fn spawn<T: Send>(&self, id: ProcessId, spawn: impl FnOnce() -> T + Send) -> Option<T> {
-        let is_real_time = id.role == Role::Host && self.scheduling() == Scheduling::RealTime;
-        let cores = self.cores.as_ref().map(|cores| cores.lock().of(id).to_vec());
+        let mut is_real_time = id.role == Role::Host && self.scheduling() == Scheduling::RealTime;
+        let mut cores = self.cores.as_ref().map(|cores| cores.lock().of(id).to_vec());
+        // A dozen restarts in real time would stop the other hosts of their core for half a second.
+        if is_real_time {
+            let mut started = self.started.lock();
+            is_real_time = !started.contains_key(&id.index);
+            started.insert(id.index, (Instant::now(), is_real_time));
+            drop(started);
+            if let Some(all) = self.cores.as_ref().filter(|_| !is_real_time) {
+                let split = &all.lock().split;
+                cores = Some([split.hosts(), split.others()].concat());
+            }
+        }
         let adjusted = move || {
             self.priorities.take_on(id.role);
             if is_real_time {
-                let _ = meshgate_sys::run_in_order_of_waking();
+                let _ = meshgate_sys::run_in_order_of_waking(0);
             }
             cores.inspect(|cores| confine_thread(0, cores));
             spawn()
         };
         thread::scope(|scope| scope.spawn(adjusted).join().ok())
+    }
+
+    /// True once after each restart.
+    fn has_just_restarted(&self, host: usize) -> bool {
+        let mut started = self.started.lock();
+        let due = started.get_mut(&host).filter(|it| !it.1 && it.0.elapsed() >= START_TIME);
+        due.map(|it| it.1 = true).is_some()
     }
 
     /// Gives this program the control plane's cores and priority.
@@ -124,7 +156,14 @@ impl Scheduler {
     /// Follows the load, given what each running host has used in the last second, and the pids of
     /// all else.
     pub fn rebalance(&self, hosts: &[Usage], others: &[u32]) {
-        self.cores.as_ref().inspect(|cores| cores.lock().rebalance(hosts, others));
+        if let Some(cores) = &self.cores {
+            cores.lock().rebalance(hosts, others);
+            for host in hosts.iter().filter(|it| self.has_just_restarted(it.host)) {
+                confine(host.pid, cores.lock().of(Role::Host.at(host.host)));
+                procfs::threads(host.pid)
+                    .for_each(|it| _ = meshgate_sys::run_in_order_of_waking(it));
+            }
+        }
         if self.scheduling() != Scheduling::RealTime {
             // A core is shared equally, so a host with a thousand times another's packets would
             // fall seconds behind.
@@ -144,7 +183,7 @@ pub(crate) struct Usage {
 
 /// Only trying tells: even root may be in a cgroup that has no real time to give.
 fn may_use_real_time() -> bool {
-    thread::spawn(|| meshgate_sys::run_in_order_of_waking().is_ok()).join().unwrap_or(false)
+    thread::spawn(|| meshgate_sys::run_in_order_of_waking(0).is_ok()).join().unwrap_or(false)
 }
 
 #[cfg(test)]

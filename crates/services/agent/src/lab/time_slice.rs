@@ -12,7 +12,8 @@ const LEAST: Duration = Duration::from_millis(2);
 const MOST: Duration = Duration::from_millis(10);
 
 pub struct TimeSlice {
-    is_real_time: bool,
+    /// A host that has restarted is given real time only later.
+    is_real_time: fn() -> bool,
     /// As long as the others kept the core after its last yield. With a fixed length, a busy host's
     /// share of a full core would shrink as their round grows.
     length: Duration,
@@ -22,7 +23,7 @@ pub struct TimeSlice {
 
 impl TimeSlice {
     pub fn of_this_thread() -> Self {
-        Self { is_real_time: meshgate_sys::is_real_time(), length: LEAST, end: None }
+        Self { is_real_time: meshgate_sys::is_real_time, length: LEAST, end: None }
     }
 
     /// Call it after each turn.
@@ -34,12 +35,12 @@ impl TimeSlice {
     }
 
     fn is_over(&mut self, has_work: bool, now: Duration) -> bool {
-        if !(self.is_real_time && has_work) {
+        if !has_work {
             self.end = None;
             return false;
         }
         self.end.get_or_insert(now + self.length);
-        self.end.take_if(|end| *end <= now).is_some()
+        self.end.take_if(|end| *end <= now).is_some() && (self.is_real_time)()
     }
 
     fn resume(&mut self, waited: Duration) {
@@ -52,7 +53,7 @@ mod tests {
     use super::*;
 
     /// How many of 100 turns, of half a millisecond each, end in a yield.
-    fn yields(is_real_time: bool, waited_ms: u64, has_work: fn(u64) -> bool) -> usize {
+    fn yields(is_real_time: fn() -> bool, waited_ms: u64, has_work: fn(u64) -> bool) -> usize {
         let mut slice = TimeSlice { is_real_time, length: LEAST, end: None };
         slice.resume(Duration::from_millis(waited_ms));
         (0..100)
@@ -62,12 +63,15 @@ mod tests {
 
     #[test]
     fn only_a_host_that_does_not_sleep_in_real_time_yields() {
-        assert_eq!(yields(true, 0, |_| true), 20);
-        assert_eq!((yields(true, 0, |turn| turn % 3 > 0), yields(false, 0, |_| true)), (0, 0));
+        assert_eq!(yields(|| true, 0, |_| true), 20);
+        assert_eq!(
+            (yields(|| true, 0, |turn| turn % 3 > 0), yields(|| false, 0, |_| true)),
+            (0, 0)
+        );
     }
 
     #[test]
     fn it_runs_as_long_as_it_last_waited_up_to_a_limit() {
-        assert_eq!([4, 1_000].map(|waited_ms| yields(true, waited_ms, |_| true)), [11, 4]);
+        assert_eq!([4, 1_000].map(|waited_ms| yields(|| true, waited_ms, |_| true)), [11, 4]);
     }
 }
