@@ -35,10 +35,7 @@ pub(super) fn check(
         |router| topology.leads_out(*network, router, meta.key.destination, may_be_pinned(&meta));
     let has_route = match claim.kind {
         ClaimKind::Prefix => leads_out(None),
-        _ => policy
-            .routers
-            .iter()
-            .any(|&(address, router)| address == claim.address && leads_out(Some(router))),
+        _ => policy.owner.routers_with(claim.address).any(|router| leads_out(Some(router))),
     };
     if !has_route {
         return Err(DropReason::NoRoute);

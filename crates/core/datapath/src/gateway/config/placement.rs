@@ -29,7 +29,7 @@ impl Config {
         let Some(port) = tenant.and_then(|it| it.ports.get_mut(&at.id)) else { return false };
         let learned = port.binding.map(|it| (it.host.id, it.generation));
         let is_learned = |it: &Binding| Some((it.host.id, it.generation)) == learned;
-        port.binding = port.pending.filter(is_learned).or(configured);
+        port.binding = port.pending().filter(is_learned).or(configured);
         port.learned_at = Version::ZERO;
         learned.is_some() && !port.binding.as_ref().is_some_and(is_learned)
     }
@@ -44,7 +44,7 @@ impl Config {
     ) -> Option<bool> {
         let (port, newest) = self.port(at).zip(self.rank_of_binding(at))?;
         let is_askers = |it: &Binding| (it.host.id, (newest.0, it.generation)) == (asker, rank);
-        Some(rank < newest || port.binding.iter().chain(&port.pending).any(is_askers))
+        Some(rank < newest || port.binding.iter().chain(&port.pending()).any(is_askers))
     }
 
     /// Takes word that a port runs under this generation, if that is of its prepared move.
@@ -55,10 +55,10 @@ impl Config {
         if let Some(port) = ports.get_mut(&port.id)
             // A restore that this gateway has yet to hear of has erased that move.
             && port.learned_at.epoch() <= version.epoch()
-            && port.pending.is_some_and(|to| to.generation == generation)
+            && port.pending().is_some_and(|to| to.generation == generation)
             && port.binding.is_some_and(|known| known.generation < generation)
         {
-            port.binding = port.pending;
+            port.binding = port.pending();
         }
     }
 
@@ -67,7 +67,7 @@ impl Config {
         let Some(tenant) = self.tenants.get(&port.tenant) else { return false };
         tenant.ports.get(&port.id).is_some_and(|port| {
             // An old host that has rebooted may have forgotten a move that the store has yet to record.
-            let moved_to = port.pending.filter(|_| port.binding == port.pending);
+            let moved_to = port.pending().filter(|_| port.binding == port.pending());
             let is_elsewhere = port.binding.is_some_and(|it| it.host.id != header.sender);
             (port.current.excludes(header.source.generation, now)
                 || is_elsewhere && port.current.spans(header.source.generation)

@@ -47,14 +47,19 @@ impl Fence {
 #[derive(Default)]
 pub struct SavedFences {
     words: Option<PersistentMemory>,
-    /// The empty slots, with the lowest last.
+    /// How many slots have ever been used. The rest are never read, so they take no memory.
+    used: usize,
+    /// The empty ones among those.
     free: Vec<u32>,
 }
 
 impl SavedFences {
     pub fn open(words: PersistentMemory) -> Self {
-        let mut saved = Self { words: Some(words), free: Vec::new() };
-        let slots = (0..saved.slots().len()).rev();
+        let mut saved = Self { words: Some(words), used: 0, free: Vec::new() };
+        let was_used =
+            |slot: &&[AtomicU64; SLOT_WORDS]| slot.iter().any(|it| it.load(Relaxed) != 0);
+        saved.used = saved.slots().iter().take_while(was_used).count();
+        let slots = (0..saved.used).rev();
         let free = slots.filter(|&at| saved.slots()[at][SLOT_WORDS - 1].load(Relaxed) == 0);
         saved.free = free.map(|at| at as u32).collect();
         saved
@@ -63,7 +68,9 @@ impl SavedFences {
     /// Writes a fence over the port's earlier one in `slot`, or else in a free slot. Returns where it is.
     pub fn save(&mut self, slot: Option<usize>, port: ObjectRef, fence: Fence) -> Option<usize> {
         let Fence { binding: (epoch, generation), asker, sequence } = fence;
-        let at = slot.or_else(|| Some(self.free.pop()? as usize))?;
+        let unused = Some(self.used).filter(|&it| it < self.slots().len());
+        let at = slot.or_else(|| Some(self.free.pop()? as usize)).or(unused)?;
+        self.used = self.used.max(at + 1);
         // The generation goes last, so that a kill leaves no mixture of two ports.
         let words = [port.tenant.0, port.id.0, asker.0, sequence, epoch.0.into(), generation.0];
         self.slots()[at].iter().zip(words).for_each(|(word, value)| word.store(value, Release));
@@ -85,7 +92,7 @@ impl SavedFences {
             let (binding, asker) = ((Epoch(epoch as u32), Generation(generation)), HostId(asker));
             (generation != 0).then_some((at, port, Fence { binding, asker, sequence }))
         };
-        slots.enumerate().filter_map(fence).collect()
+        slots.take(self.used).enumerate().filter_map(fence).collect()
     }
 
     fn slots(&self) -> &[[AtomicU64; SLOT_WORDS]] {
