@@ -71,7 +71,7 @@ test-steps: bin/etcd
 	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
 	$(CARGO) test --profile $(PROFILE) --workspace --no-default-features --lib --quiet the_packaged_agent
 
-explore: ## Run the simulator on 2,500 seeds of each of its nine kinds; ARGS='--help' for options
+explore: ## Run the simulator on 2,500 seeds of each of its kinds; ARGS='--help' for options
 	$(CARGO) run --profile explore -p meshgate-sim -- $(ARGS)
 
 model: ## Search a model of the rules for connection state, with all rules and without each

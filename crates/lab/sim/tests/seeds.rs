@@ -104,7 +104,13 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
     {
         coverage.merge(&sweep(kind, SEEDS_OF_OTHER_KINDS));
     }
-    for case in ["fault: lagging streams", "guest: runs on without its binding"] {
+    for case in [
+        "fault: lagging streams",
+        "guest: runs on without its binding",
+        "audit: broadcasts",
+        "audit: virtual IPs",
+        "virtual IP: a silent master is left",
+    ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
 }

@@ -6,11 +6,15 @@
 use meshgate_model::{Direction, Id, Object, ObjectRef, Rule};
 use meshgate_testkit::{assert_work_is_flat, measure};
 
-use crate::world::*;
+use crate::{
+    broadcast::{group_frame, receivers_of},
+    forwarding::arp,
+    world::*,
+};
 
 /// They run in this order in one world. Each gets three VMs that have talked, on hosts 0, 1 and 2.
 const CASES: &[fn(&mut World, [ObjectRef; 3])] =
-    &[packets, rules, routes, placement, crate::names::costs];
+    &[packets, rules, routes, placement, crate::names::costs, segments];
 
 #[test]
 fn no_packet_and_no_small_batch_costs_more_in_a_larger_tenant() {
@@ -96,4 +100,13 @@ fn placement(world: &mut World, [client, ..]: [ObjectRef; 3]) {
     });
     assert!(measure("a standing connection after a move", || world.works(&open)));
     measure("a deleted VM", || world.edit(|cloud| cloud.delete(vm.id)));
+}
+
+/// A host's first broadcast in a tenant builds an index of its ports, and is not counted.
+fn segments(world: &mut World, [client, neighbour, _]: [ObjectRef; 3]) {
+    let frame = group_frame(world, client, "239.1.2.3:9");
+    receivers_of(world, client, &frame);
+    measure("a boot in a tenant that broadcasts", || world.vm(3, "10.0.2.6"));
+    assert_eq!(measure("a broadcast", || receivers_of(world, client, &frame)), [neighbour]);
+    assert_eq!(measure("ARP for nobody", || arp(world, client, "10.0.0.99")), None);
 }

@@ -9,6 +9,7 @@
 //! | 3: same translation, same verdict | `connections`, with `policy` |
 //! | 4: never looped or duplicated | `trips` |
 //! | 3 and 5: it works again when healed, and through an outage | `audit` |
+//! | a broadcast reaches its network once, and a virtual IP its master | `segments` |
 //! | a port is `ACTIVE` when its VM can talk | `status` |
 //! | no tunnel packet has the key and the nonce of another | `nonces` |
 
@@ -20,6 +21,7 @@ pub mod nonces;
 pub mod order;
 mod policy;
 pub mod rests;
+pub mod segments;
 pub mod status;
 pub mod trips;
 pub mod writes;

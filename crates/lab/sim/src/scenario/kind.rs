@@ -31,6 +31,8 @@ pub enum Kind {
     Adrift,
     /// Ordinary, with emulated VMs, lagging streams, crash loops and such guests
     Mixed,
+    /// Ordinary, and guests also broadcast, and pass virtual IPs to each other
+    Segments,
 }
 
 impl Kind {
@@ -52,6 +54,7 @@ impl Kind {
             Self::RestlessEmulated => 7,
             Self::Adrift => 8,
             Self::Mixed => 10,
+            Self::Segments => 12,
         };
         halves * FIRST_FOCUSED_SEED / 2
     }
@@ -61,7 +64,7 @@ impl Kind {
     /// rest allows for chance in a small sweep.
     pub fn most_lost(self, seeds: u64) -> u64 {
         let per_100_000 = match self {
-            Self::Ordinary => 30,
+            Self::Ordinary | Self::Segments => 30,
             Self::Mixed => 150,
             Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
             Self::Restless | Self::RestlessEmulated => 400,
@@ -75,7 +78,7 @@ impl Kind {
     }
 
     pub(crate) fn is_focused(self) -> bool {
-        !matches!(self, Self::Ordinary | Self::Mixed)
+        !matches!(self, Self::Ordinary | Self::Mixed | Self::Segments)
     }
 
     pub(crate) fn is_lagging(self) -> bool {

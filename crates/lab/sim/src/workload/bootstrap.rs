@@ -8,10 +8,10 @@ use meshgate_writer::{
 use rand::Rng;
 use serde_json::{Value, json};
 
-use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT};
+use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT, segment};
 use crate::{
     nodes::{Io, Observation, Output, Store, settings},
-    scenario::Scenario,
+    scenario::{Kind, Scenario},
 };
 
 /// Five addresses to hand out, so that tenants keep getting each other's.
@@ -28,13 +28,18 @@ pub struct Project {
     /// Every VM is in it.
     pub group: String,
     pub friends: String,
+    /// Each VM has its network's virtual IP as a pair.
+    pub has_virtual_ips: bool,
 }
 
 impl Project {
     /// A VM's port. `place` is its network and the end of its address; its MAC follows from that.
     pub fn port(&self, (network, end): (usize, u8), host: &str) -> Value {
+        let pair =
+            self.has_virtual_ips.then(|| json!({"ip_address": segment::virtual_ip(network as u8)}));
         json!({
             "network_id": self.networks[network],
+            "allowed_address_pairs": pair.as_slice(),
             "fixed_ips": [{"ip_address": format!("10.0.{network}.{end}")}],
             "mac_address": format!("fa:16:3e:00:{network:02x}:{end:02x}"),
             "security_groups": [self.group],
@@ -91,9 +96,12 @@ pub fn bootstrap(
     bootstrapper.subnet("admin", &public, PUBLIC_SUBNET)?;
     let names = (0..scenario.tenants).map(|index| format!("tenant-{index}"));
     let projects = names.map(|name| bootstrapper.project(name, &public));
-    let projects = projects.collect::<Result<Vec<_>, _>>()?;
+    let mut projects = projects.collect::<Result<Vec<_>, _>>()?;
     for project in projects.iter().filter(|_| scenario.fleet.has_two_routers) {
         bootstrapper.second_router(project)?;
+    }
+    if scenario.fleet.kind == Kind::Segments {
+        bootstrapper.virtual_ips(&mut projects, &public)?;
     }
     Ok(projects)
 }
@@ -115,6 +123,7 @@ impl Bootstrapper<'_> {
             group: self.create(&name, "security_group", json!({"name": "all"}))?,
             friends: self.create(&name, "security_group", json!({"name": "friends"}))?,
             public: public.to_owned(),
+            has_virtual_ips: false,
             router,
             name,
         };
@@ -130,6 +139,28 @@ impl Bootstrapper<'_> {
             self.create(&project.name, "security_group_rule", rule)?;
         }
         Ok(project)
+    }
+
+    /// Their floating IPs fill a pool of their own, so the other pool stays as tight as it is.
+    fn virtual_ips(&mut self, projects: &mut [Project], public: &str) -> Result<(), String> {
+        let (start, end) =
+            (segment::floating_ip(0, 0), segment::floating_ip(projects.len() - 1, 1));
+        let pool = json!({"network_id": public, "cidr": "198.18.1.0/24", "ip_version": 4, "allocation_pools": [{"start": start, "end": end}]});
+        self.create("admin", "subnet", pool)?;
+        for (tenant, project) in projects.iter_mut().enumerate() {
+            project.has_virtual_ips = true;
+            for (index, network) in (0..).zip(&project.networks) {
+                let address = json!([{"ip_address": segment::virtual_ip(index)}]);
+                let port = self.create(
+                    &project.name,
+                    "port",
+                    json!({"network_id": network, "fixed_ips": address}),
+                )?;
+                let floating = json!({"floating_network_id": public, "floating_ip_address": segment::floating_ip(tenant, index), "port_id": port});
+                self.create(&project.name, "floatingip", floating)?;
+            }
+        }
+        Ok(())
     }
 
     fn second_router(

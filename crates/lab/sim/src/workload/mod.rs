@@ -6,6 +6,7 @@ mod guests;
 mod history;
 mod migration;
 mod packet;
+pub mod segment;
 
 pub use bootstrap::bootstrap;
 pub use changes::{ClientAction, Clients};

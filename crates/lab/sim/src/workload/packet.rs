@@ -6,6 +6,8 @@ use etherparse::{Icmpv4Type, Ipv4Header, SlicedPacket, TransportSlice, checksum:
 use meshgate_model::Mac;
 use meshgate_testkit::{self as testkit, Kind, ethernet_frame};
 
+use super::segment;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Protocol {
     Icmp = 1,
@@ -73,8 +75,11 @@ impl Packet {
         testkit::Packet::new(self.from, self.to, kind).with_data(payload).bytes_with_id(0)
     }
 
-    /// `Ok(None)` for an ICMP error, which is a router's and no user's.
+    /// `Ok(None)` for an ICMP error, which is a router's and no user's, and for one of [`segment`]'s.
     pub fn parse(bytes: &[u8]) -> Result<Option<Self>, &'static str> {
+        if segment::mark_of(bytes).is_some() {
+            return Ok(None);
+        }
         let (ip, body) = Ipv4Header::from_slice(bytes).map_err(|_| "it is not IPv4")?;
         let sliced = SlicedPacket::from_ip(bytes).map_err(|_| "it is malformed")?;
         let (protocol, (from, to)) = match sliced.transport {

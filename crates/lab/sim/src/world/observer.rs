@@ -20,6 +20,7 @@ use crate::{
         nonces::Nonces,
         order::Order,
         rests::Rests,
+        segments::Segments,
         status::{self, ActivePorts},
         trips::Trips,
         writes::Writes,
@@ -36,6 +37,7 @@ pub struct Checks {
     rests: Rests,
     connections: Connections,
     pub trips: Trips,
+    pub segments: Segments,
     pub nonces: Nonces,
     pub audit: Audit,
     /// The worst that an audit has found. The run goes on, since a wrong answer may follow.
@@ -59,6 +61,7 @@ impl Checks {
             rests: Rests::default(),
             connections: Connections::default(),
             trips: Trips::default(),
+            segments: Segments::default(),
             nonces: Nonces::default(),
             audit: Audit::default(),
             loss: None,
@@ -177,6 +180,9 @@ impl World {
         (party, device): (Party, Option<std::num::NonZeroU32>),
         bytes: &[u8],
     ) -> Verdict {
+        if let Some(verdict) = party.and_then(|vm| self.delivered_on_segment(agent, vm, bytes)) {
+            return verdict;
+        }
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {

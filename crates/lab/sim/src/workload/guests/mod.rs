@@ -283,6 +283,17 @@ impl Guests {
         vm.running.send(id, frame, io);
     }
 
+    /// Whether it runs where the store has it, and has its address.
+    pub fn can_talk(&self, id: ObjectRef) -> bool {
+        self.vms.get(&id).is_some_and(|vm| vm.is_running && !vm.needs_lease && !vm.is_adrift)
+    }
+
+    pub fn send_frame(&self, id: ObjectRef, frame: Vec<u8>, io: &mut Io) {
+        if let Some(vm) = self.vms.get(&id).filter(|_| self.can_talk(id)) {
+            vm.running.send(id, frame, io);
+        }
+    }
+
     pub fn take_lease(&mut self, vm: ObjectRef) {
         self.vms.entry(vm).and_modify(|vm| vm.needs_lease = false);
     }
