@@ -15,7 +15,11 @@ use std::{
 use meshgate_model::{AddressClaim, Id, MAX_CLAIMS, Mac, ObjectRef, TenantId};
 use meshgate_wire::stream::{Update, UpdateKind};
 
-use crate::{PersistentMemory, tables::Ports};
+use crate::{
+    PersistentMemory,
+    migration::Message,
+    tables::{Holder, Ports},
+};
 
 /// How many it holds. A tenant may have no more than are still free.
 const CAPACITY: usize = 16_384;
@@ -80,6 +84,31 @@ impl ClaimFile {
             tables.unclaim(port.id, oldest.address);
         }
         true
+    }
+
+    /// Takes the claims that a host has sent. Returns a later claim to one of those addresses, which that host must be told.
+    pub fn hear(
+        &mut self,
+        port: ObjectRef,
+        claims: &[AddressClaim],
+        tables: &mut Ports,
+    ) -> Option<(ObjectRef, Message)> {
+        for &claim in claims {
+            if !tables.is_saved(port.id, claim) {
+                self.add(port, claim, tables);
+            }
+        }
+        let network = tables.get(port.id)?.network();
+        let Holder { port: id, claim } = claims.iter().find_map(|&claim| {
+            tables
+                .holder(network, claim.address)
+                .filter(|it| it.rank() > Holder { port: port.id, claim }.rank())
+        })?;
+        Some((ObjectRef { id, ..port }, Message::Claims { claims: vec![claim] }))
+    }
+
+    pub fn has(&self, port: ObjectRef) -> bool {
+        self.ports.contains_key(&port)
     }
 
     /// Goes back to what the config says of a port.

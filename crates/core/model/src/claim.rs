@@ -19,7 +19,8 @@ pub struct AddressClaim {
     /// The MAC that goes with it.
     #[schema(2)]
     pub mac: Mac,
-    /// Above that of every rival claim which the port's host knew of. The highest wins, and then the highest port id.
+    /// Its host's Unix time in milliseconds, or one more than every rival claim that the host knew of, if that is higher.
+    /// The highest wins, and then the highest port id.
     #[schema(3)]
     pub number: u64,
 }

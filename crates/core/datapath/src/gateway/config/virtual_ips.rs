@@ -31,18 +31,16 @@ impl Config {
         lender().unwrap_or(port)
     }
 
+    /// It answers with no later claim, because a gateway may not speak for a VM.
     pub fn hear_claims(&mut self, port: ObjectRef, claims: &[AddressClaim], now: Time) {
         let Some(topology) = self.tenants.get_mut(&port.tenant).and_then(|it| it.topology.as_mut())
         else {
             return;
         };
-        topology.edit_ports(|ports| {
-            for &claim in claims {
-                if !ports.is_saved(port.id, claim) && self.address_claims.add(port, claim, ports) {
-                    self.provisional.note(port, now);
-                }
-            }
-        });
+        topology.edit_ports(|ports| drop(self.address_claims.hear(port, claims, ports)));
+        if self.address_claims.has(port) {
+            self.provisional.note(port, now);
+        }
     }
 
     /// Goes back to those that the config has.

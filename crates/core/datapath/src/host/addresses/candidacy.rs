@@ -111,12 +111,11 @@ impl Candidacy {
         Some(!is_saved && times != 1)
     }
 
+    /// One that is under way goes on, and gives this port's guest its full time to answer.
     pub fn begin_contest(&mut self, now: Time) {
-        self.contest.get_or_insert(Contest {
-            round_at: now + ROUND,
-            own_silence: 1,
-            holders_silence: 0,
-        });
+        let new = Contest { round_at: now + ROUND, own_silence: 1, holders_silence: 0 };
+        let contest = self.contest.get_or_insert(new);
+        contest.own_silence = contest.own_silence.min(1);
     }
 
     pub fn end_contest(&mut self) {

@@ -6,12 +6,10 @@ use std::net::IpAddr;
 use meshgate_model::{AddressClaim, HostRef, Id, MAX_CLAIMS, Mac, ObjectRef, TenantId};
 
 use super::{
-    Addresses, Parts, PortState, Statement,
+    Addresses, Parts, PortState, Review, Statement,
     candidacy::{Candidacy, Round},
 };
-use crate::{
-    Counter, DropReason, host::output::Hint, migration::Message, tables::Holder, time::Time,
-};
+use crate::{Counter, DropReason, host::output::Hint, time::Time};
 
 /// A guest that has been paused for a move is told where so many virtual IPs of its network are.
 const ANNOUNCED_ON_ARRIVAL: usize = 64;
@@ -31,7 +29,11 @@ impl PortState {
 
     fn claim(&mut self, port: ObjectRef, (address, mac): (IpAddr, Mac), host: &mut Parts) {
         let next = host.tables(port.tenant).and_then(|it| it.next_claim(port.id, address, mac));
-        let Some(claim) = next.filter(|_| self.pay_for_news(host)) else { return };
+        let Some(mut claim) = next.filter(|_| self.pay_for_news(host)) else { return };
+        // With the time in its number, it also outranks the earlier claims that this host has missed.
+        let unix_time =
+            host.config.settings.clock_origin.map(|it| it + host.output.admission.now());
+        claim.number = claim.number.max(unix_time.map_or(0, |it| it.as_millis() as u64));
         let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
         if !host.config.claims.add(port, claim, &mut tenant.ports) {
             return host.output.stats.drops.count(DropReason::TableFull);
@@ -99,25 +101,16 @@ impl Addresses {
         host: &mut Parts,
     ) {
         let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
-        let (network, mut later) = (tenant.ports.get(port.id).map(|it| it.network()), None);
-        for &claim in claims {
-            if !tenant.ports.is_saved(port.id, claim)
-                && host.config.claims.add(port, claim, &mut tenant.ports)
-            {
-                host.config.provisional.note(port, host.now);
-            }
-            let holder = network.and_then(|it| tenant.ports.holder(it, claim.address));
-            later =
-                later.or(holder.filter(|it| it.rank() > Holder { port: port.id, claim }.rank()));
+        let later = host.config.claims.hear(port, claims, &mut tenant.ports);
+        if host.config.claims.has(port) {
+            host.config.provisional.note(port, host.now);
         }
-        if let Some(Holder { port: id, claim }) = later {
-            let (holder, message) =
-                (ObjectRef { id, ..port }, Message::Claims { claims: vec![claim] });
+        if let Some((holder, message)) = later {
             host.output.rate_limited(Hint::Outranked(from.id, holder), host.now, |output| {
                 output.state_message(host.config, from, holder, &message, host.sink);
             });
         }
-        self.review(port, true, host);
+        self.review(port, Review::Claims, host);
         self.follow(port.tenant, host);
     }
 
@@ -145,20 +138,24 @@ impl Addresses {
     }
 
     /// Takes up the claims of a port that has come here, or that a restart or a restore has left unsaved.
-    pub(super) fn review(&mut self, port: ObjectRef, has_news: bool, host: &mut Parts) {
+    pub(super) fn review(&mut self, port: ObjectRef, review: Review, host: &mut Parts) {
         let (network, now) = (host.network_of_guest(port), host.now);
         let Some(config) = host.ports.find(port).and_then(|it| it.config.as_ref()) else { return };
         let state = self.ports.entry(port).or_default();
-        let has_arrived = !std::mem::replace(&mut state.was_active, network.is_some());
-        let Some(network) = network.filter(|_| has_news || has_arrived) else { return };
+        let has_arrived =
+            !std::mem::replace(&mut state.was_active, network.is_some()) || review == Review::Guest;
+        let Some(network) = network.filter(|_| review == Review::Claims || has_arrived) else {
+            return;
+        };
         let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
         host.config.claims.mirror(port, &mut tenant.ports);
         for claim in tenant.ports.claims_of(port.id) {
+            let is_new = !state.candidacies.contains_key(&claim.address);
             let candidacy = state.candidacy(claim.address, claim.mac, now);
             if !tenant.ports.is_saved(port.id, claim) {
                 candidacy.repeat(now);
             }
-            if has_arrived {
+            if has_arrived || is_new {
                 candidacy.begin_contest(now);
             }
         }
@@ -176,16 +173,17 @@ impl Addresses {
 
     pub(super) fn poll_claims(&mut self, port: ObjectRef, host: &mut Parts) {
         self.poll_contests(port, host);
-        let config = host.ports.find(port).and_then(|it| it.config.as_ref());
-        let is_placed_here =
-            config.is_some_and(|it| it.placed_on().any(|on| Some(on) == host.config.id()));
         let (state, tables) = (self.ports.get_mut(&port), host.tables(port.tenant));
-        let Some((state, tables)) = state.zip(tables) else { return };
+        let Some((state, tables)) = state.zip(tables) else {
+            return drop(self.ports.remove(&port));
+        };
+        // A host that the port has left goes on, because the next one may not have heard of the claim.
+        let is_bound = tables.get(port.id).is_some_and(|it| it.receiver().is_some());
         let (network, mut held, mut unsaved) =
             (tables.get(port.id).map(|it| it.network()), Vec::new(), Vec::new());
         for (&address, candidacy) in &mut state.candidacies {
             let claim = tables.claim_of(port.id, address);
-            let is_done = !is_placed_here || claim.is_none_or(|it| tables.is_saved(port.id, it));
+            let is_done = !is_bound || claim.is_none_or(|it| tables.is_saved(port.id, it));
             let Some(should_save) = candidacy.poll_spread(is_done, host.now) else { continue };
             let holder = network.and_then(|it| tables.holder(it, address));
             held.extend(claim.filter(|_| holder.is_some_and(|it| it.port == port.id)));
@@ -193,7 +191,9 @@ impl Addresses {
         }
         host.spread(port, &held);
         unsaved.into_iter().for_each(|claim| host.save(port, claim));
-        self.set_timer(port);
+        if !self.set_timer(port) && host.ports.find(port).is_none() {
+            self.ports.remove(&port);
+        }
     }
 
     fn poll_contests(&mut self, port: ObjectRef, host: &mut Parts) {
@@ -223,9 +223,10 @@ impl Addresses {
         self.follow(port.tenant, host);
     }
 
-    fn set_timer(&mut self, port: ObjectRef) {
+    /// Returns whether anything is due at all.
+    fn set_timer(&mut self, port: ObjectRef) -> bool {
         let due =
             self.ports.get(&port).and_then(|it| it.candidacies.values().map(Candidacy::due).min());
-        self.timers.extend(due.filter(|&it| it != Time::NEVER).map(|it| (it, port)));
+        due.filter(|&it| it != Time::NEVER).map(|it| self.timers.insert((it, port))).is_some()
     }
 }

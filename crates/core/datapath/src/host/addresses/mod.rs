@@ -27,6 +27,7 @@ use super::output::Hint;
 use crate::{
     DropReason,
     migration::Message,
+    ports::Event,
     time::{Millis, Time},
 };
 
@@ -75,9 +76,28 @@ pub enum AddressEvent {
     /// Its packet waits for a router to find this address on this network.
     Sought(Id, IpAddr),
     /// It is local, and has had an event.
-    Reviewed { has_new_config: bool },
+    Reviewed(Review),
     /// It is no longer local.
     Removed,
+}
+
+/// What a port's event may have changed, besides whether the port is active.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Review {
+    Nothing,
+    Claims,
+    /// Its guest may have missed what was sent to the port until now.
+    Guest,
+}
+
+impl From<&Event> for Review {
+    fn from(event: &Event) -> Self {
+        match event {
+            Event::Reconcile => Self::Claims,
+            Event::Attached(_) | Event::GuestSpoke => Self::Guest,
+            _ => Self::Nothing,
+        }
+    }
 }
 
 pub struct Addresses {
@@ -129,11 +149,11 @@ impl Addresses {
                 host.tables_mut(port.tenant).into_iter().for_each(|it| it.learn_mac(port.id, mac));
             }
             AddressEvent::Sought(network, address) => self.seek(port, (network, address), host),
-            AddressEvent::Reviewed { has_new_config } => self.review(port, has_new_config, host),
+            AddressEvent::Reviewed(review) => self.review(port, review, host),
             AddressEvent::Removed => {
-                // Its claims are now another host's to repeat.
-                if self.ports.remove(&port).is_some() {
+                if self.ports.contains_key(&port) {
                     host.config.provisional.note(port, host.now);
+                    self.timers.insert((host.now, port));
                 }
             }
         }

@@ -2,7 +2,9 @@
 
 use std::net::{IpAddr, Ipv4Addr};
 
-use meshgate_model::{AddressClaim, HostRef, Id, Mac, ObjectRef, RangeRequest, TenantId};
+use meshgate_model::{
+    AddressClaim, Generation, HostRef, Id, Mac, ObjectRef, RangeRequest, TenantId,
+};
 
 use super::PROBE_MAC;
 use crate::{
@@ -109,11 +111,10 @@ impl Parts<'_> {
     }
 
     pub(super) fn save(&mut self, port: ObjectRef, claim: AddressClaim) {
-        let Some((local, tenant)) = self.ports.find(port).zip(self.config.tenant(port.tenant))
-        else {
-            return;
-        };
-        let request = RangeRequest::about(port, local.end().generation, tenant.version);
-        self.sink.ask_ranges(RangeRequest { claim: Some(claim), ..request });
+        let seen = self.config.tenant(port.tenant).map(|it| it.version).unwrap_or_default();
+        self.sink.ask_ranges(RangeRequest {
+            claim: Some(claim),
+            ..RangeRequest::about(port, Generation::NONE, seen)
+        });
     }
 }

@@ -4,7 +4,7 @@ use meshgate_model::{ObjectRef, Version};
 
 use super::Executor;
 use crate::host::{
-    addresses::AddressEvent,
+    addresses::{AddressEvent, Review},
     commit::cut_flow,
     gateways::Expectation,
     queue::{Entry, Origin},
@@ -150,10 +150,8 @@ impl Executor {
             uptime,
         };
         let mut is_removed = false;
-        let (has_new_config, has_claims) = (
-            matches!(event, Event::Reconcile),
-            host.tenant.is_some_and(|it| it.ports.has_claims()),
-        );
+        let (review, has_claims) =
+            (Review::from(&event), host.tenant.is_some_and(|it| it.ports.has_claims()));
         for effect in local.handle(event, host) {
             match effect {
                 Effect::Send(to, message) => {
@@ -179,7 +177,7 @@ impl Executor {
             self.address_event(port, AddressEvent::Removed, sink);
             self.remove_port(port, index);
         } else if has_claims {
-            self.address_event(port, AddressEvent::Reviewed { has_new_config }, sink);
+            self.address_event(port, AddressEvent::Reviewed(review), sink);
         }
     }
 

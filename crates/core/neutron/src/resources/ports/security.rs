@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, mem::take};
 
-use meshgate_model::{AddressPair, Mac};
+use meshgate_model::{AddressClaim, AddressPair, HostId, Id, Mac};
 use serde_json::{Value, json};
 
 use crate::{
@@ -54,6 +54,15 @@ pub fn assign(edit: &Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()
     let claims = take(&mut port.object.claims).into_iter();
     port.object.claims = claims.filter(|claim| port.object.may_claim(claim)).collect();
     if port.object.port_security { Ok(()) } else { require_nothing_to_enforce(port, fields) }
+}
+
+/// Takes a claim to a virtual IP from a host of the port. That may be one which its guest has left since.
+pub fn save_claim(edit: &mut Edit<'_>, (host, id): (HostId, Id), claim: AddressClaim) {
+    let is_hosts = |port: &&Port| port.object.own_hosts().any(|it| it == host);
+    if let Some(mut port) = edit.get(id).filter(is_hosts).cloned() {
+        port.object.add_claim(claim);
+        edit.put(id, port);
+    }
 }
 
 /// Keeps the settings of a router's interface from hosts. It is in no group, and has one address.

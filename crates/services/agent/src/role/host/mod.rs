@@ -3,7 +3,11 @@
 mod guests;
 mod proxy;
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    time::{Duration, SystemTime},
+};
 
 use meshgate_datapath::{
     Arrival, BurstTunnel, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
@@ -53,6 +57,10 @@ impl HostShell {
         let settings = Settings {
             name,
             seed: rand::random(),
+            clock_origin: SystemTime::UNIX_EPOCH
+                .elapsed()
+                .ok()
+                .and_then(|it| it.checked_sub(clock::now())),
             resolvers,
             has_proxy: vms.proxy.is_some(),
             dns_domain: args.dns_domain.clone(),
