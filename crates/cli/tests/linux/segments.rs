@@ -15,6 +15,7 @@ use crate::{
     cloud::Cloud,
     eventually,
     guest::Guest,
+    ipv6,
     namespace::Namespace,
     tenant::{Tenant, id},
 };
@@ -110,6 +111,43 @@ fn keepalived_moves_an_address_and_its_floating_ip_with_and_without_the_store() 
 }
 
 #[test]
+fn keepalived_moves_a_public_ipv6_address() {
+    let Some(cloud) = Cloud::start_if_installed(&["keepalived"]) else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    ipv6::enable(&cloud);
+    let subnet = ipv6::add_subnet(&cloud, &tenant, 0, "slaac", None);
+    let vip = subnet["cidr"].as_str().unwrap().replace("/64", "100");
+    let rule =
+        json!({"security_group_id": tenant.group, "direction": "ingress", "ethertype": "IPv6"});
+    tenant.create(&cloud, "security_group_rule", rule);
+    let [first, second, client] = [0, 1, 2].map(|n| {
+        let pairs = (n < 2).then(|| json!({"ip_address": vip}));
+        let port = tenant.port(&cloud, &format!("10.1.0.1{n}"), &format!("host-{n}"));
+        let guest = boot(&cloud, port, &json!({"allowed_address_pairs": pairs.as_slice()}));
+        eventually("the guest has a default route", || {
+            guest.run("ip -6 route").contains("default")
+        });
+        guest
+    });
+    let settings = format!("virtual_ipaddress {{\n{vip}/128\n}}");
+    let reach = |holder: &Guest, other: &Guest| {
+        eventually("one master has the address", || {
+            has_address(holder, &vip) && !has_address(other, &vip)
+        });
+        for caller in [&*client, &cloud.internet] {
+            caller.run(&format!("ping -c 1 -i 0.2 -w 60 {vip}"));
+        }
+        let cached = client.run(&format!("ip neighbour show {vip}"));
+        assert!(cached.contains(holder.port["mac_address"].as_str().unwrap()), "{cached}");
+    };
+    let _backup = keepalived(&cloud, &first, 100, &settings);
+    let master = keepalived(&cloud, &second, 101, &settings);
+    reach(&second, &first);
+    drop(master);
+    reach(&first, &second);
+}
+
+#[test]
 fn guests_behind_a_port_without_port_security_get_a_tenants_dhcp_and_are_reachable() {
     let Some(cloud) = Cloud::start_if_installed(&["dnsmasq"]) else { return };
     let (tenant, other) = (Tenant::new(&cloud, "a"), Tenant::new(&cloud, "b"));
@@ -147,6 +185,10 @@ fn guests_behind_a_port_without_port_security_get_a_tenants_dhcp_and_are_reachab
             assert_eq!(nested.exchange(client.address(), client), format!("10.1.0.{last}"));
         }
     }
+    for (guest, device, last) in [(&bridged, "eth0", 1), (&container, "inner", 2)] {
+        guest.run(&format!("ip address add fd00::{last}/64 dev {device} nodad"));
+    }
+    bridged.run("ping -c 1 -i 0.2 -w 60 fd00::2");
     container.run("sysctl -w net.ipv4.icmp_echo_ignore_broadcasts=0");
     assert!(bridged.ping(Ipv4Addr::new(10, 1, 0, 255), "-b").contains("from 10.1.0.201"));
     for outsider in [&stranger, &clients[1]] {

@@ -292,3 +292,38 @@ fn trace_counts_the_receivers_of_a_group_frame() {
     let trace = world.hosts[0].host.as_ref().unwrap().trace(&query, world.now);
     assert_eq!(trace.outcome, TraceOutcome::Replicated { ports: 3, hosts: 2 });
 }
+
+#[test]
+fn ipv6_multicast_is_sorted_by_who_may_send_and_receive_it() {
+    let (mut world, [secured, open, admitting, closed]) = network([0, 1, 2, 3]);
+    unsecure(&mut world, open);
+    world.edit(|cloud| {
+        cloud.port(closed).groups.clear();
+        for direction in [Direction::Ingress, Direction::Egress] {
+            cloud.add(
+                0,
+                Object::Rule(Rule {
+                    group: GROUP,
+                    direction,
+                    ethertype: Ethertype::Ipv6,
+                    ..Rule::default()
+                }),
+            );
+        }
+    });
+    for (what, kind, from, expected) in [
+        ("a ping", 128, secured, vec![open, admitting]),
+        ("an MLD report", 143, secured, vec![open]),
+        ("a router solicitation", 133, secured, vec![open]),
+        ("a rogue advertisement", 134, secured, vec![]),
+        ("a router advertisement", 134, open, vec![secured, admitting, closed]),
+    ] {
+        let (mac, mut frame) = (world.cloud.read(from).mac, Vec::new());
+        let everyone = "ff02::1".parse::<std::net::Ipv6Addr>().unwrap().octets();
+        let link = etherparse::PacketBuilder::ethernet2(mac.0, [0x33, 0x33, 0, 0, 0, 1]);
+        let packet =
+            link.ipv6(mac.link_local().octets(), everyone, 255).icmpv6_raw(kind, 0, [0; 4]);
+        packet.write(&mut frame, &[0; 8]).unwrap();
+        assert_eq!(receivers_of(&mut world, from, &frame), expected, "{what}");
+    }
+}

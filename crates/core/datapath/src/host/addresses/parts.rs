@@ -12,7 +12,7 @@ use crate::{
     host::{config::Config, output::Output, queue::Queues, segment::Replicator},
     migration::Message,
     ports::{LocalPorts, Phase},
-    services,
+    services::{self, ndp},
     tables::{Ports, Receiver},
     time::Time,
 };
@@ -53,18 +53,23 @@ impl Parts<'_> {
 
     /// Corrects a guest's cache of neighbours.
     pub(super) fn announce(&mut self, guest: ObjectRef, address: IpAddr, mac: Mac) {
-        let IpAddr::V4(address) = address else { return };
-        self.output.deliver(guest, &services::arp_announcement(address, mac), self.sink);
+        let frame = match address {
+            IpAddr::V4(address) => services::arp_announcement(address, mac).to_vec(),
+            // If the address is a router's, denying that would cost the guest its routes.
+            IpAddr::V6(address) => ndp::advertisement((mac, address), ndp::ALL_NODES, true),
+        };
+        self.output.deliver(guest, &frame, self.sink);
     }
 
     /// Asks a guest whether it has an address. It learns nothing of use from the question.
     pub(super) fn ask_guest(&mut self, guest: ObjectRef, address: IpAddr) {
-        let IpAddr::V4(address) = address else { return };
-        self.output.deliver(
-            guest,
-            &services::arp_request((PROBE_MAC, Ipv4Addr::UNSPECIFIED), address),
-            self.sink,
-        );
+        let frame = match address {
+            IpAddr::V4(it) => {
+                services::arp_request((PROBE_MAC, Ipv4Addr::UNSPECIFIED), it).to_vec()
+            }
+            IpAddr::V6(it) => ndp::solicitation((PROBE_MAC, PROBE_MAC.link_local()), it),
+        };
+        self.output.deliver(guest, &frame, self.sink);
     }
 
     pub(super) fn send(&mut self, to: HostRef, about: ObjectRef, message: &Message) {

@@ -5,17 +5,14 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use meshgate_model::{Mac, has_link_scope};
-use meshgate_wire::{
-    packet::{Ip, icmpv6},
-    stream::Wanted,
-};
+use meshgate_wire::packet::{Ip, icmpv6};
 
-use super::{Request, Service, arp, proxy};
+use super::{Request, Service, arp, neighbours, proxy};
 use crate::{
     DropReason,
     host::{
+        addresses::Statement,
         advertiser::advertisements,
-        queue::Wait,
         verdict::{SideEffect, Verdict},
     },
     pipeline::View,
@@ -66,17 +63,28 @@ fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
             Verdict::Local(None)
         }
         (icmpv6::NEIGHBOUR_SOLICITATION, Some(it)) if source.is_unspecified() => {
-            defend(request, it.target)
+            defend(request, it.target, effects)
         }
         (icmpv6::NEIGHBOUR_SOLICITATION, Some(it))
             if it.mac.is_none_or(|mac| mac == link.source) =>
         {
+            if view.may_send_as(link.source, source) {
+                let (address, mac) = (source.into(), link.source);
+                neighbours::stated(
+                    request,
+                    Statement { address, mac, is_announcement: false },
+                    effects,
+                );
+            }
             resolve(request, source, it.target, effects)
         }
         (icmpv6::NEIGHBOUR_ADVERTISEMENT, Some(it))
             if view.may_send_as(it.mac.unwrap_or(link.source), it.target) =>
         {
-            Verdict::Local(None)
+            let (address, mac) = (it.target.into(), it.mac.unwrap_or(link.source));
+            let statement =
+                Statement { address, mac, is_announcement: link.destination.is_group() };
+            neighbours::advertised(request, statement, effects)
         }
         (icmpv6::NEIGHBOUR_SOLICITATION | icmpv6::NEIGHBOUR_ADVERTISEMENT, None) => {
             DropReason::Malformed.into()
@@ -85,11 +93,16 @@ fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
     }
 }
 
-/// Duplicate address detection. Several ports may share a pair, so no address of the port's own is a duplicate.
-fn defend(request: &Request, target: Ipv6Addr) -> Verdict {
-    let view = request.view;
-    let is_own = view.tenant.ports.has_address(view.id, target.into());
-    let owner = arp::resolve(view, target).filter(|&mac| !is_own && mac != request.link.source);
+/// Duplicate address detection. Several ports may share a virtual IP, so none that the port may use is a duplicate.
+fn defend(request: &Request, target: Ipv6Addr, effects: &mut Vec<SideEffect>) -> Verdict {
+    let (view, ports) = (request.view, &request.view.tenant.ports);
+    let is_own = ports.has_address(view.id, target.into())
+        || !view.port.port_security && ports.holder(view.port.network, target.into()).is_some();
+    let owner = arp::resolve(view, target);
+    if owner.is_none() {
+        neighbours::pass_on(request, effects);
+    }
+    let owner = owner.filter(|&mac| !is_own && mac != request.link.source);
     Verdict::Local(owner.map(|mac| request.reply(&advertisement(view, (mac, target), ALL_NODES))))
 }
 
@@ -105,8 +118,7 @@ fn resolve(
         Mac::of_gateway(meshgate_model::ObjectRef { id: view.port.network, ..port }, address)
     });
     let Some(mac) = proxys.or_else(|| arp::resolve(view, target)) else {
-        effects.push(SideEffect::Want(port.tenant, Wanted::Address(address)));
-        return Verdict::Defer(Wait::Config, port, DropReason::NoSuchAddress);
+        return neighbours::unknown(request, address, effects);
     };
     Verdict::Local(Some(request.reply(&advertisement(view, (mac, target), (link.source, asker)))))
 }
