@@ -109,7 +109,13 @@ impl Namespace {
         } else {
             Ipv6Addr::UNSPECIFIED.into()
         };
-        let listener = callee.inside(|| TcpListener::bind((any, OPEN_PORT)).unwrap());
+        // A child that another test has just forked holds the last call's listener until it runs its program.
+        let mut listener = None;
+        crate::eventually("the callee's port is free", || {
+            listener = callee.inside(|| TcpListener::bind((any, OPEN_PORT)).ok());
+            listener.is_some()
+        });
+        let listener = listener.unwrap();
         let dial = || TcpStream::connect_timeout(&(address, OPEN_PORT).into(), PATIENCE);
         let caller = self.inside(dial).unwrap_or_else(|error| panic!("calling {address}: {error}"));
         caller.set_read_timeout(Some(PATIENCE)).unwrap();

@@ -306,6 +306,7 @@ fn ipv6_multicast_is_sorted_by_who_may_send_and_receive_it() {
                     group: GROUP,
                     direction,
                     ethertype: Ethertype::Ipv6,
+                    remote: Ethertype::Ipv6.anyone(),
                     ..Rule::default()
                 }),
             );

@@ -106,7 +106,7 @@ fn placement(world: &mut World, [client, ..]: [ObjectRef; 3]) {
 fn segments(world: &mut World, [client, neighbour, _]: [ObjectRef; 3]) {
     let frame = group_frame(world, client, "239.1.2.3:9");
     receivers_of(world, client, &frame);
-    measure("a boot in a tenant that broadcasts", || world.vm(3, "10.0.2.6"));
+    measure("a boot in a tenant that broadcasts", || world.vm(1, "10.0.2.6"));
     assert_eq!(measure("a broadcast", || receivers_of(world, client, &frame)), [neighbour]);
     assert_eq!(measure("ARP for nobody", || arp(world, client, "10.0.0.99")), None);
 }
