@@ -14,7 +14,7 @@ use crate::{
 
 /// They run in this order in one world. Each gets three VMs that have talked, on hosts 0, 1 and 2.
 const CASES: &[fn(&mut World, [ObjectRef; 3])] =
-    &[packets, rules, routes, placement, crate::names::costs, segments];
+    &[packets, rules, routes, placement, segments, crate::names::costs];
 
 #[test]
 fn no_packet_and_no_small_batch_costs_more_in_a_larger_tenant() {
