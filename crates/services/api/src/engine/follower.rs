@@ -1,24 +1,26 @@
-//! The task that owns the cache: it takes in the store and the relays, and publishes views.
+//! The thread that owns the cache: it takes in the store and the relays, and publishes views.
 
 use std::{
     collections::BTreeMap,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 use anyhow::Context;
-use meshgate_model::{Commit, HostId, Revision};
+use meshgate_model::{HostId, Revision};
 use meshgate_store::Feed;
 use meshgate_telemetry::Health;
 use meshgate_wire::stream::Progress;
 use meshgate_writer::{RelayState, Seen, StoreCache};
 use tokio::{
+    runtime::Builder,
     sync::{mpsc, oneshot, watch},
     task::{JoinSet, spawn_blocking},
     time::{Interval, MissedTickBehavior, interval},
 };
 
-use super::{Effort, Engine, Published, with_effort};
+use super::{Engine, Published};
 
 const TICK: Duration = Duration::from_millis(50);
 const UPKEEP_TIME: Duration = Duration::from_secs(1);
@@ -26,8 +28,6 @@ const UPKEEP_TIME: Duration = Duration::from_secs(1);
 const MOVE_COUNT_GAP: Duration = Duration::from_secs(30);
 /// A server whose copy has not been confirmed for this long calls itself unhealthy.
 const MAX_STALE: Duration = Duration::from_secs(3);
-/// Applying more records than this at once is heavy work.
-const MAX_LIGHT_RECORDS: usize = 256;
 
 pub enum Event {
     /// From the relay at this place in `--relays`.
@@ -58,15 +58,39 @@ struct Follower {
     upkeep: JoinSet<()>,
 }
 
+/// Runs on a thread of its own. The allocator gives each thread its own pages, so the copy of the store is
+/// then not scattered among what requests allocate and free. And no commit waits behind a request.
 pub async fn run(
     engine: Arc<Engine>,
+    has_relays: bool,
+    seen: watch::Sender<Seen>,
+    events: mpsc::Receiver<Event>,
+    publisher: watch::Sender<Published>,
+    health: Health,
+) -> anyhow::Result<()> {
+    let feed = engine.store.follow_as_witness(seen.borrow().revision);
+    let following = follow(engine, feed, has_relays, seen, events, publisher, health);
+    let (mut end, ended) = oneshot::channel();
+    thread::Builder::new().name("follower".into()).spawn(move || {
+        let until_dropped = async {
+            tokio::select! { result = following => result, () = end.closed() => Ok(()) }
+        };
+        let runtime = Builder::new_current_thread().enable_all().build();
+        let result = runtime.map_err(Into::into).and_then(|it| it.block_on(until_dropped));
+        drop(end.send(result));
+    })?;
+    ended.await?
+}
+
+async fn follow(
+    engine: Arc<Engine>,
+    mut feed: mpsc::Receiver<Feed>,
     has_relays: bool,
     seen: watch::Sender<Seen>,
     mut events: mpsc::Receiver<Event>,
     publisher: watch::Sender<Published>,
     health: Health,
 ) -> anyhow::Result<()> {
-    let mut feed = engine.store.follow_as_witness(seen.borrow().revision);
     let (mut ticks, mut rounds) = (every(TICK), every(UPKEEP_TIME));
     let mut follower = Follower {
         cache: StoreCache::new(&engine.settings),
@@ -105,15 +129,13 @@ impl Follower {
         let now = self.engine.now();
         match item {
             Feed::Reset(snapshot) => {
-                with_effort(Effort::Heavy, || self.cache.reset(&snapshot, now))?;
+                self.cache.reset(&snapshot, now)?;
                 let (revision, tenants) = (snapshot.revision, snapshot.tenants.len());
                 tracing::info!(%revision, tenants, "loaded the store");
                 self.engine.is_loaded.send_replace(true);
             }
             Feed::Commits(commits) => {
-                with_effort(effort(&commits), || {
-                    commits.iter().try_for_each(|commit| self.cache.apply(commit, now))
-                })?;
+                commits.iter().try_for_each(|commit| self.cache.apply(commit, now))?;
             }
             Feed::Fresh { asked_at, .. } => {
                 self.cache.on_fresh(now);
@@ -208,11 +230,4 @@ impl Follower {
             }
         });
     }
-}
-
-fn effort(commits: &[Commit]) -> Effort {
-    let changes = commits.iter().flat_map(|commit| &commit.changes);
-    let records: usize = changes.map(|change| change.records.len()).sum();
-    let side: usize = commits.iter().map(|commit| commit.globals.len()).sum();
-    Effort::heavy_if(records + side > MAX_LIGHT_RECORDS)
 }

@@ -1,4 +1,4 @@
-//! Runs the cache: one task follows the store, and one more for each tenant that is being written.
+//! Runs the cache: one thread follows the store, and there is a task for each tenant that is being written.
 //!
 //! Readers and write queues work on immutable views, so no lock is held across any real work.
 
