@@ -32,6 +32,11 @@ impl Generator {
         let line = format!("POST floatingips/{ip}/port_forwardings");
         let fields = json!({"internal_port_id": port, "external_port": 1, "internal_port": 1});
         self.remember(&line, &api.ok(&line, json!({"port_forwarding": fields})));
+        api.sign_in("admin").ok(
+            &format!("PUT ports/{port}"),
+            json!({"port": {"binding:host_id": "host-1", "device_owner": "compute:nova"}}),
+        );
+        api.ok(&format!("POST ports/{port}/bindings"), json!({"binding": {"host": "host-2"}}));
         let kinds = ["network", "subnet", "router", "port", "floatingip"];
         for (kind, id) in kinds.into_iter().zip([network, subnet, router, port, ip]) {
             self.ids.insert((project.into(), kind.into()), vec![id]);
