@@ -63,3 +63,11 @@ fn a_port_on_a_reused_address_waits_for_every_present_host_that_may_have_the_old
         assert_eq!(progress.awaited.contains_key(&TENANT), is_present, "after {gap} ms");
     }
 }
+
+#[test]
+fn a_storm_of_boots_is_not_left_for_an_edit_to_carry() {
+    let mut rig = large_tenant();
+    (100..200).for_each(|n| rig.write(TENANT, n, Some(Object::Port(port(n, 2)))));
+    rig.pass(220);
+    assert_eq!(progress(&rig).applied, rig.revision);
+}
