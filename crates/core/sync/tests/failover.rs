@@ -188,7 +188,7 @@ const HALVES: [[usize; 4]; 3] = [[0, 1, 2, 3], [1, 3, 5, 7], [0, 3, 5, 6]];
 #[test]
 fn any_half_is_left_without_waiting_for_silence_and_mostly_without_a_handshake() {
     for (state, limit_ms) in
-        [(State::Dead, 80), (State::Frozen, 400), (State::Starved, 420), (State::CutOff, 420)]
+        [(State::Dead, 80), (State::Frozen, 240), (State::Starved, 420), (State::CutOff, 420)]
     {
         for half in HALVES {
             let mut fleet = Fleet::settled();

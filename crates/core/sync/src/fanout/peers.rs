@@ -27,7 +27,7 @@ const AGENT_LIFE: Duration = CHECK_IN_PAUSE.1.saturating_mul(3);
 const MAX_PATIENCE: Duration = Duration::from_secs(8);
 
 /// A relay that was itself held up for this long accuses nobody: the whole machine may be slow.
-const OWN_STALL: Duration = PEER_PROBE_PAUSE.saturating_mul(3);
+const OWN_STALL: Duration = Duration::from_millis(150);
 
 /// One that has two such stalls within this time is on an overloaded machine, and accuses nobody
 /// until it has run for as long without one: it could serve the agents no better, and their moves would add to the load.
@@ -52,6 +52,8 @@ struct Peer {
     serves: Revision,
     /// A revision that this relay holds and the peer has not shown, and since when.
     owes: Option<(Revision, Now)>,
+    /// The probes that it has been sent since it began to owe that, or last answered.
+    unanswered: u32,
     /// How long it may owe one. It doubles with each call in a row.
     patience: Duration,
 }
@@ -96,6 +98,7 @@ impl PeerWatch {
                 has_agents: self.agents.values().any(|(follows, _)| follows == relay),
                 serves: Revision::ZERO,
                 owes: None,
+                unanswered: 0,
                 patience: PEER_LAG,
             };
             self.peers.entry(*relay).or_insert_with(new).listed_at = now;
@@ -116,6 +119,7 @@ impl PeerWatch {
                 self.agents.insert(from, (relay, now));
             }
         } else if let Some(peer) = self.peers.values_mut().find(|peer| peer.nonce == probe.nonce) {
+            peer.unanswered = 0;
             peer.serves = if probe.is_starved { Revision::ZERO } else { probe.revision };
             if peer.owes.take_if(|(revision, _)| probe.can_serve(*revision)).is_some() {
                 peer.patience = PEER_LAG;
@@ -142,8 +146,12 @@ impl PeerWatch {
             if !is_behind {
                 continue;
             }
+            if peer.owes.is_none() {
+                peer.unanswered = 0;
+            }
             let (revision, since) = *peer.owes.get_or_insert((held, now));
-            if now < since + peer.patience {
+            if now + peer.unanswered * PEER_PROBE_PAUSE < since + peer.patience {
+                peer.unanswered += 1;
                 let probe = RelayProbe { nonce: peer.nonce, ..RelayProbe::default() };
                 self.outbox.push_front((relay, Datagram::Probe(probe)));
                 continue;
