@@ -132,7 +132,7 @@ fn a_bystanders_change_waits_behind_one_batch_of_large_routers_at_most() {
 
     rig.write(bystander, 4, Some(Object::Port(port(4, 3))));
     let stream = rig.agents[&3].stream.unwrap();
-    (before.0..rig.agents[&3].batches).for_each(|_| rig.fanout.applied(stream, rig.now));
+    (before.0..rig.agents[&3].batches).for_each(|_| rig.fanout.applied(stream));
     rig.pump();
     assert!(rig.current(bystander).contains(&3), "it was left for the periodic round");
 }

@@ -71,32 +71,3 @@ fn a_storm_of_boots_is_not_left_for_an_edit_to_carry() {
     rig.pass(220);
     assert_eq!(progress(&rig).applied, rig.revision);
 }
-
-#[test]
-fn a_run_of_edits_is_merged_only_for_a_host_that_is_slow_to_confirm_and_only_while_it_is() {
-    let mut rig = large_tenant();
-    let (stream, first) = (rig.agents[&BYSTANDER].stream.unwrap(), rig.agents[&BYSTANDER].batches);
-    rig.agents.get_mut(&BYSTANDER).unwrap().mute = true;
-    // An edit comes every 60 ms, and that host confirms each batch after 40.
-    let mut counts = [first; 3];
-    for step in 0..300 {
-        (counts[0]..counts[1]).for_each(|_| rig.fanout.applied(stream, rig.now));
-        if step % 3 == 0 {
-            add_rule(&mut rig, step / 3);
-            assert!(rig.current(TENANT).contains(&2));
-        }
-        counts = [counts[1], counts[2], rig.agents[&BYSTANDER].batches];
-        rig.pass(20);
-        assert!(rig.revision.0 - progress(&rig).applied.0 <= 4);
-    }
-    let batches = rig.agents[&BYSTANDER].batches - first;
-    assert!(batches < 60, "{batches} for 100 edits");
-
-    (counts[0]..first + batches).for_each(|_| rig.fanout.applied(stream, rig.now));
-    rig.agents.get_mut(&BYSTANDER).unwrap().mute = false;
-    for n in 0..30 {
-        rig.pass(60);
-        add_rule(&mut rig, 100 + n);
-        assert!(n < 15 || rig.current(TENANT).contains(&BYSTANDER), "{n}");
-    }
-}
