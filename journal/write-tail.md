@@ -62,7 +62,7 @@ Another thread does that now. Its gain was not measured.
 
 ## 1,000 boots at once
 
-**The aim of 200 ms is missed.** On 400 hosts the p99 was 279 ms with the two fixes above, and 306 and 267 with all that follows. On 2,000 hosts it was 590 before
+**The aim of 200 ms is missed.** On 400 hosts the p99 was 279 ms with the two fixes above, and 306, 267 and, beside a test suite, 469 with later changes. On 2,000 hosts it was 590 before
 any of them, and 724 afterwards, in a run that shared its cores with tests. A storm on open connections, on 400 hosts:
 
 | ms after it is due | |

@@ -1,7 +1,7 @@
 //! Finds every `--store-prefix` that is in use.
 //!
 //! etcd counts all keys of a range, whatever the limit of the read, and commits nothing meanwhile. So once a
-//! prefix's epochs have been met, later reads end before them.
+//! prefix's epochs have been met, later reads end before them. See journal/write-tail.md.
 
 use std::collections::BTreeMap;
 

@@ -30,7 +30,7 @@ use crate::etcd::{CallError, Connection, Header};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const DISPUTE_PAUSE: Duration = Duration::from_secs(2);
-/// Hashing holds up a member's writes, so a large database is checked less often.
+/// Hashing reads every key, so a large database is checked less often.
 const LEAST_INTERVAL: Duration = Duration::from_secs(5);
 const INTERVAL_PER_MIB: Duration = Duration::from_secs(3);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
