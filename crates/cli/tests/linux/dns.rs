@@ -8,6 +8,7 @@ use serde_json::json;
 use crate::{
     eventually,
     guest::Guest,
+    ipv6,
     metadata::curl,
     sealed::{Sealed, assert_sealed},
     tenant::Tenant,
@@ -170,4 +171,32 @@ fn a_lease_gives_glibc_a_resolver_and_curl_the_metadata_on_a_network_without_a_r
     assert_eq!(getent("10.9.0.77"), "10.9.0.77 vip.openstacklocal");
     assert_eq!(getent("www.example"), "192.0.2.7 www.example");
     assert!(curl(&guest, "/openstack", "").contains(server));
+}
+
+#[test]
+fn a_guest_gets_aaaa_and_ptr_records_and_its_metadata_by_ipv6() {
+    let Some(site) = Sealed::start() else { return };
+    let (cloud, tenant) = (&site.cloud, Tenant::new(&site.cloud, "a"));
+    let server = "11111111-1111-4111-8111-111111111111";
+    let guest = site.boot(&tenant, ("10.1.0.5", "host-0"), json!({"device_id": server}));
+    let db = tenant.port_with(cloud, "10.2.0.7", "host-1", json!({"dns_name": "db"}));
+    for (network, cidr) in ["fd00:1::/64", "fd00:2::/64"].into_iter().enumerate() {
+        ipv6::add_subnet(cloud, &tenant, network, "slaac", Some(cidr));
+    }
+    let (address, device) = (ipv6::addresses(cloud, &db)[0], guest.device());
+    eventually("it has a link-local address", || {
+        guest.run(&format!("ip -6 address show dev {device} -tentative")).contains("fe80")
+    });
+    let unnamed = format!("host-{address} AAAA").replace(':', "-");
+    for (query, expected) in [
+        ("db AAAA", address.to_string()),
+        ("+tcp db A", "10.2.0.7".into()),
+        (&format!("-x {address}"), "db.openstacklocal.".into()),
+        (&unnamed, address.to_string()),
+    ] {
+        let command = format!("dig -r @fe80::a9fe:a9fd%{device} +nosearch +short +time=20 {query}");
+        assert_eq!(guest.run(&command).trim(), expected, "{query}");
+    }
+    let url = format!("http://[fe80::a9fe:a9fe%25{device}]/openstack");
+    assert!(guest.run(&format!("curl -qsg --noproxy '*' -m 60 {url}")).contains(server));
 }

@@ -1,12 +1,19 @@
 //! The metadata service, with curl as the guests' client.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+    path::Path,
+    sync::Arc,
+};
 
 use meshgate_client::Request;
 use meshgate_pki::{CONTROL_NAME, Credentials};
 use serde_json::{Value, json};
 
 use crate::{
+    PATIENCE,
     cloud::Cloud,
     eventually,
     guest::Guest,
@@ -56,14 +63,25 @@ fn a_guest_gets_only_its_own_metadata_whatever_its_address_groups_and_headers() 
         assert_eq!(seen(guest, &forged)["headers"], headers);
     }
 
+    // One tenant has as many requests wait at Nova as an API server sends there for all tenants.
+    let call = |path: &str| {
+        let mut stream = guests[0].inside(|| TcpStream::connect("169.254.169.254:80").unwrap());
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        _ = stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes());
+        stream
+    };
+    let _waiting = [(); 64].map(|()| call("/never"));
+    assert_eq!(call("/").read(&mut [0]).unwrap_or(0), 0);
+
     let guest = &guests[1];
-    assert_eq!(curl(guest, "/openstack/latest/user_data", "").len(), USER_DATA_BYTES);
+    assert_eq!(curl(guest, "/openstack/latest/user_data", "-m 45").len(), USER_DATA_BYTES);
     assert_eq!(seen(guest, "-d password")["body"], "password");
     let long = "x".repeat(5_000);
     for (path, options, expected) in [
         ("/", "-X DELETE", "405"),
         ("/", "-X 'NOT HTTP'", "400"),
         ("/", &format!("-d {long}"), "413"),
+        ("/", &format!("-H X:{}", long.repeat(4)), "431"),
         ("/..%2fv2.1/servers", "", "404"),
     ] {
         assert_eq!(status(guest, path, options), expected, "{path} {options:.20}");

@@ -125,6 +125,9 @@ fn play_nova(mut stream: TcpStream) -> Option<()> {
     let signature = hex::decode(headers.remove("x-instance-id-signature")?).ok()?;
     let key = hmac::Key::new(hmac::HMAC_SHA256, SECRET.as_bytes());
     hmac::verify(&key, headers.get("x-instance-id")?.as_bytes(), &signature).ok()?;
+    if request.contains("/never") {
+        return reader.read_to_end(&mut body).ok().map(drop);
+    }
     let text = match request.contains("user_data") {
         true => "u".repeat(USER_DATA_BYTES),
         false => {
