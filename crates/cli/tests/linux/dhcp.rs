@@ -175,7 +175,8 @@ fn a_tenants_own_server_gets_the_renewals_that_are_for_it() {
     );
     // No broadcast reaches a guest, so the first lease is the host's. It names the same address.
     let dhclient = Daemon::client(&client, "dhclient");
-    assert_eq!(dhclient.lease(0)["dns"], "");
+    let hosts_resolver = "169.254.169.253";
+    assert_eq!(dhclient.lease(0)["dns"], hosts_resolver);
     server.run("ip address add 192.168.7.1/24 dev eth0");
     let _dnsmasq = Daemon::start(
         &server,
@@ -184,7 +185,7 @@ fn a_tenants_own_server_gets_the_renewals_that_are_for_it() {
     let off = json!({"subnet": {"enable_dhcp": false}});
     cloud.call(Request::put(format!("/v2.0/subnets/{}", id(&subnet)), &off));
     let from_dnsmasq =
-        (1..20).map(|it| dhclient.lease(it)).find(|it| !it["dns"].is_empty()).unwrap();
+        (1..20).map(|it| dhclient.lease(it)).find(|it| it["dns"] != hosts_resolver).unwrap();
     assert_eq!((&*from_dnsmasq["event"], &*from_dnsmasq["dns"]), ("RENEW", "192.168.7.53"));
 }
 

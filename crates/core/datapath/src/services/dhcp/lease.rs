@@ -62,6 +62,15 @@ impl<'a> Lease<'a> {
         address.is_broadcast() || self.subnet.cidr.broadcast() == address
     }
 
+    /// The same without what a guest can best do without, and then without any of the host's defaults.
+    pub(super) fn shorter(&self) -> [Self; 2] {
+        // A default route leads to the proxy too.
+        let has_proxy = self.defaults.has_proxy && self.routers().is_empty();
+        let fewer = Defaults { cloud_domain: "", has_proxy, ..self.defaults };
+        let none = Defaults { resolvers: &[], has_proxy: false, ..fewer };
+        [fewer, none].map(|defaults| Self { defaults, ..self.clone() })
+    }
+
     /// The server to boot from, or zeros.
     pub(super) fn next_server(&self) -> [u8; 4] {
         self.own(DhcpOption::NEXT_SERVER).and_then(|it| it.try_into().ok()).unwrap_or_default()

@@ -140,7 +140,19 @@ impl<'a> Request<'a> {
         }
     }
 
+    /// What the host adds to a lease gives way to the tenant's own options.
     fn body(&self, kind: u8, lease: &Lease<'_>) -> Vec<u8> {
+        let (body, left_out) = self.pack(kind, lease);
+        if left_out == 0 {
+            return body;
+        }
+        let shorter = lease.shorter().map(|it| self.pack(kind, &it));
+        let best = shorter.into_iter().min_by_key(|it| it.1).filter(|it| it.1 < left_out);
+        best.map_or(body, |it| it.0)
+    }
+
+    /// Also returns how many options did not fit.
+    fn pack(&self, kind: u8, lease: &Lease<'_>) -> (Vec<u8>, usize) {
         let mut body = vec![0; FIXED_BYTES];
         body[..3].copy_from_slice(&[2, 1, 6]);
         // The transaction, the flags, the client's hardware address and the cookie go back as is.
@@ -164,9 +176,10 @@ impl<'a> Request<'a> {
         }
         let offer = |(code, value): (u8, Vec<u8>)| Offered::new(code, &value, self.need_for(code));
         let max_bytes = usize::from(self.max_packet_bytes(lease.mtu)) - IPV4_BYTES - UDP_BYTES;
-        packing::pack(&mut body, options.into_iter().map(offer).collect(), max_bytes);
+        let left_out =
+            packing::pack(&mut body, options.into_iter().map(offer).collect(), max_bytes);
         body.resize(body.len().max(MIN_MESSAGE_BYTES), option::PAD);
-        body
+        (body, left_out)
     }
 
     /// A client with no address yet cannot reassemble fragments, so the network's MTU limits it too.

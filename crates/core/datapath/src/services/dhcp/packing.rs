@@ -37,7 +37,8 @@ impl Offered {
 
 /// Appends to a `header` as many options as fit in a message of `max_bytes`, the most needed first.
 /// No option is cut, or spread over two fields, which BusyBox's client would not join.
-pub fn pack(header: &mut Vec<u8>, mut options: Vec<Offered>, max_bytes: usize) {
+/// Returns how many that the client asked for were left out.
+pub fn pack(header: &mut Vec<u8>, mut options: Vec<Offered>, max_bytes: usize) -> usize {
     let room = max_bytes - header.len();
     options.sort_by_key(|it| it.need);
     let (mut chosen, mut fields) = (Vec::new(), Fields::default());
@@ -63,6 +64,8 @@ pub fn pack(header: &mut Vec<u8>, mut options: Vec<Offered>, max_bytes: usize) {
         header.extend([OVERLOAD, 1, used]);
     }
     header.push(END);
+    let is_asked = |it: &&Offered| it.need != Need::Unasked;
+    options.iter().filter(is_asked).count() - chosen.into_iter().filter(is_asked).count()
 }
 
 /// What goes in `options`, `file` and `sname`. Each keeps a byte free for its end.
