@@ -77,6 +77,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
 - [local-answers](local-answers.md): where a DHCP server without an address lives, stale router MACs, and who answers a router's pings.
+- [broadcast](broadcast.md): who decides which ports get a copy, and keeping idle guests from waking 4,000 hosts.
+- [virtual-ips](virtual-ips.md): failover without the store, two masters, and addresses that no port lists.
 - [guest-offloads](guest-offloads.md): finding the header to cut at inside a guest's tunnel, and what two real kernels showed.
 - [datapath-seams](datapath-seams.md): marks for each direction, one type for IP packets, and local services; what each costs.
 - [control-thread](control-thread.md): keeping TLS, disks and operators from holding up a real host's packets.

@@ -1,0 +1,49 @@
+# Virtual IPs, and addresses that no port lists
+
+In release 0.2.0 an address that two ports had as a pair stayed with one of them, whichever guest keepalived elected. Its floating IP reached neither.
+A failover is needed most when machines fail, so it cannot wait for the store.
+
+## A numbered claim
+
+A guest's announcement becomes a claim with a higher number than any that its host knows. The host sends that to the tenant's hosts and the gateways, and repeats it until it sees it saved.
+The highest claim of a port that may have the address wins, so neither order nor duplicates matter.
+
+A floating IP could have moved with the claim, as it does between ports. That needs the old host to stop translating before the new one starts, which nobody can ensure without the store.
+Instead every port that may hold the address translates it alike, all the time, and a gateway only picks the receiver. Two gateways that disagree then cause no second translation.
+
+## Two masters
+
+| option | result |
+|---|---|
+| A rate limit on moves | the address still moves for ever, only slowly |
+| **Refused announcements count against the limit too** | it stops after 16 moves, for as long as both announce |
+
+Damping can refuse the survivor's last announcement. A master whose host was cut off may also never announce again. So the host of a guest that has lost an address asks it whether it still has that.
+
+| option | result |
+|---|---|
+| Claim again if the own guest answers | two masters flap again |
+| Ask every candidate all the time | by its documentation, Windows takes a probe during its own for a conflict (not tried) |
+| A gateway answers an old claim with the later one | gateways would speak for VMs, which they may not do anywhere else |
+| **Ask both guests, and claim only if the holder is silent** | kept |
+
+## What the simulator found
+
+The first 600 seeds of the kind `segments` had five that ended with an address at the wrong port. 2abe55e8 mends their causes:
+
+- A VM that moved away left its unsaved claim unrepeated. Now its old host goes on repeating it, and any of the port's hosts may have it saved.
+- The questions above did not begin anew when a device was attached, or another claim came.
+- A host that had missed a claim could give a later announcement a lower number. Now a number is at least the Unix time in milliseconds. A wrong clock costs only that gain.
+
+The last alone took seeds 10,000 to 12,999 from 8 such ends to 4. In three of those a host seems to have rebooted with an unsaved claim, which others keep for 10 s. The fourth is not explained.
+No seed leaked, doubled or missed a broadcast. One reported a second translation. Its trace shows a SYN of a destroyed copy of a VM still under way, which is the false alarm that 3a23dc06 mends.
+
+## Time
+
+In [the run that timed broadcasts](broadcast.md#cost), with the store up, the last VM had a failover's announcement after a median of 0.6 ms among 10 hosts.
+Among 4,000 it was 63 ms, and 74 ms for the worst of six.
+
+## Addresses that no port lists
+
+Behind a port without port security there may be thousands of addresses and MACs, which come and go. Claims for them would turn a guest's frames into writes to the store.
+So each host only caches them, as a switch does, and asks the network's open ports again when it lacks one.
