@@ -173,11 +173,13 @@ fn a_tenants_own_server_gets_the_renewals_that_are_for_it() {
         boot(&cloud, &tenant, &subnet, 10, &[("T1", "3")]),
         boot(&cloud, &tenant, &subnet, 1, &[]),
     );
-    // No broadcast reaches a guest, so the first lease is the host's. It names the same address.
+    // While the subnet has DHCP on, the lease is the host's. It names the same address.
     let dhclient = Daemon::client(&client, "dhclient");
     let hosts_resolver = "169.254.169.253";
     assert_eq!(dhclient.lease(0)["dns"], hosts_resolver);
     server.run("ip address add 192.168.7.1/24 dev eth0");
+    let open = json!({"port": {"port_security_enabled": false, "security_groups": []}});
+    cloud.call(Request::put(format!("/v2.0/ports/{}", id(&server.port)), &open));
     let _dnsmasq = Daemon::start(
         &server,
         "dnsmasq -d -C /dev/null -p 0 -K -l {}/leases -F 192.168.7.10,192.168.7.10 -O 6,192.168.7.53",
