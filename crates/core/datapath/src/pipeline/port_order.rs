@@ -95,6 +95,11 @@ impl PortOrder {
         Self { cursors: std::array::from_fn(cursor), hasher, draws: 0, openings }
     }
 
+    /// A number that differs from one agent's process to the next.
+    pub fn random_start(&self) -> u32 {
+        self.hasher.hash_one(CURSORS) as u32
+    }
+
     /// The positions to try for a new connection, out of `total`.
     pub fn candidates(
         &self,

@@ -3,10 +3,11 @@
 //! Thousands of hosts get the same batch in the same moment, so such work stalls them all together. A feature
 //! adds a function to [`CASES`], and to [`grow`] whatever a large tenant has many of.
 
-use meshgate_model::{Direction, Id, Object, ObjectRef, Rule};
+use meshgate_model::{Direction, Id, Member, Object, ObjectRef, Rule};
 use meshgate_testkit::{assert_work_is_flat, measure};
 
 use crate::{
+    balancers::add_balancer,
     broadcast::{group_frame, receivers_of},
     forwarding::arp,
     world::*,
@@ -14,7 +15,7 @@ use crate::{
 
 /// They run in this order in one world. Each gets three VMs that have talked, on hosts 0, 1 and 2.
 const CASES: &[fn(&mut World, [ObjectRef; 3])] =
-    &[packets, rules, routes, placement, segments, crate::names::costs];
+    &[packets, rules, routes, placement, segments, crate::names::costs, balancers];
 
 #[test]
 fn no_packet_and_no_small_batch_costs_more_in_a_larger_tenant() {
@@ -86,6 +87,42 @@ fn routes(world: &mut World, [client, _, middlebox]: [ObjectRef; 3]) {
         })
     });
     call(world, "the first connection after a new network", client, "10.0.1.5:80");
+}
+
+/// All VMs on the hosts that do not run are members. Those on the others outweigh them.
+fn balancers(world: &mut World, [client, server, _]: [ObjectRef; 3]) {
+    let (_, _, pool) = world.edit(|cloud| add_balancer(cloud, "198.19.0.2", false));
+    let member = |cloud: &mut Cloud, vm, (protocol_port, weight, block)| {
+        let (address, port) = (cloud.address(vm).into(), Some(vm.id));
+        cloud.add(
+            0,
+            Object::Member(Member {
+                pool,
+                address,
+                protocol_port,
+                port,
+                weight,
+                block,
+                ..Member::default()
+            }),
+        )
+    };
+    world.edit(|cloud| {
+        let is_far = |it: &Object| matches!(it, Object::Port(port) if port.groups.len() == 2);
+        let far = Vec::from_iter(
+            cloud.objects(client.tenant).iter().filter(|it| is_far(it.1)).map(|it| *it.0),
+        );
+        (64..)
+            .zip(far)
+            .for_each(|(nth, id)| _ = member(cloud, ObjectRef { id, ..client }, (80, 1, nth / 64)));
+        (1..64).for_each(|port| _ = member(cloud, server, (port, 256, 0)));
+    });
+    let open = call(world, "a balanced connection", client, "10.0.0.100:80");
+    call(world, "a balanced connection from the outside", Party::Outside, "198.19.0.2:80");
+    let id = measure("a new member", || world.edit(|cloud| member(cloud, server, (80, 1, 0))));
+    measure("a deleted member", || world.edit(|cloud| cloud.delete(id)));
+    measure("a boot beside a pool", || world.vm(3, "10.0.2.6"));
+    assert!(measure("a standing balanced connection", || world.works(&open)));
 }
 
 fn placement(world: &mut World, [client, ..]: [ObjectRef; 3]) {

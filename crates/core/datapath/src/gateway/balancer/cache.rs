@@ -36,6 +36,8 @@ pub struct Search {
     pub likely: Option<Id>,
     /// After those, all are asked in order of id, and this one was the last.
     pub swept: Id,
+    /// A later packet has taken the search up. It goes round once more, since earlier answers may have been lost.
+    pub is_resumed: bool,
     /// The numbers of the client's segment.
     pub sequence: Option<u32>,
     pub acknowledgement: Option<u32>,

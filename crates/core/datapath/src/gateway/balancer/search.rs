@@ -42,13 +42,14 @@ impl Gateway {
         let sequence = tcp.map(|it| it.sequence);
         let acknowledgement =
             tcp.filter(|it| it.flags.has(TcpFlags::ACK)).map(|it| it.acknowledgement);
-        let mut search = Search { likely: picked, swept: Id(0), sequence, acknowledgement };
+        let mut search =
+            Search { likely: picked, swept: Id(0), is_resumed: false, sequence, acknowledgement };
         // A search that has found nobody begins again, since an answer may have been lost.
         let goes_on = match self.connections.get(tenant, tuple) {
             Some(Entry::Sought(Search { likely, swept, .. }))
                 if pool.members_after(swept).next().is_some() =>
             {
-                (search.likely, search.swept) = (likely, swept);
+                search = Search { likely, swept, is_resumed: swept > Id(0), ..search };
                 true
             }
             _ => picked.is_none(),
@@ -89,6 +90,7 @@ impl Gateway {
                 let search = Search {
                     likely: None,
                     swept: Id(u64::MAX),
+                    is_resumed: false,
                     sequence: None,
                     acknowledgement: None,
                 };
@@ -109,7 +111,11 @@ impl Gateway {
         for _ in 0..MAX_SKIPPED {
             let wanted = if search.likely.is_some() { 1 } else { WIDENING };
             let Ok(service) = self.config.service(tenant, tuple) else { break };
-            let Some(next) = service.pool.members_after(search.swept).next() else { break };
+            let after = |id| service.pool.members_after(id).next();
+            if after(search.swept).is_none() && std::mem::take(&mut search.is_resumed) {
+                search.swept = Id(0);
+            }
+            let Some(next) = after(search.swept) else { break };
             if asked >= wanted || !self.connections.may_ask(tenant, now) {
                 break;
             }

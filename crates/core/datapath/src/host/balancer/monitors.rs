@@ -18,11 +18,15 @@ use crate::{
     balancer::Health,
     host::{executor::Executor, queue::Wait},
     migration::Message,
+    ports::{LocalPort, Phase},
     time::{Millis, Time},
 };
 
 /// A lease lasts this much longer than its verdict is sure to, so that a chooser can use even the shortest.
 const LEASE_SLACK: Millis = Millis(100);
+
+/// The lease for a member that has no monitor here.
+const UNMONITORED_LEASE: Millis = Millis(1_000);
 
 /// The most checks a second for one tenant on one host. Beyond that they run later.
 const CHECKS_PER_S: usize = 2_000;
@@ -256,21 +260,43 @@ impl Executor {
             .then_some(RangeRequest { health: Some(report), ..request })
     }
 
+    fn active_port_of(&self, member: ObjectRef) -> Option<ObjectRef> {
+        let id = self
+            .config
+            .tenant(member.tenant)?
+            .balancers
+            .as_ref()?
+            .member(member.id)
+            .filter(|it| it.up)?
+            .port?;
+        self.ports
+            .find(ObjectRef { id, ..member })
+            .filter(|it| it.phase() == Phase::Active)
+            .map(LocalPort::id)
+    }
+
     pub(super) fn answer_health(&mut self, asker: HostRef, member: ObjectRef, sink: &mut dyn Sink) {
         self.update_monitor(member);
-        let Some(check) = self.monitors.checks.get_mut(&member) else { return };
-        match check.lease(member.id, self.now) {
+        let (lease, port) = match self.monitors.checks.get(&member) {
+            Some(check) => (check.lease(member.id, self.now), check.target.port),
+            // One of the two agents has yet to hear that a monitor has come or gone.
+            None => {
+                let Some(port) = self.active_port_of(member) else { return };
+                (
+                    Some(Health { member: member.id, is_healthy: true, lasts: UNMONITORED_LEASE }),
+                    port,
+                )
+            }
+        };
+        match lease {
             Some(health) if Some(asker.id) == self.config.id() => {
                 self.balancer_event(Event::Heard(member.tenant, health), sink)
             }
-            Some(health) => self.output.state_message(
-                &self.config,
-                asker,
-                check.target.port,
-                &Message::Health(health),
-                sink,
-            ),
+            Some(health) => {
+                self.output.state_message(&self.config, asker, port, &Message::Health(health), sink)
+            }
             None => {
+                let Some(check) = self.monitors.checks.get_mut(&member) else { return };
                 if check.waiting.len() < MAX_WAITING && !check.waiting.contains(&asker) {
                     check.waiting.push(asker);
                 }

@@ -316,9 +316,11 @@ fn translate(
     if key.protocol != protocol::TCP && view.now < view.knows_balanced_from {
         return Err(DropReason::Unconfirmed);
     }
-    // Ports are taken in turn, so that each stays unused as long as it can.
+    // Ports are taken in turn, so that each stays unused as long as it can. Each agent starts somewhere else, since
+    // the guest remembers the ports that the last one used.
     let count = SOURCE_PORTS.len() as u32;
-    let turn = view.flows.balanced_so_far(view.port_index) % count;
+    let start = view.port_order.random_start();
+    let turn = start.wrapping_add(view.flows.balanced_so_far(view.port_index)) % count;
     let ports =
         (0..PORT_TRIES).map(|n| SOURCE_PORTS.start + ((turn + n * PORT_STRIDE) % count) as u16);
     let mut keys =

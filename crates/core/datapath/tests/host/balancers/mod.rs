@@ -23,39 +23,42 @@ struct Site {
     members: Vec<(Id, ObjectRef)>,
 }
 
+/// At 10.0.0.100. Gives it, its listeners and its pool.
+pub fn add_balancer(cloud: &mut Cloud, public: &str, keeps_source: bool) -> (Id, [Id; 2], Id) {
+    let port = cloud.boot(0, 0, "10.0.0.100");
+    cloud.runs_on.remove(&port);
+    cloud.rebound.remove(&port);
+    (cloud.port(port).binding, cloud.detail(port).ranges) = (None, Vec::new());
+    cloud.float(port, public);
+    let floating = cloud.detail(port).floating[0];
+    let balancer = Balancer {
+        port: port.id,
+        address: floating.private,
+        up: true,
+        keeps_source,
+        floating: Some(floating),
+        ..Default::default()
+    };
+    let balancer = cloud.add(0, Object::Balancer(balancer));
+    let pool = cloud.add(0, Object::Pool(Pool { balancer, up: true, ..Default::default() }));
+    let listener = |protocol| Listener {
+        balancer,
+        protocol,
+        protocol_port: 80,
+        pool: Some(pool),
+        up: true,
+        ..Default::default()
+    };
+    (balancer, [6, 17].map(|it| cloud.add(0, Object::Listener(listener(it)))), pool)
+}
+
 impl Site {
     /// The members take turns on the other hosts.
     fn new(keeps_source: bool, members: usize) -> Self {
         let mut world = World::new();
         let client = world.vm(HOSTS - 1, "10.0.2.5");
-        let (balancer, listeners, pool) = world.edit(|cloud| {
-            let port = cloud.boot(0, 0, "10.0.0.100");
-            cloud.runs_on.remove(&port);
-            cloud.rebound.remove(&port);
-            (cloud.port(port).binding, cloud.detail(port).ranges) = (None, Vec::new());
-            cloud.float(port, "198.19.0.1");
-            let floating = cloud.detail(port).floating[0];
-            let balancer = Balancer {
-                port: port.id,
-                address: floating.private,
-                up: true,
-                keeps_source,
-                floating: Some(floating),
-                ..Default::default()
-            };
-            let balancer = cloud.add(0, Object::Balancer(balancer));
-            let pool =
-                cloud.add(0, Object::Pool(Pool { balancer, up: true, ..Default::default() }));
-            let listener = |protocol| Listener {
-                balancer,
-                protocol,
-                protocol_port: 80,
-                pool: Some(pool),
-                up: true,
-                ..Default::default()
-            };
-            (balancer, [6, 17].map(|it| cloud.add(0, Object::Listener(listener(it)))), pool)
-        });
+        let (balancer, listeners, pool) =
+            world.edit(|cloud| add_balancer(cloud, "198.19.0.1", keeps_source));
         let mut site = Self { world, balancer, listeners, pool, client, members: Vec::new() };
         (0..members).for_each(|_| site.add_member());
         site
@@ -168,6 +171,22 @@ fn a_gateway_finds_anothers_connections_after_the_pool_has_grown() {
 }
 
 #[test]
+fn a_search_that_silent_hosts_have_stalled_ends_at_the_next_packet() {
+    for (dead, lost) in [0, 1].into_iter().flat_map(|it| (1..6).map(move |lost| (it, lost))) {
+        let mut site = Site::new(false, 1);
+        let open = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+        (0..8).for_each(|_| site.add_member());
+        site.edit_member(0, |it| it.weight = 0);
+        site.world.gateways[dead].is_dead = true;
+        (0..3).for_each(|host| site.world.hosts[host].kill());
+        assert!((0..lost).all(|_| !site.world.client_speaks(&open)));
+        (0..3).for_each(|host| site.world.restart(host, Disk::Kept));
+        site.world.wait(2_000);
+        assert!(site.world.client_speaks(&open), "after {lost} lost packets");
+    }
+}
+
+#[test]
 fn a_segment_goes_past_a_member_that_has_an_earlier_connection_with_its_tuple() {
     let mut site = Site::new(false, 2);
     site.edit_member(1, |it| it.weight = 0);
@@ -194,10 +213,12 @@ fn a_member_that_has_lost_its_flows_sends_no_client_anothers_data() {
 
     let syn = site.world.packet(site.client, VIP, Kind::tcp("S", 1 << 30, 0));
     let (_, seen) = site.world.send(site.client, &syn).unwrap();
-    assert_eq!(seen.from, stream.response.to, "the new connection has the old one's port");
-    let challenge = Packet { data: Vec::new(), ..stream.response.clone() };
+    assert_ne!(seen.from, stream.response.to);
+    // As if the old connection had had the new one's port.
+    let old = Packet { to: seen.from, ..stream.response.clone() };
+    let challenge = Packet { data: Vec::new(), ..old.clone() };
     assert_eq!(site.world.send(stream.server, &challenge).unwrap().0, site.client.into());
-    assert_eq!(site.world.send(stream.server, &stream.response), None);
+    assert_eq!(site.world.send(stream.server, &old), None);
 
     assert!(site.world.connect(site.client, VIP, UDP).is_none());
     site.world.wait(194_000);

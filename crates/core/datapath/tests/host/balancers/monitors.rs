@@ -130,3 +130,15 @@ fn a_member_is_checked_afresh_after_a_restart_and_on_its_new_host() {
     it.wait(2_200);
     assert_eq!(it.syns(1, 20), [0]);
 }
+
+#[test]
+fn a_chooser_that_has_missed_a_monitors_deletion_goes_on() {
+    let mut it = Monitored::new(1, []);
+    let world = &mut it.site.world;
+    world.cut(HOSTS - 1, true);
+    world.gateways.iter_mut().for_each(|it| it.is_cut = true);
+    world
+        .edit(|cloud| cloud.objects(TenantId(1)).retain(|_, it| !matches!(it, Object::Monitor(_))));
+    it.wait(3_000);
+    assert_eq!(it.syns(1, 0), [2]);
+}
