@@ -14,11 +14,18 @@ OVERRIDE = """provider_installation {
 }"""
 
 
-def test_terraform(cluster, demo, tmp_path):
+@pytest.mark.parametrize(
+    ("file", "count", "edits"),
+    [
+        ("main.tf", 15, "1 added, 8 changed, 1 destroyed"),
+        ("balancer.tf", 9, "0 added, 6 changed, 0 destroyed"),
+    ],
+)
+def test_terraform(cluster, demo, tmp_path, file, count, edits):
     terraform = shutil.which("terraform") or shutil.which("tofu")
     if not terraform or not (BIN / "terraform-provider-openstack").exists():
         pytest.skip("needs terraform or tofu on the PATH, and `make terraform`")
-    shutil.copy(pathlib.Path(__file__).parent / "terraform/main.tf", tmp_path)
+    shutil.copy(pathlib.Path(__file__).parent / "terraform" / file, tmp_path)
     (tmp_path / "terraformrc").write_text(OVERRIDE % BIN)
     environment = cluster.environment(
         OS_CLOUD="meshgate",
@@ -34,8 +41,8 @@ def test_terraform(cluster, demo, tmp_path):
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
 
-    assert "15 added" in run("apply", "-auto-approve")
+    assert f"{count} added" in run("apply", "-auto-approve")
     run("plan", "-detailed-exitcode")
-    assert "1 added, 8 changed, 1 destroyed" in run("apply", "-auto-approve", "-var=edition=2")
+    assert edits in run("apply", "-auto-approve", "-var=edition=2")
     run("plan", "-detailed-exitcode", "-var=edition=2")
-    assert "15 destroyed" in run("destroy", "-auto-approve", "-var=edition=2")
+    assert f"{count} destroyed" in run("destroy", "-auto-approve", "-var=edition=2")

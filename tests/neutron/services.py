@@ -131,10 +131,10 @@ class Keystone:
         token = self.log_in(name, {"project": {"id": project}})
         return {"name": name, "id": user, "project": project, "token": token}
 
-    def register(self, region: str, url: str) -> None:
-        """Makes `url` the network service of `region`."""
-        found = self.call("GET", "services?type=network")["services"]
-        service = found[0]["id"] if found else self.create("service", type="network")
+    def register(self, region: str, url: str, kind: str = "network") -> None:
+        """Makes `url` that kind of service of `region`."""
+        found = self.call("GET", f"services?type={kind}")["services"]
+        service = found[0]["id"] if found else self.create("service", type=kind)
         for old in self.call("GET", f"endpoints?service_id={service}&region_id={region}")["endpoints"]:
             self.call("DELETE", f"endpoints/{old['id']}")
         self.create("endpoint", service_id=service, interface="public", url=url, region=region)

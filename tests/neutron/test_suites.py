@@ -24,7 +24,7 @@ CAUSES = {
 }
 
 
-def run(keystone, meshgate, folder):
+def run(keystone, meshgate, folder, suites=SUITES, options=""):
     def get(path):
         return services.http.get(f"{meshgate}/v2.0/{path}", headers={"X-Auth-Token": keystone.admin}).json()
 
@@ -35,8 +35,9 @@ def run(keystone, meshgate, folder):
         PUBLIC=get("networks?name=public")["networks"][0]["id"],
         EXTENSIONS=",".join(extension["alias"] for extension in get("extensions")["extensions"]),
     )
+    config.write_text(config.read_text() + options)
     command = [services.TOOLS / "tempest", "run", "--subunit", "--serial", "--config-file", config]
-    command += ["--regex", os.environ.get("TEMPEST_REGEX", SUITES)]
+    command += ["--regex", os.environ.get("TEMPEST_REGEX", suites)]
     environment = os.environ | {"HOME": str(folder), "PYTHON": sys.executable}
     results = []
     with (folder / "results").open("w+b") as stream:
@@ -58,13 +59,17 @@ def outcomes(results):
 
 
 def test_every_failure_has_a_known_cause(keystone, meshgate, tmp_path):
+    judge(run(keystone, meshgate, tmp_path), CAUSES)
+
+
+def judge(results, causes):
     counts, unexplained = collections.Counter(), set()
-    for result in outcomes(run(keystone, meshgate, tmp_path)):
+    for result in outcomes(results):
         outcome = result["status"]
         if outcome == "fail":
             tracebacks = [detail.as_text() for name, detail in result["details"].items() if "traceback" in name]
             text = "\n".join([result["id"], *tracebacks])
-            cause = next((name for name, pattern in CAUSES.items() if re.search(pattern, text)), None)
+            cause = next((name for name, pattern in causes.items() if re.search(pattern, text)), None)
             outcome = f"fail: {cause}"
             unexplained |= set() if cause else {text}
         counts[outcome] += 1

@@ -11,6 +11,9 @@ use crate::{
 /// As in Neutron.
 pub const MAX_TAGS: usize = 50;
 
+/// Octavia has no limit.
+pub const MAX_BALANCER_TAGS: usize = 256;
+
 pub fn read(tags: &[String], tag: Option<&String>) -> Result<Response> {
     match tag {
         Some(tag) if tags.contains(tag) => Ok(Response::empty(204)),
@@ -20,7 +23,7 @@ pub fn read(tags: &[String], tag: Option<&String>) -> Result<Response> {
 }
 
 pub fn write(request: &Request, tags: &mut Vec<String>, tag: Option<&String>) -> Result<Response> {
-    let listed = || read_list(request.body().only(&["tags"])?.require("tags")?);
+    let listed = || read_list(request.body().only(&["tags"])?.require("tags")?, MAX_TAGS);
     match (tag, request.method) {
         (None, Method::Put) => *tags = listed()?,
         (None, Method::Post) => add(tags, listed()?)?,
@@ -37,8 +40,8 @@ pub fn write(request: &Request, tags: &mut Vec<String>, tag: Option<&String>) ->
     if request.method == Method::Delete { Ok(Response::empty(204)) } else { read(tags, tag) }
 }
 
-pub fn read_list(field: Field<'_>) -> Result<Vec<String>> {
-    let mut tags = field.set(MAX_TAGS, |tag| tag.str().map(str::to_owned))?;
+pub fn read_list(field: Field<'_>, most: usize) -> Result<Vec<String>> {
+    let mut tags = field.set(most, |tag| tag.str().map(str::to_owned))?;
     tags.sort_unstable();
     Ok(tags)
 }

@@ -147,7 +147,7 @@ impl Request {
             }));
         }
         let mut common = Common::new(edit.cloud.now());
-        assign_common(&mut common, fields)?;
+        assign_common(of, &mut common, fields)?;
         let id = if of.kind == Kind::Port { edit.take_port_id() } else { edit.take_id() };
         (of.create)(edit, id, common, call)?;
         Ok(id)
@@ -172,7 +172,7 @@ impl Request {
         let (update, fields) = (of.update.ok_or_else(Error::no_such_method)?, call.fields);
         check_names(of, fields, &[], |name| format!("Cannot update read-only attribute {name}"))?;
         update(edit, id, call)?;
-        edit_common(edit, id, |common| assign_common(common, fields))
+        edit_common(edit, id, |common| assign_common(of, common, fields))
     }
 
     fn act(
@@ -247,9 +247,10 @@ fn check_names(
     }
 }
 
-fn assign_common(common: &mut Common, fields: Fields<'_>) -> Result<()> {
+fn assign_common(of: &Collection, common: &mut Common, fields: Fields<'_>) -> Result<()> {
     fields.assign("name", &mut common.name, Field::text)?;
-    fields.assign("tags", &mut common.tags, tags::read_list)?;
+    let most = if of.is_octavias() { tags::MAX_BALANCER_TAGS } else { tags::MAX_TAGS };
+    fields.assign("tags", &mut common.tags, |it| tags::read_list(it, most))?;
     fields.assign("description", &mut common.description, Field::text)
 }
 

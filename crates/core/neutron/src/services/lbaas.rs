@@ -63,6 +63,11 @@ pub static LBAAS: Service = Service {
         empty!("lbaas/flavorprofiles", "flavorprofiles"),
         empty!("lbaas/availabilityzones", "availability_zones"),
         empty!("lbaas/availabilityzoneprofiles", "availability_zone_profiles"),
+        empty!("lbaas/providers/*/flavor_capabilities", "flavor_capabilities"),
+        empty!(
+            "lbaas/providers/*/availability_zone_capabilities",
+            "availability_zone_capabilities"
+        ),
         empty!("octavia/amphorae", "amphorae"),
         refused("lbaas/l7policies"),
         refused("lbaas/flavors"),

@@ -1,0 +1,40 @@
+"""The API tests of octavia-tempest-plugin, with its default provider."""
+
+from test_suites import judge, run
+
+# The plugin wants Nova and Glance unless it makes its networks up, but its API tests call neither.
+OPTIONS = """
+[service_available]
+nova = true
+glance = true
+
+[load_balancer]
+region = meshgate
+member_role = member
+admin_role = admin
+RBAC_test_type = none
+log_user_roles = false
+enabled_provider_drivers = amphora:Members see the load balancer's address.,
+  octavia:Another name for amphora.,ovn:Members see the client's address.
+test_with_ipv6 = false
+build_interval = 1
+check_interval = 1
+build_timeout = 5
+check_timeout = 5
+lb_build_interval = 1
+lb_build_timeout = 5
+"""
+
+CAUSES = {
+    "it sets a connection_limit": r"does not support \\?'connection_limit",
+    "LEAST_CONNECTIONS": r"does not support the lb_algorithm",
+    "another feature that gets 501": r"This provider does not support",
+    "it wants an appliance": r"AmphoraAPITest|CapabilitiesAPITest",
+}
+
+
+def test_every_failure_has_a_known_cause(keystone, meshgate, tmp_path):
+    keystone.register("meshgate", f"{meshgate}/load-balancer", "load-balancer")
+    for role in ("load-balancer_observer", "load-balancer_global_observer"):
+        keystone.role(role)
+    judge(run(keystone, meshgate, tmp_path, r"^octavia_tempest_plugin\.tests\.api\.", OPTIONS), CAUSES)
