@@ -60,3 +60,17 @@ A lease lasts until the first instant at which the monitor could change its verd
 
 TCP and UDP checks are single packets, made in the datapath: they work on emulated hosts, and while the proxy is down. HTTP needs a TCP stack, so the proxy makes those requests.
 The first version failed every HTTP check of a member on another subnet. Its replies go to its router's MAC, and the proxy knows a conversation by its MACs too.
+
+## What the simulator found
+
+Its kind `balancers` changes pools through every fault, and sends each packet from the outside to any gateway. Before the last three fixes, 16 of 600 seeds lost a connection.
+
+| case | fix |
+|---|---|
+| A chooser that had missed a monitor's deletion kept asking for leases, and the member's host no longer answered. | That host calls a member without a monitor healthy. |
+| A search lost its member's "yes". Much later, the next packet took it up beyond that member, and found nobody. | A search that is taken up again goes round once more. |
+| Every host gave out the VIP's ports from 1024 up. While a moved member's flows were still on the way, its first new connection took an old one's port. | Each agent starts at a random port. A clash is now as likely as the share of ports in use, and still cuts the old connection. |
+| A client moved between two copies of its SYN, which went to two members. The first host's flow came late, and won because its config was newer. | A flow that its peer has answered wins over a bare SYN. |
+
+Three of its first checks were wrong. Its guests accepted a SYN on a tuple that they had open, it called members that had just booted and had yet to pass a check,
+and it expected a search to pass a silent host with one packet.

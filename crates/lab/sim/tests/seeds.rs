@@ -110,6 +110,8 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
         "audit: broadcasts",
         "audit: virtual IPs",
         "virtual IP: a silent master is left",
+        "audit: new balanced connections",
+        "balancer: packet delivered",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }

@@ -14,6 +14,7 @@
 //! | no tunnel packet has the key and the nonce of another | `nonces` |
 
 pub mod audit;
+pub mod balancers;
 pub mod connections;
 pub mod deadline;
 pub mod isolation;

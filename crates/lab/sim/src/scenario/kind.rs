@@ -33,6 +33,8 @@ pub enum Kind {
     Mixed,
     /// Ordinary, and guests also broadcast, and pass virtual IPs to each other
     Segments,
+    /// Ordinary, and each tenant has a load balancer whose pools keep changing
+    Balancers,
 }
 
 impl Kind {
@@ -55,6 +57,7 @@ impl Kind {
             Self::Adrift => 8,
             Self::Mixed => 10,
             Self::Segments => 12,
+            Self::Balancers => 14,
         };
         halves * FIRST_FOCUSED_SEED / 2
     }
@@ -64,7 +67,7 @@ impl Kind {
     /// rest allows for chance in a small sweep.
     pub fn most_lost(self, seeds: u64) -> u64 {
         let per_100_000 = match self {
-            Self::Ordinary => 30,
+            Self::Ordinary | Self::Balancers => 30,
             Self::Mixed => 150,
             Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
             Self::Restless | Self::RestlessEmulated | Self::Segments => 400,
@@ -78,7 +81,7 @@ impl Kind {
     }
 
     pub(crate) fn is_focused(self) -> bool {
-        !matches!(self, Self::Ordinary | Self::Mixed | Self::Segments)
+        !matches!(self, Self::Ordinary | Self::Mixed | Self::Segments | Self::Balancers)
     }
 
     pub(crate) fn is_lagging(self) -> bool {

@@ -97,6 +97,9 @@ pub fn bootstrap(
     let names = (0..scenario.tenants).map(|index| format!("tenant-{index}"));
     let projects = names.map(|name| bootstrapper.project(name, &public));
     let mut projects = projects.collect::<Result<Vec<_>, _>>()?;
+    if scenario.fleet.kind == crate::Kind::Balancers {
+        bootstrapper.balancers(&projects, &public)?;
+    }
     for project in projects.iter().filter(|_| scenario.fleet.has_two_routers) {
         bootstrapper.second_router(project)?;
     }
@@ -174,6 +177,22 @@ impl Bootstrapper<'_> {
             let port =
                 self.create(name, "port", json!({"network_id": network, "fixed_ips": address}))?;
             self.write(request(name, ("PUT", &path), &json!({"port_id": port}), None)?)?;
+        }
+        Ok(())
+    }
+
+    /// Only their ports, since a balancer needs a relay to have reported its format.
+    fn balancers(&mut self, projects: &[Project], public: &str) -> Result<(), String> {
+        use super::balancer::{VIP, floating_ip};
+        let pool =
+            json!({"start": floating_ip(0).ip(), "end": floating_ip(projects.len() - 1).ip()});
+        self.create("admin", "subnet", json!({"network_id": public, "cidr": "198.18.2.0/24", "ip_version": 4, "allocation_pools": [pool]}))?;
+        for (tenant, project) in projects.iter().enumerate() {
+            let mut port = project.port((0, VIP.ip().octets()[3]), "");
+            port["security_groups"] = json!([]);
+            let port = self.create(&project.name, "port", port)?;
+            let floating = json!({"floating_network_id": public, "floating_ip_address": floating_ip(tenant).ip(), "port_id": port});
+            self.create(&project.name, "floatingip", floating)?;
         }
         Ok(())
     }

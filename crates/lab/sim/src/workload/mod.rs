@@ -1,5 +1,6 @@
 //! The users: API clients, VMs and the outside.
 
+pub mod balancer;
 mod bootstrap;
 mod changes;
 mod guests;

@@ -14,6 +14,7 @@ use crate::{
     checks::{
         Arrival, Verdict,
         audit::Audit,
+        balancers::{self, is_balanced},
         connections::{Connections, Relation, reopens},
         deadline,
         isolation::{self, Isolation},
@@ -40,6 +41,8 @@ pub struct Checks {
     pub segments: Segments,
     pub nonces: Nonces,
     pub audit: Audit,
+    /// When each guest last left a health check unanswered.
+    pub silent_at: std::collections::BTreeMap<ObjectRef, meshgate_sync::timing::Now>,
     /// The worst that an audit has found. The run goes on, since a wrong answer may follow.
     pub loss: Option<Violation>,
     /// The store's, now and once the storm has ended.
@@ -64,6 +67,7 @@ impl Checks {
             segments: Segments::default(),
             nonces: Nonces::default(),
             audit: Audit::default(),
+            silent_at: Default::default(),
             loss: None,
             revision: Revision::ZERO,
             settled: Revision::ZERO,
@@ -165,7 +169,9 @@ impl World {
         else {
             return Ok(());
         };
-        if packet.is_some_and(|it| isolation::is_routers_answer(it, sent)) {
+        if packet.is_some_and(|it| isolation::is_routers_answer(it, sent))
+            || is_balanced(&self.guests.connections[sent.connection])
+        {
             return Ok(());
         }
         let vm = ObjectRef { tenant: header.tenant, id: header.destination.port };
@@ -184,6 +190,9 @@ impl World {
             return verdict;
         }
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
+        if party.and_then(|vm| self.answer_check(agent, vm, bytes)).is_some() {
+            return Ok(());
+        }
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
             self.coverage.count("guest booted afresh");
@@ -193,7 +202,8 @@ impl World {
         let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;
         let (checks, now) = (&mut self.checks, self.io.now);
         checks.trips.arrived(packet)?;
-        if reopens(packet, sent, &self.guests.connections[sent.connection], &self.history) {
+        let connection = &self.guests.connections[sent.connection];
+        if !is_balanced(connection) && reopens(packet, sent, connection, &self.history) {
             self.guests.reopen(packet.mark);
         }
         let sent = self.guests.sent[packet.mark];
@@ -217,12 +227,16 @@ impl World {
         let (version, all) = (version.unwrap_or(Version::ZERO), &self.guests.connections);
         let is_unread = party.is_some_and(|vm| self.guests.has_left(vm, agent, device));
         let arrival = Arrival { party, packet, version, sent, connection, is_unread };
-        checks.isolation.arrived(&arrival)?;
-        checks.rests.arrived(party, (packet.mark, sent, connection))?;
-        let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
+        let is_expected = if is_balanced(connection) {
+            balancers::judge(&arrival, (all, &self.history), &mut self.coverage)?
+        } else {
+            checks.isolation.arrived(&arrival)?;
+            checks.rests.arrived(party, (packet.mark, sent, connection))?;
+            checks.connections.arrived(&arrival, all, &self.history, now)? == Relation::Expected
+        };
         self.coverage.count("packet delivered");
         let is_there = party.is_none_or(|vm| self.guests.host_of(vm) == Some(agent));
-        if relation == Relation::Expected && is_there {
+        if is_expected && is_there {
             self.guests.receive((party, packet), version, &self.history, &mut self.io);
         }
         Ok(())

@@ -1,0 +1,62 @@
+//! Each tenant's load balancer, in a run of [`Kind::Balancers`](crate::Kind::Balancers).
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use meshgate_model::{Object, ObjectRef, TenantId};
+use rand::{Rng, rngs::SmallRng};
+use serde_json::{Value, json};
+
+use super::{History, OPEN_PORT};
+use crate::scenario::RandomExt;
+
+/// No other call goes to this port.
+pub const VIP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 200), 8_000);
+
+pub fn floating_ip(tenant: usize) -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::new(198, 18, 2, 10 + tenant as u8), VIP.port())
+}
+
+pub fn tenant_id(tenant: usize) -> TenantId {
+    TenantId::of_project(&format!("tenant-{tenant}"))
+}
+
+/// With no members yet. Half of the pools for TCP have a monitor.
+fn tree(port: &str, random: &mut SmallRng) -> Value {
+    let monitor = random.random::<bool>().then(|| json!({"type": "TCP", "delay": 1, "timeout": 1, "max_retries": 1, "max_retries_down": 1}));
+    let listener = |(protocol, monitor): (&str, Option<Value>)| {
+        let pool =
+            json!({"protocol": protocol, "lb_algorithm": "ROUND_ROBIN", "healthmonitor": monitor});
+        json!({"protocol": protocol, "protocol_port": VIP.port(), "default_pool": pool})
+    };
+    let listeners = [("TCP", monitor), ("UDP", None)].map(listener);
+    json!({"loadbalancer": {"vip_port_id": port, "provider": random.among(["amphora", "ovn"]), "listeners": listeners}})
+}
+
+/// The request that makes a tenant's balancer, or else gives a pool most of its VMs, with new weights.
+pub fn edit(
+    tenant: TenantId,
+    history: &History,
+    random: &mut SmallRng,
+) -> Option<(&'static str, String, Value)> {
+    let state = history.latest(tenant)?;
+    if !state.objects.values().any(|it| matches!(**it, Object::Balancer(_))) {
+        let (id, _) =
+            state.ports().find(|it| it.1.fixed_ips.iter().any(|ip| ip.address == *VIP.ip()))?;
+        return Some((
+            "POST",
+            "lbaas/loadbalancers".into(),
+            tree(&ObjectRef { tenant, id }.uuid().to_string(), random),
+        ));
+    }
+    let (&id, _) =
+        random.pick(state.objects.iter().filter(|it| matches!(**it.1, Object::Pool(_))))?;
+    let members = state.ports().filter(|it| it.1.binding.is_some()).filter_map(|(_, port)| {
+        let member = json!({"address": port.fixed_ips.first()?.address, "protocol_port": OPEN_PORT, "weight": random.random_range(0..4)});
+        random.random_ratio(19, 20).then_some(member)
+    });
+    Some((
+        "PUT",
+        format!("lbaas/pools/{}/members", ObjectRef { tenant, id }.uuid()),
+        json!({"members": Value::from_iter(members)}),
+    ))
+}
