@@ -1,5 +1,7 @@
 //! Load balancers, from Octavia's API to the guests' sockets.
 
+mod figures;
+
 use std::{
     collections::BTreeSet,
     io::{self, BufRead, BufReader, Read, Write},
@@ -84,8 +86,18 @@ impl Balancer {
             json!({"protocol": protocol, "protocol_port": LISTENER_PORT, "default_pool": pool})
         };
         let listeners = Value::from_iter(["TCP", "UDP"].into_iter().zip(monitors).map(listener));
-        let subnet = &members[0].guest.port["fixed_ips"][0]["subnet_id"];
-        let tree = json!({"loadbalancer": {"provider": provider, "vip_subnet_id": subnet, "listeners": listeners}});
+        Self::post(
+            cloud,
+            tenant,
+            &members[0].guest,
+            json!({"provider": provider, "listeners": listeners}),
+        )
+    }
+
+    /// On that guest's subnet, and with a floating IP.
+    fn post(cloud: &Cloud, tenant: &Tenant, beside: &Guest, mut tree: Value) -> Self {
+        tree["vip_subnet_id"] = beside.port["fixed_ips"][0]["subnet_id"].clone();
+        let tree = json!({"loadbalancer": tree});
         let shown = cloud.call(Request::post("/load-balancer/v2/lbaas/loadbalancers", &tree))["loadbalancer"].take();
         let public =
             tenant.floating_ip(cloud, &Guest::new(json!({"id": shown["vip_port_id"]}))).into();
