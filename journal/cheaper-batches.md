@@ -33,8 +33,8 @@ Nothing here is large, and most of it is the first touch of cold memory. So thes
 | Ids are filed 128 at a time, buffers are reused, and a batch prefetches. | The ids' cost fell to a fifth. The whole did not move (3,204), but that build also had the gateways and new features. | yes |
 | Unasked placement of a large tenant waits 600 ms more, and a proof of freshness wakes nobody. | Relays in churn: 0.92 and 0.96 cores, against 1.09 to 1.21. In `corvale` config is now 6% of the agents' CPU. | yes |
 | At most 1 KiB of placement waits. | Not measured. During a storm of boots, applying was 43% of taking a batch, against 19%, and an edit carries that to all hosts at once. | yes |
-| Hosts confirm a run of edits together, every 150 ms (LAZY). | Relays 0.86 cores, hosts 6.9 against 7.0. **The median boot took 70 ms, not 10.** | no |
-| Edits are merged for a host whose confirmations queue (PACE). | At twice the traffic: hosts 8.1 cores against 7.9, relays the same. **The median rule took 76 ms, not 16.** Not run at 4,000 hosts. | no |
+| Hosts confirm a run of edits together, every 150 ms (22d25d87). | Relays 0.86 cores, hosts 6.9 against 7.0. **The median boot took 70 ms, not 10.** | no |
+| Edits are merged for a host whose confirmations queue (559c41ed). | At twice the traffic: hosts 8.1 cores against 7.9, relays the same. **The median rule took 76 ms, not 16.** Not run at 4,000 hosts. | no |
 
 | all that was kept | hosts, cores | relays, cores | p99 time to effect, ms |
 |---|---|---|---|
