@@ -11,6 +11,9 @@ const LABEL: &str = "counted: ";
 /// How many percent more a step may take in the larger case. A deeper tree or a longer search needs some.
 const ALLOWED_PERCENT: u64 = 25;
 
+/// These are not counted, because they also tidy up whatever the harness has freed.
+const ALLOCATOR: [&str; 5] = ["malloc", "calloc", "realloc", "posix_memalign", "free"];
+
 thread_local! {
     /// How many calls the present [`measure`] has counted.
     static CALLS: Cell<Option<usize>> = const { Cell::new(None) };
@@ -63,6 +66,7 @@ fn counts(test: &str, size: usize) -> Vec<(String, u64)> {
     let file = tempfile::NamedTempFile::new().unwrap();
     let mut command = Command::new("valgrind");
     command.args(["--quiet", "--tool=callgrind", "--dump-before=getppid", "--combine-dumps=yes"]);
+    command.args(ALLOCATOR.map(|it| format!("--toggle-collect={it}"))).arg("--collect-atstart=yes");
     command.arg(format!("--callgrind-out-file={}", file.path().display()));
     command.arg(env::current_exe().unwrap()).args(["--exact", test, "--nocapture"]);
     let output = command.env(SIZE, size.to_string()).output().unwrap();
