@@ -19,7 +19,8 @@ const CASES: &[fn(&mut World, [ObjectRef; 3])] =
 
 #[test]
 fn no_packet_and_no_small_batch_costs_more_in_a_larger_tenant() {
-    assert_work_is_flat([20, 1_000], |size| {
+    // Still smaller tables are read without their index, which takes fewer instructions.
+    assert_work_is_flat([200, 1_000], |size| {
         let mut world = World::new();
         world.edit(|cloud| grow(cloud, size));
         let vms = [(0, "10.0.0.5"), (1, "10.0.0.6"), (2, "10.0.1.5")];
