@@ -53,6 +53,21 @@ its edits, one machine needs cheaper packets or a rule that reaches fewer hosts.
 | A snapshot is read from two followers. | It stalled the leader's writes for 100 ms. Not measured since, and no help while one member of three is down. |
 | A peer that answers nothing has its agents called after 120 ms, not 240. | The slowest change after a relay's freeze took 295 ms, against 423. |
 
+While a fleet is being loaded on one machine, one or two relays of four often still have their agents called away. In two such runs, probes from outside saw
+no relay silent for 100 ms or behind for 160, so those probably said that they were starved.
+
+## 40,000 subscribers
+
+One run of `cargo bench -p meshgate-cli --bench subscribers -- 40000`, with 900,000 VMs and 32 relays, all on those 16 cores:
+
+| | | target |
+|---|---|---|
+| one relay reads the store | 3.0 s | 5 s |
+| all 32 read it at once, and every subscriber shakes hands and is served | 41 s | |
+| an edit reaches the last subscriber: median, slowest of 20 | 113, 144 ms | 50 ms: **missed** |
+
+That edit is at most 45 µs of a core for each subscriber, at both ends of its stream together. The run cannot show what relays and hosts with cores of their own would take.
+
 ## Wrong guesses
 
 - That a boot does not wait for other hosts. It waits for their confirmations of every earlier edit, which [an older entry](pacing.md#not-built) had said.
