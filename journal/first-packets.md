@@ -30,3 +30,43 @@ The model found no history in which a packet is taken twice, but for one that it
 sender knows nothing of the process before. The two witnesses are then the table and the sender's clock. If the table is overwritten in place by an old copy *and* that
 clock stands still over the restart, a recording passes. The earlier rules needed a clock that both stood still and gained. The alternative was to lose the
 first packet of every new session for a second after each restart.
+
+## What it gained
+
+2,000 hosts on 16 cores of a busy machine, `corvale` at 10,000 connections a second for 26 s, one run each.
+
+| | before | with dates |
+|---|---|---|
+| packets on the underlay | 4.10 million | 3.62 million |
+| a connection's set-up, p99 | 23.6 ms | 14.8 ms |
+| CPU for a connection | 797 µs | 771 µs |
+| time to effect, p99 | 38 ms | 50 ms |
+
+The last row followed the writes, whose p99 was 28 and 35 ms. A round trip on one machine takes a fraction of a millisecond, so only separate machines can show that gain.
+
+**A wrong guess:** that confirmations alone could show that a date is under 2 s old. They came every 0.8 s. Another change then made that 2 to 3 s to save CPU, and no test
+noticed, since a handshake is only slower. Now confirmations show that a session is new, batches show its age, and the counter `handshakes` shows how often neither does.
+
+## Where the rest of the CPU goes
+
+| connections a second, on the same 2,000 hosts | hosts' cores | CPU for a connection | time to effect, p99 |
+|---|---|---|---|
+| 10,000 | 5.2 | 771 µs | 50 ms |
+| 25,000 | 7.4 | 396 µs | 46 ms |
+| 50,000 | 9.7 | 258 µs | 85 ms |
+
+The last two rows are of later builds, with faster writes. The agents' profile is flat: 37% is the kernel, mostly `epoll_wait` and `sendto`, and no function of ours has 4%.
+A further connection costs only 90 to 150 µs. So what is expensive is [waking with cold caches](cold-packets.md), which 2,000 agents on one machine do for nearly every packet.
+
+## Restarts that stopped the lab
+
+`corvale-faults` was always invalid, because its generator ran 1.4 s late. Each stall came just as a hundred hosts were started again. The launcher ran them in real time from
+their first instruction, a dozen on each core, so every other host there waited while they read their config. A restarting host now uses spare time on any core for its first second.
+At half scale the run went from invalid to passed, the first tries from 99.54% to 99.95%, and the p99 of set-up from 217 ms to 14. **That gain is the lab's.** Why the generator stalled too, on its own cores, was not traced.
+
+## A gateway's memory
+
+A heap profile with 6,300 ports showed, for each port, 500 bytes of its own record, 140 in the index of claims, 125 of rules, and about 150 else. Reading the file of fences at
+the start made its 6 MiB resident too. Boxing what few ports have, growing the index by eighths, and reading only the fences in use take off about 110 bytes a port and those 6 MiB.
+At 45,000 ports the largest agent then had 43 MiB in `corvale-failover`, where it had had 49 to 56 in the other two workloads.
+50 MiB for 90,000 ports would need packed rows, as hosts have.

@@ -21,6 +21,7 @@ counters! {
     VmReceived = "vm_received": "Frames from VMs",
     VmSent = "vm_sent": "Frames given to VMs",
     TunnelReceived = "tunnel_received": "Datagrams from other agents",
+    Handshakes = "handshakes": "Sessions of other agents that took a round trip to open",
     TunnelSent = "tunnel_sent": "Tenants' packets sent to other agents",
     Redirected = "redirected": "Packets passed on to a VM's new host",
     Replicated = "replicated": "Broadcast and multicast frames from VMs that were copied to other ports",

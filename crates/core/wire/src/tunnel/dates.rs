@@ -9,8 +9,31 @@ use meshgate_model::{Epoch, Revision, SplitMix};
 
 use super::timestamps::MAX_ROUND_TRIP;
 
-/// Enough for the last [`MAX_ROUND_TRIP`].
-const KEPT: usize = 4;
+/// A batch says how old it was when it left its relay, but not how late it has come. So a date must also be
+/// later than a confirmation of this age.
+const CONFIRMATION_LIFE: Duration = Duration::from_secs(5);
+
+/// So many readings that are this far apart cover [`MAX_ROUND_TRIP`].
+const KEPT: usize = 8;
+const READING_GAP: Duration = Duration::from_millis(250);
+
+/// The store was no further than each revision at its time. Newest first.
+#[derive(Default)]
+struct Readings([Option<(Revision, Duration)>; KEPT]);
+
+impl Readings {
+    fn add(&mut self, revision: Revision, at: Duration) {
+        if self.0[0].is_none_or(|last| at >= last.1 + READING_GAP) {
+            self.0.rotate_right(1);
+            self.0[0] = Some((revision, at));
+        }
+    }
+
+    /// Any later revision is younger than `age`.
+    fn oldest_within(&self, age: Duration, now: Duration) -> Option<Revision> {
+        self.0.iter().flatten().rfind(|it| now <= it.1 + age).map(|it| it.0)
+    }
+}
 
 /// What a process knows of the store's progress.
 #[derive(Default)]
@@ -18,8 +41,8 @@ pub(super) struct Dates {
     latest: Revision,
     /// The first that was confirmed.
     pub first: Option<Revision>,
-    /// The store was no further than that revision at that time. Newest first.
-    confirmed: [Option<(Revision, Duration)>; KEPT],
+    confirmed: Readings,
+    reported: Readings,
     /// The numbers of the last requests for a confirmation, and when each was made.
     asked: [Option<(u64, Duration)>; 2],
 }
@@ -29,19 +52,19 @@ impl Dates {
         self.asked = [Some((number, now)), self.asked[0]];
     }
 
-    pub fn hear(&mut self, revision: Revision, echo: u64) {
+    pub fn hear(&mut self, (revision, echo): (Revision, u64), fresh_at: Option<Duration>) {
         self.latest = self.latest.max(revision);
+        fresh_at.into_iter().for_each(|at| self.reported.add(self.latest, at));
         if let Some((_, at)) = self.asked.iter_mut().find_map(|it| it.take_if(|it| it.0 == echo)) {
             self.first.get_or_insert(self.latest);
-            self.confirmed.rotate_right(1);
-            self.confirmed[0] = Some((self.latest, at));
+            self.confirmed.add(self.latest, at);
         }
     }
 
-    /// Any later revision is less than [`MAX_ROUND_TRIP`] old. `None` if the store has confirmed none so lately.
+    /// Any later revision is newer than this process, and less than [`MAX_ROUND_TRIP`] old.
     pub fn recent_after(&self, now: Duration) -> Option<Revision> {
-        let oldest = self.confirmed.iter().flatten().rfind(|it| now <= it.1 + MAX_ROUND_TRIP);
-        oldest.map(|it| it.0)
+        let confirmed = self.confirmed.oldest_within(CONFIRMATION_LIFE, now)?;
+        Some(confirmed.max(self.reported.oldest_within(MAX_ROUND_TRIP, now)?))
     }
 
     pub fn is_recent(&self, date: Revision, now: Duration) -> bool {

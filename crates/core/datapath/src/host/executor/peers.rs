@@ -37,6 +37,7 @@ impl Executor {
                 return Verdict::Defer(Wait::Answer(sender), owner, DropReason::Unproved);
             }
             Ok(Taken::Answer) => {
+                self.output.stats.count(crate::Counter::Handshakes);
                 self.queues.retry_waiting_for(Wait::Answer(sender));
                 return Verdict::Local(None);
             }

@@ -8,13 +8,13 @@ impl Agent {
     /// Its relay confirms that the store is at this revision.
     pub(super) fn confirm(&mut self, revision: u64) {
         self.peers.ask_store(1, self.now);
-        self.peers.hear_store(Revision(revision), 1);
+        self.peers.hear_store((Revision(revision), 1), Duration::ZERO, self.now);
     }
 
     /// The same, and then it hears of the next revision.
     pub(super) fn see_write(&mut self, revision: u64) {
         self.confirm(revision - 1);
-        self.peers.hear_store(Revision(revision), 1);
+        self.peers.hear_store((Revision(revision), 1), Duration::ZERO, self.now);
     }
 
     fn takes_at_once(&mut self, packet: &Packet) -> bool {
@@ -54,6 +54,17 @@ fn a_dated_first_packet_is_not_taken_seconds_late() {
 }
 
 #[test]
+fn batches_that_are_as_late_as_a_dated_packet_let_it_in_for_only_five_seconds() {
+    let (mut sender, mut receiver) = pair();
+    [&mut sender, &mut receiver].into_iter().for_each(|it| it.see_write(5));
+    sender.see_write(6);
+    let held = sender.data(&receiver);
+    wait([&mut sender, &mut receiver], 6 * SECOND);
+    receiver.peers.hear_store((Revision(5), 0), Duration::ZERO, receiver.now);
+    assert!(held.header.is_dated && !receiver.takes(&held, &mut sender));
+}
+
+#[test]
 fn a_dated_packet_is_not_taken_again_after_a_reboot_although_no_clock_has_moved() {
     for is_confirmed in [false, true] {
         let (mut sender, mut receiver) = pair();
@@ -62,7 +73,7 @@ fn a_dated_packet_is_not_taken_again_after_a_reboot_although_no_clock_has_moved(
         assert!(receiver.takes_at_once(&recorded));
         receiver = Agent::new(2, 4, 0, 1);
         // A relay that lags may say this, but cannot confirm it.
-        receiver.peers.hear_store(Revision(4), 0);
+        receiver.peers.hear_store((Revision(4), 0), Duration::ZERO, receiver.now);
         is_confirmed.then(|| receiver.confirm(5));
         assert!(!receiver.takes(&recorded, &mut sender) && receiver.hears(&mut sender));
     }
