@@ -106,3 +106,15 @@ A fall back alone allows none.
 
 Other alarms were the simulator's. A guest repeated its SYN with the sequence number that its destroyed copy had reached. And one record stood for
 both connections of a reopened SYN, so the first one's port seemed to be still in use.
+
+## What the lost connections were
+
+At ff148f9a, 18 of 22,500 new seeds lost a connection. In 14, two entries of the gateways' records disputed one UDP flow, and the older was of an earlier life.
+
+| seeds | why the earlier life's entry was reported | now |
+|---|---|---|
+| 9 | Several lives had shared it, and such an entry went to any life. | An entry keeps two lives (fcac747f), and 8 of these seeds are clean. A third life, or a restart of the gateway, still makes it anybody's. |
+| 5 | Its run had no life by name, so it might have been the asker's. | Left. Preferring the named entry would be a guess, and a wrong one after a stay on a host of 0.2.0. |
+
+The other four are not traced: 9200291, 9200684, 9200783 and 1500009200997. Two more seeds raised a false alarm of a second translation. In each, only the copy
+that a fall back destroyed had translated the SYN, which was still on its way. 3a23dc06 mends that check.
