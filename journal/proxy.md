@@ -38,3 +38,28 @@ Hosts get a new VM's port up to 200 ms late, and a resolver cannot hold a query 
 The agent gives each tenant that is sending an equal part of 20,000 frames a second. At first each port had a hard equal part of that.
 With 1,000 guests of one tenant on a host that was 10 frames a second, and 6 of 21,000 requests failed while the tenant was under its limit.
 A lone port got only half of its tenant's part. Now a port may use what the others leave.
+
+## A lease that grew
+
+The two routes, the resolver and the domain add 40 bytes to a lease. That pushed a tenant's search list out of a reply of 576 bytes which had held it.
+They now give way to the tenant's own options.
+
+## Timings
+
+From `benchmarks/metadata-and-dns.py 10` and `4000`: one run each, with the dev profile, on 16 cores of a busy machine. The other hosts are enrolled and have
+their ports, but do not run. The clients are Python, and each time includes making a socket in the guest's namespace. Nova is a stand-in that takes 10 ms.
+
+| p50 / p99 | 225 named ports | 90,000 named ports |
+|---|---|---|
+| a port's name | 0.55 / 1.8 ms | 0.62 / 1.8 ms |
+| the same beside five tenants that each ask 12,000 times a second | 0.41 / 1.7 ms | 0.42 / 1.7 ms |
+| answers a second to each of those | 3,680 | 3,660 |
+| an outside name, from dnsmasq | 0.73 / 1.1 ms | 0.76 / 1.1 ms |
+| metadata | 12.3 / 13.3 ms | 12.5 / 14.2 ms |
+| creating a named port | 2.0 / 3.2 ms | 2.2 / 5.2 ms |
+| 1,000 guests of one tenant on one host, each with 20 requests for metadata and a query | 13.8 s, none failed | 17.0 s, none failed |
+| the agent's memory after that, and the proxy's | 5 and 26 MiB | 31 and 27 MiB |
+
+The limit of 16 requests to Nova for one tenant makes that storm take at least 12.5 s. On four cores of an overloaded machine, the p99 beside the floods was 165 and 370 ms.
+
+Not measured: what the prompt batch for each named port costs when thousands of hosts run, and an emulated host's memory before and after. Such a host has no proxy and no table of names.
