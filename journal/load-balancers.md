@@ -72,5 +72,6 @@ Its kind `balancers` changes pools through every fault, and sends each packet fr
 | Every host gave out the VIP's ports from 1024 up. While a moved member's flows were still on the way, its first new connection took an old one's port. | Each agent starts at a random port. A clash is now as likely as the share of ports in use, and still cuts the old connection. |
 | A client moved between two copies of its SYN, which went to two members. The first host's flow came late, and won because its config was newer. | A flow that its peer has answered wins over a bare SYN. |
 
-Three of its first checks were wrong. Its guests accepted a SYN on a tuple that they had open, it called members that had just booted and had yet to pass a check,
-and it expected a search to pass a silent host with one packet.
+Four of its first checks were wrong. Its guests accepted a SYN on a tuple that they had open, it called members that had just booted and had yet to pass a check,
+it expected a search to pass a silent host with one packet, and it missed a member that one commit deleted and made again.
+With all that mended, 500 seeds gave no wrong answer and lost no balanced connection. One lost a datagram flow through NAT after a restore.
