@@ -67,6 +67,9 @@ MEANT = {
     ],
     "A marker and page_reverse work without a limit": [r"^GET networks\?(?!.*limit=[1-9]).*(marker=[<x]|page_reverse)"],
     # Meshgate takes less.
+    "Only an admin puts a pool in a shared address scope": [
+        r"^POST subnetpool .* -> (400 |\")IllegalSubnetPoolAssociationToAddressScope"
+    ],
     "What the datapath would not enforce": [
         refused(r'"240.0.0.0/24"|"gateway_ip": "(10.9.0.1|0.0.0.0)"|"service_types": \["|"stateful": false|"direct"'),
         refused(r'"network:router_interface"}|"MTU"|port_forwarding {"protocol": "(icmp|sctp)"'),

@@ -36,22 +36,19 @@ pub static ADDRESS_SCOPES: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let ip_version = call.fields.require("ip_version")?.ip_version()?;
     edit.put(id, AddressScope { common, ip_version, ..AddressScope::default() });
-    update(edit, id, call)
+    let is_shared = call.fields.optional("shared", Field::boolean)? == Some(true);
+    if is_shared { update(edit, id, call) } else { Ok(()) }
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let scope: AddressScope = edit.copy(id)?;
-    match call.fields.optional("shared", Field::boolean)? {
-        Some(true) => {
-            call.caller.require_admin("Sharing an address scope")?;
-            edit.put(id, AddressScope { is_shared: true, ..scope });
-        }
-        Some(false) if scope.is_shared => {
-            let refusal = Error::invalid("shared", "Shared address scope can't be unshared");
-            return Err(refusal.named("AddressScopeUpdateError"));
-        }
-        _ => {}
+    let Some(is_shared) = call.fields.optional("shared", Field::boolean)? else { return Ok(()) };
+    call.caller.require_admin("Sharing an address scope")?;
+    if scope.is_shared && !is_shared {
+        let refusal = Error::invalid("shared", "Shared address scope can't be unshared");
+        return Err(refusal.named("AddressScopeUpdateError"));
     }
+    edit.put(id, AddressScope { is_shared, ..scope });
     Ok(())
 }
 
@@ -76,6 +73,14 @@ pub(super) fn assign(
     let scope =
         owner.get::<AddressScope>(at.id).filter(|it| it.is_shared || at.tenant == edit.id());
     let scope = scope.cloned().ok_or_else(|| ADDRESS_SCOPES.not_found(&text))?;
+    // Or a member could take any prefix away from the operator's pools.
+    if scope.is_shared && !call.caller.is_admin() {
+        let refusal = Error::invalid(
+            "address_scope_id",
+            "Only an admin may edit the pools of a shared scope",
+        );
+        return Err(refusal.named("IllegalSubnetPoolAssociationToAddressScope"));
+    }
     if scope.ip_version != pool.ip_version() {
         let refusal = Error::invalid("address_scope_id", "The scope has another ip_version");
         return Err(refusal.named("IllegalSubnetPoolIpVersionAssociationToAddressScope"));

@@ -178,7 +178,7 @@ pub struct AddressScope {
     /// 4 or 6.
     #[schema(2)]
     pub ip_version: u8,
-    /// Every project may put its pools in it.
+    /// Every project sees it, and an admin may put any project's pools in it.
     #[schema(3)]
     pub is_shared: bool,
     /// What a newer release added.

@@ -139,7 +139,10 @@ fn lookup(all: Known, name: &str) -> Result<(u8, Format)> {
 
 fn encode(known: Known, option: &DhcpOption) -> Result<model::DhcpOption> {
     let (code, format) = lookup(known, &option.name)?;
-    if option.value.is_empty() && MAY_BE_EMPTY.contains(&code) {
+    // Neutron takes an IPv6 address here too, for which no reply has a place.
+    let names_no_server =
+        code == model::DhcpOption::NEXT_SERVER && option.value.parse::<Ipv6Addr>().is_ok();
+    if names_no_server || option.value.is_empty() && MAY_BE_EMPTY.contains(&code) {
         return Ok(model::DhcpOption { code, value: Vec::new() });
     }
     let value = bytes(&option.value, format).filter(|bytes| (1..=255).contains(&bytes.len()));
