@@ -2,6 +2,7 @@
 //!
 //! "Cold" figures write over 64 MiB before each packet, as thousands of other processes would.
 //! The argument `warm` leaves those out, so that valgrind can count instructions; see journal/flow-key.md.
+//! The argument `packets` times only those, and `ipv6` the same by IPv6 in a dual-stack tenant; see journal/ipv6.md.
 //! The argument `storms` times only the applying of new ports; see journal/boot-storm.md.
 
 #![allow(clippy::unwrap_used, missing_docs, reason = "a benchmark")]
@@ -16,7 +17,7 @@ use ipnet::Ipv4Net;
 use meshgate_datapath::{FlowMemory, Host, Settings, Sink};
 use meshgate_model::*;
 use meshgate_testkit::{
-    HostFiles, Kind, Packet, agent_record, ethernet_frame, host_keys, keyring, snapshot,
+    HostFiles, Kind, Packet, agent_record, as_ipv6, host_keys, ipv6_for, keyring, snapshot,
 };
 use meshgate_wire::{
     stream::{Update, UpdateKind, Want, put_entry},
@@ -49,6 +50,46 @@ impl Sink for Wire {
     fn port_placed(&mut self, _: ObjectRef, _: Option<Version>) {}
 }
 
+static IS_IPV6: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| has_argument("ipv6"));
+
+fn has_argument(word: &str) -> bool {
+    std::env::args().any(|argument| argument == word)
+}
+
+fn ethernet_frame(from: Mac, to: Mac, packet: &[u8]) -> Vec<u8> {
+    meshgate_testkit::ethernet_frame(
+        from,
+        to,
+        &if *IS_IPV6 { as_ipv6(packet) } else { packet.into() },
+    )
+}
+
+/// An IPv6 subnet or rule has the id of its IPv4 twin, plus this.
+const TWIN: u64 = 500_000;
+
+fn twin_of(object: &Object) -> Option<Object> {
+    let twin = |net| match net {
+        ipnet::IpNet::V4(it) if it.prefix_len() > 24 => {
+            ipnet::IpNet::new_assert(ipv6_for(it.addr()), it.prefix_len() + 96)
+        }
+        ipnet::IpNet::V4(it) => ipnet::IpNet::new_assert(ipv6_for(it.addr()), it.prefix_len() + 40),
+        other => other,
+    };
+    match object {
+        Object::Subnet(it) => Some(Object::Subnet(Subnet { cidr: twin(it.cidr), ..it.clone() })),
+        Object::Rule(it) => {
+            let remote =
+                if let Remote::Cidr(net) = it.remote { Remote::Cidr(twin(net)) } else { it.remote };
+            Some(Object::Rule(Rule {
+                ethertype: Ethertype::of(ipv6_for([0; 4])),
+                remote,
+                ..it.clone()
+            }))
+        }
+        _ => None,
+    }
+}
+
 fn host_ref(index: u32) -> HostRef {
     let tunnel = SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16));
     HostRef { id: HostId(u64::from(index) + 1), tunnel }
@@ -68,7 +109,12 @@ fn vm(index: u32) -> (ObjectRef, Ipv4Addr, Mac) {
 
 fn port_at(address: Ipv4Addr, mac: Mac) -> Port {
     let network = Id(10_000 + 3 * u64::from(address.to_bits() >> 8 & 0xffff));
-    let fixed_ips = [FixedIp { subnet: Id(network.0 + 1), address: address.into() }].into();
+    let twin =
+        IS_IPV6.then(|| FixedIp { subnet: Id(network.0 + 1 + TWIN), address: ipv6_for(address) });
+    let fixed_ips = [FixedIp { subnet: Id(network.0 + 1), address: address.into() }]
+        .into_iter()
+        .chain(twin)
+        .collect();
     Port { network, mac, fixed_ips, up: true, ..Port::default() }
 }
 
@@ -81,7 +127,12 @@ fn vm_port(index: u32) -> Port {
 /// One router. Half the rules are for each direction, and only the last of each allows port 80.
 fn tenant(vms: u32, rules: u32) -> Vec<u8> {
     let (mut entries, mut random) = (Vec::new(), SmallRng::seed_from_u64(1));
-    let mut put = |id: u64, object| put_entry(&mut entries, Id(id), Some(&object));
+    let mut put = |id: u64, object| {
+        put_entry(&mut entries, Id(id), Some(&object));
+        if let Some(twin) = twin_of(&object).filter(|_| *IS_IPV6) {
+            put_entry(&mut entries, Id(id + TWIN), Some(&twin));
+        }
+    };
     put(0, Object::Keyring(keyring(TenantId(1))));
     put(1, Object::Router(Router { up: true, ..Router::default() }));
     for index in 0..rules {
@@ -188,7 +239,7 @@ fn packets(vms: u32, rules: u32) {
     introduce([(&mut sender, 0), (&mut receiver, last)]);
     print!("{vms:>6} {rules:>6}");
     for (is_cold, ports) in [(false, 1..10_000), (true, 20_000..20_200)] {
-        if is_cold && std::env::args().any(|argument| argument == "warm") {
+        if is_cold && has_argument("warm") {
             break;
         }
         let peer = |port| datagram(0, random.random_range(1..vms) | 1, (port, 80));
@@ -416,7 +467,7 @@ fn boot_storms(vms: u32) {
 }
 
 fn main() {
-    if std::env::args().any(|argument| argument == "storms") {
+    if has_argument("storms") {
         return boot_storms(40_000);
     }
     memory(29_000);
@@ -425,6 +476,9 @@ fn main() {
     println!("   VMs  rules           out    out     in          out    out     in");
     for (vms, rules) in [(10, 10), (10, 1_000), (40_000, 10), (40_000, 1_000)] {
         packets(vms, rules);
+    }
+    if *IS_IPV6 || has_argument("packets") {
+        return;
     }
     restart_and_move(40_000, 100_000);
     println!("ns in a hostile tenant");

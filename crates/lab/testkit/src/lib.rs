@@ -37,7 +37,7 @@ pub use files::{GatewayFiles, HostFiles};
 pub use keys::{answer, gateway_keys, host_keys, introduced, keyring, open, reseal, seal};
 pub use known_bugs::expect_failure;
 pub use outputs::{Output, Outputs, Party};
-pub use packet::{Kind, Packet, ethernet_frame};
+pub use packet::{Kind, Packet, as_ipv6, ethernet_frame, ipv6_for};
 pub use processes::{await_stop, children};
 pub use sessions::SessionFile;
 pub use skips::{has_programs, skip};

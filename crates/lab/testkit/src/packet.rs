@@ -52,7 +52,28 @@ pub struct Packet {
 
 /// Puts an IPv4 packet in an Ethernet frame.
 pub fn ethernet_frame(from: Mac, to: Mac, packet: &[u8]) -> Vec<u8> {
-    [&to.0[..], &from.0, &[8, 0], packet].concat()
+    let ether_type = meshgate_wire::packet::EtherType::of_packet(packet);
+    [&to.0[..], &from.0, &ether_type.0.to_be_bytes(), packet].concat()
+}
+
+/// The IPv6 address that stands for an IPv4 one. Each /24 becomes a /64.
+pub fn ipv6_for(address: impl Into<std::net::Ipv4Addr>) -> std::net::IpAddr {
+    let [a, b, c, d] = address.into().octets();
+    [0x20, 1, 0xd, 0xb8, 0, a, b, c, 0, 0, 0, 0, 0, 0, 0, d].into()
+}
+
+/// The same TCP or UDP packet between such addresses.
+pub fn as_ipv6(packet: &[u8]) -> Vec<u8> {
+    let address = |at: usize| ipv6_for([0, 1, 2, 3].map(|it| packet[at + it]));
+    let (mut out, ttl, protocol) = (Vec::new(), packet[8], packet[9]);
+    meshgate_wire::packet::IpHeader {
+        source: address(12),
+        destination: address(16),
+        protocol,
+        ttl,
+    }
+    .write(&mut out, &[&packet[20..]]);
+    out
 }
 
 impl Packet {
