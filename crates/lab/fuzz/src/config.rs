@@ -96,6 +96,7 @@ pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
     let detail =
         (tenant == TENANT).then(|| PortDetail { floating, ..PortDetail::default() }.into());
     objects.push((Id(24), Object::Port(Port { detail, ..port(Id(24), 1, VIRTUAL_IP[3]) })));
+    crate::ipv6::add_to(&mut objects, tenant == TENANT);
     entries(objects)
 }
 

@@ -4,6 +4,7 @@
 //! set of mutated [`seeds`]; `explore.sh` gives it whatever raises coverage.
 
 mod config;
+mod ipv6;
 mod parsers;
 mod proxy;
 mod seeds;

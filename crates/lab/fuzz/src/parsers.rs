@@ -18,6 +18,7 @@ use meshgate_wire::{
 
 /// Makes the length and checksum of an IP header right, which a fuzzer would take ages to do.
 pub fn mend(bytes: &mut [u8]) {
+    crate::ipv6::mend(bytes);
     let (header_len, length) =
         (bytes.first().map_or(0, |first| first & 15) * 4, bytes.len() as u16);
     if let Some(header) = bytes.get_mut(..header_len.into()).filter(|header| header.len() >= 20) {
@@ -35,6 +36,7 @@ pub fn packet(input: &[u8]) {
     let _ = black_box((Ethernet::parse(input), Arp::parse(input), Ipv4::parse(input)));
     let mut bytes = input.to_vec();
     mend(&mut bytes);
+    crate::ipv6::check(&mut bytes);
     let Ok(mut packet) = Ipv4::parse(bytes) else { return };
     black_box((packet.transport_payload(), packet.has_source_route()));
     let mut pieces = Vec::new();

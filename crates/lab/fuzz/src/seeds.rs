@@ -14,6 +14,7 @@ use meshgate_wire::{
 use crate::{
     Target,
     config::{self, MOVER, STAYER, TENANT, VIRTUAL_IP, mac},
+    ipv6,
     world::Action,
 };
 
@@ -24,7 +25,7 @@ const SERVER: [u8; 4] = [203, 0, 113, 1];
 /// At least one for each target.
 pub fn seeds() -> Vec<Vec<u8>> {
     let of = |target: Target, bytes: &[u8]| [&[target as u8], bytes].concat();
-    let packets = packets(MOVER_IP, SERVER);
+    let packets = [packets(MOVER_IP, SERVER), ipv6::packets(MOVER_IP, SERVER)].concat();
     // TCP, to be split into pieces of 16 bytes.
     let virtio = [1, 1, 40, 0, 16, 0, 20, 0, 16, 0];
     let mut seeds = vec![
@@ -157,7 +158,12 @@ fn scripts() -> Vec<Vec<Vec<u8>>> {
         vec![step(Action::State, 1, &[1, 2, 1]), step(Action::Data, 3, &routed[0][4..])],
     ];
     let mut scripts = vec![local_questions()];
-    for traffic in [through_nat, floating, routed, on_the_segment()] {
+    let sent = [STAYER_IP, SERVER].into_iter().flat_map(|to| ipv6::packets(MOVER_IP, to));
+    let mut by_ipv6 = Vec::from_iter(sent.map(|one| from_vm(MOVER, &one)));
+    by_ipv6.extend(
+        ipv6::packets(SERVER, MOVER_IP).iter().map(|one| step(Action::FromOutside, 0, one)),
+    );
+    for traffic in [by_ipv6, through_nat, floating, routed, on_the_segment()] {
         scripts.extend(upsets.iter().map(|upset| [&traffic[..], upset, &traffic[..]].concat()));
     }
     scripts

@@ -16,7 +16,7 @@ use meshgate_testkit::{
 };
 use meshgate_wire::{
     admin::Query,
-    packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
+    packet::{ETHERNET_BYTES, Ethernet, Ip},
     stream::{Update, UpdateKind},
     tunnel::{End, Header, Kind, Marks, Peers, Sealed, Timestamps},
 };
@@ -318,13 +318,13 @@ impl World {
 
 fn check_delivery(port: ObjectRef, frame: &[u8]) {
     assert_ne!(port.tenant, BYSTANDER, "a frame reached another tenant");
-    if Ethernet::parse(frame).is_ok_and(|link| link.ether_type == EtherType::IPV4) {
-        assert_eq!(Ipv4::parse(&frame[ETHERNET_BYTES..]).err(), None, "a VM got {frame:x?}");
+    if Ethernet::parse(frame).is_ok_and(|link| link.ether_type.is_ip()) {
+        assert_eq!(Ip::parse_bare(&frame[ETHERNET_BYTES..]).err(), None, "a VM got {frame:x?}");
     }
 }
 
 fn mend_frame(frame: &mut [u8]) {
-    if Ethernet::parse(frame).is_ok_and(|link| link.ether_type == EtherType::IPV4) {
+    if Ethernet::parse(frame).is_ok_and(|link| link.ether_type.is_ip()) {
         mend(&mut frame[ETHERNET_BYTES..]);
     }
 }

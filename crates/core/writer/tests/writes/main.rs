@@ -9,6 +9,7 @@ mod limits;
 mod nova;
 mod outcomes;
 mod ports;
+mod prefixes;
 mod ranges;
 mod restores;
 mod rig;

@@ -236,8 +236,12 @@ impl Rig {
     pub fn confirm(&mut self, gateways: &[&str]) {
         let gateways =
             gateways.iter().map(|name| (self.agent(name), self.store.revision)).collect();
-        let progress =
-            Progress { gateways, on_every_disk: self.store.revision, ..Progress::default() };
+        let progress = Progress {
+            gateways,
+            on_every_disk: self.store.revision,
+            format: meshgate_model::Formats::SUPPORTED.newest,
+            ..Progress::default()
+        };
         self.servers.iter_mut().for_each(|server| server.cache.on_progress(9, &progress, self.now));
     }
 

@@ -1,0 +1,136 @@
+"""A directed episode for IPv6: tenants with equal addresses, and a public prefix that changes tenants."""
+
+import collections
+import contextlib
+import itertools
+import socket
+import threading
+import time
+
+from linux import open_socket, sh, wait_for
+from run import episode
+from segments import repeating
+
+PRIVATE, POOL, PUBLIC = "fd00:1::/64", "2001:db8:100::/48", "2001:db8:100::/64"
+OUTSIDE, PORT = "2001:db8:ffff::2", 7600
+
+
+def turn_on(*devices):
+    return "; ".join(f"sysctl -qw net.ipv6.conf.{it}.accept_dad=0 net.ipv6.conf.{it}.disable_ipv6=0" for it in devices)
+
+
+def address_of(guest, prefix):
+    """What SLAAC makes of its MAC, fa:16:3e:00:00:NN."""
+    return f"{prefix.removesuffix('/64')}f816:3eff:fe00:{guest.mac[-2:]}"
+
+
+class Mail:
+    """Numbered datagrams, and who got each. The judge reads only IPv4, so these keep their own record."""
+
+    def __init__(self, ends):
+        self.sockets = {end.name: open_socket(end.ns, family=socket.AF_INET6) for end in ends}
+        self.got, self.meant, self.numbers, self.lock = collections.defaultdict(list), {}, itertools.count(), threading.Lock()
+        for sock in self.sockets.values():
+            sock.bind(("::", PORT))
+            sock.setblocking(False)
+
+    def send(self, sender, address, receiver):
+        number = next(self.numbers)
+        self.meant[number] = [receiver.name] if receiver else []
+        with contextlib.suppress(OSError):
+            self.sockets[sender.name].sendto(b"%d" % number, (address, PORT))
+        self.collect()
+        return number
+
+    def collect(self):
+        with self.lock:
+            for name, sock in self.sockets.items():
+                with contextlib.suppress(OSError):
+                    while True:
+                        self.got[int(sock.recv(99))].append(name)
+        return self.got
+
+    def arrive(self, letters, within):
+        def all_arrive():
+            numbers = [self.send(*letter) for letter in letters]
+            return wait_for(lambda: all(self.collect()[number] for number in numbers), 0.3)
+
+        return bool(wait_for(all_arrive, within))
+
+    def wrong(self):
+        return [(names, self.meant[number]) for number, names in self.collect().items() if names not in ([], self.meant[number])]
+
+
+def wire_outside(cloud):
+    hops = " ".join(f"nexthop via 2001:db8:fffe::{n}" for n, _ in enumerate(cloud.gateways, 2))
+    sh(f"""{turn_on("lo", "underlay", "border")}; sysctl -qw net.ipv6.conf.all.forwarding=1
+        ip addr add 2001:db8:fffe::1/64 dev underlay; ip addr add 2001:db8:ffff::1/64 dev border; ip route add {POOL} {hops}""")
+    sh(f"{turn_on('eth0')}; ip addr add {OUTSIDE}/64 dev eth0; ip -6 route add default via 2001:db8:ffff::1", "outside")
+    for n, name in enumerate(cloud.gateways, 2):
+        sh(f"""{turn_on("lo", "eth0", "meshgate0")}; sysctl -qw net.ipv6.conf.all.forwarding=1
+            ip addr add 2001:db8:fffe::{n}/64 dev eth0; ip -6 route add default via 2001:db8:fffe::1""", name)
+
+
+def add_subnet(api, tenant, cidr):
+    modes = {"ipv6_ra_mode": "slaac", "ipv6_address_mode": "slaac"}
+    subnet = api.create(tenant.name, "subnet", network_id=tenant.networks[0], ip_version=6, cidr=cidr, use_default_subnetpool=cidr == PUBLIC, **modes)
+    api.must("PUT", f"/routers/{tenant.router}/add_router_interface", {"subnet_id": subnet["id"]}, tenant.name)
+    return subnet["id"]
+
+
+@episode(50)
+def dual_stack(run):
+    """Two tenants have the same IPv6 addresses through moves and faults, and a prefix changes tenants and is restored."""
+    api, cloud, guests, tenants = run.api, run.cloud, run.guests, [run.red, run.green]
+    wire_outside(cloud)
+    api.create("admin", "subnetpool", name="public", prefixes=[POOL], shared=True, is_default=True)
+    for tenant in tenants:
+        add_subnet(api, tenant, PRIVATE)
+        for direction in ("ingress", "egress"):
+            api.create(tenant.name, "security_group_rule", security_group_id=tenant.group, direction=direction, ethertype="IPv6", protocol="udp")
+    public = add_subnet(api, run.red, PUBLIC)
+    pairs = [(run.guest("h4", tenant, 230), run.guest("h5", tenant, 231)) for tenant in tenants]
+    (red, _), (green, _) = pairs
+    for guest in itertools.chain(*pairs):
+        sh(turn_on("eth0"), guest.ns)
+    mail, address = Mail([run.outside, *itertools.chain(*pairs)]), address_of(red, PUBLIC)
+    inside = [(a, address_of(b, PRIVATE), b) for pair in pairs for a, b in (pair, pair[::-1])]
+    letters = [*inside, (run.outside, address, red), (red, OUTSIDE, run.outside)]
+
+    def all_arrive(when):
+        run.fact([4], f"IPv6 passes in each tenant and with the outside within 4 s, {when}", mail.arrive(letters, 4), True)
+
+    all_arrive("without a fault")
+    with repeating(lambda: [mail.send(*letter) for letter in [*letters, (green, OUTSIDE, None)]], 0.02):
+        for host, how in (("h0", "prepared"), ("h5", "bound first"), ("h2", "called off"), ("h4", "resumed first")):
+            guests.move(red, host, how)
+            all_arrive(f"after a move that was {how}")
+        run.applied()
+        outage = run.lose_majority()
+        for agent in ("h4", "h5", cloud.gateways[0]):
+            cloud.kill(agent).end()
+            all_arrive(f"with the store down, after a restart of {agent}")
+        for fault in outage:
+            fault.end()
+    run.store_recovers([17], "After the outage")
+
+    cloud.backup()
+    stale = cloud.cut("h4", cloud.relays)
+    api.must("PUT", f"/routers/{run.red.router}/remove_router_interface", {"subnet_id": public}, "red")
+    api.must("DELETE", f"/subnets/{public}", who="red")
+    wish = {"subnet": {"network_id": run.green.networks[0], "ip_version": 6, "cidr": PUBLIC, "use_default_subnetpool": True}}
+    run.fact([49], "another tenant's request for a prefix that was just released", api.insist("POST", "/subnets", wish, "green").status, 409)
+    time.sleep(cloud.hold_down + 3)
+    add_subnet(api, run.green, PUBLIC)
+    run.fact([25], "a stale host still sends from the prefix", mail.arrive([(red, OUTSIDE, None)], 1), False)
+    stale.end()
+    run.fact([25], "the prefix leads to its new tenant", mail.arrive([(run.outside, address, green)], 8), True)
+
+    cloud.restore(1000)
+    # Each of these is a late answer for the tenant that had the prefix until the restore.
+    with repeating(lambda: mail.send(run.outside, address, green), 0.02):
+        time.sleep(cloud.hold_down / 2)
+    time.sleep(cloud.hold_down)
+    run.applied()
+    run.fact([89], "the prefix is back with its tenant at the backup", mail.arrive([*inside, (run.outside, address, red)], 15), True)
+    run.fact([4, 25, 89], f"of {len(mail.meant)} IPv6 datagrams, those that reached the wrong guest, or one twice", mail.wrong(), [])
