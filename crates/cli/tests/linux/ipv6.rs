@@ -182,6 +182,20 @@ fn guests_get_addresses_in_each_mode_and_reach_each_other_and_the_outside() {
         said.contains(&format!("From {router} icmp_seq=1 Time exceeded"))
     });
 
+    let trace = |from: &str, to: &str, flags: &str| {
+        let (program, dir) = (env!("CARGO_BIN_EXE_meshgate"), cloud.dir.path().display());
+        cloud.fleet.try_run(&format!("{program} trace --dir {dir} {from} {to} {flags}"))
+    };
+    assert!(
+        trace(id(&first.port), id(&stranger.port), "-6 --icmp")
+            .unwrap()
+            .contains("is routed to this project")
+    );
+    trace(&SERVER.to_string(), id(&first.port), &format!("--tcp {OPEN_PORT}")).unwrap();
+    assert!(
+        trace(id(&first.port), &leased.to_string(), "--udp 1").unwrap_err().contains("no rule")
+    );
+
     let connections = [first.call(SERVER, &cloud.internet).0, neighbour.call(own, &first).0];
     cloud.kill("host-0");
     cloud.restart("host-0");

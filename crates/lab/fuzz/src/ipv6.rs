@@ -67,6 +67,8 @@ pub fn add_to(objects: &mut Vec<(Id, Object)>, is_routed: bool) {
                         cidr,
                         gateway: it.gateway.map(twin),
                         is_routed,
+                        // The other tenant must get no frame at all, and so no advertisement of its own.
+                        dhcp: is_routed,
                         ..it.clone()
                     }),
                 ));
