@@ -84,14 +84,31 @@ fn sweep_into(coverage: &mut Coverage, kind: Kind, seeds: u64) -> Vec<u64> {
     lost
 }
 
+/// The seed may lose a connection.
+fn run_into(coverage: &mut Coverage, seed: u64) {
+    match meshgate_sim::run(seed, false) {
+        Ok(summary) => coverage.merge(&summary.coverage),
+        Err(it) if matches!(it.harm(), Harm::LostConnection | Harm::LostInRestore) => {}
+        Err(it) => panic!("{it}: see `make explore ARGS='--trace {seed}'`"),
+    }
+}
+
 #[test]
 fn focused_seeds_give_no_wrong_answer() {
-    let coverage = sweep(Kind::Focused, FOCUSED_SEEDS);
-    for case in [
+    let rare = [
         "audit: datagrams after the longest wait",
         "audit: a reboot while every relay runs",
         "guest: migrates again after a fall back",
-    ] {
+    ];
+    let mut coverage = sweep(Kind::Focused, FOCUSED_SEEDS);
+    // Any change to a core draws other runs, so a rare case may take more seeds.
+    let mut further = (Kind::Focused.first_seed() + FOCUSED_SEEDS..).take(FOCUSED_SEEDS as usize);
+    while rare.iter().any(|case| coverage.get(case) < 10)
+        && let Some(seed) = further.next()
+    {
+        run_into(&mut coverage, seed);
+    }
+    for case in rare {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
 }
@@ -123,11 +140,7 @@ fn seeds_whose_restores_skip_epochs_give_no_wrong_answer() {
     let mut coverage = Coverage::default();
     for kind in <Kind as clap::ValueEnum>::value_variants() {
         for seed in (kind.first_seed() + FIRST_CLOCKED_SEED..).take(CLOCKED_SEEDS) {
-            match meshgate_sim::run(seed, false) {
-                Ok(summary) => coverage.merge(&summary.coverage),
-                Err(it) if matches!(it.harm(), Harm::LostConnection | Harm::LostInRestore) => {}
-                Err(it) => panic!("{it}: see `make explore ARGS='--trace {seed}'`"),
-            }
+            run_into(&mut coverage, seed);
         }
     }
     assert!(coverage.get("fault: restore") >= 100, "too few restores:\n{coverage}");

@@ -41,4 +41,4 @@ pub use packet::{Kind, Packet, as_ipv6, ethernet_frame, ipv6_for};
 pub use processes::{await_stop, children};
 pub use sessions::SessionFile;
 pub use skips::{has_programs, skip};
-pub use work::{assert_work_is_flat, counted, measure};
+pub use work::{assert_work_grows_by_at_most, assert_work_is_flat, counted, measure};

@@ -41,6 +41,11 @@ pub fn measure<T>(name: &str, step: impl FnOnce() -> T) -> T {
 /// Runs `script` at two sizes, and fails for each [`measure`] that takes more work at the larger.
 /// A test may call it once.
 pub fn assert_work_is_flat(sizes: [usize; 2], script: impl Fn(usize)) {
+    assert_work_grows_by_at_most(ALLOWED_PERCENT, sizes, script);
+}
+
+/// The same, for work that may grow by so many percent.
+pub fn assert_work_grows_by_at_most(percent: u64, sizes: [usize; 2], script: impl Fn(usize)) {
     if let Ok(size) = env::var(SIZE) {
         return script(size.parse().unwrap());
     }
@@ -57,7 +62,7 @@ pub fn assert_work_is_flat(sizes: [usize; 2], script: impl Fn(usize)) {
     for ((name, small), (_, large)) in small.into_iter().zip(large) {
         println!("{small:>9} {large:>9} instructions: {name}");
         assert!(small > 0, "nothing was counted for `{name}`");
-        grown.extend((100 * large > (100 + ALLOWED_PERCENT) * small).then_some(name));
+        grown.extend((100 * large > (100 + percent) * small).then_some(name));
     }
     assert!(grown.is_empty(), "from {} to {}, these grow: {grown:?}", sizes[0], sizes[1]);
 }

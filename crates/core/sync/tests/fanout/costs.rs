@@ -1,13 +1,10 @@
 //! A relay has one core for all tenants, and the API limits a tenant's edits by their bytes. So the
 //! relay's work must grow no faster than those.
 
-use std::{
-    net::{IpAddr, Ipv4Addr},
-    time::{Duration, Instant},
-};
+use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::*;
-use meshgate_testkit::{assert_work_is_flat, measure};
+use meshgate_testkit::{assert_work_grows_by_at_most, assert_work_is_flat, counted, measure};
 use meshgate_wire::stream::{Want, Wanted};
 
 use crate::{
@@ -15,9 +12,9 @@ use crate::{
     rig::{Rig, port},
 };
 
-/// The least time that the relay takes for one of the changes. Some run undisturbed on any machine.
-fn least_time(rig: &mut Rig, records: impl Fn(u32) -> Vec<(Id, Option<Object>)>) -> Duration {
-    let time = |round| {
+/// Counts the relay's work for the second of two such changes.
+fn measure_change(rig: &mut Rig, records: impl Fn(u32) -> Vec<(Id, Option<Object>)>) {
+    let mut commit = |round| {
         let version = rig.versions.entry(TENANT).or_default();
         *version = version.next(Epoch(0));
         rig.revision.0 += 1;
@@ -25,11 +22,10 @@ fn least_time(rig: &mut Rig, records: impl Fn(u32) -> Vec<(Id, Option<Object>)>)
         let record = |(id, object)| (id, Some(Record { object, ..Record::default() }));
         let records = records(round).into_iter().map(record).collect();
         let change = Change { tenant: TENANT, head, records };
-        let began = Instant::now();
-        rig.fanout.commit(rig.revision, vec![change], rig.now);
-        began.elapsed()
+        counted(|| rig.fanout.commit(rig.revision, vec![change], rig.now));
     };
-    (0..60).map(time).skip(1).min().unwrap()
+    commit(0);
+    measure("the change", || commit(1));
 }
 
 fn address(number: u32) -> IpAddr {
@@ -38,7 +34,8 @@ fn address(number: u32) -> IpAddr {
 
 #[test]
 fn an_edit_of_4096_routes_costs_a_relay_no_more_for_each_route_than_one_of_128() {
-    let time_per_route = |count: u32| {
+    assert_work_grows_by_at_most(100 * (3 * 32 - 1), [128, 4096], |count| {
+        let count = count as u32;
         let router = |round| {
             let destinations = (0..count).map(|n| address((n + round) * 1237 % 8192).into());
             let routes = destinations.map(|destination| Route { destination, nexthop: address(1) });
@@ -47,21 +44,19 @@ fn an_edit_of_4096_routes_costs_a_relay_no_more_for_each_route_than_one_of_128()
                 Some(Object::Router(Router { routes: routes.collect(), ..Router::default() })),
             )]
         };
-        least_time(&mut Rig::new(2), router) / count
-    };
-    let (small, large) = (time_per_route(128), time_per_route(4096));
-    assert!(large < 3 * small, "{large:?} a route, against {small:?}");
+        measure_change(&mut Rig::new(2), router);
+    });
 }
 
 #[test]
 fn a_bulk_change_costs_a_relay_no_more_while_hosts_wait_for_other_addresses() {
-    let time = |wants: u32| {
+    assert_work_grows_by_at_most(300, [0, 64], |wants| {
         let mut rig = Rig::new(100);
         for n in 2..=100 {
             rig.write(TENANT, n, Some(Object::Port(port(n, n))));
         }
         rig.pass(1000);
-        for (n, k) in (2..=100).flat_map(|n| (0..wants).map(move |k| (n, k))) {
+        for (n, k) in (2..=100).flat_map(|n| (0..wants as u32).map(move |k| (n, k))) {
             let want = Want { tenant: TENANT, what: Wanted::Address(address(1 << 20 | k)) };
             rig.fanout.want(rig.agents[&n].stream.unwrap(), want, rig.now);
         }
@@ -70,10 +65,8 @@ fn a_bulk_change_costs_a_relay_no_more_while_hosts_wait_for_other_addresses() {
             let (fixed_ips, up) = ((0..32).map(ip).collect(), round.is_multiple_of(2));
             (Id(1000 + u64::from(n)), Some(Object::Port(Port { fixed_ips, up, ..Port::default() })))
         };
-        least_time(&mut rig, |round| (1..=200).map(|n| vm(round, n)).collect())
-    };
-    let (calm, waiting) = (time(0), time(64));
-    assert!(waiting < 4 * calm, "{waiting:?}, against {calm:?}");
+        measure_change(&mut rig, |round| (1..=200).map(|n| vm(round, n)).collect());
+    });
 }
 
 #[test]
