@@ -14,6 +14,7 @@ const COUNTERS: &[Counter] = &[
     Counter::MembersAsked,
     Counter::PingsAnswered,
     Counter::ProbesAnswered,
+    Counter::Handshakes,
     Counter::Held,
     Counter::PeersRefuted,
 ];
