@@ -67,28 +67,33 @@ impl Gauges {
         self.is_reading || now >= self.read_at + READING_GAP
     }
 
-    /// Call it at the start of each turn in which it [is due](Self::is_due).
-    #[inline]
-    pub fn update(&mut self, load: &mut Load, tunnel_bytes: [u64; 2], now: Duration) {
+    /// Call it at the start of each turn in which it [is due](Self::is_due). After each reading of the
+    /// CPU time, it returns the share of a core that the worker has used since the last.
+    pub fn update(
+        &mut self,
+        load: &mut Load,
+        tunnel_bytes: [u64; 2],
+        now: Duration,
+    ) -> Option<f32> {
         if self.is_reading {
             self.take_link_reading(load, now);
         }
-        if now >= self.read_at + READING_GAP {
-            self.read_cpu(load, now);
-            if !self.is_reading
-                && let Some(peer) = load.take_late_peer()
-            {
-                self.ask_for_link_reading(peer, tunnel_bytes);
-            }
+        let share = (now >= self.read_at + READING_GAP).then(|| self.read_cpu(load, now))?;
+        if !self.is_reading
+            && let Some(peer) = load.take_late_peer()
+        {
+            self.ask_for_link_reading(peer, tunnel_bytes);
         }
+        Some(share)
     }
 
-    fn read_cpu(&mut self, load: &mut Load, now: Duration) {
+    fn read_cpu(&mut self, load: &mut Load, now: Duration) -> f32 {
         let (cpu_time, cores, has_caught_up) =
             (clock::thread_cpu_time(), self.cores, self.has_caught_up);
         let (elapsed, used) = (now - self.read_at, cpu_time.saturating_sub(self.cpu_time));
         load.note_cpu(CpuUse { worker: self.worker, elapsed, used, cores, has_caught_up }, now);
         (self.read_at, self.cpu_time, self.has_caught_up) = (now, cpu_time, false);
+        used.div_duration_f32(elapsed)
     }
 
     #[cold]

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use crate::{
     access::Access,
+    net::Sample,
     role::{Origin, Role},
     worker::Worker,
 };
@@ -31,6 +32,9 @@ const COLD_PACKETS: usize = 8;
 
 /// How long a turn serves the queue for. Config, probes and other tenants' packets wait meanwhile.
 const SERVICE_TIME: Duration = Duration::from_micros(250);
+
+/// One in so many packets and bursts is sampled, to see whose work a worker does.
+const SAMPLE_GAP: u8 = 31;
 
 /// The data of each segment of a tail.
 pub type Pieces<'a> = SmallVec<[&'a [u8]; 64]>;
@@ -67,12 +71,18 @@ pub struct Dispatcher {
     pause_at: usize,
     /// The one of them that had waited longest in a queue that tenants share.
     oldest: Option<Arrival>,
+    pub samples: Vec<Sample>,
+    since_sample: u8,
 }
 
 impl Dispatcher {
     /// Forwards or queues a tenant's packet.
     pub fn take<R: Role>(&mut self, packet: Packet, access: &mut Access<R>) {
         self.note(&packet, access);
+        self.since_sample = (self.since_sample + 1) % SAMPLE_GAP;
+        if self.since_sample == 0 && !access.is_alone() {
+            self.sample(&packet, access);
+        }
         if !self.is_long && self.queue.is_empty() {
             if packet.forward(access) > 2 {
                 self.pause_at = 0;
@@ -124,6 +134,15 @@ impl Dispatcher {
         let is_shared = !matches!(packet.origin, Origin::Device(_));
         if is_shared && self.oldest.is_none_or(|it| it.waited < arrival.waited) {
             self.oldest = Some(arrival);
+        }
+    }
+
+    /// The kernel itself moves a TUN's flows to the worker that has their other direction.
+    #[cold]
+    fn sample<R: Role>(&mut self, packet: &Packet, access: &mut Access<R>) {
+        let is_from_device = matches!(packet.origin, Origin::Device(_) | Origin::Guests(_));
+        if R::HAS_VMS || !is_from_device {
+            self.samples.push(Sample { port: packet.owner(access), is_from_device });
         }
     }
 

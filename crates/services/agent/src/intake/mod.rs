@@ -17,7 +17,7 @@ use crate::{
     access::Access,
     cache::Cache,
     clock,
-    net::{Device, Source},
+    net::{Device, Sample, Source},
     role::{Edge, Origin, Role},
 };
 
@@ -100,6 +100,11 @@ impl Intake {
         self.dispatcher.end_turn(access)
     }
 
+    /// Some of the packets since the last call.
+    pub fn take_samples(&mut self) -> Vec<Sample> {
+        std::mem::take(&mut self.dispatcher.samples)
+    }
+
     pub fn prefetch(&self) {
         self.inbox.prefetch();
         Cache.fetch(self.scratch.as_slice());
@@ -127,6 +132,7 @@ impl Intake {
             }),
             _ => match access.hold().role.edge(source, now) {
                 None => false,
+                Some(Edge::Device(_, device)) if device.worker != access.worker => false,
                 Some(Edge::Device(number, device)) => self.read_device(number, &device, access),
                 Some(Edge::Socket(socket)) => {
                     let has_more = self.inbox.fill_from(&socket);

@@ -16,6 +16,7 @@ mod tests;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
+    os::fd::AsRawFd,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -28,7 +29,7 @@ use meshgate_datapath::EarlierRuns;
 use meshgate_model::ObjectRef;
 use meshgate_sys::links::{Link, LinkEvent, Links};
 use meshgate_wire::stream::Device;
-use mio::Registry;
+use mio::{Registry, unix::SourceFd};
 
 pub use self::guests::GuestChange;
 use self::{
@@ -38,7 +39,7 @@ use self::{
     owners::Owners,
     search::{Found, Peer, Search, Wanted},
 };
-use super::{DeviceFile, Source, tunnel::Assignment};
+use super::{DeviceFile, Source, assignment::home_of};
 use crate::{Args, args::TapSide, clock, runs::Reports};
 
 /// The kernel sends no event for a device in another namespace, nor when another process closes a
@@ -61,7 +62,6 @@ pub struct Taps {
     filter_failures: Arc<AtomicU64>,
     /// Each worker's.
     registries: Vec<Registry>,
-    assignment: Assignment,
     links: Arc<Links>,
     /// By a number that is never used again, so a late event cannot name another port's device.
     devices: BTreeMap<usize, Attached>,
@@ -108,7 +108,6 @@ impl Taps {
             filter_failures,
             has_new_port: false,
             registries: workers.iter().map(Registry::try_clone).collect::<Result<_, _>>()?,
-            assignment: Assignment::new(args.role, workers.len()),
             links,
             devices: BTreeMap::new(),
             numbers: BTreeMap::new(),
@@ -277,6 +276,18 @@ impl Taps {
         Some(&self.devices.get(self.numbers.get(&port)?)?.file.file)
     }
 
+    /// Has that worker read the port's device from now on.
+    pub fn assign(&mut self, port: ObjectRef, worker: u8) {
+        let Some(&number) = self.numbers.get(&port) else { return };
+        let registry = |worker: u8| &self.registries[usize::from(worker)];
+        if let Some(Attached { file: device, .. }) = self.devices.get_mut(&number)
+            && Source::Device(number).watch(&device.file.raw, registry(worker)).is_ok()
+        {
+            let before = registry(mem::replace(&mut device.worker, worker));
+            _ = before.deregister(&mut SourceFd(&device.file.raw.as_raw_fd()));
+        }
+    }
+
     /// How often it could not keep a device's frames from the host's kernel.
     pub fn filter_failures(&self) -> u64 {
         self.filter_failures.load(Relaxed)
@@ -287,10 +298,11 @@ impl Taps {
     }
 
     fn attach(&mut self, found: Found, link: Option<Link>) {
-        let Found { port, file, ifindex, id, peer, .. } = found;
+        let Found { port, mut file, ifindex, id, peer, .. } = found;
         let number = self.next_number;
         self.next_number += 1;
-        let registry = &self.registries[self.assignment.worker_of(port)];
+        file.worker = home_of(port, self.registries.len());
+        let registry = &self.registries[usize::from(file.worker)];
         if let Err(error) = Source::Device(number).watch(&file.file.raw, registry) {
             self.finder.close(file);
             return tracing::warn!(device = port.tap_name(), %error, "cannot watch a device");

@@ -122,6 +122,10 @@ impl Role for HostShell {
         }
     }
 
+    fn assign(&mut self, port: ObjectRef, worker: u8) {
+        self.vms.taps.iter_mut().for_each(|taps| taps.assign(port, worker));
+    }
+
     fn on_device_failure(&mut self, number: usize, error: &io::Error, now: Duration) {
         if let Some((port, taps)) = self.vms.port_of(number).zip(self.vms.taps.as_mut()) {
             taps.on_failure(port, error, now);
