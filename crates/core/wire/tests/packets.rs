@@ -171,3 +171,13 @@ fn impossible_packets_are_refused() {
     assert_eq!(Ipv4::parse([&[0x45, 1], &good[2..]].concat()).err(), Some(BadPacket::Checksum));
     assert_eq!(Ipv4::parse(error_about(&good[..27])).err(), Some(BadPacket::Truncated));
 }
+
+#[test]
+fn a_sum_of_any_length_equals_that_of_its_words() {
+    for length in (0..200).chain([1_400, 65_535, 300_001]) {
+        for bytes in [vec![0xff; length], (0..length).map(|at| (at % 251) as u8).collect()] {
+            let expected = etherparse::checksum::Sum16BitWords::new().add_slice(&bytes);
+            assert_eq!(Sum::of(&bytes).checksum(), expected.ones_complement().to_be(), "{length}");
+        }
+    }
+}

@@ -26,11 +26,13 @@ impl Sum {
     #[must_use]
     pub fn bytes(self, bytes: &[u8]) -> Self {
         // The sum is the same in either byte order, and native words let the compiler vectorise.
-        let (words, rest) = bytes.as_chunks::<4>();
-        let mut last = [0; 4];
-        last[..rest.len()].copy_from_slice(rest);
+        let (blocks, rest) = bytes.as_chunks();
+        let (words, rest) = rest.as_chunks::<4>();
+        let last = std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0));
         let wide = |word: &[u8; 4]| u64::from(u32::from_ne_bytes(*word));
-        let native = words.iter().map(wide).sum::<u64>() + wide(&last);
+        let native = blocks.chunks(MAX_BLOCKS).map(sum_blocks).sum::<u64>()
+            + words.iter().map(wide).sum::<u64>()
+            + wide(&last);
         self.word(u16::from_be(Self(native).fold()))
     }
 
@@ -70,6 +72,20 @@ impl Sum {
     pub fn applied_to(self, checksum: u16) -> u16 {
         self.word(!checksum).checksum()
     }
+}
+
+/// So that a sum of all their half words fits in 32 bits.
+const MAX_BLOCKS: usize = 2_048;
+
+/// Sums whole words, which may wrap, and their high halves, which do not. The low halves' sum follows from those.
+/// That takes half the instructions of widening each word.
+fn sum_blocks(blocks: &[[u8; 64]]) -> u64 {
+    let (mut whole, mut high) = (0_u32, 0_u32);
+    for word in blocks.as_flattened().as_chunks().0 {
+        let word = u32::from_ne_bytes(*word);
+        (whole, high) = (whole.wrapping_add(word), high.wrapping_add(word >> 16));
+    }
+    u64::from(whole.wrapping_sub(high << 16)) + u64::from(high)
 }
 
 /// UDP keeps zero to mean "no checksum", and sends its other spelling instead.
