@@ -171,10 +171,10 @@ def ovs(site: Site) -> list[Agent]:
     return daemons
 
 
-def start_agent(site: Site, machine: str) -> Agent:
-    rig, home, tunnel = site.rig, site.state / machine, f"{UNDERLAY}.{MACHINES[machine]}:6081"
+def start_agent(site: Site, machine: str, shard: int = 0) -> Agent:
+    rig, home, tunnel = site.rig, site.state / f"{machine}-{shard}", f"{UNDERLAY}.{MACHINES[machine]}:{6081 + 100 * shard}"
     role, edge = ("gateway", "--outside-tun outside") if machine == "gw" else ("host", f"--taps --runs {home}/runs")
-    identity = f"{machine} --role {role} --tunnel {tunnel}"
+    identity = f"{machine}-{shard} --role {role} --tunnel {tunnel}"
     rig.shell(f"{rig.programs}/meshgate enrol {identity} --dir {rig.folder} --out {home}")
     flags = " ".join(f"{name}={value}" for name, value in site.options.items() if name.startswith("--"))
     command = f"""{site.options.get("agent", rig.programs / "meshgate-agent")} --name {identity} {edge} {flags}
@@ -194,7 +194,12 @@ def meshgate(site: Site) -> list[Agent]:
     site.run("gw", "ip link set outside up; ip route replace 198.18.0.0/15 dev outside")
     tenant = Tenant(site.rig, "ratio", outside=True)
     for guest in site.guests:
-        plug_port(site, tenant, guest, agents[guest.host])
+        # Shards that share nothing: each is a whole agent, with its own config, table and tunnel port.
+        shard = int(guest.name[1:]) % int(site.options.get("shards", 1))
+        name = f"{guest.host}-{shard}" if shard else guest.host
+        if name not in agents:
+            agents[name] = start_agent(site, guest.host, shard)
+        plug_port(site, tenant, guest, agents[name])
     site.rig.settle()
     return list(agents.values())
 
