@@ -1,8 +1,8 @@
 //! Gives the packets that a worker has read to the datapath.
 //!
-//! While there are few, each goes straight there. Beyond that they are moved to a [`FairQueue`] as fast
-//! as they can be read, which is several times as fast as they can be forwarded. So the kernel's queues,
-//! which tenants share, stay short, and a flood is dropped from its own.
+//! Each goes straight there while there are few, or while they are all one tenant's and wait only briefly.
+//! Otherwise they are moved to a [`FairQueue`] as fast as they can be read, which is several times as fast as they
+//! can be forwarded. So the kernel's queues, which tenants share, stay short, and a flood is dropped from its own.
 
 use std::{mem, time::Duration};
 
@@ -10,7 +10,7 @@ use meshgate_datapath::{
     Arrival,
     overload::{FairQueue, MAX_WAIT, Queued, chargeable},
 };
-use meshgate_model::ObjectRef;
+use meshgate_model::{ObjectRef, TenantId};
 use meshgate_wire::offload::Burst;
 use smallvec::SmallVec;
 
@@ -24,6 +24,13 @@ use crate::{
 /// For how much of a turn packets go straight to the datapath, if none is queued.
 const DIRECT_TIME: Duration = Duration::from_micros(500);
 
+/// Beyond that they do so only if they have waited less than this. It bounds the delay of a second tenant's
+/// first packet, and of config.
+const MAX_DIRECT_WAIT: Duration = Duration::from_millis(5);
+
+/// Tenants compete for this long after two have had packets in the late parts of turns.
+const COMPETITION_TIME: Duration = Duration::from_secs(1);
+
 /// After this many packets, and after each that has caused several, the clock is read and other workers get the lock.
 const PACKETS_PER_PAUSE: usize = 16;
 
@@ -35,6 +42,9 @@ const SERVICE_TIME: Duration = Duration::from_micros(250);
 
 /// One in so many packets and bursts is sampled, to see whose work a worker does.
 const SAMPLE_GAP: u8 = 31;
+
+/// How many buffers of bursts are kept. The allocator would give their pages back to the kernel each time.
+const SPARE_BUFFERS: usize = 32;
 
 /// The data of each segment of a tail.
 pub type Pieces<'a> = SmallVec<[&'a [u8]; 64]>;
@@ -73,6 +83,9 @@ pub struct Dispatcher {
     oldest: Option<Arrival>,
     pub samples: Vec<Sample>,
     since_sample: u8,
+    last_tenant: Option<TenantId>,
+    competition_ends: Duration,
+    spare_buffers: Vec<Vec<u8>>,
 }
 
 impl Dispatcher {
@@ -83,7 +96,7 @@ impl Dispatcher {
         if self.since_sample == 0 && !access.is_alone() {
             self.sample(&packet, access);
         }
-        if !self.is_long && self.queue.is_empty() {
+        if !self.is_long && self.queue.is_empty() || self.is_uncontested(&packet, access) {
             if packet.forward(access) > 2 {
                 self.pause_at = 0;
             }
@@ -122,8 +135,8 @@ impl Dispatcher {
 
     #[inline]
     fn note<R: Role>(&mut self, packet: &Packet, access: &mut Access<R>) {
-        let role = &access.hold().role;
-        if self.count < COLD_PACKETS {
+        let (is_alone, role) = (access.is_alone(), &access.hold().role);
+        if self.count < COLD_PACKETS && is_alone {
             role.prefetch_for(&packet.origin, packet.bytes);
         }
         if self.count == 0 {
@@ -135,6 +148,20 @@ impl Dispatcher {
         if is_shared && self.oldest.is_none_or(|it| it.waited < arrival.waited) {
             self.oldest = Some(arrival);
         }
+    }
+
+    /// Whether the queue would be fair to nobody. A TUN has no timestamps, so its backlog would go unnoticed.
+    fn is_uncontested<R: Role>(&mut self, packet: &Packet, access: &mut Access<R>) -> bool {
+        let (tenant, Arrival { now, waited, .. }) =
+            (packet.owner(access).tenant, packet.arrival(access));
+        if self.last_tenant.replace(tenant).is_some_and(|last| last != tenant) {
+            self.competition_ends = now + COMPETITION_TIME;
+        }
+        let is_from_tun = !R::HAS_VMS && matches!(packet.origin, Origin::Device(_));
+        self.queue.is_empty()
+            && now > self.competition_ends
+            && waited < MAX_DIRECT_WAIT
+            && !is_from_tun
     }
 
     /// The kernel itself moves a TUN's flows to the worker that has their other direction.
@@ -156,11 +183,13 @@ impl Dispatcher {
         } else if packet.authenticate(access) {
             let Packet { origin, came, doubt, bytes, tail, .. } = packet;
             let burst = tail.map(|(burst, _)| Box::new(*burst));
-            if burst.is_some() {
+            let mut copy = Vec::new();
+            if let Some(burst) = &burst {
                 access.release();
+                copy = self.spare_buffers.pop().unwrap_or_default();
+                copy.clear();
+                copy.reserve_exact(bytes.len() + usize::from(burst.tail().bytes));
             }
-            let tail_bytes = tail.map_or(0, |(burst, _)| burst.tail().bytes.into());
-            let mut copy = Vec::with_capacity(bytes.len() + tail_bytes);
             [&*bytes].iter().chain(data).for_each(|part| copy.extend_from_slice(part));
             self.queue.push(owner, Context { origin, came, doubt, burst }, copy);
         }
@@ -181,6 +210,10 @@ impl Dispatcher {
                 let began = access.now;
                 let outputs =
                     Packet { doubt, tail, ..Packet::new(origin, head, came) }.forward(access);
+                drop(data);
+                if burst.is_some() && self.spare_buffers.len() < SPARE_BUFFERS {
+                    self.spare_buffers.push(bytes);
+                }
                 chargeable(access.tick() - began, outputs)
             });
             served += 1;
