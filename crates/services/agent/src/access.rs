@@ -15,6 +15,9 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::{clock, net::Outbound, worker::Worker};
 
+/// About what a sleep and a wake-up take. Most turns at the lock take a tenth of that.
+const MAX_SPIN: Duration = Duration::from_micros(50);
+
 /// One worker's way to the datapath.
 pub struct Access<'a, R> {
     shared: &'a Mutex<Worker<R>>,
@@ -41,7 +44,7 @@ impl<'a, R> Access<'a, R> {
     #[inline]
     pub fn hold(&mut self) -> &mut Worker<R> {
         self.held.get_or_insert_with(|| {
-            let mut held = self.shared.lock();
+            let mut held = self.shared.try_lock().unwrap_or_else(|| wait_for(self.shared));
             if let Some(own) = &mut self.own {
                 held.uplink.tunnel.losses.send_failed += own.take_failures();
                 mem::swap(own, &mut held.uplink.outbound);
@@ -71,4 +74,16 @@ impl<'a, R> Access<'a, R> {
         self.now = clock::now();
         self.now
     }
+}
+
+#[cold]
+fn wait_for<T>(lock: &Mutex<T>) -> MutexGuard<'_, T> {
+    let until = clock::now() + MAX_SPIN;
+    while clock::now() < until {
+        if let Some(held) = lock.try_lock() {
+            return held;
+        }
+        std::hint::spin_loop();
+    }
+    lock.lock()
 }
