@@ -4,6 +4,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     num::{NonZeroU16, NonZeroU32},
     path::PathBuf,
+    time::Duration,
 };
 
 use anyhow::{bail, ensure};
@@ -74,6 +75,12 @@ pub struct Args {
     /// [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     pub workers: Option<u8>,
+
+    /// While its packets come less than this far apart, a worker polls for the next and does not sleep.
+    /// That takes a core, and a third off a round trip; 0 turns it off
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=1_000))]
+    pub poll_us: u16,
 
     /// Every relay
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
@@ -302,6 +309,10 @@ impl Args {
             None if self.has_real_devices() => cores().min(MAX_DEFAULT_WORKERS),
             None => 1,
         }
+    }
+
+    pub(crate) fn polling_limit(&self) -> Duration {
+        Duration::from_micros(if self.has_real_devices() { self.poll_us.into() } else { 0 })
     }
 
     pub(crate) fn config_disk(&self) -> ConfigDisk {

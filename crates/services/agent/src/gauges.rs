@@ -16,6 +16,8 @@ use crate::{
 
 const READING_GAP: Duration = Duration::from_millis(100);
 
+const LONGEST_POLL: Duration = Duration::from_micros(3);
+
 /// A reading of the link that is older than this is from an earlier spell of delay.
 const READING_LIFE: Duration = Duration::from_secs(2);
 
@@ -60,6 +62,11 @@ impl Gauges {
     /// The worker has nothing left to read.
     pub fn note_caught_up(&mut self) {
         self.has_caught_up = true;
+    }
+
+    /// It has looked for packets for this long, which is no load. A longer time is that of another thread.
+    pub fn note_polling(&mut self, time: Duration) {
+        self.cpu_time += time.min(LONGEST_POLL);
     }
 
     #[inline]
