@@ -2,11 +2,13 @@
 
 #![cfg(test)]
 
+use std::{collections::BTreeSet, time::Duration};
+
 use meshgate_model::{Generation, HostId, Id, Keyring, Secret, TenantId, Version};
 use meshgate_wire::tunnel::{
     BadTunnel, BetweenHosts, Dealer, End, Endpoint, HEADER_BYTES, Header, Kind, Marks, OpenedBy,
     PairKeys, Peers, PrivateSource, Recipient, Sealed, TUNNEL_FORMAT, TenantKeys, Timestamps,
-    for_gateways,
+    for_gateways, is_followed_by,
 };
 
 const SENDER: HostId = HostId(0x0a0b_0c00_0000_0d06);
@@ -130,4 +132,25 @@ fn the_bytes_change_only_with_the_format() {
         000000000000000400000000000000050000000000000007\
         1ccec7b262a307e301d63777ac699fdd17fd22fb14f52b";
     assert_eq!((TUNNEL_FORMAT, hex::encode(datagram()).as_str()), (4, expected));
+}
+
+#[test]
+fn sealers_that_are_used_in_any_order_repeat_no_nonce() {
+    let (mut endpoint, now) = (Endpoint::new(Peers::in_memory(4, 0), 1, 1), Duration::from_secs(1));
+    endpoint.keys = share_of(SENDER);
+    let (to, mut datagrams) = (Recipient { id: RECEIVER, is_gateway: false }, Vec::new());
+    let mut sealers =
+        [(); 2].map(|()| endpoint.sealer(to, &tenant(7), (&HEADER, 300), now).unwrap());
+    datagrams
+        .push(endpoint.seal(to, &tenant(7), &HEADER, b"payload", now).unwrap().datagram.to_vec());
+    for turn in 1..700 {
+        let mut datagram = Vec::new();
+        sealers[turn % 2].seal(&mut datagram, |out| out.extend(b"payload"));
+        datagrams.extend(Some(datagram).filter(|it| !it.is_empty()));
+    }
+    let mut keys = share_of(RECEIVER);
+    let sequences = datagrams.iter().map(|it| open(it, &mut keys, tenant(7)).unwrap().sequence);
+    assert_eq!((BTreeSet::from_iter(sequences).len(), datagrams.len()), (601, 601));
+    assert!(datagrams[1..].windows(3).all(|it| is_followed_by(&it[0], &it[2])));
+    assert!(!is_followed_by(&datagrams[1], &datagrams[1]));
 }

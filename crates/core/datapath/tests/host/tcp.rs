@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use meshgate_datapath::{DropReason, timeouts};
+use meshgate_datapath::{Arrival, DropReason, timeouts};
 use meshgate_model::{ObjectRef, RangeState};
+use meshgate_wire::offload::{Burst, Framing};
 
 use crate::world::*;
 
@@ -436,4 +437,26 @@ fn a_tenant_that_fills_the_table_ends_no_connection_of_another() {
     let opened = (0..1_000).filter(|_| world.connect(greedy, SERVER, TCP).is_some()).count();
     assert!((64..1_000).contains(&opened));
     assert_eq!(silent.iter().filter(|it| !world.works(it)).count(), 0);
+}
+
+#[test]
+fn a_flow_counts_the_tail_of_a_burst_as_sent() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let Connection { request, response, .. } = world.connect(vm, SERVER, TCP).unwrap();
+    let [head, tail] = [110, 610].map(|sequence| {
+        let packet =
+            Packet { data: vec![7; 500], may_split: false, ..bare(&request, "A", sequence, 500) };
+        world.frame(vm, &packet.bytes())
+    });
+    let tail = Burst::join(&head, [&tail[..]], Framing::Ethernet).unwrap().tail();
+    world.hosts[0].send(vm, head, Arrival { tail, ..world.now.into() });
+    world.arrival().unwrap();
+    // A reset with a wrong sequence number counts only if it acknowledges all that was sent.
+    let ends = [610, 1_110].map(|acknowledged| {
+        world.send(Party::Outside, &bare(&response, "RA", 500 + (1 << 19), acknowledged));
+        let host = world.hosts[0].host.as_mut().unwrap();
+        host.flow_page(vm, Default::default(), 1, world.now).found.flows[0].state == "closed"
+    });
+    assert_eq!(ends, [false, true]);
 }

@@ -101,8 +101,11 @@ mod tests {
         for (key, flags) in (0..30).flat_map(|key| [(key, 0x7f), (key, 0xc0)]) {
             let datagram = [flags, u32::MAX, key].map(u32::to_be_bytes).concat();
             UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&datagram, address).unwrap();
-            let place =
-                if flags == 0xc0 || key == 7 { 3 } else { Steering::queue_of([u32::MAX, key], 3) };
+            let place = if flags == 0xc0 || key == 7 {
+                3
+            } else {
+                Steering::queue_of([u32::MAX, key], 3).into()
+            };
             let (socket, mut received) = (&sockets[place], [0; 12]);
             socket.set_nonblocking(false).unwrap();
             socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
