@@ -1,6 +1,7 @@
 //! Bulk TCP, which passes as bursts, through agents that have several workers.
 
 use std::{
+    collections::BTreeMap,
     io::{Read, Write},
     net::{Shutdown, TcpStream},
     sync::{
@@ -11,12 +12,13 @@ use std::{
 };
 
 use meshgate_client::Request;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     cloud::{AGENTS, Cloud, SERVER},
     eventually,
     guest::Guest,
+    recovery::flag,
     tenant::{Tenant, id},
 };
 
@@ -114,4 +116,49 @@ fn streams_keep_every_byte_while_the_number_of_workers_changes_and_a_guest_moves
     streams.iter().for_each(|it| it.goes_on("a move"));
     streams.iter().for_each(|it| it.is_over.store(true, Relaxed));
     streams.into_iter().for_each(Stream::finish);
+}
+
+/// Puts a host with an address of its own in the place of one on the loopback, and returns its name.
+fn replace_host(cloud: &mut Cloud, number: u8) -> String {
+    let (old, name, address) =
+        (format!("host-{number}"), format!("own-{number}"), format!("192.0.2.1{number}"));
+    let (cluster, tunnel) = (cloud.dir.path().display().to_string(), format!("{address}:6081"));
+    let (program, home) = (env!("CARGO_BIN_EXE_meshgate"), format!("{cluster}/{name}"));
+    cloud.fleet.run(&format!(
+        "ip address add {address} dev lo
+         {program} enrol {name} --tunnel {tunnel} --dir {cluster} --out {home}"
+    ));
+    let folders = ["credentials", "dir", "runtime-dir"].map(|it| (it, format!("{home}/{it}")));
+    let flags = folders.into_iter().chain([("name", name.clone()), ("tunnel", tunnel)]);
+    let edits = BTreeMap::from_iter(
+        flags.map(|(it, new)| (flag(cloud, &old, &format!("--{it}")), &*new.leak())),
+    );
+    cloud.kill(&old);
+    cloud.restart_with(&old, |word| edits.get(word).copied().unwrap_or(word));
+    name
+}
+
+#[test]
+fn flows_leave_from_several_ports_and_all_packets_go_to_one() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let [first, second] = [0, 1].map(|number| replace_host(&mut cloud, number));
+    cloud.fleet.run(
+        "nft 'table ip t { set from { type inet_service; flags dynamic; }; set to { type inet_service; flags dynamic; }
+             chain in { type filter hook input priority 0
+                 ip saddr 192.0.2.10 ip daddr 192.0.2.11 add @from { udp sport }
+                 ip daddr 192.0.2.10 udp dport 6000-6099 add @to { udp dport }; }; }'",
+    );
+    let tenant = Tenant::new(&cloud, "a");
+    let (client, server) =
+        (tenant.boot(&cloud, "10.1.0.10", &first), tenant.boot(&cloud, "10.1.0.11", &second));
+    let ports = |set| {
+        let listing = cloud.fleet.run(&format!("nft --json list set ip t {set}"));
+        serde_json::from_str::<Value>(&listing).unwrap()["nftables"][1]["set"]["elem"].take()
+    };
+    eventually("every source port has been used", || {
+        client.exchange(server.address(), &server);
+        client.exchange(SERVER, &cloud.internet);
+        ports("from") == Value::from_iter(6081..=6088)
+    });
+    assert_eq!(ports("to"), json!([6081]));
 }

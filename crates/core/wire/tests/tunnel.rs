@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 use meshgate_model::{Generation, HostId, Id, Keyring, Secret, TenantId, Version};
 use meshgate_wire::tunnel::{
     BadTunnel, BetweenHosts, Dealer, End, Endpoint, HEADER_BYTES, Header, Kind, Marks, OpenedBy,
-    PairKeys, Peers, PrivateSource, Recipient, Sealed, TUNNEL_FORMAT, TenantKeys, Timestamps,
-    for_gateways, is_followed_by,
+    PATHS, PairKeys, Peers, PrivateSource, Recipient, Sealed, TUNNEL_FORMAT, TenantKeys,
+    Timestamps, for_gateways, is_followed_by, sender_of,
 };
 
 const SENDER: HostId = HostId(0x0a0b_0c00_0000_0d06);
@@ -140,7 +140,7 @@ fn sealers_that_are_used_in_any_order_repeat_no_nonce() {
     endpoint.keys = share_of(SENDER);
     let (to, mut datagrams) = (Recipient { id: RECEIVER, is_gateway: false }, Vec::new());
     let mut sealers =
-        [(); 2].map(|()| endpoint.sealer(to, &tenant(7), (&HEADER, 300), now).unwrap());
+        [(); 2].map(|()| endpoint.sealer(to, &tenant(7), (&HEADER, &[], 300), now).unwrap());
     datagrams
         .push(endpoint.seal(to, &tenant(7), &HEADER, b"payload", now).unwrap().datagram.to_vec());
     for turn in 1..700 {
@@ -153,4 +153,13 @@ fn sealers_that_are_used_in_any_order_repeat_no_nonce() {
     assert_eq!((BTreeSet::from_iter(sequences).len(), datagrams.len()), (601, 601));
     assert!(datagrams[1..].windows(3).all(|it| is_followed_by(&it[0], &it[2])));
     assert!(!is_followed_by(&datagrams[1], &datagrams[1]));
+}
+
+#[test]
+fn an_answer_goes_to_the_senders_own_port_whichever_path_it_used() {
+    for path in 0..PATHS {
+        let datagram = seal(Header { path, ..HEADER }, &mut share_of(SENDER), tenant(7), false);
+        let from = ([10, 0, 0, 1], 6081 + u16::from(path)).into();
+        assert_eq!(sender_of(&datagram, from).port(), 6081);
+    }
 }

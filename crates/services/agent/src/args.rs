@@ -19,8 +19,8 @@ use crate::{config_disk::ConfigDisk, control::ControlOptions, runs};
 /// Without the `lab` feature, its flags are hidden and refused.
 const HAS_LAB: bool = cfg!(feature = "lab");
 
-/// Several would reorder packets by more than the replay window takes.
-const MAX_DEFAULT_WORKERS: usize = 1;
+/// Three fill a link of 25 Gbit/s. One that has no packets sleeps.
+const MAX_DEFAULT_WORKERS: usize = 8;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -72,7 +72,7 @@ pub struct Args {
     pub link_mbit_s: Option<NonZeroU32>,
 
     /// How many threads forward packets; each VM's have one of them. It may change at any restart
-    /// [default: 1]
+    /// [default: one for each core, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     pub workers: Option<u8>,
 

@@ -46,7 +46,7 @@ impl Gateway {
         let header = Header { sender: self.id()?, version, ..header };
         let (now, count) = (self.admission.now(), usize::from(burst.tail().segments) + 1);
         let recipient = Recipient { id: to.id, is_gateway: true };
-        let sealer = self.endpoint.sealer(recipient, &keys, (&header, count), now).ok()?;
+        let sealer = self.endpoint.sealer(recipient, &keys, (&header, head, count), now).ok()?;
         tunnel.send_burst(to.tunnel, sealer, burst);
         self.admission.send_tail();
         Some(())

@@ -54,7 +54,7 @@ impl Output {
         let header = Header { timestamps: self.endpoint.peers.timestamps(to.id, now), ..*header };
         let is_gateway = config.fleet.gateways.contains_key(&to.id);
         let recipient = Recipient { id: to.id, is_gateway };
-        let sealer = self.endpoint.sealer(recipient, keys, (&header, count), now).ok()?;
+        let sealer = self.endpoint.sealer(recipient, keys, (&header, head, count), now).ok()?;
         tunnel.send_burst(to.tunnel, sealer, burst);
         self.count_burst(Counter::TunnelSent);
         Some(())

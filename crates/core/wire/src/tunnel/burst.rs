@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     BadTunnel, Endpoint, HEADER_BYTES, Header, PacketKey, Recipient, SENDER_AT, SEQUENCE_AT,
-    TAG_AT, TenantKeys, is_control, seal_with,
+    TAG_AT, TenantKeys, is_control, path_of, seal_with,
 };
 
 /// The right to seal a number of packets. It cannot be copied, so none of its nonces is used twice.
@@ -17,16 +17,16 @@ pub struct Sealer {
 }
 
 impl Endpoint {
-    /// Sets aside the nonces of `count` packets with this header.
+    /// Sets aside the nonces of `count` packets with this header, of that frame's flow.
     pub fn sealer(
         &mut self,
         to: Recipient,
         tenant: &TenantKeys,
-        (header, count): (&Header, usize),
+        (header, frame, count): (&Header, &[u8], usize),
         now: Duration,
     ) -> Result<Sealer, BadTunnel> {
+        let mut header = self.with_path(header, frame);
         let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?.clone();
-        let mut header = *header;
         let salt = self.peers.number(to.id, &mut header, count.max(1) as u64, now);
         let header = header.to_bytes(&key, salt);
         Ok(Sealer { key, header, left: count })
@@ -34,6 +34,11 @@ impl Endpoint {
 }
 
 impl Sealer {
+    /// That of all its packets.
+    pub fn path(&self) -> u8 {
+        path_of(&self.header)
+    }
+
     /// Appends the next datagram to `out`, with the payload that `write` appends. Past its count it does nothing.
     #[inline]
     pub fn seal(&mut self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {

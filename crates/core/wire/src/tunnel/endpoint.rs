@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use meshgate_model::HostId;
 
-use super::{BadTunnel, Header, PairKeys, Peers, Sealed, TenantKeys, dealer::derive};
+use super::{
+    BadTunnel, Header, Kind, PairKeys, Peers, Sealed, TenantKeys, dealer::derive, paths::path_for,
+};
 
 /// Seals and opens packets. Every packet that it seals gets a nonce of its own.
 #[derive(Debug)]
@@ -13,6 +15,8 @@ pub struct Endpoint {
     pub peers: Peers,
     /// Its part of the fleet's keys.
     pub keys: PairKeys,
+    /// Whether its agent can send from the port of every [path](Header::path).
+    pub has_paths: bool,
     /// The last datagram that it sealed.
     datagram: Vec<u8>,
 }
@@ -33,8 +37,6 @@ pub struct Outgoing<'a> {
     pub datagram: &'a [u8],
     /// Its payload before it was encrypted. This is for captures, and must not leave the machine.
     pub clear: &'a [u8],
-    /// See [`Header::path`].
-    pub path: u8,
 }
 
 impl Endpoint {
@@ -44,6 +46,7 @@ impl Endpoint {
         Self {
             peers: peers.with_seed(seed),
             keys: PairKeys::new(cached_keys),
+            has_paths: false,
             datagram: Vec::new(),
         }
     }
@@ -58,12 +61,18 @@ impl Endpoint {
         clear: &'a [u8],
         now: Duration,
     ) -> Result<Outgoing<'a>, BadTunnel> {
+        let mut header = self.with_path(header, clear);
         let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?;
-        let mut header = *header;
         let salt = self.peers.number(to.id, &mut header, 1, now);
         self.datagram.clear();
         header.seal(key, salt, clear, &mut self.datagram);
-        Ok(Outgoing { datagram: &self.datagram, clear, path: header.path })
+        Ok(Outgoing { datagram: &self.datagram, clear })
+    }
+
+    #[inline]
+    pub(super) fn with_path(&self, header: &Header, frame: &[u8]) -> Header {
+        let is_spread = self.has_paths && header.kind == Kind::Data;
+        Header { path: if is_spread { path_for(frame) } else { 0 }, ..*header }
     }
 
     /// As [`Sealed::open`], for agent `me`. Unless the error is [`BadTunnel::Tag`], `datagram` is untouched.

@@ -24,6 +24,7 @@
 //! | `names` | which ports a replicated frame is for |
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `burst` | lets a worker seal and open consecutive packets by itself |
+//! | `paths` | which source port a packet leaves from |
 //! | `dealer` | what a relay gives each agent of a keyring |
 //! | `keys` | how an agent gets from that to a packet's key |
 //! | `escrow` | seals the keyrings that agents hand back after a restore |
@@ -45,6 +46,7 @@ mod holes;
 mod keys;
 mod marks;
 mod names;
+mod paths;
 mod peers;
 mod sequence;
 mod session;
@@ -65,6 +67,7 @@ pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 pub use marks::{BetweenHosts, FromGateway, Marks, Notice, OpenedBy, ProbeOf};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use names::Names;
+pub use paths::{path_of, sender_of};
 pub use peers::{Peers, Refusal, Reply};
 pub use sequence::sequence_lead;
 pub use stamp::Stamp;
@@ -363,7 +366,7 @@ impl Sealed {
             private_source,
             sender: HostId(((sender / HostId::PER_EPOCH) << 40) | (sender % HostId::PER_EPOCH)),
             version: Version(word(5)),
-            path: (bytes[2] & LANE ^ FIRST_LANE) >> 1,
+            path: path_of(bytes),
             is_dated: bytes[2] & 1 == 1,
             sequence: u64_at(SEQUENCE_AT) >> 8,
             timestamps: Timestamps::from_bits(bits),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use meshgate_sys::udp::Received;
 use meshgate_wire::{
     offload::{Burst, Framing},
-    tunnel::{HEADER_BYTES, Sealed, is_followed_by},
+    tunnel::{HEADER_BYTES, Sealed, is_followed_by, sender_of},
 };
 
 use super::dispatch::{Dispatcher, Packet, Pieces};
@@ -106,5 +106,5 @@ fn take_burst<R: Role>(
 }
 
 fn packet<'a>(Received { from, bytes, waited }: &'a mut Received, began: Duration) -> Packet<'a> {
-    Packet::new(Origin::Tunnel(*from), bytes, began.saturating_sub(*waited))
+    Packet::new(Origin::Tunnel(sender_of(bytes, *from)), bytes, began.saturating_sub(*waited))
 }

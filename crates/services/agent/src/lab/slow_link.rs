@@ -10,13 +10,11 @@ use std::{
 /// The delay moves evenly to a new random value in this time.
 const STEP: Duration = Duration::from_millis(700);
 
-/// When a datagram is due, where it goes, its bytes, and the socket that sends it.
-type Held = (Instant, SocketAddr, Vec<u8>, Arc<UdpSocket>);
+/// When a datagram is due, where it goes, its bytes, the socket that sends it, and [`Line::waiting`].
+type Held = (Instant, SocketAddr, Vec<u8>, Arc<UdpSocket>, Arc<()>);
 
-pub struct SlowLink {
-    socket: Arc<UdpSocket>,
-    line: Option<Box<Line>>,
-}
+#[derive(Default)]
+pub struct SlowLink(Option<Box<Line>>);
 
 struct Line {
     /// The least and the most delay. `None` once the fault is over.
@@ -24,44 +22,44 @@ struct Line {
     /// When the present step began, and the delays at its two ends.
     step: (Instant, Duration, Duration),
     /// Each datagram that waits has a reference to it.
-    socket: Arc<UdpSocket>,
+    waiting: Arc<()>,
     queue: mpsc::Sender<Held>,
 }
 
 impl SlowLink {
-    pub fn new(socket: Arc<UdpSocket>) -> Self {
-        Self { socket, line: None }
-    }
-
     pub fn is_on(&self) -> bool {
-        self.line.is_some()
+        self.0.is_some()
     }
 
     pub fn set(&mut self, range_ms: Option<[u32; 2]>) -> std::io::Result<()> {
-        if let Some(line) = &mut self.line {
+        if let Some(line) = &mut self.0 {
             line.range_ms = range_ms;
             return Ok(());
         }
         let (queue, held) = mpsc::channel::<Held>();
         thread::Builder::new().name("slow-link".into()).spawn(move || {
-            for (due, to, datagram, socket) in held {
+            for (due, to, datagram, socket, _waiting) in held {
                 thread::sleep(due.saturating_duration_since(Instant::now()));
                 _ = socket.send_to(&datagram, to);
             }
         })?;
-        let (step, socket) =
-            ((Instant::now(), Duration::ZERO, Duration::ZERO), self.socket.try_clone()?);
-        self.line = Some(Box::new(Line { range_ms, step, socket: Arc::new(socket), queue }));
+        let step = (Instant::now(), Duration::ZERO, Duration::ZERO);
+        self.0 = Some(Box::new(Line { range_ms, step, waiting: Arc::default(), queue }));
         Ok(())
     }
 
     /// Returns whether it has taken the datagram.
     #[inline]
-    pub fn hold(&mut self, to: SocketAddr, datagram: &[u8]) -> bool {
-        self.line.take_if(|it| it.range_ms.is_none() && Arc::strong_count(&it.socket) == 1);
-        let Some(line) = &mut self.line else { return false };
+    pub fn hold(
+        &mut self,
+        to: SocketAddr,
+        datagram: &[u8],
+        socket: impl FnOnce() -> Arc<UdpSocket>,
+    ) -> bool {
+        self.0.take_if(|it| it.range_ms.is_none() && Arc::strong_count(&it.waiting) == 1);
+        let Some(line) = &mut self.0 else { return false };
         let due = Instant::now() + line.delay();
-        line.queue.send((due, to, datagram.to_vec(), line.socket.clone())).is_ok()
+        line.queue.send((due, to, datagram.to_vec(), socket(), line.waiting.clone())).is_ok()
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use meshgate_wire::{
     offload::{Burst, VIRTIO_BYTES},
-    tunnel::{Sealer, is_control},
+    tunnel::{Sealer, is_control, path_of},
 };
 use smallvec::SmallVec;
 
@@ -24,6 +24,9 @@ pub struct Outbound {
     pub worker: u8,
     data: Socket,
     control: Socket,
+    /// Those of the paths after the first, if there are any.
+    paths: Vec<Socket>,
+    is_full: bool,
     /// For devices. Each write has where its bytes end.
     frames: Vec<u8>,
     writes: Vec<(Arc<DeviceFile>, usize)>,
@@ -39,14 +42,30 @@ pub enum Exit {
 }
 
 impl Outbound {
-    pub(super) fn new(worker: u8, data: Socket, control: Socket) -> Self {
-        let (frames, writes) = Default::default();
-        Self { worker, data, control, frames, writes, burst: None, failed_writes: 0 }
+    pub(super) fn new(worker: u8, data: Socket, control: Socket, paths: Vec<Socket>) -> Self {
+        let (frames, writes, is_full) = Default::default();
+        Self {
+            worker,
+            data,
+            control,
+            paths,
+            is_full,
+            frames,
+            writes,
+            burst: None,
+            failed_writes: 0,
+        }
     }
 
     /// An empty one for the same sockets.
     pub fn twin(&self) -> Self {
-        Self::new(self.worker, self.data.handle().into(), self.control.handle().into())
+        let twin = |socket: &Socket| socket.handle().into();
+        Self::new(
+            self.worker,
+            twin(&self.data),
+            twin(&self.control),
+            self.paths.iter().map(twin).collect(),
+        )
     }
 
     /// One of the tunnel's sockets, to receive from.
@@ -55,14 +74,24 @@ impl Outbound {
     }
 
     pub fn send(&mut self, to: SocketAddr, datagram: &[u8]) {
-        let socket = if is_control(datagram) { &mut self.control } else { &mut self.data };
+        let socket = self.socket_for(datagram);
         socket.send(to, &[datagram]);
+        self.is_full |= socket.outbox.is_half_full();
+    }
+
+    pub fn socket_for(&mut self, datagram: &[u8]) -> &mut Socket {
+        if is_control(datagram) { &mut self.control } else { self.path(path_of(datagram)) }
+    }
+
+    pub fn has_paths(&self) -> bool {
+        !self.paths.is_empty()
     }
 
     pub fn write(&mut self, device: &Arc<DeviceFile>, frame: &[u8]) {
         self.frames.extend([0; VIRTIO_BYTES]);
         self.frames.extend_from_slice(frame);
         self.writes.push((Arc::clone(device), self.frames.len()));
+        self.is_full |= self.writes.len() >= FULL_WRITES;
     }
 
     /// Sends the burst in hand, if it has been given a way out. `data` has that of each segment.
@@ -70,10 +99,12 @@ impl Outbound {
         let Some((exit, burst)) = self.burst.take().map(|it| *it) else { return false };
         match exit {
             Exit::Tunnel(to, mut sealer) => {
+                let outbox = &mut self.path(sealer.path()).outbox;
                 for (index, data) in data.enumerate() {
                     let write = |out: &mut _| burst.write_segment(index, data, out);
-                    self.data.outbox.push_with(to, |out| sealer.seal(out, write));
+                    outbox.push_with(to, |out| sealer.seal(out, write));
                 }
+                self.is_full |= outbox.is_half_full();
             }
             Exit::Device(device) => {
                 self.flush_frames();
@@ -89,23 +120,34 @@ impl Outbound {
     /// Whether it is time to [`flush`](Self::flush).
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.writes.len() >= FULL_WRITES || self.data.outbox.is_half_full()
+        self.is_full
     }
 
     pub fn flush(&mut self) {
         self.control.flush();
         self.data.flush();
+        self.paths.iter_mut().for_each(Socket::flush);
+        self.is_full = false;
         self.flush_frames();
     }
 
     /// How many packets the kernel has refused since the last call.
     pub fn take_failures(&mut self) -> u64 {
-        let sockets = [&mut self.data, &mut self.control].map(|it| &mut it.losses.send_failed);
-        sockets.into_iter().chain([&mut self.failed_writes]).map(mem::take).sum()
+        let sockets = [&mut self.data, &mut self.control].into_iter().chain(&mut self.paths);
+        sockets
+            .map(|it| &mut it.losses.send_failed)
+            .chain([&mut self.failed_writes])
+            .map(mem::take)
+            .sum()
     }
 
     pub fn prefetch(&self) {
         self.data.prefetch();
+    }
+
+    fn path(&mut self, path: u8) -> &mut Socket {
+        let further = usize::from(path).checked_sub(1).and_then(|it| self.paths.get_mut(it));
+        further.unwrap_or(&mut self.data)
     }
 
     fn flush_frames(&mut self) {

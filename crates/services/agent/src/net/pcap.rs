@@ -47,7 +47,7 @@ impl TunnelCapture {
     }
 
     /// Every agent samples by the inner packet, so a packet is seen on all of its hops or none.
-    pub fn offer(&mut self, to: SocketAddr, Outgoing { datagram, clear, .. }: Outgoing<'_>) {
+    pub fn offer(&mut self, to: SocketAddr, Outgoing { datagram, clear }: Outgoing<'_>) {
         let Some(&[.., high, low]) = clear.first_chunk::<{ ETHERNET_BYTES + 6 }>() else {
             return;
         };

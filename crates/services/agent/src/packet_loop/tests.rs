@@ -43,6 +43,7 @@ impl Role for Dying {
 
     fn apply(&mut self, _: &Update<'_>, _: Duration, _: &mut Uplink) {}
     fn set_current(&mut self, _: bool) {}
+    fn use_paths(&mut self) {}
     fn heard_relay(&mut self, _: Freshness, _: Duration) {}
     fn rings(&mut self) -> Option<&mut Rings> { None }
     fn owner(&self, _: &Origin, _: &[u8]) -> Option<ObjectRef> { None }

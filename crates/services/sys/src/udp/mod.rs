@@ -30,6 +30,13 @@ pub fn bind(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
+/// The same for one that is never read, and so queues next to nothing that comes.
+pub fn bind_for_sending(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
+    let socket = bind(address, buffer_bytes)?;
+    allow_for_dead_neighbours(&socket);
+    set_option(&socket, libc::SOL_SOCKET, libc::SO_RCVBUF, 0).map(|()| socket)
+}
+
 /// Datagrams for a neighbour that does not answer ARP count against the socket while they wait, 208 KiB
 /// for each such neighbour. This makes room for thousands, if the system allows.
 pub fn allow_for_dead_neighbours(socket: &impl AsFd) {

@@ -83,6 +83,10 @@ impl Role for HostShell {
         self.host.set_current(is_current);
     }
 
+    fn use_paths(&mut self) {
+        self.host.use_paths();
+    }
+
     fn heard_relay(&mut self, freshness: Freshness, now: Duration) {
         if freshness.is_current {
             let waited = now.saturating_sub(freshness.received_at);
