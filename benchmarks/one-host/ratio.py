@@ -15,6 +15,7 @@ A system is `kernel`, `ovs` (its userspace datapath) or `meshgate`, with options
   loss=PERCENT  also cuts the underlay's packets to its MTU in software; it needs ethtool
   tap           the agent holds a TAP's file, and not a packet socket as on a hypervisor
   agent=PATH    another build of the agent
+  shards=N      each host runs N agents that share nothing, and deals its guests out among them
   --FLAG=VALUE  for the agents' command lines
   NAME=VALUE    for the environment. CHECK_BYTES=1 has every byte of a stream compared.
 

@@ -172,7 +172,8 @@ def ovs(site: Site) -> list[Agent]:
 
 
 def start_agent(site: Site, machine: str, shard: int = 0) -> Agent:
-    rig, home, tunnel = site.rig, site.state / f"{machine}-{shard}", f"{UNDERLAY}.{MACHINES[machine]}:{6081 + 100 * shard}"
+    rig, home = site.rig, site.state / f"{machine}-{shard}"
+    tunnel = f"{UNDERLAY}.{MACHINES[machine]}:{6081 + 100 * shard}"
     role, edge = ("gateway", "--outside-tun outside") if machine == "gw" else ("host", f"--taps --runs {home}/runs")
     identity = f"{machine}-{shard} --role {role} --tunnel {tunnel}"
     rig.shell(f"{rig.programs}/meshgate enrol {identity} --dir {rig.folder} --out {home}")

@@ -40,7 +40,8 @@ pub struct Queued<T> {
 
 /// Packets, by the port that answers for them.
 pub struct FairQueue<T> {
-    tenants: Round<TenantId, Round<Id, VecDeque<Queued<T>>>>,
+    /// Each packet is with the bytes that it counts for.
+    tenants: Round<TenantId, Round<Id, VecDeque<(Queued<T>, usize)>>>,
     bytes: usize,
 }
 
@@ -71,11 +72,16 @@ impl<T> FairQueue<T> {
 
     /// Ask [`has_room`](Self::has_room) first.
     pub fn push(&mut self, owner: ObjectRef, context: T, packet: impl Into<Vec<u8>>) {
-        let bytes = packet.into();
-        let size = Self::size_of(&bytes);
+        self.push_weighted(owner, context, packet.into(), 1);
+    }
+
+    /// The same for a packet that takes `weight` times its room. A flood that is spread over so many queues then
+    /// fills each as soon as it would fill one.
+    pub fn push_weighted(&mut self, owner: ObjectRef, context: T, bytes: Vec<u8>, weight: usize) {
+        let size = (size_of::<Queued<T>>() + bytes.len()) * weight;
         self.bytes += size;
         let queue = self.tenants.grow(owner.tenant, size).grow(owner.id, size);
-        queue.push_back(Queued { context, bytes });
+        queue.push_back((Queued { context, bytes }, size));
     }
 
     /// Gives `serve` the packet whose turn it is, and charges its owner the time that `serve` returns.
@@ -83,8 +89,8 @@ impl<T> FairQueue<T> {
     pub fn serve_one(&mut self, serve: impl FnOnce(Queued<T>) -> Duration) -> bool {
         let served = self.tenants.serve(|ports| {
             ports.serve(|packets| {
-                let packet = packets.pop_front()?;
-                Some(Served { bytes: Self::size_of(&packet.bytes), cost: serve(packet) })
+                let (packet, bytes) = packets.pop_front()?;
+                Some(Served { bytes, cost: serve(packet) })
             })
         });
         self.bytes -= served.map_or(0, |served| served.bytes);
@@ -93,10 +99,6 @@ impl<T> FairQueue<T> {
             self.tenants.order.clear();
         }
         served.is_some()
-    }
-
-    fn size_of(packet: &[u8]) -> usize {
-        size_of::<Queued<T>>() + packet.len()
     }
 }
 

@@ -6,7 +6,8 @@
 use std::ops::Deref;
 
 use super::{
-    Framing, GSO_TCP, GSO_TCP_V6, NEEDS_CHECKSUM, TCP_CHECKSUM_AT, VIRTIO_BYTES, VirtioHeader,
+    Framing, GSO_NONE, GSO_TCP, GSO_TCP_V6, NEEDS_CHECKSUM, TCP_CHECKSUM_AT, VIRTIO_BYTES,
+    VirtioHeader,
     segment::{IpHeader, advance_tcp},
 };
 use crate::packet::{
@@ -63,6 +64,12 @@ impl Deref for DeviceHeaders {
     fn deref(&self) -> &[u8] {
         &self.0[..self.1]
     }
+}
+
+/// Whether one read of a device asks to be cut into more packets than any burst has.
+pub fn is_cut_finely(read: &[u8]) -> bool {
+    let virtio = read.first_chunk().map(VirtioHeader::parse).unwrap_or_default();
+    virtio.gso != GSO_NONE && read.len() > usize::from(virtio.segment_len) * MAX_TAIL_SEGMENTS
 }
 
 impl Burst {

@@ -71,6 +71,8 @@ pub struct Context {
 #[derive(Default)]
 pub struct Dispatcher {
     pub queue: FairQueue<Context>,
+    /// How many the agent has.
+    pub workers: usize,
     /// How many packets have been read in this turn, and how many bytes from the tunnel.
     pub count: usize,
     pub tunnel_bytes: u64,
@@ -191,7 +193,10 @@ impl Dispatcher {
                 copy.reserve_exact(bytes.len() + usize::from(burst.tail().bytes));
             }
             [&*bytes].iter().chain(data).for_each(|part| copy.extend_from_slice(part));
-            self.queue.push(owner, Context { origin, came, doubt, burst }, copy);
+            // The kernel spreads a flood from the outside over all workers, and a stream goes to one.
+            let is_spread = !R::HAS_VMS && matches!(origin, Origin::Device(_)) && burst.is_none();
+            let weight = if is_spread { self.workers } else { 1 };
+            self.queue.push_weighted(owner, Context { origin, came, doubt, burst }, copy, weight);
         }
     }
 

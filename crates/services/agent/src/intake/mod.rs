@@ -24,6 +24,9 @@ use crate::{
 /// How many datagrams one batch takes from the rings. It is as many as from a socket.
 const RING_BATCH: usize = 16;
 
+/// The most that a turn takes from one VM's device. The rest delays nobody there, and reading it would.
+const VM_PACKETS: usize = 128;
+
 /// Long enough to empty a TAP's queue of packets that are only dropped.
 const FLUSH_TIME: Duration = Duration::from_millis(5);
 
@@ -46,6 +49,12 @@ pub struct Intake {
 }
 
 impl Intake {
+    pub fn new(workers: usize) -> Self {
+        let mut intake = Self::default();
+        intake.dispatcher.workers = workers;
+        intake
+    }
+
     /// A TAP's or TUN's file has no timestamps. So after the worker has been stalled for too long, all
     /// that is in one is taken to have waited throughout.
     pub fn note_stall(&mut self, length: Duration, now: Duration) {
@@ -82,6 +91,8 @@ impl Intake {
     ) -> bool {
         let before = self.dispatcher.count;
         (self.left_for, self.reads) = (leftovers.stalled_for(), 0);
+        let is_vms_own = R::HAS_VMS && matches!(source, Source::Device(_));
+        let packets = if is_vms_own { packets.min(VM_PACKETS) } else { packets };
         let has_more = self.read(source, packets, access);
         leftovers.note_turn(self.unread_for, self.dispatcher.count - before);
         has_more

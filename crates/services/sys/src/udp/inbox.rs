@@ -143,6 +143,12 @@ impl Inbox {
         Ok(())
     }
 
+    /// The message that was added last.
+    pub fn last(&self) -> Option<&[u8]> {
+        let index = self.filled.checked_sub(1)?;
+        Some(&self.batch.bytes[index * SLOT_BYTES..][..self.batch.headers[index].msg_len as usize])
+    }
+
     /// Empties the batch. A message that is a run gives each of its datagrams.
     #[inline]
     pub fn drain(&mut self) -> impl Iterator<Item = Received<'_>> {
