@@ -59,6 +59,24 @@ another core each time, it takes about 3 µs, and no function has over a tenth o
 | Eight source ports. | Nothing on veth, and no loss: 37.3 and 36.3 Gbit/s, 33,300 and 33,000 connections a second. The guess was that it would cost a fifth, since small packets of different flows no longer share a send. |
 | A checksum with half the instructions. | Nothing that the profile could show: 4.9% before, and 5.3% after. |
 
+## One tenant against another
+
+`run.py --parts neighbours --seconds 3`, one run each. The cells are a bystander's p99 in ms, which is 0.5 without a flood. It lost nothing in any run.
+That benchmark confines each agent to two cores after it has started, so it gives the last column unless the agents get `--workers 2`.
+
+| the flood | one thread, before | two workers, at first | **two workers** | eight workers on those two cores |
+|---|---|---|---|---|
+| one VM's UDP through NAT | 4.2 | 5.7 | 2.2 | 0.7 |
+| four VMs' UDP to a fifth | 5.2 | 8.9 | 2.5 | **53** |
+| SYNs from the outside | 7.5 | 6.7 | 4.9 | **32** |
+| UDP from the outside | 11.3 | 3.0 | 5.0 | 4.7 |
+| 88-byte segments | 8.2 | 8.9 | 0.8 | 0.9 |
+| 60 KB frames into a route loop | 2.5 | 5.8 | 0.7 | 1.5 |
+
+At first a turn read 1,024 packets from one VM, and now it reads 128. A row also depends on whether the hash gives the bystander the flooded worker.
+With eight workers the SYNs at first cost 129 ms: the kernel spread them over eight queues, none filled, and so the gateway's filter never came on.
+A small packet from the outside now counts in its queue once for each worker. Workers that outnumber their cores remain [a known issue](../docs/known-issues.md#more-workers-than-cores).
+
 ## The roofline
 
 A worker spends about 45 µs on 64 KiB. The kernel's two copies and the zeroing of its fresh pages take 18% of that, the rest of the system calls 24%, the

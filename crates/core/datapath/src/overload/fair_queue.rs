@@ -38,10 +38,12 @@ pub struct Queued<T> {
     pub bytes: Vec<u8>,
 }
 
+/// Each packet is with the bytes that it counts for.
+type PortQueue<T> = VecDeque<(Queued<T>, usize)>;
+
 /// Packets, by the port that answers for them.
 pub struct FairQueue<T> {
-    /// Each packet is with the bytes that it counts for.
-    tenants: Round<TenantId, Round<Id, VecDeque<(Queued<T>, usize)>>>,
+    tenants: Round<TenantId, Round<Id, PortQueue<T>>>,
     bytes: usize,
 }
 
