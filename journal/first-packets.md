@@ -46,6 +46,7 @@ The last row followed the writes, whose p99 was 28 and 35 ms. A round trip on on
 
 **A wrong guess:** that confirmations alone could show that a date is under 2 s old. They came every 0.8 s. Another change then made that 2 to 3 s to save CPU, and no test
 noticed, since a handshake is only slower. Now confirmations show that a session is new, batches show its age, and the counter `handshakes` shows how often neither does.
+That is still often: 160 hosts counted 10,181, up to two for each exchange, beside 207,000 packets. With batches a second apart, 2 s leave little slack. That cause was not confirmed.
 
 ## Where the rest of the CPU goes
 
