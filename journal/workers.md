@@ -1,12 +1,33 @@
 # Bursts and workers
 
-**The problem.** All of a hypervisor's VMs together got 3 to 4 Gbit/s, a twentieth of what the kernel's bridge, VXLAN and conntrack carry on the
+**The problem.** All of a hypervisor's VMs together got 3 to 6 Gbit/s, a twentieth of what the kernel's bridge, VXLAN and conntrack carry on the
 same 16 cores. A gateway got no more. In a profile of one stream the cipher took 11% and the kernel 27%. The rest was our own work for each of the 49
 packets in 64 KiB, all on one thread.
 
 All figures are from `benchmarks/one-host/ratio.py`, with an MTU of 1,500 and the packet socket. Guests, hosts and the gateway shared 16 cores of a
-virtual Xeon, whose other cores were busy. One build varied by 25% between tables, so compare only within one. No real NIC was used. The kernel
+virtual Xeon, whose other cores were busy. One build varied up to twofold between tables, so compare only within one. No real NIC was used. The kernel
 does not encrypt, and does not copy between its veth guests.
+
+## The result
+
+With LTO and the default flags. Each cell has the median and range of three runs of 1 s, alternated with the kernel, and then the ratio to the kernel.
+
+| | 5 cores | target | 16 cores | target |
+|---|---|---|---|---|
+| one stream, Gbit/s | 11.8 (11.4 to 12.1); 0.49 | 0.5 | 12.2 (11.4 to 13.2); 0.48 | 0.5 |
+| four VMs' streams | 22.1 (17.7 to 22.1); 0.24 | 0.25 | 39.6 (36.8 to 39.6); 0.40 | 0.5, and 25 Gbit/s |
+| four VMs' connections, 1,000/s | 25.6 (24.6 to 28.0); 0.45 | 0.65 | 40.6 (40.6 to 41.5); 0.31 | 0.8 |
+| a round trip, µs | 40 (35 to 45); 1.66 | 1.5 | 42 (40 to 48); 1.67 | 1.5 |
+| a gateway's streams, outbound | 21.3 (12.8 to 23.6); 0.23 | 0.2 | 41.6 (39.4 to 42.7); 0.41 | 0.5 |
+| a gateway's connections | 25.7 (13.7 to 28.3); 0.54 | 0.6 | 39.4 (37.7 to 41.7); 0.33 | 0.8 |
+
+**A host and a gateway now pass 25 Gbit/s. Every ratio there but one misses its target, and those for connections miss by far.**
+
+- **Against one thread,** alternated three times and both without LTO, on 16 cores: one stream 2.0 times, four streams 9.4 times, and connections 1.4 times.
+  On 5 cores four VMs' connections gained nothing: 0.94 times (26,600 to 30,300 a second, against 16,200 to 38,400).
+- **With the underlay cut to its MTU in software,** in two runs on busy cores: one stream 5.8 and 6.5 Gbit/s, where the kernel had 6.7 and 7.9. Four streams had 14.4 and
+  17.5, and the kernel 7.6 and 11.0. At 1% loss one stream had 3.0 and 6.2, with every byte right, and the kernel 3.6.
+- **Open vSwitch 3.1's userspace datapath,** in one run on 16 cores: 1.7 Gbit/s for one stream, 2.0 for four, 20,300 connections a second, and a round trip of 156 µs.
 
 ## One verdict for a burst
 
@@ -79,9 +100,9 @@ A small packet from the outside now counts in its queue once for each worker. Wo
 
 ## The roofline
 
-A worker spends about 45 µs on 64 KiB. The kernel's two copies and the zeroing of its fresh pages take 18% of that, the rest of the system calls 24%, the
+A worker spends about 45 µs on 64 KiB. The kernel's two copies and the zeroing of its fresh pages take 18% of that, the rest of the kernel about 24%, the
 cipher 14%, the checksum 5% and our one copy 3%. With nothing but the kernel and the cipher a worker would carry about 20 Gbit/s, and it carries 11 to 13. To pass
 that needs vhost-user and AF_XDP, which take the copies away.
 
-A connection costs the kernel's own path 135 µs of CPU, guests included. Shards that share nothing spend 225 µs, for 14 more hops through sockets. So no design on sockets
-can have more than 0.6 of the kernel's connections on the same cores.
+A connection costs the kernel's own path 135 µs of CPU, guests included. Shards that share nothing spend 225 µs, since each packet passes two agents' sockets. So even those
+would reach only about 0.6 of the kernel's connections on the same cores.
