@@ -35,7 +35,10 @@ The first 600 seeds of the kind `segments` had five that ended with an address a
 - The questions above did not begin anew when a device was attached, or another claim came.
 - A host that had missed a claim could give a later announcement a lower number. Now a number is at least the Unix time in milliseconds. A wrong clock costs only that gain.
 
-The last alone took seeds 10,000 to 12,999 from 8 such ends to 4. In three of those a host seems to have rebooted with an unsaved claim, which others keep for 10 s. The fourth is not explained.
+The last alone took seeds 10,000 to 12,999 from 8 such ends to 4. In three of those a host seems to have rebooted with an unsaved claim, which others keep for 10 s. The fourth had a silent master that had moved.
+A later seed of that shape showed why: its outranked claim was never saved, and its new host had rebooted, so nobody asked the guest. Now a port's pairs decide whom to ask, as well as its claims.
+That mends the case, but gains nothing that a sweep shows: 7 of 7,400 seeds ended so before it, and 8 of 5,000 after. In most, a gateway seems to keep a rebooted host's claim.
+Renewing the holder's claim at each announcement would mend that, at the cost of a write for each. It is not built.
 No seed leaked, doubled or missed a broadcast. One reported a second translation. Its trace shows a SYN of a destroyed copy of a VM still under way, which is the false alarm that 3a23dc06 mends.
 
 ## Time

@@ -313,6 +313,34 @@ fn a_master_whose_agent_was_down_gets_the_address_back_without_announcing_it() {
 }
 
 #[test]
+fn a_master_whose_only_announcement_no_agent_heard_gets_the_address() {
+    let mut it = Cluster::new();
+    it.announce(0);
+    it.world.hosts[1].kill();
+    it.run(1_000, &[0]);
+    it.world.restart(1, Disk::Kept);
+    it.run(2_500, &[1]);
+    it.assert_holder(1);
+}
+
+#[test]
+fn an_announcement_outranks_a_dead_hosts_claim_that_its_own_host_missed() {
+    let mut it = Cluster::new();
+    it.announce(0);
+    it.world.store_down = true;
+    it.world.hosts[0].kill();
+    it.announce(1);
+    [1, 2, 3].into_iter().for_each(|host| it.world.hosts[host].kill());
+    it.world.restart(0, Disk::Kept);
+    it.announce(0);
+    it.run(2_500, &[0]);
+    let callee = it.callee(Party::Outside, PUBLIC);
+    meshgate_testkit::expect_failure("virtual-ip-stays-with-the-old-holder", || {
+        assert_eq!(callee, Some(it.masters[0].into()))
+    });
+}
+
+#[test]
 fn an_address_falls_back_to_the_last_master_when_its_holder_is_deleted() {
     let mut it = Cluster::new();
     [1, 0].into_iter().for_each(|master| it.announce(master));

@@ -55,10 +55,11 @@ impl Addresses {
         let Some(tables) = host.tables(port.tenant) else { return };
         let holder = tables.holder(network, address).map(|it| it.port);
         let is_news = tables.next_claim(port.id, address, mac).is_some();
+        let has_claimed = tables.claim_of(port.id, address).is_some();
         let state = self.ports.entry(port).or_default();
         let candidacy = state.candidacy(address, mac, now);
         let is_claim = is_announcement || holder.is_none();
-        if is_claim {
+        if is_claim || !has_claimed {
             candidacy.mac = mac;
         }
         if is_claim && !is_news {
@@ -157,6 +158,13 @@ impl Addresses {
             }
             if has_arrived || is_new {
                 candidacy.begin_contest(now);
+            }
+        }
+        // The guest may have announced an address that no claim here shows.
+        for pair in config.address_pairs.iter().filter(|_| has_arrived) {
+            let address = pair.cidr.addr();
+            if pair.cidr == address.into() && tenant.ports.holder(network, address).is_some() {
+                state.candidacy(address, pair.mac, now).begin_contest(now);
             }
         }
         self.set_timer(port);
