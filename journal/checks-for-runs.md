@@ -119,6 +119,7 @@ At ff148f9a, 18 of 22,500 new seeds lost a connection. In 14, two entries of the
 The other four are not traced: 9200291, 9200684, 9200783 and 1500009200997. Two more seeds raised a false alarm of a second translation. In each, only the copy
 that a fall back destroyed had translated the SYN, which was still on its way. 3a23dc06 mends that check.
 
-A sweep of 8,800 new seeds at e2980c07 still lost 11, so the rate did not fall, although those seeds had. Some now lose TCP connections, which none of the 18 did.
-They are not traced: 3500009400042, 1500009400527 and 7000009400534 are three.
+A sweep of 8,800 new seeds at e2980c07 still lost 11, so no fall in the rate is shown. Five lost open TCP connections, as none of the 18 had.
+In 3500009400042 and 1500009400527, a guest moves back and forth between two hosts that are cut off from each other. When the chain of names is followed at last,
+the host of the table with the flows says that it has none. What dropped that table is not traced.
 For comparison, 202,500 seeds at 3b4be804 with 7200afcf had lost 332, and given 53 wrong answers, 51 of them the shared port.
