@@ -71,3 +71,17 @@ A heap profile with 6,300 ports showed, for each port, 500 bytes of its own reco
 the start made its 6 MiB resident too. Boxing what few ports have, growing the index by eighths, and reading only the fences in use take off about 110 bytes a port and those 6 MiB.
 At 45,000 ports the largest agent then had 43 MiB in `corvale-failover`, where it had had 49 to 56 in the other two workloads.
 50 MiB for 90,000 ports would need packed rows, as hosts have.
+
+## At 4,000 hosts
+
+Dated sessions by themselves, 6597481c against its parent, in turn on a quiet machine: `corvale` at 20,000 connections a second, seed 907. All six runs passed.
+The machine's hypervisor took CPU from the very first.
+
+| | before | after |
+|---|---|---|
+| time to effect, p99, ms | 221, 74, 64 | 93, 57, 50 |
+| a connection's set-up, p99, ms | 102, 43, 38 | 41, 31, 31 |
+| µs of CPU a connection | 1,094, 954, 933 | 937, 876, 884 |
+| the hosts' cores | 14.4, 12.3, 12.2 | 12.0, 10.8, 11.3 |
+
+Only the hosts' cores lie outside the earlier range in every run.
