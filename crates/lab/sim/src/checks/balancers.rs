@@ -90,6 +90,9 @@ pub fn judge(
             packet.protocol == Protocol::Udp
                 && packet.from != connection.to
                 && packet.to == connection.from
+                && party.is_none_or(|vm| {
+                    vm.tenant == tenant_of(connection) || party == connection.client
+                })
         }
     };
     require!(

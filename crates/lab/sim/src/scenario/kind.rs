@@ -67,10 +67,10 @@ impl Kind {
     /// rest allows for chance in a small sweep.
     pub fn most_lost(self, seeds: u64) -> u64 {
         let per_100_000 = match self {
-            Self::Ordinary | Self::Balancers => 30,
+            Self::Ordinary | Self::Segments | Self::Balancers => 30,
             Self::Mixed => 150,
             Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
-            Self::Restless | Self::RestlessEmulated | Self::Segments => 400,
+            Self::Restless | Self::RestlessEmulated => 400,
         };
         ceiling(seeds, per_100_000)
     }
