@@ -23,6 +23,18 @@ Hosts speak HTTP/2 to it, because pings tell a frozen server from a slow Nova, w
 
 **A wrong guess:** that the port alone says whose metadata is wanted. A guest that routes for others would have fetched its own for them. The source must now be one of the port's addresses too.
 
+## Who asks
+
+At first the proxy knew a guest by its port. But Nova gives a port to one server after another, and that gave two wrong answers. An API server that was cut off
+from the store signed for the port's last server. And a slow answer from Nova or a name server, or a repeated segment of one, went to the port's next guest.
+
+| option | against it |
+|---|---|
+| An API server that is cut off answers nothing. | It cannot know that for some seconds, and metadata would end with the store. It does nothing for late answers. |
+| The agent tells the proxy to close a port's sockets when its guest changes. | Frames that are on their way to the agent still get through. |
+| Name a guest by its binding's generation. | A `device_id` can change under one binding, and a migration that is rolled back gives the same guest a new generation. |
+| **Each frame names its guest's server and hypervisor process, in both directions.** | About 35 bytes a frame. The agent compares them before it delivers, and the API server before it signs. |
+
 ## When a new name resolves
 
 Hosts get a new VM's port up to 200 ms late, and a resolver cannot hold a query for an unknown name as the datapath holds a packet: most such names will never exist.

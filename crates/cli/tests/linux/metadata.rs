@@ -3,13 +3,14 @@
 use std::{
     fs,
     io::{Read, Write},
-    net::TcpStream,
+    net::{TcpStream, UdpSocket},
     path::Path,
     sync::Arc,
 };
 
 use meshgate_client::Request;
 use meshgate_pki::{CONTROL_NAME, Credentials};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::{
@@ -17,7 +18,7 @@ use crate::{
     cloud::Cloud,
     eventually,
     guest::Guest,
-    sealed::{Sealed, USER_DATA_BYTES},
+    sealed::{LATE, Sealed, USER_DATA_BYTES},
     tenant::{Tenant, id},
 };
 
@@ -134,6 +135,32 @@ fn metadata_is_served_after_each_process_has_failed_and_status_names_a_dead_prox
     assert_eq!(status(&guest, "/", ""), "503");
 }
 
+#[test]
+fn a_late_answer_from_nova_or_a_name_server_does_not_reach_the_ports_next_guest() {
+    let Some(site) = Sealed::start() else { return };
+    let tenant = Tenant::new(&site.cloud, "a");
+    let guest = site.boot(&tenant, ("10.1.0.5", "host-0"), json!({"device_id": SERVERS[0]}));
+    let signal = |it| kill_process(Pid::from_child(&site.name_server), it).unwrap();
+    let held = LATE.lock().unwrap();
+    let mut stream = guest.inside(|| TcpStream::connect("169.254.169.254:80").unwrap());
+    stream.write_all(b"GET /late HTTP/1.0\r\n\r\n").unwrap();
+    signal(Signal::STOP);
+    let socket = guest.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap());
+    let query = b"id\x01\0\0\x01\0\0\0\0\0\0\x03www\x07example\0\0\x01\0\x01";
+    socket.send_to(query, "169.254.169.253:53").unwrap();
+    assert_eq!(server_of(&guest), SERVERS[0]);
+
+    // The namespace plays the next server too, so the two sockets show what reaches that.
+    site.edit(&guest.port, json!({"device_id": SERVERS[1]}));
+    drop(held);
+    signal(Signal::CONT);
+    assert_eq!(server_of(&guest), SERVERS[1]);
+    assert_eq!(guest.run("dig @169.254.169.253 +short www.example").trim(), "192.0.2.7");
+    stream.set_nonblocking(true).and(socket.set_nonblocking(true)).unwrap();
+    let got = [stream.read(&mut [0; 512]), socket.recv(&mut [0; 512])];
+    assert_eq!(got.map(Result::ok), [None, None]);
+}
+
 /// The status that whoever has these credentials gets for a port.
 fn ask_as(cloud: &Cloud, credentials: &Credentials, port: &Value) -> u16 {
     let address = cloud.process("api-0")["addresses"]["metadata"].as_str().unwrap();
@@ -144,6 +171,7 @@ fn ask_as(cloud: &Cloud, credentials: &Credentials, port: &Value) -> u16 {
     let request = client.get(format!("https://{CONTROL_NAME}/")).header("meshgate-port", id(port));
     let request =
         request.header("meshgate-source", port["fixed_ips"][0]["ip_address"].as_str().unwrap());
+    let request = request.header("meshgate-server", port["device_id"].as_str().unwrap());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { request.send().await }).unwrap().status().as_u16()
 }
@@ -164,6 +192,10 @@ fn metadata_follows_a_live_migration_and_a_host_gets_none_for_a_port_that_is_not
     });
     let statuses = |port| hosts.each_ref().map(|it| ask_as(cloud, it, port));
     assert_eq!(statuses(&guest.port), [200, 421, 421]);
+    // An API server that is behind has the port on that host, and with its last server.
+    let mut reused = guest.port.clone();
+    reused["device_id"] = SERVERS[1].into();
+    assert_eq!(statuses(&reused), [421; 3]);
 
     let bindings = format!("/v2.0/ports/{}/bindings", id(&guest.port));
     cloud.call(Request::post(&bindings, &json!({"binding": {"host": "host-1"}})));

@@ -7,6 +7,7 @@ use std::{
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
     process::{self, Child, Command, Stdio},
+    sync::Mutex,
     thread,
 };
 
@@ -29,6 +30,9 @@ const SECRET: &str = "only for Nova and the API servers";
 
 /// The most that Nova takes.
 pub const USER_DATA_BYTES: usize = 65_535;
+
+/// While a test holds this, Nova answers no request for `/late`.
+pub static LATE: Mutex<()> = Mutex::new(());
 
 pub struct Sealed {
     pub cloud: Cloud,
@@ -127,6 +131,9 @@ fn play_nova(mut stream: TcpStream) -> Option<()> {
     hmac::verify(&key, headers.get("x-instance-id")?.as_bytes(), &signature).ok()?;
     if request.contains("/never") {
         return reader.read_to_end(&mut body).ok().map(drop);
+    }
+    if request.contains("/late") {
+        _ = LATE.lock().is_ok();
     }
     let text = match request.contains("user_data") {
         true => "u".repeat(USER_DATA_BYTES),

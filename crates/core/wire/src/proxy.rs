@@ -9,6 +9,7 @@ use std::{
 use meshgate_model::{HttpCheck, Mac, ObjectRef};
 use meshgate_schema::Schema;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 /// Where every guest finds one of its host's services.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +50,8 @@ pub fn is_service_address(address: IpAddr) -> bool {
 pub mod metadata {
     /// The UUID of the guest's port.
     pub const PORT_HEADER: &str = "meshgate-port";
+    /// The UUID of the guest's [server](super::Occupant::server). It is left out if there is none.
+    pub const SERVER_HEADER: &str = "meshgate-server";
     /// The guest's source address.
     pub const SOURCE_HEADER: &str = "meshgate-source";
     /// Those that are passed on.
@@ -68,13 +71,31 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// How often the proxy sends [`FromProxy::Health`].
 pub const HEALTH_PERIOD: Duration = Duration::from_secs(1);
 
+/// The guest that is on a port. A port outlives its guests, so the proxy converses with this and never with a port.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Schema)]
+#[schema(closed)]
+pub struct Occupant {
+    /// Its port.
+    #[schema(1)]
+    pub port: ObjectRef,
+    /// Its UUID in Nova, as its hypervisor reports it, or else the port's `device_id`.
+    #[schema(2)]
+    pub server: Option<Uuid>,
+    /// The id of its hypervisor's process, or zero while that has none.
+    #[schema(3)]
+    pub run: u64,
+    /// Another for each such process on this host, whether it has an id or not.
+    #[schema(4)]
+    pub device: u32,
+}
+
 /// From the agent.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub enum ToProxy {
-    /// An Ethernet frame from this port's guest, which may use its source addresses.
+    /// An Ethernet frame from this guest, which may use its source addresses.
     #[schema(1)]
-    Frame(ObjectRef, Vec<u8>),
+    Frame(Occupant, Vec<u8>),
     /// The reply to the [`FromProxy::Lookup`] with this number.
     #[schema(2)]
     Found(u64, Found),
@@ -90,9 +111,9 @@ pub enum ToProxy {
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub enum FromProxy {
-    /// An Ethernet frame for this port's guest.
+    /// An Ethernet frame for this guest. It is dropped if the port has another by now.
     #[schema(1)]
-    Frame(ObjectRef, Vec<u8>),
+    Frame(Occupant, Vec<u8>),
     /// A question about a tenant's names.
     #[schema(2)]
     Lookup(Lookup),
@@ -117,9 +138,9 @@ pub struct Check {
     /// To put in the reply.
     #[schema(2)]
     pub number: u32,
-    /// The member's.
+    /// Who is on the member's port.
     #[schema(3)]
-    pub port: ObjectRef,
+    pub occupant: Occupant,
     /// What to call.
     #[schema(4)]
     pub called: SocketAddr,

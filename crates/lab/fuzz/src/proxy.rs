@@ -1,12 +1,12 @@
 //! What a host's proxy reads: guests' frames and queries, forwarders' responses, and the agent's messages.
 
-use meshgate_model::{ObjectRef, dns};
+use meshgate_model::dns;
 use meshgate_proxy::{
     dns_message::{GuestQuery, code_of_response},
     packets,
 };
 use meshgate_schema::Message;
-use meshgate_wire::proxy::{Found, FromProxy, Owner, Question, ToProxy};
+use meshgate_wire::proxy::{Found, FromProxy, Occupant, Owner, Question, ToProxy};
 
 /// An A query with EDNS and a cookie, and a PTR query.
 pub const QUERIES: [&[u8]; 2] = [
@@ -40,7 +40,7 @@ pub fn query(bytes: &[u8]) {
 }
 
 pub fn frame(bytes: &[u8]) {
-    let Some((peer, packet)) = packets::parse(ObjectRef::default(), bytes) else { return };
+    let Some((peer, packet)) = packets::parse(Occupant::default(), bytes) else { return };
     let mut inner = Vec::new();
     if packets::to_kernel(&packet, [10, 0, 0, 2].into(), &mut inner).is_some() {
         assert_eq!((inner[0], &inner[12..20]), (0x45, &[10, 0, 0, 2, 10, 0, 0, 1][..]));

@@ -21,9 +21,9 @@ const MAX_TIME: Duration = Duration::from_secs(120);
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 
 pub async fn run(stack: Arc<Stack>, link: Arc<Link>, check: Box<Check>) {
-    let Check { member, number, port, called, guest_mac, own, own_mac, .. } = *check;
+    let Check { member, number, occupant, called, guest_mac, own, own_mac, .. } = *check;
     let ask = async {
-        let peer = Peer { port, guest: called.ip(), guest_mac, own, own_mac };
+        let peer = Peer { occupant, guest: called.ip(), guest_mac, own, own_mac };
         let mut stream = stack.connect_tcp(peer, called.port()).await.ok()?;
         stream.write_all(request(&check.http, called).as_bytes()).await.ok()?;
         Some((read_status(&mut stream).await?, stream))

@@ -148,8 +148,8 @@ impl Proxy {
             ToProxy::Check(check) => {
                 _ = tokio::spawn(checks::run(stack.clone(), link.clone(), check))
             }
-            ToProxy::Frame(port, frame) => {
-                metrics.frames_dropped.inc_by(stack.take_frame(port, &frame).is_none().into());
+            ToProxy::Frame(from, frame) => {
+                metrics.frames_dropped.inc_by(stack.take_frame(from, &frame).is_none().into());
             }
             ToProxy::Found(..) | ToProxy::Unknown => {}
         };
@@ -170,8 +170,8 @@ impl Proxy {
 
 async fn send_frames(stack: &Stack, link: &Link) -> Ended {
     loop {
-        let (port, frame) = stack.next_frame().await?;
-        link.send(&FromProxy::Frame(port, frame));
+        let (to, frame) = stack.next_frame().await?;
+        link.send(&FromProxy::Frame(to, frame));
     }
 }
 

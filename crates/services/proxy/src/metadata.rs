@@ -1,4 +1,4 @@
-//! Passes a guest's request for metadata to an API server, with the port that it came from.
+//! Passes a guest's request for metadata to an API server, with the port and the server that it came from.
 //! Only its method, path and body go along: no header of the guest's does.
 
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ use hyper::{
 use hyper_util::rt::{TokioIo, TokioTimer};
 use meshgate_pki::{CONTROL_NAME, Credentials};
 use meshgate_wire::proxy::metadata::{
-    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, METHODS, PORT_HEADER, SOURCE_HEADER,
+    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, METHODS, PORT_HEADER, SERVER_HEADER, SOURCE_HEADER,
 };
 use tokio::{net::TcpStream, time::sleep};
 
@@ -66,10 +66,13 @@ impl ApiServer {
     async fn ask(&self, peer: Peer, request: &Request<Bytes>) -> Option<Reply> {
         let mut url = self.url.clone();
         url.set_path(request.uri().path());
-        let sent = (self.client.request(request.method().clone(), url))
-            .header(PORT_HEADER, peer.port.uuid().to_string())
+        let mut sent = (self.client.request(request.method().clone(), url))
+            .header(PORT_HEADER, peer.occupant.port.uuid().to_string())
             .header(SOURCE_HEADER, peer.guest.to_string())
             .body(request.body().clone());
+        if let Some(server) = peer.occupant.server {
+            sent = sent.header(SERVER_HEADER, server.to_string());
+        }
         let answer = sent.send().await.inspect_err(|error| tracing::debug!(?error)).ok();
         let answer = answer.filter(|it| it.status() != StatusCode::MISDIRECTED_REQUEST)?;
         let (head, body) = Response::from(answer).into_parts();
@@ -140,7 +143,8 @@ impl Metadata {
             }
         }
         self.servers.suspect();
-        let text = "No API server has confirmed that this port is on this host. Try again.\n";
+        let text =
+            "No API server has confirmed that this server has this port on this host. Try again.\n";
         reply(StatusCode::SERVICE_UNAVAILABLE, text)
     }
 }

@@ -76,7 +76,7 @@ pub async fn accept<F: Future<Output: Send> + Send + 'static>(
             continue;
         };
         if let Some(peer) = stack.peer_of(from).filter(|peer| service.is(peer.own))
-            && let Some(place) = places.take(peer.port)
+            && let Some(place) = places.take(peer.occupant.port)
         {
             let attended = timeout(CONNECTION_TIME, attend(stream, peer));
             tokio::spawn(async move { drop((attended.await, place)) });

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::{Id, ObjectRef, TenantId, TokenBucket};
+use meshgate_wire::proxy::Occupant;
 
 use super::Host;
-use crate::Sink;
+use crate::{DropReason, Sink};
 
 /// The frames a second that all guests together may send to the proxy, and that one tenant may.
 const HOST_RATE: usize = 20_000;
@@ -21,17 +22,12 @@ const MIN_BURST: usize = 32;
 const REVIEW_PERIOD: Duration = Duration::from_millis(100);
 
 impl Host {
-    /// An Ethernet frame from the proxy, for a VM.
-    pub fn from_proxy(
-        &mut self,
-        port: ObjectRef,
-        frame: &[u8],
-        now: Duration,
-        sink: &mut impl Sink,
-    ) {
+    /// An Ethernet frame from the proxy, for a guest that may have left its port since it asked.
+    pub fn from_proxy(&mut self, to: Occupant, frame: &[u8], now: Duration, sink: &mut impl Sink) {
         self.wake(now, sink);
-        match self.executor.view().active_view(port) {
-            Ok(_) => self.executor.output.deliver(port, frame, sink),
+        let local = self.executor.ports.find(to.port).filter(|it| it.occupant() == to);
+        match local.ok_or(DropReason::NotHere).and(self.executor.view().active_view(to.port)) {
+            Ok(_) => self.executor.output.deliver(to.port, frame, sink),
             Err(reason) => self.executor.output.stats.drops.count(reason),
         }
     }

@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use meshgate_model::{Run, Start};
+use uuid::Uuid;
 
 use super::handover;
 use crate::{
@@ -27,6 +28,8 @@ pub struct Guest {
     pub device: NonZeroU32,
     /// `None` while the process has no name. It then gets no NAT, unless its device has a table already.
     pub run: Option<Run>,
+    /// Its UUID, if its hypervisor has reported one.
+    pub server: Option<Uuid>,
 }
 
 /// None of it is saved.
@@ -56,7 +59,7 @@ impl Attachment {
         self.parent.is_some_and(|parent| parent == run || run == UNNAMED)
     }
 
-    pub fn attach(&mut self, guest @ Guest { device, run }: Guest, cx: &mut Context) {
+    pub fn attach(&mut self, guest @ Guest { device, run, .. }: Guest, cx: &mut Context) {
         if self.guest.replace(guest).is_none_or(|before| before.device != device) {
             self.is_nameless = false;
         }

@@ -2,8 +2,8 @@
 
 use meshgate_datapath::DropReason;
 use meshgate_model::{Object, ObjectRef, dns::PortName};
-use meshgate_testkit::{counted, measure};
-use meshgate_wire::proxy::Question;
+use meshgate_testkit::{Outputs, counted, measure};
+use meshgate_wire::proxy::{Occupant, Question};
 
 use crate::world::*;
 
@@ -113,4 +113,25 @@ pub fn costs(world: &mut World, [client, ..]: [ObjectRef; 3]) {
         world.connect(client, "10.0.1.77:80", TCP).unwrap();
     });
     world.edit(|cloud| name_all(cloud, false));
+}
+
+#[test]
+fn the_proxys_frame_reaches_only_the_run_that_it_is_for() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let guest = world.hosts[0].hypervisor.sender(vm).unwrap();
+    let (device, run) = (guest.device.get(), guest.run.unwrap().name.id);
+    let delivered = |world: &mut World| {
+        let (host, mut out) = (world.hosts[0].host.as_mut().unwrap(), Outputs::default());
+        host.from_proxy(
+            Occupant { port: vm, server: None, run, device },
+            &[0; 60],
+            world.now,
+            &mut out,
+        );
+        out.0.len()
+    };
+    assert_eq!(delivered(&mut world), 1);
+    world.boot(vm);
+    assert_eq!(delivered(&mut world), 0);
 }

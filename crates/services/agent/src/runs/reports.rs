@@ -164,6 +164,11 @@ impl Reports {
         (known != Some(entry.report.run.for_datapath())).then(|| (entry.take(path, is_it), process))
     }
 
+    /// The UUID of the guest in a reported run.
+    pub fn server_of(&self, run: RunName) -> Option<Uuid> {
+        self.entries.values().find(|it| it.report.run.for_datapath() == run)?.report.server
+    }
+
     /// Takes the reports of runs that began and ended on a device of this name without the agent, oldest first.
     pub fn take_past(&mut self, name: &str) -> Vec<Run> {
         let is_it = |device: &ReportedDevice| device.name == name && !device.taken;

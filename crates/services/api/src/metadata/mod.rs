@@ -18,7 +18,9 @@ use axum::{
 };
 use meshgate_model::ObjectRef;
 use meshgate_neutron::state::Port;
-use meshgate_wire::proxy::metadata::{MAX_REQUEST_BYTES, METHODS, PORT_HEADER, SOURCE_HEADER};
+use meshgate_wire::proxy::metadata::{
+    MAX_REQUEST_BYTES, METHODS, PORT_HEADER, SERVER_HEADER, SOURCE_HEADER,
+};
 
 pub use self::listener::listen;
 use self::nova::{Instance, Nova};
@@ -51,7 +53,8 @@ struct Caller {
 type Refusal = (StatusCode, &'static str);
 
 /// This server may only be behind, so the proxy asks another.
-const NOT_THERE: Refusal = (StatusCode::MISDIRECTED_REQUEST, "That port is not on this host.\n");
+const NOT_THERE: Refusal =
+    (StatusCode::MISDIRECTED_REQUEST, "That server has no such port on this host.\n");
 
 struct Service {
     engine: Arc<Engine>,
@@ -83,9 +86,12 @@ impl Service {
         let port =
             tenant.get::<Port>(id.id).filter(|it| it.object.placed_on().any(|on| on == host));
         let port = port.ok_or(NOT_THERE)?;
-        let server = port.device_id.parse();
-        let server =
-            server.or(Err((StatusCode::NOT_FOUND, "This port belongs to no server.\n")))?;
+        // Only the host knows who asks. This copy may be older or newer than that guest.
+        let server = header(SERVER_HEADER).and_then(|it| it.parse().ok());
+        if server != port.device_id.parse().ok() {
+            return Err(NOT_THERE);
+        }
+        let server = server.ok_or((StatusCode::NOT_FOUND, "This port belongs to no server.\n"))?;
         let mut own = port.object.fixed_ips.iter().map(|ip| ip.address);
         // A guest that routes for others must not fetch its own metadata for them.
         let address = match header(SOURCE_HEADER).and_then(|it| it.parse().ok()) {

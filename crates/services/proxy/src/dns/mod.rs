@@ -73,7 +73,9 @@ impl Resolver {
             let Some(peer) = stack.peer_of(from).filter(|it| RESOLVER.is(it.own)) else { continue };
             let (this, socket) = (self.clone(), socket.clone());
             tokio::spawn(async move {
-                if let (_, Some(response)) = this.answer(peer.port, query, Transport::Udp).await {
+                if let (_, Some(response)) =
+                    this.answer(peer.occupant.port, query, Transport::Udp).await
+                {
                     _ = socket.send_to(&response, from).await;
                 }
             });
@@ -86,7 +88,7 @@ impl Resolver {
             let query = timeout(IDLE_TIME, read_framed(&mut reader, MAX_QUERY_BYTES)).await;
             Some((query.ok()?.ok()?, reader))
         });
-        let answers = queries.map(|query| self.answer(peer.port, query, Transport::Tcp));
+        let answers = queries.map(|query| self.answer(peer.occupant.port, query, Transport::Tcp));
         let mut answers = std::pin::pin!(answers.buffer_unordered(PIPELINED_QUERIES));
         loop {
             let (outcome, response) = answers.next().await?;

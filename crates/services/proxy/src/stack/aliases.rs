@@ -46,13 +46,13 @@ impl Aliases {
     pub fn forget_idle(&mut self, now: Instant) {
         for (_, (peer, _)) in self.peers.extract_if(|_, (_, used_at)| now > *used_at + IDLE_TIME) {
             self.of_peer.remove(&peer);
-            self.counts.entry(peer.port).and_modify(|count| *count -= 1);
+            self.counts.entry(peer.occupant.port).and_modify(|count| *count -= 1);
         }
         self.counts.retain(|_, count| *count > 0);
     }
 
     fn add(&mut self, peer: Peer) -> Option<Ipv4Addr> {
-        let count = Some(self.counts.entry(peer.port).or_default());
+        let count = Some(self.counts.entry(peer.occupant.port).or_default());
         let count = count.filter(|count| **count < MAX_PER_PORT)?;
         let mut in_turn = (0..ADDRESSES).map(|_| {
             self.last = self.last % ADDRESSES + 1;

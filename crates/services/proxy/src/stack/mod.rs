@@ -1,7 +1,7 @@
 //! Ordinary sockets whose other ends are guests.
 //!
 //! ```text
-//! guest -- agent ==frames, each with its port== link -- packets -- TUN -- kernel -- socket
+//! guest -- agent ==frames, each with its guest== link -- packets -- TUN -- kernel -- socket
 //! ```
 
 mod aliases;
@@ -17,7 +17,8 @@ use std::{
 };
 
 use etherparse::IpSlice;
-use meshgate_model::{Mac, ObjectRef};
+use meshgate_model::Mac;
+use meshgate_wire::proxy::Occupant;
 use parking_lot::Mutex;
 use socket2::Type;
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
@@ -34,8 +35,8 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(30);
 /// The addresses of a conversation with a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Peer {
-    /// The guest's port. The agent says which it is, and nothing that the guest sends can change it.
-    pub port: ObjectRef,
+    /// The agent says who the guest is, and nothing that the guest sends can change it.
+    pub occupant: Occupant,
     /// The guest's address.
     pub guest: IpAddr,
     /// The guest's MAC.
@@ -84,16 +85,16 @@ impl Stack {
     }
 
     /// Gives the kernel a guest's frame. `None` if it was dropped.
-    pub(crate) fn take_frame(&self, port: ObjectRef, frame: &[u8]) -> Option<()> {
-        let (peer, packet) = packets::parse(port, frame)?;
+    pub(crate) fn take_frame(&self, from: Occupant, frame: &[u8]) -> Option<()> {
+        let (peer, packet) = packets::parse(from, frame)?;
         let alias = self.aliases.lock().alias_of(peer, Instant::now())?;
         let mut bytes = Vec::with_capacity(frame.len());
         packets::to_kernel(&packet, alias, &mut bytes)?;
         self.tun.try_send(&bytes).ok().map(drop)
     }
 
-    /// The kernel's next frame, and the port that it is for.
-    pub(crate) async fn next_frame(&self) -> io::Result<(ObjectRef, Vec<u8>)> {
+    /// The kernel's next frame, and the guest that it is for.
+    pub(crate) async fn next_frame(&self) -> io::Result<(Occupant, Vec<u8>)> {
         let mut bytes = [0; PACKET_BYTES];
         loop {
             let length = self.tun.recv(&mut bytes).await?;
@@ -102,7 +103,7 @@ impl Stack {
                 && let Some(peer) = self.peer_of((packet.destination_addr(), 0).into())
                 && packets::to_guest(&packet, peer, &mut frame).is_some()
             {
-                return Ok((peer.port, frame));
+                return Ok((peer.occupant, frame));
             }
         }
     }

@@ -7,10 +7,13 @@ use etherparse::{
     EtherType, Ethernet2Header, Icmpv4Header, Icmpv4Type, IpNumber, IpSlice, Ipv4Header,
     Ipv6Header, LaxIpSlice, icmpv4::DestUnreachableHeader,
 };
-use meshgate_model::{Mac, ObjectRef};
-use meshgate_wire::packet::{
-    UDP_BYTES,
-    checksum::{Sum, never_zero},
+use meshgate_model::Mac;
+use meshgate_wire::{
+    packet::{
+        UDP_BYTES,
+        checksum::{Sum, never_zero},
+    },
+    proxy::Occupant,
 };
 
 use super::{Peer, namespace::KERNEL};
@@ -21,12 +24,12 @@ const HOP_LIMIT: u8 = 64;
 type Ends = (IpAddr, IpAddr);
 
 /// Who has sent a frame, and its IP packet.
-pub fn parse(port: ObjectRef, frame: &[u8]) -> Option<(Peer, IpSlice<'_>)> {
+pub fn parse(occupant: Occupant, frame: &[u8]) -> Option<(Peer, IpSlice<'_>)> {
     let (link, packet) = Ethernet2Header::from_slice(frame).ok()?;
     let packet = IpSlice::from_slice(packet).ok().filter(|it| !it.is_fragmenting_payload())?;
     let (guest, own) = ends_of(&packet);
     let (guest_mac, own_mac) = (Mac(link.source), Mac(link.destination));
-    Some((Peer { port, guest, guest_mac, own, own_mac }, packet))
+    Some((Peer { occupant, guest, guest_mac, own, own_mac }, packet))
 }
 
 /// Appends a guest's packet as the kernel is to see it.

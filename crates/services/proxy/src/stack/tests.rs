@@ -2,7 +2,7 @@
 
 use std::{net, sync::Arc};
 
-use meshgate_model::{Id, TenantId};
+use meshgate_model::{Id, ObjectRef, TenantId};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
@@ -12,7 +12,10 @@ use super::*;
 
 pub fn peer(tenant: u64, guest: &str, own: &str) -> Peer {
     Peer {
-        port: ObjectRef { tenant: TenantId(tenant), id: Id(1) },
+        occupant: Occupant {
+            port: ObjectRef { tenant: TenantId(tenant), id: Id(1) },
+            ..Occupant::default()
+        },
         guest: guest.parse().unwrap(),
         guest_mac: Mac::openstack([0, 0, 1]),
         own: own.parse().unwrap(),
@@ -48,7 +51,10 @@ async fn connections_with_equal_addresses_are_told_apart_by_port_in_both_familie
             let caller = near.connect_tcp(peer, 80).await.unwrap();
             let (callee, address) = listener.accept().await.unwrap();
             let seen = far.peer_of(address).unwrap();
-            assert_eq!((seen.port, seen.guest, seen.own), (peer.port, peer.own, peer.guest));
+            assert_eq!(
+                (seen.occupant, seen.guest, seen.own),
+                (peer.occupant, peer.own, peer.guest)
+            );
             assert!(meshgate_wire::proxy::CLIENT_PORTS.contains(&address.port()));
             let refused = near.connect_tcp(peer, 81).await.unwrap_err();
             assert_eq!(refused.kind(), io::ErrorKind::ConnectionRefused);

@@ -109,14 +109,14 @@ impl Executor {
         let link = target.link;
         if let Some(http) = check.monitor.http.as_deref().cloned() {
             let (
-                Target { port, called, vip: own, .. },
+                Target { called, vip: own, .. },
                 Ethernet { source: own_mac, destination: guest_mac, .. },
             ) = (target, link);
             let timeout = Duration::from_millis(check.timeout().0);
             let sent = sink.check_http(Check {
                 member,
                 number,
-                port,
+                occupant: local.occupant(),
                 called,
                 guest_mac,
                 own,
@@ -160,9 +160,10 @@ impl Executor {
             });
             let Some((target, running)) = check.map(|it| (it.target, it.running)) else { continue };
             if CLIENT_PORTS.contains(&key.destination_port) {
+                let Some(local) = self.ports.find(port) else { return true };
                 // The proxy knows a conversation by its MACs too, and the guest may answer by way of a router.
                 let sent = sink.send_to_proxy(
-                    port,
+                    local.occupant(),
                     [&target.link.reversed().to_bytes(), frame.payload()].concat(),
                 );
                 sent.unwrap_or_else(|reason| self.output.stats.drops.count(reason));

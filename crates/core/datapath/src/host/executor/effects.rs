@@ -70,7 +70,8 @@ impl Executor {
             SideEffect::RemoveFlow(slot) => self.flows.remove(self.flows.at(slot)),
             SideEffect::ReportToVm(Reply { port, frame }) => output.deliver(port, &frame, sink),
             SideEffect::ToProxy(Reply { port, frame }) => {
-                if let Err(reason) = sink.send_to_proxy(port, frame.into_vec()) {
+                let Some(local) = self.ports.find(port) else { return };
+                if let Err(reason) = sink.send_to_proxy(local.occupant(), frame.into_vec()) {
                     output.stats.drops.count(reason);
                 }
             }

@@ -238,7 +238,7 @@ impl World {
         let name = RunName { life, host: HostTag::of(&format!("agent-{host}")), id: id.into() };
         let run = (!hypervisor.lacks_hook)
             .then(|| Run { name, start: start(carried.unwrap_or_default()) });
-        let guest = Guest { device: NonZeroU32::new(id).unwrap(), run };
+        let guest = Guest { device: NonZeroU32::new(id).unwrap(), run, server: None };
         let name = if run.is_some() { name } else { carried.unwrap_or_default() };
         hypervisor.processes.insert(vm, Process { guest, name, has_spoken: false });
         hypervisor.has_news = true;

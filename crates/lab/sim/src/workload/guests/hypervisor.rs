@@ -42,7 +42,7 @@ impl Guests {
         let device = NonZeroU32::MIN.saturating_add(self.devices_made);
         self.devices_made += 1;
 
-        let report = Report { guest: Guest { device, run }, is_over: false };
+        let report = Report { guest: Guest { device, run, server: None }, is_over: false };
         io.reports.entry((host, id)).or_default().push(report);
         self.notify(id, host, io);
         Process {
@@ -261,7 +261,8 @@ impl Guests {
                 name.id = io.random.random();
             }
             let run = name.filter(|_| *has_hook).map(|name| Run { name, start: Start::Unknown });
-            let report = Report { guest: Guest { device: *device, run }, is_over: false };
+            let report =
+                Report { guest: Guest { device: *device, run, server: None }, is_over: false };
             io.reports.insert((host, id), vec![report]);
         }
     }

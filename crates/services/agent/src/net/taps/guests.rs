@@ -133,6 +133,6 @@ impl Attached {
             (None, Peer::Hypervisor { .. }) => None,
         };
         self.told = Some(run.map(|run| run.name));
-        Some(Guest { device: self.id, run })
+        Some(Guest { device: self.id, run, server: run.and_then(|it| reports.server_of(it.name)) })
     }
 }

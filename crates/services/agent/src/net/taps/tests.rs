@@ -231,7 +231,7 @@ fn a_boot_that_the_earlier_release_has_served_counts_as_unknown() {
     site.restart();
     assert_eq!(
         site.next_guest().1,
-        Guest { device, run: Some(Run { start: Start::Unknown, ..run }) }
+        Guest { device, run: Some(Run { start: Start::Unknown, ..run }), server: None }
     );
 }
 

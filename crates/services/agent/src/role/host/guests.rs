@@ -57,7 +57,8 @@ impl HostShell {
     ) {
         let datagram = self.vms.socket.as_mut().and_then(|socket| socket.accept(from, bytes));
         let Some(VmDatagram { port, run, frame }) = datagram else { return };
-        let guest = run.map(|run| Guest { device: run.number, run: Some(run.on(self.tag)) });
+        let guest =
+            run.map(|run| Guest { device: run.number, run: Some(run.on(self.tag)), server: None });
         if frame.is_empty() {
             return self.attach_emulated(port, guest, arrival.now, uplink);
         }

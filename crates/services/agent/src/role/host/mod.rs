@@ -18,7 +18,7 @@ use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
     digest::Digests,
     offload::Burst,
-    proxy::ProxyTrouble,
+    proxy::{Occupant, ProxyTrouble},
     stream::{Devices, FromAgent, Update, Want},
     tunnel::{Outgoing, PacketKey, Sealed},
     vm::VmDatagram,
@@ -384,8 +384,8 @@ impl Sink for Outputs<'_> {
         self.uplink.burst_tunnel()
     }
 
-    fn send_to_proxy(&mut self, port: ObjectRef, frame: Vec<u8>) -> Result<(), DropReason> {
-        self.vms.proxy.as_mut().ok_or(DropReason::NoProxy)?.send_frame(port, frame, self.now)
+    fn send_to_proxy(&mut self, from: Occupant, frame: Vec<u8>) -> Result<(), DropReason> {
+        self.vms.proxy.as_mut().ok_or(DropReason::NoProxy)?.send_frame(from, frame, self.now)
     }
 
     fn want(&mut self, want: Want) {

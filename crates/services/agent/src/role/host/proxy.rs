@@ -4,10 +4,11 @@ use std::{mem, time::Duration};
 
 use anyhow::Context;
 use meshgate_datapath::{DropReason, ProxyShares};
-use meshgate_model::ObjectRef;
 use meshgate_wire::{
     admin::{Trace, TraceOutcome, TraceStep},
-    proxy::{Check, FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, ProxyTrouble, ToProxy},
+    proxy::{
+        Check, FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, Occupant, ProxyTrouble, ToProxy,
+    },
     stream::take_message,
 };
 use mio::Registry;
@@ -40,17 +41,17 @@ impl Proxy {
 
     pub fn send_frame(
         &mut self,
-        port: ObjectRef,
+        from: Occupant,
         frame: Vec<u8>,
         now: Duration,
     ) -> Result<(), DropReason> {
         if !self.stream.has_room() {
             return Err(DropReason::NoProxy);
         }
-        if !self.frames.take(port, now) {
+        if !self.frames.take(from.port, now) {
             return Err(DropReason::ProxyQuota);
         }
-        self.stream.send(&ToProxy::Frame(port, frame));
+        self.stream.send(&ToProxy::Frame(from, frame));
         Ok(())
     }
 
@@ -107,7 +108,7 @@ impl HostShell {
     fn hear_proxy(&mut self, message: FromProxy, now: Duration, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         match message {
-            FromProxy::Frame(port, frame) => self.host.from_proxy(port, &frame, now, &mut out),
+            FromProxy::Frame(to, frame) => self.host.from_proxy(to, &frame, now, &mut out),
             FromProxy::Checked(member, number, has_passed) => {
                 self.host.end_check((member, number), has_passed, now, &mut out)
             }
