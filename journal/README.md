@@ -22,6 +22,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [baseline](baseline.md): the first whole commit, and its figures.
 - [earlier-figures](earlier-figures.md): the benchmark's runs that later ones have replaced.
 - [figures-0.2.0](figures-0.2.0.md): every benchmark, as last run up to that release.
+- [figures-0.3.0](figures-0.3.0.md): the main job's runs since then, the failures too.
 - [distribution](distribution.md): who must hear of a change at once; pushing to all against a fast lane.
 - [active](active.md): whom a booting port waits for before it is `ACTIVE`.
 - [pacing](pacing.md): why rules and routes now go to every host at once.

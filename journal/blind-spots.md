@@ -147,6 +147,20 @@ second, on 32 cores of an EPYC. The product also changed between the two commits
 Sweeps wake quiet hosts, which is the dearest thing that a packet can do. After these runs we cut the new ones to a third:
 their round was 20 s.
 
+## `wrongly_allowed` in an overloaded run
+
+One run of `corvale-failover` at 3f261f8f, on a machine that lost CPU to its hypervisor, had 147 `wrongly_allowed` and 3 `logs_contradicted`. Its report was not kept.
+Does overload let a forbidden packet through, or were deletions only late? These runs of that workload are of ca0e2fc6, on 16 cores.
+
+| disturbance | `applied_late` | `wrongly_dropped` | `wrongly_allowed` |
+|---|---|---|---|
+| 2,000 hosts at 36,000 connections a second, which fills their cores | 0 | 0 | 0 |
+| at 14,000, with each core taken away for 27% of the time, in bursts of up to 1.2 s. Every host logged each change within 2.3 s | 18,085, from probes that failed | 514,004 | 0 |
+| 1,000 hosts, with both relays stopped for 3.8 s, of which the judge was not told | 15,893 | 0 | 2,205 |
+
+So overload alone let nothing through, and late config does give that name to a packet that a deleted rule admits. That is the likely cause, and is not proved.
+No run had a `logs_contradicted`. The second run was invalid, as its generator was late.
+
 ## Still unseen
 
 No connection idles for longer than the run, which in `soak.toml` is half an hour.

@@ -1,0 +1,14 @@
+# The main job on the way to 0.3.0
+
+Runs that [later ones](../docs/performance.md) have replaced. Each had 4,000 hosts on a virtual machine with 32 EPYC cores that ran nothing else, and a static agent
+without whole-program optimisation. The first run on a new machine always lost CPU to the hypervisor. That was the older build's, so it flatters each comparison that had no warm-up.
+
+| build | workload, and connections a second | p99 time to effect, ms | µs per connection | result |
+|---|---|---|---|---|
+| d50a2932 | `corvale`, 20,000 | 298, 104, 110 | 1,054, 902, 865 | passed |
+| f910af66, alternately with that | the same | 56, 56, 52 | 822, 819, 811 | passed. The p99 until every host has a change rose from 220 ms to 720 |
+| 4a3eb7b8 or its parent | `corvale-failover`, 20,000 | 369, 286, 317 | | passed; the hosts used 15 to 17 cores |
+| | `corvale-faults`, 20,000 | 10,202 | | valid, with no violation. The gain is the lab's: 949d090c softens the restarts of hosts |
+| | `corvale`, 50,000 | 381 | | passed |
+| | `corvale`, 100,000 | 26,349 | | failed: 237,216 connections were dropped, and the hosts' cores were full |
+| | `boot-storm` | 1,281, 667 | | both failed: 92% and 97% worked at the first try |
