@@ -35,6 +35,12 @@ from the store signed for the port's last server. And a slow answer from Nova or
 | Name a guest by its binding's generation. | A `device_id` can change under one binding, and a migration that is rolled back gives the same guest a new generation. |
 | **Each frame names its guest's server and hypervisor process, in both directions.** | About 35 bytes a frame. The agent compares them before it delivers, and the API server before it signs. |
 
+## A request whose proxy has gone
+
+A guest that waited for its answer heard nothing after a restart of the proxy or a migration, until its own timeout. A reset needs the connection's numbers, which died with the proxy.
+The agent could have tracked them, and handed them to the next host. Instead the proxy withholds the acknowledgement of a request until it has the answer. The guest
+then repeats the request, and whichever proxy gets it next resets it. That costs a few segments while Nova is slow. Only Linux guests were tried.
+
 ## When a new name resolves
 
 Hosts get a new VM's port up to 200 ms late, and a resolver cannot hold a query for an unknown name as the datapath holds a packet: most such names will never exist.

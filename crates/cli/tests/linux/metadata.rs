@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{Read, Write},
+    io::{ErrorKind, Read, Write},
     net::{TcpStream, UdpSocket},
     path::Path,
     sync::Arc,
@@ -159,6 +159,36 @@ fn a_late_answer_from_nova_or_a_name_server_does_not_reach_the_ports_next_guest(
     stream.set_nonblocking(true).and(socket.set_nonblocking(true)).unwrap();
     let got = [stream.read(&mut [0; 512]), socket.recv(&mut [0; 512])];
     assert_eq!(got.map(Result::ok), [None, None]);
+}
+
+#[test]
+fn a_waiting_request_is_reset_after_a_restart_of_the_proxy_and_after_a_move() {
+    let Some(mut site) = Sealed::start() else { return };
+    let tenant = Tenant::new(&site.cloud, "a");
+    let guest = site.boot(&tenant, ("10.1.0.5", "host-0"), json!({"device_id": SERVERS[0]}));
+    for is_move in [false, true] {
+        let mut waiting = None;
+        // A proxy that stalls just as a request comes is too late to withhold the acknowledgement.
+        eventually("the guest has repeated a request", || {
+            let mut stream = guest.inside(|| TcpStream::connect("169.254.169.254:80").unwrap());
+            stream.write_all(b"GET /never HTTP/1.0\r\n\r\n").unwrap();
+            let port = waiting.insert(stream).local_addr().unwrap().port();
+            let state = || guest.run(&format!("ss -tni sport = {port}"));
+            eventually("it is repeated or acknowledged", || {
+                state().contains("backoff") || !state().contains("unacked")
+            });
+            state().contains("unacked")
+        });
+        if is_move {
+            site.edit(&guest.port, json!({"binding:host_id": "host-1"}));
+        } else {
+            site.cloud.kill("proxy-0");
+            site.cloud.restart("proxy-0");
+        }
+        let mut stream = waiting.unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
 }
 
 /// The status that whoever has these credentials gets for a port.

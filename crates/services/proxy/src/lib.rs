@@ -97,9 +97,12 @@ impl Listeners {
             socket.set_tcp_nodelay(true)?;
             socket.listen(BACKLOG).map(|()| socket)
         });
+        let metadata = metadata?;
+        // So the proxy has read a request before the kernel acknowledges it. See `stack/unanswered.rs`.
+        metadata.set_tcp_quickack(false)?;
         let dns_udp = bind(Type::DGRAM, DNS_PORT)?;
         rustix::net::sockopt::set_socket_recv_buffer_size_force(&dns_udp, UDP_BUFFER_BYTES)?;
-        Ok(Self { metadata: metadata?, dns_tcp: dns_tcp?, dns_udp })
+        Ok(Self { metadata, dns_tcp: dns_tcp?, dns_udp })
     }
 }
 
@@ -134,7 +137,7 @@ impl Proxy {
         let http = (TcpListener::from_std(self.listeners.metadata.into())?, METADATA);
         let dns_tcp = (TcpListener::from_std(self.listeners.dns_tcp.into())?, RESOLVER);
         let dns_udp = UdpSocket::from_std(self.listeners.dns_udp.into())?;
-        let attend_http = |stream, peer| metadata.clone().attend(stream, peer);
+        let attend_http = |stream, peer| metadata.clone().attend(stack.clone(), stream, peer);
         let attend_dns = |stream, peer| resolver.clone().attend(stream, peer);
         let trouble = || {
             let reaches_no_api = metadata.servers.are_down();

@@ -18,7 +18,7 @@ use meshgate_wire::proxy::metadata::{
 };
 use tokio::{net::TcpStream, time::sleep};
 
-use crate::{Ended, Peer, metrics::Metrics, servers::Servers};
+use crate::{Ended, Peer, Stack, metrics::Metrics, servers::Servers};
 
 /// How long a guest may take to send the head of a request, and how long that may be.
 const HEAD_TIME: Duration = Duration::from_secs(30);
@@ -104,10 +104,17 @@ impl Metadata {
         self.servers.watch(ApiServer::answers).await
     }
 
-    pub async fn attend(self: Arc<Self>, stream: TcpStream, peer: Peer) {
-        let this = &*self;
+    pub async fn attend(self: Arc<Self>, stack: Arc<Stack>, stream: TcpStream, peer: Peer) {
+        let Some(ends) = stream.local_addr().ok().zip(stream.peer_addr().ok()) else { return };
+        let (this, unanswered) = (&*self, &stack.unanswered);
         let service = service_fn(move |request| async move {
-            let reply = this.answer(peer, request).await;
+            let reply = match this.read(request).await {
+                Ok(request) => {
+                    let _awaited = unanswered.add(ends);
+                    this.answer(peer, request).await
+                }
+                Err(refusal) => refusal,
+            };
             let status = [("status", reply.status().as_u16())];
             this.metrics.metadata_responses.get_or_create(&status).inc();
             Ok::<_, Infallible>(reply)
@@ -119,18 +126,27 @@ impl Metadata {
         _ = http.serve_connection(TokioIo::new(stream), service).await;
     }
 
-    async fn answer(&self, peer: Peer, request: Request<Incoming>) -> Reply {
+    async fn read(&self, request: Request<Incoming>) -> Result<Request<Bytes>, Reply> {
         if self.servers.is_empty() {
-            return reply(StatusCode::NOT_FOUND, "This cloud has no metadata service.\n");
+            return Err(reply(StatusCode::NOT_FOUND, "This cloud has no metadata service.\n"));
         }
         if !METHODS.contains(&request.method().as_str()) {
-            return reply(StatusCode::METHOD_NOT_ALLOWED, "Use GET, or POST for a password.\n");
+            return Err(reply(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "Use GET, or POST for a password.\n",
+            ));
         }
         let (head, body) = request.into_parts();
         let Ok(body) = Limited::new(body, MAX_REQUEST_BYTES).collect().await else {
-            return reply(StatusCode::PAYLOAD_TOO_LARGE, "The body is too long, or cut short.\n");
+            return Err(reply(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                "The body is too long, or cut short.\n",
+            ));
         };
-        let request = Request::from_parts(head, body.to_bytes());
+        Ok(Request::from_parts(head, body.to_bytes()))
+    }
+
+    async fn answer(&self, peer: Peer, request: Request<Bytes>) -> Reply {
         for pause in ROUND_PAUSES_MS {
             if pause > 0 {
                 sleep(Duration::from_millis(pause)).await;

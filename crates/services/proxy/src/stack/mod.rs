@@ -9,6 +9,7 @@ mod namespace;
 pub mod packets;
 #[cfg(test)]
 mod tests;
+mod unanswered;
 
 use std::{
     io,
@@ -24,8 +25,8 @@ use socket2::Type;
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tun_rs::{AsyncDevice, SyncDevice};
 
-use self::aliases::Aliases;
 pub use self::namespace::{KERNEL, Namespace, drop_capabilities};
+use self::{aliases::Aliases, unanswered::Unanswered};
 
 /// More than the TUN's MTU.
 const PACKET_BYTES: usize = 2_048;
@@ -52,12 +53,13 @@ pub struct Stack {
     namespace: Namespace,
     tun: AsyncDevice,
     aliases: Mutex<Aliases>,
+    pub(crate) unanswered: Unanswered,
 }
 
 impl Stack {
     pub(crate) fn new(namespace: Namespace, tun: SyncDevice) -> io::Result<Self> {
         let tun = AsyncDevice::new(tun)?;
-        Ok(Self { namespace, tun, aliases: Mutex::default() })
+        Ok(Self { namespace, tun, aliases: Mutex::default(), unanswered: Unanswered::default() })
     }
 
     /// Who is at the other end of a socket.
@@ -100,6 +102,7 @@ impl Stack {
             let length = self.tun.recv(&mut bytes).await?;
             let mut frame = Vec::with_capacity(PACKET_BYTES);
             if let Ok(packet) = IpSlice::from_slice(&bytes[..length])
+                && !self.unanswered.withholds(&packet)
                 && let Some(peer) = self.peer_of((packet.destination_addr(), 0).into())
                 && packets::to_guest(&packet, peer, &mut frame).is_some()
             {
