@@ -1,8 +1,8 @@
 //! The datagram sockets of emulated VMs and of an emulated outside.
 
-use std::{mem, net::Ipv4Addr, num::NonZeroU32};
+use std::{mem, net::IpAddr, num::NonZeroU32};
 
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use meshgate_model::{HostTag, Life, ObjectRef, Run, RunName, Start};
 use uuid::Uuid;
 
@@ -113,21 +113,26 @@ pub fn tag(port: ObjectRef) -> [u8; TAG_BYTES] {
 }
 
 /// "I am the way to these addresses", on a gateway's outside socket, where every other datagram
-/// is a bare IPv4 packet. A gateway echoes it only while in service, so it doubles as a probe.
+/// is a bare IP packet. A gateway echoes it only while in service, so it doubles as a probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Announcement(pub Ipv4Net);
+pub struct Announcement(pub IpNet);
 
 impl Announcement {
     /// `None` for anything else.
     pub fn parse(datagram: &[u8]) -> Option<Self> {
-        let &[0, 0, 0, length, a, b, c, d] = datagram else { return None };
-        Ipv4Net::new(Ipv4Addr::new(a, b, c, d), length).ok().map(|net| Self(net.trunc()))
+        let (&[0, 0, 0, length], address) = datagram.split_first_chunk()? else { return None };
+        let v4 = <[u8; 4]>::try_from(address).map(IpAddr::from);
+        let address = v4.or_else(|_| <[u8; 16]>::try_from(address).map(IpAddr::from)).ok()?;
+        IpNet::new(address, length).ok().map(|net| Self(net.trunc()))
     }
 
     /// The datagram.
-    pub fn to_bytes(self) -> [u8; 8] {
-        let [a, b, c, d] = self.0.addr().octets();
-        [0, 0, 0, self.0.prefix_len(), a, b, c, d]
+    pub fn to_bytes(self) -> Vec<u8> {
+        let head = &[0, 0, 0, self.0.prefix_len()][..];
+        match self.0.addr() {
+            IpAddr::V4(address) => [head, &address.octets()].concat(),
+            IpAddr::V6(address) => [head, &address.octets()].concat(),
+        }
     }
 }
 

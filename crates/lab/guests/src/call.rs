@@ -56,6 +56,8 @@ pub(crate) struct Call {
     /// The callee's own address, a floating IP, or an address behind a route; and the port.
     pub dialled: SocketAddrV4,
     pub protocol: Protocol,
+    /// Whether it is made between the IPv6 counterparts of its addresses.
+    pub is_ipv6: bool,
 }
 
 impl Call {
@@ -83,11 +85,11 @@ impl Call {
 
     /// Whether its caller is a VM that the callee knows by a public address.
     pub fn is_snat(&self) -> bool {
-        self.caller.vm().is_some() && self.needs_gateway()
+        self.caller.vm().is_some() && self.needs_gateway() && !self.is_ipv6
     }
 
     pub fn needs_gateway(&self) -> bool {
-        self.is_outbound() || self.is_dnat()
+        self.is_outbound() || self.is_dnat() || self.caller.vm().is_none()
     }
 }
 

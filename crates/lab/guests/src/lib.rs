@@ -16,6 +16,7 @@
 
 mod call;
 mod capture;
+mod dual_stack;
 mod expiring;
 mod generator;
 mod notice;

@@ -153,6 +153,7 @@ impl World {
         let [caller, callee] = [path.from, path.to].map(|end| self.shard_map.party_at(end, change));
         let address = path.via.unwrap_or_else(|| self.address(callee));
         let dialled = SocketAddrV4::new(address, path.port);
-        Call { caller, callee, dialled, protocol: path.protocol }
+        let call = Call { caller, callee, dialled, protocol: path.protocol, is_ipv6: false };
+        self.choose_version(call, || self.plan.is_ipv6(change, caller.to_bits()))
     }
 }

@@ -6,21 +6,37 @@ use meshgate_guests::Findings;
 use meshgate_workload::{FloatingIx, Protocol, TenantIx, VmIx};
 use uuid::Uuid;
 
+/// Which version of IP an object is for, where the plan has it in both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Family {
+    V4,
+    V6,
+}
+
+impl Family {
+    pub fn ethertype(self) -> &'static str {
+        match self {
+            Self::V4 => "IPv4",
+            Self::V6 => "IPv6",
+        }
+    }
+}
+
 /// An object of the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Resource {
     Network(TenantIx, u32),
-    Subnet(TenantIx, u32),
+    Subnet(TenantIx, u32, Family),
     Group(TenantIx, u16),
     Rule(TenantIx, u16),
     /// One of the two rules that open a group to anyone.
-    OpenRule(TenantIx, u16, u16),
+    OpenRule(TenantIx, u16, u16, Family),
     /// The tenant's one rule for ICMP.
-    PingRule(TenantIx),
-    /// The rule that a new group comes with, which lets its VMs send anything over IPv4.
-    DefaultEgress(TenantIx, u16),
+    PingRule(TenantIx, Family),
+    /// The rule that a new group comes with, which lets its VMs send anything.
+    DefaultEgress(TenantIx, u16, Family),
     /// One of those that replace it in a tenant that limits egress.
-    EgressRule(TenantIx, u16, Protocol),
+    EgressRule(TenantIx, u16, Protocol, Family),
     /// An egress rule for one port, which changes add and remove.
     EgressPort(TenantIx, u16),
     Router(TenantIx),

@@ -6,12 +6,12 @@ use std::{
     time::Duration,
 };
 
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use meshgate_client::{Error, Request};
 use meshgate_guests::Findings;
 use meshgate_model::TenantId;
 use meshgate_wire::digest::Digests;
-use meshgate_workload::route_of;
+use meshgate_workload::{ipv4_of, route_of};
 use serde_json::{Value, json};
 
 use super::{ApiDriver, digests::StoredTables, expected::Resource, writer::id_of};
@@ -21,7 +21,10 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// Each collection, and what is read of its objects besides their ids and descriptions.
 const COMPARED: [(&str, &str); 7] = [
     ("networks", "name"),
-    ("subnets", "network_id ip_version cidr gateway_ip"),
+    (
+        "subnets",
+        "network_id ip_version cidr gateway_ip ipv6_ra_mode ipv6_address_mode subnetpool_id",
+    ),
     ("security-groups", "name"),
     (
         "security-group-rules",
@@ -119,12 +122,17 @@ impl ApiDriver {
         let Some(mut wanted) = self.as_saved(resource) else { return };
         match resource {
             Resource::Router(tenant) => {
-                let nexthop = json!(self.plan.vm(self.plan.tenant(tenant).appliance).address);
-                let routes = list(&object["routes"]).iter().filter(|it| it["nexthop"] == nexthop);
-                let routes =
-                    routes.filter_map(|it| it["destination"].as_str()?.parse::<Ipv4Net>().ok());
-                for route in routes.filter_map(|destination| route_of(destination.addr())) {
-                    listing.note(Resource::Route(tenant, route).label(), "");
+                for listed in list(&object["routes"]) {
+                    let destination = listed["destination"].as_str().and_then(|it| it.parse().ok());
+                    let route = destination.and_then(|it| match it {
+                        IpNet::V4(range) => route_of(range.addr()),
+                        IpNet::V6(range) => route_of(ipv4_of(range.addr())),
+                    });
+                    if let Some(route) =
+                        route.filter(|&it| self.route_fields(tenant, it) == *listed)
+                    {
+                        listing.note(Resource::Route(tenant, route).label(), "");
+                    }
                 }
             }
             Resource::Port(vm) if self.plan.vm(vm).joins.is_some() => {
@@ -149,6 +157,12 @@ impl ApiDriver {
             Resource::Floating(floating) => self.floating_fields(floating),
             _ => self.creation(resource)?.fields,
         };
+        if let Resource::Port(vm) = resource
+            && self.plan.is_dual_stack()
+        {
+            let slaac = self.plan.ipv6(self.plan.vm(vm).tenant, self.plan.vm(vm).address);
+            fields["fixed_ips"].as_array_mut()?.push(json!({"ip_address": slaac}));
+        }
         let all = fields.as_object_mut()?;
         all.remove("binding:host_id");
         // What was left out must not have appeared.

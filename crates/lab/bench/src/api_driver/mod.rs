@@ -2,6 +2,7 @@
 
 mod changes;
 mod digests;
+mod dual_stack;
 mod expected;
 mod history;
 mod http2;
@@ -37,6 +38,8 @@ pub(crate) struct ApiDriver {
     predecessors: HashMap<VmIx, VmIx>,
     servers: Arc<Servers>,
     public_network: String,
+    /// The shared pool of a dual-stack plan.
+    subnet_pool: OnceLock<Uuid>,
     expected: Mutex<ExpectedState>,
     pub journal: Mutex<Journal>,
     /// Unset while the first objects are loaded.
@@ -54,6 +57,7 @@ impl ApiDriver {
             plan,
             servers: Servers::watch(admin),
             public_network,
+            subnet_pool: OnceLock::new(),
             expected: Mutex::default(),
             journal: Mutex::default(),
             clock: OnceLock::new(),

@@ -10,12 +10,14 @@ use uuid::Uuid;
 
 use super::{
     ApiDriver,
-    expected::{PRESENT, Resource, State},
+    expected::{Family, PRESENT, Resource, State},
     writer::Write,
 };
 
 /// ICMP's type and code, which a rule gives in place of its ports.
-const ECHO_REQUEST: [u16; 2] = [8, 0];
+fn echo_request(family: Family) -> [u16; 2] {
+    [if family == Family::V6 { 128 } else { 8 }, 0]
+}
 
 impl Resource {
     /// Its collection in a path, and its name in a body.
@@ -26,7 +28,7 @@ impl Resource {
             Self::Group(..) => ("security-groups", "security_group"),
             Self::Rule(..)
             | Self::OpenRule(..)
-            | Self::PingRule(_)
+            | Self::PingRule(..)
             | Self::DefaultEgress(..)
             | Self::EgressPort(..)
             | Self::EgressRule(..) => ("security-group-rules", "security_group_rule"),
@@ -72,43 +74,51 @@ impl ApiDriver {
         let mut state = PRESENT;
         let fields = match resource {
             Resource::Network(_, network) => json!({"name": format!("network-{network}")}),
-            Resource::Subnet(tenant, network) => {
-                let subnet = self.plan.tenant(tenant).networks[network as usize];
-                let network = self.id(Resource::Network(tenant, network))?;
-                json!({"network_id": network, "ip_version": 4, "cidr": subnet.cidr, "gateway_ip": subnet.gateway})
+            Resource::Subnet(tenant, network, family) => {
+                self.subnet_fields(tenant, network, family)?
             }
             Resource::Group(_, group) => json!({"name": format!("group-{group}")}),
-            Resource::OpenRule(tenant, group, port) => {
+            Resource::OpenRule(tenant, group, port, family) => {
                 let tcp = port == meshgate_workload::OPEN_TCP_PORT;
                 let protocol = if tcp { Protocol::Tcp } else { Protocol::Udp };
-                self.rule(tenant, group, protocol, [port; 2])?
+                self.rule(tenant, group, family, protocol, [port; 2])?
             }
-            Resource::PingRule(tenant) => {
-                let mut fields = self.rule(tenant, PING_GROUP, Protocol::Icmp, ECHO_REQUEST)?;
-                fields["remote_ip_prefix"] = json!(PRIVATE_RANGE);
+            Resource::PingRule(tenant, family) => {
+                let mut fields =
+                    self.rule(tenant, PING_GROUP, family, Protocol::Icmp, echo_request(family))?;
+                fields["remote_ip_prefix"] = json!(self.range(tenant, family, PRIVATE_RANGE));
                 fields
             }
-            Resource::EgressRule(tenant, group, protocol) => {
+            Resource::EgressRule(tenant, group, protocol, family) => {
                 let ports = if protocol == Protocol::Icmp {
-                    ECHO_REQUEST
+                    echo_request(family)
                 } else {
                     [BLOCKED_PORT + 1, u16::MAX]
                 };
-                let mut fields = self.rule(tenant, group, protocol, ports)?;
+                let mut fields = self.rule(tenant, group, family, protocol, ports)?;
                 fields["direction"] = "egress".into();
                 fields
             }
             Resource::EgressPort(tenant, port) => {
-                let mut fields = self.rule(tenant, EGRESS_GROUP, Protocol::Tcp, [port; 2])?;
+                let mut fields =
+                    self.rule(tenant, EGRESS_GROUP, Family::V4, Protocol::Tcp, [port; 2])?;
                 fields["direction"] = "egress".into();
                 fields
             }
             Resource::Rule(tenant, rule) => {
+                let family = self.family_of(tenant, rule);
                 let rule = self.plan.tenant(tenant).rules[usize::from(rule)];
-                let mut fields =
-                    self.rule(tenant, rule.group, rule.protocol, [rule.port, rule.last_port])?;
+                let mut fields = self.rule(
+                    tenant,
+                    rule.group,
+                    family,
+                    rule.protocol,
+                    [rule.port, rule.last_port],
+                )?;
                 match rule.remote {
-                    Remote::Cidr(cidr) => fields["remote_ip_prefix"] = json!(cidr),
+                    Remote::Cidr(cidr) => {
+                        fields["remote_ip_prefix"] = json!(self.range(tenant, family, cidr))
+                    }
                     Remote::Group(group) => {
                         fields["remote_group_id"] = json!(self.id(Resource::Group(tenant, group))?);
                     }
@@ -135,6 +145,24 @@ impl ApiDriver {
         Some(Creation { resource, state, fields })
     }
 
+    fn subnet_fields(&self, tenant: TenantIx, network: u32, family: Family) -> Option<Value> {
+        let subnet = self.plan.tenant(tenant).networks[network as usize];
+        let mut fields = json!({
+            "network_id": self.id(Resource::Network(tenant, network))?,
+            "ip_version": if family == Family::V6 { 6 } else { 4 },
+            "cidr": self.range(tenant, family, subnet.cidr),
+            "gateway_ip": self.address(tenant, family, subnet.gateway),
+        });
+        if family == Family::V6 {
+            fields["ipv6_ra_mode"] = "slaac".into();
+            fields["ipv6_address_mode"] = "slaac".into();
+            if self.plan.has_public_ipv6(tenant) {
+                fields["subnetpool_id"] = json!(self.subnet_pool.get()?);
+            }
+        }
+        Some(fields)
+    }
+
     pub(super) fn claim(&self, floating: FloatingIx, vm: VmIx) -> Option<Creation> {
         let port = self.port(vm)?;
         let mut fields = self.floating_fields(floating);
@@ -154,7 +182,7 @@ impl ApiDriver {
             self.id(Resource::Floating(floating))?
         );
         let fields = json!({
-            "protocol": name_of(protocol),
+            "protocol": name_of(protocol, Family::V4),
             "external_port": port,
             "internal_port": port,
             "internal_port_id": self.port(vm)?,
@@ -187,9 +215,9 @@ impl ApiDriver {
         Some(Write::new(tenant, request, vec![(resource, None)]))
     }
 
-    /// Adds or removes a router's interface on one network.
-    pub(super) fn interface(&self, tenant: TenantIx, network: u32, add: bool) -> Option<Write> {
-        let body = json!({"subnet_id": self.id(Resource::Subnet(tenant, network))?});
+    /// Adds or removes a router's interface on one subnet.
+    pub(super) fn interface(&self, tenant: TenantIx, subnet: Resource, add: bool) -> Option<Write> {
+        let body = json!({"subnet_id": self.id(subnet)?});
         let action = if add { "add_router_interface" } else { "remove_router_interface" };
         Some(Write::new(tenant, self.router_action(tenant, action, &body)?, Vec::new()))
     }
@@ -198,14 +226,22 @@ impl ApiDriver {
     pub(super) fn routes(&self, tenant: TenantIx, routes: &[u16], add: bool) -> Option<Write> {
         let differs = |&route: &u16| self.state(Resource::Route(tenant, route)).is_some() != add;
         let routes: Vec<_> = routes.iter().copied().filter(differs).collect();
-        let nexthop = self.plan.vm(self.plan.tenant(tenant).appliance).address;
-        let fields = |&route| json!({"destination": route_destination(route), "nexthop": nexthop});
+        let fields = |&route| self.route_fields(tenant, route);
         let body = json!({"router": {"routes": routes.iter().map(fields).collect::<Vec<_>>()}});
         let action = if add { "add_extraroutes" } else { "remove_extraroutes" };
         let sets =
             routes.iter().map(|&route| (Resource::Route(tenant, route), PRESENT.filter(|_| add)));
         let write = Write::new(tenant, self.router_action(tenant, action, &body)?, sets.collect());
         (!routes.is_empty()).then_some(write)
+    }
+
+    pub(super) fn route_fields(&self, tenant: TenantIx, route: u16) -> Value {
+        let family = self.family_of(tenant, route);
+        let appliance = self.plan.vm(self.plan.tenant(tenant).appliance);
+        json!({
+            "destination": self.range(tenant, family, route_destination(route)),
+            "nexthop": self.address(tenant, family, appliance.address),
+        })
     }
 
     fn router_action(&self, tenant: TenantIx, action: &str, body: &Value) -> Option<Request> {
@@ -219,14 +255,15 @@ impl ApiDriver {
         &self,
         tenant: TenantIx,
         group: u16,
+        family: Family,
         protocol: Protocol,
         ports: [u16; 2],
     ) -> Option<Value> {
         Some(json!({
             "security_group_id": self.id(Resource::Group(tenant, group))?,
             "direction": "ingress",
-            "ethertype": "IPv4",
-            "protocol": name_of(protocol),
+            "ethertype": family.ethertype(),
+            "protocol": name_of(protocol, family),
             "port_range_min": ports[0],
             "port_range_max": ports[1],
         }))
@@ -252,7 +289,7 @@ impl ApiDriver {
 
     fn port_fields(&self, index: VmIx) -> Option<Value> {
         let (vm, groups) = (self.plan.vm(index), self.groups(index, false)?);
-        let subnet = self.id(Resource::Subnet(vm.tenant, vm.network))?;
+        let subnet = self.id(Resource::Subnet(vm.tenant, vm.network, Family::V4))?;
         let mut fields = json!({
             "name": format!("vm-{index}"),
             "network_id": self.id(Resource::Network(vm.tenant, vm.network))?,
@@ -263,16 +300,20 @@ impl ApiDriver {
             "binding:host_id": self.plan.host_name(vm.host),
         });
         if index == self.plan.tenant(vm.tenant).appliance {
-            fields["allowed_address_pairs"] = json!([{"ip_address": ROUTED_RANGE}]);
+            fields["allowed_address_pairs"] = self
+                .families()
+                .map(|it| json!({"ip_address": self.range(vm.tenant, it, ROUTED_RANGE)}))
+                .collect();
         }
         Some(fields)
     }
 }
 
-fn name_of(protocol: Protocol) -> &'static str {
+fn name_of(protocol: Protocol, family: Family) -> &'static str {
     match protocol {
         Protocol::Tcp => "tcp",
         Protocol::Udp => "udp",
+        Protocol::Icmp if family == Family::V6 => "ipv6-icmp",
         Protocol::Icmp => "icmp",
     }
 }

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use super::{
     ApiDriver,
-    expected::Resource,
+    expected::{Family, Resource},
     writer::{Write, WritePolicy},
 };
 
@@ -28,6 +28,9 @@ impl ApiDriver {
     /// Makes every object that exists at the start.
     pub async fn load(&self) -> Result<()> {
         self.reserve_floating_ips().await?;
+        if self.plan.is_dual_stack() {
+            self.create_subnet_pool().await?;
+        }
         let tenants = self.plan.spec.tenants.count;
         let mut floating = vec![Vec::new(); tenants as usize];
         for (index, ip) in (0 as FloatingIx..).zip(&self.plan.floating_ips) {
@@ -90,24 +93,28 @@ impl ApiDriver {
     pub(super) async fn create_tenant(&self, tenant: TenantIx, policy: WritePolicy<'_>) -> Done {
         let topology = async {
             let networks = 0..self.plan.tenant(tenant).networks.len() as u32;
-            for resource in [Resource::Network, Resource::Subnet] {
-                let resources = networks.clone().map(|network| resource(tenant, network)).collect();
-                self.create_all(tenant, resources, policy).await?;
-            }
+            let networks = networks.map(|it| Resource::Network(tenant, it)).collect();
+            self.create_all(tenant, networks, policy).await?;
+            self.create_all(tenant, self.subnets(tenant), policy).await?;
             self.create_all(tenant, vec![Resource::Router(tenant)], policy).await?;
-            let interfaces =
-                networks.map(|network| self.interface(tenant, network, true)).collect();
+            let interfaces = self
+                .subnets(tenant)
+                .into_iter()
+                .map(|it| self.interface(tenant, it, true))
+                .collect();
             self.write_all(interfaces, policy).await?;
             let routes: Vec<_> = (0..self.plan.tenant(tenant).initial_routes).collect();
             self.write_all(vec![self.routes(tenant, &routes, true)], policy).await
         };
         let firewall = async {
             let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
-            let resources = groups.clone().map(|group| Resource::Group(tenant, group)).collect();
+            let resources = groups.map(|group| Resource::Group(tenant, group)).collect();
             self.create_all(tenant, resources, policy).await?;
-            let limited = groups.filter(|_| self.plan.tenant(tenant).limits_egress());
-            let defaults =
-                limited.map(|group| self.deletion(tenant, Resource::DefaultEgress(tenant, group)));
+            let limited = self
+                .default_egress(tenant)
+                .into_iter()
+                .filter(|_| self.plan.tenant(tenant).limits_egress());
+            let defaults = limited.map(|rule| self.deletion(tenant, rule));
             let defaults = self.write_all(defaults.collect(), policy);
             try_join(self.create_all(tenant, self.rules(tenant, true), policy), defaults).await
         };
@@ -120,15 +127,16 @@ impl ApiDriver {
         let routes: Vec<_> = (0..=u16::MAX).take(routes).collect();
         self.write_all(vec![self.routes(tenant, &routes, false)], policy).await?;
         let networks = 0..self.plan.tenant(tenant).networks.len() as u32;
-        let interfaces = networks.clone().map(|network| self.interface(tenant, network, false));
+        let interfaces =
+            self.subnets(tenant).into_iter().map(|it| self.interface(tenant, it, false));
         self.write_all(interfaces.collect(), policy).await?;
         let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
         for resources in [
             vec![Resource::Router(tenant)],
-            networks.clone().map(|network| Resource::Subnet(tenant, network)).collect(),
+            self.subnets(tenant),
             networks.map(|network| Resource::Network(tenant, network)).collect(),
             self.rules(tenant, false),
-            groups.clone().map(|group| Resource::DefaultEgress(tenant, group)).collect(),
+            self.default_egress(tenant),
             groups.map(|group| Resource::Group(tenant, group)).collect(),
         ] {
             let deletions =
@@ -138,23 +146,42 @@ impl ApiDriver {
         Ok(())
     }
 
-    fn rules(&self, tenant: TenantIx, only_initial: bool) -> Vec<Resource> {
+    fn subnets(&self, tenant: TenantIx) -> Vec<Resource> {
+        let networks = self.plan.tenant(tenant).networks.len() as u32;
+        let all = |family| (0..networks).map(move |it| Resource::Subnet(tenant, it, family));
+        self.families().flat_map(all).collect()
+    }
+
+    fn default_egress(&self, tenant: TenantIx) -> Vec<Resource> {
+        let groups = self.plan.spec.tenants.groups_per_tenant as u16;
+        let all = |family| (0..groups).map(move |it| Resource::DefaultEgress(tenant, it, family));
+        self.families().flat_map(all).collect()
+    }
+
+    /// Those that no change edits.
+    fn fixed_rules(&self, tenant: TenantIx, family: Family) -> Vec<Resource> {
         let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
         let limited = groups.clone().filter(|_| self.plan.tenant(tenant).limits_egress());
         let egress = limited.flat_map(|group| {
             [Protocol::Tcp, Protocol::Udp, Protocol::Icmp]
-                .map(|it| Resource::EgressRule(tenant, group, it))
+                .map(|it| Resource::EgressRule(tenant, group, it, family))
         });
         let open = groups.flat_map(|group| {
-            [OPEN_TCP_PORT, OPEN_UDP_PORT].map(|port| Resource::OpenRule(tenant, group, port))
+            [OPEN_TCP_PORT, OPEN_UDP_PORT]
+                .map(|port| Resource::OpenRule(tenant, group, port, family))
         });
+        open.chain([Resource::PingRule(tenant, family)]).chain(egress).collect()
+    }
+
+    fn rules(&self, tenant: TenantIx, only_initial: bool) -> Vec<Resource> {
+        let fixed = self.families().flat_map(|family| self.fixed_rules(tenant, family));
         let rules = (0..).zip(&self.plan.tenant(tenant).rules);
         let rules = rules.filter(|(_, rule)| rule.initial || !only_initial);
         let rules = rules.map(|(rule, _)| Resource::Rule(tenant, rule));
         let edited = (1..BLOCKED_PORT)
             .filter(|_| !only_initial)
             .map(|port| Resource::EgressPort(tenant, port));
-        open.chain([Resource::PingRule(tenant)]).chain(egress).chain(rules).chain(edited).collect()
+        fixed.chain(rules).chain(edited).collect()
     }
 
     /// Makes resources of one kind, in bulk.

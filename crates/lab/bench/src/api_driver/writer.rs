@@ -15,7 +15,7 @@ use uuid::Uuid;
 
 use super::{
     ApiDriver, FloodResult,
-    expected::{Contradictions, PRESENT, Resource, State},
+    expected::{Contradictions, Family, PRESENT, Resource, State},
 };
 use crate::link::{Ack, Span};
 
@@ -240,10 +240,15 @@ impl ApiDriver {
         for (resource, state) in write.sets {
             let object = created.next().unwrap_or_default();
             expected.saved(resource, state, id_of(&object));
-            if let (Resource::Group(tenant, group), Some(rule)) =
-                (resource, default_egress(&object))
-            {
-                expected.saved(Resource::DefaultEgress(tenant, group), PRESENT, Some(rule));
+            let Resource::Group(tenant, group) = resource else { continue };
+            for family in self.families() {
+                if let Some(rule) = default_egress(&object, family) {
+                    expected.saved(
+                        Resource::DefaultEgress(tenant, group, family),
+                        PRESENT,
+                        Some(rule),
+                    );
+                }
             }
         }
     }
@@ -302,8 +307,12 @@ pub(super) fn id_of(object: &Value) -> Option<Uuid> {
     object["id"].as_str()?.parse().ok()
 }
 
-/// The IPv4 egress rule of a new security group.
-fn default_egress(group: &Value) -> Option<Uuid> {
+/// The egress rule of a new security group.
+fn default_egress(group: &Value, family: Family) -> Option<Uuid> {
     let mut rules = group["security_group_rules"].as_array()?.iter();
-    id_of(rules.find(|rule| rule["direction"] == "egress" && rule["ethertype"] == "IPv4")?)
+    id_of(
+        rules.find(|rule| {
+            rule["direction"] == "egress" && rule["ethertype"] == family.ethertype()
+        })?,
+    )
 }

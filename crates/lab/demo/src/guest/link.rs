@@ -79,7 +79,12 @@ impl Link {
     }
 
     pub fn of_outside(address: Ipv4Addr, gateway: SocketAddr) -> Self {
-        Self::new(gateway, Announcement(address.into()).to_bytes().to_vec(), Vec::new(), Medium::Ip)
+        Self::new(
+            gateway,
+            Announcement(std::net::IpAddr::V4(address).into()).to_bytes(),
+            Vec::new(),
+            Medium::Ip,
+        )
     }
 
     fn new(agent: SocketAddr, attach: Vec<u8>, tag: Vec<u8>, medium: Medium) -> Self {

@@ -169,13 +169,14 @@ impl Facts {
 
     pub fn describe(&self, call: &Call, caller_port: u16, span: Span) -> String {
         format!(
-            "{:.4} to {:.4} s, {:?} from {} port {caller_port} to {} as {}",
+            "{:.4} to {:.4} s, {:?} from {} port {caller_port} to {} as {}{}",
             span.from as f64 / 1e6,
             span.until as f64 / 1e6,
             call.protocol,
             self.describe_party(call.caller, span),
             self.describe_party(call.callee, span),
             call.dialled,
+            if call.is_ipv6 { " over IPv6" } else { "" },
         )
     }
 }

@@ -110,19 +110,24 @@ impl Facts {
         let is_open = call.protocol.open_port() == Some(port);
         // No rule but the open ones admits a public address.
         let Some(caller_ix) = call.caller.vm().filter(|_| !call.is_dnat()) else {
+            if call.is_ipv6 {
+                return (is_open && address == plan.vm(callee_ix).address).then_some(needs);
+            }
             needs.push(Subject::Holding(world.floating_at(address)?, callee_ix));
             return is_open.then_some(needs);
         };
         let (caller, callee) = (plan.vm(caller_ix), plan.vm(callee_ix));
         let tenant = (caller.tenant == callee.tenant).then(|| plan.tenant(callee.tenant))?;
+        let has_version = |&index: &u16| plan.is_ipv6(callee.tenant, index.into()) == call.is_ipv6;
         if address != callee.address {
             let is_routed = ROUTED_RANGE.contains(&address) && tenant.appliance == callee_ix;
-            needs.push(Subject::Route(callee.tenant, route_of(address).filter(|_| is_routed)?));
+            let route = route_of(address).filter(|it| is_routed && has_version(it))?;
+            needs.push(Subject::Route(callee.tenant, route));
         }
         if call.protocol == Protocol::Icmp {
             self.need_member(&mut needs, callee_ix, PING_GROUP)?;
         } else if !is_open {
-            let index = tenant.rule_of(port)?;
+            let index = tenant.rule_of(port).filter(has_version)?;
             let rule = &tenant.rules[usize::from(index)];
             needs.push(
                 (rule.protocol == call.protocol).then_some(Subject::Rule(callee.tenant, index))?,

@@ -26,7 +26,7 @@ pub(crate) fn write_renewal(out: &mut Vec<u8>, transaction: u32, mac: Mac, addre
 
 /// If this is a server's answer: its transaction, and the address that it grants.
 pub(crate) fn parse_answer(packet: &[u8]) -> Option<(u32, Ipv4Addr)> {
-    let datagram = packet.get(IP_BYTES..).filter(|_| packet[9] == UDP)?;
+    let datagram = packet.get(IP_BYTES..).filter(|_| (packet[0], packet[9]) == (0x45, UDP))?;
     let message = datagram.strip_prefix(&SERVER_TO_CLIENT)?.get(4..)?;
     let word = |at: usize| message.get(at..)?.first_chunk::<4>().copied();
     Some((u32::from_be_bytes(word(4)?), word(16)?.into()))

@@ -2,9 +2,12 @@
 
 use std::net::Ipv4Addr;
 
+use super::ipv6::Advertisement;
+
 pub(crate) type Mac = [u8; 6];
 
 const IPV4: [u8; 2] = [0x08, 0x00];
+const IPV6: [u8; 2] = [0x86, 0xdd];
 const ARP: [u8; 2] = [0x08, 0x06];
 const RARP: [u8; 2] = [0x80, 0x35];
 /// Ethernet and IPv4 with their lengths, and the high byte of the operation.
@@ -15,7 +18,7 @@ const RARP_REQUEST: u8 = 3;
 
 /// What a guest makes of a frame.
 pub(crate) enum Frame<'a> {
-    Ipv4 {
+    Ip {
         to: Mac,
         packet: &'a [u8],
     },
@@ -27,6 +30,7 @@ pub(crate) enum Frame<'a> {
     ArpProbe {
         address: Ipv4Addr,
     },
+    Advertisement(Advertisement),
 }
 
 impl<'a> Frame<'a> {
@@ -34,7 +38,12 @@ impl<'a> Frame<'a> {
         let (&to, rest) = bytes.split_first_chunk()?;
         let (&kind, body) = rest.get(size_of::<Mac>()..)?.split_first_chunk()?;
         if kind == IPV4 {
-            return Some(Self::Ipv4 { to, packet: body });
+            return Some(Self::Ip { to, packet: body });
+        } else if kind == IPV6 {
+            return Some(
+                Advertisement::parse(body)
+                    .map_or(Self::Ip { to, packet: body }, Self::Advertisement),
+            );
         }
         let body = body.strip_prefix(&ARP_PREAMBLE)?;
         if let (ARP, &[ARP_REQUEST, _, _, _, _, _, _, 0, 0, 0, 0, .., a, b, c, d]) = (kind, body) {
@@ -49,10 +58,10 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// The header in front of an IPv4 packet.
-pub(crate) fn write_header(out: &mut Vec<u8>, to: Mac, from: Mac) {
+/// The header in front of an IP packet.
+pub(crate) fn write_header(out: &mut Vec<u8>, to: Mac, from: Mac, is_ipv6: bool) {
     out.extend_from_slice([to, from].as_flattened());
-    out.extend_from_slice(&IPV4);
+    out.extend_from_slice(if is_ipv6 { &IPV6 } else { &IPV4 });
 }
 
 pub(crate) fn write_arp_request(out: &mut Vec<u8>, mac: Mac, address: Ipv4Addr, wanted: Ipv4Addr) {

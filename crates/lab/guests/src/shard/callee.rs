@@ -82,7 +82,7 @@ impl Shard {
     fn refuse(&mut self, asked: &Segment) {
         let gateway = self.gateways.choose(None, &mut self.random);
         self.oracle.stats.work.frames_sent += 1;
-        self.out.push(gateway, |out| unreachable::write(out, asked));
+        self.out.push(gateway, |out| unreachable::write(out, asked, self.world.ipv6_ends(asked)));
     }
 
     fn send_as(&mut self, mut segment: Segment, turn: Turn, flags: u8) {
@@ -100,8 +100,8 @@ impl Shard {
             }
             self.callees.requests.remove(&key);
         }
-        let start = asked.sequence.wrapping_sub(Message::offset(mark.part));
-        answer.acknowledged = start.wrapping_add(Message::offset(window.end).min(request.0));
+        let start = asked.sequence.wrapping_sub(request.offset(mark.part));
+        answer.acknowledged = start.wrapping_add(request.offset(window.end).min(request.bytes));
         if window.end < request.parts() {
             answer.mark.part = window.end;
             return self.send_as(answer, Turn::MoreRequest, ACK);
@@ -138,14 +138,19 @@ impl Shard {
         {
             return;
         }
-        let call =
-            Call { caller: mark.caller, callee: mark.callee, dialled, protocol: reply.protocol };
+        let call = Call {
+            caller: mark.caller,
+            callee: mark.callee,
+            dialled,
+            protocol: reply.protocol,
+            is_ipv6: reply.is_ipv6,
+        };
         let [_, length] = Message::pair(&self.world, mark.purpose);
         let push = Connection {
             caller_port: mark.caller_port,
             remote: reply.destination,
             seen: is_outbound.then_some(reply.destination),
-            sent: reply.sequence.wrapping_add(length.0),
+            sent: reply.sequence.wrapping_add(length.bytes),
             received: reply.acknowledged,
             last_answer: Some(self.now),
             ..Connection::new(call, Role::Push, mark.purpose, reply.source, self.now)

@@ -220,7 +220,7 @@ impl Shard {
     pub(super) fn reset(&mut self, slot: Slot) {
         let connection = &self.connections[slot];
         if connection.call.protocol == Protocol::Tcp {
-            self.send_by(connection.segment(Turn::Reset, 0, Message(0)), connection.gateway);
+            self.send_by(connection.segment(Turn::Reset, 0, Message::EMPTY), connection.gateway);
         }
         self.connections.remove(slot);
     }
@@ -230,7 +230,7 @@ impl Shard {
         let mark = &answer.mark;
         let Some(slot) = self.connections.waiting_for(mark) else { return };
         let connection = &mut self.connections[slot];
-        if answer.source != connection.remote {
+        if (answer.source, answer.is_ipv6) != (connection.remote, connection.call.is_ipv6) {
             return self.oracle.wrong_peer(answer, self.now);
         }
         if mark.turn == Turn::OldAck {
@@ -286,7 +286,7 @@ impl Shard {
         if connection.turn != Some(Turn::Syn) {
             return;
         }
-        let reset = connection.segment(Turn::Reset, 0, Message(0));
+        let reset = connection.segment(Turn::Reset, 0, Message::EMPTY);
         let is_first =
             !mem::replace(&mut connection.met_time_wait, true) && connection.retried.is_none();
         self.send(Segment { sequence: ack.acknowledged, flags: RST, ..reset });
@@ -311,8 +311,8 @@ impl Shard {
         }
         let closes =
             (connection.purpose, connection.call.protocol) == (Purpose::Short, Protocol::Tcp);
-        connection.sent = connection.sent.wrapping_add(request.0);
-        connection.received = connection.received.wrapping_add(reply.0 + u32::from(closes));
+        connection.sent = connection.sent.wrapping_add(request.bytes);
+        connection.received = connection.received.wrapping_add(reply.bytes + u32::from(closes));
         if closes { self.go_on(slot, Turn::Fin, 0) } else { self.end_exchange(slot) }
     }
 

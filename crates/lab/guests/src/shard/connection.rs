@@ -17,7 +17,9 @@ use crate::{
     SpotCheck,
     call::{Call, GIVE_UP, NEVER, Party, TRANSMISSIONS, Time},
     oracle::Tries,
-    packet::{ACK, FIN, Mark, PSH, Purpose, RST, SEGMENT_BYTES, SYN, Segment, Turn},
+    packet::{
+        ACK, FIN, IPV6_EXTRA_BYTES, Mark, PSH, Purpose, RST, SEGMENT_BYTES, SYN, Segment, Turn,
+    },
     traffic::Random,
     world::World,
 };
@@ -33,30 +35,37 @@ const SLOT_BITS: u32 = 22;
 
 /// The length of a request or a reply.
 #[derive(Clone, Copy)]
-pub(super) struct Message(pub u32);
+pub(super) struct Message {
+    pub bytes: u32,
+    segment_bytes: u32,
+}
 
 impl Message {
+    pub const EMPTY: Self = Self { bytes: 0, segment_bytes: SEGMENT_BYTES };
+
     /// The request and the reply.
     pub fn pair(world: &World, purpose: Purpose) -> [Self; 2] {
         let traffic = &world.plan.spec.traffic;
-        match purpose {
-            Purpose::Probe | Purpose::Echo => [Self(1); 2],
-            Purpose::Burst => [Self(1), Self(BURST_PARTS * SEGMENT_BYTES)],
-            _ => [traffic.request_bytes, traffic.reply_bytes]
-                .map(|bytes| Self(bytes.clamp(1, SEGMENT_BYTES << 15))),
-        }
+        let segment_bytes =
+            SEGMENT_BYTES - u32::from(world.plan.is_dual_stack()) * u32::from(IPV6_EXTRA_BYTES);
+        let lengths = match purpose {
+            Purpose::Probe | Purpose::Echo => [1; 2],
+            Purpose::Burst => [1, BURST_PARTS * segment_bytes],
+            _ => [traffic.request_bytes, traffic.reply_bytes],
+        };
+        lengths.map(|bytes| Self { bytes: bytes.clamp(1, segment_bytes << 15), segment_bytes })
     }
 
     pub fn parts(self) -> u16 {
-        self.0.div_ceil(SEGMENT_BYTES) as u16
+        self.bytes.div_ceil(self.segment_bytes) as u16
     }
 
-    pub fn offset(part: u16) -> u32 {
-        u32::from(part) * SEGMENT_BYTES
+    pub fn offset(self, part: u16) -> u32 {
+        u32::from(part) * self.segment_bytes
     }
 
     pub fn bytes_of(self, part: u16) -> u16 {
-        self.0.saturating_sub(Self::offset(part)).min(SEGMENT_BYTES) as u16
+        self.bytes.saturating_sub(self.offset(part)).min(self.segment_bytes) as u16
     }
 
     pub fn window(self, first: u16) -> Range<u16> {
@@ -199,10 +208,10 @@ impl Connection {
     }
 
     pub fn segment(&self, turn: Turn, part: u16, request: Message) -> Segment {
-        let (offset, bytes) = (Message::offset(part), request.bytes_of(part));
+        let (offset, bytes) = (request.offset(part), request.bytes_of(part));
         let (ahead, behind, flags, bytes) = match turn {
             Turn::Syn => (0, 0, SYN, 0),
-            Turn::MoreReply => (request.0, offset, ACK, 0),
+            Turn::MoreReply => (request.bytes, offset, ACK, 0),
             Turn::Fin => (0, 0, FIN | ACK, 0),
             Turn::Reset => (0, 0, RST | ACK, 0),
             _ => (offset, 0, PSH | ACK, bytes),
@@ -226,6 +235,7 @@ impl Connection {
         Segment {
             source: self.local,
             destination: self.remote,
+            is_ipv6: self.call.is_ipv6,
             protocol: self.call.protocol,
             sequence: self.sent.wrapping_add(ahead),
             acknowledged: self.received.wrapping_add(behind),

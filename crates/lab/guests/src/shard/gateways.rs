@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use meshgate_workload::HostIx;
+use meshgate_workload::{HostIx, outside_ipv6};
 use rand::{Rng, seq::IndexedRandom};
 
 use super::Datagrams;
@@ -21,6 +21,8 @@ pub(super) struct Gateways {
     all: Range<HostIx>,
     /// "I am the way to this prefix", which gateways in service echo.
     announcement: Option<[u8; 8]>,
+    /// The same for its IPv6 counterpart, in a dual-stack plan.
+    announcement_v6: Option<Vec<u8>>,
     answered: Vec<Time>,
     alive: Vec<HostIx>,
 }
@@ -28,10 +30,21 @@ pub(super) struct Gateways {
 impl Gateways {
     pub fn new(world: &World, shard: ShardIx) -> Self {
         let all = world.plan.spec.fleet.hosts..world.plan.agents();
-        let announcement = world.shard_map.outside_prefix(shard).map(|(prefix, length)| {
+        let prefix = world.shard_map.outside_prefix(shard);
+        let announcement_v6 =
+            prefix.filter(|_| world.plan.is_dual_stack()).map(|(prefix, length)| {
+                [&[0, 0, 0, 96 + length][..], &outside_ipv6(prefix).octets()].concat()
+            });
+        let announcement = prefix.map(|(prefix, length)| {
             (u64::from(length) << 32 | u64::from(prefix.to_bits())).to_be_bytes()
         });
-        Self { announcement, answered: vec![-NEVER; all.len()], alive: Vec::new(), all }
+        Self {
+            announcement,
+            announcement_v6,
+            answered: vec![-NEVER; all.len()],
+            alive: Vec::new(),
+            all,
+        }
     }
 
     /// Whether this shard emulates any of the outside.
@@ -42,6 +55,10 @@ impl Gateways {
     pub fn probe(&mut self, out: &mut Datagrams, now: Time) {
         let Some(announcement) = self.announcement else { return };
         for gateway in self.all.clone() {
+            // It goes first, so that the echo of the other confirms both.
+            if let Some(announcement) = &self.announcement_v6 {
+                out.push(gateway, |out| out.extend_from_slice(announcement));
+            }
             out.push(gateway, |out| out.extend_from_slice(&announcement));
         }
         let heard = self.all.clone().zip(&self.answered).filter(|&(_, &at)| at > now - DEAD_AFTER);
@@ -55,7 +72,7 @@ impl Gateways {
         if is_echo {
             self.answered[(gateway - self.all.start) as usize] = now;
         }
-        is_echo
+        is_echo || self.announcement_v6.as_deref() == Some(datagram)
     }
 
     /// The preferred one (from 0) if it answers, or else any that does, or else any.

@@ -39,7 +39,8 @@ pub(super) struct Guest {
     pub address: Ipv4Addr,
     pub mac: Mac,
     pub network: Network,
-    pub router_mac: Option<Mac>,
+    /// For IPv4, and for IPv6.
+    pub router_macs: [Option<Mac>; 2],
     pub host: HostIx,
     /// See [`World::placement`].
     pub placement: u8,
@@ -110,7 +111,7 @@ impl Guests {
                 address: vm.address,
                 mac: world.plan.mac(vm.tenant, vm.address),
                 network: world.plan.tenant(vm.tenant).networks[vm.network as usize],
-                router_mac: None,
+                router_macs: [None; 2],
                 host: vm.host,
                 placement: 0,
                 run: Run::boot(index, vm.host),

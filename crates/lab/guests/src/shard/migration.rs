@@ -63,8 +63,8 @@ struct Snapshot {
     /// The one that it is to resume in.
     run: Run,
     resume_at: Time,
-    router_mac: Option<Mac>,
-    neighbours: Vec<(Ipv4Addr, Mac)>,
+    router_macs: [Option<Mac>; 2],
+    neighbours: Vec<(Ipv4Addr, bool, Mac)>,
     connections: Vec<(Slot, Connection)>,
     probers: Vec<(ProberId, Prober)>,
     probers_timers: Vec<(Time, Timer)>,
@@ -167,9 +167,12 @@ impl Shard {
             change,
             run: self.guests[vm].run.next(change, host),
             resume_at: self.oracle.facts.outcome(change).sent.unwrap_or(self.now),
-            router_mac: self.guests[vm].router_mac,
+            router_macs: self.guests[vm].router_macs,
             neighbours: peers
-                .filter_map(|peer| Some((peer, self.neighbours.get((vm, peer))?)))
+                .flat_map(|peer| [(peer, false), (peer, true)])
+                .filter_map(|(peer, is_ipv6)| {
+                    Some((peer, is_ipv6, self.neighbours.get((vm, peer, is_ipv6))?))
+                })
                 .collect(),
             connections,
             probers,
@@ -206,8 +209,8 @@ impl Shard {
         (guest.state, guest.host) = (State::Paused, snapshot.run.host);
         let expected = guest.next_run.take_if(|it| it.number == snapshot.run.number);
         guest.run = expected.unwrap_or(snapshot.run);
-        (guest.placement, guest.router_mac) =
-            (self.world.placement(vm, change), snapshot.router_mac);
+        (guest.placement, guest.router_macs) =
+            (self.world.placement(vm, change), snapshot.router_macs);
         let move_state = guest.move_state.get_or_insert_default();
         (move_state.moved_by, move_state.arrived) = (Some(change), Some(snapshot));
         if !guest.run.is_reported {
@@ -245,8 +248,8 @@ impl Shard {
 
     fn restore(&mut self, snapshot: Snapshot) {
         let vm = snapshot.vm;
-        for (address, mac) in snapshot.neighbours {
-            self.neighbours.learn((vm, address), mac);
+        for (address, is_ipv6, mac) in snapshot.neighbours {
+            self.neighbours.learn((vm, address, is_ipv6), mac);
         }
         let (stream, mut slots) = (self.resume_offers(vm, snapshot.resume_at), Vec::new());
         for (old_slot, mut connection) in snapshot.connections {

@@ -1,4 +1,4 @@
-//! The ARP caches of all of a shard's VMs.
+//! The neighbour caches of all of a shard's VMs.
 
 use std::net::Ipv4Addr;
 
@@ -17,7 +17,8 @@ const MAX_WAITING_SEGMENTS: usize = 256;
 const ASK_EVERY: Time = MILLISECOND;
 const FORGET_AFTER: Time = SECOND;
 
-type Key = (VmIx, Ipv4Addr);
+/// The VM, its neighbour, and whether the entry is for IPv6.
+type Key = (VmIx, Ipv4Addr, bool);
 
 struct Question {
     asked: Time,
@@ -35,8 +36,8 @@ impl Neighbours {
         Self { cache: vec![None; (vms + 1) * ENTRIES_PER_VM], questions: HashMap::default() }
     }
 
-    fn place(&self, (vm, address): Key) -> usize {
-        let key = u64::from(vm) << 32 | u64::from(address.to_bits());
+    fn place(&self, (vm, address, is_ipv6): Key) -> usize {
+        let key = u64::from(is_ipv6) << 56 | u64::from(vm) << 32 | u64::from(address.to_bits());
         (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % self.cache.len()
     }
 

@@ -15,7 +15,7 @@ use crate::{
     call::{Call, Party, Span},
     oracle::Spot,
     packet::{
-        FULL_DATAGRAM_BYTES, LONGEST_ECHO_BYTES, MARK_BYTES, Mark, Purpose, Turn, dhcp, ethernet,
+        LONGEST_ECHO_BYTES, MARK_BYTES, Mark, Purpose, Turn, dhcp, ethernet,
         unreachable::CLOSED_PORT,
     },
 };
@@ -57,7 +57,7 @@ impl Shard {
         let mut segment = connection.segment(Turn::Request, 0, request);
         segment.bytes = match (kind, connection.call.caller) {
             (SpotCheck::Dhcp, Party::Vm(vm)) => return self.renew_lease(vm, connection.ticket),
-            (SpotCheck::FullMtu, _) => FULL_DATAGRAM_BYTES,
+            (SpotCheck::FullMtu, _) => segment.full_datagram_bytes(),
             (SpotCheck::Fragments, _) => LONGEST_ECHO_BYTES,
             _ => segment.bytes.max(MARK_BYTES as u16),
         };
@@ -70,7 +70,7 @@ impl Shard {
             self.oracle.stats.work.frames_sent += 1;
             self.out.push(guest.host, |out| {
                 guest.write_prefix(out);
-                ethernet::write_header(out, [0xff; 6], guest.mac);
+                ethernet::write_header(out, [0xff; 6], guest.mac, false);
                 dhcp::write_renewal(out, transaction, guest.mac, guest.address);
             });
         }

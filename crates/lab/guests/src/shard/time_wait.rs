@@ -33,10 +33,16 @@ pub(super) enum SynVerdict {
 }
 
 #[derive(Default)]
-pub(super) struct TimeWait(Expiring<[SocketAddrV4; 2], Closed>);
+pub(super) struct TimeWait(Expiring<Key, Closed>);
 
-fn key(segment: &Segment) -> [SocketAddrV4; 2] {
-    [segment.source, segment.destination]
+/// An IPv6 client's socket has no translation, so only its VM tells it from those of other tenants.
+type Key = ([SocketAddrV4; 2], u32);
+
+fn key(segment: &Segment) -> Key {
+    (
+        [segment.source, segment.destination],
+        if segment.is_ipv6 { segment.mark.caller.to_bits() } else { 0 },
+    )
 }
 
 impl TimeWait {

@@ -44,7 +44,7 @@ impl Rig {
     /// To the callee's own address and open port.
     fn call(&self, caller: Party, callee: Party, protocol: Protocol) -> Call {
         let dialled = SocketAddrV4::new(self.world.address(callee), protocol.open_port().unwrap());
-        Call { caller, callee, dialled, protocol }
+        Call { caller, callee, dialled, protocol, is_ipv6: false }
     }
 
     /// A frame of the call as it arrives, if the caller's end is not translated.
@@ -70,6 +70,7 @@ impl Rig {
             if turn.is_callers() { (caller, callee) } else { (call.dialled, caller) };
         let protocol = call.protocol;
         Segment {
+            is_ipv6: call.is_ipv6,
             source,
             destination,
             protocol,
@@ -86,7 +87,7 @@ impl Rig {
         self.serial += 1;
         segment.mark.serial = self.serial;
         let mut packet = Vec::new();
-        segment.write(&mut packet);
+        segment.write(None, &mut packet);
         lower_ttl(&mut packet, 1);
         self.oracle.inspect(&packet, receiver, at);
     }

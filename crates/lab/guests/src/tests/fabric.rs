@@ -7,14 +7,14 @@ use std::{
     sync::Arc,
 };
 
-use meshgate_workload::{Action, Change, HostIx, PREPARE_LEAD, Plan, Spec, Victims};
+use meshgate_workload::{Action, Change, HostIx, PREPARE_LEAD, Plan, Spec, Victims, ipv4_of};
 use uuid::Uuid;
 
 use crate::{
     Notice, ShardMap, Stats, Step,
     call::{Call, MILLISECOND, Party, SECOND, Span, Time},
     oracle::Facts,
-    packet::{Mark, Purpose, Segment, ethernet, tests::lower_ttl},
+    packet::{Mark, Purpose, Segment, ethernet, ipv6, tests::lower_ttl},
     shard::{self, Shard},
     traffic::Traffic,
     world::World,
@@ -209,7 +209,13 @@ impl<'a> Fabric<'a> {
             let tenant = (self.arp_tenant)(self.world.plan.vm(asker).tenant);
             let reply: [&[u8]; _] = [&[2], &self.world.plan.mac(tenant, wanted.into()), &wanted];
             bytes[37..48].copy_from_slice(&reply.concat());
-        } else if bytes.len() > 16 {
+        } else if is_host && let Some(wanted) = bytes.get(30..).and_then(ipv6::tests::solicited) {
+            let asker = u128::from_be_bytes(*bytes.first_chunk().unwrap()) as u32 - 1;
+            let tenant = (self.arp_tenant)(self.world.plan.vm(asker).tenant);
+            let [source, _] = ipv6::ends(&bytes.split_off(30)).unwrap();
+            let mac = self.world.plan.mac(tenant, ipv4_of(wanted));
+            ipv6::tests::write_advertisement(&mut bytes, mac, [wanted, source]);
+        } else if bytes.len() > 20 {
             let segment = Segment::parse(&bytes[if is_host { 30 } else { 0 }..]);
             return segment.into_iter().for_each(|segment| self.carry(segment, now));
         }
@@ -224,7 +230,8 @@ impl<'a> Fabric<'a> {
         let (source, destination) = (&mut segment.source, &mut segment.destination);
         let port = if turn.is_callers() { destination.port() } else { source.port() };
         let dialled = SocketAddrV4::new(address, port);
-        let call = Call { caller, callee, dialled, protocol: segment.protocol };
+        let call =
+            Call { caller, callee, dialled, protocol: segment.protocol, is_ipv6: segment.is_ipv6 };
         let fresh = self.translations.len() as u32;
         let fresh = SocketAddrV4::new(
             Ipv4Addr::new(198, 18, 0, (fresh >> 15) as u8),
@@ -251,7 +258,7 @@ impl<'a> Fabric<'a> {
                 .contains(segment.destination.ip())
         });
         let routers = match call.needs_gateway() {
-            true => u8::from(call.is_snat()) + u8::from(call.is_dnat()),
+            true => u8::from(call.is_snat()) + u8::from(call.is_dnat() || call.is_ipv6),
             false => u8::from(!is_on_link),
         };
         let copies = u8::from(purpose != Purpose::Hostile && self.applied.will_allow(&call));
@@ -280,10 +287,15 @@ impl<'a> Fabric<'a> {
             agent = on.unwrap_or(*self.applied.hosts_of(vm, Span::at(now)).last().unwrap());
             bytes.extend(port(vm).as_bytes());
             let (plan, vm) = (&self.world.plan, self.world.plan.vm(vm));
-            ethernet::write_header(&mut bytes, plan.mac(vm.tenant, vm.address), [2; 6]);
+            ethernet::write_header(
+                &mut bytes,
+                plan.mac(vm.tenant, vm.address),
+                [2; 6],
+                segment.is_ipv6,
+            );
         }
         let start = bytes.len();
-        segment.write(&mut bytes);
+        segment.write(self.world.ipv6_ends(&segment), &mut bytes);
         lower_ttl(&mut bytes[start..], routers);
         spoil(&mut bytes[start.saturating_sub(14)..]);
         let shard =

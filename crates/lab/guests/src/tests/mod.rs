@@ -3,6 +3,7 @@
 
 mod accusations;
 mod cold;
+mod dual_stack;
 mod excuses;
 mod fabric;
 mod firewall;

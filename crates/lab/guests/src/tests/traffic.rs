@@ -14,7 +14,7 @@ use crate::{
     packet::{ACK, FIN, Purpose, RST, SYN, Turn},
 };
 
-const EVENTS: &str = r#"
+pub const EVENTS: &str = r#"
 [[event]]
 at_s = 1
 kind = "evacuate"
@@ -31,7 +31,7 @@ at_s = 2
 kind = "recycle_tenants"
 "#;
 
-fn assert_clean(stats: &Stats) {
+pub fn assert_clean(stats: &Stats) {
     assert_eq!(stats.violations, BTreeMap::new());
     assert_eq!(stats.retried.examples, Vec::<String>::new());
     assert_eq!(stats.work.frames_damaged, 0);

@@ -131,6 +131,7 @@ impl Draw<'_> {
         let mut call = self.open_call(caller, Party::Vm(peer));
         if let Some(rule) = self.rule(vm, peer, call.protocol, true) {
             call.dialled.set_port(self.random.random_range(rule.port..=rule.last_port));
+            call = self.choose_version(call);
         }
         Some(call)
     }
@@ -202,10 +203,15 @@ impl Draw<'_> {
 
     pub fn inbound(&mut self, caller: Party) -> Option<Call> {
         let sampler = &self.weights.floating_ips;
-        (0..DRAWS).find_map(|_| {
+        let call = (0..DRAWS).find_map(|_| {
             let index = sampler.draw(&sampler.all(), &mut self.random)?;
             self.floating_call(caller, index)
-        })
+        })?;
+        // Over IPv6 the outside calls the VM's own address.
+        let own = SocketAddrV4::new(self.traffic.world.address(call.callee), call.dialled.port());
+        Some(self.choose_version(Call { dialled: own, ..call }))
+            .filter(|it| it.is_ipv6)
+            .or(Some(call))
     }
 
     fn floating_call(&mut self, caller: Party, index: usize) -> Option<Call> {
@@ -217,6 +223,7 @@ impl Draw<'_> {
         };
         let mut call = self.open_call(caller, Party::Vm(holder));
         call.dialled.set_ip(floating.address);
+        call.is_ipv6 = false;
         self.exists(holder).then_some(call)
     }
 
@@ -226,6 +233,13 @@ impl Draw<'_> {
             true => (Protocol::Udp, OPEN_UDP_PORT),
             false => (Protocol::Tcp, OPEN_TCP_PORT),
         };
-        Call { caller, callee, dialled: SocketAddrV4::new(world.address(callee), port), protocol }
+        let dialled = SocketAddrV4::new(world.address(callee), port);
+        self.choose_version(Call { caller, callee, dialled, protocol, is_ipv6: false })
+    }
+
+    /// It draws nothing in a plan without IPv6.
+    pub fn choose_version(&mut self, call: Call) -> Call {
+        let world = &self.traffic.world;
+        world.choose_version(call, || self.chance(world.plan.spec.traffic.ipv6_share))
     }
 }

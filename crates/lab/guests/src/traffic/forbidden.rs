@@ -47,7 +47,7 @@ impl Draw<'_> {
             3 => self.just_outside_range(call),
             4 | 5 => Some(self.with_wrong_protocol(call)),
             6 => self.unwanted_ping(call),
-            _ => None,
+            _ => self.in_wrong_version(call),
         };
         Some(denied.unwrap_or(call.on(call.protocol, DENIED_PORT)))
     }
@@ -66,7 +66,16 @@ impl Draw<'_> {
             Some(caller) => self.rule(caller, callee, call.protocol, false),
             None => self.rule(callee, callee, call.protocol, true),
         };
-        Some(call.on(call.protocol, rule?.port))
+        Some(self.choose_version(call.on(call.protocol, rule?.port)))
+    }
+
+    /// To a port that a rule opens to this caller, but only for the other version of IP.
+    fn in_wrong_version(&mut self, call: Call) -> Option<Call> {
+        let suits = self.traffic.world.plan.is_dual_stack() && !call.is_dnat();
+        let (caller, callee) = call.caller.vm().zip(call.callee.vm()).filter(|_| suits)?;
+        let rule = self.rule(caller, callee, call.protocol, true)?;
+        let allowed = self.choose_version(call.on(call.protocol, rule.port));
+        Some(Call { is_ipv6: !allowed.is_ipv6, ..allowed })
     }
 
     /// To the port just below or above those that a rule opens to this caller.
@@ -76,6 +85,7 @@ impl Draw<'_> {
         let rule = self.rule(caller, callee, call.protocol, true)?;
         let port =
             if self.random.random() { rule.port - 1 } else { rule.last_port.checked_add(1)? };
+        let call = self.choose_version(call.on(call.protocol, rule.port));
         let plan = &self.traffic.world.plan;
         let is_closed = plan.tenant(plan.vm(callee).tenant).rule_of(port).is_none();
         is_closed.then(|| call.on(call.protocol, port))

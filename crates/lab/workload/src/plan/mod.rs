@@ -3,9 +3,11 @@
 //! The plan is what *should* happen. A refused write makes the run differ from it: a VM is not
 //! born, or stays where it was. So whoever judges packets goes by what the API answered.
 
+mod ipv6;
 mod objects;
 mod timeline;
 
+pub use ipv6::*;
 pub use objects::*;
 pub use timeline::*;
 

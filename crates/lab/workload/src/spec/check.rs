@@ -153,6 +153,7 @@ impl Traffic {
         within("traffic.max_vm_connections_per_s", cap, 0.0, MAX_PACKETS_PER_S)?;
         within("traffic.outside_servers", self.outside_servers, 1, 1_000_000)?;
         share("traffic.udp_share", self.udp_share)?;
+        share("traffic.ipv6_share", self.ipv6_share)?;
         within("traffic.request_bytes", self.request_bytes, 1, MAX_MESSAGE_BYTES)?;
         within("traffic.reply_bytes", self.reply_bytes, 1, MAX_MESSAGE_BYTES)?;
         within("traffic.standing_connections", self.standing_connections, 0, 50_000_000)?;

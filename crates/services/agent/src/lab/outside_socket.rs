@@ -1,16 +1,13 @@
 //! The socket through which a gateway reaches an emulated outside.
 
 use std::{
-    collections::BTreeMap,
-    net::{Ipv4Addr, SocketAddr, UdpSocket},
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, SocketAddr, UdpSocket},
     sync::Arc,
 };
 
-use ipnet::Ipv4Net;
-use meshgate_wire::{
-    packet::{IPV4_BYTES, Ipv4},
-    vm::Announcement,
-};
+use ipnet::IpNet;
+use meshgate_wire::{packet::Ip, vm::Announcement};
 use mio::Registry;
 
 use super::{Rings, address_book::AddressBook, edge_socket::EdgeSocket};
@@ -21,11 +18,11 @@ const MAX_LEARNED: usize = 65_536;
 
 pub struct OutsideSocket {
     socket: EdgeSocket,
-    announced: AddressBook<Ipv4Net>,
-    /// Bit `n` is set if some announced prefix has length `n`.
-    lengths: u64,
+    announced: AddressBook<IpNet>,
+    /// The lengths of the announced prefixes.
+    lengths: BTreeSet<u8>,
     /// Addresses that have spoken from somewhere other than their announcement.
-    learned: BTreeMap<Ipv4Addr, SocketAddr>,
+    learned: BTreeMap<IpAddr, SocketAddr>,
 }
 
 impl OutsideSocket {
@@ -37,9 +34,8 @@ impl OutsideSocket {
     ) -> anyhow::Result<Option<Self>> {
         let Some(address) = args.outside_listen else { return Ok(None) };
         let socket = EdgeSocket::open(address, "--outside-listen", args, registry)?;
-        let announced = AddressBook::<Ipv4Net>::open(folders.runtime_file("outside.addresses"))?;
-        let lengths =
-            announced.keys().fold(0, |lengths, prefix| lengths | 1 << prefix.prefix_len());
+        let announced = AddressBook::<IpNet>::open(folders.runtime_file("outside.addresses"))?;
+        let lengths = announced.keys().map(|prefix| prefix.prefix_len()).collect();
         Ok(Some(Self { socket, announced, lengths, learned: BTreeMap::new() }))
     }
 
@@ -61,13 +57,13 @@ impl OutsideSocket {
             }
             return false;
         }
-        if let Some(&[.., a, b, c, d, _, _, _, _]) = datagram.first_chunk::<IPV4_BYTES>() {
-            self.learn(Ipv4Addr::new(a, b, c, d), from);
+        if let Some(source) = source_of(datagram) {
+            self.learn(source, from);
         }
         true
     }
 
-    pub fn send(&mut self, packet: Ipv4<&[u8]>) {
+    pub fn send(&mut self, packet: Ip<&[u8]>) {
         match self.way_to(packet.destination()) {
             Some(to) => self.socket.send(to, &[packet.bytes()]),
             None => self.socket.losses_mut().not_attached += 1,
@@ -82,14 +78,14 @@ impl OutsideSocket {
         self.socket.losses()
     }
 
-    fn announce(&mut self, prefix: Ipv4Net, from: SocketAddr) {
+    fn announce(&mut self, prefix: IpNet, from: SocketAddr) {
         if self.announced.set(prefix, from) {
-            self.lengths |= 1 << prefix.prefix_len();
+            self.lengths.insert(prefix.prefix_len());
             self.learned.retain(|address, _| !prefix.contains(address));
         }
     }
 
-    fn learn(&mut self, address: Ipv4Addr, from: SocketAddr) {
+    fn learn(&mut self, address: IpAddr, from: SocketAddr) {
         if self.way_to(address) != Some(from) {
             if self.learned.len() >= MAX_LEARNED {
                 self.learned.clear();
@@ -98,9 +94,17 @@ impl OutsideSocket {
         }
     }
 
-    fn way_to(&self, address: Ipv4Addr) -> Option<SocketAddr> {
-        let announced = |length| self.announced.get(Ipv4Net::new(address, length).ok()?.trunc());
-        let mut lengths = (0..=32).rev().filter(|length| self.lengths >> length & 1 == 1);
+    fn way_to(&self, address: IpAddr) -> Option<SocketAddr> {
+        let announced = |length| self.announced.get(IpNet::new(address, length).ok()?.trunc());
+        let mut lengths = self.lengths.iter().rev().copied();
         self.learned.get(&address).copied().or_else(|| lengths.find_map(announced))
     }
+}
+
+/// It does not check the packet, which the gateway does next.
+fn source_of(packet: &[u8]) -> Option<IpAddr> {
+    Some(match packet.first()? >> 4 {
+        6 => (*packet.get(8..)?.first_chunk::<16>()?).into(),
+        _ => (*packet.get(12..)?.first_chunk::<4>()?).into(),
+    })
 }

@@ -48,7 +48,10 @@ impl TunnelCapture {
 
     /// Every agent samples by the inner packet, so a packet is seen on all of its hops or none.
     pub fn offer(&mut self, to: SocketAddr, Outgoing { datagram, clear }: Outgoing<'_>) {
-        let Some(&[.., high, low]) = clear.first_chunk::<{ ETHERNET_BYTES + 6 }>() else {
+        // IPv6's flow label, or IPv4's identification.
+        let Some(&[0x60..0x70, _, high, low, ..] | &[_, _, _, _, high, low, ..]) =
+            clear.get(ETHERNET_BYTES..)
+        else {
             return;
         };
         if u16::from_be_bytes([high, low]) % self.sample == 0
