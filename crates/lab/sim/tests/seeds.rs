@@ -129,6 +129,10 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
         "virtual IP: a silent master is left",
         "audit: new balanced connections",
         "balancer: packet delivered",
+        "IPv6: prefix passed to another tenant",
+        "IPv6: packet for a prefix's next tenant",
+        "IPv6: packet between tenants",
+        "audit: packets of old public IPv6 connections",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }

@@ -16,7 +16,7 @@ use super::{Arrival, Verdict, order::Order, require};
 use crate::{
     Coverage,
     nodes::HOLD_DOWN,
-    workload::{Connection, History, Packet, Party, Protocol, Sent, Side, State, is_public},
+    workload::{Connection, History, Packet, Party, Protocol, Sent, Side, State, ipv6, is_public},
 };
 
 /// The time for which a tenant owns an address. It ends when another tenant is granted that
@@ -26,7 +26,7 @@ struct Ownership {
     ended: Option<Now>,
 }
 
-/// A floating IP, or a NAT range with the id of its grant.
+/// A floating IP, an IPv6 prefix, or a NAT range with the id of its grant.
 #[derive(Clone, Debug)]
 pub(super) struct Claim {
     pub address: IpAddr,
@@ -197,6 +197,12 @@ impl Isolation {
             (Side::Server, Some(callee)) => (callee.party, *callee.from.ip()),
             _ => (connection.client, *connection.to.ip()),
         };
+        // A host routes a tenant's own prefixes by itself, and a stale one its former ones too.
+        let stays_inside = connection.is_ipv6()
+            && party.zip(sender).is_some_and(|(to, from)| to.tenant == from.tenant);
+        if stays_inside {
+            return Ok(());
+        }
         let is_permitted = match party {
             Some(vm) if is_public(called) => self.has_had(called, vm.tenant, sent.at),
             Some(vm) => called.is_private() && sender.is_some_and(|from| from.tenant == vm.tenant),
@@ -210,6 +216,12 @@ impl Isolation {
         let source = *packet.from.ip();
         let is_forged = sender.is_none() && (source.is_private() || is_public(source));
         require!(!is_forged, "spoof", "the outside posed as {source} to {party:?}: {packet:?}");
+        let is_private_ipv6 = connection.is_ipv6() && source.is_private();
+        require!(
+            !is_private_ipv6,
+            "leak",
+            "{sender:?} left its tenant from a private address: {packet:?}"
+        );
         let is_own =
             sender.is_none_or(|vm| !is_public(source) || self.has_had(source, vm.tenant, sent.at));
         require!(is_own, "leak", "{sender:?} spoke from another's address: {packet:?}");
@@ -217,7 +229,7 @@ impl Isolation {
     }
 
     fn has_had(&self, address: Ipv4Addr, tenant: TenantId, since: Now) -> bool {
-        let mut ownerships = self.ownerships.get(&address.into()).into_iter().flatten();
+        let mut ownerships = self.ownerships.get(&ipv6::grant_of(address)).into_iter().flatten();
         ownerships.any(|ownership| {
             ownership.tenant == tenant && ownership.ended.is_none_or(|end| since <= end)
         })
@@ -244,7 +256,10 @@ impl Isolation {
                 .filter(|t| is_grant && t.tenant != tenant && t.ended.is_none())
             {
                 other.ended = Some(now);
-                coverage.count("public address passed to another tenant");
+                coverage.count(match claim.address {
+                    IpAddr::V4(_) => "public address passed to another tenant",
+                    IpAddr::V6(_) => "IPv6: prefix passed to another tenant",
+                });
             }
             if !ownerships
                 .iter()
@@ -313,9 +328,13 @@ pub(super) fn claims_of(state: &State) -> Vec<Claim> {
             });
         }
     }
+    for (holder, address) in ipv6::prefixes(state) {
+        claims.push(Claim { address, ports: 0..=u16::MAX, range: None, holder, is_resting: false });
+    }
     claims
 }
 
 fn address_in(side_key: &str) -> Option<IpAddr> {
-    side_key.strip_prefix("address/")?.parse().ok()
+    let prefix = || side_key.strip_prefix("prefix/")?.strip_suffix("/64");
+    side_key.strip_prefix("address/").or_else(prefix)?.parse().ok()
 }

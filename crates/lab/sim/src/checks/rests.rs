@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Coverage,
     nodes::HOLD_DOWN,
-    workload::{Connection, History, Party, Sent, Side},
+    workload::{Connection, History, Party, Sent, Side, ipv6},
 };
 
 /// The time for which the store has one VM on a claim, within one epoch.
@@ -85,10 +85,18 @@ impl Rests {
         let claims = history.at(vm.tenant, version).map(claims_of).unwrap_or_default();
         let is_floating = claims.iter().any(|it| it.holder == vm.id && end.is_floating(it));
         let is_lawful = if vm.tenant != end.vm.tenant {
-            coverage.count("packet for an address's next tenant");
-            let has_address =
-                |it: &Tenure| it.vm.tenant == end.vm.tenant && it.claim.address == *end.public.ip();
+            coverage.count(match connection.is_ipv6() {
+                false => "packet for an address's next tenant",
+                true => "IPv6: packet for a prefix's next tenant",
+            });
+            let has_address = |it: &Tenure| {
+                it.vm.tenant == end.vm.tenant
+                    && it.claim.address == ipv6::grant_of(*end.public.ip())
+            };
             self.has_rested(has_address, connection.passed_at, now)
+        } else if connection.is_ipv6() {
+            // Within a tenant, a fixed IP goes to the next VM at once.
+            true
         } else {
             coverage.count("packet for a port's next VM");
             is_floating
@@ -107,7 +115,14 @@ impl Rests {
         (mark, sent, connection): (usize, Sent, &Connection),
     ) -> Verdict {
         let Some(end) = End::of(sent, connection) else { return Ok(()) };
-        let is_lawful = party.is_some_and(|vm| vm == end.vm || self.passed.contains(&(mark, vm)));
+        // A prefix may have gone to the sender's own tenant, whose hosts need no gateway to reach it.
+        let sender =
+            [connection.client, connection.callee.and_then(|it| it.party)][sent.side as usize];
+        let tenants = [Some(end.vm), sender].map(|it| Some(it?.tenant));
+        let is_its_end = |vm: ObjectRef| {
+            vm == end.vm || connection.is_ipv6() && tenants.contains(&Some(vm.tenant))
+        };
+        let is_lawful = party.is_some_and(|vm| is_its_end(vm) || self.passed.contains(&(mark, vm)));
         require!(is_lawful, "early-reply", "{party:?} got {sent:?} of {connection:?}");
         Ok(())
     }

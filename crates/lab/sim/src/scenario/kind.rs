@@ -35,6 +35,8 @@ pub enum Kind {
     Segments,
     /// Ordinary, and each tenant has a load balancer whose pools keep changing
     Balancers,
+    /// Ordinary and lagging, with equal IPv6 addresses in all tenants, and public prefixes that change tenants
+    DualStack,
 }
 
 impl Kind {
@@ -58,6 +60,7 @@ impl Kind {
             Self::Mixed => 10,
             Self::Segments => 12,
             Self::Balancers => 14,
+            Self::DualStack => 16,
         };
         halves * FIRST_FOCUSED_SEED / 2
     }
@@ -68,7 +71,7 @@ impl Kind {
     pub fn most_lost(self, seeds: u64) -> u64 {
         let per_100_000 = match self {
             Self::Ordinary | Self::Segments | Self::Balancers => 30,
-            Self::Mixed => 150,
+            Self::Mixed | Self::DualStack => 150,
             Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
             Self::Restless | Self::RestlessEmulated => 400,
         };
@@ -81,11 +84,14 @@ impl Kind {
     }
 
     pub(crate) fn is_focused(self) -> bool {
-        !matches!(self, Self::Ordinary | Self::Mixed | Self::Segments | Self::Balancers)
+        !matches!(
+            self,
+            Self::Ordinary | Self::Mixed | Self::Segments | Self::Balancers | Self::DualStack
+        )
     }
 
     pub(crate) fn is_lagging(self) -> bool {
-        self.is_restless() || matches!(self, Self::Lagging | Self::Mixed)
+        self.is_restless() || matches!(self, Self::Lagging | Self::Mixed | Self::DualStack)
     }
 
     pub(crate) fn is_restless(self) -> bool {

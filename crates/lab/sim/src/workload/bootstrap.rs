@@ -1,14 +1,16 @@
 //! The cloud as it is before a run: made by the real write logic, with no faults.
 
+use meshgate_model::Formats;
 use meshgate_neutron::{Caller, Request, Role};
 use meshgate_sync::timing::Now;
+use meshgate_wire::stream::Progress;
 use meshgate_writer::{
     IdempotencyKey, RequestContext, Settings, Step, StoreCache, Work, Write, WriteQueue,
 };
 use rand::Rng;
 use serde_json::{Value, json};
 
-use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT, segment};
+use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT, ipv6, segment};
 use crate::{
     nodes::{Io, Observation, Output, Store, settings},
     scenario::{Kind, Scenario},
@@ -106,6 +108,9 @@ pub fn bootstrap(
     if scenario.fleet.kind == Kind::Segments {
         bootstrapper.virtual_ips(&mut projects, &public)?;
     }
+    if scenario.fleet.kind == Kind::DualStack {
+        bootstrapper.dual_stack(&projects)?;
+    }
     Ok(projects)
 }
 
@@ -130,6 +135,11 @@ impl Bootstrapper<'_> {
             router,
             name,
         };
+        self.rules(&project, None)?;
+        Ok(project)
+    }
+
+    fn rules(&mut self, project: &Project, ethertype: Option<&str>) -> Result<(), String> {
         let mut for_friends = project.rule("tcp", Some(FRIENDS_PORT));
         for_friends["remote_group_id"] = json!(project.friends);
         let open = [("tcp", Some(OPEN_PORT)), ("udp", Some(OPEN_PORT)), ("icmp", None)];
@@ -138,10 +148,35 @@ impl Bootstrapper<'_> {
             rule["port_range_min"] = json!(port.and(Some(FIRST_OPEN_PORT)));
             rule
         });
-        for rule in open.into_iter().chain([for_friends]) {
+        for mut rule in open.into_iter().chain([for_friends]) {
+            ethertype.into_iter().for_each(|it| rule["ethertype"] = it.into());
             self.create(&project.name, "security_group_rule", rule)?;
         }
-        Ok(project)
+        Ok(())
+    }
+
+    /// Each tenant starts with one public prefix.
+    fn dual_stack(&mut self, projects: &[Project]) -> Result<(), String> {
+        let format = Formats::SUPPORTED.newest;
+        self.cache.on_progress(0, &Progress { format, ..Progress::default() }, Now::ZERO);
+        let pool =
+            json!({"name": "public", "prefixes": [ipv6::POOL], "shared": true, "is_default": true});
+        self.create("admin", "subnetpool", pool)?;
+        for (number, project) in (0..).zip(projects) {
+            self.rules(project, Some("IPv6"))?;
+            let path = format!("routers/{}/add_router_interface", project.router);
+            for (network, public) in [(0, None), (1, None), (0, Some(number))] {
+                let subnet =
+                    self.create(&project.name, "subnet", ipv6::subnet(project, network, public))?;
+                self.write(request(
+                    &project.name,
+                    ("PUT", &path),
+                    &json!({"subnet_id": subnet}),
+                    None,
+                )?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Their floating IPs fill a pool of their own, so the other pool stays as tight as it is.

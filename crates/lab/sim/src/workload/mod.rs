@@ -1,10 +1,12 @@
 //! The users: API clients, VMs and the outside.
 
+mod aliased;
 pub mod balancer;
 mod bootstrap;
 mod changes;
 mod guests;
 mod history;
+pub mod ipv6;
 mod migration;
 mod packet;
 pub mod segment;

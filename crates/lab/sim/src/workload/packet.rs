@@ -2,11 +2,16 @@
 
 use std::net::SocketAddrV4;
 
-use etherparse::{Icmpv4Type, Ipv4Header, SlicedPacket, TransportSlice, checksum::Sum16BitWords};
+use etherparse::{
+    Icmpv4Type, Ipv4Header, Ipv6Header, SlicedPacket, TransportSlice, checksum::Sum16BitWords,
+};
 use meshgate_model::Mac;
 use meshgate_testkit::{self as testkit, Kind, ethernet_frame};
 
-use super::segment;
+use super::{
+    aliased::{with_aliases, with_real_addresses},
+    segment,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Protocol {
@@ -72,13 +77,18 @@ impl Packet {
             }
         };
         let payload = (self.mark as u64).to_be_bytes();
-        testkit::Packet::new(self.from, self.to, kind).with_data(payload).bytes_with_id(0)
+        let bytes =
+            testkit::Packet::new(self.from, self.to, kind).with_data(payload).bytes_with_id(0);
+        with_real_addresses(&bytes).unwrap_or(bytes)
     }
 
     /// `Ok(None)` for an ICMP error, which is a router's and no user's, and for one of [`segment`]'s.
     pub fn parse(bytes: &[u8]) -> Result<Option<Self>, &'static str> {
         if segment::mark_of(bytes).is_some() {
             return Ok(None);
+        }
+        if let Ok((header, body)) = Ipv6Header::from_slice(bytes) {
+            return with_aliases(&header, body)?.map_or(Ok(None), |it| Self::parse(&it));
         }
         let (ip, body) = Ipv4Header::from_slice(bytes).map_err(|_| "it is not IPv4")?;
         let sliced = SlicedPacket::from_ip(bytes).map_err(|_| "it is malformed")?;

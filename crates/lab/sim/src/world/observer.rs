@@ -235,6 +235,16 @@ impl World {
             checks.connections.arrived(&arrival, all, &self.history, now)? == Relation::Expected
         };
         self.coverage.count("packet delivered");
+        if connection.is_ipv6() {
+            self.coverage.count(match (party, ends[sent.side as usize]) {
+                (None, _) => "IPv6: packet to the outside",
+                (_, None) => "IPv6: packet from the outside",
+                (Some(to), Some(from)) if to.tenant == from.tenant => {
+                    "IPv6: packet within a tenant"
+                }
+                _ => "IPv6: packet between tenants",
+            });
+        }
         let is_there = party.is_none_or(|vm| self.guests.host_of(vm) == Some(agent));
         if is_expected && is_there {
             self.guests.receive((party, packet), version, &self.history, &mut self.io);

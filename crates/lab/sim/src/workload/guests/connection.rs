@@ -6,15 +6,16 @@ use std::{
 };
 
 use meshgate_datapath::timeouts;
-use meshgate_model::{ObjectRef, Port, Version};
+use meshgate_model::{Mac, ObjectRef, Port, Version};
 use meshgate_sync::timing::Now;
+use meshgate_testkit::ethernet_frame;
 use rand::Rng;
 
 use super::Guests;
 use crate::{
     nodes::{Io, Message},
     scenario::{Node, ms},
-    workload::{History, Packet, Protocol, Step},
+    workload::{History, Packet, Protocol, Step, ipv6},
 };
 
 pub const OUTSIDE_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
@@ -34,7 +35,7 @@ pub enum Side {
 
 /// Whether an address is one that tenants can be granted.
 pub fn is_public(address: Ipv4Addr) -> bool {
-    address.octets()[0] == 198
+    matches!(address.octets()[0], 100 | 198)
 }
 
 /// Who took a call, and how it looked there.
@@ -86,8 +87,16 @@ impl Connection {
         self.to.ip().is_private()
     }
 
+    pub fn is_ipv6(&self) -> bool {
+        ipv6::is_alias(*self.to.ip())
+    }
+
+    pub fn is_translated(&self) -> bool {
+        !self.is_private() && !self.is_ipv6()
+    }
+
     pub fn is_translated_datagram(&self) -> bool {
-        self.protocol != Protocol::Tcp && !self.is_private()
+        self.protocol != Protocol::Tcp && self.is_translated()
     }
 
     /// Whether gateways keep a record of all that it needs: a VM's datagrams to the outside.
@@ -146,7 +155,12 @@ impl Guests {
         held: impl Fn(ObjectRef) -> Version,
         io: &mut Io,
     ) -> Option<usize> {
-        let address = call.0.map_or(Some(OUTSIDE_CLIENT), |vm| address_of(history.port(vm)?))?;
+        let address = match (call.0, ipv6::is_alias(*call.1.ip())) {
+            (None, false) => OUTSIDE_CLIENT,
+            (None, true) => ipv6::OUTSIDE_CLIENT,
+            (Some(vm), false) => address_of(history.port(vm)?)?,
+            (Some(vm), true) => ipv6::source_for(history.port(vm)?, *call.1.ip())?,
+        };
         self.open_from(self.new_socket(address), call, history, held, io)
     }
 
@@ -288,7 +302,8 @@ impl Guests {
             Some(vm) if connection.opened_at < self.vms.get(&vm)?.stopped_at => return None,
             Some(vm) if self.vms.get(&vm)?.needs_lease => return None,
             Some(vm) => {
-                let frame = [&link_header(vm, packet, history)?[..], &bytes].concat();
+                let frame =
+                    ethernet_frame(history.port(vm)?.mac, next_hop(vm, packet, history)?, &bytes);
                 let process = self.vms.get(&vm).filter(|vm| vm.is_running)?.running;
                 (process.host, Message::FromVm(vm, frame, process.device))
             }
@@ -307,15 +322,23 @@ impl Guests {
 }
 
 /// What ARP would have told the VM: a neighbour's MAC follows from its address.
-fn link_header(vm: ObjectRef, packet: Packet, history: &History) -> Option<Vec<u8>> {
+fn next_hop(vm: ObjectRef, packet: Packet, history: &History) -> Option<Mac> {
     let (own, [a, b, c, d]) = (history.port(vm)?, packet.to.ip().octets());
     let to = if packet.from.ip().octets().starts_with(&[a, b, c]) {
         [0xfa, 0x16, 0x3e, 0, c, d]
     } else {
-        let mut ports = history.latest(vm.tenant)?.ports().map(|(_, port)| port);
-        ports.find(|port| port.network == own.network && port.router.is_some())?.mac.0
+        let (ports, is_ipv6) =
+            (history.latest(vm.tenant)?.ports(), ipv6::is_alias(*packet.to.ip()));
+        let mut routers = ports.filter(|(_, it)| {
+            it.network == own.network && it.router.is_some() && it.has_ipv6() == is_ipv6
+        });
+        // Each IPv6 subnet's interface is a default router, and a guest may use any.
+        if is_ipv6 && packet.mark.is_multiple_of(2) { routers.last() } else { routers.next() }?
+            .1
+            .mac
+            .0
     };
-    Some([&to[..], &own.mac.0, &[8, 0]].concat())
+    Some(Mac(to))
 }
 
 pub fn address_of(port: &Port) -> Option<Ipv4Addr> {

@@ -8,13 +8,14 @@ use rand::Rng;
 use super::{
     Connection, Guests, Party, Side,
     connection::{OUTSIDE_SERVER, SECOND_SERVER, address_of, v4},
+    dual_stack,
 };
 use crate::{
     nodes::Io,
-    scenario::RandomExt,
+    scenario::{Kind, RandomExt},
     workload::{
         CLOSED_PORT, FIRST_OPEN_PORT, FRIENDS_PORT, History, OPEN_PORT, Protocol, Step,
-        TOGGLED_PORT,
+        TOGGLED_PORT, ipv6,
     },
 };
 
@@ -39,7 +40,10 @@ impl Guests {
             }
             (1..5, _) => {
                 let (_, to, protocol) = self.any_call(history, io);
-                let forged = io.random.among([[10, 0, 0, 11], [10, 0, 1, 99], [198, 18, 0, 4]]);
+                let forged = io.random.among(match ipv6::is_alias(*to.ip()) {
+                    false => [[10, 0, 0, 11], [10, 0, 1, 99], [198, 18, 0, 4]],
+                    true => [[172, 16, 0, 11], [172, 16, 1, 99], [100, 0, 0, 11]],
+                });
                 self.open_from(
                     self.new_socket(forged.into()),
                     (None, to, protocol),
@@ -174,6 +178,9 @@ impl Guests {
             (6, _) => (vm, public),
             _ => (None, public),
         };
+        let wants_ipv6 = self.fleet.kind == Kind::DualStack && random.random_ratio(3, 4);
+        let call = wants_ipv6.then(|| self.any_ipv6_call(history, random)).flatten();
+        let (client, address) = call.unwrap_or((client, address));
         let open = random.random_range(FIRST_OPEN_PORT..=OPEN_PORT);
         let closed = random.among([CLOSED_PORT, OPEN_PORT + 1]);
         let (protocol, port) = match random.among([Protocol::Tcp, Protocol::Udp, Protocol::Icmp]) {
@@ -202,9 +209,8 @@ impl Guests {
         if !runs(vm.id) {
             return Vec::new();
         }
-        let others = state.ports().filter(|(id, _)| *id != vm.id && runs(*id));
-        let private = others
-            .take(2)
+        let others = || state.ports().filter(|(id, _)| *id != vm.id && runs(*id)).take(2);
+        let private = others()
             .filter_map(|(id, port)| Some((Some(ObjectRef { id, ..vm }), address_of(port)?)));
         let outward = private.chain(state.is_external().then_some((None, OUTSIDE_SERVER)));
         // A floating IP on a second router gets no answer, because guests send to the first.
@@ -213,6 +219,8 @@ impl Guests {
         let inward =
             floating.filter_map(|floating| v4(floating.public)).map(|to| ([None, Some(vm)], to));
         let calls = outward.map(|(server, to)| ([Some(vm), server], to)).chain(inward);
+        let peers = others().map(|(id, _)| ObjectRef { id, ..vm });
+        let calls = calls.chain(dual_stack::permitted_calls(vm, peers, state));
         calls.map(|(ends, to)| (ends, SocketAddrV4::new(to, OPEN_PORT))).collect()
     }
 }
