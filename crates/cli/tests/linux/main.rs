@@ -46,6 +46,7 @@ mod tcp;
 mod tenant;
 mod traffic;
 mod tunnels;
+mod vlans;
 mod workers;
 
 use std::{

@@ -23,7 +23,7 @@ use crate::{
 const GSO_NONE: u8 = 0;
 const GSO_UDP: u8 = 3;
 
-fn mac_of(guest: &Guest) -> Vec<u8> {
+pub fn mac_of(guest: &Guest) -> Vec<u8> {
     let text = guest.port["mac_address"].as_str().unwrap();
     text.split(':').map(|byte| u8::from_str_radix(byte, 16).unwrap()).collect()
 }

@@ -75,6 +75,8 @@ pub fn attach_link(name: &str) -> io::Result<Option<File>> {
     let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
     set_option(&socket, libc::SOL_PACKET, PACKET_VNET_HDR, 1)?;
     set_option(&socket, libc::SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)?;
+    // The kernel takes a frame's outer VLAN tag off, and tells of it only this way.
+    set_option(&socket, libc::SOL_PACKET, libc::PACKET_AUXDATA, 1)?;
     enable_timestamps(&socket)?;
     set_buffers(&socket, LINK_BUFFER_BYTES)?;
     // SAFETY: `sockaddr_ll` is plain C data, for which zeros are valid.

@@ -75,8 +75,9 @@ pub fn is_cut_finely(read: &[u8]) -> bool {
 impl Burst {
     /// One that has no tail yet. `None` unless the frame is plain TCP data, which no router may split.
     fn of_head(frame: &[u8], framing: Framing) -> Option<Self> {
-        let ip =
-            IpHeader::parse(frame, framing.ip_at()).filter(|it| it.protocol == protocol::TCP)?;
+        // A VLAN's frames have no flow, so each needs a verdict of its own.
+        let ip_at = framing.ip_at(frame).filter(|&it| it <= ETHERNET_BYTES)?;
+        let ip = IpHeader::parse(frame, ip_at).filter(|it| it.protocol == protocol::TCP)?;
         let tcp = frame.get(ip.end..ip.end + TCP_BYTES)?;
         let data_at = ip.end + usize::from(tcp[12] >> 4) * 4;
         let is_plain = ip.end - ip.at == if ip.is_ipv6 { IPV6_BYTES } else { IPV4_BYTES }

@@ -12,6 +12,7 @@ mod ipv6;
 mod meta;
 mod rewrite;
 mod transport;
+pub mod vlan;
 
 pub use arp::{ARP_BYTES, Arp, ArpOperation};
 pub use ethernet::{ETHERNET_BYTES, EtherType, Ethernet};

@@ -10,7 +10,7 @@ use meshgate_datapath::{
     overload::{Leftovers, MAX_WAIT},
 };
 use meshgate_sys::udp::{Inbox, Received};
-use meshgate_wire::offload::{Burst, expand, expand_bare};
+use meshgate_wire::offload::{Burst, expand, expand_bare, restore_tag};
 
 use self::dispatch::{Dispatcher, Packet, Pieces, longer_if_overdue};
 use crate::{
@@ -35,6 +35,8 @@ pub struct Intake {
     inbox: Inbox,
     /// Space for one datagram from a ring, or one piece of a device's frame.
     scratch: Vec<u8>,
+    /// Space for a device's frame with its VLAN tag.
+    tagged: Vec<u8>,
     /// How long the worker has just been stalled for, and until when that is held against a device's frames.
     stall: Option<(Duration, Duration)>,
     /// When this turn began. A stall can come after that too.
@@ -147,7 +149,7 @@ impl Intake {
                 Some(Edge::Device(number, device)) => self.read_device(number, &device, access),
                 Some(Edge::Socket(socket)) => {
                     let has_more = self.inbox.fill_from(&socket);
-                    for Received { from, bytes, waited } in self.inbox.drain() {
+                    for Received { from, bytes, waited, .. } in self.inbox.drain() {
                         let came = now.saturating_sub(waited);
                         self.dispatcher
                             .take(Packet::new(Origin::Guests(from), bytes, came), access);
@@ -177,13 +179,18 @@ impl Intake {
         let guess = (!device.is_socket).then(|| self.guess_arrival(access.tick()));
         let (origin, mut malformed) = (Origin::Device(number), reading.inexpressible);
         let mut frames = self.inbox.drain().peekable();
-        while let Some(Received { bytes, waited, .. }) = frames.next() {
+        while let Some(Received { mut bytes, waited, tag, .. }) = frames.next() {
+            let is_bare = reading.ends_bare && frames.peek().is_none();
+            if let Some(tag) = tag {
+                restore_tag(bytes, !is_bare, tag, &mut self.tagged);
+                bytes = &mut self.tagged;
+            }
             let (came, doubt) = guess.unwrap_or((began.saturating_sub(waited), Duration::ZERO));
             let mut take = |bytes: &mut [u8], tail: Option<(&Burst, &[&[u8]])>| {
                 let packet = Packet { doubt, tail, ..Packet::new(origin, bytes, came) };
                 self.dispatcher.take(packet, access);
             };
-            let cut = if reading.ends_bare && frames.peek().is_none() {
+            let cut = if is_bare {
                 expand_bare(bytes, device.offers_ufo, &mut self.scratch, |it| take(it, None))
             } else if let Some((burst, head, data)) = Burst::from_device(bytes, device.framing) {
                 take(head, Some((&burst, &Pieces::from_iter(data.chunks(burst.step())))));

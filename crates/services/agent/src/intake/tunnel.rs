@@ -105,6 +105,9 @@ fn take_burst<R: Role>(
     }
 }
 
-fn packet<'a>(Received { from, bytes, waited }: &'a mut Received, began: Duration) -> Packet<'a> {
+fn packet<'a>(
+    Received { from, bytes, waited, .. }: &'a mut Received,
+    began: Duration,
+) -> Packet<'a> {
     Packet::new(Origin::Tunnel(sender_of(bytes, *from)), bytes, began.saturating_sub(*waited))
 }

@@ -48,10 +48,10 @@ struct Slot {
     controls: Controls,
 }
 
-/// Room for a timestamp and a segment size, in either order.
+/// Room for a timestamp, and for a segment size or a VLAN tag, in either order.
 #[derive(Clone, Copy)]
 #[repr(C)]
-struct Controls(Control<libc::timespec>, Control<libc::c_int>);
+struct Controls(Control<libc::timespec>, Control<libc::tpacket_auxdata>);
 
 /// One datagram, or one frame from a packet socket.
 pub struct Received<'a> {
@@ -61,6 +61,8 @@ pub struct Received<'a> {
     pub bytes: &'a mut [u8],
     /// Its time in the kernel, if the socket has [timestamps](super::enable_timestamps).
     pub waited: Duration,
+    /// The outer VLAN tag, which a packet socket leaves out of the frame.
+    pub tag: Option<[u8; 4]>,
 }
 
 // SAFETY: its pointers lead only into its own allocation, which moves with it.
@@ -160,14 +162,14 @@ impl Inbox {
         let messages = bytes.chunks_mut(SLOT_BYTES).zip(slots).zip(headers).take(filled);
         messages.flat_map(move |((buffer, slot), header)| {
             let (from, mut rest) = (slot.from.into(), Some(&mut buffer[..header.msg_len as usize]));
-            let (came, segment_bytes) = read_controls(&header.msg_hdr);
+            let (came, segment_bytes, tag) = read_controls(&header.msg_hdr);
             let waited = came.map_or(Duration::ZERO, |came| now.saturating_sub(came));
             std::iter::from_fn(move || {
                 let all = rest.take()?;
                 let (bytes, more) =
                     all.split_at_mut(all.len().min(segment_bytes.unwrap_or(usize::MAX)));
                 rest = Some(more).filter(|it| !it.is_empty());
-                Some(Received { from, bytes, waited })
+                Some(Received { from, bytes, waited, tag })
             })
         })
     }
@@ -198,9 +200,9 @@ impl Inbox {
     }
 }
 
-/// When a message came, and the size of each datagram but the last if it is a run of them.
-fn read_controls(header: &libc::msghdr) -> (Option<Duration>, Option<usize>) {
-    let (mut came, mut segment_bytes) = (None, None);
+/// When a message came, the size of each datagram but the last if it is a run of them, and its VLAN tag.
+fn read_controls(header: &libc::msghdr) -> (Option<Duration>, Option<usize>, Option<[u8; 4]>) {
+    let (mut came, mut segment_bytes, mut tag) = (None, None, None);
     // SAFETY: the kernel has just written whole control messages to the aligned buffer that `header`
     // points at, and their length to `header`. Each value is read only if its message is long enough.
     unsafe {
@@ -217,10 +219,18 @@ fn read_controls(header: &libc::msghdr) -> (Option<Duration>, Option<usize>) {
                     let seconds = Duration::from_secs(time.tv_sec as u64);
                     came = seconds.checked_add(Duration::from_nanos(time.tv_nsec as u64));
                 }
+                (libc::SOL_PACKET, libc::PACKET_AUXDATA)
+                    if holds(size_of::<libc::tpacket_auxdata>()) =>
+                {
+                    let data = value.cast::<libc::tpacket_auxdata>().read();
+                    let word = u32::from(data.tp_vlan_tpid) << 16 | u32::from(data.tp_vlan_tci);
+                    tag = (data.tp_status & libc::TP_STATUS_VLAN_VALID != 0)
+                        .then(|| word.to_be_bytes());
+                }
                 _ => {}
             }
             control = libc::CMSG_NXTHDR(header, control);
         }
     }
-    (came, segment_bytes.filter(|&bytes| bytes > 0))
+    (came, segment_bytes.filter(|&bytes| bytes > 0), tag)
 }
