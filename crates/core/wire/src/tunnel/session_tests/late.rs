@@ -57,3 +57,23 @@ fn a_copy_of_a_packet_that_was_taken_does_not_end_its_session() {
         assert_eq!(receiver.offer(&sender.data(&receiver)).0, Ok(()));
     }
 }
+
+/// The packet still echoes its receiver's clock from before the reboot.
+#[test]
+fn a_packet_from_a_peer_that_has_lost_all_since_a_reboot_is_not_too_old() {
+    for since_s in 0..131 {
+        let (mut agent, mut peer) = pair();
+        (agent.now, peer.now) = (70 * SECOND, 70 * SECOND);
+        assert!(agent.hears(&mut peer));
+        let last = agent.data(&peer);
+        assert!(peer.takes(&last, &mut agent));
+        peer.peers.measure(&last.header, peer.now);
+
+        let mut rebooted = Agent::new(1, 4, 1 << 40, 1);
+        rebooted.data(&peer);
+        (rebooted.now, peer.now) = (rebooted.now + since_s * SECOND, 250 * SECOND);
+        let packet = peer.data(&rebooted);
+        assert!(rebooted.takes(&packet, &mut peer), "{since_s}");
+        assert!(!rebooted.peers.measure(&packet.header, rebooted.now).is_too_old(), "{since_s}");
+    }
+}
