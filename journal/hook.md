@@ -62,6 +62,16 @@ boot, and a UDP socket was seen on ports 1384 and 1501.
 | No namespace outlasts a reboot, so the first start after one is a boot. | An old config disk beside an empty run folder looks the same. |
 | **The host's record of the port is as old as its only binding, in the same epoch.** | Chosen. The rollback guard already had that fact. After its host has rebooted, a namespace that does not say `booted` needs the store for a term, and waits 193 s for UDP if a gateway's record has a gap too. |
 
+That still inferred "no other host has had the port" from config of any age. A host that was cut off while the port went away and came back gave the
+flows from the other host a second translation: at once through a gateway that was cut off too, and otherwise as soon as it heard a relay again.
+
+| option | verdict |
+|---|---|
+| Name the run only after the store has confirmed the config. | Right, but no namespace would get NAT, or keep it over a new device, while the store is down. |
+| Believe the config, and lose the table when a missed binding shows. | A gateway that has missed the same binding passes the second translation first. |
+| Ask all gateways, as after a loss of state. | One dead gateway would cost each new namespace 193 s of UDP. |
+| **Ask both, and take the first answer.** | Chosen. Either is a proof by itself, and both questions existed. TCP needs neither, since a segment without a flow is dropped. |
+
 ## Being loud
 
 | "the hook is missing" means | verdict |

@@ -25,6 +25,8 @@ pub enum Start {
     From(RunName),
     /// It may have any connections.
     Unknown,
+    /// Its device says nothing of it. It may have the connections of any earlier run of its port.
+    Unreported,
 }
 
 /// The name of a run. No two runs of a port have the same.

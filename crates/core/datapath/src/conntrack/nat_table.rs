@@ -94,6 +94,9 @@ pub enum Coverage {
     #[default]
     #[schema(1)]
     Barred,
+    /// All, unless the guest has run on a host that this one has not heard of. Until it knows, it uses none.
+    #[schema(4)]
+    Presumed,
     /// Those that it has are right, but it opens no other.
     #[schema(2)]
     Partial,
@@ -115,7 +118,7 @@ impl Past {
     /// Rule 5: under any term but the very next, datagrams may have left that neither table has.
     pub fn takes_datagrams_of(&self, parent: &Self) -> bool {
         let is_next = self.term.is_none() || self.follows == parent.term;
-        is_next && !self.has_forgotten && parent.datagrams != Coverage::Barred
+        is_next && !self.has_forgotten && parent.datagrams >= Coverage::Partial
     }
 
     /// Rule 3, once all the flows that it may take are in its table.
@@ -146,7 +149,7 @@ impl NatTable {
                 let lacks = Some(Parent { host: parent.host, run: parent.id, child: name.id });
                 Past { lacks, ..Past::default() }
             }
-            Start::Unknown => Past::default(),
+            Start::Unknown | Start::Unreported => Past::default(),
         };
         let is_booted = start == Start::Booted;
         Self {

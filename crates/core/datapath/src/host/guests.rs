@@ -2,53 +2,15 @@
 
 use std::time::Duration;
 
-use meshgate_model::{ObjectRef, Port, Run, RunName, Start, Version};
+use meshgate_model::{ObjectRef, Run, Start};
 
 use super::Host;
 use crate::{
     Arrival, Guest, Sink,
-    conntrack::{NatTable, UNNAMED},
-    ports::{Event, LocalPort, Phase},
+    ports::{Event, Phase},
 };
 
-/// What a host knows of the runs that a port has had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum EarlierRuns {
-    /// This host has had the port's only binding, and its record of the port is as old as that.
-    None,
-    /// No other host has had a binding, and this was the last.
-    Here(RunName),
-    /// Another host may have had the last.
-    #[default]
-    Unknown,
-}
-
-/// A missing table proves nothing by itself: the host may have lost it, or released it with an earlier
-/// binding, and a restore of the store may have erased such a binding.
-fn has_never_run(local: &LocalPort) -> bool {
-    let record = local.ownership();
-    record.expects_guest
-        && record.successor.is_none()
-        && local.config.as_ref().is_some_and(|port| port.own_hosts().count() == 1)
-        && Version(record.port.id.0).epoch() >= record.known_at.epoch()
-}
-
 impl Host {
-    /// For a device that says nothing of its guest.
-    pub fn earlier_runs(&self, port: ObjectRef) -> EarlierRuns {
-        let (ports, config) = (&self.executor.ports, &self.executor.config);
-        let local = ports.index_of(port).and_then(|index| ports.get(index));
-        let is_only_here = |port: &Port| port.own_hosts().all(|it| Some(it) == config.id());
-        let local = local.filter(|it| it.config.as_ref().is_some_and(is_only_here));
-        match local.map(|it| (it, it.ownership().table)) {
-            Some((local, None)) if has_never_run(local) => EarlierRuns::None,
-            Some((_, Some(NatTable { run: id, life, is_frozen: false, .. }))) if id != UNNAMED => {
-                EarlierRuns::Here(RunName { life, host: config.tag, id })
-            }
-            _ => EarlierRuns::Unknown,
-        }
-    }
-
     /// From now on the port's frames are this guest's. Any other run on the port has ended.
     ///
     /// Call it before passing a frame from a new process, when a process gets its name, and after a

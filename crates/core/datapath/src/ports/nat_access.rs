@@ -36,7 +36,7 @@ impl LocalPort {
     #[inline]
     pub fn may_use(&self, flow: &Flow) -> bool {
         let is_usable =
-            |table| flow.protocol() == protocol::TCP || self.datagrams(table) != Coverage::Barred;
+            |table| flow.protocol() == protocol::TCP || self.datagrams(table) >= Coverage::Partial;
         match flow.belongs_to_run() {
             true => self.serving().is_some_and(is_usable),
             // No later run would look here for it, and that might translate the guest's answers anew.
@@ -55,7 +55,7 @@ impl LocalPort {
             (Coverage::Partial, it) => {
                 it.only_missing(now).map_or(Missing::Datagrams, Missing::Disputed)
             }
-            (Coverage::Barred, _) => Missing::Datagrams,
+            (Coverage::Barred | Coverage::Presumed, _) => Missing::Datagrams,
         }
     }
 
@@ -126,6 +126,10 @@ impl LocalPort {
             (Coverage::Barred, ..) => {
                 return "this host lacks the guest's translations, and the store has yet to give it a term. \
                         Check that the binding is active, and that the host reaches the store".into();
+            }
+            (Coverage::Presumed, ..) => {
+                return "the guest's device came without an alias, and neither the store nor all gateways have said \
+                        whether it has run elsewhere. Reconnect the host, or set the alias on a new device".into();
             }
             (_, Missing::Nothing, _) => return "a gateway has yet to confirm this flow".into(),
             (_, Missing::Disputed(_), _) => "the gateways disagree about this one".into(),

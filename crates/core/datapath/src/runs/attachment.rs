@@ -5,9 +5,9 @@ use std::num::NonZeroU32;
 use meshgate_model::{Run, Start};
 use uuid::Uuid;
 
-use super::handover;
+use super::{handover, presumption};
 use crate::{
-    conntrack::{Coverage, NatTable, Parent, PortIndex, UNNAMED},
+    conntrack::{Coverage, NatTable, Parent, Past, PortIndex, UNNAMED},
     effects::{Context, Effect},
     recovery::WHOLE_AFTER,
     time::{Millis, Time},
@@ -36,6 +36,7 @@ pub struct Guest {
 #[derive(Debug, Default)]
 pub struct Attachment {
     guest: Option<Guest>,
+    attached_at: Time,
     /// The run that the attached one came from.
     parent: Option<u64>,
     /// A guest without a table has sent a frame.
@@ -48,6 +49,11 @@ pub struct Attachment {
 impl Attachment {
     pub fn guest(&self) -> Option<Guest> {
         self.guest
+    }
+
+    /// When the host was last told of the attached guest.
+    pub fn since(&self) -> Option<Time> {
+        self.guest.map(|_| self.attached_at)
     }
 
     pub fn is_nameless(&self) -> bool {
@@ -63,6 +69,7 @@ impl Attachment {
         if self.guest.replace(guest).is_none_or(|before| before.device != device) {
             self.is_nameless = false;
         }
+        self.attached_at = cx.host.now;
         let named = cx.tables().find(|(_, table)| run.is_some_and(|it| it.name.id == table.run));
         // A process may be named late, or anew. One that release 0.2.0 has served is older than any report.
         // But a namespace keeps its device through a move, so a table that has been handed over proves nothing.
@@ -81,6 +88,11 @@ impl Attachment {
                 cx.drop_table(index);
             }
             _ if cx.ownership().table.as_ref().is_some_and(is_same_process) => {}
+            (None, Some(Run { start: Start::Unreported, .. }))
+                if presumption::has_last_table(cx) =>
+            {
+                presumption::begin(cx);
+            }
             (None, Some(run)) => self.begin(run, cx),
             (None, None) => return cx.update_table(cx.index, |it| it.is_attached = false),
         }
@@ -109,12 +121,16 @@ impl Attachment {
 
     fn begin(&mut self, run: Run, cx: &mut Context) {
         let mut table = NatTable::of(run);
+        if run.start == Start::Unreported && presumption::is_first_run(cx) {
+            table = NatTable::of(Run { start: Start::Booted, ..run });
+            table.past.datagrams = Coverage::Presumed;
+        }
         // Release 0.2.0 names no run, so only the bindings can say where such a guest comes from.
-        if run.start == Start::Unknown && cx.ownership().expects_guest {
+        if table.past == Past::default() && cx.ownership().expects_guest {
             table.past.lacks = Some(Parent { child: table.run, ..Parent::default() });
         }
         self.parent = table.past.lacks.map(|parent| parent.run);
-        if run.start == Start::Booted {
+        if table.is_booted {
             let has_moved = cx.switchover().is_none_or(|it| it.previous().next().is_some());
             if has_moved || !cx.ownership().expects_guest {
                 table.term_since = cx.host.now;

@@ -20,6 +20,7 @@
 
 mod attachment;
 pub mod handover;
+pub mod presumption;
 mod term;
 
 pub use attachment::{Attachment, Guest};

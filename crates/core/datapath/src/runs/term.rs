@@ -76,7 +76,7 @@ fn begin(table: NatTable, Term { number, follows, .. }: Term, cx: &mut Context) 
         Coverage::Barred => handover::remove_datagrams(cx.index, cx),
         // Its parent's table came while it asked, and no term lies between.
         _ if follows.is_some() && follows == table.past.term => {}
-        Coverage::Partial | Coverage::Whole => handover::forget_datagrams(cx.index, cx),
+        _ => handover::forget_datagrams(cx.index, cx),
     }
     cx.update_table(cx.index, |it| it.begin_term(number, follows, now));
     cx.emit(Effect::Count(Counter::TermsBegun));

@@ -2,13 +2,12 @@
 
 use std::{net::SocketAddrV4, time::Duration};
 
-use meshgate_datapath::EarlierRuns;
 use meshgate_model::ObjectRef;
 use meshgate_wire::tunnel::Header;
 
 use crate::{
     late_config::seen_as,
-    patience::{restore, resume, talking},
+    patience::{resume, talking},
     recovery::LONGEST_WAIT,
     world::*,
 };
@@ -389,29 +388,4 @@ fn a_late_datagram_of_the_last_life_hides_no_flow_from_the_next() {
     assert!(world.arrival().is_some());
     world.restart(0, Disk::Empty);
     assert_eq!(seen_as(&mut world, vm, &request), Some(live));
-}
-
-#[test]
-fn a_port_counts_as_never_run_only_while_its_hosts_record_is_unbroken() {
-    let breaks: [fn(&mut World, ObjectRef); 3] = [
-        |world, _| world.restart(0, Disk::Blank),
-        |world, vm| world.edit(|cloud| cloud.bind(vm, 0)),
-        |world, _| restore(world, &world.cloud.clone()),
-    ];
-    for (case, break_record) in breaks.into_iter().enumerate() {
-        let mut world = World::new();
-        world.hosts[0].hypervisor.lacks_hook = true;
-        let vm = world.vm(0, "10.0.0.5");
-        let earlier = |world: &World| world.hosts[0].host.as_ref().unwrap().earlier_runs(vm);
-        world.restart(0, Disk::Empty);
-        assert_eq!(earlier(&world), EarlierRuns::None);
-        break_record(&mut world, vm);
-        assert_eq!(earlier(&world), EarlierRuns::Unknown, "{case}");
-
-        world.hosts[0].hypervisor.lacks_hook = false;
-        world.revert(vm, 0);
-        world.send_rarp(vm);
-        world.wait(1_000);
-        assert!([TCP, UDP].iter().all(|&it| world.connect(vm, SERVER, it).is_some()), "{case}");
-    }
 }

@@ -23,10 +23,7 @@ impl Name {
 
     /// For any other run, with the name that its guest brought, if any.
     pub fn after(last: Option<&Self>, host: &str) -> Self {
-        Self::in_life(last.map_or(Life::UNNAMED, |last| last.life), host)
-    }
-
-    pub fn in_life(life: Life, host: &str) -> Self {
+        let life = last.map_or(Life::UNNAMED, |last| last.life);
         Self { host: host.to_owned(), life, id: rand::random() }
     }
 

@@ -159,6 +159,7 @@ impl Executor {
                     self.output.state_message(&self.config, to, port, &message, sink);
                 }
                 Effect::RequestRanges(request) => sink.ask_ranges(request),
+                Effect::ConfirmConfigAfter(time) => self.config.freshness.hurry(port.tenant, time),
                 Effect::SetPlacement(placement) => sink.port_placed(port, placement),
                 Effect::ProbeGuest => {
                     let probe = self.ports.get(index).and_then(sightings::probe);

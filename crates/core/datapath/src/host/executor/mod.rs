@@ -146,7 +146,8 @@ impl Executor {
         }
         if self.config.freshness.poll(self.now) {
             self.output.endpoint.peers.ask_store(self.now.0, self.output.admission.now());
-            sink.want(Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(self.now.0) });
+            let tenant = self.config.freshness.waiting.take().unwrap_or(TenantId::FLEET);
+            sink.want(Want { tenant, what: Wanted::Confirmation(self.now.0) });
         }
         self.poll_addresses(sink);
         if let Some(tenant) = self.replicator.next_tenant() {

@@ -145,6 +145,13 @@ impl World {
         self.start_process(vm, host, |_| Start::Unknown);
     }
 
+    /// The guest is a namespace, and is given a device without an alias on that host.
+    pub fn plug_bare_device(&mut self, vm: ObjectRef, host: usize) {
+        self.hosts.iter_mut().for_each(|node| node.hypervisor.end(vm));
+        self.places.remove(&vm);
+        self.start_process(vm, host, |_| Start::Unreported);
+    }
+
     /// The hook gives the running process another name.
     pub fn rename(&mut self, vm: ObjectRef) {
         let hypervisor = &mut self.hosts[self.places[&vm].host].hypervisor;
@@ -234,10 +241,11 @@ impl World {
         }
         self.last_process += 1;
         let (id, hypervisor) = (self.last_process, &mut self.hosts[host].hypervisor);
-        let life = carried.map_or(Life::draw(id.into()), |it| it.life);
+        let start = start(carried.unwrap_or_default());
+        let new = if start == Start::Unreported { Life::UNNAMED } else { Life::draw(id.into()) };
+        let life = carried.map_or(new, |it| it.life);
         let name = RunName { life, host: HostTag::of(&format!("agent-{host}")), id: id.into() };
-        let run = (!hypervisor.lacks_hook)
-            .then(|| Run { name, start: start(carried.unwrap_or_default()) });
+        let run = (!hypervisor.lacks_hook).then_some(Run { name, start });
         let guest = Guest { device: NonZeroU32::new(id).unwrap(), run, server: None };
         let name = if run.is_some() { name } else { carried.unwrap_or_default() };
         hypervisor.processes.insert(vm, Process { guest, name, has_spoken: false });

@@ -21,14 +21,14 @@ use meshgate_sys::{
 };
 use mio::Registry;
 
-use super::search::{self, Earlier, Found, Search, Wanted};
+use super::search::{self, Found, Search, Wanted};
 use crate::{
     args::TapSide,
     net::{Device, Source},
 };
 
 pub(super) enum Job {
-    Search(Wanted, Earlier),
+    Search(Wanted),
     /// The device of this number and interface index seems closed by its hypervisor.
     Identify(usize, u32),
     /// Events have been lost. It carries how many had been seen.
@@ -63,8 +63,8 @@ impl Finder {
         let ((jobs, queued), (answer, answers)) = (mpsc::channel(), mpsc::channel());
         let to_close = start_closer(keeper.clone())?;
         let mut work = move |job| match job {
-            Job::Search(mut wanted, earlier) => {
-                let found = search.run(&mut wanted, earlier).into_iter().map(|found| {
+            Job::Search(mut wanted) => {
+                let found = search.run(&mut wanted).into_iter().map(|found| {
                     if let Some(keeper) = keeper.as_ref().filter(|_| found.side == TapSide::Link) {
                         keeper.keep(&found.file.file.raw);
                     }

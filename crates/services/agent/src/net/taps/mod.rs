@@ -25,7 +25,6 @@ use std::{
 };
 
 use anyhow::Context;
-use meshgate_datapath::EarlierRuns;
 use meshgate_model::ObjectRef;
 use meshgate_sys::links::{Link, LinkEvent, Links};
 use meshgate_wire::stream::Device;
@@ -195,15 +194,14 @@ impl Taps {
         may_search.then_some(self.next_search).into_iter().chain(self.next_hook_check).min()
     }
 
-    pub fn on_timer(&mut self, now: Duration, earlier_runs: impl Fn(ObjectRef) -> EarlierRuns) {
+    pub fn on_timer(&mut self, now: Duration) {
         self.check_hook(now);
         mem::take(&mut self.answers).into_iter().for_each(|answer| self.take_answer(answer, now));
         if self.missing.is_empty() || self.searching.is_some() || now < self.next_search {
             return;
         }
         let wanted = self.wanted();
-        let earlier = wanted.values().map(|&port| (port, earlier_runs(port))).collect();
-        self.finder.ask(Job::Search(wanted, earlier));
+        self.finder.ask(Job::Search(wanted));
         (self.searching, self.has_new_port) = (Some(Vec::new()), false);
         let lasted = now.saturating_sub(self.searching_since);
         self.next_search = now + (lasted / RETRY_SHARE).clamp(MIN_RETRY, MAX_RETRY);

@@ -11,7 +11,6 @@ use std::{
     thread,
 };
 
-use meshgate_datapath::EarlierRuns;
 use meshgate_model::{ObjectRef, Run};
 use meshgate_sys::tun::{self, Kind};
 use meshgate_wire::offload::Framing;
@@ -32,13 +31,10 @@ pub(super) struct Search {
     side: TapSide,
     namespaces: Option<PathBuf>,
     filters: Filters,
-    /// Of the ports of the search that is under way.
-    earlier: Earlier,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
 }
 
-pub(super) type Earlier = BTreeMap<ObjectRef, EarlierRuns>;
 pub(super) type Wanted = BTreeMap<String, ObjectRef>;
 
 pub(super) struct Found {
@@ -66,12 +62,11 @@ pub(super) enum Peer {
 impl Search {
     pub fn new(args: &Args, side: TapSide, filters: Filters) -> Self {
         let (host, namespaces) = (args.name.clone(), args.tap_namespaces.clone());
-        Self { host, side, namespaces, filters, earlier: Earlier::new(), last_problem: None }
+        Self { host, side, namespaces, filters, last_problem: None }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
-    pub fn run(&mut self, wanted: &mut Wanted, earlier: Earlier) -> Vec<Found> {
-        self.earlier = earlier;
+    pub fn run(&mut self, wanted: &mut Wanted) -> Vec<Found> {
         let mut found = Vec::new();
         self.here(true, wanted, &mut found);
         if let Some(folder) = self.namespaces.clone().filter(|_| !wanted.is_empty()) {
@@ -121,7 +116,7 @@ impl Search {
             }
             let id = identify(ifindex, side, Some(&link));
             let peer = if side == TapSide::File || link.is_veth {
-                Peer::Namespace(self.name_run(port, kernel, &link))
+                Peer::Namespace(self.name_run(kernel, &link))
             } else {
                 Peer::Hypervisor {
                     was_served: alias::is_served_by_earlier_release(&link.alias, id),
@@ -134,9 +129,8 @@ impl Search {
         });
     }
 
-    fn name_run(&self, port: ObjectRef, kernel: &Kernel, link: &Link) -> Option<Run> {
-        let earlier = self.earlier.get(&port).copied().unwrap_or_default();
-        let (run, alias) = alias::run_of(&link.alias, earlier, &self.host);
+    fn name_run(&self, kernel: &Kernel, link: &Link) -> Option<Run> {
+        let (run, alias) = alias::run_of(&link.alias, &self.host);
         if alias != link.alias
             && let Err(error) = kernel.set_alias(link.index, alias)
         {

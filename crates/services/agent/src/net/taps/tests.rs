@@ -123,7 +123,7 @@ impl Site {
         for _ in 0..60_000 {
             self.now += Duration::from_millis(1);
             self.taps.on_link_event(self.now);
-            self.taps.on_timer(self.now, |_| EarlierRuns::None);
+            self.taps.on_timer(self.now);
             changes.extend(self.changes());
             if let Some(&GuestChange::Attached(guest)) = changes.last() {
                 return (changes[..changes.len() - 1].to_vec(), guest);
@@ -236,10 +236,10 @@ fn a_boot_that_the_earlier_release_has_served_counts_as_unknown() {
 }
 
 #[test]
-fn a_namespace_boots_once_without_a_report() {
+fn a_namespace_starts_once_without_a_report() {
     let Some(mut site) = Site::new("veth", "link add NAME type veth peer eth0") else { return };
     let run = site.next_guest().1.run.unwrap();
-    assert_eq!(run.start, Start::Booted);
+    assert_eq!(run.start, Start::Unreported);
     site.restart();
     assert_eq!(site.next_guest().1.run, Some(Run { start: Start::Unknown, ..run }));
 }

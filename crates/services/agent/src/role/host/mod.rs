@@ -232,10 +232,7 @@ impl Role for HostShell {
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
-        self.vms
-            .taps
-            .iter_mut()
-            .for_each(|taps| taps.on_timer(now, |port| self.host.earlier_runs(port)));
+        self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
         self.follow_guests(now, uplink);
         self.read_proxy(now, uplink);
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });

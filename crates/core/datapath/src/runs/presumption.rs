@@ -1,0 +1,62 @@
+//! Rule 8: a run that nobody has reported.
+//!
+//! If its port has only ever been bound here, the host's own record has all of the guest's past. But the config that
+//! says so may be old. So the host asks the store, and [`crate::recovery`] asks the gateways.
+
+use meshgate_model::Version;
+
+use super::handover;
+use crate::{
+    conntrack::{Coverage, UNNAMED},
+    effects::{Context, Effect},
+    time::Time,
+};
+
+fn is_only_here(cx: &Context) -> bool {
+    let me = cx.host.me.map(|it| it.id);
+    cx.config.is_some_and(|port| port.own_hosts().all(|it| Some(it) == me))
+}
+
+/// A missing table proves nothing by itself: the host may have lost it, or released it with an earlier
+/// binding, and a restore of the store may have erased such a binding.
+pub fn is_first_run(cx: &Context) -> bool {
+    let record = cx.ownership();
+    record.expects_guest
+        && record.table.is_none()
+        && record.successor.is_none()
+        && is_only_here(cx)
+        && cx.config.is_some_and(|port| port.own_hosts().count() == 1)
+        && Version(record.port.id.0).epoch() >= record.known_at.epoch()
+}
+
+/// Whether the port's table is that of its latest run.
+pub fn has_last_table(cx: &Context) -> bool {
+    is_only_here(cx) && cx.ownership().table.is_some_and(|it| !it.is_frozen && it.run != UNNAMED)
+}
+
+/// The port's table is about to serve such a run.
+pub fn begin(cx: &mut Context) {
+    match cx.ownership().table.map(|it| it.past.datagrams) {
+        Some(Coverage::Whole) => {
+            cx.update_table(cx.index, |it| it.past.datagrams = Coverage::Presumed);
+        }
+        // Its wait has counted time in which the guest may have been elsewhere.
+        Some(Coverage::Partial) => handover::forget_datagrams(cx.index, cx),
+        Some(Coverage::Barred | Coverage::Presumed) | None => {}
+    }
+}
+
+/// For an active port, whose guest has been here `since`.
+pub fn poll(since: Time, cx: &mut Context) {
+    if cx.serving().is_none_or(|it| it.past.datagrams != Coverage::Presumed) {
+        return;
+    }
+    if !is_only_here(cx) {
+        cx.update_table(cx.index, |it| it.past.is_complete = false);
+        handover::forget_datagrams(cx.index, cx);
+    } else if cx.host.config_current_at > since {
+        cx.update_table(cx.index, |it| it.past.datagrams = Coverage::Whole);
+    } else {
+        cx.emit(Effect::ConfirmConfigAfter(since));
+    }
+}

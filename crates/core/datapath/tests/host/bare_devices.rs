@@ -1,0 +1,117 @@
+//! Namespaces whose devices come without an alias, so that nobody reports their runs.
+
+use meshgate_model::ObjectRef;
+
+use crate::{
+    late_config::{maroon, seen_as},
+    patience::restore,
+    world::*,
+};
+
+/// A port on host 0 that has had no run.
+fn unused_port() -> (World, ObjectRef) {
+    let mut world = World::new();
+    world.hosts[0].hypervisor.lacks_hook = true;
+    let vm = world.vm(0, "10.0.0.5");
+    world.hosts[0].hypervisor.lacks_hook = false;
+    (world, vm)
+}
+
+fn calls_out(world: &mut World, vm: ObjectRef) -> [bool; 2] {
+    world.send_rarp(vm);
+    world.wait(1_000);
+    [TCP, UDP].map(|it| {
+        (0..3).any(|_| {
+            world.wait(1_000);
+            world.arrived.clear();
+            world.connect(vm, SERVER, it).is_some()
+        })
+    })
+}
+
+#[test]
+fn a_host_that_has_missed_a_run_elsewhere_gives_its_flows_no_second_translation() {
+    let mut wrong = Vec::new();
+    for case in 0..8 {
+        let [has_run_here, boots_elsewhere, has_stale_gateway] = [1, 2, 4].map(|it| case & it != 0);
+        let (mut world, vm) = unused_port();
+        let requests = [(); 3].map(|()| world.packet(vm, SERVER, Kind::Udp));
+        if has_run_here {
+            world.plug_bare_device(vm, 0);
+            seen_as(&mut world, vm, &requests[0]).unwrap();
+        }
+        world.cut(0, true);
+        world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+        if has_stale_gateway {
+            maroon(&mut world);
+        }
+
+        world.edit(|cloud| cloud.bind(vm, 1));
+        match boots_elsewhere {
+            true => world.boot(vm),
+            false => world.plug_bare_device(vm, 1),
+        }
+        let wait = |it| (0..100).find_map(|_| seen_as(&mut world, vm, it)).unwrap();
+        let live = requests.each_ref().map(wait);
+
+        world.hosts[0].hypervisor.lacks_hook = true;
+        world.edit(|cloud| cloud.bind(vm, 0));
+        world.hosts[0].hypervisor.lacks_hook = false;
+        world.plug_bare_device(vm, 0);
+        for is_healed in [false, true] {
+            if is_healed {
+                world.gateways[0].is_cut = false;
+                world.network = Box::new(|_| (1, false));
+                world.cut(0, false);
+            }
+            for (request, live) in requests.iter().zip(live).rev() {
+                let seen = seen_as(&mut world, vm, request);
+                // The gateways have two lives' translations of that socket.
+                let is_disputed = has_run_here && boots_elsewhere && *request == requests[0];
+                if seen != Some(live) && (is_healed && !is_disputed || seen.is_some()) {
+                    wrong.push((case, is_healed, live, seen));
+                }
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
+fn a_bare_device_sends_datagrams_once_the_store_or_all_gateways_have_answered() {
+    for (is_cut, is_gateway_dead) in [(true, false), (false, true), (true, true)] {
+        let (mut world, vm) = unused_port();
+        world.cut(0, is_cut);
+        world.gateways[0].is_dead = is_gateway_dead;
+        for device in ["first", "second"] {
+            world.plug_bare_device(vm, 0);
+            world.wait(10);
+            if !is_cut {
+                world.hosts[0].hear_relay(world.now);
+            }
+            let expected = [true, !(is_cut && is_gateway_dead)];
+            assert_eq!(calls_out(&mut world, vm), expected, "{is_cut} {is_gateway_dead} {device}");
+        }
+    }
+}
+
+#[test]
+fn a_port_counts_as_never_run_only_while_its_hosts_record_is_unbroken() {
+    let breaks: [fn(&mut World, ObjectRef); 4] = [
+        |_, _| {},
+        |world, _| world.restart(0, Disk::Blank),
+        |world, vm| world.edit(|cloud| cloud.bind(vm, 0)),
+        |world, _| restore(world, &world.cloud.clone()),
+    ];
+    for (case, break_record) in breaks.into_iter().enumerate() {
+        let (mut world, vm) = unused_port();
+        world.restart(0, Disk::Empty);
+        break_record(&mut world, vm);
+        // Only a first run opens a connection without a term from the store.
+        world.cut(0, true);
+        world.plug_bare_device(vm, 0);
+        assert_eq!(calls_out(&mut world, vm), [case == 0; 2], "{case}");
+        world.cut(0, false);
+        assert_eq!(calls_out(&mut world, vm), [true; 2], "{case}");
+    }
+}
