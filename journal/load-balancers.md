@@ -36,6 +36,25 @@ a connection's member is one that the hash picked at some earlier size, and ther
 Attacking the rule gave two cases, and each has a test. A member may hold a dead connection with the same tuple as a live one elsewhere, so the
 question carries the segment's numbers. And a guest may still send on a VIP's port whose flow was lost, which would reach the next client to get that port.
 
+## Datagrams, and a second gateway
+
+The first version took a datagram that was not in the cache for new. But a host changes gateways without any fault: with a pool grown from one member to two,
+3 of 60 flows changed members within a minute, and about half did at a restart of the client's agent.
+
+| option | what speaks against it |
+|---|---|
+| A host keeps each flow on one gateway | The border router does not, and a gateway must be able to drain. |
+| Search, as for TCP | Every new flow finds nobody, so it asks the whole pool, and waits for each dead host. |
+| Search only the members that a smaller pool picked | It misses a change of weights, a drain and a recovery. |
+| Gateways copy their caches to each other | With one gateway, or after all have restarted, nobody knows. |
+| **Members' hosts report to all gateways, and list their flows for one that starts** | One message for each gateway and flow, and again every 11 s. A lost report is made good only by the next. |
+
+## Which of two flows a move keeps
+
+`Flow::precedence` compared an answered SYN, then versions, then whether a flow was closed, and then times. Each was a guess at which flow the guest had last.
+It still let an old host's flow replace a member's new connection, because that host's clock had stood still. The new host knows the order without any guess:
+what has changed there since the port came is later, and anything else that it holds is earlier. Stamping each flow with its binding would say the same, but a generation has 64 bits and the record 16 spare.
+
 ## Picking
 
 | option | what speaks against it |
@@ -70,7 +89,7 @@ Its kind `balancers` changes pools through every fault, and sends each packet fr
 | A chooser that had missed a monitor's deletion kept asking for leases, and the member's host no longer answered. | That host calls a member without a monitor healthy. |
 | A search lost its member's "yes". Much later, the next packet took it up beyond that member, and found nobody. | A search that is taken up again goes round once more. |
 | Every host gave out the VIP's ports from 1024 up. While a moved member's flows were still on the way, its first new connection took an old one's port. | Each agent starts at a random port. A clash is now as likely as the share of ports in use, and still cuts the old connection. |
-| A client moved between two copies of its SYN, which went to two members. The first host's flow came late, and won because its config was newer. | A flow that its peer has answered wins over a bare SYN. |
+| A client moved between two copies of its SYN, which went to two members. The first host's flow came late, and won because its config was newer. | An answered flow won over a bare SYN. [One rule](#which-of-two-flows-a-move-keeps) has replaced that. |
 
 Four of its first checks were wrong. Its guests accepted a SYN on a tuple that they had open, it called members that had just booted and had yet to pass a check,
 it expected a search to pass a silent host with one packet, and it missed a member that one commit deleted and made again.

@@ -6,7 +6,7 @@ use meshgate_model::{HostRef, Id, Mac};
 use meshgate_schema::Schema;
 use meshgate_wire::packet::{Ethernet, FlowKey, Tcp, TcpFlags, Transport};
 
-use crate::time::Millis;
+use crate::{slab::Slot, time::Millis};
 
 /// No guest's unicast frame is for a MAC that begins like this.
 const MEMBER_PREFIX: [u8; 4] = [0xff, 0, 0, 0];
@@ -72,6 +72,26 @@ impl Connection {
     }
 }
 
+/// The flows of datagrams from the outside that a member has, in one part of its host's flow table.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Listed {
+    #[schema(1)]
+    pub member: Id,
+    #[schema(2)]
+    pub first: Slot,
+    /// Where the next part begins, if there is one.
+    #[schema(3)]
+    pub next: Option<Slot>,
+    #[schema(4)]
+    pub connections: Vec<Connection>,
+}
+
+impl Listed {
+    /// So many of IPv6 fit in a message.
+    pub const MAX_CONNECTIONS: usize = 24;
+}
+
 /// A gateway's question whether a member has a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
@@ -102,5 +122,21 @@ impl Seek {
                 payload_len: 0,
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::migration::Message;
+
+    #[test]
+    fn the_longest_list_fits_in_a_message() {
+        let end = "[ffff::ffff]:65535".parse().unwrap();
+        let connections =
+            vec![Connection { protocol: 255, client: end, service: end }; Listed::MAX_CONNECTIONS];
+        let listed =
+            Listed { member: Id(u64::MAX), first: Slot::MAX, next: Some(Slot::MAX), connections };
+        assert!(Message::Listed(listed).encode().len() <= Message::MAX_BYTES);
     }
 }

@@ -8,6 +8,7 @@
 //! | `tables.rs` | a tenant's balancers |
 //! | `spread.rs` | which member a new connection gets |
 //! | `pool.rs` | what a chooser has heard of the members' health |
+//! | `roll_call.rs` | one question to all members' hosts |
 //! | `message.rs` | what a chooser and a member's host tell each other |
 //! | `pipeline/balancer/` | the decisions of the client's host and of the member's |
 //! | `host/balancer/` | a host's answers to choosers, and its health checks |
@@ -15,9 +16,11 @@
 
 mod message;
 mod pool;
+mod roll_call;
 mod spread;
 mod tables;
 
-pub use message::{Connection, Health, Seek, link_to, member_named_by};
-pub use pool::ASK_GAP;
+pub use message::{Connection, Health, Listed, Seek, link_to, member_named_by};
+pub use pool::{ASK_GAP, PoolTable};
+pub use roll_call::RollCall;
 pub use tables::{Balancers, Service};

@@ -14,16 +14,19 @@ use meshgate_model::{Id, Member, Monitor, Pool};
 use meshgate_wire::packet::FlowKey;
 
 use super::{
-    Health,
+    Health, RollCall,
     spread::{Spread, mix},
 };
-use crate::time::{Millis, Time};
+use crate::{
+    slab::Slot,
+    time::{Millis, Time},
+};
 
 /// A question that has no answer is repeated after this.
 pub const ASK_GAP: Millis = Millis(50);
 
 /// A member without a lease is passed over once so many questions have had no answer. It is then asked less often.
-const MAX_UNANSWERED: u8 = 4;
+pub(super) const MAX_UNANSWERED: u8 = 4;
 const SILENT_GAP: Millis = Millis(1_000);
 
 /// How many members besides its own one new connection asks about.
@@ -49,6 +52,8 @@ pub struct PoolTable {
     spreads: [Spread; 2],
     /// The members that are not known to be healthy, by when to ask.
     doubtful: BTreeSet<(Time, Id)>,
+    /// A gateway's question for the flows of datagrams that members had before it could be told of them.
+    pub listing: RollCall<Slot>,
 }
 
 impl PoolTable {
@@ -60,15 +65,21 @@ impl PoolTable {
         self.members.get(&id).map(|it| &it.0)
     }
 
-    pub fn member_at(&self, address: IpAddr, port: u16) -> Option<&Member> {
+    pub fn member_at(&self, address: IpAddr, port: u16) -> Option<Id> {
         let mut found =
             self.by_endpoint.range((address, port, Id(0))..=(address, port, Id(u64::MAX)));
-        self.member(found.next()?.2)
+        found.next().map(|it| it.2)
     }
 
     /// Oldest first.
     pub fn members_after(&self, id: Id) -> impl Iterator<Item = Id> {
         self.members.range((Bound::Excluded(id), Bound::Unbounded)).map(|it| *it.0)
+    }
+
+    /// See [`RollCall::poll`].
+    pub fn poll_listing(&mut self, now: Time) -> Vec<(Id, Slot)> {
+        let after = |id| self.members.range((Bound::Excluded(id), Bound::Unbounded)).next();
+        self.listing.poll(|id| after(id).map(|it| *it.0), now)
     }
 
     /// Whether a member's monitor has taken it out, or its host is silent.
@@ -142,6 +153,13 @@ impl PoolTable {
             });
         }
         is_news
+    }
+
+    /// Another chooser has just picked this member. If it is out here, its host must say so again.
+    pub(super) fn doubt_failure(&mut self, member: Id) {
+        if self.is_out(member) {
+            self.edit_lease(member, |lease| *lease = Lease::default());
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -118,6 +118,12 @@ impl Balancers {
         pool.is_some_and(|it| it.hear(health, now))
     }
 
+    /// See [`PoolTable::doubt_failure`].
+    pub fn doubt_failure(&mut self, member: Id) {
+        let pool = self.pool_ids.get(&member).and_then(|id| self.pools.get_mut(id));
+        pool.into_iter().for_each(|it| it.doubt_failure(member));
+    }
+
     /// The members that `id` stands for: a member itself, or those of a monitor, or those on a port.
     pub fn members_of(&self, id: Id) -> Vec<Id> {
         match self.pool_ids.get(&id).and_then(|&pool| self.pool(pool)) {

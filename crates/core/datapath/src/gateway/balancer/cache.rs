@@ -1,11 +1,12 @@
-//! The member that each recent connection from the outside has. Any entry may be lost: a search finds it again.
+//! The member that each recent connection from the outside has. Any entry may be lost. A search finds one of TCP
+//! again, and its member's host reports one of datagrams again.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use meshgate_model::{Id, TenantId, TokenBucket};
-use meshgate_wire::packet::FlowKey;
+use meshgate_model::{Id, TenantId, TokenBucket, Version};
+use meshgate_wire::packet::{FlowKey, protocol};
 
 use crate::{
     conntrack::DATAGRAM_IDLE,
@@ -25,7 +26,8 @@ const QUESTIONS_AT_ONCE: usize = 100_000;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Entry {
-    Known(Id),
+    /// With a version of the config that has that member, if another agent has reported it.
+    Known(Id, Version),
     Sought(Search),
 }
 
@@ -58,7 +60,8 @@ impl Generations {
 }
 
 pub struct Cache {
-    tenants: BTreeMap<TenantId, Generations>,
+    /// By tenant and protocol, so that a flood of SYNs costs no datagram its member.
+    tenants: BTreeMap<(TenantId, u8), Generations>,
     len: usize,
     aged_at: Time,
     seed: u64,
@@ -71,7 +74,7 @@ impl Cache {
 
     /// It counts as a use.
     pub fn get(&mut self, tenant: TenantId, tuple: FlowKey) -> Option<Entry> {
-        let own = self.tenants.get_mut(&tenant)?;
+        let own = self.tenants.get_mut(&(tenant, tuple.protocol))?;
         own.young
             .get(&tuple)
             .copied()
@@ -88,7 +91,7 @@ impl Cache {
         }
         let map = || HashMap::with_hasher(FixedState::with_seed(self.seed));
         let new = || Generations { young: map(), old: map(), questions: TokenBucket::default() };
-        let own = self.tenants.entry(tenant).or_insert_with(new);
+        let own = self.tenants.entry((tenant, tuple.protocol)).or_insert_with(new);
         if own.young.len()
             >= MAX_ENTRIES.saturating_sub(self.len).clamp(*GENERATION.start(), *GENERATION.end())
         {
@@ -99,7 +102,7 @@ impl Cache {
     }
 
     pub fn may_ask(&mut self, tenant: TenantId, now: Duration) -> bool {
-        let own = self.tenants.get_mut(&tenant);
+        let own = self.tenants.get_mut(&(tenant, protocol::TCP));
         own.is_some_and(|it| it.questions.take(1, QUESTIONS_PER_S, QUESTIONS_AT_ONCE, now))
     }
 }
@@ -119,10 +122,10 @@ mod tests {
         };
         let (mut cache, [calm, flooded]) = (Cache::new(0), [1, 2].map(TenantId));
         for (tenant, n) in [(calm, 0), (flooded, 0), (flooded, 1)] {
-            cache.set(tenant, tuple(n), Entry::Known(Id(1)), Time::ZERO);
+            cache.set(tenant, tuple(n), Entry::Known(Id(1), Version::ZERO), Time::ZERO);
         }
         for n in 2..300_000 {
-            cache.set(flooded, tuple(n), Entry::Known(Id(2)), Time::ZERO);
+            cache.set(flooded, tuple(n), Entry::Known(Id(2), Version::ZERO), Time::ZERO);
             assert!(n % 50_000 != 0 || cache.get(flooded, tuple(1)).is_some());
         }
         assert!(cache.get(calm, tuple(0)).is_some() && cache.get(flooded, tuple(0)).is_none());

@@ -1,11 +1,12 @@
 //! A packet from the outside for a balancer's floating IP, and a member's reply.
 
 mod cache;
+mod datagrams;
 mod search;
 
 use std::time::Duration;
 
-use meshgate_model::{Direction, Id, ObjectRef, TenantId};
+use meshgate_model::{Direction, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, Ip, Transport},
     tunnel::{End, Header, Kind},
@@ -22,7 +23,7 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    balancer::{ASK_GAP, Health, Service, link_to},
+    balancer::{ASK_GAP, Health, PoolTable, Service, link_to},
     migration::Message,
     pending::Waiting,
     tables::{self, RemoteEndpoint},
@@ -37,6 +38,10 @@ impl Config {
     pub(super) fn balancer_on(&self, port: ObjectRef, address: std::net::IpAddr) -> Option<Id> {
         let mut balancers = self.balancers(port.tenant)?.with_address(address);
         balancers.find(|it| it.1.port == port.id).map(|it| it.0)
+    }
+
+    fn pool_mut(&mut self, pool: ObjectRef) -> Option<&mut PoolTable> {
+        self.balancers_mut(pool.tenant)?.pool_mut(pool.id)
     }
 
     /// What serves the packets that a client on the outside sends with this tuple.
@@ -68,12 +73,18 @@ impl Gateway {
         let is_kept = |id| service.member(id).is_some() && !(can_open && service.pool.is_out(id));
         let known = match self.connections.get(tenant, tuple) {
             // A SYN may begin another connection with the same tuple, which a draining member must not get.
-            Some(Entry::Known(id))
+            Some(Entry::Known(id, _))
                 if is_opening(packet) && service.pool.pick(&tuple) != Some(id) =>
             {
                 None
             }
-            Some(Entry::Known(id)) if is_kept(id) => Some(id),
+            Some(Entry::Known(id, _)) if is_kept(id) => Some(id),
+            // Its member has not gone, but has yet to come to this gateway's config.
+            Some(Entry::Known(id, version))
+                if service.member(id).is_none() && self.config.keys(tenant)?.1 < version =>
+            {
+                return Err(DropReason::NoMember);
+            }
             _ if can_open => None,
             _ => return self.search(tenant, packet, now, sink),
         };
@@ -83,11 +94,13 @@ impl Gateway {
         };
         let pool = ObjectRef { tenant, id: service.pool_id };
         let is_monitored = service.pool.monitor().is_some();
+        let may_be_old = known.is_none() && !is_opening(packet) && !service.pool.listing.is_over();
         if can_open && chosen.is_none_or(|id| service.pool.needs_poll(id, millis(now))) {
             self.poll_pool(pool, &tuple, chosen, millis(now), sink);
         }
-        let Some(id) = chosen else {
-            if !is_monitored {
+        let awaits_list = may_be_old && !self.list_flows(pool, millis(now), sink);
+        let Some(id) = chosen.filter(|_| !awaits_list) else {
+            if !is_monitored && !awaits_list {
                 return Err(DropReason::NoMember);
             }
             self.queues.members_due.get_or_insert(millis(now) + ASK_GAP);
@@ -102,7 +115,7 @@ impl Gateway {
         };
         self.send_to_member(ObjectRef { tenant, id }, packet, now, sink)?;
         if known.is_none() {
-            self.connections.set(tenant, tuple, Entry::Known(id), millis(now));
+            self.connections.set(tenant, tuple, Entry::Known(id, Version::ZERO), millis(now));
             self.stats.count(Counter::Balanced);
         }
         Ok(())
@@ -138,14 +151,25 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) {
         let Some(asker) = self.config.me() else { return };
-        let table = self.config.balancers_mut(pool.tenant).and_then(|it| it.pool_mut(pool.id));
-        for (member, id) in table.map(|it| it.poll(key, member, now)).unwrap_or_default() {
-            self.ask(ObjectRef { id, ..pool }, &Message::AskHealth { asker, member }, sink);
+        let table = self.config.pool_mut(pool);
+        for (member, _) in table.map(|it| it.poll(key, member, now)).unwrap_or_default() {
+            self.ask_member(
+                ObjectRef { id: member, ..pool },
+                &Message::AskHealth { asker, member },
+                sink,
+            );
         }
     }
 
-    /// Sends a question to a port's host. Returns whether it has one.
-    fn ask(&mut self, port: ObjectRef, question: &Message, sink: &mut impl GatewaySink) -> bool {
+    /// Sends a question to a member's host. Returns whether it has one.
+    fn ask_member(
+        &mut self,
+        member: ObjectRef,
+        question: &Message,
+        sink: &mut impl GatewaySink,
+    ) -> bool {
+        let port = self.config.balancers(member.tenant).and_then(|it| it.member(member.id)?.port);
+        let Some(port) = port.map(|id| ObjectRef { id, ..member }) else { return false };
         let destination = End { port: port.id, ..End::OUTSIDE };
         let header =
             Header { kind: Kind::State, tenant: port.tenant, destination, ..Header::default() };

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use meshgate_model::{Id, ObjectRef, TenantId};
+use meshgate_model::{Id, ObjectRef, TenantId, Version};
 use meshgate_wire::packet::{FlowKey, Ip, TcpFlags, Transport};
 
 use super::cache::{Entry, Search};
@@ -80,13 +80,18 @@ impl Gateway {
         let tuple = connection.key();
         match self.connections.get(tenant, tuple) {
             Some(Entry::Sought(_)) if is_there => {
-                self.connections.set(tenant, tuple, Entry::Known(member), millis(now));
+                self.connections.set(
+                    tenant,
+                    tuple,
+                    Entry::Known(member, Version::ZERO),
+                    millis(now),
+                );
                 let waiting = self.queues.sought.take_key(tuple);
                 self.balance_again(waiting, now, sink);
             }
             Some(Entry::Sought(search)) => self.widen((tenant, tuple), search, now, sink),
             // The client's next packet begins the search.
-            Some(Entry::Known(known)) if known == member && !is_there => {
+            Some(Entry::Known(known, _)) if known == member && !is_there => {
                 let search = Search {
                     likely: None,
                     swept: Id(u64::MAX),
@@ -96,7 +101,7 @@ impl Gateway {
                 };
                 self.connections.set(tenant, tuple, Entry::Sought(search), millis(now));
             }
-            Some(Entry::Known(_)) | None => {}
+            Some(Entry::Known(..)) | None => {}
         }
     }
 
@@ -139,12 +144,11 @@ impl Gateway {
         search: Search,
         sink: &mut impl GatewaySink,
     ) -> bool {
-        let port = self.config.balancers(tenant).and_then(|it| it.member(member)?.port);
-        let Some((id, asker)) = port.zip(self.config.me()) else { return false };
+        let Some(asker) = self.config.me() else { return false };
         let (Search { sequence, acknowledgement, .. }, connection) = (search, tuple.into());
         self.stats.count(Counter::MembersAsked);
         let question =
             Message::Seek(Box::new(Seek { asker, member, connection, sequence, acknowledgement }));
-        self.ask(ObjectRef { tenant, id }, &question, sink)
+        self.ask_member(ObjectRef { tenant, id: member }, &question, sink)
     }
 }

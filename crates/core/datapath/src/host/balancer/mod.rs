@@ -1,5 +1,6 @@
 //! What a host tells choosers about its members, and what it asks as a chooser.
 
+mod datagrams;
 mod monitors;
 mod probes;
 mod trace;
@@ -104,6 +105,16 @@ pub fn answer(
             let is_here = view
                 .is_some_and(|it| it.has_connection(member, &connection.key(), seek.transport()));
             Some(SideEffect::Send(asker, port, Message::Sought { member, connection, is_here }))
+        }
+        // A port whose flows are on their way here cannot say yet.
+        (Message::List { .. }, _)
+            if host.ports.find(port).is_some_and(|it| it.phase() == Phase::Importing) =>
+        {
+            None
+        }
+        (Message::List { member, first, .. }, _) => {
+            let listed = datagrams::list(local.and_then(|it| host.of_port(it).ok()), member, first);
+            Some(SideEffect::Send(asker, port, Message::Listed(listed)))
         }
         (Message::AskHealth { member, .. }, _) => {
             Some(SideEffect::Balancer(Event::Asked(asker, ObjectRef { id: member, ..port })))

@@ -447,6 +447,7 @@ impl Executor {
             self.queues.retry_fragments(port);
         }
         let Some(flow) = changed else { return Ok(()) };
+        self.report_datagrams(update, &flow, sink);
         if update.is_new() && flow.nat == Some(NatKind::Source) {
             self.port_event(index, Event::SnatPortTaken(flow), sink);
         }

@@ -77,6 +77,11 @@ impl<'a> View<'a> {
         })
     }
 
+    /// The member that has a balanced flow of this port, unless the config has ended that.
+    pub fn member_of(&self, flow: &Flow) -> Option<Id> {
+        of_flow(self, flow).ok()?.0.pool.member_at(flow.reply.source, flow.reply.source_port)
+    }
+
     /// Whether this port's groups let a balancer's own address call it.
     pub fn admits(&self, balancer: &Balancer, protocol: u8, port: u16) -> bool {
         let remote =
@@ -155,7 +160,9 @@ pub fn named<'a>(
 }
 
 fn of_flow<'a>(view: &View<'a>, flow: &Flow) -> Result<(Service<'a>, &'a Member), DropReason> {
-    find(view, &flow.original, |it| it.pool.member_at(flow.reply.source, flow.reply.source_port))
+    find(view, &flow.original, |it| {
+        it.pool.member(it.pool.member_at(flow.reply.source, flow.reply.source_port)?)
+    })
 }
 
 fn find<'a>(

@@ -1,6 +1,8 @@
 //! Load balancers: who gets a connection, and what ends one.
 
 mod chaos;
+mod datagrams;
+mod late_flows;
 mod monitors;
 
 use std::collections::BTreeMap;
@@ -97,6 +99,19 @@ impl Site {
                 edit(it)
             }
         });
+    }
+
+    /// The gateways' timers run too.
+    fn wait(&mut self, millis: u64) {
+        let world = &mut self.world;
+        for _ in 0..millis / 10 {
+            world.wait(10);
+            world
+                .gateways
+                .iter_mut()
+                .for_each(|it| it.gateway.on_timer(world.now, &mut it.outputs));
+            world.settle();
+        }
     }
 
     fn callers(&self) -> [(Party, &'static str); 2] {

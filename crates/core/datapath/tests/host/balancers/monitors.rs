@@ -142,3 +142,19 @@ fn a_chooser_that_has_missed_a_monitors_deletion_goes_on() {
     it.wait(3_000);
     assert_eq!(it.syns(1, 0), [2]);
 }
+
+#[test]
+fn a_gateway_that_has_missed_a_members_recovery_leaves_it_its_datagrams() {
+    let mut it = Monitored::new(2, [0]);
+    it.syns(10, 0);
+    it.site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    it.closed.clear();
+    it.wait(1_200);
+    let world = &mut it.site.world;
+    for _ in 0..20 {
+        let datagram = world.packet(Party::Outside, PUBLIC, Kind::Udp);
+        world.arrived.clear();
+        world.gateways[0].take_from_outside(&datagram.bytes(), world.now);
+        assert_eq!(world.arrival().unwrap(), world.send(Party::Outside, &datagram).unwrap());
+    }
+}

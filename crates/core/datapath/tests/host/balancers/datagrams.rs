@@ -1,0 +1,92 @@
+//! Datagrams from the outside keep their member, whichever gateway carries them.
+
+use super::*;
+
+/// Opens so many flows through the second gateway, and then changes the pool so that the hash picks none of their members.
+fn displaced(count: usize) -> (Site, Vec<Connection>) {
+    let mut site = Site::new(false, 2);
+    let open = (0..count).map(|_| site.world.connect(Party::Outside, PUBLIC, UDP).unwrap());
+    let open = open.collect();
+    (0..4).for_each(|_| site.add_member());
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight = 0));
+    (site, open)
+}
+
+#[test]
+fn datagrams_keep_their_member_at_a_gateway_that_is_new_to_the_pool() {
+    let (mut site, open) = displaced(200);
+    site.world.gateways[1].is_dead = true;
+    assert!(open.iter().rev().all(|it| site.world.client_speaks(it)));
+
+    site.world.gateways[0].restart_with_record(site.world.now);
+    site.world.publish();
+    assert!(open.iter().rev().all(|it| site.world.client_speaks(it)));
+}
+
+#[test]
+fn datagrams_keep_their_member_between_two_gateways_that_both_serve_the_pool() {
+    let mut site = Site::new(false, 1);
+    let mut open = Vec::new();
+    for gateway in [0, 1].repeat(3) {
+        let world = &mut site.world;
+        let new = Vec::from_iter((0..20).map(|_| world.packet(Party::Outside, PUBLIC, Kind::Udp)));
+        let mut send = |datagram: &Packet| {
+            world.gateways[gateway].take_from_outside(&datagram.bytes(), world.now);
+            world.arrival().unwrap()
+        };
+        open.iter().for_each(|(first, datagram)| assert_eq!(send(datagram), *first));
+        open.extend(new.into_iter().map(|it| (send(&it), it)));
+        site.add_member();
+    }
+}
+
+#[test]
+fn a_flow_that_only_its_member_keeps_alive_outlasts_a_gateways_cache() {
+    let (mut site, open) = displaced(4);
+    for _ in 0..10 {
+        site.world.wait(100_000);
+        assert!(open.iter().all(|it| site.world.server_speaks(it)));
+        site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    }
+    assert!(open.iter().all(|it| site.world.client_speaks(it)));
+}
+
+#[test]
+fn a_gateway_that_lacks_a_flows_member_gives_its_datagrams_to_no_other() {
+    let mut site = Site::new(false, 1);
+    site.world.gateways[0].is_cut = true;
+    site.add_member();
+    site.edit_member(0, |it| it.weight = 0);
+    let open = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.world.gateways[1].is_dead = true;
+    assert!(!site.world.client_speaks(&open));
+    site.world.gateways[0].is_cut = false;
+    site.world.publish();
+    assert!(site.world.client_speaks(&open));
+}
+
+#[test]
+fn datagrams_leave_a_deleted_member_for_one_other_at_every_gateway() {
+    let (mut site, open) = displaced(10);
+    for (id, _) in site.members.drain(..2) {
+        site.world.edit(|cloud| cloud.delete(id));
+    }
+    let receivers = |site: &mut Site| {
+        Vec::from_iter(open.iter().map(|it| site.world.send(it.client, &it.request).unwrap().0))
+    };
+    let first = receivers(&mut site);
+    (0..3).for_each(|at| site.edit_member(at, |it| it.weight = 0));
+    site.world.gateways[1].is_dead = true;
+    assert_eq!(receivers(&mut site), first);
+}
+
+#[test]
+fn a_dead_host_delays_only_a_gateways_first_datagrams_for_the_pool() {
+    let mut site = Site::new(false, 2);
+    site.edit_member(0, |it| it.weight = 0);
+    site.world.hosts[0].kill();
+    assert!(site.world.connect(Party::Outside, PUBLIC, UDP).is_none());
+    site.wait(200);
+    assert_eq!(site.world.arrival().unwrap().0, site.members[1].1.into());
+    assert!(site.world.connect(Party::Outside, PUBLIC, UDP).is_some());
+}
