@@ -51,9 +51,14 @@ The first version took a datagram that was not in the cache for new. But a host 
 
 ## Which of two flows a move keeps
 
-`Flow::precedence` compared an answered SYN, then versions, then whether a flow was closed, and then times. Each was a guess at which flow the guest had last.
-It still let an old host's flow replace a member's new connection, because that host's clock had stood still. The new host knows the order without any guess:
-what has changed there since the port came is later, and anything else that it holds is earlier. Stamping each flow with its binding would say the same, but a generation has 64 bits and the record 16 spare.
+`Flow::precedence` had four comparisons, three of them under conditions of their own. It still let an old host's flow replace a member's new connection,
+because that host's clock had stood still.
+
+| option | what speaks against it |
+|---|---|
+| Go by the order of the bindings alone | That is not the order of the guest's hosts. 2 of 400 seeds failed: in one a host handed over an old table for a binding that the guest never used, and in one a restore had erased a binding. |
+| Stamp each flow with its binding | A generation has 64 bits, and the record 16 spare. |
+| **The later flow stays, by version and then time, and none that is handed over is later than the port's arrival** | Two flows that are both from before the arrival can still be misdated, by a stale host or by a stopped clock under one version. |
 
 ## Picking
 

@@ -97,10 +97,10 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow>, cx: &mu
 /// Puts flows into the port's table, behind its own. Returns whether all found room.
 #[must_use]
 pub fn import(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> bool {
-    let (mut has_room, later_from) = (true, cx.ownership().later_from());
+    let (mut has_room, arrived_at) = (true, cx.ownership().arrived_at());
     for flow in flows {
         if let Err(reason) =
-            cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, later_from, cx.host.now)
+            cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, arrived_at, cx.host.now)
         {
             cx.emit(Effect::CountDrop(reason));
             has_room = false;
