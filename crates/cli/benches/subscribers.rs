@@ -173,10 +173,7 @@ async fn fill(store: &Store, hosts: usize) -> usize {
     store.revision().await.unwrap();
     let enrol = |n| {
         let (HostRef { id, tunnel }, name) = (host(n), format!("host-{n}"));
-        (
-            id.0,
-            Object::Host(Host { name, tunnel, role: HostRole::Host, unknown: Default::default() }),
-        )
+        (id.0, Object::Host(Host::new(name, tunnel, HostRole::Host)))
     };
     save(store, vec![change(TenantId::FLEET, 1, (0..hosts).map(enrol))]).await;
     save(store, vec![change(EDITED, 1, (0..hosts).map(|n| vm(n, host(n))))]).await;

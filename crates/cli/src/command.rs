@@ -52,6 +52,12 @@ pub enum Command {
     Capture(operator::capture::Args),
     /// Move every port off some hosts or a rack
     Evacuate(operator::evacuate::Args),
+    /// Move all traffic off a gateway, without losing a packet
+    Drain(operator::drain::Args),
+    /// Let a drained gateway take traffic again
+    Undrain(operator::drain::UndrainArgs),
+    /// Put hosts and gateways into a zone; a host prefers the gateways of its own
+    Zone(operator::zone::Args),
     /// Remove a host or gateway for good
     Retire(operator::retire::Args),
     /// Found a new cloud, whose store is empty
@@ -112,6 +118,9 @@ impl Command {
             Self::Flows(args) => operator::flows::run(args).await?.into(),
             Self::Capture(args) => operator::capture::run(args).await?.into(),
             Self::Evacuate(args) => operator::evacuate::run(args).await?.into(),
+            Self::Drain(args) => operator::drain::run(args).await?.into(),
+            Self::Undrain(args) => operator::drain::undo(args).await?.into(),
+            Self::Zone(args) => operator::zone::run(args).await?.into(),
             Self::Retire(args) => operator::retire::run(args).await?.into(),
             Self::Init(args) => operator::init::run(args).await?.into(),
             Self::Fleet(args) => operator::fleet::run(args).await?.into(),

@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use anyhow::Result;
+use meshgate_model::Host;
 use meshgate_wire::operator::Agent;
 use serde_json::json;
 
@@ -24,8 +25,8 @@ pub struct Args {
 
 /// Each agent has one line, so that the file is easy to edit and compare.
 pub async fn run(Args { connection }: Args) -> Result<()> {
-    let line = |Agent { name, role, tunnel, .. }: &Agent| {
-        format!("\n  {}", json!({"name": name, "role": role, "tunnel": tunnel}))
+    let line = |Agent { name, role, tunnel, zone, .. }: &Agent| {
+        format!("\n  {}", json!(Host { zone: zone.clone(), ..Host::new(name, *tunnel, *role) }))
     };
     let lines =
         Vec::from_iter(connection.client()?.hosts().await?.hosts.iter().map(line)).join(",");

@@ -2,6 +2,7 @@
 
 pub mod capture;
 mod connection;
+pub mod drain;
 pub mod enrol;
 pub mod evacuate;
 pub mod fleet;
@@ -14,6 +15,7 @@ pub mod retire;
 pub mod status;
 pub mod trace;
 pub mod wait;
+pub mod zone;
 
 use std::time::Duration;
 

@@ -131,7 +131,11 @@ pub(super) fn agents(title: &str, agents: &[Agent]) -> String {
         let [applied, lag, tenants, relay] = known(agent.connected, figures);
         [
             agent.name.clone(),
-            if agent.trouble.is_some() { "OUT".to_owned() } else { state(agent.connected) },
+            match agent {
+                Agent { trouble: Some(_), .. } => "OUT".to_owned(),
+                Agent { drained: true, connected: true, .. } => "drained".to_owned(),
+                _ => state(agent.connected),
+            },
             applied,
             lag,
             tenants,

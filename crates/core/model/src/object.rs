@@ -207,10 +207,26 @@ pub struct Host {
     /// What it does.
     #[schema(3)]
     pub role: HostRole,
+    /// A host prefers the gateways of its own zone. Empty for none.
+    #[schema(4)]
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
+    /// Hosts and the border router use a drained gateway only if no other works.
+    #[schema(5)]
+    #[serde(skip)]
+    pub is_drained: bool,
     /// What a newer release added.
     #[schema(unknown)]
     #[serde(skip)]
     pub unknown: Unknown,
+}
+
+impl Host {
+    /// In no zone, and not drained.
+    pub fn new(name: impl Into<String>, tunnel: SocketAddr, role: HostRole) -> Self {
+        let (name, zone) = (name.into(), String::new());
+        Self { name, tunnel, role, zone, is_drained: false, unknown: Unknown::NONE }
+    }
 }
 
 /// A name that has been retired. It takes the id of the agent that last had it, so only relays read it.

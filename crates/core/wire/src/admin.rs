@@ -24,6 +24,8 @@ pub enum Query {
     Versions,
     /// Answered by [`Answer::Tables`].
     Tables,
+    /// What a gateway should announce by BGP. Answered by [`Answer::Routes`].
+    Routes,
     /// What would this agent do with a packet? Changes nothing. Answered by [`Answer::Trace`].
     Trace(TraceQuery),
     /// A port's connections. Answered by [`Answer::Flows`].
@@ -69,6 +71,7 @@ pub enum Answer {
     Tables {
         tenants: Vec<(TenantId, Digests)>,
     },
+    Routes(Routes),
     Trace(Trace),
     Flows(Flows),
     Capture(Capture),
@@ -130,6 +133,15 @@ pub struct Versions {
     pub revision: Revision,
     /// Its tenants.
     pub tenants: Vec<(TenantId, Version)>,
+}
+
+/// What a gateway should announce by BGP.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Routes {
+    /// The cloud's public addresses, or none while the gateway can carry nothing.
+    pub prefixes: Vec<ipnet::IpNet>,
+    /// The multi-exit discriminator: the lower, the more preferred.
+    pub med: u32,
 }
 
 /// An imagined packet, and where it enters the agent.

@@ -122,6 +122,12 @@ pub struct Agent {
     pub tunnel: SocketAddr,
     /// What it does.
     pub role: HostRole,
+    /// Empty for none.
+    #[serde(default)]
+    pub zone: String,
+    /// Whether it is a gateway that the operator has drained.
+    #[serde(default)]
+    pub drained: bool,
     /// Whether a relay has it.
     pub connected: bool,
     /// That relay's address.
@@ -138,6 +144,20 @@ pub struct Agent {
     /// What a connected agent says an operator should mend.
     #[serde(default)]
     pub warnings: Warnings,
+}
+
+/// The body of `PUT /hosts`. Either all of the agents change, or none does.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostChange {
+    /// Which.
+    pub names: Vec<String>,
+    /// Their new zone. Empty for none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+    /// Only for gateways.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub drained: Option<bool>,
 }
 
 /// `GET /hosts`.

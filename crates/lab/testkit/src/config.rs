@@ -17,6 +17,6 @@ pub fn snapshot(tenant: TenantId, version: Version, entries: &[u8]) -> Update<'_
 
 /// The object of the fleet by which the agent with this name learns its id.
 pub fn agent_record(name: impl ToString, role: HostRole, agent: HostRef) -> (Id, Object) {
-    let (name, unknown) = (name.to_string(), Default::default());
-    (Id(agent.id.0), Object::Host(Host { name, tunnel: agent.tunnel, role, unknown }))
+    let name = name.to_string();
+    (Id(agent.id.0), Object::Host(Host::new(name, agent.tunnel, role)))
 }

@@ -31,7 +31,8 @@ Examples:
       --relays 10.0.9.1:7100,10.0.9.2:7100 --credentials /etc/meshgate/gateway-0 \\
       --dir /var/lib/meshgate --runtime-dir /run/meshgate --protect 10.0.0.0/16
 
-libvirt calls `meshgate-agent hook`, which has a --help of its own.";
+libvirt calls `meshgate-agent hook`, and `meshgate-agent announce` gives a gateway's routes to BGP.
+Each has a --help of its own.";
 
 /// Forwards the packets of one Meshgate host or gateway.
 #[derive(Clone, Debug, Parser)]

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use meshgate_model::Revision;
 use meshgate_wire::admin::{Answer, Query};
-use meshgate_wire::operator::{Agent, Hosts, Status, Wait};
+use meshgate_wire::operator::{Agent, HostChange, Hosts, Status, Wait};
 
 use crate::{Client, Error, Request};
 
@@ -25,6 +25,12 @@ impl Client {
     /// The same, with the moves that are prepared.
     pub async fn hosts(&self) -> Result<Hosts, Error> {
         self.call(Request::get("/meshgate/v1/hosts?prepared=true")).await?.json()
+    }
+
+    /// Sets the zone of some agents, or drains or undrains gateways.
+    pub async fn change_hosts(&self, change: &HostChange) -> Result<(), Error> {
+        let body = serde_json::to_value(change).map_err(Error::Malformed)?;
+        self.call(Request::put("/meshgate/v1/hosts", &body)).await.map(drop)
     }
 
     /// What server number `server` says of the state of every part, at the first attempt.

@@ -58,6 +58,11 @@ pub fn attach(name: &str, kind: Kind) -> io::Result<File> {
     Ok(device)
 }
 
+/// Makes a TUN device that the kernel deletes, with its routes, when the process ends.
+pub fn make_transient(name: &str) -> io::Result<File> {
+    open(name, Kind::Tun)
+}
+
 /// Attaches to a device that exists in this network namespace, or gives `None`.
 pub fn attach_existing(name: &str, kind: Kind) -> io::Result<Option<File>> {
     let Some(before) = index(name) else { return Ok(None) };

@@ -8,6 +8,7 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
 };
 
+use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
 use meshgate_model::{ObjectRef, TenantId};
 
 /// A run of this cloud's public addresses, which a gateway's machine must route to its agent.
@@ -21,6 +22,18 @@ pub struct PublicBlock {
     pub is_used: bool,
     /// It overlaps the fleet's own addresses, whose routes must stay as they are.
     pub is_protected: bool,
+}
+
+impl PublicBlock {
+    /// The fewest prefixes that hold exactly its addresses.
+    pub fn prefixes(self) -> impl Iterator<Item = IpNet> {
+        let subnets: Option<IpSubnets> = match (self.first, self.last) {
+            (IpAddr::V4(first), IpAddr::V4(last)) => Some(Ipv4Subnets::new(first, last, 0).into()),
+            (IpAddr::V6(first), IpAddr::V6(last)) => Some(Ipv6Subnets::new(first, last, 0).into()),
+            _ => None,
+        };
+        subnets.into_iter().flatten()
+    }
 }
 
 #[derive(Default)]

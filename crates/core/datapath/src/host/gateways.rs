@@ -6,6 +6,9 @@
 //! it goes on sending without proof. If it has had no sign of its gateway lately, its packets wait for
 //! the reply. So a host that is idle sends no probes. Nor does one whose new connections are answered,
 //! as long as it also hears its own gateway. An answer by another does not show that this one can send.
+//!
+//! Gateways have [ranks](crate::tables::Fleet::rank). A host moves to a better one when that has replied,
+//! and uses the old one until then. So a drain costs no packet.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -74,10 +77,16 @@ pub enum Expectation {
 pub struct Gateways {
     /// In order of id, each with when there was last proof of reaching it.
     list: Vec<(HostRef, Time)>,
-    /// The position in `list` of the gateway in use.
+    /// In the same order.
+    ranks: Vec<u8>,
+    /// The position in `list` of this host's first choice.
+    home: usize,
+    /// That of the gateway in use.
     current: usize,
     /// That of the gateway with the latest proof.
     latest: usize,
+    /// Until then the gateway in use may still reply, and so keep a worse one from taking over.
+    grace_until: Time,
     /// The gateway in use has said that it is withdrawn, and has not answered a probe since.
     is_withdrawn: bool,
     /// Which gateway last passed a packet in, and when, unless that is the current one.
@@ -114,8 +123,11 @@ impl Gateways {
     pub fn new(seed: u64) -> Self {
         Self {
             list: Vec::new(),
+            ranks: Vec::new(),
+            home: 0,
             current: 0,
             latest: 0,
+            grace_until: Time::ZERO,
             is_withdrawn: false,
             last_heard: None,
             current_heard: Time::ZERO,
@@ -136,22 +148,27 @@ impl Gateways {
         }
     }
 
-    pub fn replace(&mut self, gateways: &BTreeMap<HostId, SocketAddr>) {
+    pub fn replace(
+        &mut self,
+        gateways: &BTreeMap<HostId, SocketAddr>,
+        rank: impl Fn(HostId) -> u8,
+    ) {
+        let ranks = Vec::from_iter(gateways.keys().copied().map(rank));
+        let home = first_choice(&ranks, self.seed);
         let list = gateways.iter().map(|(&id, &tunnel)| HostRef { id, tunnel });
         if !list.clone().eq(self.list.iter().map(|&(host, _)| host)) {
             let list = list.map(|host| (host, Time::ZERO)).collect();
             *self = Self { list, release_at: self.release_at, ..Self::new(self.seed) };
-            self.current = self.home();
+            self.current = home;
+        } else if ranks != self.ranks && self.current != home {
+            // An idle host asks too, or its next packet would go to a gateway that has been drained.
+            self.homing = (Time::ZERO, Time::ZERO);
         }
+        (self.ranks, self.home) = (ranks, home);
     }
 
     pub fn prefetch(&self, cache: &impl Prefetch) {
         self.list.get(self.current).inspect(|current| cache.fetch(*current));
-    }
-
-    /// Each host has a first choice of its own, which spreads the load.
-    fn home(&self) -> usize {
-        self.seed.checked_rem(self.list.len() as u64).unwrap_or(0) as usize
     }
 
     fn is_current(&self, gateway: HostId) -> bool {
@@ -197,13 +214,20 @@ impl Gateways {
     /// A gateway has replied to a probe.
     pub fn replied(&mut self, gateway: HostId, now: Time) {
         let Ok(at) = self.list.binary_search_by_key(&gateway, |(host, _)| host.id) else { return };
-        if at == self.home() || self.is_withdrawn {
+        if at == self.home || self.is_withdrawn || self.ranks[at] < self.ranks[self.current] {
             (self.current, self.is_withdrawn) = (at, false);
         }
         if at == self.current {
             self.current_heard = now;
         }
+        let earlier = self.latest;
         self.prove(at, now);
+        if self.ranks[earlier] < self.ranks[at] && now < self.proven_at(earlier) + SILENCE / 2 {
+            self.latest = earlier;
+        } else if self.ranks[at] > self.ranks[self.current] && self.release_at == Time::NEVER {
+            // Unless packets wait, the gateway in use may not have been probed yet.
+            (self.calling.0, self.grace_until) = (now, now + SILENCE / 2);
+        }
     }
 
     /// A gateway has said that it is withdrawn. Packets wait for the first other one to reply.
@@ -288,7 +312,7 @@ impl Gateways {
         if self.best(now) != self.current {
             (self.current, self.current_heard) = (self.best(now), now);
         }
-        if self.current != self.home() && now >= self.homing.1 {
+        if self.current != self.home && now >= self.homing.1 {
             self.homing = (now, now + HOMING_GAP);
         }
         self.awaits_proof |= matches!(expectation, Expectation::Proof);
@@ -315,20 +339,25 @@ impl Gateways {
         let proven = self.proven_at(self.current);
         let is_outdone =
             now >= proven + SILENCE && self.proven_at(self.latest) > proven + SILENCE / 2;
-        if is_outdone { self.latest } else { self.current }
+        let is_spared =
+            || now < self.grace_until && self.ranks[self.latest] > self.ranks[self.current];
+        if is_outdone && !is_spared() { self.latest } else { self.current }
     }
 
     /// The gateways to probe now.
     pub fn take_due_probes(&mut self, now: Time) -> Vec<HostRef> {
         if now < self.probe_at {
-            let (home, mut due) = (self.home(), Vec::new());
-            for (at, (time, _)) in [(home, &mut self.homing), (self.current, &mut self.calling)] {
-                if now >= *time {
-                    *time = Time::NEVER;
-                    due.extend(self.list.get(at).map(|&(gateway, _)| gateway));
-                }
+            let [homes, calls] = [&mut self.homing.0, &mut self.calling.0].map(|time| {
+                let is_due = now >= *time;
+                *time = if is_due { Time::NEVER } else { *time };
+                is_due
+            });
+            if !homes && !calls {
+                return Vec::new();
             }
-            return due;
+            let is_better = |at| at == self.home || self.ranks[at] < self.ranks[self.current];
+            let is_due = |&at: &usize| homes && is_better(at) || calls && at == self.current;
+            return (0..self.list.len()).filter(is_due).map(|at| self.list[at].0).collect();
         }
         let (count, current) = (self.list.len(), self.current);
         let width = if self.release_at == Time::NEVER { PER_PROBE } else { PER_CHECK };
@@ -353,6 +382,15 @@ impl Gateways {
     }
 }
 
+/// Each host has a first choice of its own among the best, which spreads the load. Draining a gateway
+/// changes it for few other hosts.
+fn first_choice(ranks: &[u8], seed: u64) -> usize {
+    let Some(&least) = ranks.iter().min() else { return 0 };
+    let best = Vec::from_iter((0..ranks.len()).filter(|&at| ranks[at] == least));
+    let (of_all, rest) = ((seed % ranks.len() as u64) as usize, seed / ranks.len() as u64);
+    if ranks[of_all] == least { of_all } else { best[(rest % best.len() as u64) as usize] }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -360,7 +398,7 @@ mod tests {
     #[test]
     fn gateways_count_as_out_of_reach_only_while_a_host_sends_in_vain() {
         let mut gateways = Gateways::new(0);
-        gateways.replace(&[1, 2].map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).into());
+        gateways.replace(&[1, 2].map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).into(), |_| 0);
         let send = |gateways: &mut Gateways, tenths: std::ops::Range<u64>| {
             for now in tenths.clone().map(|it| Time(100 * it)) {
                 gateways.choose(Expectation::Strong, now);
@@ -380,18 +418,79 @@ mod tests {
         let list = (0..8).map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).collect();
         let next_choice = |host: u64| {
             let mut gateways = Gateways::new(8 * host);
-            gateways.replace(&list);
+            gateways.replace(&list, |_| 0);
             gateways.withdrawn(HostId(0), Time(1));
             gateways.take_due_probes(Time(1))[0].id.0
         };
         assert!((0..7).map(next_choice).eq(1..8));
     }
 
+    /// Sends a packet that gets no answer each millisecond, and gives the gateway of each. Those that are
+    /// `alive` reply to probes one by one, the worst first.
+    fn stream(gateways: &mut Gateways, alive: &[u64], time: std::ops::Range<u64>) -> Vec<u64> {
+        let mut replies = Vec::new();
+        let step = |now| {
+            replies.extend(gateways.take_due_probes(now).iter().map(|it| it.id));
+            replies.retain(|id: &HostId| alive.contains(&id.0));
+            replies.sort_by_key(|id| gateways.ranks[id.0 as usize]);
+            replies.pop().into_iter().for_each(|id| gateways.replied(id, now));
+            gateways.choose(Expectation::None, now).unwrap().id.0
+        };
+        time.map(Time).map(step).collect()
+    }
+
+    fn rank(gateways: &mut Gateways, ranks: [u8; 6]) {
+        let list = (0..6).map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).collect();
+        gateways.replace(&list, |id| ranks[id.0 as usize]);
+    }
+
+    #[test]
+    fn a_host_uses_only_the_best_gateways_that_live() {
+        for seed in 0..60 {
+            let mut gateways = Gateways::new(seed);
+            rank(&mut gateways, [0, 1, 3, 0, 1, 1]);
+            let phases: [(&[u64], &[u64]); 5] = [
+                (&[0, 1, 2, 3, 4, 5], &[0, 3]),
+                (&[1, 2, 3, 4, 5], &[3]),
+                (&[1, 2, 4, 5], &[1, 4, 5]),
+                (&[2], &[2]),
+                (&[0, 1, 2], &[0]),
+            ];
+            for (start, (alive, best)) in (10_000..).step_by(10_000).zip(phases) {
+                let used = stream(&mut gateways, alive, start..start + 10_000);
+                let settled = if start == 10_000 { 0 } else { 3_000 };
+                assert!(used[900..].iter().all(|it| alive.contains(it)), "{seed} {alive:?}");
+                assert!(used[settled..].iter().all(|it| best.contains(it)), "{seed} {alive:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_host_leaves_a_drained_gateway_only_for_one_that_has_replied() {
+        for seed in (0..60).step_by(6) {
+            let mut gateways = Gateways::new(seed);
+            rank(&mut gateways, [0; 6]);
+            gateways.replied(HostId(0), Time(1_000));
+            rank(&mut gateways, [2, 0, 0, 0, 0, 0]);
+            assert!(gateways.due() <= Time(1_000), "it asks without a packet");
+            assert_eq!(gateways.peek(Time(1_000)).unwrap().id, HostId(0));
+            assert!(stream(&mut gateways, &[0, 4], 1_000..9_000).iter().all(|&it| it == 4));
+        }
+    }
+
+    #[test]
+    fn first_choices_are_spread_evenly_over_the_best_gateways() {
+        let mut counts = [0; 5];
+        (0..150).for_each(|seed| counts[first_choice(&[1, 0, 2, 0, 0], seed)] += 1);
+        assert_eq!(counts, [0, 50, 0, 50, 50]);
+    }
+
     #[test]
     fn after_a_long_silence_other_gateways_are_probed_before_the_check_is_over() {
         for (silence, is_in_time) in [(ALLOWANCE_LIFE - Millis(1), false), (ALLOWANCE_LIFE, true)] {
             let mut gateways = Gateways::new(0);
-            gateways.replace(&[1, 2].map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).into());
+            gateways
+                .replace(&[1, 2].map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).into(), |_| 0);
             gateways.allowance = MAX_ALLOWANCE;
             gateways.start_check(Time::ZERO + silence);
             assert_eq!(gateways.probe_at < gateways.release_at, is_in_time);

@@ -18,6 +18,10 @@ pub struct Fleet {
     pub gateways: BTreeMap<HostId, SocketAddr>,
     /// How many of those are [founders](HostId::is_founders).
     pub founders: usize,
+    /// This host's.
+    zone: String,
+    /// The zone of each gateway, and whether it is drained.
+    traits: BTreeMap<HostId, (String, bool)>,
 }
 
 impl Fleet {
@@ -30,20 +34,30 @@ impl Fleet {
         for entry in frame.entries() {
             let id = HostId::from(entry.id);
             self.gateways.remove(&id);
+            self.traits.remove(&id);
             self.me.take_if(|me| me.id == id);
             // A machine whose record cannot be read is left out, which only stops traffic.
             match entry.object().ok().flatten() {
                 Some(Object::Keyring(keyring)) if entry.id == Id::SECRET => keys.set(&keyring),
                 Some(Object::Host(host)) if host.role == HostRole::Gateway => {
                     self.gateways.insert(id, host.tunnel);
+                    self.traits.insert(id, (host.zone, host.is_drained));
                 }
                 Some(Object::Host(host)) if host.name == name => {
                     self.me = Some(HostRef { id, tunnel: host.tunnel });
+                    self.zone = host.zone;
                 }
                 _ => {}
             }
         }
         self.founders = self.gateways.keys().filter(|id| id.is_founders()).count();
+    }
+
+    /// The lower, the more this host prefers that gateway.
+    pub fn rank(&self, gateway: HostId) -> u8 {
+        self.traits.get(&gateway).map_or(0, |(zone, is_drained)| {
+            2 * u8::from(*is_drained) + u8::from(!self.zone.is_empty() && *zone != self.zone)
+        })
     }
 }
 

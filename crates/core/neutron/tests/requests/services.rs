@@ -20,7 +20,7 @@ fn with_agents() -> Api {
     let mut api = Api::new();
     let agent = |(n, role, is_connected): (u16, _, _)| {
         let (name, tunnel) = (format!("host-{n}"), ([192, 0, 2, 1], n).into());
-        let host = Host { name, tunnel, role, unknown: Default::default() };
+        let host = Host::new(name, tunnel, role);
         Agent { id: HostId(n.into()), host, is_connected, description: String::new() }
     };
     let all =

@@ -204,6 +204,9 @@ impl<'a> Batch<'a> {
                 keys::note_authority(edit, context.view, context.settings.authority);
                 Ok(response)
             }),
+            Work::ChangeHosts(change) => {
+                draft.attempt(context, addresses, |edit| hosts::change(edit, change))
+            }
             Work::Remove { name, force } => draft.attempt(context, addresses, |edit| {
                 hosts::remove(edit, context.view, name, *force)
             }),

@@ -2,6 +2,7 @@
 
 use meshgate_model::{Epoch, Host, HostId, HostRole, Id, Keyring, Object, RetiredName, Version};
 use meshgate_neutron::{Edit, Error, Response, state::Key};
+use meshgate_wire::operator::HostChange;
 use serde_json::json;
 
 use super::keys::{self, keyring_of};
@@ -26,7 +27,14 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
     for host in hosts {
         check(host)?;
         let id = match host_named(edit, &host.name) {
-            Some((id, known)) if known == host => id.0,
+            Some((id, known)) if (known.tunnel, known.role) == (host.tunnel, host.role) => {
+                // A renewal of its certificate names no zone.
+                if !host.zone.is_empty() && host.zone != known.zone {
+                    let moved = Host { zone: host.zone.clone(), ..known.clone() };
+                    edit.put(Id(id.0), Object::Host(moved));
+                }
+                id.0
+            }
             Some((_, known)) => return Err(differs(known)),
             None => {
                 let id = edit.take_id();
@@ -61,11 +69,19 @@ fn retired(fleet: &Edit<'_>, name: &str) -> Option<(Id, RetiredName)> {
     crate::view::retired_name(fleet, name).map(|(id, it)| (id, it.clone()))
 }
 
-pub(super) fn check(Host { name, tunnel, .. }: &Host) -> Result<(), Error> {
+fn check_name(field: &str, name: &str) -> Result<(), Error> {
     let allowed = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
     if name.is_empty() || name.len() > MAX_NAME_BYTES || !name.chars().all(allowed) {
         let rule = format_args!("use 1 to {MAX_NAME_BYTES} letters, digits, '-', '.' and '_'");
-        return Err(Error::invalid("name", rule));
+        return Err(Error::invalid(field, rule));
+    }
+    Ok(())
+}
+
+pub(super) fn check(Host { name, tunnel, zone, .. }: &Host) -> Result<(), Error> {
+    check_name("name", name)?;
+    if !zone.is_empty() {
+        check_name("zone", zone)?;
     }
     if tunnel.port() == 0 || tunnel.ip().is_unspecified() || tunnel.ip().is_multicast() {
         return Err(Error::invalid("tunnel", format_args!("no host can be reached at {tunnel}")));
@@ -78,14 +94,47 @@ fn differs(Host { name, tunnel, role, .. }: &Host) -> Error {
     Error::conflict("HostExists", message)
 }
 
+fn not_enrolled(name: &str) -> Error {
+    Error::new(404, "HostNotFound", format!("Host {name} is not enrolled."))
+}
+
+pub(super) fn change(edit: &mut Edit<'_>, change: &HostChange) -> Result<Response, Error> {
+    if change.names.is_empty() || change.zone.is_none() && change.drained.is_none() {
+        return Err(Error::bad_request("Give 'names', and 'zone' or 'drained'."));
+    }
+    for name in &change.names {
+        let (id, known) = host_named(edit, name).ok_or_else(|| not_enrolled(name))?;
+        if change.drained.is_some() && known.role != HostRole::Gateway {
+            let message =
+                format!("{name} is not a gateway. To empty a host, see `meshgate evacuate`.");
+            return Err(Error::bad_request(message));
+        }
+        let zone = change.zone.as_ref().unwrap_or(&known.zone).clone();
+        let host =
+            Host { zone, is_drained: change.drained.unwrap_or(known.is_drained), ..known.clone() };
+        check(&host)?;
+        if host != *known {
+            edit.put(Id(id.0), Object::Host(host));
+        }
+    }
+    let takes_traffic = |(_, object): (Id, &Object)| {
+        matches!(object, Object::Host(Host { role: HostRole::Gateway, is_drained: false, .. }))
+    };
+    if change.drained == Some(true) && !edit.all().any(takes_traffic) {
+        let message =
+            "No gateway would be left to take the traffic. Undrain or enrol another first.";
+        return Err(Error::conflict("LastGateway", message));
+    }
+    Ok(Response::empty(204))
+}
+
 pub(super) fn remove(
     edit: &mut Edit<'_>,
     view: &View,
     name: &str,
     force: bool,
 ) -> Result<Response, Error> {
-    let unknown = || Error::new(404, "HostNotFound", format!("Host {name} is not enrolled."));
-    let (id, _) = host_named(edit, name).ok_or_else(unknown)?;
+    let (id, _) = host_named(edit, name).ok_or_else(|| not_enrolled(name))?;
     let ports: usize = view.tenants().map(|tenant| tenant.ids(Key::Host(id)).count()).sum();
     if ports > 0 && !force {
         let message = format!("{name} still has {ports} ports. Evacuate it, or add ?force=true.");

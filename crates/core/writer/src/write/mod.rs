@@ -58,6 +58,8 @@ pub enum Work {
     /// Adds hosts and gateways to the fleet. Those that are there already stay as they are. With none, it
     /// founds an empty store.
     Enrol(Vec<Host>),
+    /// Sets the zone of some agents, or drains or undrains gateways.
+    ChangeHosts(meshgate_wire::operator::HostChange),
     /// Takes a host or gateway out of the fleet, and has the others refuse it.
     Remove {
         /// Which.
@@ -78,7 +80,9 @@ impl Work {
             | Self::Rebind(tenant)
             | Self::Rotate(tenant, _)
             | Self::TakeBack(tenant, _) => *tenant,
-            Self::NoteAuthority | Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
+            Self::NoteAuthority | Self::Enrol(_) | Self::ChangeHosts(_) | Self::Remove { .. } => {
+                TenantId::FLEET
+            }
         }
     }
 

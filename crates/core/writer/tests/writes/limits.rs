@@ -197,12 +197,8 @@ fn large_router(hosts: u16) -> (Rig, impl Fn(&mut Rig, bool) -> u16) {
 
 fn spread(rig: &mut Rig, network: &str, hosts: u16) {
     for chunk in Vec::from_iter(0..hosts).chunks(500) {
-        let host = |n: &u16| Host {
-            name: format!("h{n}"),
-            tunnel: ([127, 0, 0, 2], n + 1).into(),
-            role: HostRole::Host,
-            unknown: Default::default(),
-        };
+        let host =
+            |n: &u16| Host::new(format!("h{n}"), ([127, 0, 0, 2], n + 1).into(), HostRole::Host);
         rig.run(0, plain(Work::Enrol(chunk.iter().map(host).collect())));
         let port = |n| json!({"network_id": network, "binding:host_id": format!("h{n}")});
         rig.call(

@@ -18,8 +18,8 @@ fn retire(rig: &mut Rig, name: &str) {
 
 /// Returns the count of retirements that its certificate gets.
 fn enrol(rig: &mut Rig, name: &str) -> u64 {
-    let (tunnel, unknown) = (([127, 0, 0, 9], 9).into(), Default::default());
-    let host = Host { name: name.into(), tunnel, role: HostRole::Host, unknown };
+    let tunnel = ([127, 0, 0, 9], 9).into();
+    let host = Host::new(name, tunnel, HostRole::Host);
     let answer = rig.run(0, plain(Work::Enrol(vec![host])));
     rig.feed(0);
     member(&answer.response.body)[0]["retirements"].as_u64().unwrap()

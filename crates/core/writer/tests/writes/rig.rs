@@ -74,11 +74,12 @@ impl Rig {
             public: String::new(),
         };
         rig.servers = (0..3).map(|index| rig.boot(index)).collect();
-        let agents = AGENTS.iter().zip(1..).map(|(name, port)| Host {
-            name: name.to_string(),
-            tunnel: ([127, 0, 0, 1], port).into(),
-            role: if name.starts_with("host") { HostRole::Host } else { HostRole::Gateway },
-            unknown: Default::default(),
+        let agents = AGENTS.iter().zip(1..).map(|(name, port)| {
+            Host::new(
+                name.to_string(),
+                ([127, 0, 0, 1], port).into(),
+                if name.starts_with("host") { HostRole::Host } else { HostRole::Gateway },
+            )
         });
         assert_eq!(rig.run(0, plain(Work::Enrol(agents.collect()))).response.status, 200);
         rig.public = rig.create("admin", "network", json!({"router:external": true}));

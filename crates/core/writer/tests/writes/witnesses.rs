@@ -26,7 +26,7 @@ fn name_as_ahead(cache: &mut StoreCache, names: &[&str]) {
 
 fn enrol(rig: &mut Rig, names: impl Iterator<Item = String>) {
     let tunnel = ([127, 0, 0, 9], 9).into();
-    let host = |name| Host { name, tunnel, role: HostRole::Host, unknown: Default::default() };
+    let host = |name| Host::new(name, tunnel, HostRole::Host);
     rig.run(0, plain(Work::Enrol(names.map(host).collect())));
 }
 
@@ -132,7 +132,7 @@ fn a_store_that_went_back_stays_shut_although_no_relay_or_agent_can_be_heard() {
 fn only_gateways_from_before_the_first_tenant_are_founders() {
     let rig = &mut Rig::new("198.18.0.0/24");
     let (tunnel, role) = (([127, 0, 0, 9], 9).into(), HostRole::Gateway);
-    let late = Host { name: "late".into(), tunnel, role, unknown: Default::default() };
+    let late = Host::new("late", tunnel, role);
     assert_eq!(rig.run(0, plain(Work::Enrol(vec![late]))).response.status, 200);
     for (id, host) in rig.boot(0).cache.view().hosts() {
         assert_eq!(id.is_founders(), host.role == role && host.name != "late", "{}", host.name);

@@ -8,9 +8,7 @@ use std::{
     process::{Command, Stdio},
 };
 
-use meshgate_model::{
-    Host, HostRole, Id, Object, ObjectRef, Revision, Snapshot, TenantId, Unknown,
-};
+use meshgate_model::{Host, HostRole, Id, Object, ObjectRef, Revision, Snapshot, TenantId};
 use meshgate_neutron::Resource;
 use meshgate_schema::{MUST_UNDERSTAND, Message, Proto};
 use meshgate_sync::follow::log;
@@ -148,7 +146,7 @@ fn protoc_reads_a_record_by_the_published_schema() {
         return;
     }
     let (tunnel, role) = (([65, 66, 67, 68], 0x4546).into(), HostRole::Gateway);
-    let host = Object::Host(Host { name: "gw".into(), tunnel, role, unknown: Unknown::NONE });
+    let host = Object::Host(Host::new("gw", tunnel, role));
     let mut protoc = Command::new("protoc");
     protoc.args(["--decode=meshgate.ModelRecord", FILE]).current_dir(root());
     let mut protoc = protoc.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();

@@ -84,6 +84,10 @@ impl Handler {
             Query::Counters => Answer::Counters(collect_metrics(relay.status(), workers)),
             Query::Versions => Answer::Versions(self.versions(relay.status(), workers)),
             Query::Tables => Answer::Tables { tenants: workers.inspect(|role, _| role.digests()) },
+            Query::Routes => {
+                let routes = workers.inspect(|role, _| role.routes(now()));
+                Answer::Routes(routes.ok_or("only a gateway has routes to announce")?)
+            }
             Query::Trace(query) => {
                 Answer::Trace(workers.inspect(move |role, _| role.trace(&query, now())))
             }

@@ -28,6 +28,9 @@ use netlink_sys::{Socket, SocketAddr, protocols::NETLINK_ROUTE};
 /// Marks the routes that agents make, as in `ip route show proto 77`.
 const OWN_PROTOCOL: RouteProtocol = RouteProtocol::Other(77);
 
+/// The routing table that the BGP daemon announces. No rule leads packets to it.
+const BGP_TABLE: u8 = 77;
+
 /// In every network namespace.
 const LOOPBACK: u32 = 1;
 
@@ -103,6 +106,13 @@ impl Kernel {
         self.change(Message::SetLink(request), 0)
     }
 
+    pub fn set_up(&self, index: u32) -> io::Result<()> {
+        let mut request = LinkMessage::default();
+        request.header.index = index;
+        (request.header.flags, request.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
+        self.change(Message::SetLink(request), 0)
+    }
+
     /// The route for a packet that this machine sends or, with `from`, for one that it forwards from
     /// that source address and link. The latter also fails if forwarding is off, or the reverse path filter would drop the packet.
     pub fn route(&self, to: impl Into<IpAddr>, from: Option<(IpAddr, u32)>) -> Option<Route> {
@@ -156,6 +166,23 @@ impl Kernel {
         let mut request = own_route(prefix);
         request.header.scope = RouteScope::NoWhere;
         while self.change(Message::DelRoute(request.clone()), 0).is_ok() {}
+    }
+
+    /// Adds or removes a route of [`BGP_TABLE`].
+    pub fn set_bgp_route(
+        &self,
+        (prefix, metric): (IpNet, u32),
+        link: u32,
+        is_wanted: bool,
+    ) -> io::Result<()> {
+        let mut request = own_route(prefix);
+        (request.header.table, request.header.protocol) = (BGP_TABLE, RouteProtocol::Static);
+        (request.header.kind, request.header.scope) = (RouteType::Unicast, RouteScope::Link);
+        request.attributes.extend([RouteAttribute::Oif(link), RouteAttribute::Priority(metric)]);
+        match is_wanted {
+            true => self.change(Message::NewRoute(request), NLM_F_CREATE | NLM_F_REPLACE),
+            false => self.change(Message::DelRoute(request), 0),
+        }
     }
 
     /// The prefixes that have an [`OwnRoute`].

@@ -8,7 +8,7 @@ use std::{
     net::IpAddr,
 };
 
-use ipnet::{IpNet, IpSubnets, Ipv4Subnets, Ipv6Subnets};
+use ipnet::IpNet;
 use meshgate_datapath::gateway::PublicBlock;
 
 use super::routes::{Kernel, Link, OwnRoute};
@@ -45,7 +45,7 @@ impl WayIn {
         local: &[IpAddr],
     ) -> [Coverage; 2] {
         let prefixes: BTreeMap<IpNet, &PublicBlock> =
-            (blocks.iter()).flat_map(|it| prefixes_of(it).map(move |net| (net, it))).collect();
+            (blocks.iter()).flat_map(|it| it.prefixes().map(move |net| (net, it))).collect();
         self.verdicts.retain(|prefix, _| prefixes.contains_key(prefix));
         if self.own.is_none() {
             self.own = kernel.own_routes();
@@ -87,15 +87,6 @@ impl WayIn {
             Coverage { routed: find(true, is_used), unrouted: find(false, true), is_used }
         })
     }
-}
-
-fn prefixes_of(block: &PublicBlock) -> impl Iterator<Item = IpNet> {
-    let subnets: Option<IpSubnets> = match (block.first, block.last) {
-        (IpAddr::V4(first), IpAddr::V4(last)) => Some(Ipv4Subnets::new(first, last, 0).into()),
-        (IpAddr::V6(first), IpAddr::V6(last)) => Some(Ipv6Subnets::new(first, last, 0).into()),
-        _ => None,
-    };
-    subnets.into_iter().flatten()
 }
 
 /// Where the kernel sends a prefix. The later, the less this can do about it.

@@ -132,6 +132,7 @@ impl Server {
         let mut entry = self.entry(Event::Write, parts).by(principal);
         match &write.work {
             Work::Remove { force: true, .. } => entry = entry.asking(json!({"force": true})),
+            Work::ChangeHosts(change) => entry = entry.asking(json!(change)),
             Work::Enrol(hosts) => {
                 let names: Vec<_> = hosts.iter().map(|host| &host.name).collect();
                 entry = entry.asking(json!({"hosts": names}));

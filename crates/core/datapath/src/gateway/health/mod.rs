@@ -12,12 +12,14 @@ mod panel;
 pub(super) mod peering;
 mod probes;
 pub(super) mod slowness;
+mod stop;
 
 use std::time::Duration;
 
 use meshgate_model::HostId;
 use meshgate_schema::Schema;
 
+pub use self::stop::PlannedStop;
 use self::{panel::Reach, peering::Silence};
 use super::position::Position;
 
@@ -105,12 +107,15 @@ pub enum Withdrawal {
     Slow,
     /// It holds back more of a restored store's addresses and ports than other gateways do.
     KeptLess,
+    /// Its process is about to end.
+    Stopping,
 }
 
 /// Why the border router should prefer another gateway, if it has one.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Doubts {
-    pub is_withdrawn: bool,
+    pub withdrawal: Option<Withdrawal>,
+    pub is_drained: bool,
     /// Some gateway does not answer, and may be better off in the next two respects.
     pub misses_gateway: bool,
     pub is_stale: bool,
@@ -121,11 +126,14 @@ impl Doubts {
     /// BGP's multi-exit discriminator: the lower, the more preferred. It has few steps, so that gateways which
     /// are as well as each other share the traffic.
     pub fn med(self) -> u32 {
-        match self {
-            Self { is_withdrawn: true, .. } => 200,
+        let health = match self {
+            Self { withdrawal: Some(Withdrawal::Stopping), .. } => 300,
+            Self { withdrawal: Some(_), .. } => 200,
             Self { misses_gateway: false, .. } => 0,
             _ => 100 * u32::from(self.is_stale) + 50 * u32::from(self.misses_most_hosts),
-        }
+        };
+        // A drained gateway that is well is better than any that is not.
+        health + 25 * u32::from(self.is_drained)
     }
 }
 
@@ -194,6 +202,7 @@ impl HealthReport {
 #[derive(Default)]
 pub(super) struct Health {
     pub uplink: UplinkState,
+    pub is_stopping: bool,
     /// When a relay last spoke, and when its config was last known to be current.
     heard_at: Option<Duration>,
     pub current_at: Option<Duration>,
@@ -250,7 +259,7 @@ impl Health {
     ) -> HealthReport {
         let since = |at: Option<Duration>| at.map_or(Duration::MAX, |at| now.saturating_sub(at));
         HealthReport {
-            in_service,
+            in_service: in_service && !self.is_stopping,
             uplink: self.uplink,
             silent_rounds: silence.of_hosts,
             position,
@@ -275,6 +284,9 @@ impl Health {
     }
 
     pub fn withdrawal(&self, silence: Silence, now: Duration) -> Option<Withdrawal> {
+        if self.is_stopping {
+            return Some(Withdrawal::Stopping);
+        }
         if self.uplink == UplinkState::Down {
             return Some(Withdrawal::Uplink);
         }

@@ -27,7 +27,8 @@ impl Gateway {
     /// The metric with which to announce the public pool by BGP. `None` if it can carry nothing.
     pub fn med(&self, now: Duration) -> Option<u32> {
         let doubts = Doubts {
-            is_withdrawn: self.withdrawal(now).is_some(),
+            withdrawal: self.withdrawal(now),
+            is_drained: self.config.is_drained,
             misses_gateway: self.peering.misses_any_of(self.config.gateways.len(), now),
             is_stale: self.health.is_stale(now),
             misses_most_hosts: self.peering.panel.misses_most(),

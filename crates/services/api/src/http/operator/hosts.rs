@@ -57,6 +57,12 @@ pub(super) async fn enrol(mut operator: Operator) -> Result<Reply, Reply> {
     Ok(write(operator, Work::Enrol(hosts), None).await)
 }
 
+pub(super) async fn change(mut operator: Operator) -> Result<Reply, Reply> {
+    let body = operator.upload.finish(MAX_BODY_BYTES).await?;
+    let change = serde_json::from_slice(&body).map_err(|e| Error::invalid("body", e))?;
+    Ok(write(operator, Work::ChangeHosts(change), None).await)
+}
+
 pub(super) async fn remove(operator: Operator) -> Result<Reply, Reply> {
     let force = operator.parameter("force")?.unwrap_or(false);
     // Whether it has ports is a question about other tenants, and the transaction's conditions do not cover them.

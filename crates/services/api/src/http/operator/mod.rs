@@ -23,7 +23,7 @@ use crate::{audit::Event, identity::Principal};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
-        .route("/meshgate/v1/hosts", get(hosts::list).post(hosts::enrol))
+        .route("/meshgate/v1/hosts", get(hosts::list).post(hosts::enrol).put(hosts::change))
         .route("/meshgate/v1/hosts/{name}", delete(hosts::remove))
         .route("/meshgate/v1/hosts/{name}/query", post(hosts::query))
         .route("/meshgate/v1/init", post(hosts::init))
@@ -99,6 +99,8 @@ impl Server {
                 name: host.name.clone(),
                 tunnel: host.tunnel,
                 role: host.role,
+                zone: host.zone.clone(),
+                drained: host.is_drained,
                 connected: lag.is_some(),
                 relay: relay.and_then(|relay| self.args.relays.get(relay).cloned()),
                 applied: lag.map(|lag| lag.applied).unwrap_or_default(),

@@ -328,6 +328,8 @@ mod tests {
             name: format!("agent-{n}"),
             tunnel: ([192, 0, 2, 1], 1).into(),
             role: if n == 7 { HostRole::Gateway } else { HostRole::Host },
+            zone: String::new(),
+            drained: false,
             connected: true,
             relay: Some(if n < 4 { "a" } else { "b" }.into()),
             applied: Default::default(),
