@@ -55,6 +55,11 @@ impl Cloud {
 
     /// With further flags for `meshgate up`.
     pub fn start_with(flags: &[&str]) -> Option<Self> {
+        Self::start_apart(flags).inspect(Self::join_the_internet)
+    }
+
+    /// The same with no link to the internet.
+    pub fn start_apart(flags: &[&str]) -> Option<Self> {
         if !has_programs(&PROGRAMS) {
             return None;
         }
@@ -84,7 +89,6 @@ impl Cloud {
             fleet,
             dir,
         };
-        cloud.join_the_internet();
         Some(cloud)
     }
 
@@ -118,6 +122,23 @@ impl Cloud {
     pub fn try_call(&self, request: Request) -> Result<Value, String> {
         let outcome = self.runtime.block_on(self.client.settle(0, &request, PATIENCE));
         Ok(outcome.into_result().map_err(|error| error.to_string())?.json().unwrap_or_default())
+    }
+
+    /// Runs `meshgate` as the admin, and gives its exit code with all that it printed.
+    pub fn meshgate(&self, words: &str) -> (i32, String) {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+        let output =
+            command.args(words.split(' ')).arg("--dir").arg(self.dir.path()).output().unwrap();
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        (output.status.code().unwrap(), text)
+    }
+
+    /// The same for a command that must succeed.
+    #[track_caller]
+    pub fn operate(&self, words: &str) -> String {
+        let (code, text) = self.meshgate(words);
+        assert_eq!(code, 0, "{words}: {text}");
+        text
     }
 
     /// Returns once every agent has every change so far.
@@ -199,7 +220,8 @@ impl Cloud {
             let log = fs::read_to_string(self.dir.path().join(format!("logs/{agent}-again.log")));
             eprintln!("{agent} last said {:?}", log.unwrap_or_default().lines().last());
         }
-        for agent in AGENTS {
+        let processes = self.manifest["processes"].as_array().unwrap();
+        for agent in AGENTS.into_iter().filter(|it| processes.iter().any(|p| p["name"] == *it)) {
             let mut drops = self.counters(agent).unwrap_or_default()["drops"].take();
             drops.as_object_mut().into_iter().for_each(|drops| drops.retain(|_, count| count != 0));
             eprintln!("{agent} dropped {drops}");

@@ -82,7 +82,7 @@ pub fn addresses(cloud: &Cloud, port: &Value) -> Vec<Ipv6Addr> {
 }
 
 /// A dual-stack guest on a veth, which offers every offload.
-fn boot(cloud: &Cloud, tenant: &Tenant, network: usize, host: &str, mac: u8) -> Guest {
+pub fn boot(cloud: &Cloud, tenant: &Tenant, network: usize, host: &str, mac: u8) -> Guest {
     let port = json!({
         "network_id": tenant.networks[network], "security_groups": [tenant.group],
         "binding:host_id": host, "mac_address": Mac::openstack([0, 0, mac]).to_string(),
@@ -95,7 +95,7 @@ fn boot(cloud: &Cloud, tenant: &Tenant, network: usize, host: &str, mac: u8) -> 
 }
 
 /// Waits until the guest has its address, has found no duplicate of it, and has its default route.
-fn await_address(cloud: &Cloud, guest: &Guest) -> Ipv6Addr {
+pub fn await_address(cloud: &Cloud, guest: &Guest) -> Ipv6Addr {
     let address = addresses(cloud, &guest.port)[0];
     eventually("the guest has its address", || {
         let shown = guest.run("ip -6 address show dev eth0; ip -6 route");

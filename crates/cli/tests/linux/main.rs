@@ -10,6 +10,7 @@
 
 mod addresses;
 mod balancers;
+mod bgp;
 mod borders;
 mod bystanders;
 mod cloud;
