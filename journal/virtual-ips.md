@@ -25,7 +25,8 @@ Damping can refuse the survivor's last announcement. A master whose host was cut
 | Claim again if the own guest answers | two masters flap again |
 | Ask every candidate all the time | by its documentation, Windows takes a probe during its own for a conflict (not tried) |
 | A gateway answers an old claim with the later one | gateways would speak for VMs, which they may not do anywhere else |
-| **Ask both guests, and claim only if the holder is silent** | kept |
+| Ask both guests, and claim if no answer comes from the holder | wrong: [see below](#silence-is-no-answer) |
+| **The same, but only the holder's own host may call it silent** | kept |
 
 ## What the simulator found
 
@@ -38,8 +39,33 @@ The first 600 seeds of the kind `segments` had five that ended with an address a
 The last alone took seeds 10,000 to 12,999 from 8 such ends to 4. In three of those a host seems to have rebooted with an unsaved claim, which others keep for 10 s. The fourth had a silent master that had moved.
 A later seed of that shape showed why: its outranked claim was never saved, and its new host had rebooted, so nobody asked the guest. Now a port's pairs decide whom to ask, as well as its claims.
 That mends the case, but gains nothing that a sweep shows: 7 of 7,400 seeds ended so before it, and 8 of 5,000 after. In most, a gateway seems to keep a rebooted host's claim.
-Renewing the holder's claim at each announcement would mend that, at the cost of a write for each. It is not built.
+Renewing the holder's claim at each announcement would mend that,: [see below](#every-announcement-is-a-claim).
 No seed leaked, doubled or missed a broadcast. One reported a second translation. Its trace shows a SYN of a destroyed copy of a VM still under way, which is the false alarm that 3a23dc06 mends.
+
+## Silence is no answer
+
+A keepalived that is killed leaves its address on the device, so two guests answer for it for ever. The first design assumed that a guest which answers is a master. Real guests showed two wrong answers.
+
+**The holder's agent stopped for 2 s, and the old master kept the address for good.** Its host had taken a missing answer for a no.
+
+| option | result |
+|---|---|
+| Keep that rule, and let the last announcer take the address back | every restart of an agent sends the clients to a stale master for a while |
+| Also ask the holder for its fixed IP, and count only rounds in which that answer comes | needs no new message, but by arithmetic 1% of loss moves the address wrongly about every 9 hours |
+| **The holder's host says `Lacks`,** after three probes of its own guest | kept. The doubling wait between hosts that cannot reach each other is gone |
+
+A paused guest is silent to its own host too. So a claim also carries the number of its guest's last announcement, and one that was won by asking yields to any later announcer that answers again.
+The price: if the holder's host dies while another guest is master already, the address waits for that guest's next announcement. Nothing tells that guest from one with a leftover address.
+
+**With `use_vmac` a crashed master never lost the address.** Its kernel answers the new master's announcement with a unicast reply whose sender and target are both the address, and that counted as an announcement. Now a reply counts only if it is sent to everyone.
+
+## Every announcement is a claim
+
+A holder's announcement used to repeat its old claim, which cannot outrank a rival's that its host has missed. Now it makes a new one, at most once a second.
+Saving each would let a guest that announces every few seconds write to the store for ever, so a renewal is saved only once it has passed a rival's claim. Otherwise it lapses after 10 s, on its own host too.
+My first version renewed at every frame, and sent the number later. A test without clocks then lost a real failover to a number that no other host had heard.
+
+Seeds 10,000 to 14,999 ended with an address at the wrong port 7 times before these changes, and twice after, while a renewal was sent only once. In both, a gateway had missed that message. It is now repeated like any claim.
 
 ## Time
 

@@ -24,9 +24,9 @@ use crate::{
 /// How many it holds. A tenant may have no more than are still free.
 const CAPACITY: usize = 16_384;
 
-/// A slot has the tenant, the port, the address in two words, the MAC, and the number, which is zero while it
-/// is empty. Slots are used from the start, so the first without a tenant is the end.
-const SLOT_WORDS: usize = 6;
+/// A slot has the tenant, the port, the address in two words, the MAC, the announcement, and the number, which is
+/// zero while it is empty. Slots are used from the start, so the first without a tenant is the end.
+const SLOT_WORDS: usize = 7;
 
 /// The size of the memory for claims to virtual IPs.
 pub const CLAIM_BYTES: usize = CAPACITY * SLOT_WORDS * 8;
@@ -46,14 +46,19 @@ impl ClaimFile {
     pub fn open(words: PersistentMemory) -> Self {
         let mut file = Self { words: Some(words), ..Self::default() };
         while let Some(slot) = file.slot(file.end).filter(|it| it[0].load(Relaxed) != 0) {
-            let [tenant, id, high, low, mac, number] = slot.each_ref().map(|it| it.load(Relaxed));
+            let [tenant, id, high, low, mac, announced, number] =
+                slot.each_ref().map(|it| it.load(Relaxed));
             let address = Ipv6Addr::from(u128::from(high) << 64 | u128::from(low)).to_canonical();
             let (port, [_, _, mac @ ..]) =
                 (ObjectRef { tenant: TenantId(tenant), id: Id(id) }, mac.to_be_bytes());
             if number == 0 {
                 file.free.push(file.end);
             } else {
-                file.index(port, AddressClaim { address, mac: Mac(mac), number }, file.end);
+                file.index(
+                    port,
+                    AddressClaim { address, mac: Mac(mac), number, announced },
+                    file.end,
+                );
             }
             file.end += 1;
         }
@@ -119,6 +124,17 @@ impl ClaimFile {
         }
     }
 
+    /// The same for the claims that need no saving. Other hosts forget those, and could then not outrank them.
+    pub fn forget_renewals(&mut self, port: ObjectRef, tables: &mut Ports) {
+        for AddressClaim { address, .. } in tables.claims_of(port.id) {
+            if !tables.needs_saving(port.id, address) {
+                self.remove(port, address);
+                tables.unclaim(port.id, address);
+            }
+        }
+        self.mirror(port, tables);
+    }
+
     /// Call it once the update is in the `tables` of its tenant.
     pub fn follow(&mut self, update: &Update<'_>, tables: &mut Ports) {
         let port = |id| ObjectRef { tenant: update.tenant, id };
@@ -169,7 +185,7 @@ impl ClaimFile {
         &self,
         slot: usize,
         port: ObjectRef,
-        AddressClaim { address, mac, number }: AddressClaim,
+        AddressClaim { address, mac, number, announced }: AddressClaim,
     ) {
         let bits = match address {
             IpAddr::V4(it) => it.to_ipv6_mapped().to_bits(),
@@ -177,7 +193,8 @@ impl ClaimFile {
         };
         let mac = mac.0.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
         // The number goes last, so that a kill leaves no mixture of two addresses.
-        let words = [port.tenant.0, port.id.0, (bits >> 64) as u64, bits as u64, mac, number];
+        let words =
+            [port.tenant.0, port.id.0, (bits >> 64) as u64, bits as u64, mac, announced, number];
         self.slot(slot)
             .into_iter()
             .flatten()
@@ -196,7 +213,7 @@ mod tests {
     use crate::FlowMemory;
 
     fn claim(address: impl Into<IpAddr>, number: u64) -> AddressClaim {
-        AddressClaim { address: address.into(), mac: Mac([2, 3, 4, 5, 6, 7]), number }
+        AddressClaim { address: address.into(), mac: Mac([2, 3, 4, 5, 6, 7]), number, announced: 2 }
     }
 
     #[test]

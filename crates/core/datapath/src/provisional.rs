@@ -21,6 +21,8 @@ const BREAK: Millis = Millis(2_000);
 #[derive(Debug, Default)]
 pub struct Provisional {
     ports: BTreeMap<ObjectRef, Time>,
+    /// The same for claims to virtual IPs. A guest may renew those without end, which must prolong nothing else.
+    claims: BTreeMap<ObjectRef, Time>,
     /// From when until when the config has been current without a break.
     current: (Time, Time),
 }
@@ -28,6 +30,10 @@ pub struct Provisional {
 impl Provisional {
     pub fn note(&mut self, port: ObjectRef, now: Time) {
         self.ports.insert(port, now);
+    }
+
+    pub fn note_claims(&mut self, port: ObjectRef, now: Time) {
+        self.claims.insert(port, now);
     }
 
     /// A relay has just sent all that it has, and said that its own copy of the store is `stale`.
@@ -45,14 +51,22 @@ impl Provisional {
     }
 
     pub fn has_due(&self) -> bool {
-        self.ports.values().any(|&noted| is_due(self.current, noted))
+        self.ports.values().chain(self.claims.values()).any(|&noted| is_due(self.current, noted))
     }
 
     /// The ports whose config must by now say all that any honest peer has.
     pub fn take_due(&mut self) -> Vec<ObjectRef> {
-        let due = self.ports.extract_if(.., |_, &mut noted| is_due(self.current, noted));
-        due.map(|(port, _)| port).collect()
+        take_due(&mut self.ports, self.current)
     }
+
+    /// The ports whose claims must by now be saved.
+    pub fn take_due_claims(&mut self) -> Vec<ObjectRef> {
+        take_due(&mut self.claims, self.current)
+    }
+}
+
+fn take_due(ports: &mut BTreeMap<ObjectRef, Time>, current: (Time, Time)) -> Vec<ObjectRef> {
+    ports.extract_if(.., |_, &mut noted| is_due(current, noted)).map(|(port, _)| port).collect()
 }
 
 fn is_due((since, until): (Time, Time), noted: Time) -> bool {

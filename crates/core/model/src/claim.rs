@@ -23,6 +23,10 @@ pub struct AddressClaim {
     /// The highest wins, and then the highest port id.
     #[schema(3)]
     pub number: u64,
+    /// The number of the claim that the guest's last announcement made, or zero. A claim with a higher `number` only
+    /// stands in for the guests that have announced the address since, until one of them has it again.
+    #[schema(4)]
+    pub announced: u64,
 }
 
 impl Port {
@@ -77,8 +81,12 @@ mod tests {
             address_pairs: vec![AddressPair { cidr, mac }],
             ..Port::default()
         };
-        let claim =
-            |[a, b]: [u8; 2], number| AddressClaim { address: [10, 0, a, b].into(), mac, number };
+        let claim = |[a, b]: [u8; 2], number| AddressClaim {
+            address: [10, 0, a, b].into(),
+            mac,
+            number,
+            announced: number,
+        };
         (1..=300_u16).for_each(|n| port.add_claim(claim(n.to_be_bytes(), n.into())));
         port.add_claim(claim([0, 99], 1));
         port.add_claim(AddressClaim { address: [10, 1, 0, 1].into(), ..claim([0, 1], 999) });

@@ -191,6 +191,20 @@ fn group_frames_follow_a_move_that_the_store_has_not_recorded() {
 }
 
 #[test]
+fn a_host_without_a_relay_goes_on_reaching_a_guest_that_has_left_it() {
+    let (mut world, [sender, moving, staying]) = network([0, 0, 2]);
+    world.cut(0, true);
+    world.move_to(moving, 2);
+    for pause in [1_000, 60_000] {
+        world.wait(pause);
+        assert_eq!(receivers(&mut world, sender, GROUP_ADDRESS), [moving, staying]);
+    }
+    world.restart(0, Disk::Kept);
+    let packet = world.packet(sender, &format!("{}:9", world.cloud.address(moving)), Kind::Udp);
+    assert_eq!(world.send(sender, &packet).map(|it| it.0), Some(moving.into()));
+}
+
+#[test]
 fn only_a_port_without_port_security_serves_dhcp() {
     let (mut world, [client, server, rogue]) = network([0, 1, 2]);
     unsecure(&mut world, server);

@@ -1,5 +1,7 @@
 //! An address in a pair, and its floating IP, follow the guest that announces it.
 
+use std::time::Duration;
+
 use meshgate_datapath::{DropReason, services};
 use meshgate_model::*;
 use meshgate_testkit::ethernet_frame;
@@ -287,14 +289,76 @@ fn two_masters_stop_moving_the_address_and_the_survivor_gets_it() {
 }
 
 #[test]
-fn masters_that_cannot_reach_each_other_take_turns_ever_more_slowly() {
+fn masters_that_cannot_reach_each_other_leave_the_address_with_the_last_announcer() {
     let mut it = Cluster::new();
     it.world.network = Box::new(|datagram| (usize::from(datagram.from + datagram.to != 1), false));
     [0, 1].into_iter().for_each(|master| it.announce(master));
-    it.run(120_000, &[0, 1]);
-    let early = it.world.count("addresses_claimed");
-    it.run(480_000, &[0, 1]);
-    assert!(early <= 14 && it.world.count("addresses_claimed") - early <= 10, "{early}");
+    it.run(600_000, &[0, 1]);
+    assert_eq!(it.world.count("addresses_claimed"), 2);
+    it.assert_holder(1);
+}
+
+/// Linux does so with `accept_local`, which keepalived sets for a virtual MAC.
+#[test]
+fn an_old_masters_reply_to_an_announcement_claims_nothing() {
+    let mut it = Cluster::new();
+    [0, 1].into_iter().for_each(|master| it.announce(master));
+    let [old, new] = it.masters.map(|vm| it.world.cloud.read(vm).mac);
+    let heard = Arp::parse(&services::arp_announcement(ip(VIP), new)[ETHERNET_BYTES..]).unwrap();
+    it.world.send_frame(0, it.masters[0], services::arp_reply(&heard, old).to_vec());
+    it.run(3_000, &[0, 1]);
+    it.assert_holder(1);
+}
+
+#[test]
+fn a_holder_whose_agent_is_down_keeps_the_address_from_an_old_master_that_still_has_it() {
+    let mut it = Cluster::new();
+    [0, 1].into_iter().for_each(|master| it.announce(master));
+    it.world.hosts[1].kill();
+    it.run(5_000, &[0]);
+    assert_eq!(it.callee(it.routed, VIP), None);
+    it.world.restart(1, Disk::Kept);
+    it.run(3_000, &[0, 1]);
+    it.assert_holder(1);
+}
+
+#[test]
+fn a_holder_whose_guest_was_paused_gets_the_address_back_from_an_old_master() {
+    for restarts in [false, true] {
+        let mut it = Cluster::new();
+        [0, 1].into_iter().for_each(|master| it.announce(master));
+        it.run(30_000, &[0]);
+        it.assert_holder(0);
+        (0..HOSTS).filter(|_| restarts).for_each(|host| it.world.restart(host, Disk::Kept));
+        it.run(30_000, &[0]);
+        it.run(300, &[0, 1]);
+        it.assert_holder(1);
+    }
+}
+
+#[test]
+fn a_holder_that_goes_on_announcing_writes_nothing_to_the_store() {
+    let mut it = Cluster::new();
+    [0, 1].into_iter().for_each(|master| it.announce(master));
+    let saved = it.saved();
+    for _ in 0..20 {
+        it.announce(1);
+        it.run(3_000, &[1]);
+    }
+    assert_eq!(it.saved(), saved);
+    it.world.assert_quiet();
+}
+
+#[test]
+fn an_announcement_outranks_a_holders_renewals_without_a_clock() {
+    for pause in [0, 2_000, 30_000] {
+        let mut it = Cluster::new();
+        (0..5).for_each(|_| it.announce(1));
+        it.run(pause, &[1]);
+        it.announce(0);
+        it.run(3_000, &[0, 1]);
+        it.assert_holder(0);
+    }
 }
 
 #[test]
@@ -331,13 +395,11 @@ fn an_announcement_outranks_a_dead_hosts_claim_that_its_own_host_missed() {
     it.world.hosts[0].kill();
     it.announce(1);
     [1, 2, 3].into_iter().for_each(|host| it.world.hosts[host].kill());
+    it.world.hosts[0].clock_origin = Some(Duration::from_secs(1_800_000_000));
     it.world.restart(0, Disk::Kept);
     it.announce(0);
     it.run(2_500, &[0]);
-    let callee = it.callee(Party::Outside, PUBLIC);
-    meshgate_testkit::expect_failure("virtual-ip-stays-with-the-old-holder", || {
-        assert_eq!(callee, Some(it.masters[0].into()))
-    });
+    assert_eq!(it.callee(Party::Outside, PUBLIC), Some(it.masters[0].into()));
 }
 
 #[test]

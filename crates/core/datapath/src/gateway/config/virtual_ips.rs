@@ -39,7 +39,7 @@ impl Config {
         };
         topology.edit_ports(|ports| drop(self.address_claims.hear(port, claims, ports)));
         if self.address_claims.has(port) {
-            self.provisional.note(port, now);
+            self.provisional.note_claims(port, now);
         }
     }
 

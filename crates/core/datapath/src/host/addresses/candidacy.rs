@@ -1,11 +1,12 @@
 //! One local port's interest in one virtual IP: when it may claim it, and when that is said again.
 
-use meshgate_model::Mac;
+use meshgate_model::{Id, Mac};
 
 use crate::time::{Millis, Time};
 
 /// The gaps before the repeats of a claim, which make up for lost messages. The last goes on until it is saved.
 const REPEAT_GAPS: [Millis; 3] = [Millis(40), Millis(200), Millis(1_000)];
+const LAST_GAP: usize = REPEAT_GAPS.len() - 1;
 
 /// Repeats fall on multiples of this, so that a port's claims share messages.
 const REPEAT_STEP: Millis = Millis(20);
@@ -16,15 +17,10 @@ const ANNOUNCEMENT_COST: Millis = Millis(2_000);
 const MAX_DEBT: Millis = Millis(16_000);
 
 /// How often a contest asks the two guests.
-const ROUND: Millis = Millis(250);
+pub const ROUND: Millis = Millis(250);
 
-/// A guest that is silent for so many rounds has given the address up. For the holder that doubles with each
-/// takeover, because its host may only be out of reach.
-const SILENT_ROUNDS: u32 = 3;
-const MAX_DOUBLINGS: u32 = 6;
-
-/// For how long an idle candidacy remembers its takeovers.
-const MEMORY: Millis = Millis::from_secs(300);
+/// A guest that leaves so many questions of its own host unanswered does not have the address.
+pub const SILENT_ROUNDS: u32 = 3;
 
 pub struct Candidacy {
     /// The MAC that it would claim with.
@@ -32,10 +28,11 @@ pub struct Candidacy {
     spread_at: Time,
     /// How often the claim has been sent since the guest's announcement.
     times_spread: usize,
+    /// From when on an announcement renews the claim.
+    renew_at: Time,
     /// When its debt is paid.
     clear_at: Time,
     contest: Option<Contest>,
-    takeovers: u32,
     pub used_at: Time,
 }
 
@@ -43,16 +40,10 @@ pub struct Candidacy {
 /// they take it. So if the holder gives it up, nothing but asking shows that.
 struct Contest {
     round_at: Time,
-    /// How many questions each has left unanswered.
+    /// How many questions this port's guest has left unanswered.
     own_silence: u32,
-    holders_silence: u32,
-}
-
-/// What a round of a contest calls for.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Round {
-    AskBoth,
-    TakeOver,
+    /// The holder whose host has said, in this round, that its guest lacks the address.
+    given_up_by: Option<Id>,
 }
 
 impl Candidacy {
@@ -61,20 +52,15 @@ impl Candidacy {
             mac,
             spread_at: Time::NEVER,
             times_spread: 0,
+            renew_at: now,
             clear_at: now,
             contest: None,
-            takeovers: 0,
             used_at: now,
         }
     }
 
     pub fn due(&self) -> Time {
         self.spread_at.min(self.contest.as_ref().map_or(Time::NEVER, |it| it.round_at))
-    }
-
-    /// Whether nothing is lost by forgetting it.
-    pub fn is_spent(&self, now: Time) -> bool {
-        self.due() == Time::NEVER && now >= self.used_at + MEMORY
     }
 
     /// Whether the guest's announcement may become a claim.
@@ -87,12 +73,23 @@ impl Candidacy {
     /// Has a new claim sent at once.
     pub fn spread(&mut self, now: Time) {
         (self.spread_at, self.times_spread, self.contest) = (now, 0, None);
+        self.renew_at = now + REPEAT_GAPS[LAST_GAP];
+    }
+
+    /// Whether an announcement renews the claim, which is then sent at once: a rival can only be sure to outrank
+    /// a number that it has heard. Guests announce in bursts, and each of those counts as one.
+    pub fn renew(&mut self, now: Time) -> bool {
+        let is_due = now >= self.renew_at;
+        if is_due {
+            self.spread(now);
+        }
+        is_due
     }
 
     /// Has it sent again, unless that is under way.
     pub fn repeat(&mut self, now: Time) {
         if self.spread_at == Time::NEVER {
-            (self.spread_at, self.times_spread) = (now, REPEAT_GAPS.len() - 1);
+            (self.spread_at, self.times_spread) = (now, LAST_GAP);
         }
     }
 
@@ -101,19 +98,19 @@ impl Candidacy {
         if now < self.spread_at {
             return None;
         }
-        let (times, last) = (self.times_spread, REPEAT_GAPS.len() - 1);
-        if is_saved && times > last {
+        let times = self.times_spread;
+        if is_saved && times > LAST_GAP {
             self.spread_at = Time::NEVER;
             return None;
         }
-        let next = (now + REPEAT_GAPS[times.min(last)]).0.next_multiple_of(REPEAT_STEP.0);
+        let next = (now + REPEAT_GAPS[times.min(LAST_GAP)]).0.next_multiple_of(REPEAT_STEP.0);
         (self.spread_at, self.times_spread) = (Time(next), times + 1);
         Some(!is_saved && times != 1)
     }
 
     /// One that is under way goes on, and gives this port's guest its full time to answer.
     pub fn begin_contest(&mut self, now: Time) {
-        let new = Contest { round_at: now + ROUND, own_silence: 1, holders_silence: 0 };
+        let new = Contest { round_at: now + ROUND, own_silence: 1, given_up_by: None };
         let contest = self.contest.get_or_insert(new);
         contest.own_silence = contest.own_silence.min(1);
     }
@@ -126,21 +123,26 @@ impl Candidacy {
         self.contest.iter_mut().for_each(|it| it.own_silence = 0);
     }
 
-    pub fn hear_holder(&mut self) {
-        self.contest.iter_mut().for_each(|it| it.holders_silence = 0);
+    /// Returns whether there is a contest.
+    pub fn hear_lack(&mut self, holder: Id) -> bool {
+        self.contest.as_mut().map(|it| it.given_up_by = Some(holder)).is_some()
     }
 
-    pub fn poll_contest(&mut self, now: Time) -> Option<Round> {
-        self.contest.take_if(|it| now >= it.round_at && it.own_silence > SILENT_ROUNDS);
-        let contest = self.contest.as_mut().filter(|it| now >= it.round_at)?;
+    pub fn is_given_up_by(&self, holder: Id) -> bool {
+        self.contest.as_ref().is_some_and(|it| it.given_up_by == Some(holder))
+    }
+
+    /// Whether a round of questions is due. A guest that `has_precedence` is asked however long it is silent,
+    /// since it may only be paused.
+    pub fn poll_contest(&mut self, has_precedence: bool, now: Time) -> bool {
+        let is_over = |it: &mut Contest| it.own_silence > SILENT_ROUNDS && !has_precedence;
+        self.contest.take_if(|it| now >= it.round_at && is_over(it));
+        let Some(contest) = self.contest.as_mut().filter(|it| now >= it.round_at) else {
+            return false;
+        };
+        let own_silence = contest.own_silence.saturating_add(1);
+        *contest = Contest { round_at: now + ROUND, own_silence, given_up_by: None };
         self.used_at = now;
-        if contest.own_silence == 0 && contest.holders_silence >= SILENT_ROUNDS << self.takeovers {
-            (self.contest, self.takeovers) = (None, MAX_DOUBLINGS.min(self.takeovers + 1));
-            return Some(Round::TakeOver);
-        }
-        contest.round_at = now + ROUND;
-        contest.own_silence += 1;
-        contest.holders_silence += 1;
-        Some(Round::AskBoth)
+        true
     }
 }

@@ -5,11 +5,13 @@ use std::net::IpAddr;
 
 use meshgate_model::{AddressClaim, HostRef, Id, MAX_CLAIMS, Mac, ObjectRef, TenantId};
 
-use super::{
-    Addresses, Parts, PortState, Review, Statement,
-    candidacy::{Candidacy, Round},
+use super::{Addresses, Parts, PortState, Review, Statement, candidacy::Candidacy};
+use crate::{
+    Counter, DropReason,
+    host::output::Hint,
+    tables::{Holder, Ports},
+    time::Time,
 };
-use crate::{Counter, DropReason, host::output::Hint, time::Time};
 
 /// A guest that has been paused for a move is told where so many virtual IPs of its network are.
 const ANNOUNCED_ON_ARRIVAL: usize = 64;
@@ -20,27 +22,40 @@ impl PortState {
             let oldest = self.candidacies.iter().min_by_key(|(_, it)| it.used_at).map(|it| *it.0);
             oldest.map(|it| self.candidacies.remove(&it));
         }
-        let candidacy = self.candidacies.entry(address).or_insert_with(|| Candidacy::new(mac, now));
-        if candidacy.is_spent(now) {
-            *candidacy = Candidacy::new(mac, now);
-        }
-        candidacy
+        self.candidacies.entry(address).or_insert_with(|| Candidacy::new(mac, now))
     }
 
-    fn claim(&mut self, port: ObjectRef, (address, mac): (IpAddr, Mac), host: &mut Parts) {
-        let next = host.tables(port.tenant).and_then(|it| it.next_claim(port.id, address, mac));
-        let Some(mut claim) = next.filter(|_| self.pay_for_news(host)) else { return };
-        // With the time in its number, it also outranks the earlier claims that this host has missed.
-        let unix_time =
-            host.config.settings.clock_origin.map(|it| it + host.output.admission.now());
-        claim.number = claim.number.max(unix_time.map_or(0, |it| it.as_millis() as u64));
-        let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
-        if !host.config.claims.add(port, claim, &mut tenant.ports) {
-            return host.output.stats.drops.count(DropReason::TableFull);
+    /// Takes the address from its holder, if it has one.
+    fn take_over(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) {
+        if self.pay_for_news(host) && add_claim(port, statement, host) {
+            host.output.stats.count(Counter::AddressesClaimed);
+            self.candidacy(statement.address, statement.mac, host.now).spread(host.now);
         }
-        host.output.stats.count(Counter::AddressesClaimed);
-        self.candidacy(address, mac, host.now).spread(host.now);
     }
+}
+
+/// Makes a claim that outranks all others. Returns whether there was room for it.
+fn add_claim(port: ObjectRef, statement: Statement, host: &mut Parts) -> bool {
+    let Statement { address, mac, is_announcement } = statement;
+    let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return false };
+    // With the time in its number, it also outranks the earlier claims that this host has missed.
+    let unix_time = host.config.settings.clock_origin.map(|it| it + host.output.admission.now());
+    let time = unix_time.map_or(0, |it| it.as_millis() as u64);
+    let number = tenant.ports.next_number(port.id, address, mac).max(time);
+    let last_announced = tenant.ports.claim_of(port.id, address).map_or(0, |it| it.announced);
+    let announced = if is_announcement { number } else { last_announced };
+    let claim = AddressClaim { address, mac, number, announced };
+    let is_added = host.config.claims.add(port, claim, &mut tenant.ports);
+    if !is_added {
+        host.output.stats.drops.count(DropReason::TableFull);
+    }
+    is_added
+}
+
+/// Whether the port's guest has announced the address later than the holder's has.
+fn has_precedence(tables: &Ports, port: Id, holder: Holder) -> bool {
+    let own = tables.claim_of(port, holder.claim.address);
+    own.is_some_and(|it| it.announced > holder.claim.announced)
 }
 
 impl Addresses {
@@ -53,21 +68,25 @@ impl Addresses {
     ) {
         let (Statement { address, mac, is_announcement }, now) = (statement, host.now);
         let Some(tables) = host.tables(port.tenant) else { return };
-        let holder = tables.holder(network, address).map(|it| it.port);
-        let is_news = tables.next_claim(port.id, address, mac).is_some();
-        let has_claimed = tables.claim_of(port.id, address).is_some();
+        let holder = tables.holder(network, address);
         let state = self.ports.entry(port).or_default();
         let candidacy = state.candidacy(address, mac, now);
         let is_claim = is_announcement || holder.is_none();
-        if is_claim || !has_claimed {
+        if is_claim || tables.claim_of(port.id, address).is_none() {
             candidacy.mac = mac;
         }
-        if is_claim && !is_news {
-            // Others may know of a later claim, which they will then send back.
-            candidacy.repeat(now);
-        } else if is_claim && candidacy.pay_for_announcement(now) {
-            state.claim(port, (address, mac), host);
-        } else if holder != Some(port.id) {
+        let rival = holder.filter(|it| it.port != port.id);
+        let must_yield =
+            |it: Holder| candidacy.is_given_up_by(it.port) || has_precedence(tables, port.id, it);
+        if is_claim && tables.has_highest_claim(port.id, address, mac) {
+            // Others may know of a rival's claim that this host has missed.
+            if candidacy.renew(now) && add_claim(port, statement, host) {
+                host.config.provisional.note_claims(port, now);
+            }
+        } else if rival.is_some_and(must_yield) || is_claim && candidacy.pay_for_announcement(now) {
+            let statement = Statement { mac: candidacy.mac, ..statement };
+            state.take_over(port, statement, host);
+        } else if rival.is_some() || holder.is_none() {
             candidacy.begin_contest(now);
             candidacy.hear_own_guest();
             if is_claim {
@@ -78,19 +97,14 @@ impl Addresses {
         self.follow(port.tenant, host);
     }
 
-    /// Any port's guest has said that it has a virtual IP.
-    pub(super) fn hear_rival(
-        &mut self,
-        rival: ObjectRef,
-        (network, address): (Id, IpAddr),
-        host: &mut Parts,
-    ) {
-        let holder = host.tables(rival.tenant).and_then(|it| it.holder(network, address));
-        if holder.is_some_and(|it| it.port == rival.id) {
-            for guest in host.guests_on(rival.tenant, network) {
-                let candidacy =
-                    self.ports.get_mut(&guest).and_then(|it| it.candidacies.get_mut(&address));
-                candidacy.into_iter().for_each(Candidacy::hear_holder);
+    /// A port's own host says that its guest lacks an address. A local guest that still answers for it then gets it.
+    pub(super) fn hear_lack(&mut self, port: ObjectRef, address: IpAddr, host: &mut Parts) {
+        let network = host.tables(port.tenant).and_then(|it| Some(it.get(port.id)?.network()));
+        for guest in network.map(|it| host.guests_on(port.tenant, it)).unwrap_or_default() {
+            let candidacy =
+                self.ports.get_mut(&guest).and_then(|it| it.candidacies.get_mut(&address));
+            if candidacy.is_some_and(|it| it.hear_lack(port.id)) {
+                host.ask_guest(guest, address);
             }
         }
     }
@@ -104,7 +118,7 @@ impl Addresses {
         let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
         let later = host.config.claims.hear(port, claims, &mut tenant.ports);
         if host.config.claims.has(port) {
-            host.config.provisional.note(port, host.now);
+            host.config.provisional.note_claims(port, host.now);
         }
         if let Some((holder, message)) = later {
             host.output.rate_limited(Hint::Outranked(from.id, holder), host.now, |output| {
@@ -117,7 +131,12 @@ impl Addresses {
 
     /// Tells the local guests of each address that has moved, and asks those that have lost one.
     pub fn follow(&mut self, tenant: TenantId, host: &mut Parts) {
-        let moved = host.tables_mut(tenant).map(|it| it.take_moved_addresses()).unwrap_or_default();
+        let changed = host.tables_mut(tenant).map(|it| it.take_changed_addresses());
+        let mut moved = Vec::new();
+        for (network, address, has_moved) in changed.unwrap_or_default() {
+            self.defend(tenant, (network, address), host);
+            moved.extend(has_moved.then_some((network, address)));
+        }
         for &(network, address) in &moved {
             let Some(tables) = host.tables(tenant) else { return };
             let Some((holder, mac)) = tables.resolve_exactly(network, address) else { continue };
@@ -138,6 +157,20 @@ impl Addresses {
         }
     }
 
+    /// Has a local holder's claim spread and saved, if only its renewal outranks a rival's.
+    fn defend(&mut self, tenant: TenantId, (network, address): (Id, IpAddr), host: &Parts) {
+        let Some(tables) = host.tables(tenant) else { return };
+        if let Some(holder) = tables.holder(network, address)
+            && let port = (ObjectRef { tenant, id: holder.port })
+            && let Some(state) = self.ports.get_mut(&port)
+            && let Some(candidacy) = state.candidacies.get_mut(&address)
+            && tables.needs_saving(port.id, address)
+        {
+            candidacy.repeat(host.now);
+            self.set_timer(port);
+        }
+    }
+
     /// Takes up the claims of a port that has come here, or that a restart or a restore has left unsaved.
     pub(super) fn review(&mut self, port: ObjectRef, review: Review, host: &mut Parts) {
         let (network, now) = (host.network_of_guest(port), host.now);
@@ -153,7 +186,7 @@ impl Addresses {
         for claim in tenant.ports.claims_of(port.id) {
             let is_new = !state.candidacies.contains_key(&claim.address);
             let candidacy = state.candidacy(claim.address, claim.mac, now);
-            if !tenant.ports.is_saved(port.id, claim) {
+            if tenant.ports.needs_saving(port.id, claim.address) {
                 candidacy.repeat(now);
             }
             if has_arrived || is_new {
@@ -191,7 +224,7 @@ impl Addresses {
             (tables.get(port.id).map(|it| it.network()), Vec::new(), Vec::new());
         for (&address, candidacy) in &mut state.candidacies {
             let claim = tables.claim_of(port.id, address);
-            let is_done = !is_bound || claim.is_none_or(|it| tables.is_saved(port.id, it));
+            let is_done = !is_bound || !tables.needs_saving(port.id, address);
             let Some(should_save) = candidacy.poll_spread(is_done, host.now) else { continue };
             let holder = network.and_then(|it| tables.holder(it, address));
             held.extend(claim.filter(|_| holder.is_some_and(|it| it.port == port.id)));
@@ -209,26 +242,21 @@ impl Addresses {
         let (place, mut rounds) =
             (host.network_of_guest(port).zip(host.tables(port.tenant)), Vec::new());
         for (&address, candidacy) in &mut state.candidacies {
-            match place.and_then(|(network, tables)| tables.holder(network, address)) {
-                Some(holder) if holder.port != port.id => {
-                    let round = candidacy.poll_contest(host.now);
-                    rounds.extend(round.map(|it| (it, address, candidacy.mac, holder.port)));
-                }
-                _ => candidacy.end_contest(),
+            let holder = place.and_then(|(network, tables)| tables.holder(network, address));
+            let Some((holder, (_, tables))) = holder.filter(|it| it.port != port.id).zip(place)
+            else {
+                candidacy.end_contest();
+                continue;
+            };
+            let has_precedence = has_precedence(tables, port.id, holder);
+            if candidacy.poll_contest(has_precedence, host.now) {
+                rounds.push((address, (!has_precedence).then_some(holder.port)));
             }
         }
-        for (round, address, mac, holder) in rounds {
-            match round {
-                Round::AskBoth => {
-                    host.ask_guest(port, address);
-                    self.ask(port, &[holder], address, host);
-                }
-                Round::TakeOver => {
-                    self.ports.entry(port).or_default().claim(port, (address, mac), host)
-                }
-            }
+        for (address, holder) in rounds {
+            host.ask_guest(port, address);
+            holder.into_iter().for_each(|it| self.ask(port, &[it], address, host));
         }
-        self.follow(port.tenant, host);
     }
 
     /// Returns whether anything is due at all.

@@ -22,7 +22,7 @@ use std::{
 use meshgate_model::{AddressClaim, HostRef, Id, Mac, ObjectRef, TenantId, TokenBucket};
 pub use parts::Parts;
 
-use self::candidacy::Candidacy;
+use self::candidacy::{Candidacy, ROUND, SILENT_ROUNDS};
 use super::output::Hint;
 use crate::{
     DropReason,
@@ -71,6 +71,8 @@ pub enum AddressEvent {
     Claims(HostRef, Vec<AddressClaim>),
     /// That host asks whether its guest has this address.
     WhoHas(HostRef, IpAddr),
+    /// Its own host says that its guest does not answer for this address.
+    Lacks(IpAddr),
     /// It has sent a frame from this MAC, which is not its own.
     Bridged(Mac),
     /// Its packet waits for a router to find this address on this network.
@@ -111,10 +113,23 @@ pub struct Addresses {
 #[derive(Default)]
 struct PortState {
     candidacies: BTreeMap<IpAddr, Candidacy>,
-    /// The hosts that wait for its guest's answer, and until when.
-    askers: BTreeMap<(IpAddr, HostRef), Time>,
+    /// The hosts that wait for its guest's answer.
+    askers: BTreeMap<(IpAddr, HostRef), Question>,
     news: TokenBucket,
     was_active: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Question {
+    asked_at: Time,
+    /// How often the guest has had time to answer it, and has not.
+    unanswered: u32,
+}
+
+impl Question {
+    fn is_open(self, now: Time) -> bool {
+        now <= self.asked_at + ANSWER_TIME
+    }
 }
 
 impl Default for Addresses {
@@ -145,6 +160,7 @@ impl Addresses {
             AddressEvent::Reported(statement) => self.hear_of_guest(port, statement, host),
             AddressEvent::Claims(from, claims) => self.hear_claims((from, port), &claims, host),
             AddressEvent::WhoHas(asker, address) => self.ask_for((asker, port), address, host),
+            AddressEvent::Lacks(address) => self.hear_lack(port, address, host),
             AddressEvent::Bridged(mac) => {
                 host.tables_mut(port.tenant).into_iter().for_each(|it| it.learn_mac(port.id, mac));
             }
@@ -152,7 +168,7 @@ impl Addresses {
             AddressEvent::Reviewed(review) => self.review(port, review, host),
             AddressEvent::Removed => {
                 if self.ports.contains_key(&port) {
-                    host.config.provisional.note(port, host.now);
+                    host.config.provisional.note_claims(port, host.now);
                     self.timers.insert((host.now, port));
                 }
             }
@@ -175,8 +191,9 @@ impl Addresses {
     fn hear_guest(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) {
         let (state, now) = (self.ports.entry(port).or_default(), host.now);
         let askers =
-            state.askers.extract_if(.., |it, &mut until| it.0 == statement.address || now > until);
-        let askers = Vec::from_iter(askers.filter(|it| now <= it.1).map(|((_, asker), _)| asker));
+            state.askers.extract_if(.., |key, it| key.0 == statement.address || !it.is_open(now));
+        let askers =
+            Vec::from_iter(askers.filter(|it| it.1.is_open(now)).map(|((_, asker), _)| asker));
         let answer = Statement { is_announcement: false, ..statement };
         let Some((network, tables)) = host.network_of_guest(port).zip(host.tables(port.tenant))
         else {
@@ -203,10 +220,7 @@ impl Addresses {
         let Statement { address, mac, is_announcement } = statement;
         let Some(tables) = host.tables_mut(port.tenant) else { return };
         let Some(network) = tables.get(port.id).map(|it| it.network()) else { return };
-        if tables.is_virtual_ip(network, address) {
-            return self.hear_rival(port, (network, address), host);
-        }
-        if !tables.learn_address(port.id, address, mac) {
+        if tables.is_virtual_ip(network, address) || !tables.learn_address(port.id, address, mac) {
             return;
         }
         self.sweep_at = self.sweep_at.min(host.now + SWEEP_GAP);
@@ -241,21 +255,36 @@ impl Addresses {
     }
 
     fn ask_for(&mut self, (asker, port): (HostRef, ObjectRef), address: IpAddr, host: &mut Parts) {
-        if host.network_of_guest(port).is_none() {
+        let Some(network) = host.network_of_guest(port) else {
             // No config may tell the asker of a move.
             let moved = host.ports.find(port).and_then(|it| it.ownership().frozen_for());
             if let Some(to) = moved.filter(|_| Some(asker.id) != host.config.id()) {
                 host.send(asker, port, &Message::Moved { generation: to.generation });
             }
             return;
-        }
+        };
         let askers = &mut self.ports.entry(port).or_default().askers;
         if askers.len() >= MAX_ASKERS {
-            askers.retain(|_, &mut until| host.now <= until);
+            askers.retain(|_, it| it.is_open(host.now));
         }
-        if askers.len() < MAX_ASKERS {
-            askers.insert((address, asker), host.now + ANSWER_TIME);
-            host.ask_guest(port, address);
+        if askers.len() >= MAX_ASKERS {
+            return;
+        }
+        // Questions that were held up come all at once, and count as one.
+        let last = askers.get(&(address, asker)).filter(|it| it.is_open(host.now));
+        let unanswered =
+            last.map_or(0, |it| it.unanswered + u32::from(host.now >= it.asked_at + ROUND / 2));
+        askers.insert((address, asker), Question { asked_at: host.now, unanswered });
+        host.ask_guest(port, address);
+        let is_virtual_ip =
+            host.tables(port.tenant).is_some_and(|it| it.is_virtual_ip(network, address));
+        if unanswered < SILENT_ROUNDS || !is_virtual_ip {
+            return;
+        }
+        if Some(asker.id) == host.config.id() {
+            self.hear_lack(port, address, host);
+        } else {
+            host.send(asker, port, &Message::Lacks { address });
         }
     }
 

@@ -119,6 +119,8 @@ impl Executor {
                 self.config.provisional.note(port, self.now);
             }
             self.port_event(index, Event::Pull(pull, report), sink);
+            let frozen_for = self.ports.find(port).and_then(|it| it.ownership().frozen_for());
+            frozen_for.into_iter().for_each(|to| self.config.learn_departure(port, to, self.now));
         } else if pull.freeze.is_none() {
             let holding = Holding { host: Some(self.config.tag), ..Holding::default() };
             let cursor = Cursor { sync_epoch: 0, time: self.now };

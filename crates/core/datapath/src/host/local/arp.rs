@@ -110,7 +110,9 @@ fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
         }
         return Verdict::Local(None);
     }
-    let is_announcement = arp.sender_ip == arp.target_ip || is_reply && link.destination.is_group();
+    // A reply to one asker is none, even if it answers an announcement and so names the address twice.
+    let is_announcement =
+        if is_reply { link.destination.is_group() } else { arp.sender_ip == arp.target_ip };
     let statement =
         Statement { address: arp.sender_ip.into(), mac: arp.sender_mac, is_announcement };
     if is_reply || is_announcement {

@@ -129,21 +129,41 @@ impl Ports {
         saved.is_some_and(|it| it.number >= claim.number)
     }
 
-    /// The claim that would outrank every known one, also those of ports that are down. `None` if the port has it.
-    pub fn next_claim(&self, port: Id, address: IpAddr, mac: Mac) -> Option<AddressClaim> {
-        let network = self.get(port)?.network();
-        let Some(claims) = &self.claims else {
-            return Some(AddressClaim { address, mac, number: 1 });
+    /// Whether the port's latest claim says more than its saved one: it has another MAC, or has passed a rival's.
+    /// So a holder that goes on announcing its address costs the store nothing.
+    pub fn needs_saving(&self, port: Id, address: IpAddr) -> bool {
+        let Some((claims, entry)) = self.claims.as_ref().zip(self.claim_entry(port, address))
+        else {
+            return false;
         };
-        let highest = ranks(&claims.by_address, network, address).next();
-        let own = self.claim_of(port, address).filter(|it| it.mac == mac);
-        if own.is_some_and(|it| highest == Some((it.number, port))) {
-            return None;
-        }
-        let rivals = highest.into_iter().chain(ranks(&claims.by_mac, network, mac).next());
+        let Entry { network, latest, saved: Some(saved) } = entry else { return true };
+        let is_passed =
+            |since| move |it: Rank| it.0 >= since && it < (latest.number, port) && it.1 != port;
+        latest != saved
+            && (latest.mac != saved.mac
+                || ranks(&claims.by_address, network, address).any(is_passed(saved.announced))
+                || ranks(&claims.by_mac, network, latest.mac).any(is_passed(saved.number)))
+    }
+
+    /// Whether the port's claim, with that MAC, outranks every known one, also those of ports that are down.
+    pub fn has_highest_claim(&self, port: Id, address: IpAddr, mac: Mac) -> bool {
+        self.claims.as_ref().zip(self.claim_entry(port, address)).is_some_and(|(claims, own)| {
+            let highest = ranks(&claims.by_address, own.network, address).next();
+            own.latest.mac == mac && highest == Some((own.latest.number, port))
+        })
+    }
+
+    /// The lowest number that outranks every known claim to that address, with that MAC, or by that port.
+    pub fn next_number(&self, port: Id, address: IpAddr, mac: Mac) -> u64 {
+        let Some((claims, entry)) = self.claims.as_ref().zip(self.get(port)) else { return 1 };
+        let rivals = [
+            ranks(&claims.by_address, entry.network(), address).next(),
+            ranks(&claims.by_mac, entry.network(), mac).next(),
+        ];
+        let own = claims.by_port.get(&port).into_iter().flat_map(BTreeMap::values);
         let numbers =
-            rivals.map(|it| it.0).chain(self.claims_of(port).into_iter().map(|it| it.number));
-        Some(AddressClaim { address, mac, number: numbers.max().unwrap_or(0).saturating_add(1) })
+            rivals.into_iter().flatten().map(|it| it.0).chain(own.map(|it| it.latest.number));
+        numbers.max().unwrap_or(0).saturating_add(1)
     }
 
     /// Takes a claim ahead of the config, unless the port may not make it or has a later one.
@@ -166,17 +186,18 @@ impl Ports {
         self.claims.iter_mut().for_each(|claims| claims.set(port, address, saved));
     }
 
-    /// The addresses that have another holder or another MAC than at the last call, each with its network.
-    pub fn take_moved_addresses(&mut self) -> Vec<(Id, IpAddr)> {
+    /// The addresses whose claims have changed since the last call. Each comes with its network, and with whether
+    /// it has another holder or another MAC.
+    pub fn take_changed_addresses(&mut self) -> Vec<(Id, IpAddr, bool)> {
         let touched = self.claims.as_mut().map(|it| std::mem::take(&mut it.touched));
-        let has_moved = |&key: &(Id, IpAddr)| {
+        let report = |key: (Id, IpAddr)| {
             let holder = self.holder(key.0, key.1).map(|it| (it.port, it.claim.mac));
             let reported = &mut self.claims.get_or_insert_default().reported;
             let before = reported.remove(&key);
             reported.extend(holder.map(|it| (key, it)));
-            before != holder
+            (key.0, key.1, before != holder)
         };
-        touched.into_iter().flatten().filter(has_moved).collect()
+        touched.into_iter().flatten().map(report).collect()
     }
 
     /// The addresses on a network that had a holder at that call.
