@@ -80,9 +80,9 @@ def run_test(site: Site, agents: list[Agent], test: str, arguments: argparse.Nam
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as client:
         assert client.stdout
         client.stdout.readline()
-        if arguments.profile and agents:
-            pids = ",".join(str(it.pid) for it in agents)
-            perf = f"perf record -q -g -F 2999 -o {arguments.profile}.{test} -p {pids} sleep {arguments.seconds * 0.7}"
+        if arguments.profile:
+            places = ",".join(map(str, os.sched_getaffinity(0)))
+            perf = f"perf record -q -g -F 2999 -o {arguments.profile}.{len(agents)}.{test} -C {places} sleep {arguments.seconds * 0.7}"
             site.rig.callback(subprocess.Popen(perf.split()).wait)
         before = clocks(agents)
         rate, failed, *times = map(float, client.stdout.readline().split())
