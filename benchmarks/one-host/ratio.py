@@ -11,7 +11,9 @@ A test is PATH.KIND, and a number after it says how many VMs take part, each wit
   snat  to the outside by a gateway, with source NAT        cps  connections, 1000/s, 16 threads in each
   fip   the same with a floating IP                         pps  60-byte UDP frames delivered, 1000/s
                                                             rr   one byte each way on TCP, median us
-A system is `kernel`, `ovs` (its userspace datapath) or `meshgate`, with options after commas:
+A system is `kernel`, `ovs` (its userspace datapath), `meshgate`, or `wire`: the roofline of wire.c, on the path `far`.
+Options follow it, after commas:
+  threads=N     of each host's wire.c; 8 by default
   loss=PERCENT  also cuts the underlay's packets to its MTU in software; it needs ethtool
   tap           the agent holds a TAP's file, and not a packet socket as on a hypervisor
   agent=PATH    another build of the agent
@@ -39,7 +41,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from rig import HERE, Agent, Rig
+from rig import HERE, Agent, Rig, until
 from systems import OUTSIDE, SYSTEMS, Site
 
 TESTS = "far.s,far.s4,far.cps4,far.rr,fip.s4,fip.r4,fip.cps4"
@@ -120,7 +122,10 @@ def measure(arguments: argparse.Namespace) -> Result:
         agents = SYSTEMS[system](site)
         servers = [f"{site.spaces[it.name]}=1" for it in site.guests if it.network == 2]
         rig.spawn([arguments.traffic, site.state / "counters", "serve", f"{site.spaces['out']}={vms}", *servers])
-        check_firewall(site)
+        last = ["out", *(it.name for it in site.guests if it.network == 2)][-1]
+        until(lambda: ":5001" in site.run(last, "ss -ltn"), "the servers listen")
+        if system != "wire":
+            check_firewall(site)
         results: Result = {test: run_test(site, agents, test, arguments) for test in tests}
         return results | ({"drops": [it.figures()["drops"] for it in agents]} if system == "meshgate" else {})
 
@@ -154,7 +159,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=2, help="for each test")
     parser.add_argument("--bin", type=Path, default=HERE.parent.parent / "bin", help="where the programs are")
-    parser.add_argument("--profile", help="have perf record the agents, in files that start with this")
+    parser.add_argument("--profile", help="have perf record these cores, in files that start with this")
     parser.add_argument("--one", help=argparse.SUPPRESS)
     parser.add_argument("--traffic", help=argparse.SUPPRESS)
     arguments = parser.parse_args()

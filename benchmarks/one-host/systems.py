@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
-from rig import Agent, Rig, Tenant, address_of, until
+from rig import HERE, Agent, Rig, Tenant, address_of, until
 
 UNDERLAY, OUTSIDE = "172.16.0", "203.0.113"
 MACHINES = {"h1": 1, "h2": 2, "gw": 3}
@@ -171,6 +171,21 @@ def ovs(site: Site) -> list[Agent]:
     return daemons
 
 
+def wire(site: Site) -> list[Agent]:
+    """Only an agent's system calls, between each guest of the first host and its peer on the second."""
+    site.plug_veths()
+    site.rig.shell(f"cc -O2 -pthread {HERE}/wire.c -o {site.rig.folder}/wire")
+    for guest in site.guests:
+        router = f"ip neighbour replace 10.{guest.network}.0.1 lladdr 02:00:00:00:00:01 dev eth0"
+        site.run(guest.name, f"ip link set eth0 gso_max_size 65000; {router}")
+    programs = []
+    for host, peer in ("h1", "h2"), ("h2", "h1"):
+        devices = [f"vm{it.name}={it.mac}" for it in site.guests if it.host == host]
+        command = [site.rig.folder / "wire", f"{UNDERLAY}.{MACHINES[peer]}", site.options.get("threads", "8"), *devices]
+        programs.append(Agent([], site.rig.spawn(command, site.spaces[host]).pid))
+    return programs
+
+
 def start_agent(site: Site, machine: str, shard: int = 0) -> Agent:
     rig, home = site.rig, site.state / f"{machine}-{shard}"
     tunnel = f"{UNDERLAY}.{MACHINES[machine]}:{6081 + 100 * shard}"
@@ -218,4 +233,4 @@ def plug_port(site: Site, tenant: Tenant, guest: Guest, agent: Agent) -> None:
         tenant.create("floatingip", {"floating_network_id": site.rig.manifest["public_network"], "port_id": port["id"]})
 
 
-SYSTEMS: dict[str, Callable[[Site], list[Agent]]] = {"kernel": kernel, "ovs": ovs, "meshgate": meshgate}
+SYSTEMS: dict[str, Callable[[Site], list[Agent]]] = {"kernel": kernel, "ovs": ovs, "wire": wire, "meshgate": meshgate}
