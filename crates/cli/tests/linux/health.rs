@@ -57,7 +57,7 @@ const FAULTS: [(&str, &str, &str, &str); 5] = [
     ),
 ];
 
-fn lay_uplinks(cloud: &Cloud) {
+pub fn lay_uplinks(cloud: &Cloud) {
     let border = &cloud.internet.name;
     // As on most machines, a route stays in use when its link has no carrier.
     cloud.fleet.run("echo 0 > /proc/sys/net/ipv4/conf/all/ignore_routes_with_linkdown");
@@ -94,7 +94,7 @@ fn get(cloud: &Cloud, gateway: usize, path: &str) -> String {
 }
 
 /// What `/healthz` complains of, if anything.
-fn complaint(cloud: &Cloud, gateway: usize) -> Option<String> {
+pub fn complaint(cloud: &Cloud, gateway: usize) -> Option<String> {
     Some(get(cloud, gateway, "/healthz")).filter(|reply| !reply.starts_with("HTTP/1.1 200"))
 }
 

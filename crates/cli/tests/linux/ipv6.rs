@@ -14,6 +14,7 @@ use crate::{
     cloud::Cloud,
     eventually,
     guest::Guest,
+    health,
     migration::assert_alive,
     tenant::{OPEN_PORT, Tenant, id},
 };
@@ -250,4 +251,25 @@ for to in '{address}', 'ff02::1':
 
     interface(&cloud, &tenants[0], "remove", &subnets[0]);
     eventually("the router is withdrawn", || callee.run("ip -6 route show default").is_empty());
+}
+
+#[test]
+fn a_gateway_whose_ipv6_next_hop_is_silent_withdraws_and_returns() {
+    let Some(cloud) = Cloud::start() else { return };
+    health::lay_uplinks(&cloud);
+    enable(&cloud);
+    let border = |verb, n| cloud.internet.run(&format!("ip address {verb} fe80::2/64 dev down{n}"));
+    for n in 0..2 {
+        border("add", n);
+        cloud.fleet.run(&format!(
+            "ip -6 route add default via fe80::2 dev up{n} table 10{n}; ip -6 rule add iif outside{n} lookup 10{n}"
+        ));
+    }
+    add_subnet(&cloud, &Tenant::new(&cloud, "a"), 0, "slaac", None);
+    border("delete", 1);
+    eventually("it says why it has withdrawn", || {
+        health::complaint(&cloud, 1).is_some_and(|it| it.contains("fe80::2 does not answer"))
+    });
+    border("add", 1);
+    eventually("both are healthy", || (0..2).all(|n| health::complaint(&cloud, n).is_none()));
 }

@@ -1,10 +1,6 @@
 //! Questions to the kernel about routes, links and neighbours, over netlink.
 
-use std::{
-    collections::BTreeSet,
-    io,
-    net::{IpAddr, Ipv4Addr},
-};
+use std::{collections::BTreeSet, io, net::IpAddr};
 
 use ipnet::IpNet;
 use netlink_packet_core::{
@@ -63,8 +59,8 @@ pub struct Link {
 #[derive(Clone, Copy, Debug)]
 pub struct Route {
     pub link: u32,
-    /// `None` if the destination is on the link, or the next hop is not IPv4.
-    pub next_hop: Option<Ipv4Addr>,
+    /// `None` if the destination is on the link, or the next hop is of the other version of IP.
+    pub next_hop: Option<IpAddr>,
     pub is_on_link: bool,
 }
 
@@ -72,7 +68,7 @@ pub struct Route {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Neighbour {
     pub link: u32,
-    pub address: Ipv4Addr,
+    pub address: IpAddr,
 }
 
 /// Its calls can block while the kernel changes its devices, so keep it off the packet thread.
@@ -132,7 +128,12 @@ impl Kernel {
         for attribute in reply.attributes {
             match attribute {
                 RouteAttribute::Oif(index) => link = Some(index),
-                RouteAttribute::Gateway(RouteAddress::Inet(address)) => next_hop = Some(address),
+                RouteAttribute::Gateway(RouteAddress::Inet(address)) => {
+                    next_hop = Some(address.into())
+                }
+                RouteAttribute::Gateway(RouteAddress::Inet6(address)) => {
+                    next_hop = Some(address.into())
+                }
                 RouteAttribute::Via(_) | RouteAttribute::Gateway(_) => is_on_link = false,
                 _ => {}
             }
@@ -236,7 +237,7 @@ impl Kernel {
         Some(all)
     }
 
-    /// Its state in the ARP table. An entry that a routing daemon keeps counts as permanent.
+    /// Its state in the neighbour table. An entry that a routing daemon keeps counts as permanent.
     pub fn neighbour_state(&self, neighbour: Neighbour) -> Option<NeighbourState> {
         match self.ask(Message::GetNeighbour(entry(neighbour)), 0)? {
             Message::NewNeighbour(it) if it.header.flags.contains(NeighbourFlags::ExtLearned) => {
@@ -247,7 +248,7 @@ impl Kernel {
         }
     }
 
-    /// Has the kernel send an ARP request now to a neighbour that it knows. Packets flow meanwhile.
+    /// Has the kernel send an ARP request or a solicitation now to a neighbour that it knows. Packets flow meanwhile.
     pub fn probe(&self, neighbour: Neighbour) {
         // The kernel sends a request only when the entry changes to the PROBE state.
         for state in [NeighbourState::Stale, NeighbourState::Probe] {
@@ -362,7 +363,11 @@ fn own_route(prefix: IpNet) -> RouteMessage {
 
 fn entry(Neighbour { link, address }: Neighbour) -> NeighbourMessage {
     let mut entry = NeighbourMessage::default();
-    (entry.header.family, entry.header.ifindex) = (AddressFamily::Inet, link);
-    entry.attributes.push(NeighbourAttribute::Destination(NeighbourAddress::Inet(address)));
+    let (family, address) = match address {
+        IpAddr::V4(it) => (AddressFamily::Inet, NeighbourAddress::Inet(it)),
+        IpAddr::V6(it) => (AddressFamily::Inet6, NeighbourAddress::Inet6(it)),
+    };
+    (entry.header.family, entry.header.ifindex) = (family, link);
+    entry.attributes.push(NeighbourAttribute::Destination(address));
     entry
 }

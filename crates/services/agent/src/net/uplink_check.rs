@@ -1,7 +1,7 @@
 //! Whether a gateway's machine can carry packets between its TUN device and the outside.
 //!
 //! A thread asks the kernel what it would do with a tenant's packet. Nothing is sent but ARP
-//! requests to the next hop. The same thread keeps the routes of the public addresses.
+//! requests and neighbour solicitations to the next hops. The same thread keeps the routes of the public addresses.
 
 use std::{
     collections::VecDeque,
@@ -79,6 +79,7 @@ impl UplinkCheck {
             way_in: WayIn::default(),
             own_addresses: Vec::new(),
             next_hop: NextHop::default(),
+            ipv6_next_hop: NextHop::default(),
         };
         let shared = Arc::new(Mutex::new((Traffic::default(), checker.check(Traffic::default()))));
         let handle = Self(Arc::clone(&shared));
@@ -119,6 +120,7 @@ struct Checker {
     way_in: WayIn,
     own_addresses: Vec<IpAddr>,
     next_hop: NextHop,
+    ipv6_next_hop: NextHop,
 }
 
 impl Checker {
@@ -145,7 +147,7 @@ impl Checker {
         Findings { verdict, own_addresses: self.own_addresses.clone() }
     }
 
-    fn ipv6_trouble(&self, tun: &Link, coverage: &Coverage) -> Option<String> {
+    fn ipv6_trouble(&mut self, tun: &Link, coverage: &Coverage) -> Option<String> {
         if let Some(prefix) = coverage.unrouted {
             return Some(format!("the IPv6 pool ({prefix}) is not routed to {}", tun.name));
         }
@@ -156,7 +158,13 @@ impl Checker {
                 "the kernel forwards no IPv6; set net.ipv6.conf.all.forwarding=1".to_owned(),
             );
         }
-        way_to(&self.kernel, IPV6_INTERNET.into(), Some(from), tun).err()
+        match way_to(&self.kernel, IPV6_INTERNET.into(), Some(from), tun) {
+            Ok(Some(hop)) if !self.ipv6_next_hop.answers(&self.kernel, hop) => Some(format!(
+                "its next hop {} does not answer neighbour solicitations",
+                hop.address
+            )),
+            way => way.err(),
+        }
     }
 
     fn judge(
@@ -255,7 +263,7 @@ struct NextHop {
 }
 
 impl NextHop {
-    /// Looks whether the last ARP request was answered, and sends the next.
+    /// Looks whether the last request was answered, and sends the next.
     fn answers(&mut self, kernel: &Kernel, neighbour: Neighbour) -> bool {
         use NeighbourState::{Delay, Noarp, Permanent, Probe, Reachable, Stale};
         if self.neighbour.replace(neighbour) != Some(neighbour) {
