@@ -16,6 +16,9 @@ pub struct Digests {
     pub routes: u64,
     /// On a gateway: the floating IPs that lead to a port, with that port's host.
     pub floating_ips: u64,
+    /// On a gateway: the routed IPv6 prefixes.
+    #[serde(default)]
+    pub prefixes: u64,
 }
 
 impl Digests {
@@ -38,6 +41,11 @@ impl Digests {
     /// `host` is as for [`add_port`](Self::add_port).
     pub fn add_floating_ip(&mut self, address: IpAddr, port: Id, host: Option<SocketAddr>) {
         self.floating_ips = add(self.floating_ips, &[of_ip(address), port.0, of_host(host)]);
+    }
+
+    /// The subnet's prefix never changes, so its first address is enough.
+    pub fn add_prefix(&mut self, subnet: Id, network: IpAddr) {
+        self.prefixes = add(self.prefixes, &[subnet.0, of_ip(network)]);
     }
 }
 

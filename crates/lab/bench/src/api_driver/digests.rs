@@ -36,6 +36,10 @@ impl StoredTables {
                 digests.add_port(own.id, host, &groups.map(|group| group.id).collect::<Vec<_>>());
                 self.hosts_of_ports.extend(host.map(|host| (own, host)));
             }
+            "subnets" if object["subnetpool_id"].is_string() => {
+                digests
+                    .add_prefix(own.id, object["cidr"].as_str()?.parse::<IpNet>().ok()?.network());
+            }
             "security-group-rules" => digests.add_rule(own.id),
             "routers" => {
                 for route in list(&object["routes"]) {

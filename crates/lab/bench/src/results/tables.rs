@@ -42,6 +42,7 @@ impl HeldTables {
             let stored = stored.get(&tenant).copied().unwrap_or_default();
             let differs = [
                 ("floating IPs", is_gateway && held.floating_ips != stored.floating_ips),
+                ("IPv6 prefixes", is_gateway && held.prefixes != stored.prefixes),
                 ("ports", !is_gateway && held.ports != stored.ports),
                 ("rules", !is_gateway && held.rules != stored.rules),
                 ("routes", !is_gateway && held.routes != stored.routes),
@@ -66,14 +67,18 @@ mod tests {
     #[test]
     fn each_role_is_compared_on_its_own_tables() {
         let (tenant, stored) =
-            (TenantId(7), Digests { ports: 1, rules: 2, routes: 3, floating_ips: 4 });
+            (TenantId(7), Digests { ports: 1, rules: 2, routes: 3, floating_ips: 4, prefixes: 5 });
         let wrong = |role: Role, held| {
             HeldTables::new(vec![(role.at(0), vec![(tenant, held)])])
                 .wrong(&[(tenant, stored)].into())
                 .count
         };
         assert_eq!(wrong(Role::Host, Digests { floating_ips: 0, ..stored }), 0);
-        assert_eq!(wrong(Role::Gateway, Digests { floating_ips: 4, ..Digests::default() }), 0);
+        assert_eq!(
+            wrong(Role::Gateway, Digests { floating_ips: 4, prefixes: 5, ..Digests::default() }),
+            0
+        );
+        assert_eq!(wrong(Role::Gateway, Digests { prefixes: 0, ..stored }), 1);
         assert_eq!(wrong(Role::Host, Digests { routes: 0, ..stored }), 1);
         assert_eq!(wrong(Role::Gateway, Digests { floating_ips: 0, ..stored }), 1);
     }
