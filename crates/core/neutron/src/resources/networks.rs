@@ -129,7 +129,13 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
 
 fn require_unused(edit: &Edit<'_>, id: Id) -> Result<()> {
     let has_ports = edit.ids(Key::Names(id, Kind::Port)).next().is_some();
-    if has_ports || edit.ids(Key::Names(id, Kind::Subnet)).any(|s| subnets::is_claimed(edit, s)) {
+    let routers = Key::PartOf(edit.object_ref(id));
+    let has_routers = edit.get::<Network>(id).is_some_and(|it| it.external)
+        && edit.cloud.tenants().iter().any(|it| it.ids(routers).next().is_some());
+    if has_ports
+        || has_routers
+        || edit.ids(Key::Names(id, Kind::Subnet)).any(|s| subnets::is_claimed(edit, s))
+    {
         let message = format!(
             "Unable to complete operation on network {}. There are one or more ports or public \
              addresses still in use on the network.",

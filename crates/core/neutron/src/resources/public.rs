@@ -63,6 +63,12 @@ impl External {
         self.owner.object_ref(self.network)
     }
 
+    /// Whether it has subnets, and all are IPv6.
+    pub fn is_ipv6_only(&self) -> bool {
+        let subnets = self.owner.naming::<Subnet>(self.network);
+        subnets.map(|(_, it)| it.object.cidr.addr().is_ipv6()).min() == Some(true)
+    }
+
     /// Whether an address that is held already fulfils a wish.
     pub fn satisfies(&self, held: PublicAddress, wish: Wish<'_>) -> bool {
         let subnet = |field: Field<'_>| directory::locate(field.value.as_str()?);

@@ -48,7 +48,7 @@ pub enum Key {
     External,
     /// The subnet pools and address scopes that are shared or default.
     CloudWide,
-    /// The subnets of this shared pool, or the pools of this address scope. That may be another tenant's.
+    /// The subnets of this shared pool, the pools of this address scope, or the routers without an address on this external network. That may be another tenant's.
     PartOf(model::ObjectRef),
     /// The default security group.
     DefaultGroup,
@@ -124,6 +124,9 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             keys.push(Key::Tap(id.tap_number()));
             port_keys(port, &mut keys);
         }
+        Resource::Router(router) => {
+            keys.extend(router.ipv6_gateway.map(|it| Key::PartOf(it.network)))
+        }
         Resource::Group(group) if group.is_default => keys.push(Key::DefaultGroup),
         Resource::Rule(rule) => {
             keys.extend([names(rule.object.group), Key::rule_like(&rule.object)]);
@@ -157,7 +160,6 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
         Resource::Bare(_)
         | Resource::Network(_)
-        | Resource::Router(_)
         | Resource::Group(_)
         | Resource::Quota(_)
         | Resource::AgentDescription(_)

@@ -367,9 +367,24 @@ pub struct Router {
     /// Its `availability_zone_hints`.
     #[schema(10)]
     pub zone_hints: Vec<String>,
+    /// In place of `gateway`, on an external network without IPv4.
+    #[schema(1001, must_understand)]
+    pub ipv6_gateway: Option<Ipv6Gateway>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
+}
+
+/// A router's gateway that carries only IPv6, for which it needs no address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct Ipv6Gateway {
+    /// The external network.
+    #[schema(1)]
+    pub network: ObjectRef,
+    /// Its `enable_snat`, which is only shown.
+    #[schema(2)]
+    pub enable_snat: bool,
 }
 
 /// A claimed address on an external network.

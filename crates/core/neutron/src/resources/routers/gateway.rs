@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use meshgate_model::Id;
+use meshgate_model::{Format, Id};
 use serde_json::{Value, json};
 
 use super::{settle_distant_ports, settle_subnets};
@@ -14,7 +14,7 @@ use crate::{
         floating_ips,
         public::{External, Wish},
     },
-    state::{NatAddress, PublicAddress, Router},
+    state::{Ipv6Gateway, NatAddress, PublicAddress, Router},
 };
 
 /// Applies `external_gateway_info`. Anything empty clears it.
@@ -27,6 +27,15 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
     let wish = fields.optional("external_fixed_ips", |list| read_wishes(edit, id, list))?;
     let wish = wish.unwrap_or_default();
     let external = External::named_by(edit, caller, fields.require("network_id")?)?;
+    if external.is_ipv6_only() && wish.address.is_none() {
+        edit.require_format(Format::THIRD, "routers on IPv6-only external networks", caller)?;
+        clear(edit, id)?;
+        let mut router: Router = edit.copy(id)?;
+        router.ipv6_gateway = Some(Ipv6Gateway { network: external.id(), enable_snat: snat });
+        router.object.external = true;
+        save(edit, id, router);
+        return Ok(());
+    }
     let held = edit.copy::<Router>(id)?.gateway;
     let address = match held.filter(|&held| external.satisfies(held, wish)) {
         Some(held) => held,
@@ -57,7 +66,11 @@ fn read_wish(field: Field<'_>) -> Result<Wish<'_>> {
 }
 
 pub fn clear(edit: &mut Edit<'_>, id: Id) -> Result<()> {
-    let Some(held) = edit.copy::<Router>(id)?.gateway else { return Ok(()) };
+    let router: Router = edit.copy(id)?;
+    if router.ipv6_gateway.is_some() {
+        return set(edit, id, None, false);
+    }
+    let Some(held) = router.gateway else { return Ok(()) };
     if floating_ips::any_names(edit, id) {
         let message = format!(
             "Gateway cannot be updated for router {}, since a gateway to external network {} is \
@@ -85,7 +98,7 @@ pub fn save(edit: &mut Edit<'_>, id: Id, mut router: Router) {
 fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) -> Result<()> {
     let mut router: Router = edit.copy(id)?;
     let snat_changed = router.object.snat != snat;
-    router.gateway = gateway;
+    (router.gateway, router.ipv6_gateway) = (gateway, None);
     router.object.external = gateway.is_some();
     router.object.snat = snat;
     save(edit, id, router);
@@ -100,6 +113,11 @@ fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) 
 
 /// Lists every address that outside servers can see the router's VMs come from.
 pub fn show(tenant: &Tenant, id: Id, router: &Router) -> Option<Value> {
+    if let Some(Ipv6Gateway { network, enable_snat }) = router.ipv6_gateway {
+        return Some(
+            json!({"enable_snat": enable_snat, "external_fixed_ips": [], "network_id": network.uuid()}),
+        );
+    }
     let own = router.gateway?;
     let further = tenant.naming::<NatAddress>(id).map(|(_, further)| further.public);
     let show = |ip: PublicAddress| json!({"subnet_id": ip.subnet.uuid(), "ip_address": ip.address});
