@@ -61,6 +61,27 @@ class Mail:
         return [(names, self.meant[number]) for number, names in self.collect().items() if names not in ([], self.meant[number])]
 
 
+def connect(caller, address, callee):
+    """Both ends of a TCP connection."""
+    client, listener = (open_socket(end.ns, socket.SOCK_STREAM, socket.AF_INET6) for end in (caller, callee))
+    with listener:
+        listener.bind(("::", 0))
+        listener.listen()
+        for sock in (client, listener):
+            sock.settimeout(10)
+        client.connect((address, listener.getsockname()[1]))
+        server, _ = listener.accept()
+    server.settimeout(10)
+    return client, server
+
+
+def carries(client, server):
+    """The server speaks first, which only the connection's state lets it do."""
+    with contextlib.suppress(OSError):
+        return all(sender.send(b"x") and receiver.recv(1) == b"x" for sender, receiver in ((server, client), (client, server)))
+    return False
+
+
 def wire_outside(cloud):
     hops = " ".join(f"nexthop via 2001:db8:fffe::{n}" for n, _ in enumerate(cloud.gateways, 2))
     sh(f"""{turn_on("lo", "underlay", "border")}; sysctl -qw net.ipv6.conf.all.forwarding=1
@@ -86,8 +107,8 @@ def dual_stack(run):
     api.create("admin", "subnetpool", name="public", prefixes=[POOL], shared=True, is_default=True)
     for tenant in tenants:
         add_subnet(api, tenant, PRIVATE)
-        for direction in ("ingress", "egress"):
-            api.create(tenant.name, "security_group_rule", security_group_id=tenant.group, direction=direction, ethertype="IPv6", protocol="udp")
+        for direction, protocol in itertools.product(("ingress", "egress"), ("udp", "tcp")):
+            api.create(tenant.name, "security_group_rule", security_group_id=tenant.group, direction=direction, ethertype="IPv6", protocol=protocol)
     public = add_subnet(api, run.red, PUBLIC)
     pairs = [(run.guest("h4", tenant, 230), run.guest("h5", tenant, 231)) for tenant in tenants]
     (red, _), (green, _) = pairs
@@ -97,10 +118,14 @@ def dual_stack(run):
     inside = [(a, address_of(b, PRIVATE), b) for pair in pairs for a, b in (pair, pair[::-1])]
     letters = [*inside, (run.outside, address, red), (red, OUTSIDE, run.outside)]
 
+    connections = []
+
     def all_arrive(when):
         run.fact([4], f"IPv6 passes in each tenant and with the outside within 4 s, {when}", mail.arrive(letters, 4), True)
+        run.fact([4], f"every IPv6 TCP connection carries on, {when}", all(carries(*it) for it in connections), True)
 
     all_arrive("without a fault")
+    connections.extend(connect(*letter) for letter in letters)
     with repeating(lambda: [mail.send(*letter) for letter in [*letters, (green, OUTSIDE, None)]], 0.02):
         for host, how in (("h0", "prepared"), ("h5", "bound first"), ("h2", "called off"), ("h4", "resumed first")):
             guests.move(red, host, how)
@@ -116,10 +141,15 @@ def dual_stack(run):
 
     cloud.backup()
     stale = cloud.cut("h4", cloud.relays)
+    stale_gateway = cloud.cut(cloud.gateways[1], cloud.relays)
     api.must("PUT", f"/routers/{run.red.router}/remove_router_interface", {"subnet_id": public}, "red")
     api.must("DELETE", f"/subnets/{public}", who="red")
     wish = {"subnet": {"network_id": run.green.networks[0], "ip_version": 6, "cidr": PUBLIC, "use_default_subnetpool": True}}
     run.fact([49], "another tenant's request for a prefix that was just released", api.insist("POST", "/subnets", wish, "green").status, 409)
+    time.sleep(cloud.hold_down + 3)
+    run.fact([49], "the same later, while a stale gateway may still route it", api.insist("POST", "/subnets", wish, "green").status, 409)
+    stale_gateway.end()
+    wait_for(lambda: cloud.healthy(cloud.gateways[1]), 15)
     time.sleep(cloud.hold_down + 3)
     add_subnet(api, run.green, PUBLIC)
     run.fact([25], "a stale host still sends from the prefix", mail.arrive([(red, OUTSIDE, None)], 1), False)
