@@ -20,6 +20,7 @@ Options follow it, after commas:
   shards=N      each host runs N agents that share nothing, and deals its guests out among them
   --FLAG=VALUE  for the agents' command lines
   NAME=VALUE    for the environment. CHECK_BYTES=1 has every byte of a stream compared.
+                OVER_IPV6=1 has Meshgate's guests use public IPv6, so `snat` and `fip` are only routed.
 
 `cores` is all that was busy, guests included. `agents` has the senders' host, the other host and the gateway.
 `stolen` is the most cores that a hypervisor took in any round. Distrust a row where it is above 0.3.

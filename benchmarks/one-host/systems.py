@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
+import dual_stack
 from rig import HERE, Agent, Rig, Tenant, address_of, until
 
 UNDERLAY, OUTSIDE = "172.16.0", "203.0.113"
@@ -209,6 +210,8 @@ def meshgate(site: Site) -> list[Agent]:
     agents = {machine: start_agent(site, machine) for machine in MACHINES}
     site.run("gw", "ip link set outside up; ip route replace 198.18.0.0/15 dev outside")
     tenant = Tenant(site.rig, "ratio", outside=True)
+    if "OVER_IPV6" in site.options:
+        dual_stack.add_networks(site.run, tenant, f"{OUTSIDE}.0")
     for guest in site.guests:
         # Shards that share nothing: each is a whole agent, with its own config, table and tunnel port.
         shard = int(guest.name[1:]) % int(site.options.get("shards", 1))
@@ -229,6 +232,8 @@ def plug_port(site: Site, tenant: Tenant, guest: Guest, agent: Agent) -> None:
     if is_tap:
         site.run(guest.host, f"ip link set {device} netns {site.spaces[guest.name]}")
     site.configure(guest, device if is_tap else "eth0", port["mac_address"])
+    if "OVER_IPV6" in site.options:
+        dual_stack.add_address(site.run, tenant, port, guest.name, device if is_tap else "eth0")
     if guest.floating:
         tenant.create("floatingip", {"floating_network_id": site.rig.manifest["public_network"], "port_id": port["id"]})
 

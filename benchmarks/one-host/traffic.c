@@ -5,6 +5,7 @@
 //
 // Receivers count in the mapped FILE, so asking them needs no packet. A client prints a line when it is warm,
 // and then its rate, its failures, and for `rr` the median and the p99. CHECK_BYTES=1 has streams compared.
+// With OVER_IPV6=1, each IP stands for its counterpart in dual_stack.py.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <err.h>
@@ -30,7 +31,7 @@ struct guest {
 
 static struct { atomic_long done, padding[15], failed; } *shared;
 static char pattern[2 * CHUNK];
-static int addresses, checks_bytes;
+static int addresses, checks_bytes, family;
 static double round_trips[SAMPLES];
 static atomic_long round_trip_count;
 
@@ -53,21 +54,25 @@ static void start(void *(*work)(void *), void *argument) {
   pthread_detach(thread);
 }
 
-static int bind_to(int s, int port) { return bind(s, (void *)&(struct sockaddr_in){AF_INET, htons(port)}, 16); }
+// Either family's wildcard address is all zeros after the port.
+static int bind_to(int s, int port) { return bind(s, (void *)&(struct sockaddr_in6){family, htons(port)}, 28); }
 
 static void *listen_on(int type, int port) {
-  long s = socket(AF_INET, type, 0);
+  long s = socket(family, type, 0);
   if (bind_to(s, port) || (type == SOCK_STREAM && listen(s, 4096))) err(1, "port %d", port);
   return (void *)s;
 }
 
 static int dial(int s, struct guest *guest, int port, int offset) {
-  return connect(s, (void *)&(struct sockaddr_in){AF_INET, htons(port), {htonl(ntohl(guest->target) + offset)}}, 16);
+  uint32_t to = ntohl(guest->target) + offset;
+  if (family == AF_INET) return connect(s, (void *)&(struct sockaddr_in){AF_INET, htons(port), {htonl(to)}}, 16);
+  struct in6_addr counterpart = {.s6_addr32 = {htonl(0x20010db8), htonl(to >> 16), 0, htonl(to)}};
+  return connect(s, (void *)&(struct sockaddr_in6){AF_INET6, htons(port), 0, counterpart}, 28);
 }
 
 // The first byte says whether the client will send, receive or ask for echoes.
 static int open_stream(struct guest *guest, char wish) {
-  int s = socket(AF_INET, SOCK_STREAM, 0);
+  int s = socket(family, SOCK_STREAM, 0);
   setsockopt(s, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
   if (dial(s, guest, STREAM_PORT, 0) || write(s, &wish, 1) != 1) err(1, "connect");
   return s;
@@ -123,7 +128,7 @@ static void *exchange_datagrams(int s, int is_sender) {
 static void *count_datagrams(void *socket) { return exchange_datagrams((long)socket, 0); }
 
 static void *send_datagrams(void *guest) {
-  int s = socket(AF_INET, SOCK_DGRAM, 0);
+  int s = socket(family, SOCK_DGRAM, 0);
   dial(s, guest, DATAGRAM_PORT, 0);
   return exchange_datagrams(s, 1);
 }
@@ -152,7 +157,7 @@ static void *make_calls(void *argument) {
   for (struct timeval patience = {3};;) {
     long n = guest->dialled++;
     char byte = 0;
-    int s = socket(AF_INET, SOCK_STREAM, 0);
+    int s = socket(family, SOCK_STREAM, 0);
     setsockopt(s, SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
     setsockopt(s, SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
     bind_to(s, 1024 + n % 64000);
@@ -183,6 +188,7 @@ int main(int argc, char **argv) {
   if (argc < 4) errx(1, "see the head of traffic.c");
   signal(SIGPIPE, SIG_IGN);
   checks_bytes = !!getenv("CHECK_BYTES");
+  family = getenv("OVER_IPV6") ? AF_INET6 : AF_INET;
   int file = open(argv[1], O_RDWR | O_CREAT, 0600);
   if (ftruncate(file, 4096)) err(1, "%s", argv[1]);
   shared = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
