@@ -96,6 +96,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the public addresses are held or resting. Add a public subnet."
+      - alert: MeshgateIpv6PoolFilling
+        expr: max(meshgate_api_ipv6_prefixes / (meshgate_api_ipv6_pool_size > 0)) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the public IPv6 prefixes are held or in quarantine. Add a prefix to the subnet pool."
       - alert: MeshgateNovaRefusesEvents
         expr: increase(meshgate_api_nova_events_total{outcome="refused"}[5m]) > 0
         labels: {severity: critical}

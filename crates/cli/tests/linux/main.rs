@@ -25,6 +25,7 @@ mod fragments;
 mod guest;
 mod health;
 mod ipv6;
+mod ipv6_only;
 mod losses;
 mod metadata;
 mod migration;

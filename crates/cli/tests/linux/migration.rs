@@ -279,9 +279,13 @@ fn a_running_guest_gets_ipv6_in_every_mode_and_keeps_those_connections_through_a
     site.vm.run("/sbin/dhclient -6 -1 -v -sf /script -lf /leases -pf /pid eth0");
 
     let addresses = ipv6::addresses(&site.cloud, &site.vm.port);
-    let connections =
-        Vec::from_iter(addresses.iter().map(|&it| site.call_from(&site.cloud.internet, it)));
-    assert_eq!(connections.len(), 3);
+    ipv6::await_address(&site.cloud, &site.neighbour);
+    let calls = |&it| [&site.cloud.internet, &site.neighbour].map(|from| site.call_from(from, it));
+    let connections = Vec::from_iter(addresses.iter().flat_map(calls));
+    assert_eq!(connections.len(), 6);
+    for address in &addresses {
+        site.vm.run(&format!("ping -6 -c 1 -w 60 -I {address} {}", ipv6::SERVER));
+    }
     assert_alive(&connections, "before the move");
     site.migrate(site.prepare());
     assert_alive(&connections, "after the move");

@@ -48,6 +48,8 @@ pub struct Metrics {
     public_addresses: Gauge,
     public_addresses_resting: Gauge,
     public_pool_size: Gauge,
+    ipv6_prefixes: Gauge,
+    ipv6_pool_size: Gauge,
     pub moves_stuck: Gauge,
 }
 
@@ -108,6 +110,8 @@ impl Metrics {
             public_addresses_resting: add(r, "public_addresses_resting", "Released, not yet free"),
             moves_stuck: add(r, "moves_stuck", "Prepared for minutes, and not under way"),
             public_pool_size: add(r, "public_pool_size", "Addresses in the allocation pools"),
+            ipv6_prefixes: add(r, "ipv6_prefixes", "/64s held, or released and not yet free"),
+            ipv6_pool_size: add(r, "ipv6_pool_size", "/64s in the shared subnet pools"),
             gateways_unconfirmed_seconds: add(
                 r,
                 "gateways_unconfirmed_seconds",
@@ -143,6 +147,9 @@ impl Metrics {
         self.public_addresses.set(pool.unavailable as i64);
         self.public_addresses_resting.set(pool.resting as i64);
         self.public_pool_size.set(pool.size as i64);
+        let prefixes = view.prefix_usage();
+        self.ipv6_prefixes.set(prefixes.unavailable as i64);
+        self.ipv6_pool_size.set(prefixes.size as i64);
         let behind = |reached| view.revision().since(reached) as i64;
         self.revisions_not_live.set(behind(view.live_revision()));
         self.revisions_not_cleared.set(behind(view.cleared_revision()));

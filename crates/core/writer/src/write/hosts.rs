@@ -26,6 +26,7 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
     let (mut enrolled, mut successions) = (Vec::new(), Vec::new());
     for host in hosts {
         check(host)?;
+        check_underlay(host, view.hosts().next().map_or(&hosts[0], |(_, first)| first))?;
         let id = match host_named(edit, &host.name) {
             Some((id, known)) if (known.tunnel, known.role) == (host.tunnel, host.role) => {
                 // A renewal of its certificate names no zone.
@@ -87,6 +88,16 @@ pub(super) fn check(Host { name, tunnel, zone, .. }: &Host) -> Result<(), Error>
         return Err(Error::invalid("tunnel", format_args!("no host can be reached at {tunnel}")));
     }
     Ok(())
+}
+
+/// An agent has one tunnel socket, so it cannot reach a peer of the other version of IP.
+fn check_underlay(host: &Host, other: &Host) -> Result<(), Error> {
+    if host.tunnel.is_ipv4() == other.tunnel.is_ipv4() {
+        return Ok(());
+    }
+    let Host { name, tunnel, .. } = other;
+    let reason = format_args!("all tunnels need one version of IP, and {name} is at {tunnel}");
+    Err(Error::invalid("tunnel", reason))
 }
 
 fn differs(Host { name, tunnel, role, .. }: &Host) -> Error {

@@ -11,11 +11,14 @@ use ipnet::IpNet;
 use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
     ClaimError, PrefixRequest,
-    state::numbers::{free_ranges, size_of_range},
+    state::{
+        Key, SubnetPool,
+        numbers::{free_ranges, size_of_range},
+    },
 };
 
 use crate::{
-    RequestContext,
+    PoolUsage, RequestContext, View,
     global::{Claim, GlobalKey, PrefixKey},
 };
 
@@ -140,5 +143,23 @@ impl<'a> Prefixes<'a> {
             .into_iter()
             .chain(self.claims.range(first..=last))
             .map(|(key, &claim)| (key.1, claim))
+    }
+}
+
+impl View {
+    /// How full the shared IPv6 pools are, in /64s.
+    pub fn prefix_usage(&self) -> PoolUsage {
+        fn count(prefixes: impl Iterator<Item = IpNet>) -> usize {
+            let total = prefixes.map(size_of_range).fold(0, u128::saturating_add);
+            (total >> 64) as usize
+        }
+        let owners = self.external_tenants.iter().filter_map(|&id| self.tenant(id));
+        let pools = owners.flat_map(|it| it.find::<SubnetPool>(Key::CloudWide)).map(|it| it.1);
+        let released = self.prefixes.iter().filter(|it| matches!(it.1, Claim::Released(..)));
+        PoolUsage {
+            size: count(pools.filter(|it| it.is_shared).flat_map(|it| &it.prefixes).copied()),
+            unavailable: count(self.prefixes.keys().map(|key| key.1)),
+            resting: count(released.map(|(key, _)| key.1)),
+        }
     }
 }

@@ -127,3 +127,14 @@ fn one_project_gets_at_most_half_of_a_pool() {
     );
     take(&mut rig, &b, None).unwrap();
 }
+
+#[test]
+fn a_pools_usage_counts_held_and_quarantined_prefixes_in_64s() {
+    let (mut rig, _, [a, b]) = start();
+    let (path, _) = take(&mut rig, &a, Some(FIRST)).unwrap();
+    take(&mut rig, &b, Some("2001:db8:0:2::/63")).unwrap();
+    assert_eq!(rig.run(0, write("a", "DELETE", &path, Value::Null, None)).response.status, 204);
+    rig.keep_up();
+    let usage = rig.servers[0].cache.view().prefix_usage();
+    assert_eq!([usage.size, usage.unavailable, usage.resting], [8, 3, 1]);
+}

@@ -1,6 +1,7 @@
 //! What a folder remembers from one `up` to the next.
 
 use std::fs;
+use std::net::{IpAddr, Ipv6Addr};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -24,11 +25,16 @@ pub struct Size {
     /// The ports to use, on the cluster's own 127.x.y.z address [default: 7100-16383]
     #[arg(long, value_name = "FIRST-LAST")]
     ports: Option<PortRange>,
+    /// Use ::1 instead of that address, to try an IPv6 underlay
+    #[arg(long)]
+    ipv6_underlay: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Settings {
     address: std::net::Ipv4Addr,
+    #[serde(default)]
+    ipv6_underlay: bool,
     ports: PortRange,
     hosts: usize,
     gateways: usize,
@@ -48,7 +54,12 @@ pub fn lay_out(dir: &Path, size: &Size) -> Result<(Layout, Loopback)> {
         (size.or_defaults(&loopback)?, loopback)
     };
     let shape = Shape::new(settings.hosts, settings.gateways, settings.store_replicas);
-    let layout = Layout::plan(&shape, &[loopback.machine()], settings.ports)?;
+    let machine = if settings.ipv6_underlay {
+        IpAddr::V6(Ipv6Addr::LOCALHOST).into()
+    } else {
+        loopback.machine()
+    };
+    let layout = Layout::plan(&shape, &[machine], settings.ports)?;
     fs::write(&path, serde_json::to_string_pretty(&settings)?)?;
     Ok((layout, loopback))
 }
@@ -59,6 +70,7 @@ impl Size {
         ensure!([1, 3, 5].contains(&store_replicas), "--store-replicas must be 1, 3 or 5");
         Ok(Settings {
             address: loopback.address(),
+            ipv6_underlay: self.ipv6_underlay,
             ports: self.ports.unwrap_or_default(),
             hosts: self.hosts.unwrap_or(4),
             gateways: self.gateways.unwrap_or(2),
@@ -69,6 +81,7 @@ impl Size {
     fn applied_to(&self, saved: Settings) -> Result<Settings> {
         unchanged("--gateways", self.gateways, saved.gateways)?;
         unchanged("--store-replicas", self.store_replicas, saved.store_replicas)?;
+        unchanged("--ipv6-underlay", self.ipv6_underlay.then_some(true), saved.ipv6_underlay)?;
         unchanged("--ports", self.ports, saved.ports)?;
         Ok(Settings { hosts: self.hosts.unwrap_or(saved.hosts), ..saved })
     }
