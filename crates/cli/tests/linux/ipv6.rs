@@ -99,7 +99,7 @@ pub fn boot(cloud: &Cloud, tenant: &Tenant, network: usize, host: &str, mac: u8)
 pub fn await_address(cloud: &Cloud, guest: &Guest) -> Ipv6Addr {
     let address = addresses(cloud, &guest.port)[0];
     eventually("the guest has its address", || {
-        let shown = guest.run("ip -6 address show dev eth0; ip -6 route");
+        let shown = guest.run("ip -6 address; ip -6 route");
         shown.contains(&format!("{address}/"))
             && shown.contains("default")
             && !shown.contains("tentative")

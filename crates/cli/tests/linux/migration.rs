@@ -279,6 +279,7 @@ fn a_running_guest_gets_ipv6_in_every_mode_and_keeps_those_connections_through_a
     site.vm.run("/sbin/dhclient -6 -1 -v -sf /script -lf /leases -pf /pid eth0");
 
     let addresses = ipv6::addresses(&site.cloud, &site.vm.port);
+    ipv6::add_subnet(&site.cloud, &site.tenant, 1, "slaac", None);
     ipv6::await_address(&site.cloud, &site.neighbour);
     let calls = |&it| [&site.cloud.internet, &site.neighbour].map(|from| site.call_from(from, it));
     let connections = Vec::from_iter(addresses.iter().flat_map(calls));
