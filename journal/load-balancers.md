@@ -70,7 +70,23 @@ because that host's clock had stood still.
 | Rendezvous hashing | Its cost grows with the pool. |
 | **The same in blocks of 64** | Beyond 64 members, a change moves up to twice the least possible. |
 
-`LEAST_CONNECTIONS` and `connection_limit` need one place that sees all connections, so they are refused.
+`LEAST_CONNECTIONS` needs every member's count for every choice, so it is refused.
+
+## Connection limits
+
+They were refused at first, and that failed 207 of octavia-tempest-plugin's 632 tests.
+
+| option | what speaks against it |
+|---|---|
+| Each member gets a fixed part | A limit of 1 over 9 members refuses 8 in 9 first connections, and a persistent client gets only one part. |
+| Choosers add up counts that come with leases | Two choosers both admit the last connection. |
+| One member's host keeps the books | It needs an election, and its successor must ask everyone anyway. |
+| **Any member claims, and then asks all the others** | Near the limit a connection costs a question for each member. Far below it, each member asks once. |
+
+## Statistics
+
+Saving counts in the store would make them last, but each save is a version that all of the tenant's hosts and all gateways must apply, for 5,000 balancers and without end.
+So the API asks the hosts for each read.
 
 ## Health
 

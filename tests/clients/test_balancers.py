@@ -24,6 +24,11 @@ def test_the_command_line_builds_edits_and_deletes_a_balancer(run):  # noqa: F81
     assert "ovn" in column(run("loadbalancer provider list"), "name")
     assert run("loadbalancer quota defaults show")["member"] == 20000
     run("loadbalancer listener set http --insert-headers X-Forwarded-For=true", fails="whole connections")
+    run("loadbalancer listener set http --connection-limit 100")
+    assert run("loadbalancer listener show http")["connection_limit"] == 100
+    run("loadbalancer listener unset http --connection-limit")
+    assert run("loadbalancer listener show http")["connection_limit"] == -1
+    assert run("loadbalancer stats show site") == run("loadbalancer listener stats show http")
     run("loadbalancer delete site", fails="with children")
     run("loadbalancer delete site --cascade --wait")
     assert run("loadbalancer list") == []
@@ -63,5 +68,6 @@ def test_the_cloud_controllers_calls_give_an_address_that_carries_traffic(cluste
     (balancer,) = demo.load_balancer.load_balancers()
     (listener,) = demo.load_balancer.listeners(load_balancer_id=balancer.id)
     assert [it.address for it in demo.load_balancer.members(listener.default_pool_id)] == nodes
+    assert demo.load_balancer.get_listener_statistics(listener.id).total_connections == 1
     controller("delete")
     assert list(demo.load_balancer.load_balancers()) == list(network.ips()) == []

@@ -26,7 +26,6 @@ lb_build_timeout = 5
 """
 
 CAUSES = {
-    "it sets a connection_limit": r"does not support \\?'connection_limit",
     "LEAST_CONNECTIONS": r"does not support the lb_algorithm",
     "another feature that gets 501": r"This provider does not support",
     "it wants an appliance": r"AmphoraAPITest|CapabilitiesAPITest",

@@ -85,6 +85,8 @@ reasons! {
     SourceNotAllowed = "source_not_allowed",
     /// No member of the listener's pool can take a new connection.
     NoMember = "no_member",
+    /// The listener has as many connections as it may.
+    ConnectionLimit = "connection_limit",
     /// It belongs to no known connection, and cannot open one.
     NoFlow = "no_flow",
     /// It may belong to a connection whose state was lost.

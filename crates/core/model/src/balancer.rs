@@ -30,6 +30,13 @@ pub struct Balancer {
     pub unknown: Unknown,
 }
 
+impl Balancer {
+    /// All that clients may call.
+    pub fn addresses(&self) -> impl Iterator<Item = IpAddr> {
+        self.floating.map(|it| it.public).into_iter().chain([self.address])
+    }
+}
+
 impl Default for Balancer {
     fn default() -> Self {
         let (port, up, keeps_source, floating, unknown) = Default::default();
@@ -58,6 +65,9 @@ pub struct Listener {
     /// The clients that may call. If it is empty, all may.
     #[schema(6)]
     pub allowed: Vec<IpNet>,
+    /// The most connections that may be open at a time, at all of its members together.
+    #[schema(7)]
+    pub connection_limit: Option<u32>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

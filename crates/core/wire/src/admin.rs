@@ -44,6 +44,11 @@ pub enum Query {
         #[serde(default)]
         from: u64,
     },
+    /// What the members on this host have carried for load balancers. Answered by [`Answer::Traffic`].
+    Traffic {
+        /// The listeners to add up.
+        listeners: Vec<Uuid>,
+    },
     /// A fault: the control link goes silent, without a reset. Local only, with `--allow-faults`.
     Cut {
         /// `false` ends it.
@@ -75,6 +80,7 @@ pub enum Answer {
     Trace(Trace),
     Flows(Flows),
     Capture(Capture),
+    Traffic(Traffic),
     /// The fault is set.
     Done,
     /// The question cannot be answered.
@@ -110,6 +116,35 @@ impl Counters {
     pub fn gauge(&mut self, name: &'static str, help: &'static str, level: u64) {
         self.gauges.insert(name.into(), level);
         self.help.insert(name, help);
+    }
+}
+
+/// A listener's statistics, by Octavia's names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Those that are open now.
+    pub active_connections: u64,
+    /// All that have reached a member.
+    pub total_connections: u64,
+    /// Of the IP packets for members.
+    pub bytes_in: u64,
+    /// Of those from members.
+    pub bytes_out: u64,
+    /// Attempts that the connection limit has refused.
+    pub request_errors: u64,
+}
+
+impl Traffic {
+    /// The sum of both.
+    #[must_use]
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            active_connections: self.active_connections.saturating_add(other.active_connections),
+            total_connections: self.total_connections.saturating_add(other.total_connections),
+            bytes_in: self.bytes_in.saturating_add(other.bytes_in),
+            bytes_out: self.bytes_out.saturating_add(other.bytes_out),
+            request_errors: self.request_errors.saturating_add(other.request_errors),
+        }
     }
 }
 

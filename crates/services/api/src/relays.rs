@@ -3,15 +3,17 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use futures_util::{StreamExt, stream};
 use meshgate_model::Formats;
 use meshgate_model::HostId;
 use meshgate_pki::{Credentials, control_name};
+use meshgate_wire::admin::{Answer, Query};
 use meshgate_wire::stream::{FromApi, HostLag, MAX_DOWN_BYTES, ToApi, put_message, take_message};
 use meshgate_writer::{Work, Write};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    sync::{mpsc, oneshot},
+    sync::{Semaphore, mpsc, oneshot},
     task::JoinSet,
     time::{Instant, sleep, timeout, timeout_at},
 };
@@ -28,13 +30,20 @@ const LAGS_TIME: Duration = Duration::from_secs(1);
 /// Long enough for an agent to capture packets for a while.
 const QUERY_TIME: Duration = Duration::from_secs(30);
 const MAX_QUEUED_QUESTIONS: usize = 256;
+const SURVEY_TIME: Duration = Duration::from_secs(1);
+/// How many agents one survey asks at a time.
+const SURVEY_WIDTH: usize = 32;
 const READ_BYTES: usize = 16 << 10;
 
 /// A message, the id in it, and who waits for the reply.
 type Question = (FromApi, u64, oneshot::Sender<ToApi>);
 
-/// The links, in the order of `--relays`.
-pub struct Links(Vec<mpsc::Sender<Question>>);
+pub struct Links {
+    /// In the order of `--relays`.
+    links: Vec<mpsc::Sender<Question>>,
+    /// All surveys together leave half of each link's queue to operators.
+    surveyed: Semaphore,
+}
 
 impl Links {
     pub fn start(
@@ -49,7 +58,8 @@ impl Links {
             tasks.spawn(link.run(credentials.client_config().into()));
             sender
         };
-        Self(addresses.iter().enumerate().map(start).collect())
+        let links = addresses.iter().enumerate().map(start).collect();
+        Self { links, surveyed: Semaphore::new(MAX_QUEUED_QUESTIONS / 2) }
     }
 
     /// The agents of each relay that answers.
@@ -75,6 +85,17 @@ impl Links {
         }
     }
 
+    /// The answers of many agents to one question, in any order. `None` for one that is silent for a second.
+    pub async fn survey(&self, hosts: Vec<HostId>, query: &Query) -> Vec<(HostId, Option<Answer>)> {
+        let body = &serde_json::json!(query).to_string();
+        let ask = |host| async move {
+            let _place = self.surveyed.acquire().await;
+            let answer = timeout(SURVEY_TIME, self.query(host, body)).await.ok().flatten();
+            (host, answer.and_then(|it| serde_json::from_str(&it).ok()))
+        };
+        stream::iter(hosts).map(ask).buffer_unordered(SURVEY_WIDTH).collect().await
+    }
+
     fn ask_all(
         &self,
         patience: Duration,
@@ -86,7 +107,7 @@ impl Links {
             let _ = link.try_send((question(id), id, asker));
             async move { (relay, timeout(patience, reply).await.ok().and_then(Result::ok)) }
         };
-        self.0.iter().enumerate().map(ask).collect()
+        self.links.iter().enumerate().map(ask).collect()
     }
 }
 

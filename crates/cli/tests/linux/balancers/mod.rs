@@ -221,3 +221,32 @@ fn monitors_take_out_a_failing_member_and_a_dead_host_without_the_store() {
     cloud.kill("host-1");
     assert_eq!(answering(&cloud, &by_tcp), ["10.1.0.10"; 2]);
 }
+
+#[test]
+fn a_listener_admits_only_its_limit_and_its_statistics_show_that() {
+    let Some(cloud) = Cloud::start() else { return };
+    let (tenant, members, client) = site(&cloud);
+    let Balancer { shown, vip, public } =
+        Balancer::create(&cloud, &tenant, "amphora", &members, [None; 2]);
+    let listener = format!("/load-balancer/v2/lbaas/listeners/{}", id(&shown["listeners"][0]));
+    let whole = format!("/load-balancer/v2/lbaas/loadbalancers/{}", id(&shown));
+    let stats = |path: &str| cloud.call(Request::get(format!("{path}/stats")))["stats"].take();
+    cloud.call(Request::put(&listener, &json!({"listener": {"connection_limit": 80}})));
+    let (inside, outside) = (call(&client, vip).0, call(&cloud.internet, public).0);
+    let one_more =
+        || TcpStream::connect_timeout(&(vip, LISTENER_PORT).into(), Duration::from_millis(500));
+    assert!(client.inside(one_more).is_err());
+
+    let (mut stream, mut bytes) = (&inside[0], vec![7; 1 << 16]);
+    stream.write_all(&bytes).and_then(|()| stream.read_exact(&mut bytes)).unwrap();
+    eventually("the refusal is counted", || stats(&listener)["request_errors"] == 1);
+    let figure = |name| stats(&whole)[name].as_u64().unwrap();
+    assert_eq!(["active_connections", "total_connections"].map(figure), [80; 2]);
+    for bytes in ["bytes_in", "bytes_out"].map(figure) {
+        assert!((1 << 16..1 << 18).contains(&bytes), "{bytes}");
+    }
+
+    drop(outside);
+    eventually("half have closed", || figure("active_connections") == 40);
+    call(&client, vip);
+}

@@ -92,6 +92,40 @@ impl Listed {
     pub const MAX_CONNECTIONS: usize = 24;
 }
 
+/// One member's question to another: how much of a listener's connection limit do you hold?
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct AskShare {
+    #[schema(1)]
+    pub asker: HostRef,
+    #[schema(2)]
+    pub listener: Id,
+    /// The member that needs room.
+    #[schema(3)]
+    pub from: Id,
+    #[schema(4)]
+    pub to: Id,
+    /// It tells the answer from one to an earlier count.
+    #[schema(5)]
+    pub nonce: u64,
+    /// First give up what you do not use.
+    #[schema(6)]
+    pub reclaims: bool,
+}
+
+/// The answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct HeldShare {
+    #[schema(1)]
+    pub question: AskShare,
+    #[schema(2)]
+    pub open: u32,
+    /// The most that it will have open before it has asked all others. It is at least `open`.
+    #[schema(3)]
+    pub held: u32,
+}
+
 /// A gateway's question whether a member has a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]

@@ -11,7 +11,7 @@
 //! | `roll_call.rs` | one question to all members' hosts |
 //! | `message.rs` | what a chooser and a member's host tell each other |
 //! | `pipeline/balancer/` | the decisions of the client's host and of the member's |
-//! | `host/balancer/` | a host's answers to choosers, and its health checks |
+//! | `host/balancer/` | a host's answers to choosers, its health checks, limits and statistics |
 //! | `gateway/balancer/` | a gateway's choice, and its search for a connection's member |
 
 mod message;
@@ -20,7 +20,9 @@ mod roll_call;
 mod spread;
 mod tables;
 
-pub use message::{Connection, Health, Listed, Seek, link_to, member_named_by};
+pub use message::{
+    AskShare, Connection, Health, HeldShare, Listed, Seek, link_to, member_named_by,
+};
 pub use pool::{ASK_GAP, PoolTable};
 pub use roll_call::RollCall;
 pub use tables::{Balancers, Service};

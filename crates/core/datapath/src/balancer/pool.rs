@@ -71,6 +71,11 @@ impl PoolTable {
         found.next().map(|it| it.2)
     }
 
+    /// How many members it has.
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
     /// Oldest first.
     pub fn members_after(&self, id: Id) -> impl Iterator<Item = Id> {
         self.members.range((Bound::Excluded(id), Bound::Unbounded)).map(|it| *it.0)

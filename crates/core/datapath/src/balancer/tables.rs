@@ -51,6 +51,7 @@ pub struct Balancers {
 #[derive(Clone, Copy)]
 pub struct Service<'a> {
     pub balancer: &'a Balancer,
+    pub listener_id: Id,
     pub listener: &'a Listener,
     pub pool_id: Id,
     pub pool: &'a PoolTable,
@@ -82,10 +83,27 @@ impl Balancers {
     /// What serves a client's packet for a balancer.
     pub fn service(&self, balancer: Id, key: &FlowKey) -> Result<Service<'_>, DropReason> {
         let mut ids = self.by_service.get((balancer, key.protocol, key.destination_port));
-        let listener = ids.next().and_then(|id| self.listeners.get(&id));
-        let (balancer, listener) =
-            self.balancer(balancer).zip(listener).ok_or(DropReason::NoListener)?;
-        if !listener.allows(key.source) {
+        let id = ids.next().ok_or(DropReason::NoListener)?;
+        self.service_of(id, Some(key.source))
+    }
+
+    /// The same by its listener, for any client.
+    pub fn listener(&self, id: Id) -> Option<Service<'_>> {
+        self.service_of(id, None).ok()
+    }
+
+    pub fn has_listener(&self, id: Id) -> bool {
+        self.listeners.contains_key(&id)
+    }
+
+    fn service_of(
+        &self,
+        listener_id: Id,
+        client: Option<IpAddr>,
+    ) -> Result<Service<'_>, DropReason> {
+        let listener = self.listeners.get(&listener_id).ok_or(DropReason::NoListener)?;
+        let balancer = self.balancer(listener.balancer).ok_or(DropReason::NoListener)?;
+        if client.is_some_and(|it| !listener.allows(it)) {
             return Err(DropReason::SourceNotAllowed);
         }
         let pool = listener.pool.and_then(|id| self.pools.get_key_value(&id));
@@ -93,7 +111,7 @@ impl Balancers {
         if !(balancer.up && listener.up && pool.config.as_ref().is_some_and(|it| it.up)) {
             return Err(DropReason::AdminDown);
         }
-        Ok(Service { balancer, listener, pool_id, pool })
+        Ok(Service { balancer, listener_id, listener, pool_id, pool })
     }
 
     pub fn pool(&self, id: Id) -> Option<&PoolTable> {
@@ -168,10 +186,8 @@ impl Balancers {
     }
 
     fn set_balancer(&mut self, id: Id, new: Option<Balancer>) {
-        let addresses =
-            |it: &Balancer| it.floating.map(|it| it.public).into_iter().chain([it.address]);
         let old = self.balancers.remove(&id);
-        self.by_address.replace(id, [&old, &new].map(|it| it.iter().flat_map(addresses)));
+        self.by_address.replace(id, [&old, &new].map(|it| it.iter().flat_map(Balancer::addresses)));
         self.balancers.extend(new.map(|it| (id, it)));
     }
 

@@ -45,6 +45,8 @@ pub enum Class {
     Ordinary,
     /// It may touch every port of the tenant.
     FarReaching,
+    /// Only the hosts know its answer. It reads all of its tenant's ports to name those.
+    Statistics,
     /// A VM is waiting for it, so it goes first and no quota refuses it.
     Move,
 }

@@ -46,6 +46,7 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
             .find(item)
             .map_or(0, |(tenant, id)| weight(item.collection, &tenant, id, COSTLY_WEIGHT)),
         Route::Quotas(QuotaRoute::All) | Route::Service(..) => COSTLY_WEIGHT,
+        _ if request.needs_statistics() => COSTLY_WEIGHT,
         _ => 0,
     };
     cost >= COSTLY_WEIGHT

@@ -89,6 +89,11 @@ impl Request {
         }
     }
 
+    /// Whether it asks for a load balancer's statistics. Its reply then only names the `hosts` to ask, and the `listeners`.
+    pub fn needs_statistics(&self) -> bool {
+        matches!(self.route, Route::Action(_, action, _) if action.class == Class::Statistics)
+    }
+
     /// Whether it is a DELETE.
     pub fn is_delete(&self) -> bool {
         self.method == Method::Delete

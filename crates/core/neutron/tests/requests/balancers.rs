@@ -81,7 +81,6 @@ fn what_the_datapath_would_not_do_is_refused() {
             json!({"listener": {"insert_headers": {"X-Forwarded-For": "true"}}}),
             "insert_headers",
         ),
-        (&listener, json!({"listener": {"connection_limit": 100}}), "connection_limit"),
         (&listener, json!({"listener": {"timeout_client_data": 86_400_000}}), "keepalives"),
         (&pool, json!({"pool": {"lb_algorithm": "LEAST_CONNECTIONS"}}), "LEAST_CONNECTIONS"),
         (&pool, json!({"pool": {"session_persistence": {"type": "HTTP_COOKIE"}}}), "HTTP_COOKIE"),

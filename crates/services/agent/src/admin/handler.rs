@@ -91,6 +91,10 @@ impl Handler {
             Query::Trace(query) => {
                 Answer::Trace(workers.inspect(move |role, _| role.trace(&query, now())))
             }
+            Query::Traffic { listeners } => {
+                let ids = Vec::from_iter(listeners.into_iter().filter_map(ObjectRef::from_uuid));
+                Answer::Traffic(workers.inspect(move |role, _| role.traffic(&ids, now())))
+            }
             Query::Flows { port, limit } => {
                 let (port, limit) = (port_of(port)?, limit.min(MAX_FLOWS_LISTED));
                 return FlowListing {

@@ -17,6 +17,7 @@ mod octavia;
 mod opening;
 mod operator;
 mod reply;
+mod statistics;
 
 use std::sync::Arc;
 
@@ -59,6 +60,7 @@ pub struct Server {
     members_reads: Background<String>,
     admins_reads: Background<String>,
     large_requests: Gate<String>,
+    surveys: Gate<String>,
 }
 
 impl Server {
@@ -76,6 +78,7 @@ impl Server {
             members_reads: Background::default(),
             admins_reads: Background::default(),
             large_requests: Gate::new(LARGE_REQUESTS),
+            surveys: Gate::new(1),
             args,
             identity,
             engine,

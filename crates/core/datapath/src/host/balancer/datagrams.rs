@@ -36,7 +36,7 @@ pub fn list(view: Option<View>, member: Id, first: Slot) -> Listed {
         if flow.port_index == view.port_index
             && is_reported(&flow)
             && !flow.is_expired(view.now)
-            && view.member_of(&flow) == Some(member)
+            && view.member_of(&flow).is_some_and(|it| it.1 == member)
         {
             listed.connections.push(flow.original.into());
         }
@@ -53,7 +53,7 @@ impl Executor {
             return;
         }
         let view = self.ports.get(update.port_index).and_then(|it| self.view().of_port(it).ok());
-        let Some(member) = view.and_then(|it| it.member_of(flow)) else { return };
+        let Some((_, member)) = view.and_then(|it| it.member_of(flow)) else { return };
         let report =
             Message::Carries { member, connection: flow.original.into(), is_new: update.is_new() };
         for (&id, &tunnel) in &self.config.fleet.gateways {

@@ -1,18 +1,22 @@
 //! What a host tells choosers about its members, and what it asks as a chooser.
 
 mod datagrams;
+mod limits;
 mod monitors;
 mod probes;
 mod trace;
+mod traffic;
 
 use std::time::Duration;
 
+pub use limits::check as check_limit;
 use meshgate_model::{HostRef, Id, ObjectRef, TenantId};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},
     tunnel::Header,
 };
 pub use monitors::Monitors;
+pub use traffic::Listeners;
 
 use super::{
     Host,
@@ -23,7 +27,7 @@ use super::{
 };
 use crate::{
     DropReason, Sink,
-    balancer::{ASK_GAP, Health},
+    balancer::{ASK_GAP, AskShare, Health, HeldShare},
     conntrack::Side,
     migration::Message,
     pipeline::CtState,
@@ -39,6 +43,14 @@ pub enum Event {
     Asked(HostRef, ObjectRef),
     /// The answer.
     Heard(TenantId, Health),
+    /// A member needs to count its listener's connections.
+    Count(limits::Holder),
+    /// Another does, and asks about the one on this port.
+    AskedShare(ObjectRef, Box<AskShare>),
+    /// The answer.
+    HeldShare(TenantId, Box<HeldShare>),
+    /// A listener's limit has refused a connection.
+    Refused(ObjectRef),
 }
 
 /// Has the leases renewed that a packet from this port's VM relies on. Returns a verdict if it must wait for one.
@@ -116,6 +128,7 @@ pub fn answer(
             let listed = datagrams::list(local.and_then(|it| host.of_port(it).ok()), member, first);
             Some(SideEffect::Send(asker, port, Message::Listed(listed)))
         }
+        (Message::AskShare(ask), _) => Some(SideEffect::Balancer(Event::AskedShare(port, ask))),
         (Message::AskHealth { member, .. }, _) => {
             Some(SideEffect::Balancer(Event::Asked(asker, ObjectRef { id: member, ..port })))
         }
@@ -139,10 +152,31 @@ impl Host {
 }
 
 impl Executor {
+    /// Follows the objects that an update has written or deleted.
+    pub fn update_balancers(&mut self, tenant: TenantId, written: impl Iterator<Item = Id>) {
+        let Some(balancers) = self.config.tenant(tenant).and_then(|it| it.balancers.as_ref())
+        else {
+            return;
+        };
+        let written = written.inspect(|&id| self.listeners.limits.forget(ObjectRef { tenant, id }));
+        for id in Vec::from_iter(written.flat_map(|id| balancers.members_of(id))) {
+            self.update_monitor(ObjectRef { tenant, id });
+        }
+    }
+
     pub fn balancer_event(&mut self, event: Event, sink: &mut dyn Sink) {
         match event {
             Event::Poll(pool, key, member) => self.poll_pool(pool, &key, member, sink),
             Event::Asked(asker, member) => self.answer_health(asker, member, sink),
+            Event::Count(holder) => self.count(holder, sink),
+            Event::AskedShare(port, ask) => {
+                if let Some(held) = self.held_share(port.tenant, *ask) {
+                    let answer = Message::HeldShare(held.into());
+                    self.output.state_message(&self.config, ask.asker, port, &answer, sink);
+                }
+            }
+            Event::HeldShare(tenant, held) => self.hear_share(tenant, *held, sink),
+            Event::Refused(listener) => self.totals_of(listener).request_errors += 1,
             Event::Heard(tenant, health) => {
                 let balancers =
                     self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());

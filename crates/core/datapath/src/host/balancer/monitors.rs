@@ -163,18 +163,7 @@ impl Monitors {
 }
 
 impl Executor {
-    /// Brings the checks in step with objects that an update has written or deleted.
-    pub fn update_monitors(&mut self, tenant: TenantId, written: impl Iterator<Item = Id>) {
-        let Some(balancers) = self.config.tenant(tenant).and_then(|it| it.balancers.as_ref())
-        else {
-            return;
-        };
-        for id in Vec::from_iter(written.flat_map(|id| balancers.members_of(id))) {
-            self.update_monitor(ObjectRef { tenant, id });
-        }
-    }
-
-    fn update_monitor(&mut self, member: ObjectRef) {
+    pub(super) fn update_monitor(&mut self, member: ObjectRef) {
         let wanted = Target::of(&self.view(), member).map(|(target, it)| (target, it.clone()));
         self.monitors.set(member, wanted, self.now);
     }

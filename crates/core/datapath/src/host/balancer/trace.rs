@@ -5,7 +5,11 @@ use std::net::SocketAddr;
 use meshgate_model::{Id, ObjectRef};
 
 use super::Monitors;
-use crate::{DropReason, host::trace::TraceLog, pipeline::View};
+use crate::{
+    DropReason,
+    host::{trace::TraceLog, view::HostView},
+    pipeline::{CtState, View},
+};
 
 impl TraceLog {
     pub fn choice(&mut self, view: &View, id: Id) {
@@ -13,6 +17,24 @@ impl TraceLog {
         if let Some(member) = member.map(|it| SocketAddr::new(it.address, it.protocol_port)) {
             self.add("balancer", format!("it goes to the member {member}"), Some(id));
         }
+    }
+
+    /// Only a real connection has the other members' connections counted.
+    pub fn limit(
+        &mut self,
+        host: &HostView,
+        view: &View,
+        ct_state: &CtState,
+    ) -> Result<(), DropReason> {
+        let Some((service, member)) = ct_state.flow().and_then(|it| view.member_of(it)) else {
+            return Ok(());
+        };
+        let Some(limit) = service.listener.connection_limit else { return Ok(()) };
+        let open = host.open_connections(self.port.tenant, service, member);
+        let detail =
+            format!("all members together may have {limit} connections, and this one has {open}");
+        self.add("limit", detail, Some(service.listener_id));
+        if open < limit { Ok(()) } else { Err(DropReason::ConnectionLimit) }
     }
 
     /// A chooser asks for this verdict before it sends a real packet.

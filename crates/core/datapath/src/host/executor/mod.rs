@@ -19,7 +19,7 @@ use meshgate_wire::{
 use super::{
     addresses::Addresses,
     advertiser::Advertiser,
-    balancer::Monitors,
+    balancer::{Listeners, Monitors},
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
     egress,
@@ -78,6 +78,7 @@ pub struct Executor {
     pub sightings: Sightings,
     pub reach: Reach,
     pub monitors: Monitors,
+    pub listeners: Listeners,
     pub advertiser: Advertiser,
     /// No port needs to be reconciled before this.
     ports_due: Time,
@@ -114,6 +115,7 @@ impl Executor {
             sightings: Sightings::default(),
             reach: Reach::default(),
             monitors: Monitors::default(),
+            listeners: Listeners::default(),
             advertiser: Advertiser::default(),
             ports_due: now,
             side_effects: Vec::new(),
@@ -442,6 +444,7 @@ impl Executor {
     ) -> Result<(), DropReason> {
         let (port, index, now) = (update.port, update.port_index, self.now);
         let changed = update.commit(packet, &mut self.flows, now)?;
+        self.count_balanced(update, packet);
         if is_first_fragment(packet) {
             update.remember_fragment((packet, number), &mut self.fragments, now);
             self.queues.retry_fragments(port);
@@ -527,6 +530,7 @@ impl Executor {
             renewals: &self.renewals,
             replicator: &self.replicator,
             monitors: &self.monitors,
+            listeners: &self.listeners,
             now: *now,
             awake_since: self.awake_since,
         }

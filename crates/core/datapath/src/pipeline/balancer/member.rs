@@ -77,9 +77,10 @@ impl<'a> View<'a> {
         })
     }
 
-    /// The member that has a balanced flow of this port, unless the config has ended that.
-    pub fn member_of(&self, flow: &Flow) -> Option<Id> {
-        of_flow(self, flow).ok()?.0.pool.member_at(flow.reply.source, flow.reply.source_port)
+    /// The listener and the member that have a balanced flow of this port, unless the config has ended that.
+    pub fn member_of(&self, flow: &Flow) -> Option<(Service<'a>, Id)> {
+        let (service, _) = of_flow(self, flow).ok()?;
+        Some((service, service.pool.member_at(flow.reply.source, flow.reply.source_port)?))
     }
 
     /// Whether this port's groups let a balancer's own address call it.

@@ -3,6 +3,7 @@
 mod chaos;
 mod datagrams;
 mod late_flows;
+mod limits;
 mod monitors;
 
 use std::collections::BTreeMap;

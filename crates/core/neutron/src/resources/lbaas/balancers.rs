@@ -61,7 +61,7 @@ pub static BALANCERS: Collection = Collection {
             .class(Class::FarReaching),
         Action::new(Method::Get, "status", Run::Show(status::tree)),
         Action::new(Method::Get, "statuses", Run::Show(status::tree)),
-        Action::new(Method::Get, "stats", Run::Show(status::statistics)),
+        status::STATISTICS,
         Action::new(
             Method::Put,
             "failover",

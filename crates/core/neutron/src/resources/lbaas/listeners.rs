@@ -9,11 +9,8 @@ use super::{
 };
 use crate::{
     Caller, Edit, Error, Request,
-    http::{Field, Fields, Method, Result},
-    resources::{
-        Call, Collection, View,
-        action::{Action, Run},
-    },
+    http::{Field, Fields, Result},
+    resources::{Call, Collection, View},
     state::{
         Common, Key, Kind,
         lbaas::{Balancer, Listener, MemberPool},
@@ -73,7 +70,7 @@ pub static LISTENERS: Collection = Collection {
     computed: &["provisioning_status", "operating_status", "loadbalancers"],
     parent: Some("loadbalancer_id"),
     embeds: &[],
-    actions: &[Action::new(Method::Get, "stats", Run::Show(status::statistics))],
+    actions: &[status::STATISTICS],
     extensions: &[],
     since: Format::THIRD,
     nested: None,
@@ -119,15 +116,12 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     require_unused(fields, FOR_PROXY, NEEDS_PROXY)?;
-    if fields.optional("connection_limit", |it| it.integer_in(-1..=i32::MAX))? > Some(-1) {
-        return Err(unsupported(
-            "'connection_limit'",
-            "No one machine sees all of a listener's connections. Use -1",
-        ));
-    }
     let mut listener: Listener = edit.copy(id)?;
     assign_up(fields, &mut listener.object.up)?;
     assign_timeouts(fields, &mut listener)?;
+    assign_or(fields, "connection_limit", (&mut listener.object.connection_limit, None), |it| {
+        Ok(it.integer_in(-1..=i32::MAX)?.try_into().ok())
+    })?;
     let vip = edit.copy::<Balancer>(listener.object.balancer)?.object.address;
     let cidr = |field: Field<'_>| match field.any_prefix()?.trunc() {
         cidr if cidr.addr().is_ipv4() == vip.is_ipv4() => Ok(cidr),
@@ -188,7 +182,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "admin_state_up": object.up,
         "allowed_cidrs": Some(&object.allowed).filter(|it| !it.is_empty()),
         "client_authentication": "NONE",
-        "connection_limit": -1,
+        "connection_limit": object.connection_limit.map_or(-1, i64::from),
         "default_pool_id": object.pool.map(|pool| view.tenant.uuid(pool)),
         "hsts_include_subdomains": false,
         "hsts_preload": false,

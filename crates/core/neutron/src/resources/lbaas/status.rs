@@ -1,12 +1,17 @@
 //! `operating_status`, which is worked out for each read from what the members' hosts have reported.
 
+use std::collections::BTreeSet;
+
 use meshgate_model::{self as model, Id};
 use serde_json::{Value, json};
 
-use super::{children, monitors, unsupported};
+use super::{children, monitors};
 use crate::{
-    http::Result,
-    resources::View,
+    http::{Method, Result},
+    resources::{
+        View,
+        action::{Action, Class, Run},
+    },
     state::{
         Kind, Port,
         lbaas::{Balancer, Listener, Member, MemberPool, Monitor},
@@ -127,6 +132,15 @@ pub fn tree(view: View<'_>, id: Id, _: &str) -> Result<Value> {
     )
 }
 
-pub fn statistics(_: View<'_>, _: Id, _: &str) -> Result<Value> {
-    Err(unsupported("statistics", "No one machine sees all of a load balancer's traffic"))
+pub const STATISTICS: Action =
+    Action::new(Method::Get, "stats", Run::Show(sources)).class(Class::Statistics);
+
+/// Whom to ask about a balancer or a listener. A port's host may have figures from when that was a member.
+fn sources(View { tenant, .. }: View<'_>, id: Id, _: &str) -> Result<Value> {
+    let own = tenant.get::<Listener>(id).map(|_| vec![id]);
+    let listeners = own.unwrap_or_else(|| children(tenant, id, Kind::Listener));
+    let hosts = BTreeSet::from_iter(tenant.all::<Port>().flat_map(|it| it.1.object.own_hosts()));
+    Ok(
+        json!({"hosts": hosts, "listeners": Vec::from_iter(listeners.into_iter().map(|it| tenant.uuid(it)))}),
+    )
 }

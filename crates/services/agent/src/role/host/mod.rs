@@ -15,7 +15,7 @@ use meshgate_datapath::{
 };
 use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
 use meshgate_wire::{
-    admin::{Capture, Counters, Trace, TraceQuery},
+    admin::{Capture, Counters, Trace, TraceQuery, Traffic},
     digest::Digests,
     offload::Burst,
     proxy::{Occupant, ProxyTrouble},
@@ -341,6 +341,10 @@ impl Inspect for HostShell {
         let mut trace = self.host.trace(query, now);
         self.vms.proxy.iter().for_each(|proxy| proxy.check_trace(&mut trace, now));
         self.vms.check_trace(query, trace)
+    }
+
+    fn traffic(&self, listeners: &[ObjectRef], now: Duration) -> Traffic {
+        self.host.traffic(listeners, now)
     }
 
     fn flows(

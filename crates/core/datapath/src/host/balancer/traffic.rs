@@ -1,0 +1,113 @@
+//! What the members on this host have carried for each listener. The API adds up all hosts' figures.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use meshgate_model::{Id, ObjectRef, TenantId};
+use meshgate_wire::{admin::Traffic, packet::Ip};
+
+use super::limits::{Holder, Limits};
+use crate::{
+    balancer::Service,
+    conntrack::{NatKind, Served, Side},
+    host::{Host, commit::FlowUpdate, executor::Executor, view::HostView},
+    ports::{LocalPort, Phase},
+};
+
+/// Entries of listeners and members that have left this host are kept until there are at least so many in all.
+const MIN_KEPT: usize = 4_096;
+
+#[derive(Debug, Default)]
+pub struct Listeners {
+    pub(super) limits: Limits,
+    totals: BTreeMap<ObjectRef, Traffic>,
+    /// How many entries the last pruning has left.
+    kept: usize,
+}
+
+impl<'a> HostView<'a> {
+    /// The listener and the member's port, if both carry connections here.
+    pub(super) fn holder(
+        &self,
+        (listener, member): Holder,
+    ) -> Option<(Service<'a>, &'a LocalPort)> {
+        let service = self.listener(listener)?;
+        let local = self.ports.find(ObjectRef { id: service.member(member)?.1, ..listener })?;
+        (!matches!(local.phase(), Phase::Away(_))).then_some((service, local))
+    }
+
+    fn listener(&self, ObjectRef { tenant, id }: ObjectRef) -> Option<Service<'a>> {
+        self.config.tenant(tenant)?.balancers.as_ref()?.listener(id)
+    }
+
+    /// How many of a listener's connections a member has on this host.
+    pub(super) fn open_connections(&self, tenant: TenantId, service: Service, member: Id) -> u32 {
+        let Some((member, id)) = service.member(member) else { return 0 };
+        let Some(port_index) = self.ports.index_of(ObjectRef { tenant, id }) else { return 0 };
+        let Service { balancer, listener, .. } = service;
+        let served = |address| Served {
+            port_index,
+            protocol: listener.protocol,
+            called: (address, listener.protocol_port),
+            member: (member.address, member.protocol_port),
+        };
+        balancer.addresses().map(|it| self.flows.balanced.get(&served(it), self.now)).sum()
+    }
+}
+
+impl Executor {
+    /// Counts a packet that a member's flow has taken, either way.
+    #[inline]
+    pub fn count_balanced(&mut self, update: &FlowUpdate, packet: &Ip<&[u8]>) {
+        let Some(flow) = update.ct_state.flow().filter(|it| it.nat == Some(NatKind::Balanced))
+        else {
+            return;
+        };
+        let view = self.ports.get(update.port_index).and_then(|it| self.view().of_port(it).ok());
+        let Some((service, _)) = view.and_then(|it| it.member_of(flow)) else { return };
+        let (tail, head) = (self.output.admission.tail(), packet.bytes().len());
+        let headers = head - packet.transport_payload().len();
+        let bytes = head + usize::from(tail.bytes) + headers * usize::from(tail.segments);
+        let totals = self.totals_of(ObjectRef { id: service.listener_id, ..update.port });
+        totals.total_connections += u64::from(update.is_new());
+        match update.side {
+            Side::Peer => totals.bytes_in += bytes as u64,
+            Side::Vm => totals.bytes_out += bytes as u64,
+        }
+    }
+
+    pub(super) fn totals_of(&mut self, listener: ObjectRef) -> &mut Traffic {
+        let len = |it: &Listeners| it.totals.len() + it.limits.len();
+        if len(&self.listeners) >= MIN_KEPT.max(2 * self.listeners.kept) {
+            let (mut all, host) = (mem::take(&mut self.listeners), self.view());
+            all.limits.retain(|it| host.holder(it).is_some());
+            all.totals.retain(|it, _| {
+                let balancers = host.config.tenant(it.tenant).and_then(|it| it.balancers.as_ref());
+                balancers.is_some_and(|all| all.has_listener(it.id))
+            });
+            self.listeners = Listeners { kept: len(&all), ..all };
+        }
+        self.listeners.totals.entry(listener).or_default()
+    }
+}
+
+impl Host {
+    /// What the members here have carried for these listeners together. It reads no flow.
+    pub fn traffic(&self, listeners: &[ObjectRef], now: Duration) -> Traffic {
+        let host = HostView { now: self.clock_at(now), ..self.executor.view() };
+        let active = |listener @ ObjectRef { tenant, .. }| {
+            let service = host.listener(listener)?;
+            let balancers = host.config.tenant(tenant)?.balancers.as_ref()?;
+            let ports = host
+                .ports
+                .iter()
+                .filter(|it| it.id().tenant == tenant && it.phase() == Phase::Active);
+            let members = ports.flat_map(|it| balancers.members_on(it.id().id, service.pool_id));
+            Some(members.map(|id| u64::from(host.open_connections(tenant, service, id))).sum())
+        };
+        let of = |listener: &ObjectRef| Traffic {
+            active_connections: active(*listener).unwrap_or_default(),
+            ..host.listeners.totals.get(listener).copied().unwrap_or_default()
+        };
+        listeners.iter().map(of).fold(Traffic::default(), Traffic::plus)
+    }
+}

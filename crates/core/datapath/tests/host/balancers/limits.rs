@@ -1,0 +1,154 @@
+//! A listener's connection limit, and its statistics.
+
+use meshgate_wire::admin::Traffic;
+use rand::{prelude::*, rngs::StdRng};
+
+use super::*;
+
+impl Site {
+    fn limit(&mut self, limit: Option<u32>) {
+        for id in self.listeners {
+            self.edit(id, |it| {
+                if let Object::Listener(it) = it {
+                    it.connection_limit = limit
+                }
+            });
+        }
+    }
+
+    /// Each caller sends so many first packets at once. Returns how many of those reach a member.
+    fn admitted(&mut self, count: usize, kind: Kind) -> usize {
+        self.world.arrived.clear();
+        for (from, to) in self.callers().repeat(count) {
+            let first = self.world.packet(from, to, kind.clone());
+            self.world.inject(from, &first.bytes());
+        }
+        self.world.settle();
+        self.wait(1_000);
+        std::mem::take(&mut self.world.arrived).len()
+    }
+
+    fn syns(&mut self, count: usize) -> usize {
+        self.admitted(count, Kind::tcp("S", 1, 0))
+    }
+
+    fn traffic(&self, listener: usize) -> Traffic {
+        let listener = [ObjectRef { id: self.listeners[listener], ..self.client }];
+        let hosts = self.world.hosts.iter().filter_map(|it| it.host.as_ref());
+        hosts
+            .map(|it| it.traffic(&listener, self.world.now))
+            .fold(Traffic::default(), Traffic::plus)
+    }
+}
+
+#[test]
+fn a_burst_gets_exactly_the_limit_however_the_members_share_it() {
+    for (members, limit, by_source) in [
+        (1, 7, false),
+        (3, 0, false),
+        (9, 1, false),
+        (3, 50, false),
+        (5, 50, true),
+        (70, 40, false),
+    ] {
+        let mut site = Site::new(false, members);
+        site.edit(site.pool, |it| {
+            if let Object::Pool(it) = it {
+                it.by_source = by_source
+            }
+        });
+        site.limit(Some(limit as u32));
+        assert_eq!(site.syns(40), limit, "TCP to {members} members");
+        assert_eq!(site.admitted(40, Kind::Udp), limit, "UDP to {members} members");
+        assert_eq!(site.traffic(0).request_errors, 80 - limit as u64);
+    }
+}
+
+#[test]
+fn a_connection_that_closes_or_times_out_makes_room_at_any_member() {
+    let mut site = Site::new(false, 3);
+    let open = Vec::from_iter((0..6).map(|_| site.world.connect(site.client, VIP, TCP).unwrap()));
+    site.limit(Some(5));
+    assert_eq!(site.syns(5), 0);
+    assert!(open.iter().all(|it| site.world.works(it)), "a lower limit cuts nothing");
+    open[..3].iter().for_each(|it| site.world.close(it));
+    assert_eq!(site.syns(5), 2);
+    site.world.wait(35_000);
+    assert_eq!(site.syns(5), 2, "nobody has answered those SYNs");
+    site.limit(Some(8));
+    assert_eq!(site.syns(5), 3);
+    site.limit(None);
+    assert_eq!(site.syns(5), 10);
+}
+
+#[test]
+fn far_below_the_limit_members_ask_each_other_only_once() {
+    let mut site = Site::new(false, 3);
+    site.limit(Some(10_000));
+    assert_eq!(site.syns(20), 40);
+    let before = site.world.count("state_messages_sent");
+    assert_eq!((site.syns(200), site.world.count("state_messages_sent")), (400, before));
+}
+
+#[test]
+fn a_dead_hosts_share_goes_to_the_others_and_counts_again_when_it_is_back() {
+    let mut site = Site::new(false, 2);
+    site.limit(Some(20));
+    site.edit_member(1, |it| it.weight = 0);
+    assert_eq!(site.syns(8), 16);
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site.world.hosts[0].kill();
+    assert_eq!(site.syns(3), 6);
+    site.world.restart(0, Disk::Kept);
+    site.wait(1_000);
+    site.syns(1);
+    assert_eq!(site.syns(5), 0);
+}
+
+#[test]
+fn the_limit_holds_through_restarts_moves_and_new_members_on_a_network_that_reorders() {
+    for seed in 0..20 {
+        let (mut site, mut rng) = (Site::new(false, 3), StdRng::seed_from_u64(seed));
+        let mut faults = rng.clone();
+        site.world.network = Box::new(move |_| (faults.random_range(1..3), faults.random()));
+        site.limit(Some(30));
+        let (mut admitted, mut offered) = (0, 0);
+        // Unanswered SYNs last for 30 s.
+        for _ in 0..12 {
+            let (host, member) =
+                (rng.random_range(0..HOSTS), rng.random_range(0..site.members.len()));
+            match rng.random_range(0..3) {
+                0 => site.add_member(),
+                1 => site.world.restart(host, Disk::Kept),
+                _ => site.world.move_to(site.members[member].1, host),
+            }
+            site.wait(100);
+            let count = rng.random_range(1..5);
+            (admitted, offered) = (admitted + site.syns(count), offered + 2 * count);
+            assert_eq!(admitted, offered.min(30), "seed {seed}");
+        }
+        assert_eq!(site.traffic(0).active_connections, 30);
+    }
+}
+
+#[test]
+fn statistics_count_each_listeners_connections_and_bytes() {
+    let mut site = Site::new(false, 3);
+    let open = site.connect_all(2);
+    // A SYN, its answer, and 10 bytes of data.
+    let tcp = Traffic {
+        active_connections: 4,
+        total_connections: 4,
+        bytes_in: 4 * (40 + 50),
+        bytes_out: 4 * 40,
+        request_errors: 0,
+    };
+    let udp = Traffic { bytes_in: 4 * (28 + 38), bytes_out: 4 * 28, ..tcp };
+    assert_eq!([0, 1].map(|it| site.traffic(it)), [tcp, udp]);
+    site.world.move_to(site.members[0].1, HOSTS - 1);
+    site.wait(100);
+    assert_eq!([0, 1].map(|it| site.traffic(it)), [tcp, udp]);
+    site.world.close(&open[0]);
+    site.world.wait(200_000);
+    assert_eq!([0, 1].map(|it| site.traffic(it).active_connections), [3, 0]);
+}
