@@ -81,3 +81,8 @@ their ports, but do not run. The clients are Python, and each time includes maki
 The limit of 16 requests to Nova for one tenant makes that storm take at least 12.5 s. On four cores of an overloaded machine, the p99 beside the floods was 165 and 370 ms.
 
 Not measured: what the prompt batch for each named port costs when thousands of hosts run, and an emulated host's memory before and after. Such a host has no proxy and no table of names.
+
+## Why `--proxy-socket` is off by default
+
+With it, leases name the host's resolver. If no proxy runs, that takes name resolution from guests that had it by `--dns-servers`, and `status` reports
+the proxy as down. The agent cannot tell whether one will be started, so whoever starts both turns it on: the host's unit, and `meshgate up --taps`.

@@ -7,7 +7,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use meshgate_telemetry::LogFormat;
 
 use crate::exit::{self, Exit};
-use crate::operator;
+use crate::{machine, operator};
 
 /// Isolated virtual networks for every tenant of a cloud, with no central controller.
 #[derive(Parser)]
@@ -40,6 +40,15 @@ pub enum Command {
     /// Run a small VM on a port of such a cluster, without root
     Guest,
 
+    /// Found a new cloud, with this machine as its first control machine
+    Found(machine::found::Args),
+    /// Print a short-lived token, with which the named machines can join
+    Token(machine::token::Args),
+    /// Join this machine to a cloud, and start its services
+    Join(machine::join::Args),
+    /// Renew this machine's certificates, as its timer does every day
+    Renew(machine::renew::Args),
+
     /// Show the store, relays, gateways and hosts, and who lags
     Status(operator::status::Args),
     /// Wait until a change is live everywhere
@@ -60,7 +69,7 @@ pub enum Command {
     Zone(operator::zone::Args),
     /// Remove a host or gateway for good
     Retire(operator::retire::Args),
-    /// Found a new cloud, whose store is empty
+    /// Declare an empty store to be a new cloud's, if that was installed by hand
     Init(operator::init::Args),
     /// Make a process's certificates, and register a host or gateway
     Enrol(operator::enrol::Args),
@@ -90,6 +99,8 @@ pub enum Command {
     Api(Box<meshgate_api::Args>),
     /// Run a relay
     Relay(meshgate_relay::Args),
+    /// Run an issuer, which signs certificates for `join` and `renew`
+    Issuer(machine::issuer::Args),
     /// Serve metadata and DNS to one host's guests
     Proxy(meshgate_proxy::Args),
 
@@ -104,6 +115,9 @@ pub enum Command {
         /// The shell
         shell: clap_complete::Shell,
     },
+    /// Write the manual pages into a folder; `make package` runs it
+    #[command(hide = true)]
+    Manual { out: std::path::PathBuf },
 }
 
 impl Command {
@@ -111,6 +125,16 @@ impl Command {
         Ok(match self {
             Self::Up | Self::Down | Self::Demo | Self::Guest | Self::Bench | Self::Merge => {
                 bail!("this command is in meshgate-lab; put its name first")
+            }
+            Self::Found(args) => machine::found::run(args).await?.into(),
+            Self::Token(args) => machine::token::run(args).await?.into(),
+            Self::Join(args) => machine::join::run(args).await?.into(),
+            Self::Renew(args) => machine::renew::run(args).await?.into(),
+            Self::Issuer(args) => machine::issuer::run(args).await?.into(),
+            Self::Manual { out } => {
+                let hide = |all: clap::Command, lab| all.mut_subcommand(lab, |it| it.hide(true));
+                let installed = crate::LAB_COMMANDS.into_iter().fold(Cli::command(), hide);
+                clap_mangen::generate_to(installed, out)?.into()
             }
             Self::Status(args) => operator::status::run(args).await?.into(),
             Self::Wait(args) => operator::wait::run(args).await?.into(),

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use meshgate_client::StatusCode;
+use meshgate_issuer::Failure;
 use meshgate_telemetry::end_logging;
 
 use crate::operator::output::one_line;
@@ -61,6 +62,13 @@ pub fn report(result: anyhow::Result<Exit>) -> Exit {
     end_logging(&format!("error: {}\n", lines.join("\n")));
     match error.downcast_ref() {
         Some(Unknown(_) | Refused { status: StatusCode::SERVICE_UNAVAILABLE, .. }) => {
+            Exit::Unavailable
+        }
+        _ if matches!(
+            error.downcast_ref(),
+            Some(Failure::Unavailable(_) | Failure::Unknown(_))
+        ) =>
+        {
             Exit::Unavailable
         }
         _ => Exit::Error,

@@ -7,6 +7,7 @@ mod command;
 mod exit;
 mod lab;
 pub mod local_cluster;
+mod machine;
 mod operator;
 
 use std::time::Duration;

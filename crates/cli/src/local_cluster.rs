@@ -25,7 +25,10 @@ pub struct ApiAccess {
 
 /// Reads those fields of the manifest that `T` has.
 pub fn read_manifest<T: DeserializeOwned>(dir: &Path) -> Result<T> {
-    let text = meshgate_input::read_text(&dir.join(MANIFEST_FILE));
-    let text = text.with_context(|| format!("`meshgate up` has not run in {}", dir.display()))?;
+    let path = dir.join(MANIFEST_FILE);
+    let text = meshgate_input::read_text(&path).with_context(|| match path.exists() {
+        true => format!("cannot read {}", path.display()),
+        false => format!("`meshgate up` has not run in {}", dir.display()),
+    })?;
     serde_json::from_str(&text).with_context(|| format!("cannot read {MANIFEST_FILE}"))
 }

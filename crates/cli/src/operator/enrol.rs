@@ -66,8 +66,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let Args { name, address, out, .. } = &args;
-    let secret =
-        args.secret.clone().or_else(|| Some(args.connection.dir.as_ref()?.join(SECRET_FILE)));
+    let secret = args.secret.clone().or_else(|| Some(args.connection.folder()?.join(SECRET_FILE)));
     let secret =
         Secret::load(&secret.context("give --secret, the file with the cluster's secret")?)?;
     let fleet = Authority::fleet(&secret)?.valid(SystemTime::now(), args.days);

@@ -1,4 +1,4 @@
-//! The emergency procedures of docs/operating/install.md, and what a thief can do to a relay with a host's certificate.
+//! The emergency procedures of docs/operating/machines.md, and what a thief can do to a relay with a host's certificate.
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
@@ -103,7 +103,7 @@ fn lapsed_certificates_are_renewed_in_the_documented_order() {
     }
     assert_ne!(cloud.run("status").code, Some(0));
 
-    let guide = include_str!("../../../../docs/operating/install.md").replace('\n', " ");
+    let guide = include_str!("../../../../docs/operating/install-by-hand.md").replace('\n', " ");
     assert!(guide.contains("renew the API servers, then the relays, then the agents"));
     CONTROL[..4].iter().chain(&AGENTS).for_each(|name| enrol(&cloud, name));
     // Open streams would hide a certificate that is still refused.

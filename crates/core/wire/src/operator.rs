@@ -173,6 +173,25 @@ pub struct Hosts {
     pub prepared: Vec<PreparedMove>,
 }
 
+/// `GET /hosts/NAME`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NameStatus {
+    /// Whether a host or gateway has the name now.
+    pub enrolled: bool,
+    /// How often it has been retired. A certificate that says less is revoked.
+    pub retirements: u32,
+}
+
+/// The body of `POST /join`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Join {
+    /// The new host or gateway.
+    pub host: meshgate_model::Host,
+    /// How often its name had been retired when its token was made.
+    pub retirements: u32,
+}
+
 /// A port's prepared binding.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PreparedMove {

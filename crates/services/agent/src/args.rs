@@ -107,6 +107,9 @@ pub struct Args {
     pub runs: PathBuf,
 
     /// Give guests metadata and DNS, by way of the `meshgate proxy` that connects to this Unix socket
+    // Off by default, because leases then name a resolver that answers only while a proxy runs, and only
+    // whoever starts the agent knows whether one does. Turn it on wherever a proxy is started too, as the
+    // host's unit and `meshgate up --taps` do. See journal/proxy.md.
     #[arg(long, help_heading = "Host", value_name = "PATH", env = "MESHGATE_PROXY_SOCKET")]
     pub proxy_socket: Option<PathBuf>,
 

@@ -12,18 +12,16 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519, SanType,
+    Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 
 use crate::identity::{EXPIRES_PREFIX, ISSUED_PREFIX, RETIREMENTS_PREFIX};
-use crate::{CA_FILE, CERT_FILE, CONTROL_NAME, Error, KEY_FILE, Peer, STORE_READER, STORE_WRITER};
+use crate::keys::{PrivateKey, PublicKey, Signable};
+use crate::subject::Subject;
+use crate::{CA_FILE, CERT_FILE, CONTROL_NAME, Error, KEY_FILE, STORE_READER, STORE_WRITER};
 
-/// What comes before the 32-byte seed in an Ed25519 private key (RFC 8410, section 7).
-const PKCS8_PREFIX: [u8; 16] = [
-    0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20,
-];
 const MAX_NAME_LEN: usize = 253;
 
 /// How long the fleet's certificates are valid, unless [`Authority::valid`] says otherwise.
@@ -60,6 +58,11 @@ impl Secret {
     /// 32 hex digits that only a holder of the secret can work out, different for each purpose.
     pub fn token(&self, purpose: &str) -> String {
         hex(&self.derive("token", purpose).as_ref()[..16])
+    }
+
+    /// A private key that only a holder of the secret can work out, different for each purpose.
+    pub fn private_key(&self, purpose: &str) -> Result<PrivateKey, Error> {
+        PrivateKey::from_seed(self.derive("key", purpose).as_ref())
     }
 
     fn derive(&self, kind: &str, purpose: &str) -> hmac::Tag {
@@ -112,7 +115,7 @@ impl Authority {
 
     fn derive(secret: &Secret, name: &str) -> Result<Self, Error> {
         let failed = |reason| unsignable(name, reason);
-        let key = key_from_seed(secret.derive("authority", name).as_ref()).map_err(failed)?;
+        let key = PrivateKey::from_seed(secret.derive("authority", name).as_ref())?.0;
         let mut params = named(name);
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -125,44 +128,35 @@ impl Authority {
         &self.pem
     }
 
-    /// Credentials for the agent of a host or gateway. They are no good for a server, nor once the name
-    /// has had more `retirements` than the API counted when it was enrolled.
+    /// Credentials for the agent of a host or gateway. See [`Subject::Agent`].
     pub fn issue_agent(&self, name: &str, retirements: u32) -> Result<Issued, Error> {
-        let mut params = named(name);
-        let count = numbered(RETIREMENTS_PREFIX, retirements.into());
-        params.subject_alt_names.push(count.map_err(|reason| unsignable(name, reason))?);
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue(&Peer::Agent(name.to_owned()), params)
+        self.issue(&Subject::Agent { name: name.to_owned(), retirements })
     }
 
-    /// A relay's credentials for the store. They can only read, and are no good for a server.
+    /// A relay's credentials for the store. See [`Subject::Reader`].
     pub fn issue_store_reader(&self, name: &str) -> Result<Issued, Error> {
-        let mut params = named(STORE_READER);
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue(&Peer::Reader(name.to_owned()), params)
+        self.issue(&Subject::Reader { name: name.to_owned() })
     }
 
-    /// Credentials for a store member, API server or relay. `reached_at` lists the IP addresses
-    /// and DNS names under which other people's clients, and etcd's peers, will verify it.
+    /// Credentials for a store member, API server or relay. See [`Subject::Control`].
     pub fn issue_control(&self, name: &str, reached_at: &[String]) -> Result<Issued, Error> {
-        let mut params = named(self.control_user.unwrap_or(name));
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        for address in reached_at.iter().map(String::as_str).chain([CONTROL_NAME]) {
-            params.subject_alt_names.push(match address.parse() {
-                Ok(ip) => SanType::IpAddress(ip),
-                Err(_) => SanType::DnsName(address.try_into().map_err(|e| unsignable(name, e))?),
-            });
-        }
-        self.issue(&Peer::Control(name.to_owned()), params)
+        self.issue(&Subject::Control { name: name.to_owned(), reached_at: reached_at.to_vec() })
     }
 
-    fn issue(&self, holder: &Peer, mut params: CertificateParams) -> Result<Issued, Error> {
+    fn issue(&self, subject: &Subject) -> Result<Issued, Error> {
+        let seed = random_seed().map_err(|reason| unsignable(subject.holder().name(), reason))?;
+        let key = PrivateKey::from_seed(&seed)?;
+        let certificate = self.certify(subject, key.public())?;
+        Ok(Issued { ca: self.pem.clone(), certificate, key: key.to_pem() })
+    }
+
+    /// A certificate, as PEM, for a key that its holder has made.
+    pub fn certify(&self, subject: &Subject, key: PublicKey) -> Result<String, Error> {
+        let holder = subject.holder();
         let name = holder.name();
         check_name(name)?;
         let failed = |reason| unsignable(name, reason);
-        let seed = random_seed().map_err(|reason| unsignable(name, reason))?;
-        let key = key_from_seed(&seed).map_err(failed)?;
+        let mut params = self.describe(subject).map_err(failed)?;
         params.subject_alt_names.push(SanType::URI(holder.to_uri().try_into().map_err(failed)?));
         // It is valid from long before it is issued, so that a peer with a slow clock accepts it.
         if let Some((issued, expires)) = self.validity {
@@ -175,8 +169,32 @@ impl Authority {
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.use_authority_key_identifier_extension = true;
-        let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?.pem();
-        Ok(Issued { ca: self.pem.clone(), certificate, key: key.serialize_pem() })
+        Ok(params.signed_by(&Signable(key), &self.issuer).map_err(failed)?.pem())
+    }
+
+    fn describe(&self, subject: &Subject) -> Result<CertificateParams, rcgen::Error> {
+        let mut params = named(match subject {
+            Subject::Agent { name, .. } => name,
+            Subject::Control { name, .. } => self.control_user.unwrap_or(name),
+            Subject::Reader { .. } => STORE_READER,
+        });
+        match subject {
+            Subject::Agent { retirements, .. } => {
+                params.subject_alt_names.push(numbered(RETIREMENTS_PREFIX, (*retirements).into())?);
+            }
+            Subject::Control { reached_at, .. } => {
+                params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+                for address in reached_at.iter().map(String::as_str).chain([CONTROL_NAME]) {
+                    params.subject_alt_names.push(match address.parse() {
+                        Ok(ip) => SanType::IpAddress(ip),
+                        Err(_) => SanType::DnsName(address.try_into()?),
+                    });
+                }
+            }
+            Subject::Reader { .. } => {}
+        }
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        Ok(params)
     }
 }
 
@@ -191,7 +209,8 @@ impl Issued {
     }
 }
 
-fn check_name(name: &str) -> Result<(), Error> {
+/// Fails unless a certificate can have this name.
+pub fn check_name(name: &str) -> Result<(), Error> {
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
     if (1..=MAX_NAME_LEN).contains(&name.len()) && name.bytes().all(plain) {
         return Ok(());
@@ -208,10 +227,6 @@ fn named(name: &str) -> CertificateParams {
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, name);
     params
-}
-
-fn key_from_seed(seed: &[u8]) -> Result<KeyPair, rcgen::Error> {
-    KeyPair::from_pkcs8_der_and_sign_algo(&[&PKCS8_PREFIX, seed].concat().into(), &PKCS_ED25519)
 }
 
 fn random_seed() -> Result<[u8; 32], &'static str> {
@@ -236,7 +251,7 @@ fn unwritable(path: &Path, reason: io::Error) -> Error {
     Error::Unwritable { path: path.to_owned(), reason }
 }
 
-fn unsignable(name: &str, reason: impl ToString) -> Error {
+pub(crate) fn unsignable(name: &str, reason: impl ToString) -> Error {
     Error::Unsignable { name: name.to_owned(), reason: reason.to_string() }
 }
 

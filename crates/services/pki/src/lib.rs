@@ -12,13 +12,24 @@ mod authority;
 mod credentials;
 mod error;
 mod identity;
+#[cfg(feature = "authority")]
+mod keys;
 mod renewal;
+#[cfg(feature = "authority")]
+mod subject;
 mod trust;
 
 #[cfg(feature = "authority")]
-pub use authority::{Authority, DEFAULT_DAYS, Issued, Secret};
-pub use credentials::{CA_FILE, CERT_FILE, Credentials, KEY_FILE, client_config_trusting};
+pub use authority::{Authority, DEFAULT_DAYS, Issued, Secret, check_name};
+pub use credentials::{
+    CA_FILE, CERT_FILE, Credentials, KEY_FILE, client_config_trusting, provider,
+};
 pub use error::Error;
 pub use identity::{
     CONTROL_NAME, Peer, STORE_READER, STORE_WRITER, control_name, peer, retirements,
 };
+#[cfg(feature = "authority")]
+pub use keys::{PrivateKey, PublicKey};
+pub use renewal::EARLIEST_S;
+#[cfg(feature = "authority")]
+pub use subject::{Certified, Subject};

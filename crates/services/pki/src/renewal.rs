@@ -20,7 +20,7 @@ use crate::trust::Trust;
 use crate::{CA_FILE, CERT_FILE, Error, KEY_FILE, peer};
 
 /// The start of 2020. Every certificate is valid from before then, so no clock is too slow for one.
-const EARLIEST_S: u64 = 1_577_836_800;
+pub const EARLIEST_S: u64 = 1_577_836_800;
 
 /// The certificate and key in a credentials folder.
 #[derive(Debug)]

@@ -207,6 +207,9 @@ impl<'a> Batch<'a> {
             Work::ChangeHosts(change) => {
                 draft.attempt(context, addresses, |edit| hosts::change(edit, change))
             }
+            Work::Join(host, retirements) => draft.attempt(context, addresses, |edit| {
+                hosts::join(edit, context.view, host, *retirements)
+            }),
             Work::Remove { name, force } => draft.attempt(context, addresses, |edit| {
                 hosts::remove(edit, context.view, name, *force)
             }),

@@ -66,6 +66,29 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
     Ok(Response::json(200, &json!({"hosts": enrolled})))
 }
 
+/// A join token has the count of retirements from when it was made. So it works once for each name: after
+/// that the name is either taken, or retired once more.
+pub(super) fn join(
+    edit: &mut Edit<'_>,
+    view: &View,
+    host: &Host,
+    retirements: u32,
+) -> Result<Response, Error> {
+    let rival = edit.all().find_map(|(_, object)| match object {
+        Object::Host(it) if it.name == host.name || it.tunnel == host.tunnel => Some(it),
+        _ => None,
+    });
+    if let Some(Host { name, tunnel, .. }) = rival {
+        let message = format!("{name} has joined already, at {tunnel}. Retire it first.");
+        return Err(Error::conflict("HostExists", message));
+    }
+    if retired(edit, &host.name).map_or(0, |(_, it)| it.times) != retirements {
+        let message = format!("{} has been retired since this token was made.", host.name);
+        return Err(Error::conflict("HostRetired", message));
+    }
+    enrol(edit, view, std::slice::from_ref(host))
+}
+
 fn retired(fleet: &Edit<'_>, name: &str) -> Option<(Id, RetiredName)> {
     crate::view::retired_name(fleet, name).map(|(id, it)| (id, it.clone()))
 }

@@ -60,6 +60,8 @@ pub enum Work {
     Enrol(Vec<Host>),
     /// Sets the zone of some agents, or drains or undrains gateways.
     ChangeHosts(meshgate_wire::operator::HostChange),
+    /// Adds a host or gateway whose name and address no other has, if its name has been retired this often.
+    Join(Host, u32),
     /// Takes a host or gateway out of the fleet, and has the others refuse it.
     Remove {
         /// Which.
@@ -80,9 +82,11 @@ impl Work {
             | Self::Rebind(tenant)
             | Self::Rotate(tenant, _)
             | Self::TakeBack(tenant, _) => *tenant,
-            Self::NoteAuthority | Self::Enrol(_) | Self::ChangeHosts(_) | Self::Remove { .. } => {
-                TenantId::FLEET
-            }
+            Self::NoteAuthority
+            | Self::Enrol(_)
+            | Self::Join(..)
+            | Self::ChangeHosts(_)
+            | Self::Remove { .. } => TenantId::FLEET,
         }
     }
 

@@ -133,6 +133,7 @@ impl Server {
         match &write.work {
             Work::Remove { force: true, .. } => entry = entry.asking(json!({"force": true})),
             Work::ChangeHosts(change) => entry = entry.asking(json!(change)),
+            Work::Join(host, _) => entry = entry.asking(json!({"hosts": [host.name]})),
             Work::Enrol(hosts) => {
                 let names: Vec<_> = hosts.iter().map(|host| &host.name).collect();
                 entry = entry.asking(json!({"hosts": names}));

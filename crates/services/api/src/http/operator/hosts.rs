@@ -3,7 +3,7 @@
 use axum::Json;
 use meshgate_model::Host;
 use meshgate_neutron::{Error, Response, Tenant, state::Port};
-use meshgate_wire::operator::{Hosts, PreparedMove};
+use meshgate_wire::operator::{Hosts, Join, NameStatus, PreparedMove};
 use meshgate_writer::{IdempotencyKey, View, Work, Write};
 use serde::Deserialize;
 use serde_json::Value;
@@ -12,7 +12,7 @@ use super::Operator;
 use crate::{
     audit::Event,
     engine::{Effort, with_effort},
-    http::{Reply, Server, body::MAX_BODY_BYTES},
+    http::{Reply, Server, body::MAX_BODY_BYTES, idempotency::idempotency_key},
 };
 
 const MAX_QUERY_BYTES: usize = 64 << 10;
@@ -61,6 +61,23 @@ pub(super) async fn change(mut operator: Operator) -> Result<Reply, Reply> {
     let body = operator.upload.finish(MAX_BODY_BYTES).await?;
     let change = serde_json::from_slice(&body).map_err(|e| Error::invalid("body", e))?;
     Ok(write(operator, Work::ChangeHosts(change), None).await)
+}
+
+pub(super) async fn join(mut operator: Operator) -> Result<Reply, Reply> {
+    let body = operator.upload.finish(MAX_QUERY_BYTES).await?;
+    let Join { host, retirements } =
+        serde_json::from_slice(&body).map_err(|e| Error::invalid("host", e))?;
+    operator.server.refuse_if(Server::why_not_founded).await?;
+    let key = idempotency_key(&operator.parts, &operator.principal.caller, &body)?;
+    Ok(write(operator, Work::Join(host, retirements), key).await)
+}
+
+pub(super) async fn show(operator: Operator) -> Result<Json<NameStatus>, Reply> {
+    let Operator { server, host, .. } = operator;
+    server.refuse_if(Server::why_not_founded).await?;
+    let view = server.engine.current().await?;
+    let (enrolled, retirements) = (view.host(&host).is_some(), view.retirements(&host));
+    Ok(Json(NameStatus { enrolled, retirements }))
 }
 
 pub(super) async fn remove(operator: Operator) -> Result<Reply, Reply> {

@@ -11,7 +11,7 @@ use axum::{
     Router,
     extract::{FromRequest, FromRequestParts, RawPathParams, Request},
     http::request::Parts,
-    routing::{delete, get, post},
+    routing::{get, post},
 };
 use meshgate_model::HostId;
 use meshgate_neutron::Error;
@@ -24,9 +24,10 @@ use crate::{audit::Event, identity::Principal};
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route("/meshgate/v1/hosts", get(hosts::list).post(hosts::enrol).put(hosts::change))
-        .route("/meshgate/v1/hosts/{name}", delete(hosts::remove))
+        .route("/meshgate/v1/hosts/{name}", get(hosts::show).delete(hosts::remove))
         .route("/meshgate/v1/hosts/{name}/query", post(hosts::query))
         .route("/meshgate/v1/init", post(hosts::init))
+        .route("/meshgate/v1/join", post(hosts::join))
         .route("/meshgate/v1/status", get(status::status))
         .route("/meshgate/v1/wait", get(wait::wait))
 }

@@ -1,0 +1,235 @@
+//! `meshgate.env`, which the systemd units read.
+
+use std::{fmt, net::IpAddr, net::SocketAddr, path::Path, str::FromStr};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+
+/// Its name in a machine's folder.
+pub const SETTINGS_FILE: &str = "meshgate.env";
+
+/// Something that a machine runs, with a unit and a folder of that name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "docs/operating/install.md has them")]
+pub enum Role {
+    Store,
+    Relay,
+    Api,
+    Host,
+    Gateway,
+}
+
+impl Role {
+    /// All five.
+    pub const ALL: [Self; 5] = [Self::Store, Self::Relay, Self::Api, Self::Host, Self::Gateway];
+
+    /// As in `meshgate-NAME.service`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Store => "store",
+            Self::Relay => "relay",
+            Self::Api => "api",
+            Self::Host => "host",
+            Self::Gateway => "gateway",
+        }
+    }
+
+    /// The port that its unit listens on.
+    pub fn port(self) -> u16 {
+        match self {
+            Self::Store => 2379,
+            Self::Relay => 9697,
+            Self::Api => 9696,
+            Self::Host | Self::Gateway => 6081,
+        }
+    }
+
+    /// The setting that lists the control machines with this role, as `IP:PORT,...`.
+    pub fn listed_in(self) -> Option<&'static str> {
+        match self {
+            Self::Store => Some("STORE"),
+            Self::Relay => Some("RELAYS"),
+            Self::Api => Some("API_SERVERS"),
+            Self::Host | Self::Gateway => None,
+        }
+    }
+
+    /// Its `--credentials`, within a machine's folder.
+    pub fn credentials(self) -> String {
+        format!("{}/credentials", self.name())
+    }
+
+    /// Its `--store-credentials`, if it has that flag.
+    pub fn store_credentials(self) -> Option<String> {
+        matches!(self, Self::Relay | Self::Api)
+            .then(|| format!("{}/store-credentials", self.name()))
+    }
+}
+
+/// One entry of `CONTROL`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ControlMachine {
+    /// Its `NAME`.
+    pub name: String,
+    /// Its `ADDRESS`.
+    pub address: IpAddr,
+}
+
+impl FromStr for ControlMachine {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parts = text.split_once('=').and_then(|(name, ip)| Some((name, ip.parse().ok()?)));
+        let (name, address): (_, IpAddr) =
+            parts.context("write each as NAME=IP, such as control-0=10.0.0.1")?;
+        meshgate_pki::check_name(name)?;
+        ensure!(!address.is_unspecified() && !address.is_multicast(), "no machine has {address}");
+        Ok(Self { name: name.to_owned(), address })
+    }
+}
+
+impl fmt::Display for ControlMachine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}={}", self.name, self.address)
+    }
+}
+
+/// The file's assignments and comments, each as it was written.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings(Vec<String>);
+
+impl Settings {
+    /// Reads the file in `dir`. One that is missing is empty.
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = dir.join(SETTINGS_FILE);
+        let read = || match path.try_exists()? {
+            true => meshgate_input::read_text(&path)?.parse(),
+            false => Ok(Self::default()),
+        };
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// A setting without its quotes. As with systemd, the last assignment counts.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        let (_, value) = self.assignments().rfind(|&(it, _)| it == name)?;
+        Some(value.trim_matches(['"', '\'']))
+    }
+
+    /// A setting with commas between its entries. One that is missing has none.
+    pub fn list<T: FromStr<Err: fmt::Display>>(&self, name: &str) -> Result<Vec<T>> {
+        let text = self.get(name).filter(|it| !it.is_empty()).map(|it| it.replace("\\\n", ""));
+        let entries = text.iter().flat_map(|text| text.split(','));
+        let entries: Result<_, _> = entries.map(meshgate_input::value).collect();
+        entries.map_err(|why| anyhow!("{name} in {SETTINGS_FILE} is wrong: {why}"))
+    }
+
+    /// Adds a setting, and fails if it is there with another value.
+    pub fn add(&mut self, name: &str, value: impl ToString) -> Result<()> {
+        let value = value.to_string();
+        match self.get(name) {
+            Some(old) => ensure!(old == value, "{SETTINGS_FILE} has {name}={old}, and not {value}"),
+            None if value.contains(' ') => self.0.push(format!("{name}=\"{value}\"")),
+            None => self.0.push(format!("{name}={value}")),
+        }
+        Ok(())
+    }
+
+    /// The same for a setting that holds flags, and may hold others too.
+    pub fn add_flag(&mut self, name: &str, flag: &str) -> Result<()> {
+        let has_it = |old: &str| format!(" {old} ").contains(&format!(" {flag} "));
+        if self.get(name).is_some_and(has_it) { Ok(()) } else { self.add(name, flag) }
+    }
+
+    /// Adds those of `other`'s settings that it lacks.
+    pub fn fill_from(&mut self, other: &Self) {
+        self.0.extend(other.only(|name| self.get(name).is_none()).0);
+    }
+
+    pub(crate) fn only(&self, is_wanted: impl Fn(&str) -> bool) -> Self {
+        let wanted = self.assignments().filter(|(name, _)| is_wanted(name));
+        Self(wanted.map(|(name, value)| format!("{name}={value}")).collect())
+    }
+
+    /// Every control machine.
+    pub fn control(&self) -> Result<Vec<ControlMachine>> {
+        let machines = self.list("CONTROL")?;
+        ensure!(!machines.is_empty(), "{SETTINGS_FILE} needs a line CONTROL=NAME=IP,...");
+        Ok(machines)
+    }
+
+    /// Where an issuer may run: on any control machine.
+    pub fn issuers(&self) -> Result<Vec<IpAddr>> {
+        Ok(self.control()?.iter().map(|machine| machine.address).collect())
+    }
+
+    /// What the control machine at `address` runs.
+    pub fn roles_at(&self, address: IpAddr) -> Result<Vec<Role>> {
+        let mut roles = Vec::new();
+        for (role, name) in Role::ALL.into_iter().filter_map(|it| Some((it, it.listed_in()?))) {
+            if self.list::<SocketAddr>(name)?.iter().any(|it| it.ip() == address) {
+                roles.push(role);
+            }
+        }
+        ensure!(!roles.is_empty(), "{address} is in none of STORE, RELAYS and API_SERVERS");
+        Ok(roles)
+    }
+
+    fn assignments(&self) -> impl DoubleEndedIterator<Item = (&str, &str)> {
+        let pairs = self.0.iter().filter(|it| !is_comment(it)).filter_map(|it| it.split_once('='));
+        pairs.map(|(name, value)| (name.trim(), value.trim()))
+    }
+}
+
+fn is_comment(entry: &str) -> bool {
+    entry.trim_start().starts_with(['#', ';'])
+}
+
+/// Whether the next line belongs to it, because of a backslash or an open quote.
+fn is_unfinished(entry: &str) -> bool {
+    let value = entry.split_once('=').map_or("", |(_, value)| value.trim_start());
+    let is_open = |quote| value.strip_prefix(quote).is_some_and(|rest| !rest.contains(quote));
+    !is_comment(entry) && (entry.ends_with('\\') || is_open('"') || is_open('\''))
+}
+
+impl FromStr for Settings {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (mut entries, mut lines) = (Vec::new(), text.lines());
+        while let Some(first) = lines.next() {
+            let mut entry = first.to_owned();
+            while is_unfinished(&entry) {
+                let name = first.split('=').next().unwrap_or_default();
+                entry += "\n";
+                entry += lines.next().with_context(|| format!("the value of {name} has no end"))?;
+            }
+            entries.push(entry);
+        }
+        Ok(Self(entries))
+    }
+}
+
+impl fmt::Display for Settings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|entry| writeln!(f, "{entry}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_read_as_systemd_reads_it_and_written_back_unchanged() {
+        let text = "# it's A=0\nA=1\n B = \"x=1\n y\"\nC=1,\\\n2\n;A=5\n\nA='3'\n";
+        let mut settings: Settings = text.parse().unwrap();
+        assert_eq!(settings.to_string(), text);
+        assert_eq!([settings.get("A"), settings.get("B")], [Some("3"), Some("x=1\n y")]);
+        assert_eq!(settings.list::<u8>("C").unwrap(), [1, 2]);
+
+        assert!(settings.add("A", 4).is_err() && settings.add("A", 3).is_ok());
+        settings.fill_from(&"A=9\nD=\"a b\"".parse().unwrap());
+        assert_eq!(settings.to_string(), format!("{text}D=\"a b\"\n"));
+        assert!("A=\"open\nB=1".parse::<Settings>().is_err());
+    }
+}
