@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: programs build product guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform neutron openstack rehearse clean help
+.PHONY: programs build product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -26,6 +26,9 @@ product: bin/etcd ## Build what real machines run into bin/product/, with nothin
 	$(CARGO) build --release -p meshgate-cli
 	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent --no-default-features -- $(AGENT_FLAGS)
 	install -D -t bin/product $(TARGET)/release/meshgate $(TARGET)/agent/meshgate-agent bin/etcd
+
+package: product ## Build Debian packages of that into bin/packages/; needs dpkg-dev
+	deploy/debian/build bin/product bin/packages
 
 bin/etcd: etcd/go.mod etcd/go.sum $(wildcard etcd/*.go)
 	cd etcd && CGO_ENABLED=0 go build -buildvcs=false -o ../bin/etcd .
@@ -161,8 +164,22 @@ bin/terraform-provider-openstack:
 openstack: programs ## Run real Nova, libvirt and QEMU around Meshgate; needs root, and installs packages
 	tests/openstack/lab run $(ARGS)
 
-rehearse: product ## Go through docs/operating/install.md in network namespaces; needs root and `openstack`
+rehearse: product ## Go through docs/operating/install-by-hand.md in network namespaces; needs root and `openstack`
 	deploy/rehearse
+
+test-packages: guest bin/debian/disk .venv/ansible/installed ## Package a clone of the last commit, and install it on QEMU guests with systemd; needs root
+	rm -rf out/clone && git clone --quiet file://$(CURDIR) out/clone
+	CARGO_TARGET_DIR=$(abspath $(TARGET))/clone $(MAKE) -C out/clone package
+	for way in guide ansible; do \
+		PATH=$(CURDIR)/.venv/ansible/bin:$$PATH tests/packages/run $$way out/clone/bin/packages bin/debian || exit; \
+	done
+
+bin/debian/disk: tests/packages/image
+	tests/packages/image $(@D)
+
+.venv/ansible/installed:
+	python3 -m venv $(@D) && $(@D)/bin/pip install --quiet 'ansible-core==2.19.*'
+	@touch $@
 
 clean: ## Remove all that was built
 	$(CARGO) clean

@@ -13,6 +13,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [schema](schema.md): records and streams that two releases can both read.
 - [first-reader](first-reader.md): what a newcomer misread in the migration module, and the 12 files of a new resource.
 - [api-choice](api-choice.md): serving Neutron's API ourselves, and keeping each write cheap.
+- [joining](joining.md): who holds the secret, tokens that need no record, renewal, and packages under real systemd.
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
 - [ipv6](ipv6.md): extension headers without reassembly, routing at the gateways, claims on prefixes, and what each family costs.
 - [load-balancers](load-balancers.md): who picks a member, how a gateway finds a connection again, and leases for health.

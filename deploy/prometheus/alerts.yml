@@ -179,7 +179,7 @@ groups:
         expr: (meshgate_agent_certificate_expiry_timestamp_seconds > 0 or meshgate_relay_certificate_expiry_timestamp_seconds > 0 or meshgate_api_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run its `meshgate enrol` again, and copy the files over the old ones."
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run `meshgate renew` there, which says what is wrong, or renew it by hand."
       - alert: MeshgateRotationWaits
         expr: max by (agent) (max_over_time(meshgate_api_rotation_awaits[2m])) == 1
         for: 15m

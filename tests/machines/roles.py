@@ -1,4 +1,4 @@
-"""Starts one machine's roles by hand, as docs/operating/install.md describes. Nothing is restarted."""
+"""Starts one machine's roles by hand, as docs/operating/install-by-hand.md describes. Nothing is restarted."""
 
 import shutil
 import subprocess

@@ -1,4 +1,4 @@
-# Meshgate, as in docs/operating/install.md and docs/operating/openstack.md, with one of each control process.
+# Meshgate, as in docs/operating/install-by-hand.md and docs/operating/openstack.md, with one of each control process.
 render users.toml meshgate
 render nova-auth.toml meshgate
 cd meshgate

@@ -1,4 +1,4 @@
-"""A cloud that is installed by hand, as docs/operating/install.md and the shipped units say."""
+"""A cloud that is installed by hand, as docs/operating/install-by-hand.md and the shipped units say."""
 
 import http.client
 import os

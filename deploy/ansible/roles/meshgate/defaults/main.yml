@@ -1,0 +1,20 @@
+# You must set meshgate_protect, a list, and meshgate_public_pool. See `meshgate found --help`.
+
+# The machine's name, which for a host is the one that Nova knows, and its IP address on the underlay.
+# Set these in the inventory, where the founder finds those of the other control machines.
+meshgate_name: "{{ inventory_hostname }}"
+meshgate_address: "{{ ansible_host }}"
+
+# The control machine that founds the cloud, keeps its secret, and makes the tokens.
+meshgate_founder: "{{ groups.meshgate_control[0] }}"
+
+# More flags for `meshgate found`, such as [--underlay-mtu, "9000"]. They count only at the founding.
+meshgate_found_flags: []
+
+# Lines of meshgate.env, such as {PROXY_FLAGS: --dns-forwarders 192.0.2.53}. A change counts from a service's
+# next restart, which the role leaves to you.
+meshgate_settings: {}
+
+# The folder with the output of `make package`, on the machine that runs Ansible. If it is empty, the
+# packages come from an apt repository that the machines know.
+meshgate_package_dir: ""

@@ -1,0 +1,47 @@
+# Packages, joining and renewal
+
+## The problem
+
+Release 0.2.0 was installed by hand: for each machine an `enrol` on the operator's machine, a copy of its private key, an edited file and a unit.
+Every certificate then had to be made and copied again within a year. For 4,000 hosts, all automation was the operator's to write. No unit had ever run
+under systemd: `deploy/rehearse` runs only their command lines.
+
+## Who signs
+
+Renewal without an operator needs a running process that can sign. Until now none had the secret. These options were weighed, and only the last was built.
+
+| option | for | against |
+|---|---|---|
+| The API servers | No new process, and there are several. | Tenants reach them. They cannot answer before the store has started, and the store needs its members' certificates first. |
+| An intermediate authority on each control machine | Any one can fail. | The root says that it has no intermediates, and Python's and Go's clients enforce that. Running clouds would need a new root. |
+| `join` copies the secret to every control machine | Any one can fail. | The secret travels, and lies on three disks. |
+| **A separate issuer on the founder** | The secret stays where it was made, readable by root and one unit. | It is one machine. |
+
+One machine is enough, because nothing that runs depends on it. Certificates last a year and are renewed daily, so its loss leaves 364 days to
+put the secret from the safe on another.
+
+## Tokens without a record
+
+A token is signed, and not stored, since the control machines must join before there is a store. It must still work only once for a name.
+
+- **Hosts and gateways.** The store already counts each name's retirements, to revoke certificates. The token holds that count, and the join is one write that
+  demands a free name with that count. After a join the name is taken, and after a retirement the count is higher. So a stolen host cannot return with the token
+  in its shell's history.
+- **Control machines.** Their token names one issuer, which records its use on its own disk.
+- **Patterns such as `rack3-*` lost.** A pattern has no count for each name, so it would let a retired name back in.
+- **A lost answer** must not leave the name taken by nobody. The machine saves the seed of its keys before it asks, and the issuer makes the write's idempotency key
+  from the public keys. So only the same machine gets the same answer again.
+
+The token holds the authority's public key, and not a hash of its certificate. The first connection is then ordinary TLS, with no step that accepts an unverified peer.
+
+## Renewal
+
+- **The key stays.** A new key means two files that must change together, and a crash between them would leave an agent unable to start. One rename cannot.
+- **It renews every day,** and not when a certificate is two thirds old. That needs no rule about whose clock decides, and a closed firewall shows on the first
+  day instead of the 243rd.
+- A certificate is renewed with all of its names and its own lifetime, so those made by hand renew too.
+
+## Packages
+
+`deploy/debian/build` calls `dpkg-shlibdeps`, `dpkg-gencontrol` and `dpkg-deb`. With debhelper we would have to turn off most of what it does: the compilers
+are newer than Debian's, and a package must restart nothing, because an upgrade has an order across machines.
