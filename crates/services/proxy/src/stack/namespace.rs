@@ -58,6 +58,8 @@ fn enter() -> anyhow::Result<SyncDevice> {
     tun.set_tx_queue_len(QUEUE_PACKETS)?;
     let ports = format!("{} {}", CLIENT_PORTS.start(), CLIENT_PORTS.end());
     fs::write("/proc/sys/net/ipv4/ip_local_port_range", ports)
+        // For ports 53 and 80, which a user other than root could not bind.
+        .and_then(|()| fs::write("/proc/sys/net/ipv4/ip_unprivileged_port_start", "0"))
         .context("cannot write /proc/sys/net in the proxy's own namespace")?;
     Ok(tun)
 }
