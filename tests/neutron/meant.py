@@ -48,7 +48,8 @@ MEANT = {
         r'(description: null -> ""|remote_group_id: "" -> null)$',
     ],
     "A value that changes nothing needs no admin": [
-        accepted(r'"(shared|router:external|is_default)": false|"binding:\w+": (""|{})|{"name": "default"}')
+        accepted(r'"(shared|router:external|is_default)": false|"binding:\w+": (""|{})|{"name": "default"}'),
+        accepted(r'^other: PUT ports/<guests> .*"subnet_id"'),
     ],
     "Further values are taken": [
         accepted(
@@ -78,9 +79,10 @@ MEANT = {
     "No name is published outside": [refused(r'floatingip {"dns_')],
     "Attributes of extensions that Meshgate lacks": [
         r"\.(ipv[46]_address_scope|qinq|vlan_transparent|flavor_id|standard_attr_id|distributed|ha|ha_vr_id|gw_port_id"
-        r'|enable_default_route_\w+|rbac_policy|router_route): .* -> "absent"',
+        r'|enable_default_route_\w+|router_route): .* -> "absent"',
     ],
-    "Subnet pools have a quota": [r"quota.subnetpool(.limit)?: -1 -> 100"],
+    "Subnet pools and policies have another quota": [r"quota.(subnetpool|rbac_policy)(.limit)?: (-1|10) -> 100"],
+    "An overlay has no segmentation_id": [r"provider:segmentation_id: \d+ -> null"],
     # Both refuse, or both accept.
     "A refusal has another name": [
         r'host_routes.* => error: "InvalidInput" -> "InvalidRoutes"',
@@ -90,6 +92,7 @@ MEANT = {
         r' => error: "(DuplicateSecurityGroupRuleInPost|PortHasBindingFloatingIP|RouterInterfaceNotFoundForSubnet)"',
     ],
     "A refusal has another status": [
+        r"^PUT rbac-policies.* => 400 InvalidInput -> 409 RbacPolicyInUse",
         r'(^other: POST|"<(public|public-subnet|subnet)>").* => 40[03] \w+ -> 40[04] ',
         r'^PUT ports/<own> .*"10.1.0.9".* => 400 \w+ -> 409 ',
         r"^(PUT|DELETE) networks => 404 \w+ -> 405 |revision_number=1 => 400 \w+ -> 412 ",

@@ -5,6 +5,7 @@ import collections
 import ipv6  # noqa: F401 (it adds to SCENARIOS)
 import pytest
 import queries  # noqa: F401 (it adds to SCENARIOS)
+import sharing  # noqa: F401 (it adds to SCENARIOS)
 from meant import reason_for
 from scenarios import SCENARIOS
 from transcript import Transcript, differences

@@ -14,11 +14,13 @@ SUITES = r"^(tempest\.api\.network|neutron_tempest_plugin\.api)\."
 
 # Why a test may fail: a pattern for its name and its traceback. The first that fits counts.
 CAUSES = {
-    "shared networks": r"never lets two projects share",
-    "ports on an external network": r"An external network has no ports|in _verify_gateway_port"
-    r"|test_delete_external_networks_with_floating_ip",
-    "an admin's resource that names another project's": r"test_associate_floating_ip_with_port_from_another_project"
-    r"|_contains_all_rules|test_create_subnet_different_pools_same_network|test_update_subnetpool_not_modifiable_shared",
+    "a member's access_as_external policy": r"Making a network external is disallowed",
+    "an admin is not stopped by a default quota": r"test_rbac_policy_quota",
+    "another project's subnet pool that is not shared": r"test_create_subnet_different_pools_same_network"
+    r"|test_update_subnetpool_not_modifiable_shared",
+    "deleting an external network with another project's floating IP": r"test_policy_allows_project_to_allocate_fl",
+    "a gateway on a network without a subnet": r"test_external_update_policy_from_wildcard_to_specific_project",
+    "a router's IPv6 address on an external network": r"IpV6AdminTest.test_create_router_set_gateway_with_fixed_ip",
     "a member's own external network": r"Changing an external network is disallowed",
     "a binding to a host that is not enrolled": r"test_portbinding_bumps_revision",
 }

@@ -16,7 +16,7 @@ MISSING = "00000000-0000-4000-8000-000000000000"
 
 
 def plural(kind: str) -> str:
-    return f"{kind}s"
+    return f"{kind}s".replace("policys", "policies")
 
 
 class Transcript:
@@ -27,8 +27,9 @@ class Transcript:
         self.url, self.answers = url, dict[str, Any]()
         self.tokens = {"member": member["token"], "admin": keystone.admin}
         self.tokens["reader"] = keystone.new_user("reader", project=member["project"])["token"]
-        self.tokens["other"] = keystone.new_user("member")["token"]
-        self.ids = {"<project>": member["project"], "<missing>": MISSING}
+        other = keystone.new_user("member")
+        self.tokens["other"] = other["token"]
+        self.ids = {"<project>": member["project"], "<other>": other["project"], "<missing>": MISSING}
         # Addresses that a request named. Neutron picks the others at random.
         self.written = set[str]()
         public = self.send("GET", "networks?name=public")[1]["networks"][0]

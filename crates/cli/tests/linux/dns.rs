@@ -20,7 +20,7 @@ fn dig(guest: &Guest, query: &str) -> String {
 }
 
 /// The status, and then the answers in order.
-fn resolve(guest: &Guest, query: &str) -> String {
+pub fn resolve(guest: &Guest, query: &str) -> String {
     let text = dig(guest, &format!("+noall +comments +answer {query}"));
     let status = text.split("status: ").nth(1).and_then(|it| it.split(',').next());
     let records = text.lines().filter(|line| !line.starts_with(';'));

@@ -89,7 +89,7 @@ impl Guest {
              ip -4 address show {device}",
             script.display()
         ));
-        assert!(addresses.contains(&format!("inet {}/24", self.address())), "{addresses}");
+        assert!(addresses.contains(&format!("inet {}/", self.address())), "{addresses}");
     }
 }
 

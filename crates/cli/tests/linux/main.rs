@@ -42,6 +42,7 @@ mod routers;
 mod runs;
 mod sealed;
 mod segments;
+mod sharing;
 mod spoofing;
 mod stalls;
 mod tcp;

@@ -22,6 +22,9 @@ pub struct PortName {
     /// The client gave the name with the cloud's domain, and expects it back so.
     #[schema(3)]
     pub was_qualified: bool,
+    /// As [`PortDetail::guest`](crate::PortDetail::guest). Each project has names of its own.
+    #[schema(1001, must_understand)]
+    pub guest: Option<crate::TenantId>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -123,7 +123,15 @@ impl Object {
             }
             Self::Router(old) => {
                 let Self::Router(new) = new else { return None };
-                let Router { up, external, snat, routes, public_address: _, unknown: _ } = old;
+                let Router {
+                    up,
+                    external,
+                    snat,
+                    routes,
+                    public_address: _,
+                    is_uplink: _,
+                    unknown: _,
+                } = old;
                 let flags = [(up, new.up), (external, new.external), (snat, new.snat)];
                 Some(flags.iter().any(|&(old, new)| *old && !new) || loses(routes, &new.routes))
             }

@@ -165,6 +165,10 @@ pub struct Router {
     /// Its first address on the external network, which answers pings. Release 0.2.0 does not set it.
     #[schema(6)]
     pub public_address: Option<IpAddr>,
+    /// It joins the VMs on an external network to the gateways, without NAT. An address of that network
+    /// which no port has may be a router's or a floating IP, so it is on the outside.
+    #[schema(1001, must_understand)]
+    pub is_uplink: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -78,6 +78,13 @@ pub enum Remote {
     Group(Id),
 }
 
+impl Remote {
+    /// The group, if it is one.
+    pub fn group(self) -> Option<Id> {
+        if let Self::Group(group) = self { Some(group) } else { None }
+    }
+}
+
 impl Default for Remote {
     /// Any IPv4 address.
     fn default() -> Self {

@@ -3,10 +3,10 @@
 use meshgate_model::Id;
 
 use crate::{
-    Caller, Error, Tenant,
+    Caller, Error, Resource, Tenant,
     http::Result,
     resources::{Collection, public},
-    state::{AddressScope, DefaultRule, SubnetPool},
+    state::{Access, EVERYONE, Kind},
 };
 
 /// What a caller wants to do with a resource.
@@ -14,8 +14,10 @@ use crate::{
 pub enum Operation {
     /// Read it, or name it in a resource of the caller's own.
     See,
-    /// Edit or delete it, or add a part to it.
+    /// Edit it, or add a part to it.
     Change,
+    /// Delete it.
+    Delete,
     /// Something that only an admin may do, as the refusal calls it.
     Administer(&'static str),
 }
@@ -27,6 +29,8 @@ pub enum Refusal {
     Hidden,
     /// It sees the resource, but only an admin may do this.
     NeedsAdmin(&'static str),
+    /// It sees the resource, which is another project's.
+    NeedsOwner,
 }
 
 /// Decides about the resource `id` of `owner`. A reader's write is refused before it gets here.
@@ -36,37 +40,67 @@ pub fn authorize(
     id: Id,
     operation: Operation,
 ) -> Result<(), Refusal> {
-    let is_public = || public::is_visible(owner, id);
-    let is_shared = || {
-        owner.get(id).is_some_and(|it: &SubnetPool| it.is_shared)
-            || owner.get(id).is_some_and(|it: &AddressScope| it.is_shared)
-    };
-    let is_default_rule = || owner.get::<DefaultRule>(id).is_some();
-    match operation {
-        _ if caller.is_admin() => Ok(()),
-        _ if !sees_all_of(caller, owner) && !is_public() && !is_shared() && !is_default_rule() => {
-            Err(Refusal::Hidden)
+    let resource = owner.resource(id).ok_or(Refusal::Hidden)?;
+    if caller.is_admin() {
+        return Ok(());
+    }
+    let (has_tenant, has_it) =
+        (owner.head().project == caller.project, owner.project_of(id) == caller.project);
+    // Whether it sees the resource as its own, and whether it may then do this.
+    let (is_own, may) = match resource {
+        Resource::Port(_) => {
+            (has_it || has_tenant, has_it || has_tenant && operation == Operation::Delete)
         }
+        Resource::Policy(_) => (has_it, has_it),
+        Resource::Subnet(_) => (has_it || has_tenant, has_it || has_tenant),
+        Resource::ServicePort(_) => (false, false),
+        _ => (has_tenant, has_tenant),
+    };
+    match operation {
+        _ if !is_own && !is_shared_with(owner, id, &caller.project) => Err(Refusal::Hidden),
         Operation::See => Ok(()),
         Operation::Administer(what) => Err(Refusal::NeedsAdmin(what)),
-        // Every tenant uses it, whichever project it is in.
-        Operation::Change if is_public() => {
-            Err(Refusal::NeedsAdmin("Changing an external network"))
-        }
-        Operation::Change if is_shared() => {
-            Err(Refusal::NeedsAdmin("Changing a shared subnet pool or address scope"))
-        }
-        Operation::Change if is_default_rule() => {
-            Err(Refusal::NeedsAdmin("Changing a default security group rule"))
-        }
-        Operation::Change => Ok(()),
+        Operation::Change | Operation::Delete => match admins_change(owner, id, resource) {
+            Some(what) => Err(Refusal::NeedsAdmin(what)),
+            None => may.then_some(()).ok_or(Refusal::NeedsOwner),
+        },
     }
 }
 
-/// Whether [`authorize`] lets the caller see each resource of a tenant, so that a list need not ask.
+/// A network is shared with its subnets. A shared group's rules are seen only inside it.
+fn is_shared_with(owner: &Tenant, id: Id, project: &str) -> bool {
+    let whole = match owner.resource(id) {
+        Some(Resource::DefaultRule(_)) => return true,
+        Some(Resource::Subnet(subnet)) => subnet.object.network,
+
+        _ => id,
+    };
+    [Access::Shared, Access::External].into_iter().any(|it| owner.grants(whole, it, project))
+}
+
+/// What the whole cloud relies on is an admin's to change, whichever project it is in.
+fn admins_change(owner: &Tenant, id: Id, resource: &Resource) -> Option<&'static str> {
+    let is_everyones = || owner.grants(id, Access::Shared, EVERYONE);
+    match resource {
+        Resource::Network(_) | Resource::Subnet(_) if public::is_external(owner, id) => {
+            Some("Changing an external network")
+        }
+        Resource::SubnetPool(pool) if pool.announcement.is_some() || is_everyones() => {
+            Some("Changing a shared subnet pool")
+        }
+        Resource::AddressScope(_) if is_everyones() => Some("Changing a shared address scope"),
+        Resource::DefaultRule(_) => Some("Changing a default security group rule"),
+        Resource::Policy(it) => admins_change(owner, it.resource, owner.resource(it.resource)?),
+        _ => None,
+    }
+}
+
+/// Whether [`authorize`] lets the caller see each stored resource of a kind in a tenant, so that a list need not ask.
 /// The project is compared, not its hash, so that a collision shows nothing.
-pub fn sees_all_of(caller: &Caller, owner: &Tenant) -> bool {
-    caller.is_admin() || owner.head().project == caller.project
+pub fn sees_all_of(caller: &Caller, owner: &Tenant, kind: Kind) -> bool {
+    caller.is_admin()
+        || kind == Kind::DefaultRule
+        || kind != Kind::Policy && owner.head().project == caller.project
 }
 
 impl Collection {
@@ -82,6 +116,10 @@ impl Collection {
         authorize(caller, owner, id, operation).map(|()| id).map_err(|refusal| match refusal {
             Refusal::Hidden => self.not_found(uuid),
             Refusal::NeedsAdmin(what) => Error::forbidden(what, "an admin"),
+            Refusal::NeedsOwner => Error::forbidden(
+                &format!("Changing another project's {}", self.singular),
+                "its owner",
+            ),
         })
     }
 }

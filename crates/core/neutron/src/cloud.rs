@@ -27,6 +27,16 @@ pub trait Cloud {
     /// The tenants for which [`Tenant::concerns_all`] holds, in any order.
     fn external_tenants(&self) -> Vec<Tenant>;
 
+    /// The other tenants that [concern](Tenant::concerns) the project of this one.
+    fn tenants_concerning(&self, guest: TenantId) -> Vec<Tenant> {
+        self.tenants().into_iter().filter(|it| it.concerns(guest)).collect()
+    }
+
+    /// The tenants that have a copy of this group or floating IP.
+    fn holders(&self, source: ObjectRef) -> Vec<Tenant> {
+        self.tenants().into_iter().filter(|it| it.copy_of(source).is_some()).collect()
+    }
+
     /// The ports of all tenants that have this [`ObjectRef::tap_number`].
     fn ports_with_tap(&self, number: u64) -> Vec<ObjectRef> {
         let of = |tenant: &Tenant| -> Vec<_> {
@@ -132,7 +142,7 @@ pub enum Whereabouts {
     Unheard,
 }
 
-/// Public addresses, which tenants compete for.
+/// What tenants compete for: public addresses, ranges of shared pools, and the use of shared groups.
 ///
 /// Claims and releases made for a request that then fails must be undone by the implementer.
 pub trait Claims {
@@ -158,6 +168,29 @@ pub trait Claims {
 
     /// Gives up an address that this tenant holds.
     fn release(&mut self, address: Ipv4Addr);
+
+    /// As [`claim`](Self::claim), for a `port` on the external network itself. It counts against the port's
+    /// project, whose tenant is `guest`.
+    fn claim_for_port(
+        &mut self,
+        subnet: &PublicSubnet,
+        wanted: Option<Ipv4Addr>,
+        (_guest, port): (TenantId, ObjectRef),
+        limits: ClaimLimits,
+    ) -> Result<Ipv4Addr, ClaimError> {
+        self.claim(subnet, wanted, port, limits)
+    }
+
+    /// Whether an address is in quarantine because a port on the external network has given it up.
+    fn is_released_by_port(&self, _address: Ipv4Addr) -> bool {
+        false
+    }
+
+    /// Has this write saved only if `lender` has changed no group or floating IP meanwhile.
+    fn rely_on(&mut self, _lender: TenantId) {}
+
+    /// Has this write saved only if none has meanwhile [relied on](Self::rely_on) this tenant.
+    fn rely_on_holders(&mut self) {}
 
     /// Takes a range of a shared subnet pool for the subnet `holder`.
     fn claim_prefix(

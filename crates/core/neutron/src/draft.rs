@@ -205,6 +205,33 @@ impl Edit<'_> {
         other.map_or(Cow::Borrowed(&self.draft.tenant), Cow::Owned)
     }
 
+    /// The ids that this write has touched so far, each with what it held before.
+    pub(crate) fn written(&self) -> impl Iterator<Item = (Id, Option<&Resource>)> {
+        self.log().map(|(id, entry)| (id, entry.map(Entry::resource)))
+    }
+
+    /// Those of them that are new, or take more room than they did.
+    pub(crate) fn grown(&self) -> impl Iterator<Item = Id> {
+        let has_grown = |(id, old): &(Id, Option<&Entry>)| {
+            old.is_none_or(|old| self.bytes_to_write(*id) > old.stored_bytes)
+        };
+        self.log().filter(has_grown).map(|(id, _)| id)
+    }
+
+    fn log(&self) -> impl Iterator<Item = (Id, Option<&Entry>)> {
+        let Draft { touched, replaced, logged, .. } = &*self.draft;
+        let from = touched.len() - logged.len();
+        touched[from..].iter().copied().zip(replaced[from..].iter().map(Option::as_deref))
+    }
+
+    /// Any tenant: another one as it is stored, or this one as edited.
+    pub(crate) fn tenant(&self, id: TenantId) -> Option<Cow<'_, Tenant>> {
+        match id == self.id() {
+            true => Some(Cow::Borrowed(&self.draft.tenant)),
+            false => self.cloud.tenant(id).map(Cow::Owned),
+        }
+    }
+
     /// An id that the tenant has never used.
     pub fn take_id(&mut self) -> Id {
         let head = &mut self.draft.tenant.head;
@@ -273,14 +300,17 @@ impl Edit<'_> {
         self.get(id).cloned().ok_or_else(Error::no_such_path)
     }
 
+    /// Fails if the tenant of `project` belongs to another project.
+    pub(crate) fn require_own_tenant(&self, project: &str) -> Result<(), Error> {
+        let home = self.tenant(directory::tenant_id(project));
+        home.is_none_or(|it| it.head.project == project).then_some(()).ok_or_else(collision)
+    }
+
     /// Gives a tenant that was never written its project, its keyring and its default security
     /// group; returns whether it did. Fails if the tenant belongs to another project.
     pub fn bootstrap(&mut self, project: &str) -> Result<bool, Error> {
         if self.resource(Id::SECRET).is_some() {
-            return (self.head.project == project).then_some(false).ok_or_else(|| {
-                let message = "This project's id has the same hash as another's. Use another id.";
-                Error::conflict("ProjectIdCollision", message)
-            });
+            return (self.head.project == project).then_some(false).ok_or_else(collision);
         }
         project.clone_into(&mut self.draft.tenant.head.project);
         let mut keyring = Keyring::new(Secret(self.cloud.random()), self.cloud.now());
@@ -296,4 +326,9 @@ impl Edit<'_> {
         }
         Ok(true)
     }
+}
+
+fn collision() -> Error {
+    let message = "This project's id has the same hash as another's. Use another id.";
+    Error::conflict("ProjectIdCollision", message)
 }

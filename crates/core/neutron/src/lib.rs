@@ -9,6 +9,7 @@
 //! services    endpoints without a stored resource: agents, zones, address counts
 //! resources   what each kind of resource means             ranges   NAT port ranges
 //! access      who may do what with a resource              directory  whose a UUID is
+//! sharing     one project's groups and floating IPs in another's tenant
 //! draft, cloud
 //! state       a tenant and its indexes                     http     fields, queries, errors
 //! ```
@@ -22,6 +23,7 @@ pub mod ranges;
 mod resources;
 mod serve;
 mod services;
+pub mod sharing;
 pub mod state;
 mod steps;
 

@@ -25,6 +25,7 @@ mod seen;
 mod settings;
 mod space;
 mod tap_names;
+mod ties;
 mod view;
 mod write;
 

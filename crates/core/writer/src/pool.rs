@@ -6,7 +6,7 @@ use imbl::{OrdMap, OrdSet};
 use meshgate_model::{Id, Revision, TenantId, Version};
 use meshgate_neutron::state::{Ipv4Pool, Runs};
 
-use crate::global::Claim;
+use crate::global::{Claim, Claimant};
 
 /// [`Runs`] keeps its numbers by subnet, and public addresses are all in one space.
 const PUBLIC: Id = Id(0);
@@ -19,7 +19,7 @@ pub(crate) struct PublicPool {
     ever_used: Runs,
     /// How many addresses each tenant holds or has resting.
     charged: OrdMap<TenantId, usize>,
-    resting: OrdSet<(TenantId, Version, Ipv4Addr)>,
+    resting: OrdSet<(Claimant, Version, Ipv4Addr)>,
     /// Longest rested first.
     rested: OrdSet<(Revision, Ipv4Addr)>,
 }
@@ -35,16 +35,20 @@ impl PublicPool {
             None => self.claims.remove(&address),
         };
         match old {
-            Some(Claim::Released(tenant, at)) => _ = self.resting.remove(&(tenant, at, address)),
             Some(Claim::Rested(since)) => _ = self.rested.remove(&(since, address)),
-            Some(Claim::Held(_)) => {}
+            Some(_) => {}
             None => self.ever_used.insert(PUBLIC, address.to_bits().into()),
         }
         match claim {
-            Some(Claim::Released(tenant, at)) => _ = self.resting.insert((tenant, at, address)),
             Some(Claim::Rested(since)) => _ = self.rested.insert((since, address)),
-            Some(Claim::Held(_)) => {}
+            Some(_) => {}
             None => self.ever_used.remove(PUBLIC, address.to_bits().into()),
+        }
+        if let Some((claimant, at)) = old.and_then(Claim::release) {
+            self.resting.remove(&(claimant, at, address));
+        }
+        if let Some((claimant, at)) = claim.and_then(Claim::release) {
+            self.resting.insert((claimant, at, address));
         }
         if let Some(tenant) = old.and_then(Claim::tenant) {
             *self.charged.entry(tenant).or_insert(1) -= 1;
@@ -67,18 +71,18 @@ impl PublicPool {
 
     pub fn held(&self, first: Ipv4Addr, last: Ipv4Addr) -> impl Iterator<Item = Ipv4Addr> {
         let claims = self.claims.range(first..=last);
-        claims.filter(|(_, claim)| matches!(claim, Claim::Held(_))).map(|(&address, _)| address)
+        claims.filter(|(_, claim)| claim.is_held()).map(|(&address, _)| address)
     }
 
     /// Each resting address, after the change that released it.
     pub fn resting(&self) -> impl ExactSizeIterator<Item = (TenantId, Version, Ipv4Addr)> {
-        self.resting.iter().copied()
+        self.resting.iter().map(|&(claimant, at, address)| (claimant.writer(), at, address))
     }
 
-    /// One tenant's resting addresses, in the order of their release.
-    pub fn resting_of(&self, tenant: TenantId) -> impl Iterator<Item = (Version, Ipv4Addr)> {
-        let first = (tenant, Version::ZERO, Ipv4Addr::UNSPECIFIED);
-        let last = (tenant, Version(u64::MAX), Ipv4Addr::BROADCAST);
+    /// One claimant's resting addresses, in the order of their release.
+    pub fn resting_of(&self, claimant: Claimant) -> impl Iterator<Item = (Version, Ipv4Addr)> {
+        let first = (claimant, Version::ZERO, Ipv4Addr::UNSPECIFIED);
+        let last = (claimant, Version(u64::MAX), Ipv4Addr::BROADCAST);
         self.resting.range(first..=last).map(|&(_, at, address)| (at, address))
     }
 

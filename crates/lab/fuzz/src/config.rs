@@ -68,8 +68,7 @@ pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
         up: true,
         external: true,
         snat: true,
-        routes: Vec::new(),
-        unknown: Default::default(),
+        ..Router::default()
     };
     let mut objects = vec![
         (Id::SECRET, Object::Keyring(keyring(tenant))),

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{Id, ObjectRef, dns};
+use meshgate_model::{Id, ObjectRef, TenantId, dns};
 use meshgate_wire::proxy::{Found, Owner, Question};
 
 use super::Host;
@@ -20,7 +20,9 @@ impl Host {
         let host = self.executor.view();
         let Ok(view) = host.active_view(port) else { return Found::default() };
         let (tenant, network) = (view.tenant, view.port.network);
-        let asker = Asker { tenant, network, cloud_domain: &host.config.settings.dns_domain };
+        let guest = view.port.detail.as_ref().and_then(|it| it.guest);
+        let asker =
+            Asker { tenant, network, guest, cloud_domain: &host.config.settings.dns_domain };
         let mut found = Found { mtu: tenant.mtu(network).unwrap_or(0), ..Found::default() };
         let is_local = match question {
             Question::Name(name) => {
@@ -46,6 +48,7 @@ impl Host {
 struct Asker<'a> {
     tenant: &'a Tenant,
     network: Id,
+    guest: Option<TenantId>,
     cloud_domain: &'a str,
 }
 
@@ -87,15 +90,20 @@ impl<'a> Asker<'a> {
         domain.is_empty() || domain == self.cloud_domain || own == Some(domain)
     }
 
-    /// The ports on the asker's network; or else those that its routers lead to; or else any.
+    /// The ports on the asker's network; or else those that its routers lead to; or else any. They are
+    /// its own project's, or on a shared network, the owner's that are on that network.
     fn nearest(&self, key: NameKey, fits: impl Fn(&NamedPort) -> bool) -> Vec<&'a NamedPort> {
         let Some(names) = self.tenant.names.as_deref() else { return Vec::new() };
-        let on = |network| Vec::from_iter(names.find(key, network).filter(|it| fits(it)));
-        let near = on(Some(self.network));
+        let on =
+            |guest, network| Vec::from_iter(names.find(key, guest, network).filter(|it| fits(it)));
+        let mut near = on(self.guest, Some(self.network));
+        if near.is_empty() && self.guest.is_some() {
+            near = on(None, Some(self.network));
+        }
         if !near.is_empty() {
             return near;
         }
-        let all = on(None);
+        let all = on(self.guest, None);
         let is_routed = |ports: &&[&NamedPort]| {
             let first = ports[0].addresses.first();
             first.is_some_and(|&it| self.network_of(it) == Some(ports[0].network))

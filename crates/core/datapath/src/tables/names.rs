@@ -7,7 +7,7 @@ use std::{
 };
 
 use foldhash::quality::FixedState;
-use meshgate_model::{Id, Network, Object, Port};
+use meshgate_model::{Id, Network, Object, Port, TenantId};
 use smallvec::SmallVec;
 
 /// How many ports with one name or address a lookup reads on the asker's network, and on the others.
@@ -17,6 +17,8 @@ const MAX_NAMESAKES: usize = 64;
 #[derive(Debug)]
 pub struct NamedPort {
     pub network: Id,
+    /// Its project, unless that is the tenant's own.
+    pub guest: Option<TenantId>,
     /// Relative to any of its domains.
     pub name: Box<str>,
     /// Empty if it has none of its own.
@@ -41,7 +43,7 @@ impl NamedPort {
 #[derive(Debug, Default)]
 pub struct Names {
     ports: BTreeMap<Id, Box<NamedPort>>,
-    /// The hash of a key, a network, and a port. Keys that collide cost only their own tenant answers.
+    /// The hash of a key and its project, a network, and a port. Keys that collide cost only their own tenant answers.
     index: BTreeSet<(u64, Id, Id)>,
     network_domains: BTreeMap<Id, Box<str>>,
 }
@@ -71,18 +73,20 @@ impl Names {
         let Some(dns) = port.dns.as_deref().filter(|dns| !dns.name.is_empty()) else { return };
         let named = NamedPort {
             network: port.network,
+            guest: dns.guest,
             name: dns.name.as_str().into(),
             domain: dns.domain.as_str().into(),
             addresses: port.fixed_ips.iter().map(|ip| ip.address).collect(),
         };
-        self.index.extend(named.keys().map(|key| (hash(key), port.network, id)));
+        self.index.extend(named.keys().map(|key| (hash(key, dns.guest), port.network, id)));
         self.ports.insert(id, named.into());
     }
 
     fn remove(&mut self, id: Id) {
         self.network_domains.remove(&id);
         if let Some(old) = self.ports.remove(&id) {
-            old.keys().for_each(|key| _ = self.index.remove(&(hash(key), old.network, id)));
+            old.keys()
+                .for_each(|key| _ = self.index.remove(&(hash(key, old.guest), old.network, id)));
         }
     }
 
@@ -90,15 +94,23 @@ impl Names {
         self.network_domains.get(&network).map(Box::as_ref)
     }
 
-    /// The ports with this key on one network, or on all in the order of their networks.
-    pub fn find(&self, key: NameKey, network: Option<Id>) -> impl Iterator<Item = &NamedPort> {
-        let (hash, last) = (hash(key), Id(u64::MAX));
+    /// One project's ports with this key on one network, or on all in the order of their networks.
+    pub fn find(
+        &self,
+        key: NameKey,
+        guest: Option<TenantId>,
+        network: Option<Id>,
+    ) -> impl Iterator<Item = &NamedPort> {
+        let (hash, last) = (hash(key, guest), Id(u64::MAX));
         let range = (hash, network.unwrap_or(Id(0)), Id(0))..=(hash, network.unwrap_or(last), last);
         let ports = self.index.range(range).filter_map(|(.., id)| self.ports.get(id));
-        ports.take(MAX_NAMESAKES).map(Box::as_ref).filter(move |it| it.keys().any(|own| own == key))
+        ports
+            .take(MAX_NAMESAKES)
+            .map(Box::as_ref)
+            .filter(move |it| it.guest == guest && it.keys().any(|own| own == key))
     }
 }
 
-fn hash(key: NameKey) -> u64 {
-    FixedState::default().hash_one(key)
+fn hash(key: NameKey, guest: Option<TenantId>) -> u64 {
+    FixedState::default().hash_one((key, guest))
 }

@@ -12,6 +12,8 @@ pub struct Router {
     /// It has a gateway to the outside.
     pub external: bool,
     pub snat: bool,
+    /// See [`model::Router::is_uplink`].
+    pub is_uplink: bool,
     pub public_address: Option<IpAddr>,
     /// The prefix lengths of its static routes.
     pub lengths: Lengths,
@@ -37,8 +39,17 @@ impl Router {
         }
         v4.sort_unstable();
         v6.sort_unstable();
-        let model::Router { up, external, snat, public_address, .. } = *router;
-        Self { up, external, snat, public_address, lengths, v4: v4.into(), v6: v6.into() }
+        let model::Router { up, external, snat, is_uplink, public_address, .. } = *router;
+        Self {
+            up,
+            external,
+            snat,
+            is_uplink,
+            public_address,
+            lengths,
+            v4: v4.into(),
+            v6: v6.into(),
+        }
     }
 
     /// Each static route's network address, prefix length and next hop.

@@ -271,9 +271,21 @@ impl Tenant {
     /// Whether a router sends packets for `address` to one of the tenant's networks.
     pub fn routes_inside(&self, id: Id, address: IpAddr) -> bool {
         let lengths = SHORTEST_INSIDE_ROUTE..any_length(address).end;
-        self.routers
-            .get(&id)
-            .is_some_and(|router| self.route(id, router, address, lengths).is_some())
+        let Some(router) = self.routers.get(&id) else { return false };
+        let has_port = |route: Route| self.ports.with_address(route.out.network, address).is_some();
+        let route = self.route(id, router, address, lengths);
+        route.is_some_and(|route| !router.is_uplink || address.is_ipv6() || has_port(route))
+    }
+
+    /// The interface of an external network's uplink on the IPv4 subnet that holds `address`.
+    #[inline]
+    pub fn uplink_towards(&self, network: Id, address: IpAddr) -> Option<Interface> {
+        if !self.has_uplinks || address.is_ipv6() {
+            return None;
+        }
+        let router = self.interfaces.on_network(network, unspecified(address)).next()?.router;
+        self.routers.get(&router).filter(|it| it.is_uplink)?;
+        self.interface_towards(router, address)
     }
 
     /// The first router uses only routes whose prefix length is in `lengths`.
@@ -356,7 +368,12 @@ impl Tenant {
             None if router.external => Next::Outside { snat: router.snat },
             None => Next::NoRoute,
             Some(route) if route.out.address == destination => Next::Itself,
-            Some(route) => self.next_hop(route).unwrap_or_else(Next::Fails),
+            Some(route) => match self.next_hop(route) {
+                Err(RouteError::Nobody(IpAddr::V4(_))) if router.is_uplink => {
+                    Next::Outside { snat: false }
+                }
+                next => next.unwrap_or_else(Next::Fails),
+            },
         };
         Ok(Decision { route: route.map(|route| (route.length, route.next_hop)), next })
     }

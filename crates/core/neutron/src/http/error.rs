@@ -12,12 +12,14 @@ pub struct Error {
     pub kind: &'static str,
     /// For people.
     pub message: String,
+    /// The resource that was not found, if that is the reason.
+    pub(crate) missing: Option<uuid::Uuid>,
 }
 
 impl Error {
     /// Any refusal.
     pub fn new(status: u16, kind: &'static str, message: impl Into<String>) -> Self {
-        Self { status, kind, message: message.into() }
+        Self { status, kind, message: message.into(), missing: None }
     }
 
     /// 400, for a request that is malformed.

@@ -3,12 +3,15 @@
 use meshgate_model::{Format, Id, ObjectRef};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View};
+use super::{Call, Collection, View, rbac};
 use crate::{
     Caller, Edit, Error,
     access::Operation,
     http::{Field, Result},
-    state::{AddressScope, Common, Key, Kind, Stored, SubnetPool, numbers::overlap},
+    state::{
+        Access, AddressScope, Common, EVERYONE, Key, Kind, Policy, Stored, SubnetPool,
+        numbers::overlap,
+    },
 };
 
 pub static ADDRESS_SCOPES: Collection = Collection {
@@ -41,15 +44,13 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
-    let scope: AddressScope = edit.copy(id)?;
     let Some(is_shared) = call.fields.optional("shared", Field::boolean)? else { return Ok(()) };
     call.caller.require_admin("Sharing an address scope")?;
-    if scope.is_shared && !is_shared {
+    if edit.grants(id, Access::Shared, EVERYONE) && !is_shared {
         let refusal = Error::invalid("shared", "Shared address scope can't be unshared");
         return Err(refusal.named("AddressScopeUpdateError"));
     }
-    edit.put(id, AddressScope { is_shared, ..scope });
-    Ok(())
+    rbac::assign_shared(edit, id, call)
 }
 
 /// Applies a pool's `address_scope_id`, and checks its prefixes against the scope's other pools.
@@ -70,11 +71,13 @@ pub(super) fn assign(
     let owner = edit.owner_of(&text);
     let at =
         owner.object_ref(ADDRESS_SCOPES.find_for(call.caller, &owner, &text, Operation::See)?);
-    let scope =
-        owner.get::<AddressScope>(at.id).filter(|it| it.is_shared || at.tenant == edit.id());
+    let grants = |project: &str| {
+        project == owner.head().project || owner.grants(at.id, Access::Shared, project)
+    };
+    let scope = owner.get::<AddressScope>(at.id).filter(|_| grants(&edit.head().project));
     let scope = scope.cloned().ok_or_else(|| ADDRESS_SCOPES.not_found(&text))?;
     // Or a member could take any prefix away from the operator's pools.
-    if scope.is_shared && !call.caller.is_admin() {
+    if grants(EVERYONE) && !call.caller.is_admin() {
         let refusal = Error::invalid(
             "address_scope_id",
             "Only an admin may edit the pools of a shared scope",
@@ -85,7 +88,11 @@ pub(super) fn assign(
         let refusal = Error::invalid("address_scope_id", "The scope has another ip_version");
         return Err(refusal.named("IllegalSubnetPoolIpVersionAssociationToAddressScope"));
     }
-    let others = parts_of::<SubnetPool>(edit, at, scope.is_shared);
+    if !edit.naming::<Policy>(id).all(|(_, it)| it.target == EVERYONE || grants(&it.target)) {
+        return Err(unshared_scope());
+    }
+    let is_shared = rbac::has_any(&owner, at.id);
+    let others = parts_of::<SubnetPool>(edit, at, is_shared);
     let mut taken =
         others.iter().filter(|it| it.0 != edit.object_ref(id)).flat_map(|it| &it.1.prefixes);
     if taken.any(|&other| pool.prefixes.iter().any(|&own| overlap(own, other))) {
@@ -95,6 +102,12 @@ pub(super) fn assign(
     }
     pool.scope = Some(at);
     Ok(())
+}
+
+pub(super) fn unshared_scope() -> Error {
+    let reason =
+        "The address scope must be shared with each project that the subnet pool is shared with";
+    Error::invalid("address_scope_id", reason).named("InvalidInput")
 }
 
 /// The pools of a scope, or the subnets of a shared pool. If that `is_shared`, they are those of every tenant,
@@ -117,16 +130,16 @@ pub(super) fn parts_of<T: Stored>(
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
-    let scope: AddressScope = edit.copy(id)?;
-    if !parts_of::<SubnetPool>(edit, edit.object_ref(id), scope.is_shared).is_empty() {
+    if !parts_of::<SubnetPool>(edit, edit.object_ref(id), rbac::has_any(edit, id)).is_empty() {
         let message = format!("Address scope {} still has subnet pools.", edit.uuid(id));
         return Err(Error::conflict("AddressScopeInUse", message));
     }
+    rbac::remove_all(edit, id, None);
     edit.remove(id);
     Ok(())
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let scope = view.tenant.get::<AddressScope>(id)?;
-    Some(json!({"ip_version": scope.ip_version, "shared": scope.is_shared}))
+    Some(json!({"ip_version": scope.ip_version, "shared": rbac::show_shared(view, id)}))
 }

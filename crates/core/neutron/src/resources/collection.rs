@@ -103,8 +103,18 @@ impl<'a> View<'a> {
 }
 
 impl Collection {
+    /// As in Neutron, a policy has only an id and a project.
+    fn standard(&self) -> &'static [&'static str] {
+        if self.kind == Kind::Policy { &STANDARD[..3] } else { &STANDARD }
+    }
+
+    /// Whether one may belong to another project than its [`parent`](Self::parent), in whose tenant it is.
+    pub fn may_be_guests(&self) -> bool {
+        matches!(self.kind, Kind::Port | Kind::Subnet | Kind::Rule | Kind::Policy)
+    }
+
     pub fn has_attribute(&self, name: &str) -> bool {
-        [&STANDARD, self.fixed, self.editable, self.computed]
+        [self.standard(), self.fixed, self.editable, self.computed]
             .iter()
             .any(|list| list.contains(&name))
     }
@@ -116,20 +126,28 @@ impl Collection {
 
     pub fn not_found(&self, id: &str) -> Error {
         let message = format!("{} {} could not be found.", self.title, excerpt(id));
-        Error::new(404, self.missing, message)
+        Error { missing: id.parse().ok(), ..Error::new(404, self.missing, message) }
     }
 
     /// The resource of this kind that `text` names within `tenant`. Another tenant's is missing
     /// in just the same way as one that never existed.
     pub fn find(&self, tenant: &Tenant, text: &str) -> Result<Id> {
         let id = directory::locate_in(tenant, text);
-        id.filter(|&id| tenant.resource(id).is_some_and(|resource| resource.kind() == self.kind))
+        let fits = |kind| kind == self.kind || (kind, self.kind) == (Kind::ServicePort, Kind::Port);
+        id.filter(|&id| tenant.resource(id).is_some_and(|resource| fits(resource.kind())))
             .ok_or_else(|| self.not_found(text))
     }
 
     /// [`find`](Self::find) for a field of a body, where a malformed id is a 400.
     pub fn named_by(&self, tenant: &Tenant, field: Field<'_>) -> Result<Id> {
-        self.find(tenant, Self::uuid_text(field)?)
+        let id = self.find(tenant, Self::uuid_text(field)?)?;
+        let is_others = || tenant.is_implied(id) || tenant.project_of(id) != tenant.head().project;
+        if self.kind == Kind::Port && is_others() {
+            return Err(
+                field.invalid("The port is another project's, a router's or a floating IP's")
+            );
+        }
+        Ok(id)
     }
 
     pub fn uuid_text(field: Field<'_>) -> Result<&str> {
@@ -141,7 +159,7 @@ impl Collection {
     pub fn render(&self, view: View<'_>, id: Id) -> Option<Value> {
         let common = view.tenant.resource(id)?.common()?;
         let mut shown = (self.show)(view, id)?;
-        let project = &view.tenant.head().project;
+        let project = view.tenant.project_of(id);
         // Octavia writes no zone, and Go's clients refuse one.
         let zone = |it| it == 'Z' && self.is_octavias();
         let time = |seconds| json!(timestamp(seconds).trim_end_matches(zone));
@@ -156,7 +174,9 @@ impl Collection {
             json!(common.revision),
         ];
         let map = shown.as_object_mut()?;
-        map.extend(STANDARD.map(String::from).into_iter().zip(standard));
+        for (&name, value) in self.standard().iter().zip(standard) {
+            map.entry(name).or_insert(value);
+        }
         if self.editable.contains(&"name") {
             map.insert("name".into(), json!(common.name));
         }

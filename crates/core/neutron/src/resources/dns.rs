@@ -51,7 +51,9 @@ pub fn assign(edit: &Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()
         (dns.name, dns.was_qualified) = read_name(field, edit.cloud.dns_domain())?;
     }
     fields.assign("dns_domain", &mut dns.domain, read_domain)?;
-    port.object.dns = (dns != PortName::default()).then(|| dns.into());
+    let guest = port.detail_mut().guest;
+    dns.guest = guest;
+    port.object.dns = (dns != PortName { guest, ..PortName::default() }).then(|| dns.into());
     Ok(())
 }
 

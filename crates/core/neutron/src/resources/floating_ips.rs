@@ -1,6 +1,6 @@
 //! Floating IPs. Hosts learn of one through the port that it leads to.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::{FixedIp, Floating, Format, Id};
 use serde_json::{Value, json};
@@ -12,10 +12,12 @@ use super::{
 };
 use crate::{
     Caller, Edit, Error, Tenant,
-    http::{Field, Fields, Result},
-    ranges,
+    access::Operation,
+    http::{Field, Result},
+    ranges, sharing,
     state::{
-        Association, Common, FloatingIp, Key, Kind, Port, PortForwarding, PublicAddress, Subnet,
+        Association, Common, DeletedFloatingIp, FloatingIp, Key, Kind, Port, PortForwarding,
+        PublicAddress, Subnet,
     },
 };
 
@@ -54,7 +56,17 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let external = External::named_by(edit, call.caller, fields.require("floating_network_id")?)?;
     let wish = Wish { subnet: fields.given("subnet_id"), address };
     let public = external.claim(edit, call.caller, id, wish)?;
-    edit.put(id, FloatingIp { common, public, association: None, unknown: Default::default() });
+    edit.put(
+        id,
+        FloatingIp {
+            common,
+            public,
+            association: None,
+            remote: None,
+            was_remote: false,
+            unknown: Default::default(),
+        },
+    );
     update(edit, id, call)
 }
 
@@ -65,7 +77,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
         fields.given("port_id").filter(|port| port.value != ""),
         fields.given("fixed_ip_address"),
     ) {
-        (Some(port), _) => associate(edit, id, PORTS.named_by(edit, port)?, fields),
+        (Some(port), _) => associate(edit, id, Collection::uuid_text(port)?, call),
         (None, Some(address)) => Err(address.invalid("It cannot be specified without a port_id")),
         // An empty body disassociates too, as in Neutron.
         (None, None) if fields.get("port_id").is_some() || fields.names().next().is_none() => {
@@ -75,34 +87,68 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     }
 }
 
-fn associate(edit: &mut Edit<'_>, id: Id, port: Id, fields: Fields<'_>) -> Result<()> {
+fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<()> {
     let floating: FloatingIp = edit.copy(id)?;
-    let kept = floating.association.filter(|old| old.port == port).map(|old| old.address);
-    let address = fields.optional("fixed_ip_address", Field::address)?.or(kept);
-    let association = reach(edit, floating.public, port, address)?;
-    if floating.association == Some(association) {
+    let holder = edit.owner_of(uuid);
+    let port = PORTS.find_for(call.caller, &holder, uuid, Operation::See)?;
+    let is_remote = holder.id() != edit.id();
+    let is_own =
+        holder.project_of(port) == edit.head().project || call.caller.is_admin() && !is_remote;
+    if !is_own || holder.is_implied(port) {
+        let reason = format!("Port {uuid} is not a port of a VM of the floating IP's project");
+        return Err(Error::senseless("floatingip", reason));
+    }
+    let remote = sharing::floating::association(edit.cloud, edit, id);
+    let remote = remote.filter(|it| it.0.id() == holder.id()).map(|it| it.1);
+    let old = if is_remote { remote } else { floating.association };
+    let kept = old.filter(|old| old.port == port).map(|old| old.address);
+    let address = call.fields.optional("fixed_ip_address", Field::address)?.or(kept);
+    let association = reach(&holder, floating.public, port, address)?;
+    if old == Some(association) {
         return Ok(());
     }
     require_no_forwardings(edit, id)?;
+    require_no_translation(&holder, floating.public, association)?;
+    let holder = is_remote.then(|| holder.into_owned());
     disassociate(edit, id)?;
-    let mut target: Port = edit.copy(port)?;
-    let detail = target.detail_mut();
-    let mut vias = detail.floating.iter().chain(detail.forwards.iter().map(|f| &f.via));
-    if let Some(via) = vias.find(|via| via.private == association.address) {
-        let message = format!(
-            "Cannot associate floating IP {} with port {} using fixed IP {}, as that fixed IP \
-             already has floating IP {}.",
-            floating.public.address,
-            edit.uuid(port),
-            via.private,
-            via.public
-        );
-        return Err(Error::conflict("FloatingIPPortAlreadyAssociated", message));
+    if let Some(holder) = holder {
+        return sharing::floating::associate(edit, call.caller, id, (&holder, association));
     }
-    detail.floating.push(translation(floating.public, association));
+
+    let mut target: Port = edit.copy(port)?;
+    target.detail_mut().floating.push(translation(floating.public, association));
     edit.put(port, target);
-    edit.put(id, FloatingIp { association: Some(association), ..floating });
+    edit.put(id, FloatingIp { association: Some(association), remote: None, ..floating });
     lbaas::ports::follow_vip(edit, port)
+}
+
+/// Fails if a public address other than this one leads to the private one.
+pub(crate) fn require_no_translation(
+    tenant: &Tenant,
+    public: PublicAddress,
+    to: Association,
+) -> Result<()> {
+    let detail = tenant.get::<Port>(to.port).and_then(|it| it.object.detail.as_deref());
+    let mut vias =
+        detail.iter().flat_map(|it| it.floating.iter().chain(it.forwards.iter().map(|f| &f.via)));
+    let other = vias.find(|via| via.private == to.address && via.public != public.address);
+    other.map_or(Ok(()), |via| Err(already_associated(tenant, public, to, via.public)))
+}
+
+pub(crate) fn already_associated(
+    tenant: &Tenant,
+    public: PublicAddress,
+    to: Association,
+    other: IpAddr,
+) -> Error {
+    let message = format!(
+        "Cannot associate floating IP {} with port {} using fixed IP {}, as that fixed IP \
+         already has floating IP {other}.",
+        public.address,
+        tenant.uuid(to.port),
+        to.address,
+    );
+    Error::conflict("FloatingIPPortAlreadyAssociated", message)
 }
 
 fn require_no_forwardings(tenant: &Tenant, id: Id) -> Result<()> {
@@ -115,7 +161,10 @@ fn require_no_forwardings(tenant: &Tenant, id: Id) -> Result<()> {
 
 fn disassociate(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let mut floating: FloatingIp = edit.copy(id)?;
-    let Some(old) = floating.association.take() else { return Ok(()) };
+    let Some(old) = floating.association.take() else {
+        edit.put(id, FloatingIp { remote: None, ..floating });
+        return Ok(());
+    };
     let mut port: Port = edit.copy(old.port)?;
     port.detail_mut().floating.retain(|via| via.public != floating.public.address);
     edit.put(old.port, port);
@@ -123,21 +172,21 @@ fn disassociate(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     lbaas::ports::follow_vip(edit, old.port)
 }
 
-pub(super) fn translation(public: PublicAddress, to: Association) -> Floating {
+pub(crate) fn translation(public: PublicAddress, to: Association) -> Floating {
     Floating { router: to.router, public: public.address.into(), private: to.address }
 }
 
 /// The way from a public address to a port: which of its addresses, and through which router.
-pub(super) fn reach(
-    edit: &Edit<'_>,
+pub(crate) fn reach(
+    tenant: &Tenant,
     public: PublicAddress,
     port: Id,
     address: Option<IpAddr>,
 ) -> Result<Association> {
-    let ip = choose_address(&edit.copy(port)?, address)?;
-    let gateway = edit.copy::<Subnet>(ip.subnet)?.object.gateway;
-    let is_default = |id| gateway.is_some_and(|at| edit.ids(Key::Interface(id, at)).count() > 0);
-    let routers = (edit.routers_on(ip.subnet))
+    let ip = choose_address(tenant.get(port).ok_or_else(Error::no_such_path)?, address)?;
+    let gateway = tenant.get(ip.subnet).and_then(|it: &Subnet| it.object.gateway);
+    let is_default = |id| gateway.is_some_and(|at| tenant.ids(Key::Interface(id, at)).count() > 0);
+    let routers = (tenant.routers_on(ip.subnet))
         .filter(|(_, router)| router.gateway.is_some_and(|held| held.network == public.network));
     // Replies follow the VM's default route, so that router is the best.
     let router = routers.map(|(id, _)| id).min_by_key(|&id| !is_default(id)).ok_or_else(|| {
@@ -145,8 +194,8 @@ pub(super) fn reach(
             "External network {} is not reachable from subnet {}. Therefore, cannot associate \
              Port {} with a Floating IP. Give the subnet a router with that gateway.",
             public.network.uuid(),
-            edit.uuid(ip.subnet),
-            edit.uuid(port)
+            tenant.uuid(ip.subnet),
+            tenant.uuid(port)
         );
         Error::new(404, "ExternalGatewayForFloatingIPNotFound", message)
     })?;
@@ -169,7 +218,7 @@ fn choose_address(port: &Port, address: Option<IpAddr>) -> Result<FixedIp> {
 
 /// Whether a floating IP or a port forwarding relies on this port or router.
 pub fn any_names(tenant: &Tenant, id: Id) -> bool {
-    let kinds = [Kind::FloatingIp, Kind::PortForwarding];
+    let kinds = [Kind::FloatingIp, Kind::FloatingCopy, Kind::PortForwarding];
     kinds.into_iter().any(|kind| tenant.ids(Key::Names(id, kind)).next().is_some())
 }
 
@@ -179,22 +228,34 @@ pub fn release_port(edit: &mut Edit<'_>, port: Id) -> Result<()> {
         disassociate(edit, id)?;
         edit.touch(id);
     }
+    sharing::floating::release_port(edit, port);
     forwardings::delete_all_naming(edit, port)
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     require_no_forwardings(edit, id)?;
     disassociate(edit, id)?;
-    let address = edit.copy::<FloatingIp>(id)?.public.address;
+    let FloatingIp { public: PublicAddress { address, .. }, was_remote, .. } = edit.copy(id)?;
+    match was_remote {
+        true => edit.put(id, DeletedFloatingIp { address, unknown: Default::default() }),
+        false => release(edit, id, address),
+    }
+    Ok(())
+}
+
+/// Gives up the address of a floating IP that leads nowhere, and deletes its record.
+pub(crate) fn release(edit: &mut Edit<'_>, id: Id, address: Ipv4Addr) {
     ranges::floating_ip_deleted(edit, address.into());
     edit.claims.release(address);
     edit.remove(id);
-    Ok(())
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let tenant = view.tenant;
     let FloatingIp { public, association, .. } = tenant.get(id)?;
+    let remote = sharing::floating::association(view.cloud, tenant, id);
+    let association = association.or(remote.as_ref().map(|it| it.1));
+    let holder = remote.as_ref().map_or(tenant, |it| &it.0);
     let forwardings = || tenant.naming::<PortForwarding>(id);
     let forwarder = forwardings().next().map(|(_, forwarding)| forwarding.forward.via.router);
     let router = association.map(|to| to.router).or(forwarder);
@@ -205,10 +266,10 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "fixed_ip_address": association.map(|to| to.address),
         "floating_ip_address": public.address,
         "floating_network_id": public.network.uuid(),
-        "port_details": association.and_then(|to| show_port(view, to.port)),
+        "port_details": association.and_then(|to| show_port(View { tenant: holder, ..view }, to.port)),
         "port_forwardings": forwardings.collect::<Value>(),
-        "port_id": association.map(|to| tenant.uuid(to.port)),
-        "router_id": router.map(|router| tenant.uuid(router)),
+        "port_id": association.map(|to| holder.uuid(to.port)),
+        "router_id": router.map(|router| holder.uuid(router)),
         "status": if router.is_some() { "ACTIVE" } else { "DOWN" },
         "subnet_id": public.subnet.uuid(),
     }))

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use meshgate_model::{Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, rules::RULES};
+use super::{Call, Collection, View, rbac, rules::RULES};
 use crate::{
     Caller, Edit, Error,
     http::{Fields, Result},
+    sharing,
     state::{
         Common, Group, Key, Kind, Rule,
         bootstrap::{self, DEFAULT_GROUP},
@@ -85,7 +86,10 @@ fn check(fields: Fields<'_>, is_default: bool) -> Result<()> {
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
-    if edit.ids(Key::Names(id, Kind::Port)).next().is_some() {
+    if edit.is_lender() {
+        edit.claims.rely_on_holders();
+    }
+    if sharing::groups::has_ports(edit, id) || !sharing::groups::users(edit, id).is_empty() {
         let message = format!("Security Group {} in use. Take its ports out first.", edit.uuid(id));
         return Err(Error::conflict("SecurityGroupInUse", message));
     }
@@ -93,21 +97,28 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
         let message = "Insufficient rights for removing default security group.";
         return Err(Error::conflict("SecurityGroupCannotRemoveDefault", message));
     }
-    // As in Neutron, other groups lose their rules about this one.
-    let rules = edit.find::<Rule>(Key::RemoteGroup(id)).chain(edit.naming(id));
-    let (rules, groups): (Vec<_>, BTreeSet<_>) =
-        rules.map(|(id, rule)| (id, rule.object.group)).unzip();
-    rules.into_iter().for_each(|rule| edit.remove(rule));
-    groups.into_iter().for_each(|group| edit.touch(group));
+    remove_rules_about(edit, id);
+    Vec::from_iter(edit.ids(Key::Names(id, Kind::Rule)))
+        .into_iter()
+        .for_each(|rule| edit.remove(rule));
+    rbac::remove_all(edit, id, None);
     edit.remove(id);
     Ok(())
+}
+
+/// As in Neutron, other groups lose their rules about one that is deleted. So do their copies.
+pub fn remove_rules_about(edit: &mut Edit<'_>, id: Id) {
+    let key = Key::RemoteGroup(id);
+    let groups = BTreeSet::from_iter(edit.find::<Rule>(key).map(|(_, rule)| rule.object.group));
+    Vec::from_iter(edit.ids(key)).into_iter().for_each(|rule| edit.remove(rule));
+    groups.into_iter().for_each(|group| edit.touch(group));
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     view.tenant.get::<Group>(id)?;
     let rules = view.tenant.ids(Key::Names(id, Kind::Rule));
     let rules: Value = rules.filter_map(|rule| RULES.render(view, rule)).collect();
-    let mut shown = json!({"shared": false, "stateful": true});
+    let mut shown = json!({"shared": rbac::show_shared(view, id), "stateful": true});
     shown.as_object_mut()?.insert("security_group_rules".into(), rules);
     Some(shown)
 }

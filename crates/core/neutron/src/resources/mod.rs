@@ -12,10 +12,12 @@ pub mod networks;
 pub mod ports;
 pub mod provider;
 pub mod public;
+pub mod rbac;
 pub mod routers;
 pub mod rules;
 pub mod subnet_pools;
 pub mod subnets;
+mod uplink;
 
 pub use collection::{Call, Collection, Extension, Nested, View};
 
@@ -32,6 +34,7 @@ pub static COLLECTIONS: &[&Collection] = &[
     &rules::defaults::DEFAULT_RULES,
     &floating_ips::FLOATING_IPS,
     &forwardings::FORWARDINGS,
+    &rbac::POLICIES,
     &lbaas::balancers::BALANCERS,
     &lbaas::listeners::LISTENERS,
     &lbaas::pools::POOLS,

@@ -1,14 +1,14 @@
-//! Networks. An external one is only a pool of public addresses: it has subnets but no ports.
+//! Networks. An external one is a pool of public addresses, which the gateways route.
 
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, dns, provider, subnets};
+use super::{Call, Collection, View, dns, floating_ips::FLOATING_IPS, provider, rbac, subnets};
 use crate::{
     Caller, Edit, Error,
     http::{Field, Result},
     services::zones,
-    state::{Common, Key, Kind, Network},
+    state::{Access, Common, FloatingIp, Key, Kind, Network},
 };
 
 /// The least that each family needs, RFC 791 and RFC 8200.
@@ -82,30 +82,39 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
         }
     }
     fields.assign("port_security_enabled", &mut network.port_security, Field::boolean)?;
-    fields.optional("shared", |shared| {
-        if shared.boolean()? {
-            call.caller.require_admin("Sharing a network")?;
-        }
-        shared.fixed(false, "Meshgate never lets two projects share a network; use floating IPs")
-    })?;
+
     let changes_role =
         fields.optional("router:external", Field::boolean)? == Some(!network.external);
     if changes_role {
         call.caller.require_admin("Setting router:external")?;
-        require_unused(edit, id)?;
         network.external = !network.external;
     }
     if network.external && !network.object.up {
         return Err(Error::invalid("admin_state_up", "An external network cannot be taken down"));
     }
     provider::assign(edit, id, &mut network, call)?;
+    let is_external = network.external;
     edit.put(id, network);
     if changes_role {
-        for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {
-            subnets::save(edit, subnet, edit.copy(subnet)?);
-        }
+        set_external(edit, id, is_external)?;
+        rbac::set_for_everyone(edit, call.caller, (id, Access::External), is_external)?;
     }
-    Ok(())
+    rbac::assign_shared(edit, id, call)
+}
+
+/// Makes an unused network external, or ends that.
+pub fn set_external(edit: &mut Edit<'_>, id: Id, external: bool) -> Result<()> {
+    require_unused(edit, id)?;
+
+    let network: Network = edit.copy(id)?;
+    if external && !network.object.up {
+        return Err(Error::invalid("admin_state_up", "An external network must be up"));
+    }
+    edit.put(id, Network { external, is_default: external && network.is_default, ..network });
+    if !external {
+        rbac::remove_all(edit, id, Some(Access::External));
+    }
+    subnets::save_all(edit, id)
 }
 
 pub fn require_room(network: &Network, subnet: ipnet::IpNet) -> Result<()> {
@@ -118,8 +127,17 @@ pub fn require_room(network: &Network, subnet: ipnet::IpNet) -> Result<()> {
     Ok(())
 }
 
-fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    // As in Neutron, floating IPs that lead nowhere go with it, but here only those of its own project.
+    let is_external = edit.copy::<Network>(id)?.external;
+    let idle = (edit.all::<FloatingIp>().take_while(|_| is_external))
+        .filter(|(_, it)| it.public.network == edit.object_ref(id) && it.association.is_none());
+    for floating in Vec::from_iter(idle.map(|(id, _)| id)) {
+        (FLOATING_IPS.delete)(edit, floating, caller)?;
+    }
     require_unused(edit, id)?;
+
+    rbac::remove_all(edit, id, None);
     for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {
         subnets::remove(edit, subnet);
     }
@@ -156,7 +174,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "mtu": network.small_mtu.filter(|_| network.object.mtu == MIN_USED_MTU).unwrap_or(network.object.mtu),
         "port_security_enabled": network.port_security,
         "router:external": network.external,
-        "shared": false,
+        "shared": rbac::show_shared(view, id),
         "status": "ACTIVE",
         "subnets": view.uuids(view.tenant.ids(Key::Names(id, Kind::Subnet))),
     });

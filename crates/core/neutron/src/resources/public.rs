@@ -3,7 +3,7 @@
 use std::{net::Ipv4Addr, time::Duration};
 
 use ipnet::IpNet;
-use meshgate_model::{Id, ObjectRef};
+use meshgate_model::{FixedIp, Id, ObjectRef};
 
 use super::{Collection, networks::NETWORKS, subnets::SUBNETS};
 use crate::{
@@ -11,21 +11,21 @@ use crate::{
     access::Operation,
     directory,
     http::{Field, Result},
-    state::{Network, Pool, PublicAddress, Resource, Subnet},
+    state::{Access, Network, Pool, PublicAddress, Resource, Subnet},
 };
 
-/// Whether every tenant may see this resource.
-pub fn is_visible(owner: &Tenant, id: Id) -> bool {
+/// Whether this is an external network, or a subnet of one.
+pub fn is_external(owner: &Tenant, id: Id) -> bool {
     match owner.resource(id) {
         Some(Resource::Network(network)) => network.external,
-        Some(Resource::Subnet(subnet)) => is_visible(owner, subnet.object.network),
+        Some(Resource::Subnet(subnet)) => is_external(owner, subnet.object.network),
         _ => false,
     }
 }
 
 /// The subnet `id`, if it is on an external network.
 pub fn subnet(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
-    let subnet = owner.get::<Subnet>(id).filter(|_| is_visible(owner, id))?;
+    let subnet = owner.get::<Subnet>(id).filter(|_| is_external(owner, id))?;
     let IpNet::V4(cidr) = subnet.object.cidr else { return None };
     let siblings = owner.naming::<Subnet>(subnet.object.network);
     let network_pools =
@@ -53,10 +53,18 @@ impl External {
         let text = Collection::uuid_text(field)?;
         let owner = edit.owner_of(text).into_owned();
         let network = NETWORKS.find_for(caller, &owner, text, Operation::See)?;
+        let may_use = caller.is_admin()
+            || owner.id() == edit.id()
+            || owner.grants(network, Access::External, &caller.project);
         match owner.get::<Network>(network) {
-            Some(Network { external: true, .. }) => Ok(Self { owner, network }),
+            Some(Network { external: true, .. }) if may_use => Ok(Self { owner, network }),
             _ => Err(field.is_not("an external network")),
         }
+    }
+
+    /// An external network of the tenant that is being written.
+    pub fn own(edit: &Edit<'_>, network: Id) -> Self {
+        Self { owner: Tenant::clone(edit), network }
     }
 
     pub fn id(&self) -> ObjectRef {
@@ -93,6 +101,9 @@ impl External {
                 return Ok(PublicAddress { network: self.id(), subnet: subnet.id, address });
             }
         }
+        if let Some(address) = wish.address.filter(|&it| edit.claims.is_released_by_port(it)) {
+            crate::ranges::floating_ip_deleted(edit, address.into());
+        }
         self.claim(edit, caller, router, wish)
     }
 
@@ -105,9 +116,40 @@ impl External {
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
         let (holder, limits) = (edit.object_ref(holder), limits_for(edit, caller));
+        self.claim_by(caller, wish, |subnet| {
+            edit.claims.claim(subnet, wish.address, holder, limits)
+        })
+    }
+
+    /// Claims an address for a port of `project` on this network.
+    pub fn claim_for_port(
+        &self,
+        edit: &mut Edit<'_>,
+        caller: &Caller,
+        (project, port): (&str, Id),
+        wish: Wish<'_>,
+    ) -> Result<FixedIp> {
+        let home = directory::tenant(edit.cloud, project);
+        let limits = match caller.is_admin() {
+            true => ClaimLimits::default(),
+            false => edit.cloud.default_quotas().public_addresses(&home),
+        };
+        let holder = (home.id(), edit.object_ref(port));
+        let public = self.claim_by(caller, wish, |subnet| {
+            edit.claims.claim_for_port(subnet, wish.address, holder, limits)
+        })?;
+        Ok(FixedIp { subnet: public.subnet.id, address: public.address.into() })
+    }
+
+    fn claim_by(
+        &self,
+        caller: &Caller,
+        wish: Wish<'_>,
+        mut claim: impl FnMut(&PublicSubnet) -> Result<Ipv4Addr, ClaimError>,
+    ) -> Result<PublicAddress> {
         let mut refusal = ClaimError::Exhausted(None);
         for subnet in self.subnets_for(caller, wish)? {
-            match edit.claims.claim(&subnet, wish.address, holder, limits) {
+            match claim(&subnet) {
                 Ok(address) => {
                     return Ok(PublicAddress { network: self.id(), subnet: subnet.id, address });
                 }

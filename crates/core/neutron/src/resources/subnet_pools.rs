@@ -1,18 +1,18 @@
 //! Subnet pools: ranges from which subnets are cut, so that they never overlap.
 //!
-//! A shared pool serves every project. Gateways route the subnets of a shared IPv6 pool.
+//! A shared pool serves other projects too. Gateways route the subnets of a shared IPv6 pool.
 
 use ipnet::IpNet;
 use meshgate_model::{self as model, Format, Id, Object, ObjectRef, PublicPools};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, address_scopes, subnets};
+use super::{Call, Collection, View, address_scopes, rbac, subnets};
 use crate::{
     Caller, ClaimError, Edit, Error, PrefixRequest,
     access::Operation,
     http::{Field, Result},
     state::{
-        Common, Key, Kind, Subnet, SubnetPool,
+        Access, Common, Key, Kind, Subnet, SubnetPool,
         numbers::{free_ranges, size_of_range},
     },
 };
@@ -65,7 +65,51 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     pool.default_length =
         call.fields.optional("min_prefixlen", read_length)?.unwrap_or(pool.min_length);
     pool.announcement = (is_shared && pool.ip_version() == 6).then(|| edit.take_id());
-    save(edit, id, pool, call)
+    if is_shared {
+        call.caller.require_admin("Sharing a subnet pool")?;
+    }
+    save(edit, id, pool, call)?;
+    rbac::assign_shared(edit, id, call)
+}
+
+/// Readies a resource for a policy with this `target`, if it is a pool.
+pub fn share(edit: &mut Edit<'_>, id: Id, target: &str) -> Result<()> {
+    let Some(pool) = edit.get::<SubnetPool>(id).cloned() else { return Ok(()) };
+    let may_use = |scope: ObjectRef| {
+        edit.tenant(scope.tenant).is_some_and(|it| {
+            it.head().project == target || it.grants(scope.id, Access::Shared, target)
+        })
+    };
+    if !pool.scope.is_none_or(may_use) {
+        return Err(address_scopes::unshared_scope());
+    }
+    if pool.is_shared {
+        return Ok(());
+    }
+    if pool.ip_version() == 6 {
+        let reason = "Gateways route a shared IPv6 pool, so an admin must make it with shared set. \
+                      Its policy can then be given another target";
+        return Err(Error::invalid("object_id", reason));
+    }
+    let at = edit.object_ref(id);
+    for subnet_id in Vec::from_iter(edit.ids(Key::Names(id, Kind::Subnet))) {
+        let subnet: Subnet = edit.copy(subnet_id)?;
+        let (cidr, holder) = (subnet.object.cidr, edit.object_ref(subnet_id));
+        let (prefixes, wanted, length) = (&pool.prefixes[..], Some(cidr), cidr.prefix_len());
+        let request =
+            PrefixRequest { pool: at, prefixes, wanted, length, quota: None, must_share: false };
+        edit.claims.claim_prefix(&request, holder).map_err(|refusal| explain(refusal, at))?;
+        edit.put(subnet_id, Subnet { origin: None, shared_origin: Some(at), ..subnet });
+    }
+    edit.put(id, SubnetPool { is_shared: true, ..pool });
+    Ok(())
+}
+
+/// Whether the project of the tenant being written may cut subnets from a pool.
+fn may_use(edit: &Edit<'_>, pool: ObjectRef) -> bool {
+    let project = &edit.head().project;
+    pool.tenant == edit.id()
+        || edit.tenant(pool.tenant).is_some_and(|it| it.grants(pool.id, Access::Shared, project))
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
@@ -76,8 +120,10 @@ fn save(edit: &mut Edit<'_>, id: Id, mut pool: SubnetPool, call: Call<'_>) -> Re
     let fields = call.fields;
     let was_default = pool.is_default;
     fields.assign("is_default", &mut pool.is_default, Field::boolean)?;
+    if pool.is_default != was_default {
+        call.caller.require_admin("Setting is_default")?;
+    }
     if pool.is_shared || pool.is_default != was_default {
-        call.caller.require_admin("Sharing a subnet pool, or setting is_default,")?;
         edit.claims.lock_pools();
     }
     fields.assign("default_quota", &mut pool.quota, |it| it.integer_in(0..=u64::MAX).map(Some))?;
@@ -143,7 +189,7 @@ fn any_default(edit: &Edit<'_>, version: u8) -> Option<Origin> {
 
 /// The default pool of an IP version, if this tenant may use it.
 pub fn default_for(edit: &Edit<'_>, version: u8) -> Option<Origin> {
-    any_default(edit, version).filter(|(at, pool)| pool.is_shared || at.tenant == edit.id())
+    any_default(edit, version).filter(|&(at, _)| may_use(edit, at))
 }
 
 /// The pool that a new subnet asks for, if any.
@@ -165,7 +211,7 @@ pub fn read_origin(edit: &Edit<'_>, call: Call<'_>, version: u8) -> Result<Optio
     let text = Collection::uuid_text(field)?;
     let owner = edit.owner_of(text);
     let id = SUBNET_POOLS.find_for(call.caller, &owner, text, Operation::See)?;
-    let pool = owner.get::<SubnetPool>(id).filter(|it| it.is_shared || owner.id() == edit.id());
+    let pool = owner.get::<SubnetPool>(id).filter(|_| may_use(edit, owner.object_ref(id)));
     let pool = pool.ok_or_else(|| SUBNET_POOLS.not_found(text))?;
     Ok(Some((owner.object_ref(id), pool.clone())))
 }
@@ -194,7 +240,7 @@ pub fn allocate(
         wanted,
         length,
         quota: pool.quota.filter(|&it| it != 0).map(|it| u128::from(it) << unit_bits),
-        must_share: pool.quota.is_none() && !call.caller.is_admin(),
+        must_share: pool.quota.is_none() && !call.caller.is_admin() && at.tenant != edit.id(),
     };
     let holder = edit.object_ref(subnet);
     let found = match wanted {
@@ -260,6 +306,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
         let message = "Unable to delete subnet pool: Subnet pool has existing allocations.";
         return Err(Error::new(400, "SubnetPoolDeleteError", message));
     }
+    rbac::remove_all(edit, id, None);
     pool.announcement.into_iter().chain([id]).for_each(|it| edit.remove(it));
     Ok(())
 }
@@ -276,6 +323,6 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "max_prefixlen": pool.max_length.to_string(),
         "min_prefixlen": pool.min_length.to_string(),
         "prefixes": pool.prefixes,
-        "shared": pool.is_shared,
+        "shared": rbac::show_shared(view, id),
     }))
 }

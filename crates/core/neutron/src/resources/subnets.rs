@@ -10,9 +10,9 @@ use super::{
     Call, Collection, View,
     networks::{self, NETWORKS},
     ports::addresses,
-    public,
+    public, rbac,
     routers::routes,
-    subnet_pools,
+    subnet_pools, uplink,
 };
 use crate::{
     Caller, Edit, Error,
@@ -193,11 +193,20 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 pub fn save(edit: &mut Edit<'_>, id: Id, mut subnet: Subnet) {
     let is_external = edit.get(subnet.object.network).is_some_and(|n: &Network| n.external);
     let pools = subnet.pools.iter().map(|pool| (pool.start, pool.end));
-    // Nothing takes an address on an external IPv6 subnet.
+    // No router or floating IP takes an address on an external IPv6 subnet.
     let pools = pools.filter(|it| it.0.is_ipv4());
     subnet.object.public_pools =
         is_external.then(|| meshgate_model::PublicPools { ranges: pools.collect() });
+    uplink::attach(edit, id, &mut subnet);
     edit.put(id, subnet);
+}
+
+/// Brings a network's subnets in line with it.
+pub fn save_all(edit: &mut Edit<'_>, network: Id) -> Result<()> {
+    for subnet in Vec::from_iter(edit.ids(Key::Names(network, Kind::Subnet))) {
+        save(edit, subnet, edit.copy(subnet)?);
+    }
+    Ok(())
 }
 
 pub(super) fn check_cidr(field: &str, cidr: IpNet) -> Result<()> {
@@ -319,6 +328,9 @@ pub fn remove(edit: &mut Edit<'_>, id: Id) {
     {
         edit.claims.release_prefix(pool, cidr);
     }
+    if let Some(port) = edit.get(id).and_then(|it: &Subnet| it.uplink_port) {
+        edit.remove(port);
+    }
     edit.remove(id);
 }
 
@@ -337,7 +349,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "network_id": view.tenant.uuid(object.network),
         "router:external": view.tenant.get::<Network>(object.network)?.external,
         "service_types": [],
-        "shared": false,
+        "shared": rbac::show_shared(view, object.network),
         "subnetpool_id": origin.map(|pool| view.tenant.uuid(pool)).or(shared_origin.map(|it| it.uuid())),
     }))
 }

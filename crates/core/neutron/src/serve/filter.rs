@@ -84,6 +84,9 @@ impl<'a> Filters<'a> {
                     let name = excerpt(name);
                     Err(Error::bad_request(format!("'{name}' is invalid attribute for filtering")))
                 }
+                "target_project" => {
+                    Ok(Filter::OneOf("target_tenant", values.iter().cloned().map(Some).collect()))
+                }
                 "fixed_ips" => read_addresses(values).map(Filter::Addresses),
                 _ => {
                     let spellings = values.iter().map(|text| spellings(name, text));

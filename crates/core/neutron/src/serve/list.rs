@@ -19,12 +19,13 @@ use crate::{
     access::{Operation, authorize, sees_all_of},
     directory,
     http::{Query, Result, to_json},
-    resources::Collection,
-    state::{Key, Kind},
+    resources::{Collection, public},
+    state::{EVERYONE, Key, Kind, Policy, implied},
 };
 
 /// Filters whose values are ids within the listed resource's own tenant.
-const NEIGHBOURS: [&str; 5] = ["id", "network_id", "security_group_id", "port_id", "router_id"];
+const NEIGHBOURS: [&str; 6] =
+    ["id", "object_id", "network_id", "security_group_id", "port_id", "router_id"];
 
 /// Filtering a row by so many values costs about as much as showing it.
 const TERMS_PER_WEIGHT: usize = 32;
@@ -123,18 +124,41 @@ fn sources(reader: Reader<'_>, of: &Collection) -> Option<Vec<Tenant>> {
     let tenants: Vec<_> = if of.kind == Kind::DefaultRule {
         vec![reader.project(directory::CLOUD_PROJECT)]
     } else if !caller.is_admin() {
-        let shows_external =
-            matches!(of.kind, Kind::Network | Kind::Subnet | Kind::SubnetPool | Kind::AddressScope);
-        let others = if shows_external { reader.cloud.external_tenants() } else { Vec::new() };
-        others.into_iter().chain([reader.project(&caller.project)]).collect()
+        let is_shareable = matches!(
+            of.kind,
+            Kind::Network | Kind::Subnet | Kind::SubnetPool | Kind::AddressScope | Kind::Group
+        );
+        let others = if is_shareable { reader.cloud.external_tenants() } else { Vec::new() };
+        others.into_iter().chain(tenants_of(reader, &caller.project)).collect()
     } else if let Some(projects) = given(&["project_id", "tenant_id"]) {
-        projects.iter().map(|project| reader.project(project)).collect()
+        projects.iter().flat_map(|project| tenants_of(reader, project)).collect()
     } else if let Some(ids) = given(&NEIGHBOURS) {
-        ids.iter().filter_map(|id| reader.owner(id)).collect()
+        let owners = Vec::from_iter(ids.iter().filter_map(|id| reader.owner(id)));
+        // These are in their own projects' tenants, wherever their port or network is.
+        let may_be_elsewhere = match of.kind {
+            Kind::FloatingIp => owners.iter().any(|it| !it.guests.is_empty()),
+            Kind::Port => names_external(reader),
+            _ => false,
+        };
+        Some(owners).filter(|_| !may_be_elsewhere || given(&["id"]).is_some())?
     } else {
         return None;
     };
     Some(in_order(tenants))
+}
+
+/// A project's own tenant, and those that hold something of it or share something with it.
+fn tenants_of(reader: Reader<'_>, project: &str) -> impl Iterator<Item = Tenant> + use<> {
+    let own = reader.project(project);
+    reader.cloud.tenants_concerning(own.id()).into_iter().chain([own])
+}
+
+/// Whether the filter `network_id` names an external network.
+fn names_external(reader: Reader<'_>) -> bool {
+    let networks = reader.request.query.all("network_id").iter();
+    networks.filter_map(|it| directory::locate(it)).any(|at| {
+        reader.cloud.tenant(at.tenant).is_some_and(|owner| public::is_external(&owner, at.id))
+    })
 }
 
 fn every_tenant(reader: Reader<'_>) -> Vec<Tenant> {
@@ -165,26 +189,60 @@ fn ids(
         keys.into_iter().flat_map(|key| tenant.ids(key)).take(most).collect()
     };
     let narrows = |name: &&str| narrowing(query, name).is_some();
+    let sees = |&id: &Id| authorize(caller, tenant, id, Operation::See).is_ok();
+    let of_projects = |projects: &[String]| -> Vec<Id> {
+        let guests = projects.iter().map(|it| Key::Guest(directory::tenant_id(it)));
+        guests.flat_map(|key| tenant.ids(key)).take(most).collect()
+    };
+    let projects = ["project_id", "tenant_id"].iter().find_map(|name| narrowing(query, name));
+    let is_guest = !caller.is_admin()
+        && tenant.head().project != caller.project
+        && of.kind != Kind::DefaultRule;
+    let service_ports = || {
+        let ids = tenant
+            .ids(Key::Kind(Kind::ServicePort))
+            .take_while(|_| of.kind == Kind::Port && caller.is_admin());
+        ids.take(most)
+    };
     let mut ids: Vec<Id> = if let Some(parent) = under {
         naming(parent).collect()
-    } else if !sees_all_of(caller, tenant) && of.kind != Kind::DefaultRule {
-        let networks = tenant.ids(Key::External);
-        let ids = networks.flat_map(|network| naming(network).chain([network]));
-        let ids = ids.chain(tenant.ids(Key::CloudWide));
-        ids.filter(|&id| authorize(caller, tenant, id, Operation::See).is_ok()).collect()
     } else if narrows(&"id") {
         local("id").collect()
     } else if narrows(&"device_id") {
-        by_text("device_id", Key::device)
+        let mut ids = by_text("device_id", Key::device);
+        ids.extend(local("device_id").map(implied::counterpart));
+        ids
+    } else if is_guest {
+        let targets =
+            [EVERYONE, &caller.project].map(|it| Key::SharedWith(directory::tenant_id(it)));
+        let policies = targets.into_iter().flat_map(|key| tenant.find::<Policy>(key));
+        let has_parts = of.kind == Kind::Subnet;
+        let shared = policies
+            .flat_map(|(_, it)| naming(it.resource).take_while(|_| has_parts).chain([it.resource]));
+        let own = of.may_be_guests().then(|| of_projects(std::slice::from_ref(&caller.project)));
+        shared.take(most).chain(own.into_iter().flatten()).collect()
+    } else if let Some(guests) = projects.filter(|it| !it.contains(&tenant.head().project)) {
+        of_projects(guests)
     } else if narrows(&"binding:host_id") {
         by_text("binding:host_id", Key::host_name)
     } else if narrows(&"name") {
         by_text("name", Key::named)
     } else if let Some(parent) = of.parent.filter(narrows) {
-        local(parent).flat_map(naming).collect()
+        let is_external = names_external(reader);
+        let remote = query.all(parent).iter().filter_map(|it| directory::locate(it));
+        let remote = remote
+            .filter(|_| of.kind == Kind::FloatingIp)
+            .flat_map(|it| tenant.ids(Key::PartOf(it)));
+        local(parent)
+            .flat_map(naming)
+            .chain(remote)
+            .chain(service_ports().take_while(|_| is_external))
+            .collect()
     } else {
-        return tenant.ids(Key::Kind(of.kind)).take(most).collect();
+        tenant.ids(Key::Kind(of.kind)).take(most).chain(service_ports()).collect()
     };
+    let sees_all = sees_all_of(caller, tenant, of.kind);
+    ids.retain(|id| sees_all && !implied::is_counterpart(*id) || sees(id));
     ids.sort_unstable();
     ids.dedup();
     ids

@@ -1,5 +1,6 @@
 //! The endpoints: what is the same for every kind of resource.
 
+mod crossing;
 mod extensions;
 mod filter;
 mod list;

@@ -1,11 +1,15 @@
 //! `/quotas`, and their enforcement.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshgate_model::{Id, TenantId};
 use serde_json::{Map, Value, json};
 
 use super::{Request, list, read::Reader, route::QuotaRoute};
 use crate::{
-    Caller, Cloud, Edit, Error, Quotas, Response, Tenant,
+    Caller, Cloud, Edit, Error, Quotas, Resource, Response, Tenant, directory,
     http::{Field, Method, Result},
+    sharing,
     state::{Kind, Quota, QuotaOverrides, Totals},
 };
 
@@ -13,30 +17,88 @@ use crate::{
 /// send is a part of what is stored.
 const MAX_TENANT_BYTES: usize = 160 << 20;
 
+/// A project grows in another's tenant only while this many times what it has there is still free.
+const ROOM_FACTOR: usize = 4;
+
 /// Refuses a write that added to something of which the tenant now has too much.
 /// An admin is stopped only by a count that was set for this project. Public addresses are counted as they are claimed.
 pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
-    if edit.stored_bytes() > before.stored_bytes.max(MAX_TENANT_BYTES as _) {
+    let after = edit.totals();
+    if after.stored_bytes > before.stored_bytes && edit.stored_bytes() > MAX_TENANT_BYTES {
         let message =
             "Quota exceeded for resources: ['store_mib']. No project can have over 160 MiB.";
         return Err(Error::conflict("OverQuota", message));
     }
-    let set = || edit.all::<QuotaOverrides>().flat_map(|(_, set)| &set.limits);
+    let grew = |quota| match quota {
+        Quota::Count(kind) => after.counts[kind as usize] > before.counts[kind as usize],
+        Quota::PublicAddresses => false,
+        Quota::StoreMib => after.stored_bytes > before.stored_bytes,
+    };
+    require_within(caller, edit.cloud, edit, |quota| {
+        grew(quota).then(|| used(edit.cloud, edit, quota))
+    })
+}
+
+/// The same for a new resource that belongs to another project than its tenant does.
+pub fn enforce_for_guest(caller: &Caller, edit: &Edit<'_>, id: Id) -> Result<()> {
+    let project = edit.project_of(id);
+    let Some(kind) =
+        edit.resource(id).filter(|_| project != edit.head().project).map(Resource::kind)
+    else {
+        return Ok(());
+    };
+    let home = directory::tenant(edit.cloud, project);
+    require_within(caller, edit.cloud, &home, |quota| {
+        (quota == Quota::Count(kind)).then(|| count(edit.cloud, &home, edit, kind))
+    })
+}
+
+/// Keeps one project from filling another's tenant, with its ports or with the copies of its rules.
+pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
+    let require_room = |holder: &Tenant, guest: TenantId, more: usize| {
+        let held = holder.guests.get(&guest).map_or(0, |it| it.stored_bytes) + more;
+        let reserve = if caller.is_admin() { 0 } else { held * ROOM_FACTOR };
+        let message = "Quota exceeded for resources: ['store_mib']. The project has its share of the \
+                       room that a shared network has for ports and their rules.";
+        (holder.stored_bytes() + more + reserve <= MAX_TENANT_BYTES)
+            .then_some(())
+            .ok_or_else(|| Error::conflict("OverQuota", message))
+    };
+    if edit.guests.is_empty() && !edit.is_lender() {
+        return Ok(());
+    }
+    let grown = edit.grown().filter_map(|id| edit.resource(id)?.charged_to());
+    BTreeSet::from_iter(grown).into_iter().try_for_each(|guest| require_room(edit, guest, 0))?;
+
+    // A rule's copy is smaller than the rule.
+    let more = edit.totals().stored_bytes.saturating_sub(before.stored_bytes);
+    let rules = edit.grown().filter_map(|id| edit.get::<crate::state::Rule>(id));
+    let groups = BTreeSet::from_iter(rules.map(|it| it.object.group));
+    let holders = groups.into_iter().flat_map(|it| sharing::groups::users(edit, it));
+    BTreeMap::from_iter(holders.map(|it| (it.id(), it)))
+        .values()
+        .try_for_each(|it| require_room(it, edit.id(), more))
+}
+
+/// Applies the quotas of the project of `home`. `grown` gives what it now uses of each that has grown.
+fn require_within(
+    caller: &Caller,
+    cloud: &dyn Cloud,
+    home: &Tenant,
+    grown: impl Fn(Quota) -> Option<i64>,
+) -> Result<()> {
+    let set = || home.all::<QuotaOverrides>().flat_map(|(_, set)| &set.limits);
     if caller.is_admin() && set().next().is_none() {
         return Ok(());
     }
     let binds = |quota, name: &str| {
         !caller.is_admin() || matches!(quota, Quota::Count(_)) && set().any(|it| it.0 == name)
     };
-    let grew = |quota| match quota {
-        Quota::Count(kind) => edit.count(kind) > before.counts[kind as usize],
-        Quota::PublicAddresses => false,
-        Quota::StoreMib => edit.stored_bytes() > before.stored_bytes,
-    };
+
     let over = |&(quota, name, limit): &(Quota, &str, i64)| {
-        grew(quota) && binds(quota, name) && (0..used(edit.cloud, edit, quota)).contains(&limit)
+        binds(quota, name) && grown(quota).is_some_and(|used| (0..used).contains(&limit))
     };
-    let quotas = edit.cloud.default_quotas().of(edit);
+    let quotas = cloud.default_quotas().of(home);
     let names: Vec<_> =
         quotas.iter().filter(over).map(|(_, name, _)| format!("'{name}'")).collect();
     if names.is_empty() {
@@ -93,14 +155,22 @@ fn details(cloud: &dyn Cloud, tenant: &Tenant) -> Map<String, Value> {
     quotas.iter().map(|(quota, name, limit)| (name.into(), show(quota, limit))).collect()
 }
 
+/// How many of a kind the project of `home` has in all tenants. `edited` is newer than the cloud's copy of it.
+fn count(cloud: &dyn Cloud, home: &Tenant, edited: &Tenant, kind: Kind) -> i64 {
+    let stored = cloud.tenants_concerning(home.id());
+    let holders = stored.iter().filter(|it| it.id() != edited.id()).chain([edited]);
+    let abroad = holders.filter_map(|it| it.guests.get(&home.id()).copied());
+    abroad.chain([home.totals()]).map(|it| i64::from(it.counts[kind as usize])).sum()
+}
+
 fn used(cloud: &dyn Cloud, tenant: &Tenant, quota: Quota) -> i64 {
     match quota {
-        Quota::Count(kind) => tenant.count(kind).into(),
+        Quota::Count(kind) => count(cloud, tenant, tenant, kind),
         Quota::PublicAddresses => {
             let all = cloud.public_addresses(tenant.id());
             all.saturating_sub(tenant.addresses_beyond_quota()) as i64
         }
-        Quota::StoreMib => tenant.stored_bytes().div_ceil(1 << 20) as i64,
+        Quota::StoreMib => tenant.totals().stored_bytes.div_ceil(1 << 20) as i64,
     }
 }
 

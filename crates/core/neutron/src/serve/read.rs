@@ -55,7 +55,7 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
 /// As how many ordinary resources one counts when it is shown, with those that are shown inside it.
 pub(super) fn weight(of: &Collection, tenant: &Tenant, id: Id, most: usize) -> usize {
     let inner = of.embeds.iter().flat_map(|&kind| tenant.ids(Key::Names(id, kind))).take(most);
-    inner.chain([id]).map(|id| tenant.bytes_to_write(id).div_ceil(RESOURCE_BYTES)).sum()
+    inner.chain([id]).map(|id| tenant.bytes_to_write(id).div_ceil(RESOURCE_BYTES).max(1)).sum()
 }
 
 /// A read in progress.
@@ -69,7 +69,7 @@ impl<'a> Reader<'a> {
     fn answer(self) -> Result<Response> {
         match &self.request.route {
             Route::Index => Ok(self.index()),
-            Route::Project(_) => Err(Error::no_such_path()),
+            Route::Project(_) | Route::Lender(_) => Err(Error::no_such_path()),
             Route::Extensions(alias) => extensions::read(alias.as_deref()),
             Route::Service(endpoint, segment) => self.serve(endpoint, segment),
             Route::Quotas(route) => quotas::read(self, route),

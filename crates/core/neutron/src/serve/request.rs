@@ -47,6 +47,8 @@ pub struct Request {
     body: Map<String, Value>,
     /// The revisions that `If-Match` accepts.
     pub(super) if_match: Option<Vec<u64>>,
+    /// The other tenant that [`route_in`](Self::route_in) has sent a member's write to.
+    pub(super) holder: Option<TenantId>,
 }
 
 impl Request {
@@ -77,7 +79,7 @@ impl Request {
         let has_body = matches!(method, Method::Post | Method::Put) && !takes_none;
         let body = if has_body { read_body(body)? } else { Map::new() };
         let if_match = if_match.filter(|text| text.trim() != "*").map(read_if_match).transpose()?;
-        Ok(Self { caller, method, route, query, body, if_match })
+        Ok(Self { caller, method, route, query, body, if_match, holder: None })
     }
 
     /// Whether it goes to [`Draft::write`](crate::Draft::write), not to
@@ -136,20 +138,35 @@ impl Request {
 
     /// The tenant that a write belongs to. It is the fleet only for an agent's description.
     ///
-    /// Unless the caller is an admin it is always the caller's own, whatever the request names.
-    /// That is what keeps tenants apart: a write can reach no other.
+    /// A member's goes to its own, whatever the request names, unless [`route_in`](Self::route_in) has found
+    /// that it may go to another.
     pub fn target(&self) -> Target {
+        if let Some(tenant) = self.holder {
+            return Target { tenant, project: None };
+        }
+        if let Route::Lender(project) = &self.route {
+            return Target::of_project(project);
+        }
         let own = Target::of_project(&self.caller.project);
         let named = self.caller.is_admin().then(|| self.named_target()).flatten();
         named.filter(|named| named.project.is_some() || named.tenant != own.tenant).unwrap_or(own)
     }
 
-    /// The writes that must come before this read. An admin's list of a project's security groups
+    /// The writes that must come before this request. A project becomes a lender before its groups are copied.
+    ///
+    /// An admin's list of a project's security groups
     /// makes the default one, as in Neutron: its id leads to no project until that is written. A
     /// member's list makes it again if an admin has deleted it.
     pub fn first_writes(&self, cloud: &dyn Cloud) -> Vec<Self> {
+        let write = |route| {
+            let (caller, (query, body)) = (self.caller.clone(), Default::default());
+            Self { caller, method: Method::Put, route, query, body, if_match: None, holder: None }
+        };
+        if self.is_write() {
+            return self.new_lenders(cloud).into_iter().map(Route::Lender).map(write).collect();
+        }
         let lists_groups = matches!(&self.route, Route::Collection(of, _) if matches!(of.kind, Kind::Group | Kind::Rule));
-        if !lists_groups || self.is_write() || self.caller.role == Role::Reader {
+        if !lists_groups || self.caller.role == Role::Reader {
             return Vec::new();
         }
         let named = self.query.all("project_id").iter().chain(self.query.all("tenant_id"));
@@ -157,12 +174,7 @@ impl Request {
             (1..=MAX_TEXT_CHARS).contains(&project.len())
                 && cloud.tenant(directory::tenant_id(project)).is_none()
         };
-        let write = |project: &String| Self {
-            method: Method::Put,
-            route: Route::Project(project.clone()),
-            if_match: None,
-            ..self.clone()
-        };
+        let write = |project: &String| write(Route::Project(project.clone()));
         if !self.caller.is_admin() {
             let own = cloud.tenant(directory::tenant_id(&self.caller.project));
             let is_deleted = own.is_some_and(|own| own.ids(Key::DefaultGroup).next().is_none());
@@ -193,7 +205,13 @@ impl Request {
                 let named = |name| Target::of_object(first.filled(name)?.str().ok()?);
                 let others = ["vip_network_id", "vip_port_id", "listener_id"];
                 let parent = || collection.parent.into_iter().chain(others).find_map(named);
-                named_project(first).ok()?.map(Target::of_project).or_else(parent)
+                let project = named_project(first).ok()?.map(Target::of_project);
+                let is_others = |it: &Target| {
+                    project
+                        .as_ref()
+                        .is_none_or(|own| collection.may_be_guests() && own.tenant != it.tenant)
+                };
+                parent().filter(is_others).or(project)
             }
             _ => None,
         }

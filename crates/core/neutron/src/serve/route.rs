@@ -28,6 +28,8 @@ pub enum Route {
     Service(&'static Endpoint, String),
     /// No path leads here. It is the write that gives a project what every tenant starts with.
     Project(String),
+    /// Nor here. It does the same, and lets other tenants make copies of the project's groups.
+    Lender(String),
     Quotas(QuotaRoute),
     /// A collection, perhaps nested under another resource.
     Collection(&'static Collection, Option<Item>),

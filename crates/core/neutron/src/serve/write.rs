@@ -1,9 +1,9 @@
 //! Carries out a write within its tenant.
 
-use meshgate_model::Id;
+use meshgate_model::{Format, Id};
 
 use super::{
-    Request, quotas,
+    Request, crossing, quotas,
     read::{RESOURCE_BYTES, weight},
     request::named_project,
     route::{Item, QuotaRoute, Route, require_under},
@@ -19,6 +19,7 @@ use crate::{
         groups,
     },
     services::{Endpoint, Serve},
+    sharing,
     state::{Common, Kind},
 };
 
@@ -35,11 +36,14 @@ impl Request {
             groups::ensure_default(edit);
         }
         let before = edit.totals();
-        let response = self.dispatch(edit)?;
+        let response =
+            self.dispatch(edit).map_err(|it| sharing::explain(edit, &self.caller, it))?;
+        sharing::groups::settle(edit)?;
         // A deletion can add a little, such as the record of NAT ranges that must rest.
         // No limit refuses a move, or a full project could keep its hosts from being emptied.
         if !self.is_delete() && !self.is_only_move() {
             quotas::enforce(&self.caller, before, edit)?;
+            quotas::enforce_shares(&self.caller, before, edit)?;
         }
         Ok(response)
     }
@@ -49,7 +53,7 @@ impl Request {
         match &self.route {
             Route::Collection(of, _) => matches!(of.kind, Kind::Network | Kind::Port | Kind::Group),
             Route::Item(item, _) => item.collection.kind == Kind::Port && !self.is_delete(),
-            Route::Project(_) => true,
+            Route::Project(_) | Route::Lender(_) => true,
             _ => false,
         }
     }
@@ -76,12 +80,14 @@ impl Request {
                 self.create_all(edit, collection, under)
             }
             (Route::Item(item, parent), Method::Put | Method::Delete) => {
-                let id =
-                    require_under(edit, item, own(item)?, parent.as_ref().map(own).transpose()?)?;
+                let operation =
+                    if self.is_delete() { Operation::Delete } else { Operation::Change };
+                let id = self.own(edit, item, operation)?;
+                let id = require_under(edit, item, id, parent.as_ref().map(own).transpose()?)?;
                 self.revise(edit, id, |edit| self.change(edit, item.collection, id))?;
                 Ok(self.reply(edit, item.collection, id))
             }
-            (Route::Tags(item, tag), _) => {
+            (Route::Tags(item, tag), _) if item.collection.has_attribute("tags") => {
                 let id = own(item)?;
                 let write = |common: &mut Common| tags::write(self, &mut common.tags, tag.as_ref());
                 self.revise(edit, id, |edit| edit_common(edit, id, write))
@@ -94,6 +100,9 @@ impl Request {
                 write(edit, self.asked(edit.cloud, segment))
             }
             (Route::Project(_), _) => Ok(Response::empty(204)),
+            (Route::Lender(_), _) => {
+                sharing::become_lender(edit, &self.caller).map(|()| Response::empty(204))
+            }
             _ => Err(Error::no_such_method()),
         }
     }
@@ -115,7 +124,8 @@ impl Request {
             }
             let id = Self::create(edit, of, Call { caller: &self.caller, fields, under })?;
             // Now as well as at the end, so that a request far over its quota costs little.
-            quotas::enforce(&self.caller, before, edit).map(|()| id)
+            quotas::enforce(&self.caller, before, edit)?;
+            quotas::enforce_for_guest(&self.caller, edit, id).map(|()| id)
         };
         let ids = items.into_iter().map(create).collect::<Result<Vec<_>>>()?;
         let view = View::of(edit, &self.caller);
@@ -135,18 +145,8 @@ impl Request {
         check_names(of, fields, &[of.fixed, &["project_id", "tenant_id", "tags"]], |name| {
             format!("Attribute '{name}' not allowed in POST")
         })?;
-        let project = named_project(fields)?;
-        // An admin may name an object of a tenant that does not exist; the lookup below says so.
-        let exists = !edit.head().project.is_empty();
-        if exists && project.is_some_and(|project| project != edit.head().project) {
-            return Err(Error::bad_request(if call.caller.is_admin() {
-                "Everything in one request must have the same 'project_id'"
-            } else {
-                "Specifying 'project_id' or 'tenant_id' other than the authenticated project in \
-                 request requires admin privileges"
-            }));
-        }
-        let mut common = Common::new(edit.cloud.now());
+        let project = other_project(edit, of, call)?.unwrap_or_default().to_owned();
+        let mut common = Common { project, ..Common::new(edit.cloud.now()) };
         assign_common(of, &mut common, fields)?;
         let id = if of.kind == Kind::Port { edit.take_port_id() } else { edit.take_id() };
         (of.create)(edit, id, common, call)?;
@@ -198,7 +198,14 @@ impl Request {
     fn own(&self, edit: &Edit<'_>, item: &Item, operation: Operation) -> Result<Id> {
         let Item { collection, id } = item;
         collection.find_for(&self.caller, &edit.owner_of(id), id, operation)?;
-        collection.find(edit, id)
+        let found = collection.find(edit, id)?;
+        if collection.kind == Kind::Port && edit.is_implied(found) {
+            let message = format!(
+                "Port {id} cannot be changed via the port API. Change its router or floating IP."
+            );
+            return Err(Error::conflict("ServicePortInUse", message));
+        }
+        Ok(found)
     }
 
     /// Runs `work` if `If-Match` allows, and raises the resource's revision if that changed it.
@@ -230,6 +237,33 @@ impl Request {
     }
 }
 
+/// The project of a new resource, unless that is its tenant's own.
+fn other_project<'a>(edit: &Edit<'_>, of: &Collection, call: Call<'a>) -> Result<Option<&'a str>> {
+    let Call { caller, fields, .. } = call;
+    let project = match named_project(fields)? {
+        Some(project) if caller.is_admin() || project == caller.project => project,
+        Some(_) => {
+            return Err(Error::bad_request(
+                "Specifying 'project_id' or 'tenant_id' other than the authenticated project in \
+                 request requires admin privileges",
+            ));
+        }
+        None if caller.is_admin() && !crossing::is_admins_own(edit, of, fields) => return Ok(None),
+        None => &caller.project,
+    };
+    // An admin may name an object of a tenant that does not exist; the lookup of that object says so.
+    if ["", project].contains(&&*edit.head().project) || project.is_empty() {
+        return Ok(None);
+    }
+    if !of.may_be_guests() {
+        return Err(Error::bad_request(
+            "Everything in one request must have the same 'project_id'",
+        ));
+    }
+    edit.require_format(Format::THIRD, "a resource in another project's", caller)?;
+    edit.require_own_tenant(project).map(|()| Some(project))
+}
+
 /// Refuses attributes that are neither editable nor in `also`.
 fn check_names(
     of: &Collection,
@@ -238,7 +272,10 @@ fn check_names(
     read_only: impl Fn(&str) -> String,
 ) -> Result<()> {
     let lists = || [of.editable, &["description"]].into_iter().chain(also.iter().copied());
-    match fields.names().find(|name| !lists().any(|list| list.contains(name))) {
+    match fields
+        .names()
+        .find(|name| !(of.has_attribute(name) && lists().any(|list| list.contains(name))))
+    {
         None => Ok(()),
         Some(name) if of.has_attribute(name) => Err(Error::bad_request(read_only(name))),
         Some(name) => {

@@ -5,7 +5,7 @@ use std::{
     net::IpAddr,
 };
 
-use meshgate_model::{self as model, Id, Mac, Object, Remote};
+use meshgate_model::{self as model, Id, Mac, Object};
 use siphasher::sip::SipHasher13;
 use smallvec::{SmallVec, smallvec};
 
@@ -46,9 +46,10 @@ pub enum Key {
     Named(u64),
     /// The external networks.
     External,
-    /// The subnet pools and address scopes that are shared or default.
+    /// The default subnet pools, and the policies for every project.
     CloudWide,
-    /// The subnets of this shared pool, the pools of this address scope, or the routers without an address on this external network. That may be another tenant's.
+    /// The subnets of this shared pool, the pools of this address scope, the routers without an address on this
+    /// external network, or the remote floating IPs of this port. That may be another tenant's.
     PartOf(model::ObjectRef),
     /// The default security group.
     DefaultGroup,
@@ -64,6 +65,14 @@ pub enum Key {
     MemberIn(Id, IpAddr, u16),
     /// The members with this address on this subnet.
     MemberAt(Id, IpAddr),
+    /// The resources of another project, by that project's own tenant.
+    Guest(model::TenantId),
+    /// The policies whose target has this tenant.
+    SharedWith(model::TenantId),
+    /// Those of them that share this resource.
+    Policy(Id, model::TenantId),
+    /// The copy of this group or floating IP.
+    CopyOf(model::ObjectRef),
 }
 
 pub(super) type Keys = SmallVec<[Key; 12]>;
@@ -102,7 +111,23 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
     let names = |id| Key::Names(id, kind);
     let mut keys: Keys = smallvec![Key::Kind(kind)];
     keys.extend(resource.common().filter(|c| !c.name.is_empty()).map(|c| Key::named(&c.name)));
+    keys.extend(resource.guest().map(Key::Guest));
+    keys.extend(resource.source().map(Key::CopyOf));
     match resource {
+        Resource::Policy(policy) => {
+            let target = crate::directory::tenant_id(&policy.target);
+            keys.extend([names(policy.resource), Key::SharedWith(target)]);
+            keys.push(Key::Policy(policy.resource, target));
+            keys.extend((policy.target == super::EVERYONE).then_some(Key::CloudWide));
+        }
+        Resource::RuleCopy(rule) => {
+            keys.push(names(rule.object.group));
+            keys.extend(rule.object.remote.group().map(Key::RemoteGroup));
+        }
+        Resource::FloatingCopy(copy) => {
+            keys.push(names(copy.of.to.port));
+            keys.extend(copy.is_applied.then(|| names(copy.of.to.router)));
+        }
         Resource::Bare(it) if let Object::Host(host) = &**it => keys.push(Key::named(&host.name)),
         Resource::Bare(it) if let Object::RetiredName(it) = &**it => {
             keys.push(Key::named(&it.name))
@@ -117,9 +142,9 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         }
         Resource::SubnetPool(pool) => {
             keys.extend(pool.scope.map(Key::PartOf));
-            keys.extend((pool.is_shared || pool.is_default).then_some(Key::CloudWide));
+            keys.extend(pool.is_default.then_some(Key::CloudWide));
         }
-        Resource::AddressScope(scope) => keys.extend(scope.is_shared.then_some(Key::CloudWide)),
+
         Resource::Port(port) => {
             keys.push(Key::Tap(id.tap_number()));
             port_keys(port, &mut keys);
@@ -130,12 +155,15 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Group(group) if group.is_default => keys.push(Key::DefaultGroup),
         Resource::Rule(rule) => {
             keys.extend([names(rule.object.group), Key::rule_like(&rule.object)]);
-            if let Remote::Group(group) = rule.object.remote {
-                keys.push(Key::RemoteGroup(group));
-            }
+            keys.extend(rule.object.remote.group().map(Key::RemoteGroup));
         }
         Resource::FloatingIp(floating) => {
             keys.extend(floating.association.iter().flat_map(|a| [names(a.port), names(a.router)]));
+            let port = |it: super::RemoteAssociation| model::ObjectRef {
+                tenant: it.tenant,
+                id: it.to.port,
+            };
+            keys.extend(floating.remote.map(port).map(Key::PartOf));
         }
         Resource::PortForwarding(f) => {
             keys.extend([f.floating_ip, f.port, f.forward.via.router].map(names));
@@ -164,6 +192,11 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         | Resource::Quota(_)
         | Resource::AgentDescription(_)
         | Resource::DefaultRule(_)
+        | Resource::AddressScope(_)
+        | Resource::Lender(_)
+        | Resource::GroupCopy(_)
+        | Resource::DeletedFloatingIp(_)
+        | Resource::ServicePort(_)
         | Resource::Unknown(_) => {}
     }
     keys

@@ -2,6 +2,7 @@
 
 pub(crate) mod bootstrap;
 mod entries;
+pub mod implied;
 mod index;
 pub mod lbaas;
 mod nat_space;
@@ -9,6 +10,7 @@ pub mod numbers;
 mod quotas;
 mod resource;
 mod runs;
+mod sharing;
 mod tenant;
 pub(crate) mod topology;
 mod types;
@@ -20,6 +22,7 @@ pub(crate) use quotas::Quota;
 pub use quotas::{ParseQuotasError, Quotas};
 pub use resource::{Kind, Resource, Stored};
 pub use runs::Runs;
+pub use sharing::*;
 pub use tenant::Tenant;
 pub(crate) use tenant::{Entry, Totals};
 pub use types::*;

@@ -6,7 +6,7 @@
 use meshgate_model::{DecodeError, Object, Record};
 use meshgate_schema::{Message, Schema, Unknown};
 
-use super::{lbaas, types::*};
+use super::{implied::ServicePort, lbaas, sharing::*, types::*};
 
 /// A type that a tenant holds by id.
 pub trait Stored: Clone + Into<Resource> {
@@ -27,6 +27,9 @@ macro_rules! column {
     };
     (sent, $variant:ident, get $it:ident) => {
         Some(Object::$variant($it.object.clone()))
+    };
+    (sent_as_rule, $variant:ident, $($rest:tt)*) => {
+        column!(sent, Rule, $($rest)*)
     };
     (unsent, $variant:ident, get $it:ident) => {
         None
@@ -164,6 +167,13 @@ resources! {
     #[schema(42)] Pool(lbaas::MemberPool): shown, sent, Some(("pool", 2_000));
     #[schema(43)] Member(lbaas::Member): shown, sent, Some(("member", 20_000));
     #[schema(44)] Monitor(lbaas::Monitor): shown, sent, Some(("health_monitor", 2_000));
+    #[schema(1050, must_understand)] Policy(Policy): shown, unsent, Some(("rbac_policy", 100));
+    #[schema(50)] Lender(Lender): hidden, unsent, None;
+    #[schema(1052, must_understand)] GroupCopy(GroupCopy): hidden, unsent, None;
+    #[schema(1053, must_understand)] RuleCopy(RuleCopy): hidden, sent_as_rule, None;
+    #[schema(1054, must_understand)] FloatingCopy(FloatingCopy): hidden, unsent, None;
+    #[schema(1055, must_understand)] DeletedFloatingIp(DeletedFloatingIp): hidden, unsent, None;
+    #[schema(1056, must_understand)] ServicePort(ServicePort): shown, unsent, None;
 }
 
 impl Resource {

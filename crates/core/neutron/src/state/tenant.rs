@@ -11,6 +11,7 @@ use uuid::Uuid;
 use super::{
     Key, Kind, Resource, Stored, Subnet,
     entries::Index,
+    implied,
     index::{self, Keys},
     nat_space::NatSpace,
     numbers::{ip_version, number_of},
@@ -38,20 +39,36 @@ pub struct Tenant {
     pub(crate) bound_ports: u32,
     hosts: usize,
     stored_bytes: usize,
+    /// What each other project has in it, by that project's own tenant.
+    pub(crate) guests: OrdMap<TenantId, Totals>,
+    /// Their sum.
+    all_guests: Totals,
 }
 
 /// How much a tenant holds.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Totals {
     pub counts: [u32; Kind::COUNT],
     pub stored_bytes: usize,
+}
+
+impl Totals {
+    pub const NONE: Self = Self { counts: [0; Kind::COUNT], stored_bytes: 0 };
+
+    /// Adds an entry, or with a `sign` of -1 takes it away.
+    fn add(&mut self, entry: &Entry, sign: i32) {
+        let count = &mut self.counts[entry.resource.kind() as usize];
+        *count = count.saturating_add_signed(sign);
+        let bytes = sign as isize * entry.stored_bytes as isize;
+        self.stored_bytes = self.stored_bytes.saturating_add_signed(bytes);
+    }
 }
 
 /// A resource with its size.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
     resource: Resource,
-    stored_bytes: usize,
+    pub stored_bytes: usize,
 }
 
 impl Entry {
@@ -80,6 +97,8 @@ impl Tenant {
             bound_ports: 0,
             hosts: 0,
             stored_bytes: 0,
+            guests: OrdMap::new(),
+            all_guests: Totals::NONE,
         }
     }
 
@@ -158,9 +177,17 @@ impl Tenant {
         })
     }
 
-    /// What quotas limit.
+    /// What its own project holds in it.
     pub(crate) fn totals(&self) -> Totals {
-        Totals { counts: self.counts, stored_bytes: self.stored_bytes }
+        Totals {
+            counts: std::array::from_fn(|kind| self.counts[kind] - self.all_guests.counts[kind]),
+            stored_bytes: self.stored_bytes - self.all_guests.stored_bytes,
+        }
+    }
+
+    /// Whether it holds `id` only because another resource [implies](implied) it.
+    pub(crate) fn is_implied(&self, id: Id) -> bool {
+        self.resources.get(&id).is_some_and(|entry| entry.stored_bytes == 0)
     }
 
     /// How many it holds of a kind.
@@ -217,8 +244,32 @@ impl Tenant {
         self.used_addresses.first_free(subnet, from)
     }
 
-    /// Replaces what is held under `id`, touching only the index entries that differ.
+    /// Replaces what is held under `id`, and what that implies.
     pub(crate) fn replace(&mut self, id: Id, new: Option<Arc<Entry>>) -> Option<Arc<Entry>> {
+        let implies = |entry: &Option<Arc<Entry>>| implied::by(id, &entry.as_ref()?.resource);
+        let implied = implies(&new);
+        new.iter().for_each(|entry| self.count_guest(entry, 1));
+        let old = self.replace_one(id, new);
+        old.iter().for_each(|entry| self.count_guest(entry, -1));
+        if implied != implies(&old) {
+            let entry = implied.map(|resource| Arc::new(Entry { resource, stored_bytes: 0 }));
+            self.replace_one(implied::counterpart(id), entry);
+        }
+        old
+    }
+
+    fn count_guest(&mut self, entry: &Entry, sign: i32) {
+        let Some(guest) = entry.resource.charged_to() else { return };
+        self.all_guests.add(entry, sign);
+        let totals = self.guests.entry(guest).or_insert(Totals::NONE);
+        totals.add(entry, sign);
+        if *totals == Totals::NONE {
+            self.guests.remove(&guest);
+        }
+    }
+
+    /// Touches only the index entries that differ.
+    fn replace_one(&mut self, id: Id, new: Option<Arc<Entry>>) -> Option<Arc<Entry>> {
         let object = self.object_ref(id);
         let keys_of = |entry: &Arc<Entry>| index::keys(object, &entry.resource);
         let new_keys = new.as_ref().map_or_else(Keys::new, keys_of);

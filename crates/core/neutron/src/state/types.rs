@@ -27,6 +27,9 @@ pub struct Common {
     /// Rises with each edit through the API. `If-Match` compares it.
     #[schema(6)]
     pub revision: u64,
+    /// Its project, if that is not its tenant's own: a port on a shared network is in the owner's tenant.
+    #[schema(1001, must_understand)]
+    pub project: String,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -48,7 +51,7 @@ pub struct Network {
     /// What hosts are sent.
     #[schema(skip)]
     pub object: model::Network,
-    /// Whether it is a pool of public addresses, which every tenant may see.
+    /// Whether it is a pool of public addresses.
     #[schema(2)]
     pub external: bool,
     /// What its new ports start with.
@@ -69,6 +72,12 @@ pub struct Network {
     /// Its `availability_zone_hints`.
     #[schema(13)]
     pub zone_hints: Vec<String>,
+    /// Being external no longer [implies](super::implied) a policy for every project.
+    #[schema(1001, must_understand)]
+    pub has_stored_policies: bool,
+    /// While an external network has ports, the bare [`model::Router`] that joins it to the gateways.
+    #[schema(1002, must_understand)]
+    pub uplink: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -109,6 +118,9 @@ pub struct Subnet {
     /// That pool, if it is. The subnet then has a claim on its range.
     #[schema(10)]
     pub shared_origin: Option<ObjectRef>,
+    /// The bare [`model::Port`] that its network's [`uplink`](Network::uplink) has on it.
+    #[schema(1001, must_understand)]
+    pub uplink_port: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -145,7 +157,7 @@ pub struct SubnetPool {
     /// The most IPv4 addresses or IPv6 /64s that one project's subnets may have together. Zero is no limit.
     #[schema(6)]
     pub quota: Option<u64>,
-    /// Every project may cut subnets from it. That never changes.
+    /// It has been shared, so its subnets have claims on their ranges. That is never undone.
     #[schema(10)]
     pub is_shared: bool,
     /// It serves `use_default_subnetpool` for its family.
@@ -178,9 +190,7 @@ pub struct AddressScope {
     /// 4 or 6.
     #[schema(2)]
     pub ip_version: u8,
-    /// Every project sees it, and an admin may put any project's pools in it.
-    #[schema(3)]
-    pub is_shared: bool,
+
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -486,6 +496,12 @@ pub struct FloatingIp {
     /// Where it leads.
     #[schema(3)]
     pub association: Option<Association>,
+    /// Where it leads instead, if that port is in another tenant.
+    #[schema(1001, must_understand)]
+    pub remote: Option<super::RemoteAssociation>,
+    /// It has had such a port, so a copy of it may be left.
+    #[schema(10)]
+    pub was_remote: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

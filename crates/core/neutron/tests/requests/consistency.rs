@@ -5,10 +5,13 @@ use std::{collections::BTreeSet, net::IpAddr};
 use meshgate_model::{Id, Remote};
 use meshgate_neutron::{
     Tenant,
-    state::{FloatingIp, Group, Network, Port, PortForwarding, Router, Rule, Subnet, SubnetPool},
+    state::{
+        FloatingCopy, FloatingIp, Group, GroupCopy, Network, Policy, Port, PortForwarding, Router,
+        Rule, RuleCopy, Subnet, SubnetPool,
+    },
 };
 
-use crate::cloud::Addresses;
+use crate::cloud::{Addresses, Memory};
 
 pub fn check(tenant: &Tenant, addresses: &Addresses) {
     check_layout(tenant);
@@ -16,7 +19,53 @@ pub fn check(tenant: &Tenant, addresses: &Addresses) {
     check_public(tenant, addresses);
     for (_, Rule { object, .. }) in tenant.all() {
         assert!(tenant.get::<Group>(object.group).is_some());
-        assert!(!matches!(object.remote, Remote::Group(id) if tenant.get::<Group>(id).is_none()));
+        assert!(object.remote.group().is_none_or(|id| is_group(tenant, id)));
+    }
+    assert!(tenant.all::<Policy>().all(|(_, it)| tenant.resource(it.resource).is_some()));
+}
+
+fn is_group(tenant: &Tenant, id: Id) -> bool {
+    tenant.get::<Group>(id).is_some() || tenant.get::<GroupCopy>(id).is_some()
+}
+
+/// Hosts are sent just the rules of each group that a port is in, and no copy is left over.
+pub fn check_copies(cloud: &Memory) {
+    let sent = |tenant: &Tenant| -> Vec<meshgate_model::Rule> {
+        let own = tenant.all::<Rule>().map(|(_, it)| it.object.clone());
+        own.chain(tenant.all::<RuleCopy>().map(|(_, it)| it.object.clone())).collect()
+    };
+    let meaning = |tenant: &Tenant, group| -> BTreeSet<String> {
+        let rules = sent(tenant).into_iter().filter(|it| it.group == group);
+        let show = |it: meshgate_model::Rule| {
+            let remote = it.remote.group().map(|id| tenant.original(id)).ok_or(it.remote);
+            format!(
+                "{remote:?} {:?}",
+                meshgate_model::Rule { group: Id(0), remote: Remote::default(), ..it }
+            )
+        };
+        rules.map(show).collect()
+    };
+    for holder in cloud.tenants.values() {
+        for (id, GroupCopy { source, .. }) in holder.all() {
+            let lender = &cloud.tenants[&source.tenant];
+            assert!(lender.get::<Group>(source.id).is_some());
+            if holder.naming::<Port>(id).next().is_some() {
+                assert_eq!(meaning(holder, id), meaning(lender, source.id));
+            } else {
+                assert!(
+                    meaning(holder, id).is_empty()
+                        && sent(holder).iter().any(|it| it.remote == Remote::Group(id))
+                );
+            }
+        }
+        for (_, RuleCopy { object, .. }) in holder.all() {
+            assert!(
+                [object.group]
+                    .into_iter()
+                    .chain(object.remote.group())
+                    .all(|it| is_group(holder, it))
+            );
+        }
     }
 }
 
@@ -53,14 +102,15 @@ fn check_layout(tenant: &Tenant) {
 fn check_ports(tenant: &Tenant) {
     let (mut macs, mut ips) = (BTreeSet::new(), BTreeSet::new());
     for (_, port @ Port { object, .. }) in tenant.all() {
-        assert!(!tenant.get::<Network>(object.network).unwrap().external);
+        let network = tenant.get::<Network>(object.network).unwrap();
+        assert_eq!(network.external, network.uplink.is_some());
         assert!(macs.insert((object.network, object.mac)));
         for ip in &object.fixed_ips {
             let subnet = tenant.get::<Subnet>(ip.subnet).unwrap();
             assert!(subnet.object.network == object.network && subnet.admits(ip.address));
             assert!(ips.insert((object.network, ip.address)));
         }
-        assert!(object.groups.iter().all(|&id| tenant.get::<Group>(id).is_some()));
+        assert!(object.groups.iter().all(|&id| is_group(tenant, id)));
         assert!(object.port_security || object.groups.is_empty());
         assert_eq!(object.binding.is_none(), port.active.host.is_empty());
         if let Some(router) = object.router {
@@ -90,11 +140,24 @@ fn check_ports(tenant: &Tenant) {
 /// A port carries just the translations that floating IPs stand for, on addresses that the tenant holds.
 fn check_public(tenant: &Tenant, addresses: &Addresses) {
     let holds = |address: IpAddr| {
-        addresses.0.iter().any(|(held, owner)| *held == address && owner.tenant == tenant.id())
+        addresses.0.iter().any(|(held, &owner)| {
+            *held == address && (owner.tenant == tenant.id() || tenant.copy_of(owner).is_some())
+        })
     };
     let (mut floating, mut forwards) = (0, 0);
     for (_, Port { object, .. }) in tenant.all() {
         let detail = object.detail.as_ref().unwrap();
+        if tenant.get::<Network>(object.network).unwrap().external {
+            let own = object.fixed_ips.iter().map(|ip| ip.address).filter(IpAddr::is_ipv4);
+            assert!(
+                own.eq(detail
+                    .floating
+                    .iter()
+                    .filter(|it| it.public == it.private && holds(it.public))
+                    .map(|it| it.public))
+            );
+            continue;
+        }
         for via in detail.floating.iter().chain(detail.forwards.iter().map(|f| &f.via)) {
             assert!(holds(via.public) && tenant.get::<Router>(via.router).unwrap().object.external);
             assert!(object.fixed_ips.iter().any(|ip| ip.address == via.private));
@@ -105,7 +168,11 @@ fn check_public(tenant: &Tenant, addresses: &Addresses) {
         forwards += detail.forwards.len();
     }
     let associated = tenant.all::<FloatingIp>().filter(|(_, ip)| ip.association.is_some());
-    assert_eq!((floating, forwards), (associated.count(), tenant.all::<PortForwarding>().count()));
+    let copied = tenant.all::<FloatingCopy>().filter(|(_, it)| it.is_applied).count();
+    assert_eq!(
+        (floating, forwards),
+        (associated.count() + copied, tenant.all::<PortForwarding>().count())
+    );
     let mut owners = addresses.0.values().filter(|owner| owner.tenant == tenant.id());
     assert!(owners.all(|owner| tenant.resource(owner.id).is_some()), "a public address leaked");
 }

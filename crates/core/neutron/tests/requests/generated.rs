@@ -17,8 +17,20 @@ const STEPS: usize = 600;
 /// A request a line. `<kind>` is an id of that kind; `#` is a small number.
 const TEMPLATES: &str = include_str!("../../../../../tests/clients/requests.txt");
 
+/// For the runs in which alice and bob use each other's resources. They get the other templates for these kinds too.
+const SHARING: &str = r#"
+POST rbac-policies {"rbac_policy": {"object_type": "network", "object_id": "<network>", "action": "access_as_shared", "target_tenant": "$other"}}
+POST rbac-policies {"rbac_policy": {"object_type": "network", "object_id": "<network>", "action": "access_as_external", "target_tenant": "$other"}}
+POST rbac-policies {"rbac_policy": {"object_type": "security_group", "object_id": "<security_group>", "action": "access_as_shared", "target_tenant": "$other"}}
+PUT rbac-policies/<rbac_policy> {"rbac_policy": {"target_tenant": "*"}}
+DELETE rbac-policies/<rbac_policy>
+POST ports {"port": {"network_id": "<public>"}}
+PUT ports/<port> {"port": {"security_groups": ["<security_group>"]}}
+"#;
+
 struct Generator {
     random: StdRng,
+    shares: bool,
     /// The ids that exist, by project and kind.
     ids: BTreeMap<(String, String), Vec<String>>,
 }
@@ -37,6 +49,13 @@ impl Generator {
             json!({"port": {"binding:host_id": "host-1", "device_owner": "compute:nova"}}),
         );
         api.ok(&format!("POST ports/{port}/bindings"), json!({"binding": {"host": "host-2"}}));
+        if self.shares {
+            let group = api.sign_in(project).create("security_group", json!({}));
+            for (kind, id) in [("network", &network), ("security_group", &group)] {
+                api.share(kind, id, other(project));
+            }
+            self.ids.insert((project.into(), "security_group".into()), vec![group]);
+        }
         let kinds = ["network", "subnet", "router", "port", "floatingip"];
         for (kind, id) in kinds.into_iter().zip([network, subnet, router, port, ip]) {
             self.ids.insert((project.into(), kind.into()), vec![id]);
@@ -47,7 +66,8 @@ impl Generator {
         let mut text = template.replace("<public>", public);
         while let Some((before, rest)) = text.split_once('<') {
             let (kind, after) = rest.split_once('>').unwrap();
-            let owner = if self.random.random_ratio(1, 12) { "bob" } else { project };
+            let (other, odds) = if self.shares { (other(project), 3) } else { ("bob", 12) };
+            let owner = if self.random.random_ratio(1, odds) { other } else { project };
             let ids = self.ids.get(&(owner.into(), kind.into())).map_or(&[][..], Vec::as_slice);
             // The oldest few, so that requests meet on the same resources.
             let id =
@@ -87,16 +107,25 @@ impl Generator {
     }
 }
 
+fn other(project: &str) -> &'static str {
+    if project == "bob" { "alice" } else { "bob" }
+}
+
 fn ids_in(text: &str) -> BTreeSet<ObjectRef> {
     let words = text.split(|c: char| !c.is_ascii_hexdigit() && c != '-');
     words.filter_map(|word| ObjectRef::from_uuid(word.parse().ok()?)).collect()
 }
 
 /// Returns the templates that succeeded at least once.
-fn run(seed: u64, templates: &[&'static str]) -> BTreeSet<&'static str> {
+fn run(seed: u64, templates: &[&'static str], shares: bool) -> BTreeSet<&'static str> {
     let mut api = Api::new();
     let public = ids_in(&api.get("networks").to_string());
-    let mut generator = Generator { random: StdRng::seed_from_u64(seed), ids: BTreeMap::new() };
+    let mut generator =
+        Generator { random: StdRng::seed_from_u64(seed), shares, ids: BTreeMap::new() };
+    if shares {
+        let public = api.public.clone();
+        api.sign_in("admin").share("network", &public, "*");
+    }
     let mut succeeded = BTreeSet::new();
     for project in ["alice", "bob"] {
         generator.furnish(api.sign_in(project), project);
@@ -105,18 +134,22 @@ fn run(seed: u64, templates: &[&'static str]) -> BTreeSet<&'static str> {
         let project = *["alice", "alice", "bob"].choose(&mut generator.random).unwrap();
         let caller = *[project, project, "admin", "auditor"].choose(&mut generator.random).unwrap();
         let template = *templates.choose(&mut generator.random).unwrap();
-        let request = generator.fill(template, project, &api.public).replace("$project", project);
+        let request = generator
+            .fill(template, project, &api.public)
+            .replace("$project", project)
+            .replace("$other", other(project));
         let (line, body) = request.split_once(" {").map_or((&*request, "}"), |parts| parts);
         let mut body: Value = serde_json::from_str(&format!("{{{body}")).unwrap();
         if generator.random.random_ratio(1, 3) {
             generator.damage(&mut body);
         }
         // The admin leaves the external network alone, which the rest of the run needs.
-        let caller =
-            if caller == "admin" && request.contains(&api.public) { project } else { caller };
+        let is_barred =
+            request.contains(&api.public) || !shares && body["network"]["shared"] == true;
+        let caller = if caller == "admin" && is_barred { project } else { caller };
         let (status, reply) = api.sign_in(caller).send(line, &body);
         assert!(status < 500, "seed {seed}: {line} {body} gave {reply}");
-        if caller != "admin" {
+        if caller != "admin" && !shares {
             let own = TenantId::of_project(if caller == "auditor" { "alice" } else { caller });
             assert!(api.change.as_ref().is_none_or(|change| change.tenant == own));
             let sent = ids_in(&format!("{line} {body}"));
@@ -146,8 +179,31 @@ fn run(seed: u64, templates: &[&'static str]) -> BTreeSet<&'static str> {
 fn no_request_panics_leaks_or_leaves_a_tenant_inconsistent() {
     let is_request = |line: &&str| line.starts_with(char::is_uppercase);
     let templates: Vec<_> = TEMPLATES.lines().filter(is_request).collect();
-    let succeeded: BTreeSet<_> = (0..SEEDS).flat_map(|seed| run(seed, &templates)).collect();
-    let never: Vec<_> =
-        templates.iter().filter(|template| !succeeded.contains(*template)).collect();
+    run_all(SEEDS, &templates, false);
+}
+
+#[test]
+fn no_request_between_projects_that_share_leaves_a_copy_wrong() {
+    let kinds = ["networks", "subnets ", "ports", "security-group", "floatingips", "routers"];
+    let is_chosen = |line: &&str| {
+        line.split_once(' ').is_some_and(|(method, path)| {
+            ["POST", "PUT", "DELETE"].contains(&method)
+                && kinds.iter().any(|it| path.starts_with(it))
+                && !path.contains("<subnetpool>")
+        })
+    };
+    run_all(
+        SEEDS / 4,
+        &Vec::from_iter(TEMPLATES.lines().filter(is_chosen).chain(SHARING.trim().lines())),
+        true,
+    );
+}
+
+fn run_all(seeds: u64, templates: &[&'static str], shares: bool) {
+    let succeeded: BTreeSet<_> = (0..seeds).flat_map(|seed| run(seed, templates, shares)).collect();
+    let never: Vec<_> = templates
+        .iter()
+        .filter(|it| !succeeded.contains(*it) && (!shares || SHARING.contains(*it)))
+        .collect();
     assert!(never.is_empty(), "these were always refused, so they tested little: {never:#?}");
 }

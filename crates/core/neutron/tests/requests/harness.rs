@@ -1,10 +1,16 @@
 //! Sends requests as the API server would, one draft each.
 
-use meshgate_model::{self as model, Change, Epoch, ObjectRef};
-use meshgate_neutron::{Caller, Cloud, Draft, Request, Response, Role, Tenant, read, state::Port};
+use meshgate_model::{self as model, Change, Epoch, ObjectRef, TenantId};
+use meshgate_neutron::{
+    Caller, Cloud, Draft, Edit, Request, Response, Role, Tenant, read, sharing,
+    state::{FloatingIp, Key, Kind, Port},
+};
 use serde_json::{Value, json};
 
-use crate::{cloud::Memory, consistency};
+use crate::{
+    cloud::{Addresses, Memory},
+    consistency,
+};
 
 pub struct Api {
     pub cloud: Memory,
@@ -59,10 +65,16 @@ impl Api {
         let caller = self.caller.clone();
         let response =
             match Request::parse(caller, method, &path, query, body.as_bytes(), self.if_match) {
-                Ok(request) if request.is_write() => self.write(&request),
-                Ok(request) => {
+                Ok(mut request) => {
+                    if request.is_write() {
+                        request.route_in(&self.cloud, |_| false);
+                    }
                     request.first_writes(&self.cloud).iter().for_each(|it| drop(self.write(it)));
-                    read(&request, &self.cloud)
+                    if request.is_write() {
+                        self.write(&request)
+                    } else {
+                        read(&request, &self.cloud)
+                    }
                 }
                 Err(error) => error.into(),
             };
@@ -72,11 +84,52 @@ impl Api {
     }
 
     fn write(&mut self, request: &Request) -> Response {
-        let id = request.target().tenant;
+        let response = self.edit(request.target().tenant, request, |draft, cloud, claims| {
+            draft.write(request, cloud, claims)
+        });
+        let change = self.change.take();
+        while self.refresh_copies() {}
+        consistency::check_copies(&self.cloud);
+        self.change = change;
+        response
+    }
+
+    /// Returns whether that changed anything.
+    fn refresh_copies(&mut self) -> bool {
+        let needs = |tenant: &Tenant| -> Vec<_> {
+            let kinds = [Kind::GroupCopy, Kind::FloatingCopy, Kind::DeletedFloatingIp];
+            let own = kinds
+                .into_iter()
+                .flat_map(|it| tenant.ids(Key::Kind(it)))
+                .map(|id| (tenant.id(), id));
+            let remote =
+                tenant.all::<FloatingIp>().filter_map(|(id, it)| Some((it.remote?.tenant, id)));
+            own.chain(remote).map(|(holder, id)| (holder, tenant.original(id))).collect()
+        };
+        Vec::from_iter(self.cloud.tenants.values().flat_map(needs)).into_iter().any(
+            |(holder, source)| {
+                self.edit(holder, source, |draft, cloud, claims| {
+                    let refresh = |edit: &mut Edit<'_>| {
+                        sharing::refresh(edit, source);
+                        Ok::<_, ()>(Response::empty(204))
+                    };
+                    draft.attempt(cloud, claims, refresh).unwrap()
+                });
+                self.change.is_some()
+            },
+        )
+    }
+
+    fn edit(
+        &mut self,
+        id: TenantId,
+        request: impl std::fmt::Debug,
+        work: impl FnOnce(&mut Draft, &Memory, &mut Addresses) -> Response,
+    ) -> Response {
         let mut stored = self.cloud.tenant(id).unwrap_or_else(|| Tenant::new(id));
         let mut draft = Draft::begin(stored.clone(), Epoch(0));
         let mut addresses = self.cloud.addresses.clone();
-        let response = draft.write(request, &self.cloud, &mut addresses);
+        let response = work(&mut draft, &self.cloud, &mut addresses);
         let (written, change) = draft.finish();
         if let Some(change) = &change {
             assert!(response.is_success(), "a refused request changed something: {request:?}");
@@ -137,6 +190,13 @@ impl Api {
 
     pub fn port(&mut self, network: &str) -> String {
         self.create("port", json!({"network_id": network}))
+    }
+
+    /// Returns the policy's id.
+    #[track_caller]
+    pub fn share(&mut self, kind: &str, id: &str, target: &str) -> String {
+        let policy = json!({"object_type": kind, "object_id": id, "action": "access_as_shared", "target_tenant": target});
+        text(&self.ok("POST rbac-policies", json!({"rbac_policy": policy}))["rbac_policy"]["id"])
     }
 
     pub fn routed(&mut self, cidr: &str) -> Routed {

@@ -57,15 +57,9 @@ fn only_external_networks_are_visible_to_all() {
         json!(["198.18.0.0/15"])
     );
     api.refused(&format!("DELETE networks/{}", api.public), json!(null), 403, "admin");
-    api.refused("POST ports", json!({"port": {"network_id": api.public}}), 400, "floating IP");
+    api.refused("POST ports", json!({"port": {"network_id": api.public}}), 403, "floating IP");
     api.refused("POST networks", json!({"network": {"router:external": true}}), 403, "admin");
     api.refused("POST networks", json!({"network": {"shared": true}}), 403, "admin");
-    api.sign_in("admin").refused(
-        "POST networks",
-        json!({"network": {"shared": true}}),
-        400,
-        "shared",
-    );
 }
 
 #[test]

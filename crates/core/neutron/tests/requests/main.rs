@@ -20,4 +20,5 @@ mod moves;
 mod ports;
 mod routers;
 mod services;
+mod sharing;
 mod standard;

@@ -13,10 +13,10 @@ use meshgate_neutron::{
     state::Ipv4Pool,
 };
 
-use super::prefixes::Prefixes;
+use super::{copies::CopyGuards, prefixes::Prefixes};
 use crate::{
     RequestContext,
-    global::{Claim, GlobalKey},
+    global::{Claim, Claimant, GlobalKey},
     pool::PublicPool,
 };
 
@@ -43,6 +43,9 @@ pub(super) struct Addresses<'a> {
     edits: OrdMap<Ipv4Addr, Claim>,
     relied_on_disuse: Cell<bool>,
     prefixes: Prefixes<'a>,
+    /// For whom the claim in hand is.
+    claimant: Claimant,
+    pub copies: CopyGuards,
 }
 
 impl<'a> Addresses<'a> {
@@ -57,6 +60,8 @@ impl<'a> Addresses<'a> {
             edits,
             relied_on_disuse: Cell::default(),
             prefixes: Prefixes::new(context, tenant, version),
+            claimant: Claimant { tenant, holder: None },
+            copies: CopyGuards::default(),
         }
     }
 
@@ -67,7 +72,7 @@ impl<'a> Addresses<'a> {
             let (key, before) = (GlobalKey::Address(address), view.pool.get(address));
             transaction.globals.push(key.holding(Some(claim)));
             // What the tenant held, its head guards.
-            if !matches!(before, Some(Claim::Held(_))) {
+            if !before.is_some_and(|it| it.is_held()) {
                 transaction.global_guards.push(key.holding(before));
                 took_any = true;
             }
@@ -102,11 +107,12 @@ impl<'a> Addresses<'a> {
         subnet: &PublicSubnet,
         limits: ClaimLimits,
     ) -> Result<(), ClaimError> {
-        match self.pool.get(address) {
-            Some(Claim::Held(_)) => return Err(ClaimError::Taken),
-            Some(&Claim::Released(tenant, _)) if tenant == self.tenant => return Ok(()),
-            Some(&Claim::Released(tenant, at)) if !self.context.view.has_rested(tenant, at) => {
-                return Err(ClaimError::Resting(self.context.view.rest_left(tenant, at)));
+        let (view, claim) = (self.context.view, self.pool.get(address));
+        match claim.and_then(|it| it.release()) {
+            None if claim.is_some_and(|it| it.is_held()) => return Err(ClaimError::Taken),
+            Some((by, _)) if by.tenant == self.claimant.tenant => return Ok(()),
+            Some((by, at)) if !view.has_rested(by.writer(), at) => {
+                return Err(ClaimError::Resting(view.rest_left(by.writer(), at)));
             }
             _ => {}
         }
@@ -114,11 +120,13 @@ impl<'a> Addresses<'a> {
     }
 
     fn check_quota(&self, subnet: &PublicSubnet, limits: ClaimLimits) -> Result<(), ClaimError> {
-        let has =
-            |limit: Option<usize>| limit.is_some_and(|n| self.pool.charged_to(self.tenant) >= n);
+        let has = |limit: Option<usize>| {
+            limit.is_some_and(|n| self.pool.charged_to(self.claimant.tenant) >= n)
+        };
         if has(limits.quota) || has(limits.shares_from) && self.has_its_share(subnet) {
-            let oldest = self.pool.resting_of(self.tenant).next();
-            let wait = oldest.map(|(at, _)| self.context.view.rest_left(self.tenant, at));
+            let oldest = self.pool.resting_of(self.claimant).next();
+            let wait =
+                oldest.map(|(at, _)| self.context.view.rest_left(self.claimant.writer(), at));
             return Err(ClaimError::OverQuota(wait));
         }
         Ok(())
@@ -133,7 +141,7 @@ impl<'a> Addresses<'a> {
         limits: ClaimLimits,
     ) -> Result<Ipv4Addr, ClaimError> {
         let pools = &subnet.pools;
-        let resting = self.pool.resting_of(self.tenant).map(|(_, address)| address);
+        let resting = self.pool.resting_of(self.claimant).map(|(_, address)| address);
         let mut resting = resting
             .filter(|&address| pools.iter().any(|it| it.contains(address)) && will_do(address));
         let own = resting.next();
@@ -154,7 +162,7 @@ impl<'a> Addresses<'a> {
         let reserve = (size / RESERVE_DIVISOR).min(MAX_RESERVE) as usize;
         let unused = self.pool.never_used(pools, Ipv4Addr::UNSPECIFIED);
         let mut free = unused.chain(self.pool.rested(pools));
-        free.nth(reserve + self.pool.charged_to(self.tenant)).is_none()
+        free.nth(reserve + self.pool.charged_to(self.claimant.tenant)).is_none()
     }
 
     /// One that was never used, or else one of the longest rested.
@@ -220,7 +228,41 @@ impl Claims for Addresses<'_> {
     }
 
     fn release(&mut self, address: Ipv4Addr) {
-        self.set(address, Claim::Released(self.tenant, self.version));
+        let released = match self.pool.get(address) {
+            Some(&Claim::HeldByPort(_, guest)) => {
+                Claim::ReleasedByPort(self.tenant, self.version, guest)
+            }
+            _ => Claim::Released(self.tenant, self.version),
+        };
+        self.set(address, released);
+    }
+
+    fn claim_for_port(
+        &mut self,
+        subnet: &PublicSubnet,
+        wanted: Option<Ipv4Addr>,
+        (guest, port): (TenantId, ObjectRef),
+        limits: ClaimLimits,
+    ) -> Result<Ipv4Addr, ClaimError> {
+        let own = std::mem::replace(
+            &mut self.claimant,
+            Claimant { tenant: guest, holder: Some(self.tenant) },
+        );
+        let address = self.claim(subnet, wanted, port, limits);
+        self.claimant = own;
+        address.inspect(|&address| self.set(address, Claim::HeldByPort(port, guest)))
+    }
+
+    fn is_released_by_port(&self, address: Ipv4Addr) -> bool {
+        matches!(self.pool.get(address), Some(Claim::ReleasedByPort(..)))
+    }
+
+    fn rely_on(&mut self, lender: TenantId) {
+        self.copies.lenders.push_back(lender);
+    }
+
+    fn rely_on_holders(&mut self) {
+        self.copies.disuses += 1;
     }
 
     fn claim_prefix(

@@ -35,9 +35,16 @@ pub(super) struct Batch<'a> {
     events: BTreeMap<SavedKey, EventName>,
     /// An id that is written again counts again.
     bytes: usize,
-    /// What members' writes have touched, and what their saved replies take.
-    limited: BTreeSet<Id>,
+    /// By [payer](Work::payer).
+    limited: BTreeMap<TenantId, Limited>,
     limited_reply_bytes: usize,
+}
+
+/// What one project's members have touched, and what their saved replies take.
+#[derive(Default)]
+struct Limited {
+    ids: BTreeSet<Id>,
+    reply_bytes: usize,
 }
 
 /// What became of one write.
@@ -60,7 +67,8 @@ pub(super) struct Finished {
     pub saved_replies: Vec<SavedReply>,
     /// The public addresses that it takes or releases.
     pub claims: OrdMap<Ipv4Addr, Claim>,
-    pub usage: Usage,
+    /// By [payer](Work::payer).
+    pub usage: Vec<(TenantId, Usage)>,
     /// Its keys and its KiB, added up.
     pub cost: usize,
 }
@@ -77,7 +85,7 @@ impl<'a> Batch<'a> {
             saved_replies: Vec::new(),
             events: BTreeMap::new(),
             bytes: 0,
-            limited: BTreeSet::new(),
+            limited: BTreeMap::new(),
             limited_reply_bytes: 0,
         }
     }
@@ -85,6 +93,11 @@ impl<'a> Batch<'a> {
     /// With the writes so far.
     pub fn tenant(&self) -> &Tenant {
         self.draft.tenant()
+    }
+
+    /// How often its writes have relied on a lender, or on the holders of copies.
+    pub fn copies(&self) -> usize {
+        self.addresses.copies.lenders.len() + self.addresses.copies.disuses
     }
 
     pub fn is_full(&self) -> bool {
@@ -133,8 +146,11 @@ impl<'a> Batch<'a> {
         self.bytes +=
             written.iter().map(|&id| self.draft.tenant().bytes_to_write(id)).sum::<usize>();
         if write.limited {
-            self.limited.extend(written);
-            self.limited_reply_bytes += saved_reply.as_ref().map_or(0, SavedReply::bytes);
+            let limited = self.limited.entry(write.work.payer()).or_default();
+            let reply_bytes = saved_reply.as_ref().map_or(0, SavedReply::bytes);
+            limited.ids.extend(written);
+            limited.reply_bytes += reply_bytes;
+            self.limited_reply_bytes += reply_bytes;
         }
         self.saved_replies.extend(saved_reply);
         Decision::Made(response)
@@ -174,6 +190,10 @@ impl<'a> Batch<'a> {
             Work::EndMove(port, generation) => draft.attempt(context, addresses, |edit| {
                 meshgate_neutron::end_move(edit, port.id, *generation)
                     .map(|()| Response::empty(204))
+            }),
+            Work::Refresh(_, source) => draft.attempt(context, addresses, |edit| {
+                meshgate_neutron::sharing::refresh(edit, *source);
+                Ok(Response::empty(204))
             }),
             Work::Rebind(_) => {
                 let stranded = context.view.stranded_ports(draft.tenant());
@@ -220,17 +240,7 @@ impl<'a> Batch<'a> {
     /// Makes the transaction. It raises the version even if only saved replies are written, because
     /// that is what stops a stale server from deciding the same key again.
     pub fn finish(self) -> Finished {
-        let Self {
-            context,
-            base,
-            draft,
-            addresses,
-            saved_replies,
-            events,
-            limited,
-            limited_reply_bytes,
-            ..
-        } = self;
+        let Self { context, base, draft, addresses, saved_replies, events, limited, .. } = self;
         let (id, version) = (base.id(), draft.version());
         let (mut tenant, change) = draft.finish();
         let records = change.map(|change| change.records).unwrap_or_default();
@@ -245,6 +255,7 @@ impl<'a> Batch<'a> {
 
         let mut transaction =
             Transaction { basis: context.view.revision, ..Transaction::default() };
+        addresses.copies.finish(context, (&base, &tenant), &change, &mut transaction);
         let claims = addresses.finish(&mut transaction);
         if edits_a_pool(&base, &change) {
             transaction.globals.push(GlobalKey::LastPoolEdit.holding(Some(&context.random_u64())));
@@ -270,14 +281,17 @@ impl<'a> Batch<'a> {
                 namesakes.map(|it| it.tenant).filter(|&it| it != id).collect();
             transaction.unchanged.extend(others.iter().map(|&it| (it, context.view.version(it))));
         }
-        let stored = limited.iter().map(|&id| tenant.bytes_to_write(id));
-        let sent = limited.iter().map(|&id| cost::bytes_to_each_host(id, &base, &tenant));
-        let usage = Usage {
-            stored_bytes: stored.sum::<usize>() + limited_reply_bytes,
-            bytes_to_each_host: sent.sum(),
-            detail_bytes: limited.iter().map(|&id| cost::bytes_of_detail(id, &base, &tenant)).sum(),
-            hosts: tenant.hosts(),
+        let usage = |(payer, Limited { ids, reply_bytes })| {
+            let sum = |bytes: &dyn Fn(Id) -> usize| ids.iter().copied().map(bytes).sum::<usize>();
+            let usage = Usage {
+                stored_bytes: sum(&|id| tenant.bytes_to_write(id)) + reply_bytes,
+                bytes_to_each_host: sum(&|id| cost::bytes_to_each_host(id, &base, &tenant)),
+                detail_bytes: sum(&|id| cost::bytes_of_detail(id, &base, &tenant)),
+                hosts: tenant.hosts() + cost::hosts_of_copies(&ids, &tenant, context.view),
+            };
+            (payer, usage)
         };
+        let usage = limited.into_iter().map(usage).collect();
         let bytes =
             cost::bytes_of_change(&change, &tenant) + cost::bytes_of_globals(&transaction.globals);
         let cost = change.records.len() + transaction.globals.len() + bytes / 1024;

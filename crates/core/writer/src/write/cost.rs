@@ -1,7 +1,11 @@
 //! What a change costs the store and the relays.
 
+use std::collections::BTreeSet;
+
 use meshgate_model::{Change, GlobalWrite, Id, KEY_OVERHEAD_BYTES, Object, encode_stored};
 use meshgate_neutron::{Tenant, state::Port};
+
+use crate::View;
 
 /// What a change adds to the store until its history is compacted. `after` is the tenant with it.
 pub(crate) fn bytes_of_change(change: &Change, after: &Tenant) -> usize {
@@ -32,4 +36,11 @@ pub(super) fn bytes_of_detail(id: Id, before: &Tenant, after: &Tenant) -> usize 
     let [old, new] = [before, after].map(|it| it.get::<Port>(id).map(|port| &port.object));
     let detail = new.filter(|_| old != new).and_then(|port| port.detail.as_deref());
     detail.map_or(0, |detail| encode_stored(detail).len())
+}
+
+/// How many hosts are sent the copies of the groups among `ids`.
+pub(super) fn hosts_of_copies(ids: &BTreeSet<Id>, lender: &Tenant, view: &View) -> usize {
+    let ids = ids.iter().take_while(|_| lender.is_lender());
+    let holders = BTreeSet::from_iter(ids.flat_map(|&id| view.ties.holders(lender.object_ref(id))));
+    holders.into_iter().filter_map(|id| view.tenant(id)).map(Tenant::hosts).sum()
 }

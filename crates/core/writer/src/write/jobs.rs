@@ -19,8 +19,10 @@ pub(super) struct Job<T> {
     pub client: Option<T>,
     pub came: Duration,
     pub confirmed: bool,
-    /// Its batch was too large for the store, so it is tried in a transaction of its own.
+    /// Its batch was too large for the store, or may have failed by its guard, so it is tried in a transaction of its own.
     pub alone: bool,
+    /// Its last decision needed one of the guards in `copies.rs`.
+    pub copies: bool,
 }
 
 pub(super) struct Jobs<T> {
@@ -43,6 +45,11 @@ impl<T> Jobs<T> {
 
     pub fn push_back(&mut self, job: Job<T>) {
         self.lane(&job).push_back(job);
+    }
+
+    /// Behind all others, even if it is a move.
+    pub fn push_last(&mut self, job: Job<T>) {
+        self.others.push_back(job);
     }
 
     pub fn push_front(&mut self, job: Job<T>) {

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod batch;
+mod copies;
 mod cost;
 mod fleet_file;
 mod group_commit;
@@ -49,6 +50,8 @@ pub enum Work {
     Rebind(TenantId),
     /// Ends a port's prepared move of this generation, as the hosts say that it went.
     EndMove(ObjectRef, Generation),
+    /// Brings a tenant's copy of another's group or floating IP up to date.
+    Refresh(TenantId, ObjectRef),
     /// Takes the next step in the rotation of a tenant's or the fleet's keys, if they are at this stage.
     Rotate(TenantId, KeyStage),
     /// Takes back the keys and retirements that an agent has kept, if a restore has lost them.
@@ -80,6 +83,7 @@ impl Work {
             Self::EndMove(port, _) => port.tenant,
             Self::Reclaim(tenant)
             | Self::Rebind(tenant)
+            | Self::Refresh(tenant, _)
             | Self::Rotate(tenant, _)
             | Self::TakeBack(tenant, _) => *tenant,
             Self::NoteAuthority
@@ -90,16 +94,21 @@ impl Work {
         }
     }
 
-    /// Whether a VM waits for it. Moves go before all other writes.
+    /// The tenant whose rates and backlog it counts against. On a shared network that is the caller's own.
+    pub fn payer(&self) -> TenantId {
+        if let Self::Request(request) = self { request.payer() } else { self.tenant() }
+    }
+
+    /// Whether a VM waits for it, or a write that is saved already. These go before all other writes.
     pub fn is_move(&self) -> bool {
         matches!(self, Self::Request(request) if request.is_move())
-            || matches!(self, Self::EndMove(..))
+            || matches!(self, Self::EndMove(..) | Self::Refresh(..))
     }
 
     /// Whether it is a move and no more. No limit refuses those.
     fn is_only_move(&self) -> bool {
         matches!(self, Self::Request(request) if request.is_only_move())
-            || matches!(self, Self::EndMove(..))
+            || matches!(self, Self::EndMove(..) | Self::Refresh(..))
     }
 
     fn is_delete(&self) -> bool {
@@ -138,11 +147,14 @@ pub struct Answer {
     pub position: Option<Position>,
     /// Whether this repeats the answer to an earlier request with the same key.
     pub replayed: bool,
+    /// Whether the client must not be answered until the tenant's [refreshes](crate::View::refreshes) are saved.
+    /// That goes for a refusal too: a 404 tells a client that repeats a deletion that the rule is gone.
+    pub awaits_copies: bool,
 }
 
 impl Answer {
     fn at(response: Response, position: Position) -> Self {
-        Self { position: response.is_success().then_some(position), response, replayed: false }
+        Self { position: response.is_success().then_some(position), ..response.into() }
     }
 
     /// Certainly not done.
@@ -165,6 +177,12 @@ impl Answer {
 
 impl From<Error> for Answer {
     fn from(error: Error) -> Self {
-        Self { response: error.into(), position: None, replayed: false }
+        Response::from(error).into()
+    }
+}
+
+impl From<Response> for Answer {
+    fn from(response: Response) -> Self {
+        Self { response, position: None, replayed: false, awaits_copies: false }
     }
 }

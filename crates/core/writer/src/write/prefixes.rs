@@ -119,9 +119,8 @@ impl<'a> Prefixes<'a> {
             return Err(ClaimError::OverQuota(None));
         }
 
-        let wait = |(_, claim)| match claim {
-            Claim::Released(tenant, at) => Some(self.context.view.rest_left(tenant, at)),
-            Claim::Held(_) | Claim::Rested(_) => None,
+        let wait = |(_, claim): (_, Claim)| {
+            claim.release().map(|(by, at)| self.context.view.rest_left(by.writer(), at))
         };
         if let Some(prefix) = wanted {
             let refusal = |other| Err(wait(other).map_or(ClaimError::Taken, ClaimError::Resting));

@@ -11,7 +11,7 @@ use super::{
     batch::{Batch, Decision, Finished},
     jobs::{Job, Jobs},
     pace::Pace,
-    rates::Rates,
+    rates::Payers,
 };
 use crate::{
     RequestContext, Settings, View,
@@ -41,7 +41,9 @@ pub enum Step {
 /// [`poll`](Self::poll) until it gives nothing, and then [`answers`](Self::answers).
 pub struct WriteQueue<T> {
     tenant: TenantId,
-    rates: Rates,
+    rates: Payers,
+    /// As of the last decision.
+    is_lender: bool,
     pace: Pace,
     /// The latest time that it was told.
     now: Duration,
@@ -103,7 +105,8 @@ impl<T> WriteQueue<T> {
     pub fn new(tenant: TenantId) -> Self {
         Self {
             tenant,
-            rates: Rates::default(),
+            rates: Payers::default(),
+            is_lender: false,
             pace: Pace::default(),
             now: Duration::ZERO,
             queue: Jobs::new(),
@@ -124,12 +127,21 @@ impl<T> WriteQueue<T> {
     /// Takes a write that reached the server at `came`. It gets exactly one answer.
     pub fn submit(&mut self, write: Write, client: T, came: Duration, settings: &Settings) {
         self.now = self.now.max(came);
-        let allowed = if write.limited { self.rates.take_request(settings, came) } else { Ok(()) };
+        let mut take =
+            || self.rates.with(write.work.payer(), came, |it| it.take_request(settings, came));
+        let allowed = if write.limited { take() } else { Ok(()) };
         if let Err(refusal) = allowed.and_then(|()| self.check_debt(&write)) {
             return self.answers.push((client, refusal));
         }
         let client = Some(client);
-        self.queue.push_back(Job { write, client, came, confirmed: false, alone: false });
+        self.queue.push_back(Job {
+            write,
+            client,
+            came,
+            confirmed: false,
+            alone: false,
+            copies: false,
+        });
     }
 
     /// The answers that are ready.
@@ -225,8 +237,15 @@ impl<T> WriteQueue<T> {
             unobserved.saved_replies.retain(|(saved, _)| saved.revision > view.revision);
             unobserved.claims.retain(|&(saved, ..)| saved > view.revision);
         }
-        self.conflict
+        let ended = self
+            .conflict
             .take_if(|(check, lost)| check.is_met(view) || view.version(self.tenant) > *lost);
+        if ended.is_some_and(|(_, lost)| view.version(self.tenant) == lost) {
+            // A global key was the cause. A project that keeps editing its groups must delay only its own writes.
+            for job in self.queue.extract(|job| job.copies) {
+                self.queue.push_last(Job { alone: true, copies: false, ..job });
+            }
+        }
         let met: Vec<_> =
             self.awaiting_read.extract_if(.., |(check, _)| check.is_met(view)).collect();
         self.requeue(met.into_iter().map(|(_, job)| Job { confirmed: true, ..job }));
@@ -258,6 +277,7 @@ impl<T> WriteQueue<T> {
             .map_or(context.view.revision, |unobserved| unobserved.revision);
         let mut batch = Batch::new(context, tenant.unwrap_or_else(|| Tenant::new(self.tenant)));
         let mut jobs: Vec<(Job<T>, Response)> = Vec::new();
+        self.is_lender = batch.tenant().is_lender();
         let turn = Steps::from_now();
         while self.pace.allows(turn.taken(), self.now)
             && let Some(job) = self.queue.pop_front_if(scope, |job| fits(job, &batch, &jobs))
@@ -284,11 +304,15 @@ impl<T> WriteQueue<T> {
                     job.write.work,
                     Work::Reclaim(_)
                         | Work::Rebind(_)
+                        | Work::Refresh(..)
                         | Work::EndMove(..)
                         | Work::Rotate(..)
                         | Work::TakeBack(..)
                 );
+            let copies = batch.copies();
             let decision = batch.decide(&job.write, job.confirmed || seen);
+            let job = Job { copies: batch.copies() > copies, ..job };
+            self.is_lender = batch.tenant().is_lender();
             let (Decision::Made(response)
             | Decision::Unconfirmed(response)
             | Decision::NotYet(response)
@@ -311,21 +335,30 @@ impl<T> WriteQueue<T> {
         }
         let Finished { transaction, tenant, saved_replies, claims, usage, cost } = batch.finish();
         debug_assert!(tenant.head().version > base, "a change must raise its tenant's version");
-        self.rates.charge(usage, context.settings, self.now);
+        for (payer, usage) in usage {
+            self.rates.with(payer, self.now, |it| it.charge(usage, context.settings, self.now));
+        }
         self.in_flight = Some(InFlight { jobs, base, tenant, saved_replies, claims, cost });
         Some(Step::Commit(transaction))
     }
 
-    fn check_debt(&self, write: &Write) -> Result<(), Answer> {
-        if write.limited { self.rates.check_debt(write.work.is_delete(), self.now) } else { Ok(()) }
+    fn check_debt(&mut self, write: &Write) -> Result<(), Answer> {
+        let mut check = || {
+            self.rates.with(write.work.payer(), self.now, |it| {
+                it.check_debt(write.work.is_delete(), self.now)
+            })
+        };
+        if write.limited { check() } else { Ok(()) }
     }
 
     /// A reply costs as much to make if `fields` or a refusal then leaves most of it out.
     fn charge(&mut self, write: &Write, steps: Steps, response: &Response, tenant: &Tenant) {
         if let (true, Work::Request(request)) = (write.limited, &write.work) {
-            self.rates.charge_steps(steps.taken(), self.now);
             let bytes = response.body.len().max(request.shown_bytes(tenant, usize::MAX));
-            self.rates.charge_reply(bytes, self.now);
+            self.rates.with(request.payer(), self.now, |rates| {
+                rates.charge_steps(steps.taken(), self.now);
+                rates.charge_reply(bytes, self.now);
+            });
         }
     }
 
@@ -427,7 +460,7 @@ impl<T> WriteQueue<T> {
         let is_late = |job: &Job<T>| now >= job.came + QUEUE_TIME;
         for (job, response, doubts) in std::mem::take(&mut self.postponed) {
             if is_late(&job) {
-                self.answer(job, Answer { response, position: None, replayed: false });
+                self.answer(job, response.into());
             } else if doubts == self.doubts {
                 self.postponed.push((job, response, doubts));
             } else {
@@ -448,7 +481,10 @@ impl<T> WriteQueue<T> {
     }
 
     fn answer(&mut self, job: Job<T>, answer: Answer) {
-        self.answers.extend(job.client.zip(Some(answer)));
+        let awaits_copies = self.is_lender
+            && !matches!(answer.response.status, 429 | 500..)
+            && matches!(&job.write.work, Work::Request(it) if it.may_outdate_copies());
+        self.answers.extend(job.client.zip(Some(Answer { awaits_copies, ..answer })));
     }
 }
 

@@ -3,9 +3,9 @@
 //! One write can cost a thousand times as much as another, so bytes are limited as well as requests.
 //! Bytes are known only after the write, so a tenant may run into debt, and is refused until that is paid.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::TokenBucket;
+use meshgate_model::{TenantId, TokenBucket};
 
 use super::Answer;
 use crate::Settings;
@@ -94,5 +94,37 @@ impl Rates {
     pub fn time_to_forget(&self, now: Duration) -> Duration {
         let all = [self.requests, self.stored, self.sent, self.replies, self.steps];
         all.iter().map(|bucket| bucket.time_to_fill(now)).max().unwrap_or_default()
+    }
+}
+
+/// The rates of each project that writes to one tenant: its own, and those that have ports on its networks.
+#[derive(Debug, Default)]
+pub(super) struct Payers {
+    rates: BTreeMap<TenantId, Rates>,
+    /// When all that they have used is forgotten.
+    forgotten_at: Duration,
+    /// How many were left the last time that the idle ones were dropped.
+    kept: usize,
+}
+
+impl Payers {
+    pub fn with<T>(
+        &mut self,
+        payer: TenantId,
+        now: Duration,
+        work: impl FnOnce(&mut Rates) -> T,
+    ) -> T {
+        if self.rates.len() > 2 * self.kept + 1 {
+            self.rates.retain(|_, rates| !rates.time_to_forget(now).is_zero());
+            self.kept = self.rates.len();
+        }
+        let rates = self.rates.entry(payer).or_default();
+        let result = work(rates);
+        self.forgotten_at = self.forgotten_at.max(now + rates.time_to_forget(now));
+        result
+    }
+
+    pub fn time_to_forget(&self, now: Duration) -> Duration {
+        self.forgotten_at.saturating_sub(now)
     }
 }

@@ -23,7 +23,7 @@ const MAX_UNNAMED_BYTES: usize = 1024;
 /// A client's name for one request.
 #[derive(Clone, Debug)]
 pub struct IdempotencyKey {
-    pub(super) digest: [u8; 16],
+    pub(crate) digest: [u8; 16],
     request: [u8; 8],
     caller: Caller,
     path: String,

@@ -111,14 +111,15 @@ impl Scheduler {
         account.offered.charge(1, MODEST_WRITES_PER_S, now);
         let burst = Duration::from_secs(MODEST_BURST as u64) / MODEST_WRITES_PER_S as u32;
         account.is_modest = account.offered.time_to_fill(now) <= burst;
-        if self.backlog.held_by(&tenant) >= MIN_BACKLOG && !self.backlog.has_room(&tenant, 1) {
+        let payer = work.payer();
+        if self.backlog.held_by(&payer) >= MIN_BACKLOG && !self.backlog.has_room(&payer, 1) {
             return Err(Overloaded);
         }
-        self.backlog.take(tenant, 1);
+        self.backlog.take(payer, 1);
         Ok(true)
     }
 
-    /// So many of a tenant's writes have left the backlog.
+    /// So many of a [payer's](Work::payer) writes have left the backlog.
     pub fn answered(&mut self, tenant: TenantId, writes: usize) {
         self.backlog.give_back(&tenant, writes);
     }

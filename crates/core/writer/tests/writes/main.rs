@@ -16,6 +16,7 @@ mod rig;
 mod rotations;
 mod scaling;
 mod scheduler;
+mod sharing;
 mod store;
 mod stranded;
 mod terms;

@@ -201,8 +201,9 @@ impl Rig {
         let Server { cache, settings, random, .. } = &self.servers[0];
         let context =
             RequestContext { view: cache.view(), settings, random, unix_seconds: 0, base_url: "" };
+        let (path, query) = path.split_once('?').unwrap_or((path, ""));
         let request =
-            Request::parse(caller(project), "GET", &format!("/v2.0/{path}"), "", &[], None);
+            Request::parse(caller(project), "GET", &format!("/v2.0/{path}"), query, &[], None);
         member(&meshgate_neutron::read(&request.unwrap(), &context).body)
     }
 

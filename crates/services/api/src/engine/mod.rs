@@ -5,6 +5,7 @@
 mod follower;
 mod outbox;
 mod queues;
+mod sharing;
 
 use std::{
     sync::Arc,
@@ -214,27 +215,31 @@ impl Engine {
         meshgate_neutron::is_costly(request, &self.context(view, ""))
     }
 
-    /// Calls `on_busy` at once if the tenant has many writes waiting.
-    pub async fn write(
+    /// The latest view, once this server can take writes.
+    async fn view_for_writes(&self) -> Result<Arc<View>, Error> {
+        if let Some(why) = self.why_unreadable() {
+            return Err(Error::unavailable(why));
+        }
+        let message = "This server has not been able to read the store yet. Try again.";
+        timeout(LOAD_TIME, self.view_when(|_| true)).await.map_err(|_| Error::unavailable(message))
+    }
+
+    /// Has one tenant's queue carry out a write.
+    async fn submit(
         self: &Arc<Self>,
         write: Write,
         effort: Effort,
+        came: Duration,
         on_busy: impl FnOnce(),
     ) -> Answer {
-        let came = self.now();
-        let answer = if let Some(why) = self.why_unreadable() {
-            Answer::unavailable(&why)
-        } else if self.latest().is_some()
-            || timeout(LOAD_TIME, self.view_when(|_| true)).await.is_ok()
-        {
-            let (client, answer) = oneshot::channel();
-            if self.queues.submit(self, Submission { write, effort, came, client: Some(client) }) {
-                on_busy();
-            }
-            answer.await.unwrap_or_else(|_| Answer::unknown())
-        } else {
-            Answer::unavailable("This server has not been able to read the store yet. Try again.")
-        };
+        let (client, answer) = oneshot::channel();
+        if self.queues.submit(self, Submission { write, effort, came, client: Some(client) }) {
+            on_busy();
+        }
+        answer.await.unwrap_or_else(|_| Answer::unknown())
+    }
+
+    fn count_write(&self, answer: &Answer, came: Duration) {
         let outcome = match answer.response.status {
             _ if answer.replayed => "replayed",
             ..300 => "saved",
@@ -244,7 +249,6 @@ impl Engine {
         };
         self.metrics.writes.get_or_create(&[("outcome", outcome)]).inc();
         self.metrics.write_seconds.observe((self.now() - came).as_secs_f64());
-        answer
     }
 
     /// A write whose answer nobody waits for.

@@ -21,13 +21,13 @@ impl From<Error> for Reply {
 
 impl From<neutron::Response> for Reply {
     fn from(response: neutron::Response) -> Self {
-        Self(Answer { response, position: None, replayed: false }, None)
+        Self(Answer::from(response), None)
     }
 }
 
 impl IntoResponse for Reply {
     fn into_response(self) -> Response {
-        let Answer { response: neutron::Response { status, body, .. }, position, replayed } =
+        let Answer { response: neutron::Response { status, body, .. }, position, replayed, .. } =
             self.0;
         let has_body = !body.is_empty();
         let mut reply = Response::new(Body::from(guarded(body.into(), self.1)));

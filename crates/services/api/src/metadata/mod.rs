@@ -100,6 +100,11 @@ impl Service {
         };
         let address =
             address.ok_or((StatusCode::NOT_FOUND, "Ask from one of the port's fixed IPs.\n"))?;
-        Ok(Instance { server, tenant: id.tenant, project: tenant.head().project.clone(), address })
+        Ok(Instance {
+            server,
+            tenant: port.object.detail.as_ref().and_then(|it| it.guest).unwrap_or(id.tenant),
+            project: tenant.project_of(id.id).to_owned(),
+            address,
+        })
     }
 }

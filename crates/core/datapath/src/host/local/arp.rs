@@ -120,6 +120,9 @@ fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
     }
     neighbours::stated(request, statement, effects);
     let mac = resolve(view, arp.target_ip).or_else(|| dhcp::server_mac(request, arp.target_ip));
+    // On an external network, the gateways have the addresses of routers and floating IPs.
+    let uplink = || view.tenant.uplink_towards(view.port.network, arp.target_ip.into());
+    let mac = mac.or_else(|| uplink().map(|it| it.mac));
     let Some(mac) = mac else { return neighbours::unknown(request, arp.target_ip.into(), effects) };
     Verdict::Local(Some(request.reply(&services::arp_reply(&arp, mac))))
 }

@@ -153,6 +153,9 @@ fn create_port(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<Id> {
 
 /// As in Octavia, a port that has both families gives its IPv4 address.
 fn choose_address(edit: &Edit<'_>, port: &Port, fields: Fields<'_>) -> Result<FixedIp> {
+    if crate::resources::public::is_external(edit, port.object.network) {
+        return Err(unsupported("a VIP on an external network", "Give its port a floating IP"));
+    }
     let address = fields.filled("vip_address").map(Field::address).transpose()?;
     let subnet = fields.filled("vip_subnet_id").map(|it| SUBNETS.named_by(edit, it)).transpose()?;
     let fits = |ip: &&FixedIp| {

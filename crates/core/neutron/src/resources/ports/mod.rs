@@ -3,19 +3,22 @@
 pub mod addresses;
 pub mod bindings;
 mod dhcp;
+mod external;
+mod guests;
 mod placement;
 pub mod security;
 
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, dns, floating_ips, lbaas, networks::NETWORKS, public};
+use super::{Call, Collection, View, dns, floating_ips, lbaas, networks::NETWORKS};
 use crate::{
     Caller, Edit, Error,
     access::Operation,
+    directory,
     http::{Field, Fields, Result},
     ranges,
-    state::{Common, Kind, Network, Port},
+    state::{Access, Common, Kind, Network, Port},
 };
 
 /// The `device_owner` of a router's interface.
@@ -88,7 +91,10 @@ pub fn blank(common: Common, network: Id) -> Port {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     let network = read_network(edit, call.caller, fields.require("network_id")?)?;
+    let guest =
+        Some(&common.project).filter(|it| !it.is_empty()).map(|it| directory::tenant_id(it));
     let mut port = blank(common, network);
+    port.detail_mut().guest = guest;
     port.object.port_security = edit.copy::<Network>(network)?.port_security;
     if fields.get("mac_address").is_none() {
         port.object.mac = addresses::free_mac(edit, network)?;
@@ -105,10 +111,20 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 fn read_network(edit: &Edit<'_>, caller: &Caller, field: Field<'_>) -> Result<Id> {
     let text = Collection::uuid_text(field)?;
     let owner = edit.owner_of(text);
-    if public::is_visible(&owner, NETWORKS.find_for(caller, &owner, text, Operation::See)?) {
-        return Err(field.invalid("An external network has no ports; use a floating IP"));
+    let id = NETWORKS.find_for(caller, &owner, text, Operation::See)?;
+    let is_owner = caller.is_admin() || owner.head().project == caller.project;
+    if !is_owner && !owner.grants(id, Access::Shared, &caller.project) {
+        return Err(Error::forbidden(
+            "A port on an external network that is not shared",
+            "an admin; use a floating IP",
+        ));
     }
     NETWORKS.find(edit, text)
+}
+
+/// The project of a port that may not have been put yet.
+fn project<'a>(edit: &'a Edit<'_>, port: &'a Port) -> &'a str {
+    if port.common.project.is_empty() { &edit.head().project } else { &port.common.project }
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
@@ -135,7 +151,10 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     let former_device = port.device_id.clone();
     assign_device(&mut port, fields)?;
     addresses::assign(edit, id, &mut port, fields)?;
-    security::assign(edit, &mut port, fields)?;
+    security::assign(edit, &mut port, call)?;
+    guests::check(edit, edit.get(id), &port, call)?;
+    security::check(&port, fields)?;
+    external::settle(edit, id, &mut port, call)?;
     if port.object.router.is_some() {
         security::set_aside(&mut port);
     }
@@ -185,8 +204,10 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     if port.object.router.is_some() {
         return Err(owned_by_router(edit, id));
     }
+    external::release(edit, &port.object.fixed_ips);
     ranges::release(edit, &mut port);
     edit.remove(id);
+    super::uplink::remove_if_unused(edit, port.object.network)?;
     lbaas::ports::follow(edit, id)
 }
 
@@ -197,7 +218,13 @@ pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    let port = &*security::as_given(view.tenant.get(id)?);
+    match view.tenant.get(id) {
+        Some(port) => show_port(view, id, &security::as_given(port)),
+        None => external::show_service_port(view, id),
+    }
+}
+
+fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
     let object = &port.object;
     let fixed_ips = (object.fixed_ips.iter())
         .map(|ip| json!({"subnet_id": view.tenant.uuid(ip.subnet), "ip_address": ip.address}));
@@ -213,7 +240,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "mac_address": object.mac.to_string(),
         "network_id": view.tenant.uuid(object.network),
         "port_security_enabled": object.port_security,
-        "security_groups": view.uuids(object.groups.iter().copied()),
+        "security_groups": Vec::from_iter(object.groups.iter().map(|&it| view.tenant.original(it).uuid())),
         "status": status(view, id, port),
     });
     dns::show(view.cloud, port, shown.as_object_mut()?);

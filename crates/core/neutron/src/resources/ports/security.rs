@@ -6,10 +6,11 @@ use meshgate_model::{AddressClaim, AddressPair, HostId, Id, Mac};
 use serde_json::{Value, json};
 
 use crate::{
-    Edit, Error,
+    Edit, Error, directory,
     http::{Field, Fields, Result},
-    resources::groups::{self, GROUPS},
-    state::{Port, PortSecurity},
+    resources::{Call, Collection, groups},
+    sharing,
+    state::{Key, Port, PortSecurity},
 };
 
 /// Every host of the tenant holds these lists.
@@ -25,15 +26,35 @@ pub fn join_default_group(edit: &mut Edit<'_>, port: &mut Port, fields: Fields<'
     }
     fields.assign("port_security_enabled", &mut port.object.port_security, Field::boolean)?;
     if port.object.port_security && fields.get("security_groups").is_none() {
-        port.object.groups.push(groups::ensure_default(edit));
+        let group = default_group(edit, &port.common.project)?;
+        port.object.groups.push(group);
     }
     Ok(())
 }
 
-pub fn assign(edit: &Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()> {
+/// That of another `project`, or of the tenant's own if it is empty.
+fn default_group(edit: &mut Edit<'_>, project: &str) -> Result<Id> {
+    if project.is_empty() {
+        return Ok(groups::ensure_default(edit));
+    }
+    let home = directory::tenant(edit.cloud, project);
+    let group = home.ids(Key::DefaultGroup).next().ok_or_else(sharing::groups::not_ready)?;
+    Ok(sharing::groups::local_id(edit, home.object_ref(group)))
+}
+
+/// A port keeps a group that an admin has put it in, although its project does not see that.
+fn read_group(edit: &mut Edit<'_>, port: &Port, call: Call<'_>, field: Field<'_>) -> Result<Id> {
+    let uuid = Collection::uuid_text(field)?;
+    let copy = directory::locate(uuid).and_then(|it| edit.copy_of(it));
+    let kept = copy.filter(|it| port.object.groups.contains(it));
+    kept.map_or_else(|| sharing::groups::find(edit, call.caller, uuid), Ok)
+}
+
+pub fn assign(edit: &mut Edit<'_>, port: &mut Port, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
     fields.assign("port_security_enabled", &mut port.object.port_security, Field::boolean)?;
     if let Some(field) = fields.get("security_groups") {
-        let mut groups = field.set(MAX_GROUPS, |group| GROUPS.named_by(edit, group))?;
+        let mut groups = field.set(MAX_GROUPS, |group| read_group(edit, port, call, group))?;
         groups.sort_unstable();
         port.object.groups = groups.into();
     }
@@ -53,6 +74,11 @@ pub fn assign(edit: &Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()
     }
     let claims = take(&mut port.object.claims).into_iter();
     port.object.claims = claims.filter(|claim| port.object.may_claim(claim)).collect();
+    Ok(())
+}
+
+/// Refuses settings that contradict each other.
+pub fn check(port: &Port, fields: Fields<'_>) -> Result<()> {
     if port.object.port_security { Ok(()) } else { require_nothing_to_enforce(port, fields) }
 }
 

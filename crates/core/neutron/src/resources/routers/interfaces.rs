@@ -83,6 +83,9 @@ fn read_ends(tenant: &Tenant, fields: Fields<'_>) -> Result<(Option<Id>, Option<
 
 fn unused_port(edit: &mut Edit<'_>, id: Id) -> Result<Port> {
     let mut port: Port = edit.copy(id)?;
+    if public::is_external(edit, port.object.network) {
+        return Err(Error::invalid("port_id", "It is external; set external_gateway_info instead"));
+    }
     let placed = port.has_any_binding();
     if placed || !port.device_id.is_empty() || floating_ips::any_names(edit, id) {
         let message = format!(
@@ -101,7 +104,7 @@ fn unused_port(edit: &mut Edit<'_>, id: Id) -> Result<Port> {
 
 /// A new port with the subnet's gateway address.
 fn gateway_port(edit: &Edit<'_>, id: Id) -> Result<Port> {
-    if public::is_visible(edit, id) {
+    if public::is_external(edit, id) {
         return Err(Error::invalid(
             "subnet_id",
             "It is external; set external_gateway_info instead",
@@ -139,7 +142,7 @@ fn require_no_overlap(edit: &Edit<'_>, router: Id, subnet: Id) -> Result<()> {
 fn find(tenant: &Tenant, router: Id, fields: Fields<'_>) -> Result<(Id, FixedIp)> {
     let (port, subnet) = read_ends(tenant, fields).map_err(|error| match error.kind {
         kind if kind == PORTS.missing => error.named("RouterInterfaceNotFound"),
-        _ => error,
+        _ => Error { missing: None, ..error },
     })?;
     let (candidates, kind, place) = match (port, subnet) {
         (Some(port), _) => (vec![port], "RouterInterfaceNotFound", "with that port_id"),

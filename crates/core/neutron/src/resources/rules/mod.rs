@@ -9,7 +9,9 @@ use serde_json::{Value, json};
 use super::{Call, Collection, View, groups::GROUPS};
 use crate::{
     Caller, Edit, Error,
+    access::Operation,
     http::Result,
+    sharing,
     state::{Common, Key, Kind, Rule},
 };
 
@@ -52,8 +54,12 @@ pub static RULES: Collection = Collection {
 };
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    let group = GROUPS.find(edit, call.fields.require("security_group_id")?.str()?)?;
-    let rule = matching::read(edit, group, common, call, |it| GROUPS.find(edit, &it.shown()))?;
+    let group = call.fields.require("security_group_id")?.str()?;
+    GROUPS.find_for(call.caller, &edit.owner_of(group), group, Operation::Change)?;
+    let group = GROUPS.find(edit, group)?;
+    let remote = call.fields.filled("remote_group_id");
+    let remote = remote.map(|it| sharing::groups::find(edit, call.caller, &it.shown()));
+    let rule = matching::read(edit, group, common, call, |_| remote.unwrap_or(Ok(group)))?;
     let is_twin = |(_, other): &(Id, &Rule)| matching::are_twins(other, &rule);
     if let Some((twin, _)) = edit.find(Key::rule_like(&rule.object)).find(is_twin) {
         let message =
@@ -74,7 +80,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let rule @ Rule { object, prefix, .. } = view.tenant.get(id)?;
-    let mut shown = matching::show(rule, |group| json!(view.tenant.uuid(group)));
+    let mut shown = matching::show(rule, |group| json!(view.tenant.original(group).uuid()));
     shown["belongs_to_default_sg"] =
         view.tenant.ids(Key::DefaultGroup).any(|id| id == object.group).into();
     shown["normalized_cidr"] = match object.remote {

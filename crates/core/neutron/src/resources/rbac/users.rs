@@ -1,0 +1,90 @@
+//! A share cannot be taken from a project that uses it.
+
+use meshgate_model::{Id, ObjectRef, TenantId};
+
+use crate::{
+    Edit, Error, Resource, Tenant, directory,
+    http::Result,
+    resources::{ports::security, subnets},
+    state::{Access, EVERYONE, FloatingIp, Key, Kind, Network, Policy, Port, Router},
+};
+
+/// Fails if some project needs the policy `old`, which this write has deleted or given another target.
+pub fn require_none(edit: &mut Edit<'_>, old: &Policy) -> Result<()> {
+    let Policy { resource, access, ref target, .. } = *old;
+    if edit.grants(resource, access, EVERYONE) {
+        return Ok(());
+    }
+    let uuid = edit.uuid(resource);
+    let refuse = |why: String| {
+        let message = format!(
+            "RBAC policy on object {uuid} cannot be removed because other objects depend on it. {why}."
+        );
+        Err(Error::conflict("RbacPolicyInUse", message))
+    };
+    let is_default = edit.get(resource).is_some_and(|it: &Network| it.is_default);
+    if is_default && access == Access::External && target == EVERYONE {
+        return refuse("Default external networks must be shared to everyone".into());
+    }
+    exclude_new_users(edit, resource);
+
+    let edit = &*edit;
+    let loser = |guest: TenantId| {
+        let project = user(edit, guest, old).filter(|_| guest != edit.id())?;
+        (!edit.grants(resource, access, &project)).then_some(project)
+    };
+    let found = match target == EVERYONE {
+        true => (edit.guests.keys().copied().find_map(loser))
+            .or_else(|| edit.cloud.tenants().iter().map(Tenant::id).find_map(loser)),
+        false => loser(directory::tenant_id(target)),
+    };
+    found.map_or(Ok(()), |project| refuse(format!("Project {project} uses it")))
+}
+
+/// Has the write saved only if no other tenant has begun to use the resource meanwhile.
+fn exclude_new_users(edit: &mut Edit<'_>, resource: Id) {
+    match edit.resource(resource) {
+        Some(Resource::Group(_)) => edit.claims.rely_on_holders(),
+        Some(Resource::Network(_)) => {
+            edit.ids(Key::Names(resource, Kind::Subnet)).any(|it| subnets::is_claimed(edit, it));
+        }
+        _ => edit.claims.lock_pools(),
+    }
+}
+
+/// The project whose tenant is `guest`, if it uses a resource in the way that `policy` allows.
+fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
+    let at = edit.object_ref(policy.resource);
+    let at_home = |uses: &dyn Fn(&Tenant) -> bool| {
+        edit.cloud.tenant(guest).filter(|it| uses(it)).map(|it| it.head().project.clone())
+    };
+    match (edit.resource(at.id)?, policy.access) {
+        (_, Access::External) => at_home(&|home| {
+            home.all::<Router>().any(|(_, it)| it.gateway.is_some_and(|it| it.network == at))
+                || home.ids(Key::PartOf(at)).next().is_some()
+                || home.all::<FloatingIp>().any(|(_, it)| it.public.network == at)
+        }),
+        (Resource::Network(_), _) => with_port(edit, guest, |port| port.object.network == at.id),
+        (Resource::Group(_), _) => {
+            let has_own_port = |home: &Tenant| {
+                let mut ports = home.copy_of(at).into_iter().flat_map(|it| home.naming::<Port>(it));
+                ports.any(|(_, port)| port.common.project.is_empty())
+            };
+            let others = edit.cloud.tenants_concerning(guest);
+            let mut holders = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
+            at_home(&has_own_port).or_else(|| holders.find_map(|it| with_member(it, guest, at)))
+        }
+        _ => at_home(&|home| home.ids(Key::PartOf(at)).next().is_some()),
+    }
+}
+
+fn with_member(holder: &Tenant, guest: TenantId, group: ObjectRef) -> Option<String> {
+    with_port(holder, guest, |port| {
+        security::as_given(port).object.groups.iter().any(|&it| holder.original(it) == group)
+    })
+}
+
+fn with_port(holder: &Tenant, guest: TenantId, fits: impl Fn(&Port) -> bool) -> Option<String> {
+    let (_, port) = holder.find::<Port>(Key::Guest(guest)).find(|(_, port)| fits(port))?;
+    Some(port.common.project.clone())
+}

@@ -1,0 +1,151 @@
+//! Writes that involve more than one tenant: where they go, and what must be saved before them.
+
+use std::collections::BTreeSet;
+
+use meshgate_model::{ObjectRef, TenantId};
+
+use super::{
+    Request,
+    read::Reader,
+    request::named_project,
+    route::{Item, Route},
+};
+use crate::{
+    Cloud, Tenant,
+    access::{Operation, authorize},
+    directory,
+    http::{Fields, Method},
+    resources::{Collection, groups::GROUPS, rbac},
+    state::{Access, Key, Kind},
+};
+
+impl Request {
+    /// The tenant of the caller's project, whose rates a member's write counts against.
+    pub fn payer(&self) -> TenantId {
+        match self.holder {
+            Some(_) => directory::tenant_id(&self.caller.project),
+            None => self.target().tenant,
+        }
+    }
+
+    /// Whether this write names resources of several tenants. It then needs [`route_in`](Self::route_in) and
+    /// [`first_writes`](Self::first_writes), with a cloud that has every write which was answered before it came.
+    pub fn is_crossing(&self, cloud: &dyn Cloud) -> bool {
+        let target = self.target().tenant;
+        let is_others = |uuid: &str| directory::locate(uuid).is_some_and(|it| it.tenant != target);
+        let crosses = |fields: Fields<'_>| {
+            ["security_groups", "remote_group_id", "port_id"]
+                .into_iter()
+                .flat_map(|name| uuids(fields, name))
+                .any(is_others)
+                || self.guest_of(cloud, target, fields).is_some()
+        };
+        self.named_holder().is_some() || self.resources().into_iter().any(crosses)
+    }
+
+    /// The other tenant's resource that a member's write is to, or the network of its new port.
+    pub fn named_holder(&self) -> Option<ObjectRef> {
+        let named = match (&self.route, self.route.owner()) {
+            _ if self.caller.is_admin() => None,
+            (_, Some(Item { collection, id })) if collection.may_be_guests() => {
+                directory::locate(id)
+            }
+            (Route::Collection(of, None), _) if of.kind == Kind::Port => {
+                directory::locate(uuids(*self.resources().first()?, "network_id").next()?)
+            }
+            _ => None,
+        };
+        named.filter(|it| it.tenant != directory::tenant_id(&self.caller.project))
+    }
+
+    /// Sends a member's write to the tenant that it names, if the member has business there or the write
+    /// `was_answered` there. A stranger's stays in its own tenant to be refused, and costs the other nothing.
+    pub fn route_in(&mut self, cloud: &dyn Cloud, was_answered: impl Fn(TenantId) -> bool) {
+        let Some(ObjectRef { tenant, id }) = self.named_holder() else { return };
+        let may_write = |holder: Tenant| match self.route {
+            Route::Collection(..) => holder.grants(id, Access::Shared, &self.caller.project),
+            _ => authorize(&self.caller, &holder, id, Operation::Change).is_ok(),
+        };
+        let own = directory::tenant_id(&self.caller.project);
+        let goes = was_answered(tenant)
+            || !was_answered(own) && cloud.tenant(tenant).is_some_and(may_write);
+        self.holder = goes.then_some(tenant);
+    }
+
+    /// The projects whose groups this write may copy, and that are not ready for that.
+    pub(super) fn new_lenders(&self, cloud: &dyn Cloud) -> BTreeSet<String> {
+        let (reader, target) = (Reader { request: self, cloud }, self.target().tenant);
+        let (mut projects, mut groups) = (BTreeSet::new(), BTreeSet::new());
+        for fields in self.resources() {
+            projects.extend(self.guest_of(cloud, target, fields).map(String::from));
+            groups.extend(uuids(fields, "security_groups"));
+        }
+        let owners = groups
+            .into_iter()
+            .filter_map(|id| reader.find(&Item { collection: &GROUPS, id: id.into() }).ok());
+        projects
+            .extend(owners.filter(|it| it.0.id() != target).map(|it| it.0.head().project.clone()));
+        let is_ready = |it: Tenant| it.is_lender() && it.ids(Key::DefaultGroup).next().is_some();
+        projects.retain(|it| !cloud.tenant(directory::tenant_id(it)).is_some_and(is_ready));
+        projects
+    }
+
+    /// The project of a new port, unless it is that of the tenant `target`.
+    fn guest_of<'a>(
+        &'a self,
+        cloud: &dyn Cloud,
+        target: TenantId,
+        fields: Fields<'a>,
+    ) -> Option<&'a str> {
+        let Route::Collection(of @ Collection { kind: Kind::Port, .. }, _) = self.route else {
+            return None;
+        };
+        let project = match named_project(fields).ok()?.filter(|_| self.caller.is_admin()) {
+            Some(project) => project,
+            None if self.caller.is_admin()
+                && !is_admins_own(&cloud.tenant(target)?, of, fields) =>
+            {
+                return None;
+            }
+            None => &self.caller.project,
+        };
+        Some(project).filter(|it| directory::tenant_id(it) != target)
+    }
+
+    /// Whether it may change a group or a floating IP, of which other tenants may have copies.
+    pub fn may_outdate_copies(&self) -> bool {
+        let of = match &self.route {
+            Route::Collection(of, _) => Some(*of),
+            route => route.owner().map(|it| it.collection),
+        };
+        of.is_some_and(|of| matches!(of.kind, Kind::Group | Kind::Rule | Kind::FloatingIp))
+    }
+
+    /// Each resource that the body creates or edits.
+    fn resources(&self) -> Vec<Fields<'_>> {
+        match (&self.route, self.method) {
+            (Route::Collection(of, _), Method::Post) => {
+                self.new_resources(of).map(|it| it.0).unwrap_or_default()
+            }
+            (Route::Item(item, _), Method::Put) => {
+                Vec::from_iter(self.wrapped(item.collection.singular))
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// Whether what an admin makes without naming a project is its own project's. Otherwise it is its parent's.
+pub(super) fn is_admins_own(holder: &Tenant, of: &Collection, fields: Fields<'_>) -> bool {
+    let network = || directory::locate_in(holder, uuids(fields, "network_id").next()?);
+    of.kind == Kind::Policy
+        || of.kind == Kind::Port && network().is_some_and(|it| rbac::has_any(holder, it))
+}
+
+/// The text of a field, or each text in it.
+fn uuids<'a>(fields: Fields<'a>, name: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+    let values = fields.given(name).map_or(&[][..], |it| {
+        it.value.as_array().map_or(std::slice::from_ref(it.value), Vec::as_slice)
+    });
+    values.iter().filter_map(|it| it.as_str())
+}

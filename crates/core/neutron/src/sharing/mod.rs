@@ -1,0 +1,67 @@
+//! Keeps copies of one tenant's security groups and floating IPs in another.
+//!
+//! A host decides a packet from one tenant at one version. So a port is stored in the tenant of its network,
+//! the *holder*, with a copy of whatever it uses of another tenant, the *lender*. A write changes only the
+//! source. The copy is then [stale](is_stale), which any API server can see in the store and mend by a
+//! [`refresh`]. docs/internals/sharing.md has the whole protocol.
+
+pub(crate) mod floating;
+pub(crate) mod groups;
+
+use meshgate_model::{Format, ObjectRef};
+
+use crate::{
+    Caller, Edit, Error, Tenant,
+    access::{Operation, authorize},
+    directory,
+    http::Result,
+    resources::COLLECTIONS,
+    state::Lender,
+};
+
+/// Whether `holder` has another copy of `source` than it should, or lacks one. `lender` is the tenant of `source`.
+pub fn is_stale(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> bool {
+    groups::is_stale(holder, lender, source) || floating::is_stale(holder, lender, source)
+}
+
+/// Brings this tenant's copy of `source` up to date. In the lender itself, it releases the address of a
+/// deleted floating IP that has no copy left.
+pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
+    if source.tenant == edit.id() {
+        floating::release_if_unused(edit, source.id);
+    } else if let Some(lender) = edit.cloud.tenant(source.tenant) {
+        groups::refresh(edit, &lender, source);
+        floating::refresh(edit, &lender, source);
+    }
+}
+
+/// Lets other tenants make copies of this one's resources, once this write is saved.
+pub(crate) fn become_lender(edit: &mut Edit<'_>, caller: &Caller) -> Result<()> {
+    if !edit.is_lender() {
+        edit.require_format(Format::THIRD, "sharing between projects", caller)?;
+        let id = edit.take_id();
+        edit.put(id, Lender::default());
+    }
+    Ok(())
+}
+
+/// Most resources can name only those of their own tenant. If the caller sees the one that was not found,
+/// this says so in place of the 404.
+pub(crate) fn explain(edit: &Edit<'_>, caller: &Caller, error: Error) -> Error {
+    let Some(uuid) = error.missing.map(|it| it.to_string()) else { return error };
+    let owner = edit.owner_of(&uuid);
+    let seen = directory::locate_in(&owner, &uuid).filter(|&id| {
+        owner.id() != edit.id() && authorize(caller, &owner, id, Operation::See).is_ok()
+    });
+    let kind = seen.and_then(|id| owner.resource(id)).map(|it| it.kind());
+    let is_it =
+        |it: &&&crate::resources::Collection| Some(it.kind) == kind && it.missing == error.kind;
+    let Some(of) = COLLECTIONS.iter().find(is_it) else { return error };
+    let message = format!(
+        "{} {uuid} is a part of another project's networking, and cannot be used here. A router, a load \
+         balancer or a port forwarding works only on networks that its own project owns, and one \
+         request can make ports on the networks of only one project.",
+        of.title
+    );
+    Error::new(400, "BadRequest", message)
+}

@@ -1,0 +1,107 @@
+//! The steps before and after a write that involves several tenants. docs/internals/sharing.md has the reasons.
+
+use std::{sync::Arc, time::Duration};
+
+use meshgate_model::TenantId;
+use meshgate_neutron::Error;
+use meshgate_writer::{ANSWER_TIME, Answer, Work, Write};
+use tokio::{task::JoinSet, time::timeout};
+
+use super::{Effort, Engine, with_effort};
+
+impl Engine {
+    /// Calls `on_busy` at once if the tenant has many writes waiting.
+    pub async fn write(
+        self: &Arc<Self>,
+        mut write: Write,
+        effort: Effort,
+        on_busy: impl FnOnce(),
+    ) -> Answer {
+        let came = self.now();
+        let answer = match self.prepare(&mut write, effort, came).await {
+            Ok(()) => {
+                let tenant = write.work.tenant();
+                let answer = self.submit(write, effort, came, on_busy).await;
+                match answer.awaits_copies {
+                    true => {
+                        let left = (came + ANSWER_TIME).saturating_sub(self.now());
+                        let done = timeout(left, self.refresh_copies(tenant, answer)).await;
+                        done.ok().flatten().unwrap_or_else(Answer::unknown)
+                    }
+                    false => answer,
+                }
+            }
+            Err(refusal) => refusal,
+        };
+        self.count_write(&answer, came);
+        answer
+    }
+
+    /// Chooses the write's tenant, and readies the projects whose groups it may copy.
+    async fn prepare(
+        self: &Arc<Self>,
+        write: &mut Write,
+        effort: Effort,
+        came: Duration,
+    ) -> Result<(), Answer> {
+        let view = self.view_for_writes().await?;
+        let Write { work: Work::Request(request), key, .. } = write else { return Ok(()) };
+        if !with_effort(effort, || request.is_crossing(&self.context(&view, ""))) {
+            return Ok(());
+        }
+        let view = self.current().await?;
+        let first_writes = with_effort(effort, || {
+            let cloud = self.context(&view, "");
+            request.route_in(&cloud, |tenant| {
+                key.as_ref().is_some_and(|key| view.has_answered(tenant, key))
+            });
+            request.first_writes(&cloud)
+        });
+        for first in first_writes {
+            let first = Write { work: Work::Request(first), key: None, limited: false };
+            let answer = self.submit(first, Effort::Light, came, || ()).await;
+            match answer.response.status {
+                ..300 => drop(self.current().await?),
+                504 => {
+                    return Err(Error::unavailable(
+                        "The store is too slow. Nothing was changed; try again.",
+                    )
+                    .into());
+                }
+                _ => return Err(answer),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the answer once every copy of the lender's resources has the write, with the revision that it did.
+    async fn refresh_copies(
+        self: &Arc<Self>,
+        lender: TenantId,
+        mut answer: Answer,
+    ) -> Option<Answer> {
+        // A deleted floating IP's address is released only after its last copy is gone.
+        for is_own_turn in [false, true] {
+            let view = match answer.position {
+                Some(at) => self.view_when(|view| view.revision() >= at.revision).await,
+                None => self.current().await.ok()?,
+            };
+            let mut refreshes = JoinSet::new();
+            for write in view
+                .refreshes(Some(lender))
+                .filter(|it| (it.work.tenant() == lender) == is_own_turn)
+            {
+                let engine = self.clone();
+                refreshes.spawn(async move {
+                    engine.submit(write, Effort::Light, engine.now(), || ()).await
+                });
+            }
+            let mut revision = view.revision();
+            while let Some(refreshed) = refreshes.join_next().await {
+                revision = revision.max(refreshed.ok()?.position?.revision);
+            }
+            answer.position.iter_mut().for_each(|at| at.revision = revision);
+        }
+        Some(answer)
+    }
+}
