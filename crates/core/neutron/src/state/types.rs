@@ -496,12 +496,13 @@ pub struct FloatingIp {
     /// Where it leads.
     #[schema(3)]
     pub association: Option<Association>,
+    /// It has led to a port in another tenant, so a copy of it may be left.
+    #[schema(10)]
+    pub was_remote: bool,
     /// Where it leads instead, if that port is in another tenant.
     #[schema(1001, must_understand)]
     pub remote: Option<super::RemoteAssociation>,
-    /// It has had such a port, so a copy of it may be left.
-    #[schema(10)]
-    pub was_remote: bool,
+
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
