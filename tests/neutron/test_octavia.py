@@ -16,7 +16,6 @@ RBAC_test_type = none
 log_user_roles = false
 enabled_provider_drivers = amphora:Members see the load balancer's address.,
   octavia:Another name for amphora.,ovn:Members see the client's address.
-test_with_ipv6 = false
 build_interval = 1
 check_interval = 1
 build_timeout = 5

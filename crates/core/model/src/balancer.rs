@@ -25,6 +25,9 @@ pub struct Balancer {
     /// That of its port, which only the gateways are sent with the port.
     #[schema(5)]
     pub floating: Option<Floating>,
+    /// A second VIP on the same port, of the other IP version.
+    #[schema(6)]
+    pub additional: Option<IpAddr>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -33,14 +36,32 @@ pub struct Balancer {
 impl Balancer {
     /// All that clients may call.
     pub fn addresses(&self) -> impl Iterator<Item = IpAddr> {
-        self.floating.map(|it| it.public).into_iter().chain([self.address])
+        self.floating.map(|it| it.public).into_iter().chain(self.vips())
+    }
+
+    /// One or two.
+    pub fn vips(&self) -> impl Iterator<Item = IpAddr> + use<> {
+        [self.address].into_iter().chain(self.additional)
+    }
+
+    /// The VIP of the same IP version as `address`.
+    pub fn vip_like(&self, address: IpAddr) -> Option<IpAddr> {
+        self.vips().find(|it| it.is_ipv4() == address.is_ipv4())
     }
 }
 
 impl Default for Balancer {
     fn default() -> Self {
-        let (port, up, keeps_source, floating, unknown) = Default::default();
-        Self { port, address: Ipv4Addr::UNSPECIFIED.into(), up, keeps_source, floating, unknown }
+        let (port, up, keeps_source, floating, additional, unknown) = Default::default();
+        Self {
+            port,
+            address: Ipv4Addr::UNSPECIFIED.into(),
+            up,
+            keeps_source,
+            floating,
+            additional,
+            unknown,
+        }
     }
 }
 

@@ -1,11 +1,12 @@
 //! Load balancers, from Octavia's API to the guests' sockets.
 
+mod dual_stack;
 mod figures;
 
 use std::{
     collections::BTreeSet,
     io::{self, BufRead, BufReader, Read, Write},
-    net::{IpAddr, Ipv4Addr, TcpListener, TcpStream, UdpSocket},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener, TcpStream, UdpSocket},
     sync::{
         Arc,
         atomic::{AtomicU16, Ordering},
@@ -38,16 +39,23 @@ struct Member {
 
 impl Member {
     fn boot(cloud: &Cloud, tenant: &Tenant, address: &'static str, host: &str) -> Self {
-        let (guest, status) = (tenant.boot(cloud, address, host), Arc::new(AtomicU16::new(200)));
-        let any = (Ipv4Addr::UNSPECIFIED, OPEN_PORT);
+        Self::serve(tenant.boot(cloud, address, host), address)
+    }
+
+    fn serve(guest: Guest, name: &'static str) -> Self {
+        let (any, status) = ((Ipv6Addr::UNSPECIFIED, OPEN_PORT), Arc::new(AtomicU16::new(200)));
         let (listener, socket) =
             guest.inside(|| (TcpListener::bind(any).unwrap(), UdpSocket::bind(any).unwrap()));
         let code = status.clone();
         thread::spawn(move || {
             while let Ok((mut stream, from)) = listener.accept() {
                 _ = stream.write_all(
-                    format!("HTTP/1.0 {} {address} {}\n", code.load(Ordering::Relaxed), from.ip())
-                        .as_bytes(),
+                    format!(
+                        "HTTP/1.0 {} {name} {}\n",
+                        code.load(Ordering::Relaxed),
+                        from.ip().to_canonical()
+                    )
+                    .as_bytes(),
                 );
                 thread::spawn(move || io::copy(&mut &stream, &mut &stream));
             }
@@ -55,11 +63,22 @@ impl Member {
         thread::spawn(move || {
             let mut bytes = [0; 4_096];
             while let Ok((length, from)) = socket.recv_from(&mut bytes) {
-                _ = socket.send_to(format!("{address:length$}").as_bytes(), from);
+                _ = socket.send_to(format!("{name:length$}").as_bytes(), from);
             }
         });
         Self { guest, status }
     }
+}
+
+/// One for TCP and one for UDP, with these members and monitors.
+fn listeners(members: &[IpAddr], monitors: [Option<&str>; 2]) -> Value {
+    let listener = |(protocol, monitor): (&str, Option<&str>)| {
+        let members = members.iter().map(|it| json!({"address": it, "protocol_port": OPEN_PORT}));
+        let monitor = monitor.map(|it| json!({"type": it, "delay": 1, "timeout": 5, "max_retries": 1, "max_retries_down": 1}));
+        let pool = json!({"protocol": protocol, "lb_algorithm": "ROUND_ROBIN", "members": Value::from_iter(members), "healthmonitor": monitor});
+        json!({"protocol": protocol, "protocol_port": LISTENER_PORT, "default_pool": pool})
+    };
+    Value::from_iter(["TCP", "UDP"].into_iter().zip(monitors).map(listener))
 }
 
 struct Balancer {
@@ -69,7 +88,6 @@ struct Balancer {
 }
 
 impl Balancer {
-    /// With a listener for TCP and one for UDP, and these monitors.
     fn create(
         cloud: &Cloud,
         tenant: &Tenant,
@@ -77,15 +95,8 @@ impl Balancer {
         members: &[Member],
         monitors: [Option<&str>; 2],
     ) -> Self {
-        let listener = |(protocol, monitor): (&str, Option<&str>)| {
-            let members = members
-                .iter()
-                .map(|it| json!({"address": it.guest.address(), "protocol_port": OPEN_PORT}));
-            let monitor = monitor.map(|it| json!({"type": it, "delay": 1, "timeout": 5, "max_retries": 1, "max_retries_down": 1}));
-            let pool = json!({"protocol": protocol, "lb_algorithm": "ROUND_ROBIN", "members": Value::from_iter(members), "healthmonitor": monitor});
-            json!({"protocol": protocol, "protocol_port": LISTENER_PORT, "default_pool": pool})
-        };
-        let listeners = Value::from_iter(["TCP", "UDP"].into_iter().zip(monitors).map(listener));
+        let addresses = Vec::from_iter(members.iter().map(|it| it.guest.address().into()));
+        let listeners = listeners(&addresses, monitors);
         Self::post(
             cloud,
             tenant,
@@ -133,7 +144,7 @@ fn call(caller: &Namespace, address: IpAddr) -> (Vec<TcpStream>, BTreeSet<String
 /// The members that answer 40 sockets. Each datagram is too long for one packet.
 fn ask(caller: &Namespace, address: IpAddr) -> BTreeSet<String> {
     let one = |_| {
-        let (socket, mut bytes) = (UdpSocket::bind("0.0.0.0:0").unwrap(), [0; 3_000]);
+        let (socket, mut bytes) = (UdpSocket::bind("[::]:0").unwrap(), [0; 3_000]);
         socket.connect((address, LISTENER_PORT)).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         eventually("a member answers", || {

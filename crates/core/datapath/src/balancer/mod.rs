@@ -6,6 +6,7 @@
 //! | file | its job |
 //! |---|---|
 //! | `tables.rs` | a tenant's balancers |
+//! | `route.rs` | the way to a VIP |
 //! | `spread.rs` | which member a new connection gets |
 //! | `pool.rs` | what a chooser has heard of the members' health |
 //! | `roll_call.rs` | one question to all members' hosts |
@@ -17,6 +18,7 @@
 mod message;
 mod pool;
 mod roll_call;
+mod route;
 mod spread;
 mod tables;
 

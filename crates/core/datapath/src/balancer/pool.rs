@@ -48,8 +48,8 @@ pub struct PoolTable {
     monitor: Option<(Id, Monitor)>,
     members: BTreeMap<Id, (Member, Lease)>,
     by_endpoint: BTreeSet<(IpAddr, u16, Id)>,
-    /// The ordinary members, and the backups.
-    spreads: [Spread; 2],
+    /// For IPv4 and for IPv6: the ordinary members, and the backups.
+    spreads: [[Spread; 2]; 2],
     /// The members that are not known to be healthy, by when to ask.
     doubtful: BTreeSet<(Time, Id)>,
     /// A gateway's question for the flows of datagrams that members had before it could be told of them.
@@ -107,14 +107,18 @@ impl PoolTable {
         self.monitor().is_none() || self.members.get(&id).is_some_and(|it| now < it.1.until)
     }
 
-    /// The member for a new connection.
+    /// The member for a new connection, among those of its IP version.
     pub fn pick(&self, key: &FlowKey) -> Option<Id> {
-        self.spreads.iter().find_map(|it| it.pick(self.hash(key)))
+        self.spreads[usize::from(key.source.is_ipv6())]
+            .iter()
+            .find_map(|it| it.pick(self.hash(key)))
     }
 
     /// What that gave before the member `first_new` was made.
     pub fn pick_before(&self, key: &FlowKey, first_new: Id) -> Option<Id> {
-        self.spreads.iter().find_map(|it| it.pick_before(self.hash(key), first_new))
+        self.spreads[usize::from(key.source.is_ipv6())]
+            .iter()
+            .find_map(|it| it.pick_before(self.hash(key), first_new))
     }
 
     /// The members to ask about for the sake of a connection, which has a `member` or waits for one. Each comes
@@ -212,7 +216,7 @@ impl PoolTable {
             return;
         };
         if lease.is_healthy != Some(false) {
-            self.spreads[usize::from(member.is_backup)].set(
+            self.spreads[usize::from(member.address.is_ipv6())][usize::from(member.is_backup)].set(
                 id,
                 (member.block, member.weight),
                 is_in,

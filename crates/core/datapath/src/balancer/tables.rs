@@ -80,6 +80,11 @@ impl Balancers {
         self.by_address.get(address).filter_map(|id| Some((id, self.balancer(id)?)))
     }
 
+    /// The same, but not by floating IP.
+    pub fn with_vip(&self, address: IpAddr) -> impl Iterator<Item = (Id, &Balancer)> {
+        self.with_address(address).filter(move |it| it.1.vip_like(address) == Some(address))
+    }
+
     /// What serves a client's packet for a balancer.
     pub fn service(&self, balancer: Id, key: &FlowKey) -> Result<Service<'_>, DropReason> {
         let mut ids = self.by_service.get((balancer, key.protocol, key.destination_port));

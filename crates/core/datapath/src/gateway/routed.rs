@@ -6,9 +6,9 @@
 use std::{net::IpAddr, time::Duration};
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::packet::Ip;
+use meshgate_wire::packet::{Ip, Transport};
 
-use super::{Gateway, GatewaySink, claims::Claim};
+use super::{Gateway, GatewaySink, balancer::Front, claims::Claim, queues::millis};
 use crate::DropReason;
 
 impl Gateway {
@@ -40,6 +40,15 @@ impl Gateway {
         now: Duration,
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
+        if let Some(Front { claim: (claim, subnet), .. }) =
+            self.config.balancer_at(packet.destination())
+        {
+            self.hold_down.check_claim(claim, subnet)?;
+            return match packet.transport() {
+                Transport::LaterFragment => self.deliver_later_fragment(packet, now, sink),
+                _ => self.balance(subnet.tenant, packet, (millis(now), now), sink),
+            };
+        }
         let Some(port) = self.routed_port(packet.destination())? else {
             return self.send_echo_reply(packet, now, sink);
         };

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, net::IpAddr};
 
-use meshgate_model::{Id, Object, Port};
+use meshgate_model::{Balancer, Id, Object, Port};
 use meshgate_wire::tunnel::End;
 
 use super::{Destination, Hosts, Ports, RouteError, RouteLookup, Start, Tenant};
@@ -87,6 +87,11 @@ impl Topology {
             Destination::Outside { .. } => Err(DropReason::NoRoute),
             inside => Ok(inside.peer()),
         }
+    }
+
+    /// Whether a packet from the outside for such an address comes to that balancer.
+    pub fn leads_to_balancer(&self, balancer: &Balancer, vip: IpAddr) -> bool {
+        self.tables.way_to_balancer(balancer, vip).is_some()
     }
 
     /// Whether a packet from `network` can leave by `router`, or without one by any.

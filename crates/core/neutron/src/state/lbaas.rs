@@ -23,6 +23,9 @@ pub struct Balancer {
     /// Its port was made for it, and is deleted with it.
     #[schema(4)]
     pub owns_port: bool,
+    /// That of its additional VIP.
+    #[schema(5)]
+    pub additional_subnet: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -104,3 +104,38 @@ fn a_quota_counts_the_members_of_a_batch() {
     api.sign_in("admin").ok("DELETE lbaas/quotas/alice", Value::Null);
     api.sign_in("alice").ok(&line, batch);
 }
+
+#[test]
+fn a_balancer_has_one_vip_of_each_version_and_members_of_those() {
+    let mut api = Api::new();
+    let (routed, _, pool) = tree(&mut api, json!([]));
+    let subnet = api.create(
+        "subnet",
+        json!({"network_id": routed.network, "cidr": "fd00::/64", "ip_version": 6}),
+    );
+    let six = json!({"address": "fd00::9", "protocol_port": 80, "subnet_id": subnet});
+    api.refused(
+        &format!("POST {pool}/members"),
+        json!({"member": six}),
+        501,
+        "no VIP of its IP version",
+    );
+
+    let pools =
+        json!([{"protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": [member(9), six]}]);
+    let body = |vips| json!({"loadbalancer": {"vip_subnet_id": routed.subnet, "additional_vips": vips, "pools": pools}});
+    let (line, vip) =
+        ("POST lbaas/loadbalancers", json!({"subnet_id": subnet, "ip_address": "fd00::80"}));
+    api.refused(line, body(json!([vip, vip])), 501, "two VIPs");
+    api.refused(line, body(json!([{"subnet_id": routed.subnet}])), 501, "two VIPs");
+    api.refused(line, body(json!([{"ip_address": "fd00::80"}])), 400, "subnet_id");
+    let made = api.ok(line, body(json!([vip])))["loadbalancer"].take();
+    assert_eq!(made["additional_vips"], json!([vip]));
+    let only_first = json!({"port": {"fixed_ips": [{"ip_address": made["vip_address"]}]}});
+    api.refused(
+        &format!("PUT ports/{}", text(&made["vip_port_id"])),
+        only_first,
+        409,
+        "has the VIP",
+    );
+}

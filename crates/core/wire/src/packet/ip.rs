@@ -204,11 +204,12 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ip<B> {
         either!(self, packet => packet.set_ttl(ttl))
     }
 
-    /// Sets the number that the fragments of one IPv4 datagram share. VMs share no IPv6 address, so those keep theirs.
+    /// Sets the number that the fragments of one datagram share.
     #[inline]
     pub fn set_identification(&mut self, identification: u16) {
-        if let Self::V4(packet) = self {
-            packet.set_identification(identification);
+        match self {
+            Self::V4(packet) => packet.set_identification(identification),
+            Self::V6(packet) => packet.set_identification(identification.into()),
         }
     }
 

@@ -217,6 +217,15 @@ impl<B: AsRef<[u8]>> Ipv6<B> {
     }
 }
 
+impl<B: AsMut<[u8]>> Ipv6<B> {
+    /// Sets the number that the fragments of one datagram share, if it has a fragment header.
+    pub fn set_identification(&mut self, identification: u32) {
+        if let at @ 1.. = usize::from(self.chain.fragment_at) {
+            self.buffer.as_mut()[at + 4..at + 8].copy_from_slice(&identification.to_be_bytes());
+        }
+    }
+}
+
 #[inline]
 fn tuple(packet: &[u8], chain: Chain) -> Tuple<Ipv6Addr> {
     let addresses = (array::<16>(packet, 8).into(), array::<16>(packet, 24).into());

@@ -1,12 +1,12 @@
-//! A packet from the outside for a balancer's floating IP, and a member's reply.
+//! A packet from the outside for a balancer, and a member's reply.
 
 mod cache;
 mod datagrams;
 mod search;
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
 
-use meshgate_model::{Direction, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{Balancer, Direction, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, Ip, Transport},
     tunnel::{End, Header, Kind},
@@ -16,7 +16,7 @@ pub(super) use self::cache::Cache;
 use self::cache::Entry;
 use super::{
     Gateway, GatewaySink,
-    claims::{Claim, Endpoint},
+    claims::Claim,
     config::Config,
     forward::{flow_of, is_opening},
     queues::{defer_until, millis},
@@ -33,11 +33,37 @@ use crate::{
 /// How long a new connection waits for a member. A client repeats its SYN after a second.
 const MEMBER_WAIT: Millis = Millis(900);
 
+/// A balancer, as the outside knows it.
+#[derive(Clone, Copy)]
+pub(super) struct Front {
+    /// That of its floating IP or its VIP's prefix, with its owner.
+    pub claim: (Claim, ObjectRef),
+    pub balancer: ObjectRef,
+}
+
 impl Config {
-    /// The balancer that has this port, and that floating IP on it.
-    pub(super) fn balancer_on(&self, port: ObjectRef, address: std::net::IpAddr) -> Option<Id> {
-        let mut balancers = self.balancers(port.tenant)?.with_address(address);
-        balancers.find(|it| it.1.port == port.id).map(|it| it.0)
+    /// The balancer that has this floating IP, or this VIP in a routed prefix.
+    #[inline]
+    pub(super) fn balancer_at(&self, address: IpAddr) -> Option<Front> {
+        let claim = match address {
+            IpAddr::V4(_) => self.claims.first_on(address)?,
+            IpAddr::V6(_) => self.claims.prefix_with(address)?,
+        };
+        let id = self.balancer_of(claim.1, address)?;
+        Some(Front { claim, balancer: ObjectRef { id, ..claim.1 } })
+    }
+
+    /// The same, once the port or subnet that owns the address is known.
+    #[inline]
+    pub(super) fn balancer_of(&self, owner: ObjectRef, address: IpAddr) -> Option<Id> {
+        let is_reached = |it: &Balancer| match address {
+            IpAddr::V4(_) => it.port == owner.id,
+            IpAddr::V6(_) => {
+                self.topology(owner.tenant).is_some_and(|all| all.leads_to_balancer(it, address))
+            }
+        };
+        let mut balancers = self.balancers(owner.tenant)?.with_address(address);
+        balancers.find(|it| is_reached(it.1)).map(|it| it.0)
     }
 
     fn pool_mut(&mut self, pool: ObjectRef) -> Option<&mut PoolTable> {
@@ -50,11 +76,9 @@ impl Config {
         tenant: TenantId,
         tuple: FlowKey,
     ) -> Result<Service<'_>, DropReason> {
-        let owner =
-            self.claims.owner(Endpoint::destination(tuple)).filter(|it| it.1.tenant == tenant);
-        let balancer = owner.and_then(|(_, port)| self.balancer_on(port, tuple.destination));
-        let (balancers, id) = self.balancers(tenant).zip(balancer).ok_or(DropReason::NotOwner)?;
-        balancers.service(id, &tuple)
+        let front = self.balancer_at(tuple.destination).filter(|it| it.balancer.tenant == tenant);
+        let (balancers, front) = self.balancers(tenant).zip(front).ok_or(DropReason::NotOwner)?;
+        balancers.service(front.balancer.id, &tuple)
     }
 }
 
@@ -68,6 +92,9 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         let tuple = flow_of(packet);
+        if tuple.destination != packet.destination() {
+            return Err(DropReason::Spoofed);
+        }
         let service = self.config.service(tenant, tuple)?;
         let can_open = is_opening(packet) || packet.transport() == Transport::Udp;
         let is_kept = |id| service.member(id).is_some() && !(can_open && service.pool.is_out(id));
@@ -209,26 +236,30 @@ impl Gateway {
         for Waiting { tenant, context: came, bytes, .. } in waiting {
             let result =
                 Ip::parse_bare(&bytes[..]).map_err(|_| DropReason::Malformed).and_then(|packet| {
-                    self.hold_down.check(packet.destination(), tenant)?;
+                    self.check_front(tenant, packet.destination())?;
                     self.balance(tenant, packet, (came, now), sink)
                 });
             self.count(result);
         }
     }
 
-    /// The verdict on a host's packet, if its source is the floating IP of one of that tenant's balancers.
+    /// Whether that tenant may use a public address for a balancer.
+    pub(super) fn check_front(&self, tenant: TenantId, address: IpAddr) -> Result<(), DropReason> {
+        let front = self.config.balancer_at(address).filter(|it| it.balancer.tenant == tenant);
+        let (claim, owner) = front.ok_or(DropReason::NotOwner)?.claim;
+        self.hold_down.check_claim(claim, owner)
+    }
+
+    /// The verdict on a host's packet, if its source is the public address of one of that tenant's balancers.
     pub(super) fn check_reply(
         &self,
         header: &Header,
         packet: Ip<&[u8]>,
     ) -> Option<Result<(Claim, ObjectRef), DropReason>> {
         let balancers = self.config.balancers(header.tenant)?;
-        let (claim, owner) = self
-            .config
-            .claims
-            .first_on(packet.source())
-            .filter(|it| it.1.tenant == header.tenant)?;
-        let balancer = self.config.balancer_on(owner, packet.source())?;
+        let front = self.config.balancer_at(packet.source());
+        let Front { claim: (claim, owner), balancer } =
+            front.filter(|it| it.balancer.tenant == header.tenant)?;
         let (port, request) =
             (ObjectRef { id: header.source.port, ..owner }, flow_of(packet).reversed());
         let check = || {
@@ -240,7 +271,8 @@ impl Gateway {
             if (request.destination, request.source) != (packet.source(), packet.destination()) {
                 return Err(DropReason::Spoofed);
             }
-            let service = balancers.service(balancer, &request)?;
+            let service = balancers.service(balancer.id, &request)?;
+            let owner = ObjectRef { id: service.balancer.port, ..owner };
             let mut members = balancers
                 .members_on(port.id, service.pool_id)
                 .filter_map(|id| service.member(id))
@@ -253,7 +285,10 @@ impl Gateway {
             let remote = match service.balancer.keeps_source {
                 true => RemoteEndpoint { address: request.source, groups: &[] },
                 false => RemoteEndpoint {
-                    address: service.balancer.address,
+                    address: service
+                        .balancer
+                        .vip_like(request.source)
+                        .ok_or(DropReason::NoListener)?,
                     groups: self.config.groups(owner),
                 },
             };

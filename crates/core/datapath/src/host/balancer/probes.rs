@@ -3,7 +3,7 @@
 //! | monitor | the host sends | it passes on | it fails on |
 //! |---|---|---|---|
 //! | TCP | a SYN | a SYN-ACK, which gets a reset | a reset, or silence |
-//! | UDP | an empty datagram, and an ARP probe | the probe's answer alone | an ICMP error, or silence |
+//! | UDP | an empty datagram, and an ARP or neighbour probe | the probe's answer alone | an ICMP error, or silence |
 //! | HTTP | the request, by way of its proxy | an expected status | anything else |
 
 use std::{
@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::{Balancer, Id, Monitor, ObjectRef};
+use meshgate_model::{Id, Monitor, ObjectRef};
 use meshgate_wire::packet::{
     Ethernet, FlowKey, IpHeader, TCP_BYTES, TcpFlags, Transport, protocol,
 };
@@ -61,7 +61,8 @@ impl Target {
             member.monitor_port.unwrap_or(member.protocol_port),
         );
         let balancer = pool.config.as_ref()?.balancer;
-        let &Balancer { port: own, address: vip, .. } = balancers.balancer(balancer)?;
+        let config = balancers.balancer(balancer)?;
+        let (own, vip) = (config.port, config.vip_like(called.0)?);
         let link =
             Ethernet::ip(tenant.ports.get(own)?.mac(), tenant.ports.get(port.id)?.mac(), vip);
         Some((Self { port, called: called.into(), vip, balancer, link }, pool.monitor()?))
@@ -100,7 +101,7 @@ impl Executor {
             let balancer =
                 view.tenant.balancers.as_ref().and_then(|it| it.balancer(target.balancer));
             balancer.is_some_and(|it| {
-                it.keeps_source || view.admits(it, protocol, target.called.port())
+                it.keeps_source || view.admits((it, target.vip), protocol, target.called.port())
             })
         });
         if !is_admitted {

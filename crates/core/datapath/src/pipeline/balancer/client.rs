@@ -88,7 +88,7 @@ impl<'a> View<'a> {
             member::check_rules(self, (service, member, port), (self.id, key))?;
         }
         let check = |flow: &Flow| {
-            member::check_route(self, self.port.network, service.balancer)?;
+            member::check_route(self, self.port.network, service.balancer, key.destination)?;
             acl::check_with(self, flow, groups_of(self, service.balancer))
         };
         to_vm(self, established::follow(self, &packet, &found, check)?, None)

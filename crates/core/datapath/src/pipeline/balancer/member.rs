@@ -9,7 +9,7 @@ use meshgate_wire::{
     tunnel::BetweenHosts,
 };
 
-use super::{groups_of, leads_to, packet_of, path_to, to_vm};
+use super::{groups_of, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
     balancer::Service,
@@ -84,9 +84,8 @@ impl<'a> View<'a> {
     }
 
     /// Whether this port's groups let a balancer's own address call it.
-    pub fn admits(&self, balancer: &Balancer, protocol: u8, port: u16) -> bool {
-        let remote =
-            RemoteEndpoint { address: balancer.address, groups: groups_of(self, balancer) };
+    pub fn admits(&self, (balancer, vip): (&Balancer, IpAddr), protocol: u8, port: u16) -> bool {
+        let remote = RemoteEndpoint { address: vip, groups: groups_of(self, balancer) };
         let service = tables::Service::new(protocol, port);
         !self.port.port_security
             || self.tenant.rules.allow(&self.port.groups, Direction::Ingress, remote, service)
@@ -128,7 +127,8 @@ pub fn reply<'a>(
     }
     let balancer = of_flow(view, flow)?.0.balancer;
     if flow.peer == OUTSIDE {
-        let router = balancer.floating.ok_or(DropReason::FlowCut)?.router;
+        let router = view.tenant.router_of_balancer(balancer, flow.original.destination);
+        let router = router.ok_or(DropReason::FlowCut)?;
         let path = RoutePath::direct(Destination::Outside { router, snat: false });
         return Ok(Plan { ct_state, path, marks: None });
     }
@@ -157,7 +157,8 @@ pub fn named<'a>(
     id: Id,
     key: &FlowKey,
 ) -> Result<(Service<'a>, &'a Member), DropReason> {
-    find(view, key, |service| service.pool.member(id))
+    let is_like = |it: &&Member| it.address.is_ipv4() == key.source.is_ipv4();
+    find(view, key, |service| service.pool.member(id).filter(is_like))
 }
 
 fn of_flow<'a>(view: &View<'a>, flow: &Flow) -> Result<(Service<'a>, &'a Member), DropReason> {
@@ -206,11 +207,8 @@ fn check_new(
     let me = view.tenant.ports.get(view.id).filter(|_| member.port == Some(view.id));
     let served = (service, member, me.ok_or(DropReason::FlowCut)?);
     if flow.peer == OUTSIDE {
-        let floating = balancer.floating.filter(|it| it.public == key.destination);
-        let router = floating.ok_or(DropReason::NotOwner)?.router;
-        if !leads_to(view, Start::Outside(router), balancer) {
-            return Err(DropReason::NoRoute);
-        }
+        let router =
+            view.tenant.way_to_balancer(balancer, key.destination).ok_or(DropReason::NoRoute)?;
         // As in `antispoof::check_outside_source`, posing as the tenant must gain nothing.
         let anyone = FlowKey { source: unspecified(key.source), ..*key };
         let admits_anyone = || {
@@ -222,7 +220,7 @@ fn check_new(
         {
             return Err(DropReason::InsideSource);
         }
-    } else if key.destination != balancer.address {
+    } else if key.destination != vip_for(balancer, key)? {
         return Err(DropReason::NotOwner);
     }
     check_rules(view, served, (flow.peer, key))
@@ -243,7 +241,7 @@ pub fn check_rules(
 ) -> Result<(), DropReason> {
     let (address, groups) = match sees_client(view, service.balancer, port.id(), (client, key)) {
         true => (key.source, view.tenant.ports.groups_of(client, key.source)),
-        false => (service.balancer.address, groups_of(view, service.balancer).into()),
+        false => (vip_for(service.balancer, key)?, groups_of(view, service.balancer).into()),
     };
     let (remote, called) = (
         RemoteEndpoint { address, groups: &groups },
@@ -254,13 +252,23 @@ pub fn check_rules(
     if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
 }
 
-/// Whether a network still has a way to a balancer.
-pub fn check_route(view: &View, network: Id, balancer: &Balancer) -> Result<(), DropReason> {
+/// The VIP that a connection goes through, whichever address its client has called.
+fn vip_for(balancer: &Balancer, key: &FlowKey) -> Result<IpAddr, DropReason> {
+    balancer.vip_like(key.destination).ok_or(DropReason::NoListener)
+}
+
+/// Whether a network still has a way to a balancer's VIP.
+pub fn check_route(
+    view: &View,
+    network: Id,
+    balancer: &Balancer,
+    vip: IpAddr,
+) -> Result<(), DropReason> {
     let is_on_it = view.tenant.ports.get(balancer.port).is_some_and(|it| it.network() == network);
-    let mut routers =
-        view.tenant.interfaces.on_network(network, crate::tables::unspecified(balancer.address));
-    let has_way =
-        is_on_it || routers.any(|it| leads_to(view, Start::Network(network, it.mac), balancer));
+    let mut routers = view.tenant.interfaces.on_network(network, unspecified(vip));
+    let has_way = is_on_it
+        || routers
+            .any(|it| view.tenant.leads_to_vip(Start::Network(network, it.mac), balancer, vip));
     if has_way { Ok(()) } else { Err(DropReason::NoRoute) }
 }
 
@@ -272,8 +280,8 @@ fn check_client(
 ) -> Result<(), DropReason> {
     let port = view.tenant.ports.get(client).ok_or(DropReason::UnknownSource)?;
     view.tenant.mtu(port.network()).filter(|_| port.is_up()).ok_or(DropReason::AdminDown)?;
-    check_route(view, port.network(), balancer)?;
-    let remote = RemoteEndpoint { address: balancer.address, groups: groups_of(view, balancer) };
+    check_route(view, port.network(), balancer, key.destination)?;
+    let remote = RemoteEndpoint { address: key.destination, groups: groups_of(view, balancer) };
     let called = tables::Service::new(key.protocol, key.destination_port);
     match () {
         () if !port.has_port_security() => Ok(()),
@@ -331,7 +339,7 @@ fn translate(
     let turn = start.wrapping_add(view.flows.balanced_so_far(view.port_index)) % count;
     let ports =
         (0..PORT_TRIES).map(|n| SOURCE_PORTS.start + ((turn + n * PORT_STRIDE) % count) as u16);
-    let mut keys =
-        ports.map(|source_port| FlowKey { source: balancer.address, source_port, ..key });
+    let source = vip_for(balancer, &key)?;
+    let mut keys = ports.map(|source_port| FlowKey { source, source_port, ..key });
     keys.find(|key| user(key).is_none()).ok_or(DropReason::NatExhausted)
 }

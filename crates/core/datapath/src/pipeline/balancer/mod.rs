@@ -21,7 +21,7 @@ use super::{CtState, Plan, Rejection, View, conntrack::Packet, route};
 use crate::{
     DropReason,
     conntrack::{Found, NatKind, Side},
-    tables::{Destination, PortEntry, RouteError, RouteLookup, RoutePath, Start},
+    tables::{Destination, PortEntry, RoutePath, Start},
 };
 
 /// The decision on a VM's packet, if a balancer has a part in it. `on_tuple` is the flow that has its tuple.
@@ -39,9 +39,9 @@ pub fn from_vm<'a>(
         return Some(member::reply(view, meta, packet, found));
     }
     let start = Start::Network(view.port.network, link.destination);
-    let mut balancers = view.tenant.balancers.as_ref()?.with_address(packet.key.destination);
-    let (id, _) = balancers
-        .find(|(_, it)| it.address == packet.key.destination && leads_to(view, start, it))?;
+    let called = packet.key.destination;
+    let mut balancers = view.tenant.balancers.as_ref()?.with_vip(called);
+    let (id, _) = balancers.find(|(_, it)| view.tenant.leads_to_vip(start, it, called))?;
     Some(client::request(view, id, meta, packet, on_tuple))
 }
 
@@ -72,10 +72,8 @@ pub fn check_direct(view: &View, meta: &PacketMeta) -> Result<(), DropReason> {
 impl View<'_> {
     /// The MAC of the balancer that has an address on this port's network.
     pub fn balancer_mac(&self, address: IpAddr) -> Option<Mac> {
-        let balancers = self.tenant.balancers.as_ref()?.with_address(address);
-        let mut ports = balancers
-            .filter(|it| it.1.address == address)
-            .filter_map(|it| self.tenant.ports.get(it.1.port));
+        let balancers = self.tenant.balancers.as_ref()?.with_vip(address);
+        let mut ports = balancers.filter_map(|it| self.tenant.ports.get(it.1.port));
         ports.find(|port| port.network() == self.port.network).map(PortEntry::mac)
     }
 }
@@ -89,22 +87,6 @@ fn packet_of(view: &View, side: Side, meta: &PacketMeta) -> Result<Packet, DropR
             first.ok_or(DropReason::OrphanFragment)?.ports;
     }
     Ok(packet)
-}
-
-/// Whether a packet for a VIP would come to the balancer's port. Other networks may have the same address.
-fn leads_to(view: &View, start: Start, balancer: &Balancer) -> bool {
-    let (tenant, destination) = (view.tenant, balancer.address);
-    let Some(port) = tenant.ports.get(balancer.port) else { return false };
-    if matches!(start, Start::Network(network, mac) if (network, mac) == (port.network(), port.mac()))
-    {
-        return true;
-    }
-    let (lookup, mut last) = (RouteLookup { start, destination, ttl: u8::MAX }, None);
-    let path = tenant.lookup_route(lookup, &mut |hop| last = Some(hop));
-    let way_out =
-        last.and_then(|hop| tenant.interfaces.connected(hop.router, destination, hop.route?.0));
-    matches!(path, Ok(_) | Err(RouteError::Nobody(_)))
-        && way_out.is_some_and(|it| it.network == port.network())
 }
 
 /// The groups that a balancer's address stands for.

@@ -4,8 +4,8 @@ use meshgate_model::{self as model, FixedIp, Format, Id};
 use serde_json::{Map, Value, json};
 
 use super::{
-    assign_up, children, create_parts, listeners::LISTENERS, pools::POOLS, references,
-    require_unused, status, unsupported, word,
+    MAX_PARTS, assign_up, children, create_parts, listeners::LISTENERS, pools::POOLS, read_address,
+    references, require_unused, status, unsupported, word,
 };
 use crate::{
     Caller, Edit, Error, Request, Response,
@@ -28,6 +28,10 @@ pub const PROVIDERS: [(&str, &str, bool); 3] = [
 
 /// The `device_owner` of a VIP's port.
 const OWNER: &str = "Octavia";
+
+/// The attributes that ask for a VIP's subnet and address, and the same for an additional VIP or a port.
+const FIRST_WISH: [&str; 2] = ["vip_subnet_id", "vip_address"];
+const WISH: [&str; 2] = ["subnet_id", "ip_address"];
 
 const NO_APPLIANCE: &str =
     "A load balancer has no machine of its own: every host and gateway carries it";
@@ -81,14 +85,14 @@ pub static BALANCERS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     require_unused(fields, &["flavor_id", "availability_zone"], NO_APPLIANCE)?;
-    require_unused(fields, &["additional_vips"], "Make a load balancer for each address")?;
+    let second = read_additional(fields)?;
     let names = PROVIDERS.map(|it| it.0);
     let provider =
         fields.filled("provider").map_or(Ok(names[0].into()), |it| word(it, &names, (&[], "")))?;
     let keeps_source = PROVIDERS.iter().any(|it| it.0 == provider && it.2);
 
     let given = fields.filled("vip_port_id").map(|it| PORTS.named_by(edit, it)).transpose()?;
-    let port_id = given.map_or_else(|| create_port(edit, id, call), Ok)?;
+    let port_id = given.map_or_else(|| create_port(edit, id, call, second), Ok)?;
     let mut port: Port = edit.copy(port_id)?;
     if !port.device_id.is_empty()
         || port.has_any_binding()
@@ -99,18 +103,30 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
             format!("Port {} is in use.", edit.uuid(port_id)),
         ));
     }
-    let FixedIp { subnet, address } = choose_address(edit, &port, fields)?;
+    let additional = second.map(|it| choose_address(edit, &port, (it, WISH), None)).transpose()?;
+    let FixedIp { subnet, address } =
+        choose_address(edit, &port, (fields, FIRST_WISH), additional)?;
+    if additional.is_some_and(|it| it.address.is_ipv4() == address.is_ipv4()) {
+        return Err(too_many_vips());
+    }
     (port.device_owner, port.device_id) = (OWNER.into(), format!("lb-{}", edit.uuid(id)));
     edit.put(port_id, port);
 
-    let object =
-        model::Balancer { port: port_id, address, up: true, keeps_source, ..Default::default() };
+    let object = model::Balancer {
+        port: port_id,
+        address,
+        additional: additional.map(|it| it.address),
+        up: true,
+        keeps_source,
+        ..Default::default()
+    };
     edit.put(
         id,
         Balancer {
             common,
             object,
             subnet,
+            additional_subnet: additional.map(|it| it.subnet),
             provider,
             owns_port: given.is_none(),
             ..Default::default()
@@ -122,7 +138,26 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     create_parts(edit, &LISTENERS, id, call)
 }
 
-fn create_port(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<Id> {
+fn too_many_vips() -> Error {
+    unsupported("two VIPs of one IP version", "Make a load balancer for each")
+}
+
+fn read_additional(fields: Fields<'_>) -> Result<Option<Fields<'_>>> {
+    let list =
+        fields.optional("additional_vips", |it| it.list(MAX_PARTS, |it| it.object(&WISH)))?;
+    match list.unwrap_or_default()[..] {
+        [] => Ok(None),
+        [one] => one.require("subnet_id").map(|_| Some(one)),
+        _ => Err(too_many_vips()),
+    }
+}
+
+fn create_port(
+    edit: &mut Edit<'_>,
+    id: Id,
+    call: Call<'_>,
+    second: Option<Fields<'_>>,
+) -> Result<Id> {
     let value = |name| call.fields.filled(name).map(|it| it.value.clone());
     let network_of = |subnet: Field<'_>| {
         let text = Collection::uuid_text(subnet)?;
@@ -138,31 +173,44 @@ fn create_port(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<Id> {
     let network = network.ok_or_else(|| {
         Error::bad_request("VIP must contain one of: vip_port_id, vip_network_id, vip_subnet_id.")
     })?;
-    let wish = [("subnet_id", "vip_subnet_id"), ("ip_address", "vip_address")];
-    let wish: Map<_, _> =
-        wish.into_iter().filter_map(|(key, name)| Some((key.into(), value(name)?))).collect();
+    let wish = |(fields, names): (Fields<'_>, [&str; 2])| -> Map<_, _> {
+        let entry = |(key, name): (&str, _)| Some((key.into(), fields.filled(name)?.value.clone()));
+        WISH.into_iter().zip(names).filter_map(entry).collect()
+    };
+    let wishes = Vec::from_iter(
+        [(call.fields, FIRST_WISH)].into_iter().chain(second.zip(Some(WISH))).map(wish),
+    );
+    if wishes[0].is_empty() && second.is_some() {
+        return Err(Error::bad_request("With additional_vips, give a vip_subnet_id too."));
+    }
     let name = json!(format!("octavia-lb-{}", edit.uuid(id)));
     let mut body = Map::from_iter([
         ("network_id".into(), network),
         ("name".into(), name),
         ("security_groups".into(), json!([])),
     ]);
-    body.extend((!wish.is_empty()).then(|| ("fixed_ips".into(), json!([wish]))));
+    body.extend((!wishes[0].is_empty()).then(|| ("fixed_ips".into(), json!(wishes))));
     Request::create(edit, &PORTS, Call { fields: Fields::new(&body), under: None, ..call })
 }
 
-/// As in Octavia, a port that has both families gives its IPv4 address.
-fn choose_address(edit: &Edit<'_>, port: &Port, fields: Fields<'_>) -> Result<FixedIp> {
+/// As in Octavia, a port that has both families gives its IPv4 address, unless that is `taken`.
+fn choose_address(
+    edit: &Edit<'_>,
+    port: &Port,
+    (fields, [subnet, address]): (Fields<'_>, [&str; 2]),
+    taken: Option<FixedIp>,
+) -> Result<FixedIp> {
     if crate::resources::public::is_external(edit, port.object.network) {
         return Err(unsupported("a VIP on an external network", "Give its port a floating IP"));
     }
-    let address = fields.filled("vip_address").map(Field::address).transpose()?;
-    let subnet = fields.filled("vip_subnet_id").map(|it| SUBNETS.named_by(edit, it)).transpose()?;
+    let address = fields.filled(address).map(read_address).transpose()?;
+    let subnet = fields.filled(subnet).map(|it| SUBNETS.named_by(edit, it)).transpose()?;
     let fits = |ip: &&FixedIp| {
-        address.is_none_or(|it| it == ip.address) && subnet.is_none_or(|it| it == ip.subnet)
+        address.is_none_or(|it| it == ip.address)
+            && subnet.is_none_or(|it| it == ip.subnet)
+            && Some(**ip) != taken
     };
     match port.object.fixed_ips.iter().filter(fits).min_by_key(|ip| ip.address.is_ipv6()) {
-        Some(ip) if ip.address.is_ipv6() => Err(unsupported("an IPv6 VIP", "Use an IPv4 subnet")),
         Some(&ip) => Ok(ip),
         None => Err(Error::senseless(
             "loadbalancer",
@@ -209,9 +257,11 @@ fn delete_all(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Respo
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let tenant = view.tenant;
-    let Balancer { object, subnet, provider, .. } = tenant.get(id)?;
+    let Balancer { object, subnet, additional_subnet, provider, .. } = tenant.get(id)?;
+    let show_vip =
+        |(address, subnet)| json!({"ip_address": address, "subnet_id": tenant.uuid(subnet)});
     Some(json!({
-        "additional_vips": [],
+        "additional_vips": Value::from_iter(object.additional.zip(*additional_subnet).map(show_vip)),
         "admin_state_up": object.up,
         "availability_zone": null,
         "flavor_id": null,

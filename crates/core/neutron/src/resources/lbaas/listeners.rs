@@ -122,10 +122,10 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     assign_or(fields, "connection_limit", (&mut listener.object.connection_limit, None), |it| {
         Ok(it.integer_in(-1..=i32::MAX)?.try_into().ok())
     })?;
-    let vip = edit.copy::<Balancer>(listener.object.balancer)?.object.address;
+    let balancer = edit.copy::<Balancer>(listener.object.balancer)?.object;
     let cidr = |field: Field<'_>| match field.any_prefix()?.trunc() {
-        cidr if cidr.addr().is_ipv4() == vip.is_ipv4() => Ok(cidr),
-        _ => Err(field.is_not("of the same IP version as the VIP")),
+        cidr if balancer.vip_like(cidr.addr()).is_some() => Ok(cidr),
+        _ => Err(field.is_not("of the same IP version as a VIP")),
     };
     assign_or(fields, "allowed_cidrs", (&mut listener.object.allowed, Vec::new()), |it| {
         it.list(MAX_ALLOWED_CIDRS, cidr)

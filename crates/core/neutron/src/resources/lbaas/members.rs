@@ -6,7 +6,8 @@ use meshgate_model::{self as model, FixedIp, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
-    MAX_PARTS, assign_or, assign_up, children, parts, ports, require_unused, status, unsupported,
+    MAX_PARTS, assign_or, assign_up, children, parts, ports, read_address, require_unused, status,
+    unsupported,
 };
 use crate::{
     Caller, Edit, Error, Request, Response, Tenant,
@@ -50,10 +51,6 @@ pub static MEMBERS: Collection = Collection {
     delete,
     show,
 };
-
-fn read_address(field: Field<'_>) -> Result<IpAddr> {
-    field.str()?.parse().map_err(|_| field.is_not("a valid IP address"))
-}
 
 fn read_endpoint(fields: Fields<'_>) -> Result<(IpAddr, u16)> {
     Ok((
@@ -114,7 +111,8 @@ fn find_subnet(
 ) -> Result<Option<Id>> {
     let has_it =
         |id: &Id| tenant.get::<Subnet>(*id).is_some_and(|it| it.object.cidr.contains(&address));
-    let starts = || named.into_iter().chain([balancer.subnet]);
+    let own = || [balancer.subnet].into_iter().chain(balancer.additional_subnet);
+    let starts = || named.into_iter().chain(own());
     let mut routers = starts().flat_map(|it| tenant.routers_on(it));
     let found = starts()
         .find(has_it)
@@ -128,15 +126,15 @@ fn find_subnet(
             Err(unsupported(format_args!("the member {address}"), why))
         };
     };
-    let vip = balancer.object.address;
+    let vip = balancer.object.vip_like(address);
     let owner = ports::owner(tenant, FixedIp { subnet: id, address });
     let why = match () {
-        () if vip.is_ipv4() != address.is_ipv4() => "It must be of the same IP version as the VIP",
+        () if vip.is_none() => "The load balancer has no VIP of its IP version",
         () if owner.is_some_and(|port| !children(tenant, port, Kind::Balancer).is_empty()) => {
             "It is a load balancer's VIP"
         }
-        () if id == balancer.subnet => return Ok(Some(id)),
-        () if subnet.cidr.contains(&vip) => "Its subnet overlaps the VIP's",
+        () if own().any(|it| it == id) => return Ok(Some(id)),
+        () if vip.is_some_and(|it| subnet.cidr.contains(&it)) => "Its subnet overlaps the VIP's",
         () if subnet.gateway.is_none() && subnet.host_routes.is_empty() => {
             "Its subnet has no route back to the VIP"
         }
@@ -165,11 +163,13 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let port = object.port.and_then(|port| edit.get::<Port>(port));
     assign_or(fields, "monitor_address", (&mut object.monitor_address, None), |field| {
         let address = read_address(field)?;
-        match port.is_none_or(|it| it.object.fixed_ips.iter().any(|ip| ip.address == address)) {
+        match address.is_ipv4() == object.address.is_ipv4()
+            && port.is_none_or(|it| it.object.fixed_ips.iter().any(|ip| ip.address == address))
+        {
             true => Ok(Some(address)),
             false => Err(unsupported(
                 format_args!("the monitor_address {address}"),
-                "It must be a fixed IP of the member's own port",
+                "It must be a fixed IP of the member's own port, and of the member's IP version",
             )),
         }
     })?;

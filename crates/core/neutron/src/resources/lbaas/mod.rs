@@ -8,7 +8,7 @@ pub mod pools;
 pub mod ports;
 mod status;
 
-use std::fmt::Display;
+use std::{fmt::Display, net::IpAddr};
 
 use meshgate_model::Id;
 use serde_json::{Value, json};
@@ -68,6 +68,10 @@ fn assign_or<'a, T>(
         place,
         |field| if field.value.is_null() { Ok(default) } else { read(field) },
     )
+}
+
+fn read_address(field: Field<'_>) -> Result<IpAddr> {
+    field.str()?.parse().map_err(|_| field.is_not("a valid IP address"))
 }
 
 fn assign_up(fields: Fields<'_>, up: &mut bool) -> Result<()> {

@@ -28,9 +28,10 @@ pub fn follow(edit: &mut Edit<'_>, id: Id) -> Result<()> {
 pub fn follow_vip(edit: &mut Edit<'_>, port: Id) -> Result<()> {
     let Some(&id) = children(edit, port, Kind::Balancer).first() else { return Ok(()) };
     let mut balancer: Balancer = edit.copy(id)?;
-    let vip = balancer.object.address;
+    let vips = Vec::from_iter(balancer.object.vips());
     let serves = |it: &&Port| {
-        !it.has_any_binding() && it.object.fixed_ips.iter().any(|ip| ip.address == vip)
+        !it.has_any_binding()
+            && vips.iter().all(|&vip| it.object.fixed_ips.iter().any(|ip| ip.address == vip))
     };
     let Some(detail) = edit.get(port).filter(serves).and_then(|it| it.object.detail.as_ref())
     else {
@@ -44,7 +45,8 @@ pub fn follow_vip(edit: &mut Edit<'_>, port: Id) -> Result<()> {
     if !detail.forwards.is_empty() {
         return Err(unsupported("a port forwarding to a VIP", "Give its port a floating IP"));
     }
-    balancer.object.floating = detail.floating.iter().find(|it| it.private == vip).copied();
+    balancer.object.floating =
+        detail.floating.iter().find(|it| vips.contains(&it.private)).copied();
     edit.put(id, balancer);
     Ok(())
 }

@@ -1,0 +1,37 @@
+//! The way to a VIP.
+
+use std::net::IpAddr;
+
+use meshgate_model::{Balancer, Id};
+
+use crate::tables::{RouteError, RouteLookup, Start, Tenant};
+
+impl Tenant {
+    /// Whether a packet for a VIP would come to the balancer's port. Other networks may have the same address.
+    pub fn leads_to_vip(&self, start: Start, balancer: &Balancer, destination: IpAddr) -> bool {
+        let Some(port) = self.ports.get(balancer.port) else { return false };
+        if matches!(start, Start::Network(network, mac) if (network, mac) == (port.network(), port.mac()))
+        {
+            return true;
+        }
+        let (lookup, mut last) = (RouteLookup { start, destination, ttl: u8::MAX }, None);
+        let path = self.lookup_route(lookup, &mut |hop| last = Some(hop));
+        let way_out =
+            last.and_then(|hop| self.interfaces.connected(hop.router, destination, hop.route?.0));
+        matches!(path, Ok(_) | Err(RouteError::Nobody(_)))
+            && way_out.is_some_and(|it| it.network == port.network())
+    }
+
+    /// The router that takes in the outside's packets for a balancer's floating IP, or for its VIP in a routed prefix.
+    pub fn router_of_balancer(&self, balancer: &Balancer, called: IpAddr) -> Option<Id> {
+        let floating = balancer.floating.filter(|it| it.public == called);
+        floating.map(|it| it.router).or_else(|| self.router_of_prefix(called))
+    }
+
+    /// The same, if it also has a way to the VIP.
+    pub fn way_to_balancer(&self, balancer: &Balancer, called: IpAddr) -> Option<Id> {
+        let router = self.router_of_balancer(balancer, called)?;
+        self.leads_to_vip(Start::Outside(router), balancer, balancer.vip_like(called)?)
+            .then_some(router)
+    }
+}
