@@ -12,6 +12,15 @@ impl Sum {
         Self::default().bytes(bytes)
     }
 
+    /// The same for an IPv4 header, whose few words are not worth a vector loop.
+    #[inline]
+    pub(super) fn of_header(header: &[u8]) -> Self {
+        let (fixed, options) = header.split_at(super::IPV4_BYTES);
+        let sum =
+            Self(fixed.as_chunks().0.iter().map(|&word| u64::from(u32::from_be_bytes(word))).sum());
+        if options.is_empty() { sum } else { sum.bytes(options) }
+    }
+
     /// The pseudo-header that TCP, UDP and ICMPv6 checksums cover.
     #[inline]
     pub fn pseudo<A: Into<IpAddr>>(source: A, destination: A, protocol: u8, length: u16) -> Self {

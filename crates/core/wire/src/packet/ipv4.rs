@@ -21,7 +21,9 @@ const STRICT_SOURCE_ROUTE: u8 = 137;
 #[derive(Clone, Copy, Debug)]
 pub struct Ipv4<B> {
     pub(super) buffer: B,
-    pub(super) length: usize,
+    length: u16,
+    /// Several stages ask for them, so they are read once.
+    pub(super) ports: [u16; 2],
     pub(super) transport: Transport,
 }
 
@@ -45,26 +47,34 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
             return Err(BadPacket::Field);
         }
         let packet = bytes.get(..length).ok_or(BadPacket::Truncated)?;
-        if Sum::of(&packet[..header_len]).checksum() != 0 {
+        if Sum::of_header(&packet[..header_len]).checksum() != 0 {
             return Err(BadPacket::Checksum);
         }
-        let transport = Transport::parse(packet, layout(packet))?;
-        Ok(Self { buffer, length, transport })
+        let layout = layout(packet);
+        let (transport, ports) = (Transport::parse(packet, layout)?, layout.read_ports(packet));
+        Ok(Self { buffer, length: length as u16, ports, transport })
     }
 
     /// The same packet, read-only.
     pub fn view(&self) -> Ipv4<&[u8]> {
-        Ipv4 { buffer: self.bytes(), length: self.length, transport: self.transport }
+        let Self { length, ports, transport, .. } = *self;
+        Ipv4 { buffer: self.buffer.as_ref(), length, ports, transport }
+    }
+
+    /// Without options. Its fields need no further check of bounds.
+    #[inline]
+    fn header(&self) -> &[u8] {
+        &self.buffer.as_ref()[..IPV4_BYTES]
     }
 
     /// The whole packet, without any padding that followed it.
     pub fn bytes(&self) -> &[u8] {
-        &self.buffer.as_ref()[..self.length]
+        &self.buffer.as_ref()[..self.length.into()]
     }
 
     /// The bytes of the IP header, options included.
     pub fn header_len(&self) -> usize {
-        header_len(self.bytes())
+        header_len(self.header())
     }
 
     /// What follows the IP header.
@@ -83,44 +93,46 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
     }
 
     /// Its own addresses and ports.
+    #[inline]
     pub fn tuple(&self) -> Tuple {
-        tuple(self.bytes())
+        tuple(self.header(), self.ports)
     }
 
     /// For an ICMP error, the tuple of the packet that caused it, which travelled the other way.
     pub fn quoted(&self) -> Option<Tuple> {
-        matches!(self.transport, Transport::IcmpError { .. })
-            .then(|| tuple(self.transport_payload()))
+        let Transport::IcmpError { .. } = self.transport else { return None };
+        let quote = self.transport_payload();
+        Some(tuple(quote, layout(quote).read_ports(quote)))
     }
 
     /// The source address.
     pub fn source(&self) -> Ipv4Addr {
-        array::<4>(self.bytes(), 12).into()
+        array::<4>(self.header(), 12).into()
     }
 
     /// The destination address.
     pub fn destination(&self) -> Ipv4Addr {
-        array::<4>(self.bytes(), 16).into()
+        array::<4>(self.header(), 16).into()
     }
 
     /// The IP protocol number.
     pub fn protocol(&self) -> u8 {
-        self.bytes()[9]
+        self.header()[9]
     }
 
     /// The time to live.
     pub fn ttl(&self) -> u8 {
-        self.bytes()[8]
+        self.header()[8]
     }
 
     /// The number that the fragments of one datagram share.
     pub fn identification(&self) -> u16 {
-        be16(self.bytes(), 4)
+        be16(self.header(), 4)
     }
 
     /// Whether a router must refuse it rather than split it.
     pub fn dont_fragment(&self) -> bool {
-        be16(self.bytes(), 6) & DONT_FRAGMENT != 0
+        be16(self.header(), 6) & DONT_FRAGMENT != 0
     }
 
     /// Whether its options choose its path, or cannot be read and so might.
@@ -146,7 +158,7 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
 
     /// Which piece it is, unless it is whole.
     pub fn fragment(&self) -> Option<Fragment> {
-        let (offset, more) = (fragment_offset(self.bytes()), more_fragments(self.bytes()));
+        let (offset, more) = (fragment_offset(self.header()), more_fragments(self.header()));
         (offset != 0 || more).then_some(Fragment { offset, more })
     }
 
@@ -217,8 +229,9 @@ pub(super) fn layout(packet: &[u8]) -> Layout {
 }
 
 #[inline]
-fn tuple(packet: &[u8]) -> Tuple {
-    layout(packet).tuple(packet, (array::<4>(packet, 12).into(), array::<4>(packet, 16).into()))
+fn tuple(header: &[u8], [source_port, destination_port]: [u16; 2]) -> Tuple {
+    let (source, destination) = (array::<4>(header, 12).into(), array::<4>(header, 16).into());
+    Tuple { protocol: header[9], source, source_port, destination, destination_port }
 }
 
 #[inline]

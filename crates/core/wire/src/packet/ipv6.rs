@@ -31,6 +31,7 @@ pub struct Ipv6<B> {
     pub(super) buffer: B,
     pub(super) payload_len: u16,
     pub(super) chain: Chain,
+    pub(super) ports: [u16; 2],
     pub(super) transport: Transport,
 }
 
@@ -134,14 +135,14 @@ impl<B: AsRef<[u8]>> Ipv6<B> {
         if (1..MAX_EXTENSION_BYTES + TCP_BYTES).contains(&layout.fragment.offset) {
             return Err(BadPacket::Fragment);
         }
-        let transport = Transport::parse(packet, layout)?;
-        Ok(Self { buffer, payload_len, chain, transport })
+        let (transport, ports) = (Transport::parse(packet, layout)?, layout.read_ports(packet));
+        Ok(Self { buffer, payload_len, chain, ports, transport })
     }
 
     /// The same packet, read-only.
     pub fn view(&self) -> Ipv6<&[u8]> {
-        let Self { payload_len, chain, transport, .. } = *self;
-        Ipv6 { buffer: self.buffer.as_ref(), payload_len, chain, transport }
+        let Self { payload_len, chain, ports, transport, .. } = *self;
+        Ipv6 { buffer: self.buffer.as_ref(), payload_len, chain, ports, transport }
     }
 
     /// The whole packet, without any padding that followed it.
@@ -162,7 +163,7 @@ impl<B: AsRef<[u8]>> Ipv6<B> {
     /// Its own addresses and ports.
     #[inline]
     pub fn tuple(&self) -> Tuple<Ipv6Addr> {
-        tuple(self.bytes(), self.chain)
+        tuple(self.bytes(), self.chain, self.ports)
     }
 
     /// For an ICMP error, the tuple of the packet that caused it, which travelled the other way.
@@ -170,7 +171,8 @@ impl<B: AsRef<[u8]>> Ipv6<B> {
     pub fn quoted(&self) -> Option<Tuple<Ipv6Addr>> {
         let Transport::IcmpError { .. } = self.transport else { return None };
         let quote = &self.bytes()[self.header_len() + UDP_BYTES..];
-        Some(tuple(quote, Chain::parse(quote).ok()?))
+        let chain = Chain::parse(quote).ok()?;
+        Some(tuple(quote, chain, chain.layout(quote).read_ports(quote)))
     }
 
     /// The source address.
@@ -227,7 +229,11 @@ impl<B: AsMut<[u8]>> Ipv6<B> {
 }
 
 #[inline]
-fn tuple(packet: &[u8], chain: Chain) -> Tuple<Ipv6Addr> {
-    let addresses = (array::<16>(packet, 8).into(), array::<16>(packet, 24).into());
-    chain.layout(packet).tuple(packet, addresses)
+fn tuple(
+    packet: &[u8],
+    chain: Chain,
+    [source_port, destination_port]: [u16; 2],
+) -> Tuple<Ipv6Addr> {
+    let (source, destination) = (array::<16>(packet, 8).into(), array::<16>(packet, 24).into());
+    Tuple { protocol: chain.protocol, source, source_port, destination, destination_port }
 }

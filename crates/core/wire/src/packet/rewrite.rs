@@ -18,7 +18,8 @@ const UDP_LITE: u8 = 136;
 
 impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv4<B> {
     fn bytes_mut(&mut self) -> &mut [u8] {
-        &mut self.buffer.as_mut()[..self.length]
+        let length = self.bytes().len();
+        &mut self.buffer.as_mut()[..length]
     }
 
     /// Sets the time to live.
@@ -39,6 +40,7 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv4<B> {
     /// Gives it these addresses, and these ports where it has any. The protocol stays.
     pub fn set_tuple(&mut self, new: Tuple) {
         set_tuple(self.bytes_mut(), new);
+        self.ports = ipv4::layout(self.bytes()).read_ports(self.bytes());
     }
 
     /// Does the same to the packet that an ICMP error quotes. Any other packet stays as it is.
@@ -63,6 +65,7 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv6<B> {
     /// See [`Ipv4::set_tuple`].
     pub fn set_tuple(&mut self, new: Tuple<Ipv6Addr>) {
         set_ipv6_tuple(self.bytes_mut(), new);
+        self.ports = self.chain.layout(self.bytes()).read_ports(self.bytes());
     }
 
     /// See [`Ipv4::set_quoted`].

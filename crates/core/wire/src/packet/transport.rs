@@ -73,12 +73,12 @@ impl Layout {
         }
     }
 
+    /// The source and destination ports, as a [`Tuple`] has them.
     #[inline]
-    pub fn tuple<A>(self, packet: &[u8], (source, destination): (A, A)) -> Tuple<A> {
+    pub fn read_ports(self, packet: &[u8]) -> [u16; 2] {
         let port = |at: Option<usize>| at.map_or(0, |at| be16(packet, at));
         let [from, to] = self.ports(packet);
-        let (source_port, destination_port) = (port(from), port(to));
-        Tuple { protocol: self.protocol, source, source_port, destination, destination_port }
+        [port(from), port(to)]
     }
 }
 
