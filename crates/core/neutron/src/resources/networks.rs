@@ -155,8 +155,8 @@ fn require_unused(edit: &Edit<'_>, id: Id) -> Result<()> {
         || edit.ids(Key::Names(id, Kind::Subnet)).any(|s| subnets::is_claimed(edit, s))
     {
         let message = format!(
-            "Unable to complete operation on network {}. There are one or more ports or public \
-             addresses still in use on the network.",
+            "Unable to complete operation on network {}. There are one or more ports still in \
+             use on the network.",
             edit.uuid(id)
         );
         return Err(Error::conflict("NetworkInUse", message));
