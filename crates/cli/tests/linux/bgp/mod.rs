@@ -157,7 +157,8 @@ fn a_bad_drain_or_zone_names_its_cause_and_changes_nothing() {
     let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
     let server = crate::cloud::SERVER.into();
     echo(&cloud.internet, server);
-    // This border's static route leads to gateway-0.
+    // A static route, which goes before the agents' own.
+    cloud.fleet.run("ip route add 198.18.0.0/15 dev outside0 table 100; ip rule add lookup 100");
     Streams::open(&[(&guest, server)], GAP).loss_during(|| {
         let (code, text) = cloud.meshgate("drain gateway-0 --timeout 0");
         assert!(code == 1 && text.contains("from the border router"), "{text}");
