@@ -26,6 +26,12 @@ pub enum Query {
     Tables,
     /// What a gateway should announce by BGP. Answered by [`Answer::Routes`].
     Routes,
+    /// A host's counts of its ports' traffic. Answered by [`Answer::Meters`].
+    Meters {
+        /// Leaves out those that have counted nothing for longer than this.
+        #[serde(default)]
+        idle_s: Option<u64>,
+    },
     /// What would this agent do with a packet? Changes nothing. Answered by [`Answer::Trace`].
     Trace(TraceQuery),
     /// A port's connections. Answered by [`Answer::Flows`].
@@ -77,6 +83,9 @@ pub enum Answer {
         tenants: Vec<(TenantId, Digests)>,
     },
     Routes(Routes),
+    Meters {
+        meters: Vec<crate::ledger::Meter>,
+    },
     Trace(Trace),
     Flows(Flows),
     Capture(Capture),

@@ -4,6 +4,7 @@
 
 pub mod admin;
 pub mod digest;
+pub mod ledger;
 pub mod offload;
 pub mod operator;
 pub mod packet;

@@ -28,7 +28,7 @@ use std::{
 
 use crate::check;
 
-/// A gateway has three and a host has three. The rest is for tests, which share a process.
+/// An agent has up to five. The rest is for tests, which share a process.
 const MAX_TABLES: usize = 64;
 
 const CHUNK_BYTES: usize = 4096;

@@ -26,6 +26,7 @@ impl Host {
         let Some((local, tenant)) = local.zip(tenant) else { return };
         cache.fetch(local);
         cache.fetch(tenant);
+        self.executor.meters.prefetch(local.index(), cache);
         tenant.prefetch(cache);
     }
 }

@@ -43,6 +43,11 @@ impl Tail {
     pub fn is_empty(self) -> bool {
         self.segments == 0
     }
+
+    /// The length of all its segments with their headers, behind a head of that length.
+    pub fn length_behind(self, head: usize) -> usize {
+        usize::from(self.segments) * head.saturating_sub(self.step.into()) + usize::from(self.bytes)
+    }
 }
 
 /// A burst without its data.

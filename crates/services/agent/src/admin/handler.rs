@@ -88,6 +88,10 @@ impl Handler {
                 let routes = workers.inspect(|role, _| role.routes(now()));
                 Answer::Routes(routes.ok_or("only a gateway has routes to announce")?)
             }
+            Query::Meters { idle_s } => {
+                let meters = workers.inspect(move |role, _| role.meters(idle_s, now()));
+                Answer::Meters { meters: meters.ok_or(NO_VMS)? }
+            }
             Query::Trace(query) => {
                 Answer::Trace(workers.inspect(move |role, _| role.trace(&query, now())))
             }

@@ -5,6 +5,7 @@
 mod addresses;
 mod copies;
 mod effects;
+mod metering;
 mod peers;
 
 use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range};
@@ -25,6 +26,7 @@ use super::{
     egress,
     gateways::Gateways,
     ingress,
+    meters::Meters,
     output::Output,
     queue::{Entry, Origin, Queues, Wait, Work},
     reach::Reach,
@@ -37,7 +39,7 @@ use super::{
 };
 use crate::{
     Counter, DropReason, Guest, Sink,
-    conntrack::{FlowTable, NatKind, UNNAMED},
+    conntrack::{FlowTable, NatKind, Side, UNNAMED},
     effects::Nonces,
     migration::Message,
     overload::Offer,
@@ -63,6 +65,7 @@ pub struct Executor {
     pub queues: Queues,
     pub gateways: Gateways,
     pub output: Output,
+    pub meters: Meters,
     pub nonces: Nonces,
     pub now: Time,
     /// Since when the clock has run without a restart or a pause.
@@ -103,6 +106,7 @@ impl Executor {
             queues: Queues::default(),
             gateways: Gateways::new(seed),
             output: Output::new(peers, seed),
+            meters: Meters::on_heap(seed),
             nonces: Nonces::new(seed),
             now,
             awake_since: now,
@@ -216,6 +220,7 @@ impl Executor {
     #[inline]
     pub fn run(&mut self, entry: Entry, bytes: &mut [u8], sink: &mut dyn Sink) {
         self.process(entry, bytes, self.now, sink);
+        self.meters.end_burst(self.output.admission.tail().is_empty());
         self.output.admission.set_time(self.output.admission.now());
         if self.queues.has_work() {
             self.drain(sink);
@@ -334,6 +339,9 @@ impl Executor {
             Verdict::Forward(Action { ref flow, ref mut target }) => {
                 let Some((update, rewrite)) = flow else {
                     self.choose_gateway(target)?;
+                    if let Target::Vm(port) = *target {
+                        self.meter_copy(port, Side::Peer, bytes);
+                    }
                     self.emit(target, bytes, sink);
                     return Ok(Next::Done);
                 };
@@ -348,7 +356,9 @@ impl Executor {
                 let number = update.number(&packet.view(), &mut self.fragments, self.now);
                 self.commit(update, (&packet.view(), number), sink)?;
                 number.into_iter().for_each(|number| packet.set_identification(number));
+                let scope = metering::scope_on_arrival(entry, &packet.view());
                 rewrite.translate(packet, update.side, &update.ct_state);
+                self.meter(update, (scope, target), &packet.view());
                 let length = ETHERNET_BYTES + packet.bytes().len();
                 let mut next = Next::Done;
                 rewrite.emit(&mut bytes[..length], |piece| match *target {
@@ -369,7 +379,10 @@ impl Executor {
                 self.output.deliver(port, frame, sink)
             }
             Verdict::Local(None) => {}
-            Verdict::Replicate(replication) => self.replicate(replication, bytes, sink)?,
+            Verdict::Replicate(replication) => {
+                self.replicate(replication, bytes, sink)?;
+                self.meter_copy(replication.port, Side::Vm, bytes);
+            }
             Verdict::Defer(wait, port, reason) if self.queues.has_room(wait, port) => {
                 if came == self.now
                     && !matches!(wait, Wait::Gateway | Wait::Renewal(_) | Wait::Answer(_))

@@ -17,6 +17,7 @@ use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Ve
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery, Traffic},
     digest::Digests,
+    ledger::Meter,
     offload::Burst,
     proxy::{Occupant, ProxyTrouble},
     stream::{Devices, FromAgent, Update, Want},
@@ -71,7 +72,7 @@ impl HostShell {
             vms.taps.iter_mut().for_each(Taps::doubt_reports);
         }
         let host = Host::new(settings, memory, folders.peers()?, clock::now())
-            .with_claims(folders.claims()?);
+            .with_claims(folders.claims()?).with_meters(folders.meters()?);
         Ok(Self { host, tag: HostTag::of(&args.name), vms, read_losses: Losses::default() })
     }
 }
@@ -355,6 +356,10 @@ impl Inspect for HostShell {
         now: Duration,
     ) -> Option<FlowPage> {
         Some(self.host.flow_page(port, cursor, limit, now))
+    }
+
+    fn meters(&self, idle_s: Option<u64>, now: Duration) -> Option<Vec<Meter>> {
+        Some(self.host.meters(idle_s, now))
     }
 
     fn capture(&mut self, port: ObjectRef, from: u64, now: Duration) -> Option<Capture> {

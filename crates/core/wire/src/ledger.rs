@@ -1,0 +1,129 @@
+//! The JSON of what hosts count, and of what API servers keep: usage, and who had a public address.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+/// As a port sees it. Bytes are those of IP packets, with their headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub sent_packets: u64,
+    pub received_bytes: u64,
+    pub received_packets: u64,
+}
+
+impl From<[u64; 4]> for Traffic {
+    fn from([sent_bytes, sent_packets, received_bytes, received_packets]: [u64; 4]) -> Self {
+        Self { sent_bytes, sent_packets, received_bytes, received_packets }
+    }
+}
+
+/// Whom a port's traffic is with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// Other ports, by no gateway.
+    Inside,
+    /// The outside, under this public address.
+    Ipv4(Ipv4Addr),
+    /// The outside, under any address. A guest with a routed prefix has too many to count apart.
+    Ipv6,
+}
+
+/// What one host has counted for one port and scope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meter {
+    /// Drawn when it began at zero. So a reader that remembers it counts nothing twice.
+    pub id: u64,
+    /// Whose.
+    pub port: Uuid,
+    /// With whom.
+    pub scope: Scope,
+    /// How long ago it began.
+    pub age_ms: u64,
+    /// In the order of [`Traffic`]'s fields. They only rise.
+    pub totals: [u64; 4],
+}
+
+/// `GET /usage`. Times are in RFC 3339.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    /// The start of the period.
+    pub from: String,
+    /// Its end, or the present if that is earlier.
+    pub to: String,
+    /// This server has counted nothing from before then.
+    pub counted_since: String,
+    /// The hosts that did not answer when last asked. Their counts are added when they do.
+    pub silent_hosts: Vec<String>,
+    /// In order of project, port and address.
+    pub rows: Vec<UsageRow>,
+}
+
+/// The traffic of a project, a port or a public address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsageRow {
+    /// Empty if this server never saw the port, and its network is shared.
+    pub project: String,
+    /// With `by=port`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub port: Option<Uuid>,
+    /// With `by=address`: an IPv4 address, or `ipv6`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// What passed no gateway.
+    pub inside: Traffic,
+    /// What passed one.
+    pub outside: Traffic,
+}
+
+/// A port's or a subnet's right to some public addresses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// One address, or an IPv6 subnet.
+    pub prefix: IpNet,
+    /// The first and last public port, unless it has them all. For ICMP these are identifiers.
+    pub ports: Option<(u16, u16)>,
+    /// The IP protocol of a port forwarding.
+    pub protocol: Option<u8>,
+    /// `source_nat`, `floating_ip`, `port_forwarding`, `fixed_ip` or `subnet`.
+    pub kind: String,
+    /// Whose.
+    pub project: String,
+    /// The port or the subnet.
+    pub id: Uuid,
+    /// Its name.
+    pub name: String,
+    /// The port's server or load balancer.
+    pub device_id: String,
+    /// The port's own address.
+    pub private: Option<IpAddr>,
+}
+
+/// An [`Assignment`], and when this server saw it begin and end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// What was held, and by whom.
+    #[serde(flatten)]
+    pub assignment: Assignment,
+    /// In RFC 3339.
+    pub since: String,
+    /// `None` while it lasts.
+    pub until: Option<String>,
+}
+
+/// `GET /whois`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whois {
+    /// The time that was asked about.
+    pub at: String,
+    /// Whether this server was following the store then. If not, `holders` are those before and after
+    /// its gap, and others may have come and gone.
+    pub certain: bool,
+    /// Oldest first.
+    pub holders: Vec<Holder>,
+}
