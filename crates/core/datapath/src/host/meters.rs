@@ -59,8 +59,8 @@ pub struct Meters {
     /// By port index: where its meters were last found. Each use checks that.
     hints: Vec<[u16; 4]>,
     places: BTreeMap<(ObjectRef, u64), u16>,
-    /// What the tail of the burst in hand adds, if it leaves with its head: the word, bytes and packets.
-    tails: SmallVec<[(usize, usize, u16); 2]>,
+    /// What the tail of the burst in hand adds, if it leaves with its head: place, word, bytes and packets.
+    tails: SmallVec<[(u16, usize, usize, u16); 2]>,
     /// How many meters have lost their place early.
     pub evictions: u64,
 }
@@ -82,7 +82,9 @@ impl Meters {
     pub fn open(words: PersistentMemory, seed: u64) -> Self {
         let fits = words[LAST_PLACE].load(Relaxed) < words.len() as u64 / 8;
         if words[LAYOUT].load(Relaxed) != THIS_LAYOUT || !fits {
-            for (word, value) in [(LAST_PLACE, 0), (LAST_BORN, 0), (TABLE_ID, seed), (LAYOUT, THIS_LAYOUT)] {
+            for (word, value) in
+                [(LAST_PLACE, 0), (LAST_BORN, 0), (TABLE_ID, seed), (LAYOUT, THIS_LAYOUT)]
+            {
                 words[word].store(value, Release);
             }
         }
@@ -107,32 +109,26 @@ impl Meters {
             Scope::Ipv4(address) => (address.to_bits().into(), 2 + address.to_bits() as usize % 2),
         };
         let mut place = self.hints.get(index.as_usize()).map_or(0, |hints| hints[way]);
-        if place == 0 || key_of(self.line(place)) != (port, scope) {
+        let mut line = self.line(place);
+        if place == 0 || key_of(line) != (port, scope) {
             place = self.find_or_add((port, scope), (index, way), now);
+            line = self.line(place);
         }
-        self.line(place)[SCOPE].store(scope << SECOND_BITS | now.as_secs() & SECONDS, Relaxed);
-        let word = 8 * usize::from(place) + TOTALS + if sender == Side::Vm { 0 } else { 2 };
-        self.add((word, bytes, 1));
+        line[SCOPE].store(scope << SECOND_BITS | now.as_secs() & SECONDS, Relaxed);
+        let word = TOTALS + if sender == Side::Vm { 0 } else { 2 };
+        add(line, word, bytes, 1);
         if !tail.is_empty() {
-            self.tails.push((word, tail.length_behind(bytes), tail.segments));
+            self.tails.push((place, word, tail.length_behind(bytes), tail.segments));
         }
     }
 
     /// A tail that has not left with its head comes again, one segment at a time.
     #[inline]
     pub fn end_burst(&mut self, has_left: bool) {
-        while let Some(tail) = self.tails.pop() {
+        while let Some((place, word, bytes, packets)) = self.tails.pop() {
             if has_left {
-                self.add(tail);
+                add(self.line(place), word, bytes, packets);
             }
-        }
-    }
-
-    /// Only one thread at a time has the datapath, so these need no locked instruction.
-    #[inline]
-    fn add(&self, (word, bytes, packets): (usize, usize, u16)) {
-        for (total, more) in self.words[word..word + 2].iter().zip([bytes as u64, packets.into()]) {
-            total.store(total.load(Relaxed).wrapping_add(more), Relaxed);
         }
     }
 
@@ -172,7 +168,12 @@ impl Meters {
     }
 
     #[cold]
-    fn find_or_add(&mut self, key: (ObjectRef, u64), (index, way): (PortIndex, usize), now: Duration) -> u16 {
+    fn find_or_add(
+        &mut self,
+        key: (ObjectRef, u64),
+        (index, way): (PortIndex, usize),
+        now: Duration,
+    ) -> u16 {
         let place = self.places.get(&key).copied().unwrap_or_else(|| self.begin(key, now));
         self.hints.resize(self.hints.len().max(index.as_usize() + 1), [0; 4]);
         self.hints[index.as_usize()][way] = place;
@@ -181,7 +182,8 @@ impl Meters {
 
     fn begin(&mut self, key @ (port, scope): (ObjectRef, u64), now: Duration) -> u16 {
         let place = self.take_place(now);
-        let born = self.words[LAST_BORN].load(Relaxed).saturating_add(1).max(now.as_micros() as u64);
+        let born =
+            self.words[LAST_BORN].load(Relaxed).saturating_add(1).max(now.as_micros() as u64);
         self.words[LAST_BORN].store(born, Release);
         let fresh = [0, port.tenant.0, port.id.0, scope << SECOND_BITS, 0, 0, 0, 0];
         self.line(place).iter().zip(fresh).for_each(|(word, value)| word.store(value, Release));
@@ -209,6 +211,13 @@ impl Meters {
         self.places.remove(&key_of(self.line(place)));
         place
     }
+}
+
+/// Only one thread at a time has the datapath, so this needs no locked instruction.
+#[inline]
+fn add(line: &Line, word: usize, bytes: usize, packets: u16) {
+    line[word].store(line[word].load(Relaxed).wrapping_add(bytes as u64), Relaxed);
+    line[word + 1].store(line[word + 1].load(Relaxed).wrapping_add(packets.into()), Relaxed);
 }
 
 #[inline]
@@ -240,13 +249,20 @@ mod tests {
     #[test]
     fn a_meter_keeps_its_id_and_its_totals_over_a_restart() {
         let words = FlowMemory::heap_words(HEAP_BYTES);
-        let scopes = [Scope::Inside, Scope::Ipv6, outside([192, 0, 2, 1].into()), outside([192, 0, 2, 3].into())];
+        let scopes = [
+            Scope::Inside,
+            Scope::Ipv6,
+            outside([192, 0, 2, 1].into()),
+            outside([192, 0, 2, 3].into()),
+        ];
         let [first, second] = [1, 2].map(|seed| {
             let mut meters = Meters::open(PersistentMemory::Heap(words.clone()), seed);
             scopes.repeat(2).into_iter().for_each(|scope| send(&mut meters, port(1, 1), scope, 5));
             meters.read(None, Duration::from_secs(5))
         });
-        assert!(first.iter().map(|it| (it.scope, it.totals)).eq(scopes.map(|it| (it, [200, 2, 0, 0]))));
+        assert!(
+            first.iter().map(|it| (it.scope, it.totals)).eq(scopes.map(|it| (it, [200, 2, 0, 0])))
+        );
         assert!(first.iter().map(|it| Meter { totals: [400, 4, 0, 0], ..*it }).eq(second));
     }
 
@@ -259,10 +275,16 @@ mod tests {
             ids.extend(meters.read(None, Duration::from_secs(1)).iter().map(|it| it.id));
         }
         let all = meters.read(None, Duration::from_secs(1));
-        assert_eq!((all[0].port, all.len(), ids.len(), meters.evictions), (port(1, 1).uuid(), 63, 501, 438));
+        assert_eq!(
+            (all[0].port, all.len(), ids.len(), meters.evictions),
+            (port(1, 1).uuid(), 63, 501, 438)
+        );
         assert!(all.iter().all(|it| it.totals == [100, 1, 0, 0]));
 
         send(&mut meters, port(3, 1), Scope::Inside, KEPT_SECONDS + 2);
-        assert_eq!((meters.read(None, Duration::from_secs(KEPT_SECONDS + 2)).len(), meters.evictions), (1, 438));
+        assert_eq!(
+            (meters.read(None, Duration::from_secs(KEPT_SECONDS + 2)).len(), meters.evictions),
+            (1, 438)
+        );
     }
 }

@@ -15,9 +15,11 @@ use crate::{
 
 /// The scope of a packet that is not yet translated, unless it is for the outside.
 #[inline]
-pub(super) fn scope_on_arrival(entry: &Entry, packet: &Ip<&[u8]>) -> Scope {
+pub(super) fn scope_on_arrival(entry: &Entry, packet: &Ip<&mut [u8]>) -> Scope {
     match entry {
-        Entry::Port { header, .. } if header.source == End::OUTSIDE => outside(packet.destination()),
+        Entry::Port { header, .. } if header.source == End::OUTSIDE => {
+            outside(packet.destination())
+        }
         _ => Scope::Inside,
     }
 }
@@ -25,9 +27,16 @@ pub(super) fn scope_on_arrival(entry: &Entry, packet: &Ip<&[u8]>) -> Scope {
 impl Executor {
     /// Counts a packet that a port has accepted, and that has been translated.
     #[inline]
-    pub(super) fn meter(&mut self, update: &FlowUpdate, (arrival, target): (Scope, &Target), packet: &Ip<&[u8]>) {
+    pub(super) fn meter(
+        &mut self,
+        update: &FlowUpdate,
+        (arrival, target): (Scope, &Target),
+        packet: &Ip<&mut [u8]>,
+    ) {
         let way = match target {
-            Target::Host(_, header) if header.destination == End::OUTSIDE => (outside(packet.source()), Side::Vm),
+            Target::Host(_, header) if header.destination == End::OUTSIDE => {
+                (outside(packet.source()), Side::Vm)
+            }
             _ => (arrival, update.side),
         };
         let admission = &self.output.admission;
@@ -36,9 +45,19 @@ impl Executor {
     }
 
     /// Counts a frame that is copied within its network: once for its sender, and once for each receiver.
-    pub(super) fn meter_copy(&mut self, port: meshgate_model::ObjectRef, sender: Side, frame: &[u8]) {
+    pub(super) fn meter_copy(
+        &mut self,
+        port: meshgate_model::ObjectRef,
+        sender: Side,
+        frame: &[u8],
+    ) {
         let Some(index) = self.ports.index_of(port) else { return };
         let size = (frame.len().saturating_sub(ETHERNET_BYTES), Tail::default());
-        self.meters.count((port, index), (Scope::Inside, sender), size, self.output.admission.now());
+        self.meters.count(
+            (port, index),
+            (Scope::Inside, sender),
+            size,
+            self.output.admission.now(),
+        );
     }
 }

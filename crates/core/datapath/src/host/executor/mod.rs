@@ -356,9 +356,9 @@ impl Executor {
                 let number = update.number(&packet.view(), &mut self.fragments, self.now);
                 self.commit(update, (&packet.view(), number), sink)?;
                 number.into_iter().for_each(|number| packet.set_identification(number));
-                let scope = metering::scope_on_arrival(entry, &packet.view());
+                let scope = metering::scope_on_arrival(entry, packet);
                 rewrite.translate(packet, update.side, &update.ct_state);
-                self.meter(update, (scope, target), &packet.view());
+                self.meter(update, (scope, target), packet);
                 let length = ETHERNET_BYTES + packet.bytes().len();
                 let mut next = Next::Done;
                 rewrite.emit(&mut bytes[..length], |piece| match *target {
