@@ -79,6 +79,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log."
+      - alert: MeshgateLedgerNotKept
+        expr: increase(meshgate_api_ledger_failures_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot save usage, or who has a public address. Its log names the file and the cause."
       - alert: MeshgateAddressesNotFreed
         expr: meshgate_api_gateways_unconfirmed_seconds > 60
         for: 1m

@@ -59,6 +59,10 @@ pub enum Command {
     Flows(operator::flows::Args),
     /// Record a port's frames as pcap
     Capture(operator::capture::Args),
+    /// Show the bytes and packets of projects, ports or public addresses
+    Usage(operator::usage::Args),
+    /// Show who had a public address and port at some time
+    Whois(operator::whois::Args),
     /// Move every port off some hosts or a rack
     Evacuate(operator::evacuate::Args),
     /// Move all traffic off a gateway, without losing a packet
@@ -141,6 +145,8 @@ impl Command {
             Self::Trace(args) => operator::trace::run(args).await?.into(),
             Self::Flows(args) => operator::flows::run(args).await?.into(),
             Self::Capture(args) => operator::capture::run(args).await?.into(),
+            Self::Usage(args) => operator::usage::run(args).await?.into(),
+            Self::Whois(args) => operator::whois::run(args).await?.into(),
             Self::Evacuate(args) => operator::evacuate::run(args).await?.into(),
             Self::Drain(args) => operator::drain::run(args).await?.into(),
             Self::Undrain(args) => operator::drain::undo(args).await?.into(),

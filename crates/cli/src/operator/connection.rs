@@ -22,7 +22,7 @@ pub struct Connection {
     #[arg(long, env = "MESHGATE_API", value_name = "URL,...", value_delimiter = ',')]
     #[arg(value_parser = meshgate_input::url)]
     api: Vec<String>,
-    /// An admin's token
+    /// An operator's token; for `trace`, a tenant's will do
     #[arg(long, env = "MESHGATE_TOKEN", hide_env_values = true)]
     #[arg(value_parser = meshgate_input::value::<String>)]
     token: Option<String>,

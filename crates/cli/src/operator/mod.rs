@@ -14,7 +14,9 @@ pub(crate) mod output;
 pub mod retire;
 pub mod status;
 pub mod trace;
+pub mod usage;
 pub mod wait;
+pub mod whois;
 pub mod zone;
 
 use std::time::Duration;

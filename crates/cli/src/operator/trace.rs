@@ -5,10 +5,9 @@ use std::fmt::Write;
 use std::net::IpAddr;
 
 use anyhow::{Context, Result, bail};
-use meshgate_client::{Client, Port};
-use meshgate_model::HostRole;
-use meshgate_wire::admin::{Answer, Query, Trace, TraceEntry, TraceOutcome, TraceQuery};
-use meshgate_wire::operator::Agent;
+use meshgate_client::{Client, Port, Request};
+use meshgate_wire::admin::{TraceEntry, TraceOutcome, TraceQuery};
+use meshgate_wire::operator::Hop;
 use serde::Serialize;
 use uuid::Uuid;
 
@@ -18,14 +17,12 @@ use super::{Connection, lookup};
 const EXAMPLES: &str = "\
 Each agent on the way is asked what it would do with the first packet of such a connection.
 Nothing is sent, and nothing changes. It exits with 1 if the packet is dropped.
+A tenant's token traces that project's own ports, and shows no host.
 
 Examples:
   meshgate trace client web --tcp 443
   meshgate trace client 203.0.113.10 --udp 53
   meshgate trace 203.0.113.10 web --icmp";
-
-/// Host, gateway, host, and a VM's old host on each trip; more would be a loop.
-const MAX_HOPS: usize = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -75,19 +72,12 @@ struct Trip {
     rules: BTreeMap<Uuid, String>,
 }
 
-#[derive(Serialize)]
-struct Hop {
-    agent: String,
-    packet: TraceQuery,
-    #[serde(flatten)]
-    trace: Trace,
-}
-
 pub async fn run(args: Args) -> Result<bool> {
     let client = args.connection.client()?;
-    let agents = client.status().await.map(|status| [status.gateways, status.hosts].concat())?;
-    let (first, packet) = first_packet(&client, &agents, &args).await?;
-    let hops = follow(&client, &agents, first, packet).await?;
+    let packet = serde_json::to_value(first_packet(&client, &args).await?)?;
+    let traced = client.call(Request::post("/meshgate/v1/trace", &packet)).await;
+    let hops: Vec<Hop> =
+        traced.with_context(|| format!("cannot trace from {}", args.from))?.field("hops")?;
     let rules = rules(&client, &hops).await;
     let last = hops.last().map(|hop| &hop.trace.outcome);
     let trip = Trip { arrives: !matches!(last, Some(TraceOutcome::Dropped { .. })), hops, rules };
@@ -95,28 +85,12 @@ pub async fn run(args: Args) -> Result<bool> {
     Ok(trip.arrives)
 }
 
-async fn first_packet(
-    client: &Client,
-    agents: &[Agent],
-    args: &Args,
-) -> Result<(String, TraceQuery)> {
-    let (agent, entry, source, caller) = if let Ok(outside) = args.from.parse() {
-        let gateway =
-            agents.iter().find(|agent| agent.role == HostRole::Gateway && agent.connected);
-        (
-            gateway.context("no gateway is connected")?.name.clone(),
-            TraceEntry::Outside,
-            Some(outside),
-            None,
-        )
+async fn first_packet(client: &Client, args: &Args) -> Result<TraceQuery> {
+    let (entry, source, caller) = if let Ok(outside) = args.from.parse() {
+        (TraceEntry::Outside, Some(outside), None)
     } else {
         let port = lookup::port(client, &args.from).await?;
-        (
-            lookup::host_of(&port)?.to_owned(),
-            TraceEntry::Vm { port: port.id },
-            args.source,
-            Some(port),
-        )
+        (TraceEntry::Vm { port: port.id }, args.source, Some(port))
     };
     let lacks_ipv4 =
         caller.as_ref().is_some_and(|it| address_of(it, false).is_some_and(|it| it.is_ipv6()));
@@ -132,7 +106,7 @@ async fn first_packet(
         (None, None) => (if destination.is_ipv4() { 1 } else { 58 }, 0),
     };
     let source_port = args.source_port;
-    Ok((agent, TraceQuery { entry, protocol, source, source_port, destination, destination_port }))
+    Ok(TraceQuery { entry, protocol, source, source_port, destination, destination_port })
 }
 
 /// Its first address of that family, or else its first.
@@ -163,31 +137,6 @@ async fn destination(
         .with_context(|| format!("{to} has no floating IP, so only its own tenant can reach it"))
 }
 
-async fn follow(
-    client: &Client,
-    agents: &[Agent],
-    first: String,
-    packet: TraceQuery,
-) -> Result<Vec<Hop>> {
-    let (mut hops, mut next) = (Vec::new(), Some((first, packet)));
-    while let Some((agent, packet)) = next.take() {
-        let Answer::Trace(trace) = lookup::ask(client, &agent, &Query::Trace(packet)).await? else {
-            bail!("{agent} did not answer with a trace")
-        };
-        if let TraceOutcome::Tunnelled { host, next: packet } = trace.outcome {
-            let receiver = agents.iter().find(|agent| agent.id == host);
-            let receiver =
-                receiver.with_context(|| format!("{agent} sends it to a retired host"))?;
-            next = Some((receiver.name.clone(), packet));
-        }
-        hops.push(Hop { agent, packet, trace });
-        if hops.len() > MAX_HOPS {
-            bail!("the packet is still travelling after {MAX_HOPS} agents");
-        }
-    }
-    Ok(hops)
-}
-
 /// Agents know rules by id only. Without a store majority, ids are all that is shown.
 async fn rules(client: &Client, hops: &[Hop]) -> BTreeMap<Uuid, String> {
     let steps = hops.iter().flat_map(|hop| &hop.trace.steps);
@@ -204,7 +153,10 @@ fn render(Trip { hops, rules, .. }: &Trip, from: &str) -> String {
     for (nth, Hop { agent, packet, trace }) in hops.iter().enumerate() {
         let version =
             trace.version.map_or_else(|| "none".to_owned(), |version| version.to_string());
-        let _ = writeln!(text, "{agent} (tenant version {version}): {}", describe(packet, from));
+        if !agent.is_empty() {
+            let _ = write!(text, "{agent} (tenant version {version}): ");
+        }
+        let _ = writeln!(text, "{}", describe(packet, from));
         for step in &trace.steps {
             let object = step.object.map_or_else(String::new, |id| format!("  [{id}]"));
             let _ = writeln!(text, "  {:<11} {}{object}", step.stage, step.detail);
@@ -222,6 +174,16 @@ fn render(Trip { hops, rules, .. }: &Trip, from: &str) -> String {
                 writeln!(text, "\nCopied to {ports} port(s) on {hosts} host(s).")
             }
             TraceOutcome::Outside => writeln!(text, "\nSent to the outside."),
+            TraceOutcome::Passed => writeln!(
+                text,
+                "\nNothing of this project stops it. The rest of its way is not shown."
+            ),
+            TraceOutcome::Answered if agent.is_empty() => {
+                writeln!(text, "\nAnswered by the network itself.")
+            }
+            TraceOutcome::Dropped { reason } if agent.is_empty() => {
+                writeln!(text, "\nDROPPED: {reason}")
+            }
             TraceOutcome::Answered => writeln!(text, "\nAnswered by {agent} itself."),
             TraceOutcome::Dropped { reason } => writeln!(text, "\nDROPPED on {agent}: {reason}"),
         };

@@ -25,6 +25,7 @@ impl Drop for Running {
     }
 }
 
+#[derive(Debug)]
 pub struct Ran {
     pub code: Option<i32>,
     pub out: String,
@@ -134,14 +135,18 @@ impl Cloud {
 
     /// Makes an API call as the admin.
     pub fn call(&self, request: Request) -> Value {
+        self.call_as("admin", request).unwrap()
+    }
+
+    pub fn call_as(&self, user: &str, request: Request) -> Result<Value, meshgate_client::Error> {
         let manifest = self.manifest();
         let tls = meshgate_pki::client_config_trusting(&self.dir().join("ca.pem")).unwrap();
         let urls = serde_json::from_value(manifest["api"].clone()).unwrap();
         let client =
-            Client::new(Transport::new(tls), urls, manifest["tokens"]["admin"].as_str().unwrap());
+            Client::new(Transport::new(tls), urls, manifest["tokens"][user].as_str().unwrap());
         let outcome =
             tokio::runtime::Runtime::new().unwrap().block_on(client.settle(0, &request, PATIENCE));
-        outcome.into_result().unwrap().json().unwrap()
+        outcome.into_result()?.json()
     }
 
     /// Attaches an emulated VM that has booted, and never speaks, to the port of this name.

@@ -5,6 +5,7 @@
 mod alerts;
 mod certificates;
 mod cloud;
+mod dashboard;
 mod earlier_release;
 mod faults;
 mod honesty;
@@ -14,6 +15,7 @@ mod machines;
 mod newer_release;
 mod relays;
 mod scheduling;
+mod tenants_trace;
 mod text;
 mod tools;
 mod without_lab;

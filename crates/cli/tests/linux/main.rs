@@ -26,6 +26,7 @@ mod guest;
 mod health;
 mod ipv6;
 mod ipv6_only;
+mod ledger;
 mod losses;
 mod metadata;
 mod migration;

@@ -282,6 +282,8 @@ pub enum TraceOutcome {
     },
     /// It leaves for the outside.
     Outside,
+    /// For a tenant: nothing of its project stops the packet, and the rest of the way is not shown.
+    Passed,
     /// The agent itself answers it.
     Answered,
     /// It is dropped.

@@ -6,7 +6,10 @@ use meshgate_model::{HostId, HostRole, Revision};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::stream::Warnings;
+use crate::{
+    admin::{Trace, TraceQuery},
+    stream::Warnings,
+};
 
 /// `GET /status`. It is answered during an outage too, from what this server last knew.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -199,6 +202,19 @@ pub struct PreparedMove {
     pub port: uuid::Uuid,
     /// The host that it is to move to.
     pub to: HostId,
+}
+
+/// One agent's part in the answer to `POST /trace`. A tenant gets all parts as one, with no agent or version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hop {
+    /// Its name.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub agent: String,
+    /// As it arrives there.
+    pub packet: TraceQuery,
+    /// What becomes of it.
+    #[serde(flatten)]
+    pub trace: Trace,
 }
 
 /// `GET /wait`. The status is 200 whether or not the wait succeeded.

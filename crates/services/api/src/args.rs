@@ -55,12 +55,16 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     pub audit_log: Option<PathBuf>,
     /// Folder in which to note what the store has held, so that its loss is known after a restart too.
+    /// It also holds the ledger.
     /// By default a hidden one beside --audit-log
     #[arg(long, value_name = "DIR", env = "MESHGATE_API_DIR")]
     pub dir: Option<PathBuf>,
     /// The metadata service.
     #[command(flatten)]
     pub metadata: crate::metadata::MetadataArgs,
+    /// The record of usage and of public addresses.
+    #[command(flatten)]
+    pub ledger: crate::ledger::LedgerArgs,
     /// What clients may take of this server.
     #[command(flatten)]
     pub clients: Clients,

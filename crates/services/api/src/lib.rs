@@ -6,6 +6,7 @@
 //! identity   who is calling        relays   links to them        nova   sends it events
 //! engine     follows the store, and carries out writes       audit  who did what
 //! metadata   fetches guests' metadata from Nova, for their hosts
+//! ledger     keeps usage, and who had which public address
 //! ```
 
 mod args;
@@ -15,6 +16,7 @@ mod engine;
 mod gate;
 mod http;
 mod identity;
+mod ledger;
 mod metadata;
 mod metrics;
 mod note;
@@ -27,6 +29,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::Context;
 pub use args::{Args, Clients, Limits};
 pub use identity::hash_password;
+pub use ledger::LedgerArgs;
 use meshgate_pki::Credentials;
 use meshgate_store::Store;
 use meshgate_telemetry::{Health, registry};
@@ -43,6 +46,7 @@ use crate::{
     engine::Engine,
     http::{Connections, Lanes, Server},
     identity::Identity,
+    ledger::Ledger,
     metrics::Metrics,
     note::Note,
     nova::Nova,
@@ -104,7 +108,9 @@ pub async fn serve(
         health,
         &mut tasks,
     );
-    let links = Links::start(&args.relays, &credentials, &engine, &mut tasks);
+    let links = Arc::new(Links::start(&args.relays, &credentials, &engine, &mut tasks));
+    let ledger = note::folder(&args)
+        .map(|dir| Ledger::start((&dir, &args.ledger), engine.clone(), links.clone(), &mut tasks));
     if let Some(nova) = nova {
         tasks.spawn(nova::notify(nova, engine.clone()));
     }
@@ -112,7 +118,8 @@ pub async fn serve(
         tasks.spawn(serve);
     }
     let (address, tls) = (args.listen, (!args.no_tls).then_some(tls));
-    let server = Server::new(args, identity, engine.clone(), links, audit.clone());
+    let server =
+        Server::new(args, identity, engine.clone(), links, audit.clone(), ledger.transpose()?);
     let serve_http = async {
         // A refused connection sends a client or a load balancer on to another server at once.
         engine.time_to_listen().await;

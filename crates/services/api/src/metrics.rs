@@ -35,6 +35,8 @@ pub struct Metrics {
     pub logins_failed: Counter,
     pub audit_skipped: Counter,
     pub audit_lost: Counter,
+    pub ledger_failures: Counter,
+    pub usage_silent_hosts: Gauge,
     nova_events: Family<Label<&'static str>, Counter>,
     pub gateways_unconfirmed_seconds: Seconds,
     store_stale_seconds: Seconds,
@@ -77,6 +79,16 @@ impl Metrics {
             logins_failed: add(r, "logins_failed", "Wrong passwords and tokens"),
             audit_skipped: add(r, "audit_skipped", "Refusals that came too fast to be logged"),
             audit_lost: add(r, "audit_lost", "Entries that the audit log could not take"),
+            ledger_failures: add(
+                r,
+                "ledger_failures",
+                "Times that usage or the address log could not be saved",
+            ),
+            usage_silent_hosts: add(
+                r,
+                "usage_silent_hosts",
+                "Hosts that did not answer when last asked for their counts",
+            ),
             nova_events: add(
                 r,
                 "nova_events",

@@ -31,6 +31,16 @@ impl Request {
         Self { method, path, body, idempotency_key: None, if_revision: None }
     }
 
+    /// A read with those of the parameters that have a value.
+    pub fn get_with<'a>(
+        path: &str,
+        parameters: impl IntoIterator<Item = (&'a str, Option<String>)>,
+    ) -> Self {
+        let given = parameters.into_iter().filter_map(|(name, value)| Some((name, value?)));
+        let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(given).finish();
+        Self::get(format!("{path}?{query}"))
+    }
+
     /// A creation.
     pub fn post(path: impl Into<String>, body: &Value) -> Self {
         Self::write(Method::POST, path, body.to_string())

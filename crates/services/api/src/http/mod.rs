@@ -18,6 +18,7 @@ mod opening;
 mod operator;
 mod reply;
 mod statistics;
+mod trace;
 
 use std::sync::Arc;
 
@@ -26,7 +27,7 @@ use axum::{
     extract::State,
     middleware::{from_fn_with_state, map_response_with_state},
     response::Response,
-    routing::get,
+    routing::{get, post},
 };
 pub use connections::Connections;
 pub use lanes::Lanes;
@@ -37,7 +38,7 @@ use tokio::sync::Semaphore;
 use self::{lanes::RequestRates, memory::Memory, reply::Reply};
 use crate::{
     Args, audit::Audit, background::Background, engine::Engine, gate::Gate, identity::Identity,
-    relays::Links,
+    ledger::Ledger, relays::Links,
 };
 
 /// How many large requests one project's members may have under way.
@@ -51,8 +52,9 @@ pub struct Server {
     args: Args,
     identity: Identity,
     engine: Arc<Engine>,
-    links: Links,
+    links: Arc<Links>,
     audit: Arc<Audit>,
+    ledger: Option<Arc<Ledger>>,
     memory: Memory,
     strangers_room: Semaphore,
     request_rates: RequestRates,
@@ -61,6 +63,7 @@ pub struct Server {
     admins_reads: Background<String>,
     large_requests: Gate<String>,
     surveys: Gate<String>,
+    tracers: trace::Tracers,
 }
 
 impl Server {
@@ -68,8 +71,9 @@ impl Server {
         args: Args,
         identity: Identity,
         engine: Arc<Engine>,
-        links: Links,
+        links: Arc<Links>,
         audit: Arc<Audit>,
+        ledger: Option<Arc<Ledger>>,
     ) -> Self {
         Self {
             memory: Memory::new((args.clients.client_memory_mib as usize) << 20),
@@ -84,6 +88,8 @@ impl Server {
             engine,
             links,
             audit,
+            ledger,
+            tracers: trace::Tracers::default(),
         }
     }
 
@@ -94,6 +100,7 @@ impl Server {
             .merge(login::routes())
             .merge(octavia::routes())
             .merge(operator::routes())
+            .route("/meshgate/v1/trace", post(trace::trace))
             .method_not_allowed_fallback(async || Reply::from(Error::no_such_method()))
             .fallback(networking::handle)
             .layer(from_fn_with_state(server.clone(), opening::hold))

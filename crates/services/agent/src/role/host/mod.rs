@@ -72,7 +72,8 @@ impl HostShell {
             vms.taps.iter_mut().for_each(Taps::doubt_reports);
         }
         let host = Host::new(settings, memory, folders.peers()?, clock::now())
-            .with_claims(folders.claims()?).with_meters(folders.meters()?);
+            .with_claims(folders.claims()?)
+            .with_meters(folders.meters()?);
         Ok(Self { host, tag: HostTag::of(&args.name), vms, read_losses: Losses::default() })
     }
 }

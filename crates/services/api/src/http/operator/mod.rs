@@ -2,6 +2,7 @@
 
 mod blame;
 mod hosts;
+mod ledger;
 mod status;
 mod wait;
 
@@ -29,6 +30,8 @@ pub fn routes() -> Router<Arc<Server>> {
         .route("/meshgate/v1/init", post(hosts::init))
         .route("/meshgate/v1/join", post(hosts::join))
         .route("/meshgate/v1/status", get(status::status))
+        .route("/meshgate/v1/usage", get(ledger::usage))
+        .route("/meshgate/v1/whois", get(ledger::whois))
         .route("/meshgate/v1/wait", get(wait::wait))
 }
 

@@ -1,0 +1,96 @@
+//! `meshgate usage`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use meshgate_client::Request;
+use meshgate_wire::ledger::{Usage, UsageRow};
+use uuid::Uuid;
+
+use super::output::{Output, count, table};
+use super::{Connection, lookup};
+
+const EXAMPLES: &str = "\
+The table has the bytes of IP packets; --json has packets too. Periods are in UTC.
+It asks only the first API server, because each keeps a ledger of its own.
+
+Examples:
+  meshgate usage
+  meshgate usage --port web
+  meshgate usage --from 2031-05 --to 2031-06 --by address --json";
+
+/// The server may have to wait for silent hosts.
+const PATIENCE: Duration = Duration::from_secs(300);
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The first month, day or hour: 2031-05, 2031-05-17 or 2031-05-17T14:00Z [default: this month]
+    #[arg(long, value_name = "TIME")]
+    from: Option<String>,
+    /// The first that is left out [default: count until now]
+    #[arg(long, value_name = "TIME")]
+    to: Option<String>,
+    /// What each row is for [default: project, or port if one of the next three is given]
+    #[arg(long, value_parser = ["project", "port", "address"])]
+    by: Option<String>,
+    /// Only this project
+    #[arg(long, value_name = "ID")]
+    project: Option<String>,
+    /// Only this port: its name, or its id if it has been deleted
+    #[arg(long)]
+    port: Option<String>,
+    /// Only this public IPv4 address, or `ipv6`
+    #[arg(long)]
+    address: Option<String>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(
+    Args { from, to, by, project, port, address, output, connection }: Args,
+) -> Result<()> {
+    let client = connection.client()?;
+    let port = match port {
+        Some(name) if name.parse::<Uuid>().is_err() => {
+            Some(lookup::port(&client, &name).await?.id.to_string())
+        }
+        id => id,
+    };
+    let parameters = [
+        ("from", from),
+        ("to", to),
+        ("by", by),
+        ("project", project),
+        ("port", port),
+        ("address", address),
+    ];
+    let request = Request::get_with("/meshgate/v1/usage", parameters);
+    let reply = client.with_timeout(PATIENCE).attempt(0, &request).await.into_result();
+    output.print(&reply.context("cannot read the first API server's ledger")?.json()?, render)
+}
+
+fn render(Usage { from, to, counted_since, silent_hosts, rows }: &Usage) -> String {
+    let cells = |UsageRow { project, port, address, inside, outside }: &UsageRow| {
+        let what = port.map(|it| it.to_string()).or(address.clone()).unwrap_or("all".into());
+        let bytes =
+            [outside.sent_bytes, outside.received_bytes, inside.sent_bytes, inside.received_bytes];
+        let [a, b, c, d] = bytes.map(|it| it.to_string());
+        [project.clone(), what, a, b, c, d]
+    };
+    let what = if rows.iter().any(|it| it.address.is_some()) { "ADDRESS" } else { "PORT" };
+    let header = ["PROJECT", what, "TO_OUTSIDE", "FROM_OUTSIDE", "TO_INSIDE", "FROM_INSIDE"];
+    let mut text = format!("{}\nBytes from {from} to {to}.", table(header, rows.iter().map(cells)));
+    if counted_since > from {
+        text += &format!(" This server has counted only since {counted_since}.");
+    }
+    if let Some(first) = silent_hosts.first() {
+        let hosts = count(silent_hosts.len(), "host");
+        text += &format!(
+            "\nThe latest counts of {hosts} are missing, as of {first}. They are added when it answers."
+        );
+    }
+    text
+}

@@ -1,0 +1,190 @@
+//! What the API servers remember: usage, judged by iperf3, and who had an address, judged by the outside.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    thread,
+    time::{Duration, SystemTime},
+};
+
+use meshgate_client::Request;
+use serde_json::{Value, json};
+
+use crate::{
+    cloud::{Cloud, SERVER},
+    eventually,
+    guest::Guest,
+    ipv6,
+    namespace::Namespace,
+    tenant::{OPEN_PORT, Tenant, id},
+};
+
+/// IPv4, and TCP with timestamps.
+const HEADER_BYTES: u64 = 52;
+
+/// What a run the other way adds: its selective acknowledgements have longer headers.
+const ACKNOWLEDGEMENTS: [u64; 2] = [0, 28 * 6_500];
+
+/// The least and the most TCP data that can have passed, by iperf3's own counts.
+fn iperf(client: &Namespace, address: Ipv4Addr, server: &Namespace) -> [u64; 2] {
+    let report = thread::scope(|scope| {
+        scope.spawn(|| {
+            server.run(&format!("timeout 60 iperf3 --server --one-off --port {OPEN_PORT}"))
+        });
+        eventually("iperf3 listens", || server.run("ss -ltn").contains(&format!(":{OPEN_PORT}")));
+        client.run(&format!(
+            "iperf3 --client {address} --port {OPEN_PORT} --bytes 8M --bitrate 200M --json"
+        ))
+    });
+    let end = &serde_json::from_str::<Value>(&report).unwrap()["end"];
+    let count = |side: &str, name: &str| end[side][name].as_u64().unwrap();
+    // Its control connection carries under 2,000 bytes.
+    let beyond = 1_400 * count("sum_sent", "retransmits") + 2_000;
+    [count("sum_received", "bytes"), count("sum_sent", "bytes") + beyond]
+}
+
+fn ask(cloud: &Cloud, command: &str) -> Value {
+    let (_, text) = cloud.meshgate(&format!("{command} --json"));
+    serde_json::from_str(&text).unwrap_or_else(|_| panic!("{command}: {text}"))
+}
+
+#[track_caller]
+fn assert_carried(traffic: &Value, way: &str, runs: &[[u64; 2]]) {
+    let [bytes, packets] =
+        ["bytes", "packets"].map(|it| traffic[format!("{way}_{it}")].as_u64().unwrap());
+    let [least, most] = [0, 1].map(|at| runs.iter().map(|it| it[at]).sum::<u64>());
+    let data = bytes - HEADER_BYTES * packets;
+    println!("{way}: counted {data}; iperf3 says {least} to {most}");
+    assert!((least..=most).contains(&data), "{traffic}");
+}
+
+fn boot(cloud: &Cloud, tenant: &Tenant, address: &str, host: &str) -> Guest {
+    let guest = Guest::new(tenant.port(cloud, address, host));
+    guest.plug_veth(cloud);
+    guest.configure("eth0");
+    guest
+}
+
+#[test]
+fn usage_agrees_with_iperf3_through_restarts_a_move_and_a_deletion() {
+    let Some(mut cloud) = Cloud::start_if_installed(&["iperf3"]) else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let [vm, peer] =
+        [0, 1].map(|n| boot(&cloud, &tenant, &format!("10.1.0.1{n}"), &format!("host-{n}")));
+    let (port, path) = (id(&vm.port), format!("/v2.0/ports/{}", id(&vm.port)));
+    let apart = iperf(&vm, peer.address(), &peer);
+    let by_nat = iperf(&vm, SERVER, &cloud.internet);
+    assert_carried(
+        &ask(&cloud, &format!("usage --port {port}"))["rows"][0]["outside"],
+        "sent",
+        &[by_nat],
+    );
+
+    // No server reads these before the agent is killed.
+    let floating = tenant.floating_ip(&cloud, &vm);
+    let inbound = iperf(&cloud.internet, floating, &vm);
+    cloud.kill("host-0");
+    assert_eq!(ask(&cloud, "usage")["silent_hosts"][0], "host-0");
+    cloud.kill("api-0");
+    ["host-0", "api-0"].iter().for_each(|it| cloud.restart(it));
+    eventually("both are back", || cloud.meshgate("status").0 == 0);
+
+    cloud.call(Request::put(&path, &json!({"port": {"binding:host_id": "host-1"}})));
+    cloud.settle();
+    eventually("the port has moved", || {
+        cloud.call(Request::get(&path))["port"]["status"] == "ACTIVE"
+    });
+    let together = iperf(&vm, peer.address(), &peer);
+    let by_floating = iperf(&vm, SERVER, &cloud.internet);
+    cloud.call(Request::delete(path));
+    cloud.settle();
+
+    for server in cloud.manifest["api"].as_array().unwrap() {
+        let rows = |flags: String| {
+            let mut usage = Value::Null;
+            eventually("every host answers", || {
+                usage = ask(&cloud, &format!("usage --api {} {flags}", server.as_str().unwrap()));
+                usage["silent_hosts"] == json!([])
+            });
+            usage["rows"].take()
+        };
+        let own = &rows(format!("--port {port}"))[0];
+        assert_eq!(own["project"], vm.port["project_id"]);
+        assert_carried(&own["inside"], "sent", &[apart, together]);
+        assert_carried(&own["outside"], "sent", &[by_nat, by_floating, ACKNOWLEDGEMENTS]);
+        let peers = &rows(format!("--port {}", id(&peer.port)))[0];
+        assert_carried(&peers["inside"], "received", &[apart, together]);
+        assert_eq!(peers["outside"]["received_packets"], 0);
+        let address = &rows(format!("--by address --address {floating}"))[0]["outside"];
+        assert_carried(address, "sent", &[by_floating, ACKNOWLEDGEMENTS]);
+        assert_carried(address, "received", &[inbound, ACKNOWLEDGEMENTS]);
+    }
+}
+
+#[test]
+fn whois_names_the_vm_that_the_outside_saw_after_it_has_gone() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    ipv6::enable(&cloud);
+    let tenant = Tenant::new(&cloud, "a");
+    ipv6::add_subnet(&cloud, &tenant, 0, "slaac", None);
+    let guests = [0, 1].map(|n| ipv6::boot(&cloud, &tenant, 0, &format!("host-{n}"), n + 1));
+    ipv6::await_address(&cloud, &guests[0]);
+    let mut seen = Vec::from(guests.each_ref().map(|it| (it.call(SERVER, &cloud.internet).1, it)));
+    assert_eq!(seen[0].0.ip(), seen[1].0.ip());
+    seen.push((guests[0].call(ipv6::SERVER, &cloud.internet).1, &guests[0]));
+    tenant.floating_ip(&cloud, &guests[0]);
+    seen.push((guests[0].call(SERVER, &cloud.internet).1, &guests[0]));
+    let urls: Vec<String> = serde_json::from_value(cloud.manifest["api"].clone()).unwrap();
+    let whois = |cloud: &Cloud, address: SocketAddr, flags: &str| {
+        ask(cloud, &format!("whois {address} --within 0 {flags}"))
+    };
+    let whole_second = || {
+        let second = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
+        thread::sleep(Duration::from_millis(1_100));
+        second
+    };
+    let then = whole_second();
+
+    // The first server misses the deletion.
+    cloud.kill("api-0");
+    cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&guests[0].port))));
+    thread::sleep(Duration::from_secs(3));
+    let later = whole_second();
+    cloud.restart("api-0");
+    eventually("it is back", || cloud.meshgate("status").0 == 0);
+    eventually("it has caught up", || {
+        whois(&cloud, seen[0].0, &format!("--api {}", urls[0]))["certain"] == true
+    });
+    for (address, guest) in &seen {
+        for url in &urls {
+            let holders =
+                whois(&cloud, *address, &format!("--at {then} --api {url}"))["holders"].take();
+            let ports = holders.as_array().unwrap().iter().filter(|it| it["kind"] != "subnet");
+            let named = Vec::from_iter(ports.map(|it| (&it["id"], &it["project"])));
+            assert_eq!(named, [(&guest.port["id"], &guest.port["project_id"])], "{address}");
+        }
+    }
+    let in_gap = whois(&cloud, seen[3].0, &format!("--at {later} --api {}", urls[0]));
+    assert_eq!(
+        (&in_gap["certain"], &in_gap["holders"][0]["kind"]),
+        (&json!(false), &json!("floating_ip"))
+    );
+    let (code, text) = cloud.meshgate(&format!("whois {} --within 0 --at {later}", seen[3].0));
+    assert!(code == 1 && text.contains("Nobody had it"), "{text}");
+
+    for (command, expected, cause) in [
+        ("whois 198.18.0.2 --at 2001-01-01T00:00Z", 1, "UNCERTAIN"),
+        ("whois 198.18.0.2 --at 2001-01-01T00:00", 4, "its offset"),
+        ("whois 198.18.0.2 --at 9001-01-01T00:00Z", 4, "future"),
+        ("whois 198.18.0.2:70000", 4, "address"),
+        ("usage --from yesterday", 4, "from"),
+        ("usage --from 2001-01", 4, "nothing is kept"),
+        ("usage --address 2001:db8::1", 4, "ipv6"),
+    ] {
+        let (code, text) = cloud.meshgate(command);
+        assert!(code == expected && text.contains(cause), "{command}: {text}");
+    }
+    let member = cloud.manifest["tokens"]["demo"].as_str().unwrap();
+    for command in ["usage", "whois 198.18.0.2"] {
+        assert!(cloud.meshgate(&format!("{command} --token {member}")).1.contains("operator"));
+    }
+}

@@ -1,0 +1,206 @@
+//! `POST /meshgate/v1/trace`: asks each agent on an imagined packet's way what it would do.
+
+mod redaction;
+
+use std::{
+    net::{Ipv4Addr, Ipv6Addr},
+    sync::Arc,
+    time::Duration,
+};
+
+use axum::{
+    Json,
+    extract::{Request, State},
+};
+use meshgate_model::{HostId, HostRole, ObjectRef};
+use meshgate_neutron::{
+    Error,
+    state::{Port, RuleCopy},
+};
+use meshgate_wire::{
+    admin::{Answer, Query, Trace, TraceEntry, TraceOutcome, TraceQuery},
+    operator::Hop,
+};
+use meshgate_writer::View;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::{Reply, Server, body::Upload};
+use crate::{audit::Event, gate::Gate, ledger::project_of};
+
+/// Host, gateway, host, and a VM's old host on each trip; more would be a loop.
+const MAX_HOPS: usize = 8;
+
+const MAX_BODY_BYTES: usize = 4 << 10;
+const AGENT_TIME: Duration = Duration::from_secs(3);
+
+/// A project's traces take turns, and each begins with this wait.
+const TENANTS_PAUSE: Duration = Duration::from_millis(100);
+
+/// Well under what one agent queues, so that operators' questions find room.
+const TENANTS_AT_ONCE: usize = 8;
+
+/// Addresses that no machine has.
+const NOBODY: (Ipv4Addr, Ipv6Addr) =
+    (Ipv4Addr::new(192, 88, 99, 9), Ipv6Addr::new(0x3fff, 0, 0, 0, 0, 0, 0, 9));
+
+/// The tenants' share of the agents' time.
+pub(super) struct Tracers {
+    each: Gate<String>,
+    all: Gate<()>,
+}
+
+impl Default for Tracers {
+    fn default() -> Self {
+        Self { each: Gate::new(1), all: Gate::new(TENANTS_AT_ONCE) }
+    }
+}
+
+pub(super) async fn trace(
+    State(server): State<Arc<Server>>,
+    request: Request,
+) -> Result<Json<Value>, Reply> {
+    let (parts, body) = request.into_parts();
+    let mut upload = Upload::new(body);
+    let principal = server.authenticate(&parts, &mut upload).await?;
+    let packet: TraceQuery = serde_json::from_slice(&upload.finish(MAX_BODY_BYTES).await?)
+        .map_err(|error| Error::invalid("packet", error))?;
+    let is_alike = |source: std::net::IpAddr| source.is_ipv4() == packet.destination.is_ipv4();
+    if !packet.source.map_or(packet.entry != TraceEntry::Outside, is_alike) {
+        return Err(
+            Error::invalid("source", "give an address of the destination's IP version").into()
+        );
+    }
+    let view = async || match server.engine.latest() {
+        Some(view) => Ok(view),
+        None => server.engine.current().await,
+    };
+    if principal.is_operator {
+        server.audit.log(
+            server.entry(Event::Query, &parts).by(&principal).asking(json!(Query::Trace(packet))),
+        );
+        return Ok(Json(json!({"hops": server.follow(&*view().await?, packet, None).await?})));
+    }
+
+    let project = principal.caller.project.as_str();
+    let _turn = server.tracers.each.enter(project.to_owned()).await;
+    sleep(TENANTS_PAUSE).await;
+    let (_place, view) = (server.tracers.all.enter(()).await, view().await?);
+    let is_own = |resource| project_of(&view, resource) == Some(project);
+    if let TraceEntry::Vm { port } = packet.entry
+        && !is_own(port)
+    {
+        return Err(no_such_port(port).into());
+    }
+    let hops =
+        server.follow(&view, packet, Some(project)).await.map_err(|error| match error.status {
+            503 => Error::unavailable("The trace cannot be made now. Try again later."),
+            _ => error,
+        })?;
+    let shown = redaction::for_tenant(hops, is_own).ok_or_else(|| {
+        let message =
+            format!("{} and that port lead to none of this project's ports.", packet.destination);
+        Error::new(404, "AddressNotFound", message)
+    })?;
+    Ok(Json(json!({"hops": [Hop { agent: String::new(), packet, trace: shown }]})))
+}
+
+fn no_such_port(port: uuid::Uuid) -> Error {
+    Error::new(404, "PortNotFound", format!("Port {port} could not be found."))
+}
+
+impl Server {
+    /// With a `project`, it goes no further than the ports of that one.
+    async fn follow(
+        &self,
+        view: &View,
+        packet: TraceQuery,
+        project: Option<&str>,
+    ) -> Result<Vec<Hop>, Error> {
+        let (mut hops, mut next) = (Vec::new(), Some((first_agent(view, packet.entry)?, packet)));
+        while let Some((id, packet)) = next.take() {
+            let retired = || {
+                Error::conflict("HostRetired", "The packet goes to a host that has been retired.")
+            };
+            let agent = view.hosts().find(|it| it.0 == id).ok_or_else(retired)?.1.name.clone();
+            let mut trace = self.ask((id, &agent), packet).await?;
+            // That a gateway refuses a source would show a tenant which addresses the hosts have.
+            if project.is_some() && packet.entry == TraceEntry::Outside && trace.steps.is_empty() {
+                let source = Some(if packet.destination.is_ipv4() {
+                    NOBODY.0.into()
+                } else {
+                    NOBODY.1.into()
+                });
+                trace = self.ask((id, &agent), TraceQuery { source, ..packet }).await?;
+                if let TraceOutcome::Tunnelled { next, .. } = &mut trace.outcome {
+                    next.source = packet.source;
+                }
+            }
+            if let TraceOutcome::Tunnelled { host, next: packet } = trace.outcome {
+                // Whether another project's host answers is not a tenant's to know.
+                let is_shown = |port| project.is_none() || project_of(view, port) == project;
+                next = redaction::receiver(packet.entry)
+                    .is_none_or(is_shown)
+                    .then_some((host, packet));
+            }
+            for object in trace.steps.iter_mut().filter_map(|step| step.object.as_mut()) {
+                *object = copied_rule(view, *object).unwrap_or(*object);
+            }
+            hops.push(Hop { agent, packet, trace });
+            if hops.len() > MAX_HOPS {
+                return Err(Error::conflict(
+                    "Loop",
+                    format!("The packet is still travelling after {MAX_HOPS} agents."),
+                ));
+            }
+        }
+        Ok(hops)
+    }
+
+    async fn ask(&self, (id, name): (HostId, &str), packet: TraceQuery) -> Result<Trace, Error> {
+        let answer =
+            timeout(AGENT_TIME, self.links.query(id, &json!(Query::Trace(packet)).to_string()))
+                .await;
+        match answer.ok().flatten().and_then(|it| serde_json::from_str(&it).ok()) {
+            Some(Answer::Trace(trace)) => Ok(trace),
+            Some(Answer::Error { message }) => {
+                Err(Error::unavailable(format!("{name} says: {message}")))
+            }
+            _ => Err(Error::new(
+                503,
+                "HostUnreachable",
+                format!("The agent of {name} does not answer. See `meshgate status`."),
+            )),
+        }
+    }
+}
+
+/// The rule that this is a shared network's copy of.
+fn copied_rule(view: &View, copy: uuid::Uuid) -> Option<uuid::Uuid> {
+    let ObjectRef { tenant, id } = ObjectRef::from_uuid(copy)?;
+    let RuleCopy { source, lender, .. } = view.tenant(tenant)?.get(id)?;
+    Some(view.tenant(*lender)?.uuid(*source))
+}
+
+fn first_agent(view: &View, entry: TraceEntry) -> Result<HostId, Error> {
+    match entry {
+        TraceEntry::Vm { port } => {
+            let found = ObjectRef::from_uuid(port)
+                .and_then(|it| view.tenant(it.tenant)?.get::<Port>(it.id));
+            let binding = found.ok_or_else(|| no_such_port(port))?.object.binding;
+            let unbound = || {
+                Error::conflict(
+                    "PortNotBound",
+                    format!("Port {port} is on no host. Attach it to a server first."),
+                )
+            };
+            Ok(binding.ok_or_else(unbound)?.host.id)
+        }
+        TraceEntry::Outside => {
+            let gateway =
+                view.hosts().find(|(id, it)| it.role == HostRole::Gateway && view.is_present(*id));
+            gateway.map(|(id, _)| id).ok_or_else(|| Error::unavailable("No gateway is connected."))
+        }
+        _ => Err(Error::invalid("entry", "a trace starts from 'vm' or from 'outside'")),
+    }
+}

@@ -1,0 +1,54 @@
+//! Which public addresses a resource has.
+
+use std::net::IpAddr;
+
+use meshgate_model::{Floating, Id};
+use meshgate_neutron::{
+    Tenant,
+    state::{Port, Subnet},
+};
+use meshgate_wire::ledger::Assignment;
+
+pub fn of(tenant: &Tenant, id: Id) -> Vec<Assignment> {
+    let whole = |kind: &str, prefix, name: &String| Assignment {
+        prefix,
+        ports: None,
+        protocol: None,
+        kind: kind.to_owned(),
+        project: tenant.project_of(id).to_owned(),
+        id: tenant.uuid(id),
+        name: name.clone(),
+        device_id: String::new(),
+        private: None,
+    };
+    let routed = |id| tenant.get::<Subnet>(id).filter(|it| it.object.is_routed);
+    let Some(port) = tenant.get::<Port>(id) else {
+        return Vec::from_iter(
+            routed(id).map(|it| whole("subnet", it.object.cidr, &it.common.name)),
+        );
+    };
+    let on = |kind, address: IpAddr| Assignment {
+        device_id: port.device_id.clone(),
+        ..whole(kind, address.into(), &port.common.name)
+    };
+    let via = |kind, it: &Floating| Assignment { private: Some(it.private), ..on(kind, it.public) };
+    let fixed = || port.object.fixed_ips.iter();
+    let mut all = Vec::from_iter(
+        fixed().filter(|it| routed(it.subnet).is_some()).map(|it| on("fixed_ip", it.address)),
+    );
+    let Some(detail) = &port.object.detail else { return all };
+    // A port on an external network has each of its addresses as a floating IP.
+    let kind = |it: &Floating| if it.public == it.private { "fixed_ip" } else { "floating_ip" };
+    all.extend(detail.floating.iter().map(|it| via(kind(it), it)));
+    all.extend(detail.forwards.iter().map(|it| Assignment {
+        ports: Some(it.public_ports),
+        protocol: Some(it.protocol),
+        ..via("port_forwarding", &it.via)
+    }));
+    all.extend(detail.ranges.iter().map(|it| Assignment {
+        ports: Some((it.first, it.last)),
+        private: fixed().map(|it| it.address).find(IpAddr::is_ipv4),
+        ..on("source_nat", it.address)
+    }));
+    all
+}

@@ -1,0 +1,179 @@
+//! Adds the rises of the hosts' meters to the present hour, day and month, and reports on those.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::Result;
+use jiff::Timestamp;
+use meshgate_wire::ledger::{Meter, Scope, UsageRow};
+use rusqlite::{Connection, OptionalExtension, Row};
+use uuid::Uuid;
+
+use super::periods::{Range, Unit};
+
+/// A *series* is one port's traffic in one scope, on any host. Its address is empty for the inside.
+/// `meters` has the totals that have been added already.
+pub const SCHEMA: &str = "
+    CREATE TABLE IF NOT EXISTS ledger AS SELECT CAST(unixepoch('subsec') * 1000 AS INTEGER) AS began_ms;
+    CREATE TABLE IF NOT EXISTS series (id INTEGER PRIMARY KEY, project TEXT, port TEXT, address TEXT, UNIQUE (port, address));
+    CREATE INDEX IF NOT EXISTS by_project ON series (project);
+    CREATE INDEX IF NOT EXISTS by_address ON series (address);
+    CREATE TABLE IF NOT EXISTS meters (id INTEGER PRIMARY KEY, series INTEGER, changed INTEGER,
+        sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER);
+    CREATE TABLE IF NOT EXISTS usage (unit INTEGER, start INTEGER, series INTEGER,
+        sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER,
+        PRIMARY KEY (unit, start, series)) WITHOUT ROWID;";
+
+const TOTALS: &str = "sent_bytes, sent_packets, received_bytes, received_packets";
+
+/// No sum of two overflows, whatever a host says.
+const MAX_TOTAL: u64 = 1 << 61;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Grouping {
+    Project,
+    Port,
+    Address,
+}
+
+pub struct Selection {
+    pub by: Grouping,
+    pub project: Option<String>,
+    pub port: Option<Uuid>,
+    pub address: Option<String>,
+}
+
+pub fn began_ms(db: &Connection) -> Result<i64> {
+    Ok(db.query_row("SELECT began_ms FROM ledger", [], |row| row.get(0))?)
+}
+
+/// A row's first column, and the four after it.
+fn series_and_totals(row: &Row<'_>) -> rusqlite::Result<(i64, [u64; 4])> {
+    Ok((row.get(0)?, [row.get(1)?, row.get(2)?, row.get(3)?, row.get(4)?]))
+}
+
+/// The meters were read between the two times.
+pub fn add<'a>(
+    db: &Connection,
+    mut meters: Vec<Meter>,
+    (at, read_by): (Timestamp, Timestamp),
+    project_of: impl Fn(Uuid) -> Option<&'a str>,
+) -> Result<()> {
+    let forgotten = Unit::Day.kept_since(at);
+    let known_for_ms = read_by.as_millisecond() - began_ms(db)?.max(forgotten.as_millisecond());
+    let mut find = db.prepare(&format!("SELECT series, {TOTALS} FROM meters WHERE id = ?"))?;
+    let mut save = db.prepare("INSERT OR REPLACE INTO meters VALUES (?, ?, ?, ?, ?, ?, ?)")?;
+    let mut find_series = db.prepare("SELECT id FROM series WHERE port = ? AND address = ?")?;
+    let mut add_series = db.prepare("INSERT INTO series VALUES (NULL, ?, ?, ?)")?;
+    let mut rises = Vec::new();
+    // Each table is walked in the order of its key.
+    meters.sort_unstable_by_key(|it| it.id);
+    for Meter { id, port, scope, age_ms, totals } in meters {
+        let (id, totals @ [a, b, c, d]) = (id.cast_signed(), totals.map(|it| it.min(MAX_TOTAL)));
+        let (series, before) = match find.query_row([id], series_and_totals).optional()? {
+            Some((_, before)) if (0..4).all(|at| totals[at] <= before[at]) => continue,
+            Some(known) => known,
+            None => {
+                let key = (port.to_string(), address_of(scope));
+                let series = match find_series
+                    .query_row((&key.0, &key.1), |row| row.get(0))
+                    .optional()?
+                {
+                    Some(series) => series,
+                    None => {
+                        add_series.insert((project_of(port).unwrap_or_default(), key.0, key.1))?
+                    }
+                };
+                // What an older meter shows may have been billed already, from a ledger that is lost.
+                (series, if age_ms.cast_signed() <= known_for_ms { [0; 4] } else { totals })
+            }
+        };
+        save.execute((id, series, at.as_second(), a, b, c, d))?;
+        rises.push((series, [0, 1, 2, 3].map(|at| totals[at].saturating_sub(before[at]))));
+    }
+    rises.retain(|(_, rise)| *rise != [0; 4]);
+    rises.sort_unstable();
+    let sums = Vec::from_iter(
+        TOTALS.split(", ").map(|it| format!("{it} = min({it} + excluded.{it}, {MAX_TOTAL})")),
+    );
+    let mut raise = db.prepare(&format!(
+        "INSERT INTO usage VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET {}",
+        sums.join(", ")
+    ))?;
+    for unit in Unit::ALL {
+        db.execute(
+            "DELETE FROM usage WHERE unit = ? AND start < ?",
+            (unit as u8, unit.kept_since(at).as_second()),
+        )?;
+        let start = unit.around(at)?.0.as_second();
+        for &(series, [a, b, c, d]) in &rises {
+            raise.execute((unit as u8, start, series, a, b, c, d))?;
+        }
+    }
+    db.execute("DELETE FROM meters WHERE changed < ?", [forgotten.as_second()])?;
+    Ok(())
+}
+
+fn address_of(scope: Scope) -> String {
+    match scope {
+        Scope::Inside => String::new(),
+        Scope::Ipv4(address) => address.to_string(),
+        Scope::Ipv6 => "ipv6".to_owned(),
+    }
+}
+
+pub fn report(db: &Connection, range: &Range, selection: &Selection) -> Result<Vec<UsageRow>> {
+    let Selection { by, project, port, address } = selection;
+    let filters = [
+        ("project", project.clone()),
+        ("port", port.map(|it| it.to_string())),
+        ("address", address.clone()),
+    ];
+    let (tests, values): (Vec<_>, Vec<_>) = filters
+        .into_iter()
+        .filter_map(|(column, value)| Some((format!("{column} = ?"), value?)))
+        .unzip();
+    let chosen = match tests.join(" AND ") {
+        tests if tests.is_empty() => tests,
+        tests => format!("AND series IN (SELECT id FROM series WHERE {tests})"),
+    };
+    let add = |sum: &mut [u64; 4], more: [u64; 4]| {
+        *sum = [0, 1, 2, 3].map(|at| sum[at].saturating_add(more[at]))
+    };
+
+    let mut sums = HashMap::<i64, [u64; 4]>::new();
+    for &(unit, start) in &range.periods {
+        let (unit, start) = (unit as u8, start.as_second());
+        let mut read = db.prepare(&format!(
+            "SELECT series, {TOTALS} FROM usage WHERE unit = {unit} AND start = {start} {chosen}"
+        ))?;
+        for row in read.query_map(rusqlite::params_from_iter(&values), series_and_totals)? {
+            let (series, totals) = row?;
+            add(sums.entry(series).or_default(), totals);
+        }
+    }
+    let mut describe = db.prepare("SELECT project, port, address FROM series WHERE id = ?")?;
+    let mut rows = BTreeMap::<_, [[u64; 4]; 2]>::new();
+    for (series, totals) in BTreeMap::from_iter(sums) {
+        let (project, port, address): (String, String, String) =
+            describe.query_row([series], |row| row.try_into())?;
+        let is_outside = !address.is_empty();
+        let key = match by {
+            Grouping::Project => (project, None, None),
+            Grouping::Port => (project, Some(port.parse()?), None),
+            Grouping::Address if is_outside => (project, None, Some(address)),
+            Grouping::Address => continue,
+        };
+        add(&mut rows.entry(key).or_default()[usize::from(is_outside)], totals);
+    }
+    let row = |((project, port, address), [inside, outside]): (_, [[u64; 4]; 2])| UsageRow {
+        project,
+        port,
+        address,
+        inside: inside.into(),
+        outside: outside.into(),
+    };
+    Ok(rows.into_iter().map(row).collect())
+}

@@ -1,0 +1,136 @@
+use std::time::Instant;
+
+use jiff::SignedDuration;
+
+use super::*;
+use crate::ledger::database::Database;
+
+/// So many hours after the ledger began.
+fn hour(hours: i64) -> Timestamp {
+    "2031-01-31T22:00:00Z".parse::<Timestamp>().unwrap() + SignedDuration::from_hours(hours)
+}
+
+fn begin(db: &Connection) {
+    db.execute_batch(SCHEMA).unwrap();
+    db.execute("UPDATE ledger SET began_ms = ?", [hour(0).as_millisecond()]).unwrap();
+}
+
+fn all(by: Grouping) -> Selection {
+    Selection { by, project: None, port: None, address: None }
+}
+
+/// Each reading is an hour, a meter's id, the hour of its birth, and its bytes.
+fn ledger_of(readings: &[(i64, u64, i64, u64)]) -> Connection {
+    let db = Connection::open_in_memory().unwrap();
+    begin(&db);
+    for &(at, id, born, bytes) in readings {
+        let age_ms = (at - born) as u64 * 3_600_000;
+        let meter =
+            Meter { id, port: Uuid::max(), scope: Scope::Ipv6, age_ms, totals: [bytes, 0, 0, 0] };
+        add(&db, vec![meter], (hour(at), hour(at)), |_| Some("a")).unwrap();
+    }
+    db
+}
+
+fn sent(db: &Connection, from: i64, to: i64, now: i64) -> u64 {
+    let range = Range::new(Some(hour(from)), Some(hour(to)), hour(now)).unwrap();
+    report(db, &range, &all(Grouping::Port)).unwrap().iter().map(|it| it.outside.sent_bytes).sum()
+}
+
+#[test]
+fn each_byte_counts_once_in_the_period_in_which_it_was_first_read() {
+    let db = ledger_of(&[
+        (1, 7, 0, 100),
+        (1, 7, 0, 100),
+        (2, 7, 0, 130),
+        (2, 7, 0, 110),
+        (3, 7, 0, 130),
+        (3, u64::MAX, 3, 5),
+    ]);
+    assert_eq!(
+        [(1, 2), (2, 3), (3, 4), (0, 4), (2, 26)].map(|(from, to)| sent(&db, from, to, 30)),
+        [100, 30, 5, 135, 35]
+    );
+    assert_eq!(sent(&db, 2, 2 + 28 * 24, 5_000), 35);
+}
+
+#[test]
+fn a_meter_that_is_older_than_what_the_ledger_knows_counts_only_from_its_first_reading() {
+    assert_eq!(sent(&ledger_of(&[(1, 7, -1, 9_000), (2, 7, -1, 9_001)]), 0, 3, 3), 1);
+    let forgotten = ledger_of(&[
+        (1, 7, 0, 9_000),
+        (3_000, 8, 3_000, 0),
+        (3_001, 7, 0, 9_001),
+        (3_001, 7, 0, 9_003),
+    ]);
+    assert_eq!(sent(&forgotten, 3_001, 3_002, 3_002), 2);
+}
+
+#[test]
+fn absurd_totals_break_no_report() {
+    let db = ledger_of(&Vec::from_iter((0..20).map(|id| (1, id, 0, u64::MAX))));
+    assert_eq!(sent(&db, 1, 2, 2), MAX_TOTAL);
+}
+
+#[tokio::test]
+#[ignore = "a benchmark"]
+async fn times_of_a_ledger_with_90_000_ports() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("usage.sqlite");
+    let db = Database::start(path.clone(), SCHEMA).unwrap();
+    db.run(|db| {
+        begin(db);
+        Ok(())
+    })
+    .await
+    .unwrap();
+    let random = |n| meshgate_model::SplitMix::new(n).next_u64();
+    let port = move |n| Uuid::from_u64_pair(random(n), n);
+    for day in 1..=28 {
+        let meter = |n: u64| Meter {
+            id: random(n / 45).wrapping_add(n),
+            port: port(n / 2),
+            scope: if n.is_multiple_of(2) {
+                Scope::Inside
+            } else {
+                Scope::Ipv4((n as u32 / 8).into())
+            },
+            age_ms: 0,
+            totals: [1 << 33, 1 << 23, 1 << 33, 1 << 23]
+                .map(|most| day as u64 * (1 + random(n) % most)),
+        };
+        let (meters, began, at) =
+            (Vec::from_iter((0..180_000).map(meter)), Instant::now(), hour(24 * day));
+        let projects = Vec::from_iter((0..5_000).map(|it| format!("{it:032}")));
+        db.run(move |db| {
+            add(db, meters, (at, at), |it| Some(&projects[it.as_u64_pair().1 as usize % 5_000]))
+        })
+        .await
+        .unwrap();
+        println!(
+            "collection {day}: {:?}, {} MB",
+            began.elapsed(),
+            path.metadata().unwrap().len() / 1_000_000
+        );
+    }
+    for (span, days) in [("a month", 28), ("27 days", 27)] {
+        for (name, selection) in [
+            ("by project", all(Grouping::Project)),
+            ("by port", all(Grouping::Port)),
+            ("one port", Selection { port: Some(port(9)), ..all(Grouping::Port) }),
+            (
+                "one project",
+                Selection { project: Some(format!("{:032}", 9)), ..all(Grouping::Port) },
+            ),
+            ("one address", Selection { address: Some("0.0.0.9".into()), ..all(Grouping::Port) }),
+        ] {
+            let (range, began) = (
+                Range::new(Some(hour(2)), Some(hour(2 + 24 * days)), hour(700)).unwrap(),
+                Instant::now(),
+            );
+            let rows = db.run(move |db| report(db, &range, &selection)).await.unwrap().len();
+            println!("{span}, {name}: {rows} rows in {:?}", began.elapsed());
+            assert!(rows > 0);
+        }
+    }
+}
