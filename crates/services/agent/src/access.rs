@@ -1,70 +1,84 @@
-//! How workers take turns at the one datapath.
+//! How workers share the one datapath.
 //!
 //! ```text
-//!            alone                 under the lock          alone
-//!  worker 0: read, decrypt, join -> | decide | -> cut, encrypt, send
-//!  worker 1: read, decrypt, join ------------> | decide | -> cut, encrypt, send
+//!            alone                      under the lock           alone
+//!  worker 0: read, decrypt, join -> | decide its own, and 1's | -> cut, encrypt, send
+//!  worker 1: read, decrypt, join ------------> wait ------------> cut, encrypt, send
 //! ```
 //!
 //! Tables, nonces, replay windows and the state of a move so have one writer at a time, however many workers there are.
-//! A packet that has been decided and not yet sent is as one on the wire. See journal/workers.md.
+//! A packet that has been decided and not yet sent is as one on the wire. See journal/workers.md and journal/combining.md.
 
 use std::{mem, time::Duration};
 
-use parking_lot::{Mutex, MutexGuard};
+use meshgate_sys::Seat;
 
 use crate::{clock, net::Outbound, worker::Worker};
 
-/// About what a sleep and a wake-up take. Most turns at the lock take a tenth of that.
-const MAX_SPIN: Duration = Duration::from_micros(50);
-
 /// One worker's way to the datapath.
 pub struct Access<'a, R> {
-    shared: &'a Mutex<Worker<R>>,
-    held: Option<MutexGuard<'a, Worker<R>>>,
-    /// It changes places with the datapath's for as long as the lock is held. `None` if there is no other
-    /// worker: the lock is then never released, and the datapath's is this worker's.
-    own: Option<Box<Outbound>>,
+    way: Way<'a, R>,
     pub worker: u8,
-    /// When the lock was taken, or later. So the datapath's time never goes back.
+    /// When it last read the clock.
     pub now: Duration,
 }
 
-impl<'a, R> Access<'a, R> {
-    pub fn new(shared: &'a Mutex<Worker<R>>, own: Option<Outbound>) -> Self {
-        let worker = own.as_ref().map_or(0, |it| it.worker);
-        Self { shared, held: None, own: own.map(Box::new), worker, now: clock::now() }
+enum Way<'a, R> {
+    Alone(&'a mut Worker<R>),
+    /// The worker's `Outbound` takes the place of the datapath's during each of its jobs.
+    Shared(Seat<Worker<R>>, Box<Outbound>),
+}
+
+/// Whose job is being run, and when. That time never goes back.
+#[derive(Clone, Copy)]
+pub struct Turn {
+    pub worker: u8,
+    pub now: Duration,
+}
+
+impl<'a, R: Send> Access<'a, R> {
+    pub fn alone(datapath: &'a mut Worker<R>) -> Self {
+        Self { way: Way::Alone(datapath), worker: 0, now: clock::now() }
     }
 
+    pub fn shared(seat: Seat<Worker<R>>, own: Outbound) -> Self {
+        Self { worker: own.worker, way: Way::Shared(seat, Box::new(own)), now: clock::now() }
+    }
+
+    #[inline]
     pub fn is_alone(&self) -> bool {
-        self.own.is_none()
+        matches!(self.way, Way::Alone(_))
     }
 
-    /// Takes the lock, unless it is held.
+    /// Runs `job` on the datapath. Any worker's thread may do that, and all may wait for it, so it should make no system call.
     #[inline]
-    pub fn hold(&mut self) -> &mut Worker<R> {
-        self.held.get_or_insert_with(|| {
-            let mut held = self.shared.try_lock().unwrap_or_else(|| wait_for(self.shared));
-            if let Some(own) = &mut self.own {
-                held.uplink.tunnel.losses.send_failed += own.take_failures();
-                mem::swap(own, &mut held.uplink.outbound);
-            }
-            self.now = clock::now();
-            held
-        })
+    pub fn with<T: Send>(&mut self, job: impl FnOnce(&mut Worker<R>, Turn) -> T + Send) -> T {
+        let Self { worker, now, .. } = *self;
+        match &mut self.way {
+            Way::Alone(datapath) => job(datapath, Turn { worker, now }),
+            Way::Shared(seat, own) => seat.run(move |datapath| {
+                mem::swap(own, &mut datapath.uplink.outbound);
+                let result = job(datapath, Turn { worker, now: clock::now() });
+                mem::swap(own, &mut datapath.uplink.outbound);
+                result
+            }),
+        }
     }
 
-    /// Lets the others decide. Call it before any system call.
+    /// What this worker has yet to send.
     #[inline]
-    pub fn release(&mut self) -> &mut Outbound {
-        match &mut self.own {
-            None => &mut self.held.get_or_insert_with(|| self.shared.lock()).uplink.outbound,
-            Some(own) => {
-                if let Some(mut held) = self.held.take() {
-                    mem::swap(own, &mut held.uplink.outbound);
-                }
-                own
-            }
+    pub fn outbound(&mut self) -> &mut Outbound {
+        match &mut self.way {
+            Way::Alone(datapath) => &mut datapath.uplink.outbound,
+            Way::Shared(_, own) => own,
+        }
+    }
+
+    /// How many jobs of any worker this thread has run since the last call. A lone worker counts one.
+    pub fn take_jobs_run(&mut self) -> usize {
+        match &mut self.way {
+            Way::Alone(_) => 1,
+            Way::Shared(seat, _) => seat.take_jobs_run(),
         }
     }
 
@@ -74,16 +88,4 @@ impl<'a, R> Access<'a, R> {
         self.now = clock::now();
         self.now
     }
-}
-
-#[cold]
-fn wait_for<T>(lock: &Mutex<T>) -> MutexGuard<'_, T> {
-    let until = clock::now() + MAX_SPIN;
-    while clock::now() < until {
-        if let Some(held) = lock.try_lock() {
-            return held;
-        }
-        std::hint::spin_loop();
-    }
-    lock.lock()
 }

@@ -16,6 +16,9 @@ use crate::{
 
 const READING_GAP: Duration = Duration::from_millis(100);
 
+/// A full worker gives away one port in this time.
+const SHARE_GAP: Duration = Duration::from_millis(20);
+
 const LONGEST_POLL: Duration = Duration::from_micros(3);
 
 /// A reading of the link that is older than this is from an earlier spell of delay.
@@ -27,9 +30,8 @@ type LinkReading = (Reading, [u64; 2]);
 
 pub struct Gauges {
     worker: u8,
-    /// When the CPU time was last read, and what it was.
-    read_at: Duration,
-    cpu_time: Duration,
+    /// For [`Load`], and for the assignment of ports to workers.
+    meters: [CpuMeter; 2],
     has_caught_up: bool,
     /// Of this machine. They share its cores and its link.
     agents: f32,
@@ -41,14 +43,32 @@ pub struct Gauges {
     last: Option<LinkReading>,
 }
 
+/// When the thread's CPU time was last read, and what it was.
+#[derive(Clone, Copy)]
+struct CpuMeter {
+    read_at: Duration,
+    cpu_time: Duration,
+}
+
+impl CpuMeter {
+    /// The time since the last reading and the CPU time used in it, once that is `gap` ago.
+    #[inline]
+    fn read(&mut self, gap: Duration, now: Duration) -> Option<(Duration, Duration)> {
+        (now >= self.read_at + gap).then(|| {
+            let last =
+                std::mem::replace(self, Self { read_at: now, cpu_time: clock::thread_cpu_time() });
+            (now - last.read_at, self.cpu_time.saturating_sub(last.cpu_time))
+        })
+    }
+}
+
 impl Gauges {
     pub fn new(args: &Args, worker: u8) -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from) as f32;
         let agents = f32::from(args.agents_on_machine.get());
         Self {
             worker,
-            read_at: clock::now(),
-            cpu_time: clock::thread_cpu_time(),
+            meters: [CpuMeter { read_at: clock::now(), cpu_time: clock::thread_cpu_time() }; 2],
             has_caught_up: true,
             agents,
             cores: (cores / agents).min(1.0),
@@ -66,41 +86,46 @@ impl Gauges {
 
     /// It has looked for packets for this long, which is no load. A longer time is that of another thread.
     pub fn note_polling(&mut self, time: Duration) {
-        self.cpu_time += time.min(LONGEST_POLL);
+        self.meters.iter_mut().for_each(|it| it.cpu_time += time.min(LONGEST_POLL));
     }
 
     #[inline]
     pub fn is_due(&self, now: Duration) -> bool {
-        self.is_reading || now >= self.read_at + READING_GAP
+        self.is_reading || now >= self.meters[0].read_at + READING_GAP
     }
 
-    /// Call it at the start of each turn in which it [is due](Self::is_due). After each reading of the
-    /// CPU time, it returns the share of a core that the worker has used since the last.
+    /// Call it on the worker's own thread, at the start of each turn in which it [is due](Self::is_due).
+    pub fn read_cpu(&mut self, now: Duration) -> Option<CpuUse> {
+        let (elapsed, used) = self.meters[0].read(READING_GAP, now)?;
+        let has_caught_up = std::mem::take(&mut self.has_caught_up);
+        Some(CpuUse { worker: self.worker, elapsed, used, cores: self.cores, has_caught_up })
+    }
+
+    /// And then this, with the result.
     pub fn update(
         &mut self,
-        load: &mut Load,
+        (load, cpu_use): (&mut Load, Option<CpuUse>),
         tunnel_bytes: [u64; 2],
         now: Duration,
-    ) -> Option<f32> {
+    ) {
         if self.is_reading {
             self.take_link_reading(load, now);
         }
-        let share = (now >= self.read_at + READING_GAP).then(|| self.read_cpu(load, now))?;
+        let Some(cpu_use) = cpu_use else { return };
+        load.note_cpu(cpu_use, now);
         if !self.is_reading
             && let Some(peer) = load.take_late_peer()
         {
             self.ask_for_link_reading(peer, tunnel_bytes);
         }
-        Some(share)
     }
 
-    fn read_cpu(&mut self, load: &mut Load, now: Duration) -> f32 {
-        let (cpu_time, cores, has_caught_up) =
-            (clock::thread_cpu_time(), self.cores, self.has_caught_up);
-        let (elapsed, used) = (now - self.read_at, cpu_time.saturating_sub(self.cpu_time));
-        load.note_cpu(CpuUse { worker: self.worker, elapsed, used, cores, has_caught_up }, now);
-        (self.read_at, self.cpu_time, self.has_caught_up) = (now, cpu_time, false);
-        used.div_duration_f32(elapsed)
+    /// Now and then, the share of a core that the calling worker has used since the last time.
+    #[inline]
+    pub fn read_share(&mut self, now: Duration) -> Option<f32> {
+        let gap =
+            Duration::from_millis(meshgate_sys::knob(5, SHARE_GAP.as_millis() as usize) as u64);
+        self.meters[1].read(gap, now).map(|(elapsed, used)| used.div_duration_f32(elapsed))
     }
 
     #[cold]

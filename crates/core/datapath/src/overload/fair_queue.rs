@@ -86,6 +86,15 @@ impl<T> FairQueue<T> {
         queue.push_back((Queued { context, bytes }, size));
     }
 
+    /// Charges a port for work on its packets after they were served.
+    pub fn charge(&mut self, owner: ObjectRef, cost: Duration) {
+        if !self.is_empty() {
+            let tenant = self.tenants.member(owner.tenant);
+            tenant.credit -= cost.as_nanos() as i64;
+            tenant.queue.member(owner.id).credit -= cost.as_nanos() as i64;
+        }
+    }
+
     /// Gives `serve` the packet whose turn it is, and charges its owner the time that `serve` returns.
     /// Returns `false` if nothing waits.
     pub fn serve_one(&mut self, serve: impl FnOnce(Queued<T>) -> Duration) -> bool {
@@ -133,12 +142,16 @@ impl<K, Q> Default for Round<K, Q> {
 impl<K: Copy + Ord, Q: Default> Round<K, Q> {
     /// The queue to which the caller must add these bytes.
     fn grow(&mut self, key: K, bytes: usize) -> &mut Q {
-        let member = self.members.entry(key).or_insert_with(|| {
-            self.order.push_back(key);
-            Member { queue: Q::default(), bytes: 0, credit: QUANTUM }
-        });
+        let member = self.member(key);
         member.bytes += bytes;
         &mut member.queue
+    }
+
+    fn member(&mut self, key: K) -> &mut Member<Q> {
+        self.members.entry(key).or_insert_with(|| {
+            self.order.push_back(key);
+            Member { queue: Q::default(), bytes: 0, credit: QUANTUM }
+        })
     }
 
     fn serve(&mut self, serve: impl FnOnce(&mut Q) -> Option<Served>) -> Option<Served> {

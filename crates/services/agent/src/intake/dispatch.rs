@@ -8,14 +8,17 @@ use std::{mem, time::Duration};
 
 use meshgate_datapath::{
     Arrival,
-    overload::{FairQueue, MAX_WAIT, Queued, chargeable},
+    overload::{FairQueue, Queued, chargeable},
 };
 use meshgate_model::{ObjectRef, TenantId};
-use meshgate_wire::offload::Burst;
-use smallvec::SmallVec;
 
+use super::{
+    batch::Batch,
+    packet::{Kept, Packet},
+};
 use crate::{
-    access::Access,
+    access::{Access, Turn},
+    clock,
     net::Sample,
     role::{Origin, Role},
     worker::Worker,
@@ -41,121 +44,203 @@ const COLD_PACKETS: usize = 8;
 const SERVICE_TIME: Duration = Duration::from_micros(250);
 
 /// One in so many packets and bursts is sampled, to see whose work a worker does.
-const SAMPLE_GAP: u8 = 31;
+const SAMPLE_GAP: u8 = 7;
 
 /// How many buffers of bursts are kept. The allocator would give their pages back to the kernel each time.
 const SPARE_BUFFERS: usize = 32;
 
-/// The data of each segment of a tail.
-pub type Pieces<'a> = SmallVec<[&'a [u8]; 64]>;
-
-/// One that has been read, or the head of a burst.
-pub struct Packet<'a> {
-    pub origin: Origin,
-    pub bytes: &'a mut [u8],
-    /// When it came to this machine, and how much earlier that may have been.
-    pub came: Duration,
-    pub doubt: Duration,
-    pub is_decrypted: bool,
-    pub tail: Option<(&'a Burst, &'a [&'a [u8]])>,
-}
-
-/// What is kept with a queued packet. The data of a burst's tail follows its head.
-pub struct Context {
-    origin: Origin,
-    came: Duration,
-    doubt: Duration,
-    burst: Option<Box<Burst>>,
-}
-
 #[derive(Default)]
 pub struct Dispatcher {
-    pub queue: FairQueue<Context>,
-    /// How many the agent has.
-    pub workers: usize,
+    batch: Batch,
+    scheduler: Scheduler,
     /// How many packets have been read in this turn, and how many bytes from the tunnel.
     pub count: usize,
     pub tunnel_bytes: u64,
-    /// When the first of them was, and whether [`DIRECT_TIME`] has passed since.
+    /// When the first of them was.
     began: Duration,
-    is_long: bool,
     /// The count at which the next pause is due.
     pause_at: usize,
-    /// The one of them that had waited longest in a queue that tenants share.
+}
+
+/// The part that works under the lock.
+#[derive(Default)]
+struct Scheduler {
+    queue: FairQueue<Kept>,
+    /// How many the agent has.
+    workers: usize,
+    /// [`DIRECT_TIME`] has passed in this turn.
+    is_long: bool,
+    /// The packet of this turn that had waited longest in a queue that tenants share.
     oldest: Option<Arrival>,
-    pub samples: Vec<Sample>,
+    samples: Vec<Sample>,
     since_sample: u8,
     last_tenant: Option<TenantId>,
     competition_ends: Duration,
     spare_buffers: Vec<Vec<u8>>,
 }
 
+enum Outcome {
+    /// So many packets have come of it.
+    Decided(u64),
+    /// It is to be queued for this port.
+    MustWait(ObjectRef),
+}
+
 impl Dispatcher {
-    /// Forwards or queues a tenant's packet.
-    pub fn take<R: Role>(&mut self, packet: Packet, access: &mut Access<R>) {
-        self.note(&packet, access);
-        self.since_sample = (self.since_sample + 1) % SAMPLE_GAP;
-        if self.since_sample == 0 && !access.is_alone() {
-            self.sample(&packet, access);
+    pub fn new(workers: usize) -> Self {
+        Self { scheduler: Scheduler { workers, ..Scheduler::default() }, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn queue(&self) -> &FairQueue<Kept> {
+        &self.scheduler.queue
+    }
+
+    pub fn take_samples(&mut self) -> Vec<Sample> {
+        mem::take(&mut self.scheduler.samples)
+    }
+
+    /// Has a tenant's packet forwarded or queued, by the end of the turn.
+    #[inline(never)]
+    pub fn take<R: Role>(&mut self, mut packet: Packet, access: &mut Access<R>) {
+        if access.is_alone() || !self.batch.push(&packet) {
+            return self.take_if(&mut packet, access, |_, _, _| true);
         }
-        if !self.is_long && self.queue.is_empty() || self.is_uncontested(&packet, access) {
-            if packet.forward(access) > 2 {
-                self.pause_at = 0;
+        self.count_read(1, access);
+    }
+
+    /// The same, at once, if `check` says so under the lock.
+    #[inline]
+    pub fn take_if<'a, R: Role>(
+        &mut self,
+        packet: &mut Packet<'a>,
+        access: &mut Access<R>,
+        check: impl FnOnce(&mut Packet<'a>, &mut Worker<R>, Turn) -> bool + Send,
+    ) {
+        self.decide_batch(access);
+        let (is_cold, scheduler) =
+            (self.count < COLD_PACKETS && access.is_alone(), &mut self.scheduler);
+        let outcome = access.with(|datapath, turn| {
+            if is_cold {
+                datapath.role.prefetch_for(&packet.origin, packet.bytes);
             }
-        } else {
-            self.enqueue(packet, access);
+            check(packet, datapath, turn).then(|| scheduler.offer(packet, datapath, turn))
+        });
+        match outcome {
+            Some(Outcome::Decided(outputs)) => {
+                packet.send_burst(access.outbound());
+                access.outbound().flush_if_full();
+                if outputs > 2 {
+                    self.pause_at = 0;
+                }
+            }
+            Some(Outcome::MustWait(owner)) => scheduler.enqueue::<R>(packet, owner),
+            None => {}
         }
-        if self.count >= self.pause_at {
-            access.release();
-            self.pause_at = self.count + PACKETS_PER_PAUSE;
-            self.is_long = access.tick() > self.began + DIRECT_TIME;
-        }
+        self.count_read(packet.count(), access);
     }
 
     /// Forwards a control message.
-    pub fn take_at_once<R: Role>(&mut self, packet: Packet, access: &mut Access<R>) {
-        self.note(&packet, access);
-        packet.forward(access);
+    pub fn take_at_once<R: Role>(&mut self, mut packet: Packet, access: &mut Access<R>) {
+        self.decide_batch(access);
+        access.with(|datapath, turn| {
+            self.scheduler.note(&packet, turn);
+            packet.decide(datapath, turn)
+        });
+        access.outbound().flush_if_full();
+        self.count_read(1, access);
     }
 
-    /// Whether a packet's owner may have one more waiting.
-    pub fn has_room<R: Role>(&self, packet: &Packet, access: &mut Access<R>) -> bool {
-        self.queue.is_empty() || self.queue.has_room(packet.owner(access))
+    /// Forwards or queues every packet that has been taken.
+    #[inline]
+    pub fn decide_batch<R: Role>(&mut self, access: &mut Access<R>) {
+        while !self.batch.is_empty() {
+            access.with(|datapath, turn| self.decide_some(datapath, turn));
+            access.outbound().flush_if_full();
+        }
     }
 
     /// Forwards queued packets for a while, and returns how many packets this turn has read.
     pub fn end_turn<R: Role>(&mut self, access: &mut Access<R>) -> usize {
-        if let Some(oldest) = self.oldest.take() {
-            access.hold().role.note_lag(oldest);
+        if !self.batch.is_empty() || self.scheduler.oldest.is_some() {
+            access.with(|datapath, turn| {
+                if !self.batch.is_empty() {
+                    self.decide_some(datapath, turn);
+                }
+                self.scheduler.oldest.take().into_iter().for_each(|it| datapath.role.note_lag(it));
+                datapath.uplink.tunnel.received_bytes += mem::take(&mut self.tunnel_bytes);
+            });
+            self.decide_batch(access);
         }
-        if !self.queue.is_empty() {
-            self.serve(access);
+        if !self.queue().is_empty() {
+            self.scheduler.serve(access);
         }
-        access.hold().uplink.tunnel.received_bytes += mem::take(&mut self.tunnel_bytes);
+        (self.scheduler.is_long, self.pause_at) = (false, meshgate_sys::knob(3, PACKETS_PER_PAUSE));
         mem::take(&mut self.count)
     }
 
+    /// Works on the batch, up to a packet that has caused several.
+    #[inline(never)]
+    fn decide_some<R: Role>(&mut self, datapath: &mut Worker<R>, turn: Turn) {
+        self.batch.prefetch();
+        self.scheduler.is_long = turn.now > self.began + DIRECT_TIME;
+        while let Some(mut packet) = self.batch.take() {
+            match self.scheduler.offer(&mut packet, datapath, turn) {
+                Outcome::Decided(..=2) => {}
+                Outcome::Decided(_) => break,
+                Outcome::MustWait(owner) => self.scheduler.enqueue::<R>(&packet, owner),
+            }
+        }
+    }
+
     #[inline]
-    fn note<R: Role>(&mut self, packet: &Packet, access: &mut Access<R>) {
-        let (is_alone, role) = (access.is_alone(), &access.hold().role);
-        if self.count < COLD_PACKETS && is_alone {
-            role.prefetch_for(&packet.origin, packet.bytes);
-        }
+    fn count_read<R: Role>(&mut self, packets: usize, access: &mut Access<R>) {
         if self.count == 0 {
-            (self.began, self.is_long, self.pause_at) = (access.now, false, PACKETS_PER_PAUSE);
+            self.began = access.now;
         }
-        let arrival = packet.arrival(access);
-        self.count += 1 + usize::from(arrival.tail.segments);
-        let is_shared = !matches!(packet.origin, Origin::Device(_));
+        self.count += packets;
+        if self.count >= self.pause_at {
+            self.decide_batch(access);
+            self.pause_at = self.count + meshgate_sys::knob(3, PACKETS_PER_PAUSE);
+            self.scheduler.is_long = access.tick() > self.began + DIRECT_TIME;
+        }
+    }
+}
+
+impl Scheduler {
+    #[inline]
+    fn offer<R: Role>(
+        &mut self,
+        packet: &mut Packet,
+        datapath: &mut Worker<R>,
+        turn: Turn,
+    ) -> Outcome {
+        self.note(packet, turn);
+        self.since_sample = (self.since_sample + 1) % SAMPLE_GAP;
+        if self.since_sample == 0 && self.workers > 1 {
+            self.sample(packet, &datapath.role);
+        }
+        if !self.is_long && self.queue.is_empty()
+            || self.is_uncontested(packet, &datapath.role, turn)
+        {
+            return Outcome::Decided(packet.decide(datapath, turn));
+        }
+        self.admit(packet, datapath, turn).map_or(Outcome::Decided(0), Outcome::MustWait)
+    }
+
+    #[inline]
+    fn note(&mut self, packet: &Packet, turn: Turn) {
+        let (arrival, is_shared) =
+            (packet.arrival(turn), !matches!(packet.origin, Origin::Device(_)));
         if is_shared && self.oldest.is_none_or(|it| it.waited < arrival.waited) {
             self.oldest = Some(arrival);
         }
     }
 
     /// Whether the queue would be fair to nobody. A TUN has no timestamps, so its backlog would go unnoticed.
-    fn is_uncontested<R: Role>(&mut self, packet: &Packet, access: &mut Access<R>) -> bool {
+    fn is_uncontested<R: Role>(&mut self, packet: &Packet, role: &R, turn: Turn) -> bool {
         let (tenant, Arrival { now, waited, .. }) =
-            (packet.owner(access).tenant, packet.arrival(access));
+            (packet.owner(role).tenant, packet.arrival(turn));
         if self.last_tenant.replace(tenant).is_some_and(|last| last != tenant) {
             self.competition_ends = now + COMPETITION_TIME;
         }
@@ -168,136 +253,76 @@ impl Dispatcher {
 
     /// The kernel itself moves a TUN's flows to the worker that has their other direction.
     #[cold]
-    fn sample<R: Role>(&mut self, packet: &Packet, access: &mut Access<R>) {
+    fn sample<R: Role>(&mut self, packet: &Packet, role: &R) {
         let is_from_device = matches!(packet.origin, Origin::Device(_) | Origin::Guests(_));
         if R::HAS_VMS || !is_from_device {
-            self.samples.push(Sample { port: packet.owner(access), is_from_device });
+            self.samples.push(Sample { port: packet.owner(role), is_from_device });
         }
     }
 
+    /// The port in whose queue it may wait. `None` if that is full, or the packet is not authentic.
     #[inline(never)]
-    fn enqueue<R: Role>(&mut self, mut packet: Packet, access: &mut Access<R>) {
-        let (owner, data) = (packet.owner(access), packet.tail.map_or(&[][..], |(_, data)| data));
+    fn admit<R: Role>(
+        &self,
+        packet: &mut Packet,
+        datapath: &mut Worker<R>,
+        turn: Turn,
+    ) -> Option<ObjectRef> {
+        let owner = packet.owner(&datapath.role);
         if !self.queue.has_room(owner) {
-            let role = &mut access.hold().role;
-            role.read_losses().queue_full += 1 + data.len() as u64;
-            role.note_refusal(&packet.origin, packet.bytes);
-        } else if packet.authenticate(access) {
-            let Packet { origin, came, doubt, bytes, tail, .. } = packet;
-            let burst = tail.map(|(burst, _)| Box::new(*burst));
-            let mut copy = Vec::new();
-            if let Some(burst) = &burst {
-                access.release();
-                copy = self.spare_buffers.pop().unwrap_or_default();
-                copy.clear();
-                copy.reserve_exact(bytes.len() + usize::from(burst.tail().bytes));
-            }
-            [&*bytes].iter().chain(data).for_each(|part| copy.extend_from_slice(part));
-            // The kernel spreads a flood from the outside over all workers, and a stream goes to one.
-            let is_spread = !R::HAS_VMS && matches!(origin, Origin::Device(_)) && burst.is_none();
-            let weight = if is_spread { self.workers } else { 1 };
-            self.queue.push_weighted(owner, Context { origin, came, doubt, burst }, copy, weight);
+            datapath.role.read_losses().queue_full += packet.count() as u64;
+            datapath.role.note_refusal(&packet.origin, packet.bytes);
+            return None;
         }
+        packet.authenticate(datapath, turn).then_some(owner)
+    }
+
+    #[inline(never)]
+    fn enqueue<R: Role>(&mut self, packet: &Packet, owner: ObjectRef) {
+        let mut copy = packet.tail.and_then(|_| self.spare_buffers.pop()).unwrap_or_default();
+        let kept = packet.keep(owner, &mut copy);
+        // The kernel spreads a flood from the outside over all workers, and a stream goes to one.
+        let is_spread =
+            !R::HAS_VMS && matches!(packet.origin, Origin::Device(_)) && !kept.is_burst();
+        self.queue.push_weighted(owner, kept, copy, if is_spread { self.workers } else { 1 });
     }
 
     #[inline(never)]
     fn serve<R: Role>(&mut self, access: &mut Access<R>) {
-        let (end, mut served) = (access.tick() + SERVICE_TIME, 0_usize);
+        let end = access.tick() + SERVICE_TIME;
         while access.now < end && !self.queue.is_empty() {
-            self.queue.serve_one(|Queued { context, mut bytes }| {
-                let Context { origin, came, doubt, burst } = context;
-                let head_len = bytes.len() - burst.as_ref().map_or(0, |it| it.tail().bytes.into());
-                let (head, data) = bytes.split_at_mut(head_len);
-                let data = burst.as_ref().map(|it| Pieces::from_iter(data.chunks(it.step())));
-                let tail = burst.as_deref().zip(data.as_deref());
-                // The wait for the lock is not this tenant's doing.
-                access.hold();
-                let began = access.now;
-                let outputs =
-                    Packet { doubt, tail, ..Packet::new(origin, head, came) }.forward(access);
-                drop(data);
-                if burst.is_some() && self.spare_buffers.len() < SPARE_BUFFERS {
-                    self.spare_buffers.push(bytes);
-                }
-                chargeable(access.tick() - began, outputs)
+            let last = access.with(|datapath, turn| self.serve_some(datapath, turn));
+            let Some(Queued { context: kept, mut bytes }) = last else { return };
+            let began = access.tick();
+            kept.as_packet(&mut bytes, |it| it.send_burst(access.outbound()));
+            access.outbound().flush_if_full();
+            self.queue.charge(kept.owner, chargeable(access.tick() - began, 0));
+            if kept.is_burst() && self.spare_buffers.len() < SPARE_BUFFERS {
+                bytes.clear();
+                self.spare_buffers.push(bytes);
+            }
+        }
+    }
+
+    /// Decides queued packets until something must be sent, and returns the last.
+    fn serve_some<R: Role>(
+        &mut self,
+        datapath: &mut Worker<R>,
+        mut turn: Turn,
+    ) -> Option<Queued<Kept>> {
+        let (mut last, mut outputs) = (None, 0);
+        for _ in 0..PACKETS_PER_PAUSE {
+            let has_served = self.queue.serve_one(|queued| {
+                let (Queued { context: kept, bytes }, began) = (last.insert(queued), turn.now);
+                outputs = kept.as_packet(bytes, |mut it| it.decide(datapath, turn));
+                turn.now = clock::now();
+                chargeable(turn.now - began, outputs)
             });
-            served += 1;
-            if served.is_multiple_of(PACKETS_PER_PAUSE) {
-                access.release();
+            let outbound = &datapath.uplink.outbound;
+            if !has_served || outputs > 2 || outbound.burst.is_some() || outbound.is_full() {
+                break;
             }
         }
+        last
     }
-}
-
-impl<'a> Packet<'a> {
-    #[inline]
-    pub fn new(origin: Origin, bytes: &'a mut [u8], came: Duration) -> Self {
-        Self { origin, bytes, came, doubt: Duration::ZERO, is_decrypted: false, tail: None }
-    }
-
-    /// Checks it if it is from the tunnel, and returns whether anything is left to do.
-    pub fn authenticate<R: Role>(&mut self, access: &mut Access<R>) -> bool {
-        let Origin::Tunnel(from) = self.origin else { return true };
-        let (arrival, Worker { role, uplink, .. }) = (self.arrival(access), access.hold());
-        let proof = role.authenticate(from, self.bytes, arrival, uplink);
-        proof.map(|proof| self.origin = Origin::Authenticated(proof)).is_some()
-    }
-
-    /// Has it decided, and returns how many packets have come of that.
-    #[inline]
-    fn forward<R: Role>(self, access: &mut Access<R>) -> u64 {
-        let (arrival, Worker { role, uplink, .. }) = (self.arrival(access), access.hold());
-        let before = role.outputs();
-        role.receive(self.origin, self.bytes, arrival, uplink);
-        let outputs = role.outputs() - before;
-        if self.tail.is_some() {
-            return outputs + self.forward_tail(access);
-        }
-        if uplink.outbound.is_full() {
-            access.release().flush();
-        }
-        outputs
-    }
-
-    /// Sends the whole burst if the datapath has said where to. Otherwise each segment needs a verdict of its own.
-    #[inline(never)]
-    fn forward_tail<R: Role>(self, access: &mut Access<R>) -> u64 {
-        let Some((burst, data)) = self.tail else { return 0 };
-        let (prefix, head) = self.bytes.split_at(self.bytes.len() - burst.head_len());
-        let outbound = access.release();
-        if outbound.send_burst([&head[burst.data_at()..]].iter().chain(data).copied()) {
-            if outbound.is_full() {
-                outbound.flush();
-            }
-            return 0;
-        }
-        let (mut bytes, Self { origin, came, doubt, .. }) = (prefix.to_vec(), &self);
-        let forward = |(index, data): (usize, &&[u8])| {
-            bytes.truncate(prefix.len());
-            burst.write_segment(index, data, &mut bytes);
-            Packet { doubt: *doubt, ..Packet::new(*origin, &mut bytes, *came) }.forward(access)
-        };
-        (1..).zip(data).map(forward).sum()
-    }
-
-    #[inline]
-    fn arrival<R: Role>(&self, access: &mut Access<R>) -> Arrival {
-        access.hold();
-        Arrival {
-            now: access.now,
-            waited: longer_if_overdue(access.now.saturating_sub(self.came), self.doubt),
-            tail: self.tail.map(|(burst, _)| burst.tail()).unwrap_or_default(),
-            is_decrypted: self.is_decrypted,
-            worker: access.worker,
-        }
-    }
-
-    fn owner<R: Role>(&self, access: &mut Access<R>) -> ObjectRef {
-        access.hold().role.owner(&self.origin, self.bytes).unwrap_or_default()
-    }
-}
-
-/// A wait that is only possible drops a packet, but does not count as a backlog otherwise.
-pub fn longer_if_overdue(waited: Duration, doubt: Duration) -> Duration {
-    Some(waited + doubt).filter(|it| *it > MAX_WAIT).unwrap_or(waited)
 }

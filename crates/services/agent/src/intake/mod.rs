@@ -1,9 +1,15 @@
 //! Reads one worker's sockets, rings and devices, and works out how long each packet has waited there.
 
+mod batch;
 mod dispatch;
+mod packet;
 mod tunnel;
 
-use std::time::Duration;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use meshgate_datapath::{
     Prefetch,
@@ -12,7 +18,10 @@ use meshgate_datapath::{
 use meshgate_sys::udp::{Inbox, Received};
 use meshgate_wire::offload::{Burst, expand, expand_bare, restore_tag};
 
-use self::dispatch::{Dispatcher, Packet, Pieces, longer_if_overdue};
+use self::{
+    dispatch::Dispatcher,
+    packet::{Packet, Pieces, longer_if_overdue},
+};
 use crate::{
     access::Access,
     cache::Cache,
@@ -30,6 +39,9 @@ const VM_PACKETS: usize = 128;
 /// Long enough to empty a TAP's queue of packets that are only dropped.
 const FLUSH_TIME: Duration = Duration::from_millis(5);
 
+/// A device that is not read for this long has paused.
+const PAUSE: Duration = Duration::from_micros(200);
+
 #[derive(Default)]
 pub struct Intake {
     inbox: Inbox,
@@ -45,16 +57,22 @@ pub struct Intake {
     unread_for: Duration,
     /// And for how long before that the device in hand was left unemptied through stalls.
     left_for: Duration,
-    /// How often that device has been read in this turn.
-    reads: usize,
+    /// By their numbers. They spare it a turn at the lock before each read.
+    devices: BTreeMap<usize, KnownDevice>,
     dispatcher: Dispatcher,
+}
+
+#[derive(Default)]
+struct KnownDevice {
+    device: Weak<Device>,
+    /// How often it has been read since it last paused, and when last.
+    reads: usize,
+    read_at: Duration,
 }
 
 impl Intake {
     pub fn new(workers: usize) -> Self {
-        let mut intake = Self::default();
-        intake.dispatcher.workers = workers;
-        intake
+        Self { dispatcher: Dispatcher::new(workers), ..Self::default() }
     }
 
     /// A TAP's or TUN's file has no timestamps. So after the worker has been stalled for too long, all
@@ -92,7 +110,7 @@ impl Intake {
         access: &mut Access<R>,
     ) -> bool {
         let before = self.dispatcher.count;
-        (self.left_for, self.reads) = (leftovers.stalled_for(), 0);
+        self.left_for = leftovers.stalled_for();
         let is_vms_own = R::HAS_VMS && matches!(source, Source::Device(_));
         let packets = if is_vms_own { packets.min(VM_PACKETS) } else { packets };
         let has_more = self.read(source, packets, access);
@@ -104,8 +122,8 @@ impl Intake {
     /// other VM, and overflows at no cost to the agent.
     fn is_held_back<R: Role>(&self, source: Source, access: &mut Access<R>) -> bool {
         let Source::Device(number) = source else { return false };
-        let mut port = || access.hold().role.owner(&Origin::Device(number), &[]);
-        R::HAS_VMS && self.has_queue() && port().is_some_and(|it| self.dispatcher.queue.holds(it))
+        let mut port = || access.with(|it, _| it.role.owner(&Origin::Device(number), &[]));
+        R::HAS_VMS && self.has_queue() && port().is_some_and(|it| self.dispatcher.queue().holds(it))
     }
 
     /// Forwards queued packets for a while, and returns how many packets this turn has read.
@@ -115,7 +133,7 @@ impl Intake {
 
     /// Some of the packets since the last call.
     pub fn take_samples(&mut self) -> Vec<Sample> {
-        std::mem::take(&mut self.dispatcher.samples)
+        self.dispatcher.take_samples()
     }
 
     pub fn prefetch(&self) {
@@ -124,26 +142,26 @@ impl Intake {
     }
 
     pub fn has_queue(&self) -> bool {
-        !self.dispatcher.queue.is_empty()
+        !self.dispatcher.queue().is_empty()
     }
 
     fn read_batch<R: Role>(&mut self, source: Source, access: &mut Access<R>) -> bool {
         let now = access.tick();
         match source {
             Source::Tunnel | Source::ControlSocket => {
-                let has_more = self.inbox.fill_from(access.release().socket(source));
+                let has_more = self.inbox.fill_from(access.outbound().socket(source));
                 tunnel::take_all(self.inbox.drain(), (source, now), &mut self.dispatcher, access);
                 has_more
             }
             Source::RingDoorbell => [clock::slewed(); RING_BATCH].into_iter().all(|slewed| {
-                let (rings, datagram) = (access.hold().role.rings(), &mut self.scratch);
-                let next = rings.and_then(|rings| rings.receive(datagram, slewed));
+                let datagram = &mut self.scratch;
+                let next = access.with(|it, _| it.role.rings()?.receive(datagram, slewed));
                 let Some((from, waited)) = next else { return false };
                 let came = now.saturating_sub(waited);
                 self.dispatcher.take(Packet::new(Origin::Guests(from), datagram, came), access);
                 true
             }),
-            _ => match access.hold().role.edge(source, now) {
+            _ => match self.edge(source, access) {
                 None => false,
                 Some(Edge::Device(_, device)) if device.worker != access.worker => false,
                 Some(Edge::Device(number, device)) => self.read_device(number, &device, access),
@@ -160,6 +178,23 @@ impl Intake {
         }
     }
 
+    fn edge<R: Role>(&mut self, source: Source, access: &mut Access<R>) -> Option<Edge> {
+        if let Source::Device(number) = source
+            && let Some(device) = self.devices.get(&number).and_then(|it| it.device.upgrade())
+        {
+            return Some(Edge::Device(number, device));
+        }
+        // The event may be the end of a guest whose last frames are in the batch.
+        self.dispatcher.decide_batch(access);
+        let edge = access.with(|it, turn| it.role.edge(source, turn.now));
+        self.devices
+            .retain(|&number, it| source == Source::Device(number) || it.device.strong_count() > 0);
+        if let Some(Edge::Device(number, device)) = &edge {
+            self.devices.entry(*number).or_default().device = Arc::downgrade(device);
+        }
+        edge
+    }
+
     #[inline(never)]
     fn read_device<R: Role>(
         &mut self,
@@ -167,12 +202,18 @@ impl Intake {
         device: &Device,
         access: &mut Access<R>,
     ) -> bool {
-        let began = access.now;
-        access.release();
-        let reading = match device.read(&mut self.inbox, &mut self.reads) {
+        let (began, known) = (access.now, self.devices.entry(number).or_default());
+        if began
+            > std::mem::replace(&mut known.read_at, began)
+                + Duration::from_micros(meshgate_sys::knob(4, PAUSE.as_micros() as usize) as u64)
+        {
+            known.reads = 0;
+        }
+        let reading = match device.read(&mut self.inbox, &mut known.reads) {
             Ok(reading) => reading,
             Err(error) => {
-                access.hold().role.on_device_failure(number, &error, began);
+                self.dispatcher.decide_batch(access);
+                access.with(|it, _| it.role.on_device_failure(number, &error, began));
                 return false;
             }
         };
@@ -203,9 +244,10 @@ impl Intake {
         // A flood of those must not keep the worker at this device.
         self.dispatcher.count += malformed as usize;
         if malformed + reading.overflows > 0 {
-            let losses = access.hold().role.read_losses();
-            losses.malformed += malformed;
-            losses.queue_full += reading.overflows;
+            access.with(|it, _| {
+                it.role.read_losses().malformed += malformed;
+                it.role.read_losses().queue_full += reading.overflows;
+            });
         }
         reading.has_more
     }

@@ -8,11 +8,15 @@ use meshgate_wire::{
     tunnel::{HEADER_BYTES, Sealed, is_followed_by, sender_of},
 };
 
-use super::dispatch::{Dispatcher, Packet, Pieces};
+use super::{
+    dispatch::Dispatcher,
+    packet::{Packet, Pieces},
+};
 use crate::{
     access::Access,
     net::Source,
     role::{Origin, Role},
+    worker::Worker,
 };
 
 /// A shorter datagram is decrypted sooner than its key is fetched.
@@ -57,11 +61,14 @@ fn take_run<R: Role>(
     dispatcher: &mut Dispatcher,
     access: &mut Access<R>,
 ) {
-    // What will find no room is not worth decrypting.
-    let has_room = dispatcher.has_room(&packet(&mut run[0], began), access);
-    let sealed = Sealed::parse(run[0].bytes).ok().filter(|_| has_room);
-    let key = sealed.and_then(|sealed| Some((sealed, access.hold().role.key_for(&sealed)?)));
-    access.release();
+    let (first, queue) = (packet(&mut run[0], began), dispatcher.queue());
+    let key = Sealed::parse(first.bytes).ok().and_then(|sealed| {
+        // What will find no room is not worth decrypting.
+        let key = access.with(|Worker { role, .. }, _| {
+            role.key_for(&sealed).filter(|_| queue.is_empty() || queue.has_room(first.owner(role)))
+        });
+        Some((sealed, key?))
+    });
     let authentic = key.map_or(0, |(sealed, key)| {
         run.iter_mut().map_while(|it| sealed.open(&key, it.bytes).ok()).count()
     });
@@ -83,23 +90,25 @@ fn take_run<R: Role>(
 
 /// The tail shares its head's proof if it passes the replay window too.
 fn take_burst<R: Role>(
-    (mut head, burst, tail): (Packet, &Burst, &mut [Received]),
+    (head, burst, tail): (Packet, &Burst, &mut [Received]),
     began: Duration,
     dispatcher: &mut Dispatcher,
     access: &mut Access<R>,
 ) {
-    if head.authenticate(access) {
-        let accept = |it| access.hold().role.accept_tail(&it, burst.tail().segments);
-        if Sealed::parse(head.bytes).is_ok_and(accept) {
-            let data = Pieces::from_iter(
-                tail.iter().map(|it| &it.bytes[HEADER_BYTES + burst.data_at()..]),
-            );
-            dispatcher.take(Packet { tail: Some((burst, &data)), ..head }, access);
-            access.release();
-            return;
+    let data = Pieces::from_iter(tail.iter().map(|it| &it.bytes[HEADER_BYTES + burst.data_at()..]));
+    let mut head = Packet { tail: None, ..head };
+    dispatcher.take_if(&mut head, access, |head, datapath, turn| {
+        let is_authentic = head.authenticate(datapath, turn);
+        let accept = |it| datapath.role.accept_tail(&it, burst.tail().segments);
+        if is_authentic && Sealed::parse(head.bytes).is_ok_and(accept) {
+            head.tail = Some((burst, &data));
         }
-        dispatcher.take(head, access);
+        is_authentic
+    });
+    if head.tail.is_some() {
+        return;
     }
+    drop(data);
     for datagram in tail {
         dispatcher.take(Packet { is_decrypted: true, ..packet(datagram, began) }, access);
     }

@@ -35,6 +35,8 @@ pub struct Assignment {
     moved: BTreeMap<ObjectRef, u8>,
     /// Each worker's share of a core, and when it said so.
     shares: Vec<(f32, Duration)>,
+    /// When a worker last said that it was not idle.
+    busy_at: Duration,
 }
 
 /// The worker that a port has unless it was moved.
@@ -51,7 +53,7 @@ impl Assignment {
         let key_at = if role == HostRole::Host { DESTINATION_KEY_AT } else { SOURCE_KEY_AT };
         let steering = Steering { queues: workers as u8, key_at, mark: CONTROL_BIT };
         let (moved, shares) = (BTreeMap::new(), vec![Default::default(); workers]);
-        let assignment = Self { steering, socket, moved, shares };
+        let assignment = Self { steering, socket, moved, shares, busy_at: Duration::ZERO };
         assignment.steer().map(|()| assignment)
     }
 
@@ -65,7 +67,10 @@ impl Assignment {
         self.shares[usize::from(worker)] = (share, now);
         let is_idle = |&(share, at): &(f32, Duration)| share < IDLE_SHARE || now > at + REPORT_LIFE;
         let (workers, idle) = (self.shares.len(), self.shares.iter().rposition(is_idle));
-        let is_over = !self.moved.is_empty() && self.shares.iter().all(is_idle);
+        if share >= IDLE_SHARE {
+            self.busy_at = now;
+        }
+        let is_over = !self.moved.is_empty() && now > self.busy_at + REPORT_LIFE;
         let devices = if is_over || self.moved.len() == MAX_MOVED_PORTS {
             let moved = std::mem::take(&mut self.moved).into_keys();
             moved.map(|port| (port, home_of(port, workers))).collect()

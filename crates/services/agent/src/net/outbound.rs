@@ -95,8 +95,8 @@ impl Outbound {
     }
 
     /// Sends the burst in hand, if it has been given a way out. `data` has that of each segment.
-    pub fn send_burst<'a>(&mut self, data: impl Iterator<Item = &'a [u8]>) -> bool {
-        let Some((exit, burst)) = self.burst.take().map(|it| *it) else { return false };
+    pub fn send_burst<'a>(&mut self, data: impl Iterator<Item = &'a [u8]>) {
+        let Some((exit, burst)) = self.burst.take().map(|it| *it) else { return };
         match exit {
             Exit::Tunnel(to, mut sealer) => {
                 let outbox = &mut self.path(sealer.path()).outbox;
@@ -114,13 +114,19 @@ impl Outbound {
                 self.failed_writes += u64::from(device.write(&parts).is_err());
             }
         }
-        true
     }
 
     /// Whether it is time to [`flush`](Self::flush).
     #[inline]
     pub fn is_full(&self) -> bool {
         self.is_full
+    }
+
+    #[inline]
+    pub fn flush_if_full(&mut self) {
+        if self.is_full {
+            self.flush();
+        }
     }
 
     pub fn flush(&mut self) {

@@ -1,6 +1,6 @@
 //! Which run of a guest is behind each device.
 
-use std::{io, mem, num::NonZeroU32, time::Duration};
+use std::{io, mem, num::NonZeroU32, sync::Arc, time::Duration};
 
 use meshgate_datapath::Guest;
 use meshgate_model::{ObjectRef, Run, RunName, Start};
@@ -25,7 +25,8 @@ pub enum GuestChange {
 
 pub(super) struct Attached {
     pub port: ObjectRef,
-    pub file: Device,
+    /// Changing it through `Arc::make_mut` makes its worker ask for it again.
+    pub file: Arc<Device>,
     pub ifindex: u32,
     pub id: NonZeroU32,
     pub peer: Peer,
@@ -90,10 +91,11 @@ impl Taps {
 
     /// The file of a device that is attached. A guest may speak within 10 ms of its report, so a device
     /// without a run is not read before the reports are.
-    pub fn readable(&mut self, number: usize) -> Option<&Device> {
+    pub fn readable(&mut self, number: usize) -> Option<Arc<Device>> {
         let device = self.devices.get(&number)?;
         self.must_match_reports |= device.told == Some(None) && self.reports.read_new();
-        Some(&device.file)
+        let has_run = matches!(device.told, Some(Some(_)));
+        Some(if has_run { device.file.clone() } else { Device::clone(&device.file).into() })
     }
 
     /// Whether libvirt runs on this machine, and does not report its guests.
@@ -124,7 +126,7 @@ impl Attached {
         let nic = Nic { name: &self.port.tap_name(), ifindex: self.ifindex, server };
         let run = match (reports.take(nic, self.told.flatten()), self.peer) {
             (Some((run, process)), peer) => {
-                self.file.hypervisor = Some(process);
+                Arc::make_mut(&mut self.file).hypervisor = Some(process);
                 let was_served = peer == Peer::Hypervisor { was_served: true };
                 Some(if was_served { Run { start: Start::Unknown, ..run } } else { run })
             }

@@ -281,7 +281,7 @@ impl Taps {
         if let Some(Attached { file: device, .. }) = self.devices.get_mut(&number)
             && Source::Device(number).watch(&device.file.raw, registry(worker)).is_ok()
         {
-            let before = registry(mem::replace(&mut device.worker, worker));
+            let before = registry(mem::replace(&mut Arc::make_mut(device).worker, worker));
             _ = before.deregister(&mut SourceFd(&device.file.raw.as_raw_fd()));
         }
     }
@@ -306,7 +306,8 @@ impl Taps {
             return tracing::warn!(device = port.tap_name(), %error, "cannot watch a device");
         }
         tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
-        self.devices.insert(number, Attached { port, file, ifindex, id, peer, told: None });
+        self.devices
+            .insert(number, Attached { port, file: file.into(), ifindex, id, peer, told: None });
         self.must_match_reports = true;
         self.missing.remove(&port);
         self.numbers.insert(port, number);
@@ -322,7 +323,7 @@ impl Taps {
     fn detach(&mut self, port: ObjectRef) {
         if let Some(number) = self.numbers.remove(&port) {
             if let Some(device) = self.devices.remove(&number) {
-                self.finder.close(device.file);
+                self.finder.close(Arc::unwrap_or_clone(device.file));
             }
             self.states.remove(&port);
             self.changed = true;

@@ -119,7 +119,7 @@ impl Role for HostShell {
             }
             Source::Device(number) => {
                 let device = self.vms.taps.as_mut()?.readable(number)?;
-                Some(Edge::Device(number, device.clone()))
+                Some(Edge::Device(number, device))
             }
             _ => {
                 self.vms.taps.as_mut()?.on_link_event(now);
