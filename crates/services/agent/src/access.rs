@@ -1,19 +1,25 @@
-//! How workers share the one datapath.
+//! How workers take turns at the one datapath.
 //!
 //! ```text
-//!            alone                      under the lock           alone
-//!  worker 0: read, decrypt, join -> | decide its own, and 1's | -> cut, encrypt, send
-//!  worker 1: read, decrypt, join ------------> wait ------------> cut, encrypt, send
+//!            alone                 under the lock          alone
+//!  worker 0: read, decrypt, join -> | decide | -> cut, encrypt, send
+//!  worker 1: read, decrypt, join ------------> | decide | -> cut, encrypt, send
 //! ```
 //!
 //! Tables, nonces, replay windows and the state of a move so have one writer at a time, however many workers there are.
-//! A packet that has been decided and not yet sent is as one on the wire. See journal/workers.md and journal/combining.md.
+//! A packet that has been decided and not yet sent is as one on the wire. See journal/workers.md and journal/the-lock.md.
 
-use std::{mem, time::Duration};
+use std::{hint, mem, thread, time::Duration};
 
-use meshgate_sys::Seat;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{clock, net::Outbound, worker::Worker};
+
+/// How often a waiter tries the lock before it offers its core to guests, and to a holder that has lost its own.
+const SPINS: usize = 20;
+
+/// After this long it sleeps. Waiters that do so after 100 µs leave a busy lock idle while they wake.
+const MAX_YIELDING: Duration = Duration::from_millis(2);
 
 /// One worker's way to the datapath.
 pub struct Access<'a, R> {
@@ -24,25 +30,25 @@ pub struct Access<'a, R> {
 }
 
 enum Way<'a, R> {
-    Alone(&'a mut Worker<R>),
-    /// The worker's `Outbound` takes the place of the datapath's during each of its jobs.
-    Shared(Seat<Worker<R>>, Box<Outbound>),
+    Alone(MutexGuard<'a, Worker<R>>),
+    /// The worker's `Outbound` takes the place of the datapath's for as long as it holds the lock.
+    Shared(&'a Mutex<Worker<R>>, Box<Outbound>),
 }
 
-/// Whose job is being run, and when. That time never goes back.
+/// Who holds the lock, and since when. That time never goes back.
 #[derive(Clone, Copy)]
 pub struct Turn {
     pub worker: u8,
     pub now: Duration,
 }
 
-impl<'a, R: Send> Access<'a, R> {
-    pub fn alone(datapath: &'a mut Worker<R>) -> Self {
-        Self { way: Way::Alone(datapath), worker: 0, now: clock::now() }
-    }
-
-    pub fn shared(seat: Seat<Worker<R>>, own: Outbound) -> Self {
-        Self { worker: own.worker, way: Way::Shared(seat, Box::new(own)), now: clock::now() }
+impl<'a, R> Access<'a, R> {
+    /// `own` is `None` if there is no other worker. The lock is then never released.
+    pub fn new(shared: &'a Mutex<Worker<R>>, own: Option<Outbound>) -> Self {
+        let worker = own.as_ref().map_or(0, |it| it.worker);
+        let way =
+            own.map_or_else(|| Way::Alone(shared.lock()), |own| Way::Shared(shared, own.into()));
+        Self { way, worker, now: clock::now() }
     }
 
     #[inline]
@@ -50,19 +56,24 @@ impl<'a, R: Send> Access<'a, R> {
         matches!(self.way, Way::Alone(_))
     }
 
-    /// Runs `job` on the datapath. Any worker's thread may do that, and all may wait for it, so it should make no system call.
+    /// Runs `job` on the datapath. All workers may wait for it, so it should make no system call.
     #[inline]
-    pub fn with<T: Send>(&mut self, job: impl FnOnce(&mut Worker<R>, Turn) -> T + Send) -> T {
-        let Self { worker, now, .. } = *self;
-        match &mut self.way {
-            Way::Alone(datapath) => job(datapath, Turn { worker, now }),
-            Way::Shared(seat, own) => seat.run(move |datapath| {
-                mem::swap(own, &mut datapath.uplink.outbound);
-                let result = job(datapath, Turn { worker, now: clock::now() });
-                mem::swap(own, &mut datapath.uplink.outbound);
-                result
-            }),
+    pub fn with<T>(&mut self, job: impl FnOnce(&mut Worker<R>, Turn) -> T) -> T {
+        let mut borrowed = None;
+        let datapath = match &mut self.way {
+            Way::Alone(held) => held,
+            Way::Shared(lock, own) => {
+                let mut held = lock.try_lock().unwrap_or_else(|| wait_for(lock));
+                mem::swap(own, &mut held.uplink.outbound);
+                self.now = clock::now();
+                &mut borrowed.insert((held, own)).0
+            }
+        };
+        let result = job(datapath, Turn { worker: self.worker, now: self.now });
+        if let Some((mut held, own)) = borrowed {
+            mem::swap(own, &mut held.uplink.outbound);
         }
+        result
     }
 
     /// What this worker has yet to send.
@@ -74,18 +85,26 @@ impl<'a, R: Send> Access<'a, R> {
         }
     }
 
-    /// How many jobs of any worker this thread has run since the last call. A lone worker counts one.
-    pub fn take_jobs_run(&mut self) -> usize {
-        match &mut self.way {
-            Way::Alone(_) => 1,
-            Way::Shared(seat, _) => seat.take_jobs_run(),
-        }
-    }
-
     /// Reads the clock.
     #[inline]
     pub fn tick(&mut self) -> Duration {
         self.now = clock::now();
         self.now
     }
+}
+
+#[cold]
+fn wait_for<T>(lock: &Mutex<T>) -> MutexGuard<'_, T> {
+    let until = clock::now() + MAX_YIELDING;
+    for tries in (0..).take_while(|&it| it < SPINS || clock::now() < until) {
+        if tries < SPINS {
+            hint::spin_loop()
+        } else {
+            thread::yield_now()
+        }
+        if let Some(held) = lock.try_lock() {
+            return held;
+        }
+    }
+    lock.lock()
 }

@@ -123,9 +123,7 @@ impl Gauges {
     /// Now and then, the share of a core that the calling worker has used since the last time.
     #[inline]
     pub fn read_share(&mut self, now: Duration) -> Option<f32> {
-        let gap =
-            Duration::from_millis(meshgate_sys::knob(5, SHARE_GAP.as_millis() as usize) as u64);
-        self.meters[1].read(gap, now).map(|(elapsed, used)| used.div_duration_f32(elapsed))
+        self.meters[1].read(SHARE_GAP, now).map(|(elapsed, used)| used.div_duration_f32(elapsed))
     }
 
     #[cold]

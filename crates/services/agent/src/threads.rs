@@ -9,7 +9,6 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use meshgate_sys::Seat;
 use mio::Poll;
 use parking_lot::Mutex;
 
@@ -23,28 +22,22 @@ use crate::{
 };
 
 /// Returns when any of them has failed. The process must then end, or that one's ports would stay cut off.
-pub fn run<R: Role + 'static>(
+pub fn run<R: Role + Send + 'static>(
     args: &Args,
     worker: Worker<R>,
-    control: impl ControlSide + 'static,
+    control: impl ControlSide + Send + 'static,
     workers: Vec<(Poll, Outbound)>,
 ) -> anyhow::Result<Infallible> {
-    let ((failed, failure), control) = (mpsc::channel(), Arc::new(Mutex::new(control)));
-    let (mut alone, mut seats) = match workers.len() {
-        1 => (Some(worker), Vec::new()),
-        count => (None, Seat::all(worker, count)),
-    };
+    let (shared, control) = (Arc::new(Mutex::new(worker)), Arc::new(Mutex::new(control)));
+    let ((failed, failure), is_alone) = (mpsc::channel(), workers.len() == 1);
     for (poll, outbound) in workers {
-        let (args, control, failed) = (args.clone(), control.clone(), failed.clone());
-        let (name, mut alone, seat) =
-            (format!("worker-{}", outbound.worker), alone.take(), seats.pop());
+        let (args, shared, control, failed) =
+            (args.clone(), shared.clone(), control.clone(), failed.clone());
+        let name = format!("worker-{}", outbound.worker);
         let work = move || {
+            let access = Access::new(&shared, (!is_alone).then_some(outbound));
             let ended = catch_unwind(AssertUnwindSafe(|| {
-                let access = seat
-                    .map(|it| Access::shared(it, outbound))
-                    .or(alone.as_mut().map(Access::alone));
-                PacketLoop::new(&args, poll, access.context("a worker has no datapath")?, control)
-                    .run()
+                PacketLoop::new(&args, poll, access, control).run()
             }));
             _ = failed.send(ended.unwrap_or_else(|_| Err(anyhow!("a worker panicked"))));
         };

@@ -88,6 +88,7 @@ const MAX_BLOCKS: usize = 2_048;
 
 /// Sums whole words, which may wrap, and their high halves, which do not. The low halves' sum follows from those.
 /// That takes half the instructions of widening each word.
+#[multiversion::multiversion(targets("x86_64+avx2"))]
 fn sum_blocks(blocks: &[[u8; 64]]) -> u64 {
     let (mut whole, mut high) = (0_u32, 0_u32);
     for word in blocks.as_flattened().as_chunks().0 {

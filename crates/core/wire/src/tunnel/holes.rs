@@ -18,6 +18,9 @@ pub(super) const MAX_OVERTAKING: Duration = Duration::from_secs(4);
 const MAX_PER_PEER: [usize; 2] = [4_096, 16];
 const MANY: usize = 65_536;
 
+/// So many are looked at one by one, before a binary search.
+const RECENT: usize = 16;
+
 /// The first sequence that is missing, and the last.
 type Hole = (u64, u64);
 
@@ -42,7 +45,10 @@ impl Holes {
     /// Takes all of these sequences, if all are still missing.
     pub fn fill(&mut self, peer: HostId, (first, last): Hole, highest: u64) -> bool {
         let Some(holes) = self.by_peer.get(&peer) else { return false };
-        let at = holes.partition_point(|hole| sequence_lead(hole.1, last) < 0);
+        let is_before = |hole: &Hole| sequence_lead(hole.1, last) < 0;
+        // Workers and paths reorder packets by a few places, so it is nearly always one of the last.
+        let recent = holes.iter().rev().take(RECENT).position(is_before);
+        let at = recent.map_or_else(|| holes.partition_point(is_before), |it| holes.len() - it);
         let found = holes.get(at).filter(|hole| sequence_lead(first, hole.0) >= 0);
         let Some(&hole) = found.filter(|_| !leads_by(highest, first, MAX_OVERTAKING)) else {
             return false;
@@ -69,7 +75,8 @@ impl Holes {
         let holes = self.by_peer.entry(peer).or_default();
         let (before, most) = (holes.len(), MAX_PER_PEER[usize::from(self.count >= MANY)]);
         change(holes);
-        let expired = holes.partition_point(|hole| leads_by(highest, hole.1, MAX_OVERTAKING));
+        let expired =
+            holes.iter().take_while(|hole| leads_by(highest, hole.1, MAX_OVERTAKING)).count();
         holes.drain(..expired.max(holes.len().saturating_sub(most)));
         self.count = self.count + holes.len() - before;
         if holes.is_empty() {

@@ -19,6 +19,7 @@ const PURE_LIBRARIES: &[&str] = &[
     "ipnet",
     "litemap",
     "jiff",
+    "multiversion",
     "percent-encoding",
     "polyval",
     "proc-macro2",

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use super::packet::Packet;
 use crate::role::Origin;
 
-/// Another core may decide them, so they lie close together and can be fetched at once.
+/// They are copies, so that the next source can be read meanwhile.
 #[derive(Default)]
 pub struct Batch {
     bytes: Vec<u8>,
@@ -53,11 +53,6 @@ impl Batch {
         self.bytes.extend_from_slice(packet.bytes);
         self.entries.push(Entry { from, came, doubt, is_decrypted, end: self.bytes.len() });
         true
-    }
-
-    pub fn prefetch(&self) {
-        meshgate_sys::prefetch(self.entries.as_slice(), usize::MAX);
-        meshgate_sys::prefetch(self.bytes.as_slice(), 4 << 10);
     }
 
     pub fn take(&mut self) -> Option<Packet<'_>> {

@@ -115,7 +115,7 @@ impl Dispatcher {
         &mut self,
         packet: &mut Packet<'a>,
         access: &mut Access<R>,
-        check: impl FnOnce(&mut Packet<'a>, &mut Worker<R>, Turn) -> bool + Send,
+        check: impl FnOnce(&mut Packet<'a>, &mut Worker<R>, Turn) -> bool,
     ) {
         self.decide_batch(access);
         let (is_cold, scheduler) =
@@ -160,29 +160,37 @@ impl Dispatcher {
         }
     }
 
-    /// Forwards queued packets for a while, and returns how many packets this turn has read.
-    pub fn end_turn<R: Role>(&mut self, access: &mut Access<R>) -> usize {
-        if !self.batch.is_empty() || self.scheduler.oldest.is_some() {
-            access.with(|datapath, turn| {
-                if !self.batch.is_empty() {
-                    self.decide_some(datapath, turn);
-                }
-                self.scheduler.oldest.take().into_iter().for_each(|it| datapath.role.note_lag(it));
-                datapath.uplink.tunnel.received_bytes += mem::take(&mut self.tunnel_bytes);
-            });
-            self.decide_batch(access);
-        }
+    /// Forwards queued packets for a while. Returns how many packets this turn has read, and the result of
+    /// `last_job`, which shares its turn at the lock with the last of them.
+    #[inline]
+    pub fn end_turn<R: Role, T>(
+        &mut self,
+        access: &mut Access<R>,
+        last_job: impl FnOnce(&mut Worker<R>) -> T,
+    ) -> (usize, T) {
         if !self.queue().is_empty() {
+            self.decide_batch(access);
             self.scheduler.serve(access);
         }
-        (self.scheduler.is_long, self.pause_at) = (false, meshgate_sys::knob(3, PACKETS_PER_PAUSE));
-        mem::take(&mut self.count)
+        let result = access.with(|datapath, turn| {
+            while !self.batch.is_empty() {
+                self.decide_some(datapath, turn);
+            }
+            self.scheduler.oldest.take().into_iter().for_each(|it| datapath.role.note_lag(it));
+            datapath.uplink.tunnel.received_bytes += mem::take(&mut self.tunnel_bytes);
+            last_job(datapath)
+        });
+        (self.scheduler.is_long, self.pause_at) = (false, PACKETS_PER_PAUSE);
+        (mem::take(&mut self.count), result)
     }
 
     /// Works on the batch, up to a packet that has caused several.
     #[inline(never)]
     fn decide_some<R: Role>(&mut self, datapath: &mut Worker<R>, turn: Turn) {
-        self.batch.prefetch();
+        // Another core has had it last.
+        meshgate_sys::prefetch(datapath, usize::MAX);
+        datapath.role.prefetch();
+
         self.scheduler.is_long = turn.now > self.began + DIRECT_TIME;
         while let Some(mut packet) = self.batch.take() {
             match self.scheduler.offer(&mut packet, datapath, turn) {
@@ -201,7 +209,7 @@ impl Dispatcher {
         self.count += packets;
         if self.count >= self.pause_at {
             self.decide_batch(access);
-            self.pause_at = self.count + meshgate_sys::knob(3, PACKETS_PER_PAUSE);
+            self.pause_at = self.count + PACKETS_PER_PAUSE;
             self.scheduler.is_long = access.tick() > self.began + DIRECT_TIME;
         }
     }

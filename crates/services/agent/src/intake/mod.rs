@@ -28,6 +28,7 @@ use crate::{
     clock,
     net::{Device, Sample, Source},
     role::{Edge, Origin, Role},
+    worker::Worker,
 };
 
 /// How many datagrams one batch takes from the rings. It is as many as from a socket.
@@ -126,9 +127,14 @@ impl Intake {
         R::HAS_VMS && self.has_queue() && port().is_some_and(|it| self.dispatcher.queue().holds(it))
     }
 
-    /// Forwards queued packets for a while, and returns how many packets this turn has read.
-    pub fn end_turn<R: Role>(&mut self, access: &mut Access<R>) -> usize {
-        self.dispatcher.end_turn(access)
+    /// See [`Dispatcher::end_turn`].
+    #[inline]
+    pub fn end_turn<R: Role, T>(
+        &mut self,
+        access: &mut Access<R>,
+        last_job: impl FnOnce(&mut Worker<R>) -> T,
+    ) -> (usize, T) {
+        self.dispatcher.end_turn(access, last_job)
     }
 
     /// Some of the packets since the last call.
@@ -203,10 +209,7 @@ impl Intake {
         access: &mut Access<R>,
     ) -> bool {
         let (began, known) = (access.now, self.devices.entry(number).or_default());
-        if began
-            > std::mem::replace(&mut known.read_at, began)
-                + Duration::from_micros(meshgate_sys::knob(4, PAUSE.as_micros() as usize) as u64)
-        {
+        if began > std::mem::replace(&mut known.read_at, began) + PAUSE {
             known.reads = 0;
         }
         let reading = match device.read(&mut self.inbox, &mut known.reads) {

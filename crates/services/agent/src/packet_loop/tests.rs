@@ -101,11 +101,11 @@ fn a_device_that_signals_an_error_once_is_read_until_it_has_failed() {
     Source::Device(0).watch(&device.file.raw, poll.registry()).unwrap();
     let (tunnel, mut outbound) =
         Tunnel::open(&args, std::slice::from_ref(poll.registry())).unwrap();
-    let mut worker = Worker {
+    let worker = parking_lot::Mutex::new(Worker {
         role: Dying { device, reads: 0, losses: Losses::default(), load: Load::default() },
         uplink: Uplink::new(tunnel, outbound.remove(0)),
         timekeeper: None,
-    };
-    let Err(error) = PacketLoop::new(&args, poll, Access::alone(&mut worker), Turns(100)).run();
+    });
+    let Err(error) = PacketLoop::new(&args, poll, Access::new(&worker, None), Turns(100)).run();
     assert_eq!(error.to_string(), "it is gone");
 }
