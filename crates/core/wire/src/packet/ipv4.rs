@@ -19,12 +19,14 @@ const STRICT_SOURCE_ROUTE: u8 = 137;
 
 /// A checked IPv4 packet over `&[u8]`, or over `&mut [u8]` to rewrite it in place.
 #[derive(Clone, Copy, Debug)]
+// It begins as `Ipv6` does, so that `Ip` reads and copies these fields without asking which it is.
+#[repr(C)]
 pub struct Ipv4<B> {
     pub(super) buffer: B,
+    pub(super) transport: Transport,
     length: u16,
     /// Several stages ask for them, so they are read once.
     pub(super) ports: [u16; 2],
-    pub(super) transport: Transport,
 }
 
 /// A piece of a datagram. The pieces share source, destination, protocol and identification.

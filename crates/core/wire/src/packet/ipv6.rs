@@ -27,12 +27,13 @@ const DESTINATION_OPTIONS: u8 = 60;
 
 /// A checked IPv6 packet over `&[u8]`, or over `&mut [u8]` to rewrite it in place.
 #[derive(Clone, Copy, Debug)]
+#[repr(C)]
 pub struct Ipv6<B> {
     pub(super) buffer: B,
-    pub(super) payload_len: u16,
-    pub(super) chain: Chain,
-    pub(super) ports: [u16; 2],
     pub(super) transport: Transport,
+    pub(super) payload_len: u16,
+    pub(super) ports: [u16; 2],
+    pub(super) chain: Chain,
 }
 
 /// What the extension headers come to.
