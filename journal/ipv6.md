@@ -56,3 +56,51 @@ IPv4 pays for the second family. Its target was 3%, which a sender misses:
 | a later UDP packet, out | +3.6% | +1.8% |
 | a full TCP segment, out | +2.2% | +1.7% |
 | a full TCP segment, in | -0.1% | +0.3% |
+
+### Winning it back
+
+These counts are from the `agent` profile. Other features arrived between the first two rows, and between the third and the fourth, so those steps are not IPv6's alone.
+
+| instructions, IPv4 | a later UDP packet, out | a full TCP segment, out | in | bytes of a dual-stack port |
+|---|---|---|---|---|
+| before IPv6 | 4,660 | 6,448 | 7,120 | |
+| before this work | 5,415 | 7,139 | 6,993 | 462 |
+| a port's first IPv6 address in a column beside its row | 5,417 | 7,141 | 6,993 | 143 |
+| ports read once, and a sum made for short headers | 5,234 | 7,074 | 7,048 | |
+| both families' packets begin with the same fields | 5,147 | 6,973 | 6,987 | |
+
+IPv6 had cost a sender about 250 instructions. UDP has them all back, and TCP two thirds, which leaves 1.3%. A sender is still 8 to 10% above the first row,
+and the rest of that was not traced to its causes. An IPv4-only port takes 91 bytes. A wider row was not tried, since every IPv4 port would pay for it.
+
+| IPv6's time over IPv4's, at 40,000 VMs with 10 and 1,000 rules | before | after |
+|---|---|---|
+| a first packet, out | +28%, +32% | +12%, +15% |
+| a later packet, out | +6%, +10% | +9%, +13% |
+| a first packet, in | +4%, +8% | +6%, +9% |
+
+Those are medians of 48 alternating runs on a busy machine. In the quickest tenth of the runs a first packet is +19%, so it is at the target's edge.
+
+Between Linux guests, before these three changes, `benchmarks/one-host/ratio.py meshgate meshgate,OVER_IPV6=1` gave IPv6 these shares of IPv4's rate.
+They are medians of three rounds on 16 cores of a busy machine, and single rounds were up to 28% from their median.
+
+| | a TCP stream | connections | small datagrams |
+|---|---|---|---|
+| to another host | 1.03 | 0.96 | 1.14 |
+| through a gateway | 0.97 out, 0.94 in | 0.99 | 1.11 |
+
+## Judges for two families
+
+The benchmark's oracle and the simulator's checks used IPv4's types throughout. Making them generic would have enlarged every segment and connection
+of the existing workloads, and touched every rule. Instead both keep naming each end by an IPv4 address, and only the code that writes and reads bytes knows its IPv6 one.
+So the same rules judge both families, and a seed keeps its plan. The price is that neither has IPv6-only networks.
+
+- Half of the workload's tenants have equal private prefixes, because a mix-up of tenants cannot show with public ones.
+- Each edited rule has one family. Two rules would take two calls to delete, and the oracle would need a state between them.
+- Neither found a wrong answer in IPv6. The simulator's two alarms were its own: a prefix had gone to the sender's tenant, whose host needs no gateway to reach it;
+  and a floating IP had gone to a second VM and back within one handshake, where the first had a flow that the check had not noted.
+- Tempest had skipped its 16 tests of the three modes for want of an option. Two of them failed, on the words of an error.
+
+## Floods
+
+A gateway's kernel thins a flood by its destination. An IPv6 flood can use a new address for each packet, which would fill the filter's 256 entries and match none again.
+So a /64 is one entry, and each family has 256. The flooded subnet's other VMs are thinned too. That was tested for what it drops, and not timed under a flood.
