@@ -147,3 +147,22 @@ fn a_bad_workload_gets_one_line_that_names_the_key() {
         finish(start(folder.path(), "bench tiny.toml --set fleet.hosts=0 --out run"));
     assert!(code == Some(4) && said.lines().count() == 1 && said.contains("fleet.hosts"), "{said}");
 }
+
+#[test]
+fn a_dual_stack_run_carries_its_calls_and_gives_no_wrong_answer() {
+    let folder = folder_with_workload();
+    let (_, said) =
+        finish(start(folder.path(), "bench tiny.toml --set traffic.ipv6_share=0.9 --out run"));
+    let text = std::fs::read(folder.path().join("run/report.json")).expect(&said);
+    let report: Value = serde_json::from_slice(&text).unwrap();
+    for violation in
+        ["leaked", "wrongly_allowed", "mistranslated", "damaged", "duplicated", "lost_writes"]
+    {
+        assert_eq!(report["violations"][violation], 0, "{said}");
+    }
+    // A stalled generator can cause these two.
+    for violation in ["wrongly_dropped", "wrong_tables"] {
+        assert!(report["violations"][violation] == 0 || report["valid"] == false, "{said}");
+    }
+    assert!(report["connections"]["completed_per_s"].as_f64().unwrap() > 50.0, "{said}");
+}

@@ -54,7 +54,14 @@ fn one_address_on_many_networks_is_found_on_each_without_a_long_search() {
     let (mut ports, mut hosts) = (Ports::new(0), Hosts::default());
     let host = HostRef { id: HostId(1), tunnel: ([127, 0, 0, 1], 1).into() };
     let binding = Some(Binding { host, generation: Generation(1) });
-    let on = |n| Port { network: Id(n), groups: vec![Id(n)].into(), binding, ..port(Id(2), 7) };
+    let addresses = [address(7), [0xfd00, 0, 0, 0, 0, 0, 0, 7].into()];
+    let on = |n| Port {
+        network: Id(n),
+        groups: vec![Id(n)].into(),
+        binding,
+        fixed_ips: addresses.iter().map(|&address| FixedIp { subnet: Id(2), address }).collect(),
+        ..port(Id(2), 7)
+    };
     let forwarder = Id(NETWORKS + 1);
     ports.put(forwarder, &port(Id(2), 8), &mut hosts);
     let mut expect = |ports: &mut Ports, is_there: fn(u64) -> bool| {
@@ -64,12 +71,14 @@ fn one_address_on_many_networks_is_found_on_each_without_a_long_search() {
                 false => _ = ports.remove(Id(n)),
             }
         }
-        for n in 1..=NETWORKS {
-            let found = ports.with_address(Id(n), address(7)).map(|it| it.id());
-            assert_eq!(found, is_there(n).then_some(Id(n)));
+        for address in addresses {
+            for n in 1..=NETWORKS {
+                let found = ports.with_address(Id(n), address).map(|it| it.id());
+                assert_eq!(found, is_there(n).then_some(Id(n)));
+            }
+            let groups = Vec::from_iter((1..=NETWORKS).filter(|&n| is_there(n)).map(Id));
+            assert_eq!(ports.groups_of(forwarder, address)[..], groups);
         }
-        let groups = Vec::from_iter((1..=NETWORKS).filter(|&n| is_there(n)).map(Id));
-        assert_eq!(ports.groups_of(forwarder, address(7))[..], groups);
         assert!(ports.rows_searched_for(Ipv4Addr::new(10, 0, 0, 7)) < 10);
     };
     expect(&mut ports, |_| true);
