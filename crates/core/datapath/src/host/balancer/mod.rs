@@ -16,6 +16,7 @@ use meshgate_wire::{
     tunnel::Header,
 };
 pub use monitors::Monitors;
+pub use probes::keepalive;
 pub use traffic::Listeners;
 
 use super::{

@@ -13,18 +13,19 @@ use std::{
 
 use meshgate_model::{Id, Monitor, ObjectRef};
 use meshgate_wire::packet::{
-    Ethernet, FlowKey, IpHeader, TCP_BYTES, TcpFlags, Transport, protocol,
+    Ethernet, FlowKey, IpHeader, PacketMeta, TCP_BYTES, TcpFlags, Transport, protocol,
 };
 use meshgate_wire::proxy::{CLIENT_PORTS, Check};
 
 use crate::{
     Sink,
+    conntrack::Side,
     host::{
         executor::Executor,
         sightings,
         view::{Frame, HostView},
     },
-    pipeline::BALANCER_PORTS,
+    pipeline::{BALANCER_PORTS, View},
     ports::Phase,
     time::Millis,
 };
@@ -80,6 +81,13 @@ fn frame(link: Ethernet, key: FlowKey, flags: TcpFlags, sequence: u32) -> Vec<u8
     IpHeader { source, destination, protocol, ttl: TTL }
         .write(&mut frame, &[ports.as_flattened(), rest]);
     frame
+}
+
+/// A copy of a flow may have old numbers. So a member is asked for its own with a keepalive, and the client's
+/// retransmission is judged by the answer.
+pub fn keepalive(view: &View, refused: &PacketMeta) -> Option<Vec<u8>> {
+    let (flow, link) = view.flow_with_old_numbers(refused)?;
+    Some(frame(link, flow.translated(Side::Peer), TcpFlags::ACK, flow.keepalive_sequence()))
 }
 
 fn source_port(number: u32) -> u16 {

@@ -48,7 +48,7 @@ impl<'a> View<'a> {
         let on_tuple = self.balanced_flow(&packet.key, packet.transport);
         let own = on_tuple.filter(|it| it.flow.peer == source && serves(member, &it.flow));
         let ct_state = match own.filter(|it| !packet.reopens(&it.flow)) {
-            Some(found) if !fits(self, &found.flow, packet.transport) => {
+            Some(found) if !fits(&found.flow, packet.transport) => {
                 return Err(DropReason::NoFlow.into());
             }
             Some(found) => established::follow(self, &packet, &found, |it| check(self, it))?,
@@ -73,8 +73,17 @@ impl<'a> View<'a> {
     pub fn has_connection(&self, member: Id, key: &FlowKey, transport: Transport) -> bool {
         let found = self.balanced_flow(key, transport).zip(named(self, member, key).ok());
         found.is_some_and(|(Found { flow, .. }, (_, member))| {
-            flow.peer == OUTSIDE && serves(member, &flow) && fits(self, &flow, transport)
+            flow.peer == OUTSIDE && serves(member, &flow) && fits(&flow, transport)
         })
+    }
+
+    /// The flow that has refused a client's segment by numbers that may be old, and the Ethernet header for its member.
+    pub fn flow_with_old_numbers(&self, meta: &PacketMeta) -> Option<(Flow, Ethernet)> {
+        let flow = self.balanced_flow(&meta.key, meta.transport)?.flow;
+        let link = self.link_from(of_flow(self, &flow).ok()?.0.balancer, flow.reply.source).ok()?;
+        let may_be_old = flow.proto.has_answered(Side::Peer)
+            && flow.changed <= self.flows.exact_since(self.port_index);
+        (may_be_old && !fits(&flow, meta.transport)).then_some((flow, link))
     }
 
     /// The listener and the member that have a balanced flow of this port, unless the config has ended that.
@@ -188,9 +197,9 @@ fn serves(member: &Member, flow: &Flow) -> bool {
     (flow.reply.source, flow.reply.source_port) == (member.address, member.protocol_port)
 }
 
-fn fits(view: &View, flow: &Flow, transport: Transport) -> bool {
+fn fits(flow: &Flow, transport: Transport) -> bool {
     let Transport::Tcp(tcp) = transport else { return true };
-    flow.may_be_continued_by(tcp, || view.flows.exact_since(view.port_index))
+    flow.may_be_continued_by(tcp)
 }
 
 /// Whether the config still allows a flow.

@@ -1,4 +1,4 @@
-//! A VM moves while its old host is silent, and that host's flows come after new ones have been opened.
+//! A member moves, and its old host's flows come late, or with old sequence numbers.
 
 use super::*;
 
@@ -29,4 +29,22 @@ fn a_late_flow_leaves_a_members_new_connection_its_port_of_the_vip() {
     hand_over(&mut site, host);
     assert!(site.world.works(&kept), "the flows have come");
     assert!(site.world.works(&new));
+}
+
+#[test]
+fn a_moved_member_gets_a_segment_that_does_not_fit_only_once_its_guest_expects_that() {
+    let mut site = Site::new(false, 1);
+    let mut open = site.world.connect(site.client, VIP, TCP).unwrap();
+    site.world.move_to(site.members[0].1, 2);
+    site.world.wait(100);
+    open.request.kind = Kind::tcp("A", 1 << 30, 1 << 30);
+    let keepalive = Packet::new(open.response.to, open.response.from, Kind::tcp("A", 109, 0));
+    assert_eq!(site.world.send(open.client, &open.request), Some((open.server, keepalive)));
+    // By the guest's answer, the segment is another connection's.
+    assert!(site.world.server_speaks(&open));
+    assert!(site.world.send(open.client, &open.request).is_none_or(|it| it.1.data.is_empty()));
+
+    open.response.kind = open.request.kind.clone();
+    assert!(site.world.server_speaks(&open));
+    assert_eq!(site.world.send(open.client, &open.request).unwrap().1.data, open.request.data);
 }
