@@ -121,6 +121,10 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
     {
         coverage.merge(&sweep(kind, SEEDS_OF_OTHER_KINDS));
     }
+    let [picked, drawn] = ["is picked", "wins a fair draw"]
+        .map(|it| coverage.get(&format!("balancer: the heaviest member {it}")));
+    let is_fair = drawn >= 400 && picked.abs_diff(drawn) <= 4 * drawn.isqrt();
+    assert!(is_fair, "the heaviest members got {picked} connections, and should get about {drawn}");
     for case in [
         "fault: lagging streams",
         "guest: runs on without its binding",
@@ -129,6 +133,10 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
         "virtual IP: a silent master is left",
         "audit: new balanced connections",
         "balancer: packet delivered",
+        "balancer: a pick has a weight",
+        "balancer: a pick is healthy",
+        "balancer: a VM's datagram keeps its member",
+        "balancer: the outside's datagram keeps its member",
         "IPv6: prefix passed to another tenant",
         "IPv6: packet for a prefix's next tenant",
         "IPv6: packet between tenants",

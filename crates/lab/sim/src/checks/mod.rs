@@ -10,6 +10,7 @@
 //! | 4: never looped or duplicated | `trips` |
 //! | 3 and 5: it works again when healed, and through an outage | `audit` |
 //! | a broadcast reaches its network once, and a virtual IP its master | `segments` |
+//! | a load balancer picks a fit member, and keeps it | `balancers` |
 //! | a port is `ACTIVE` when its VM can talk | `status` |
 //! | no tunnel packet has the key and the nonce of another | `nonces` |
 

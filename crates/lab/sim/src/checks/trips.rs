@@ -62,6 +62,11 @@ impl Trips {
         Ok(())
     }
 
+    /// Whether the packet with that mark has been in a tunnel.
+    pub fn has_begun(&self, mark: usize) -> bool {
+        self.0.get(mark).is_some_and(|it| it.tunnels > 0)
+    }
+
     pub fn arrived(&mut self, packet: Packet) -> Verdict {
         let is_again = std::mem::replace(&mut self.trip(packet.mark).has_arrived, true);
         require!(!is_again, "duplicate", "{packet:?} arrived twice");

@@ -2,11 +2,11 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use meshgate_model::{Object, ObjectRef, TenantId};
+use meshgate_model::{Member, Object, ObjectRef, TenantId};
 use rand::{Rng, rngs::SmallRng};
 use serde_json::{Value, json};
 
-use super::{History, OPEN_PORT};
+use super::{FRIENDS_PORT, History, OPEN_PORT, Protocol, TOGGLED_PORT};
 use crate::scenario::RandomExt;
 
 /// No other call goes to this port.
@@ -18,6 +18,10 @@ pub fn floating_ip(tenant: usize) -> SocketAddrV4 {
 
 pub fn tenant_id(tenant: usize) -> TenantId {
     TenantId::of_project(&format!("tenant-{tenant}"))
+}
+
+pub fn admits_anyone(member: &Member) -> bool {
+    member.protocol_port == OPEN_PORT
 }
 
 /// With no members yet. Half of the pools for TCP have a monitor.
@@ -32,7 +36,8 @@ fn tree(port: &str, random: &mut SmallRng) -> Value {
     json!({"loadbalancer": {"vip_port_id": port, "provider": random.among(["amphora", "ovn"]), "listeners": listeners}})
 }
 
-/// The request that makes a tenant's balancer, or else gives a pool most of its VMs, with new weights.
+/// The request that makes a tenant's balancer, or else gives a pool most of its VMs, with new weights. Now and then a
+/// listener shuts out its VMs or the outside, until its next edit.
 pub fn edit(
     tenant: TenantId,
     history: &History,
@@ -48,10 +53,28 @@ pub fn edit(
             tree(&ObjectRef { tenant, id }.uuid().to_string(), random),
         ));
     }
-    let (&id, _) =
-        random.pick(state.objects.iter().filter(|it| matches!(**it.1, Object::Pool(_))))?;
-    let members = state.ports().filter(|it| it.1.binding.is_some()).filter_map(|(_, port)| {
-        let member = json!({"address": port.fixed_ips.first()?.address, "protocol_port": OPEN_PORT, "weight": random.random_range(0..4)});
+    let (&listener_id, listener) =
+        random.pick(state.objects.iter().filter_map(|(id, it)| match &**it {
+            Object::Listener(listener) => Some((id, listener)),
+            _ => None,
+        }))?;
+    if !listener.allowed.is_empty() || random.random_ratio(1, 40) {
+        let cidrs =
+            listener.allowed.is_empty().then(|| [random.among(["10.0.0.0/16", "203.0.113.0/24"])]);
+        let path = format!("lbaas/listeners/{}", ObjectRef { tenant, id: listener_id }.uuid());
+        return Some(("PUT", path, json!({"listener": {"allowed_cidrs": cidrs}})));
+    }
+    let id = listener.pool?;
+    let members = state.ports().filter(|it| it.1.binding.is_some()).filter_map(|(vm, port)| {
+        let service = match (listener.protocol == Protocol::Tcp as u8, vm.0 % 11) {
+            (true, 0) => TOGGLED_PORT,
+            (true, 1) => FRIENDS_PORT,
+            _ => OPEN_PORT,
+        };
+        let member = json!({
+            "address": port.fixed_ips.first()?.address, "protocol_port": service,
+            "weight": random.random_range(0..4), "backup": random.random_ratio(1, 8),
+        });
         random.random_ratio(19, 20).then_some(member)
     });
     Some((

@@ -2,15 +2,19 @@
 
 use std::{net::SocketAddrV4, time::Duration};
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{Id, Member, ObjectRef};
 use meshgate_testkit::{Kind, Packet, ethernet_frame};
+use meshgate_wire::{packet::ETHERNET_BYTES, tunnel::Sealed};
 use rand::Rng;
 
 use super::{World, events::Event};
 use crate::{
-    checks::balancers,
+    checks::{
+        Verdict,
+        balancers::{Choice, config, is_balanced},
+    },
     scenario::RandomExt,
-    workload::{ClientAction, Party, Protocol, balancer},
+    workload::{self, ClientAction, Connection, Party, Protocol, Side, Step, balancer},
 };
 
 impl World {
@@ -27,10 +31,41 @@ impl World {
             );
             self.guests.open((client, to, protocol), &self.history, held, &mut self.io);
         }
+        self.go_on_with_datagrams();
         let next = self.io.now + self.io.random.millis(0..100);
         if next < self.scenario.storm_ends {
             self.plan(next, Event::UseBalancer);
         }
+    }
+
+    /// One of the latest flows sends another.
+    fn go_on_with_datagrams(&mut self) {
+        let is_wanted = |it: &Connection| {
+            is_balanced(it) && it.protocol == Protocol::Udp && it.is_live(self.io.now)
+        };
+        let latest = self.guests.connections.iter().enumerate().rev().filter(|it| is_wanted(it.1));
+        if let Some(index) = self.io.random.pick(Vec::from_iter(latest.take(20).map(|it| it.0))) {
+            self.guests.send(index, Side::Client, Step::Data, &self.history, &mut self.io);
+        }
+    }
+
+    /// Judges a chooser's packet on its first tunnel, which has the member's id in place of its MACs. `None` for any other.
+    pub(super) fn sent_to_member(&mut self, datagram: &[u8], clear: &[u8]) -> Option<Verdict> {
+        let member = Id(u64::from_be_bytes(*clear.strip_prefix(&[0xff, 0, 0, 0])?.first_chunk()?));
+        let packet = workload::Packet::parse(clear.get(ETHERNET_BYTES..)?).ok()??;
+        let sent = *self
+            .guests
+            .sent
+            .get(packet.mark)
+            .filter(|_| !self.checks.trips.has_begun(packet.mark))?;
+        let version = Sealed::parse(datagram).ok()?.claimed().version;
+        let choice =
+            Choice { member, version, sent, connection: &self.guests.connections[sent.connection] };
+        Some(self.checks.choices.made(
+            &choice,
+            (&self.history, &self.scenario, self.io.now),
+            &mut self.coverage,
+        ))
     }
 
     /// One from the outside, and one from any of the tenant's VMs.
@@ -50,21 +85,24 @@ impl World {
         self.guests.can_talk(vm) && self.checks.silent_at.get(&vm).is_none_or(has_recovered)
     }
 
-    /// Calls each balancer whose members all run, for an audit.
+    /// Calls each balancer whose members all run and admit anyone, for an audit.
     pub(super) fn call_balancers(&mut self) -> Vec<usize> {
         let mut opened = Vec::new();
         for number in 0..self.scenario.tenants {
             let tenant = balancer::tenant_id(number);
-            let members = self
-                .history
-                .latest(tenant)
-                .into_iter()
-                .flat_map(|it| balancers::members(it, Protocol::Tcp));
-            let ports =
-                Vec::from_iter(members.filter(|it| it.1.weight > 0).filter_map(|it| it.1.port));
-            if !ports.is_empty()
-                && ports.iter().all(|&id| self.must_be_healthy(ObjectRef { tenant, id }))
-            {
+            let state =
+                self.history.latest(tenant).filter(|it| config::allows_anyone(it, Protocol::Tcp));
+            let members = state.into_iter().flat_map(|it| config::members(it, Protocol::Tcp));
+            let must_answer = |it: &Member| {
+                Some(
+                    self.must_be_healthy(ObjectRef { tenant, id: it.port? })
+                        && balancer::admits_anyone(it),
+                )
+            };
+            let answers = Vec::from_iter(
+                members.filter(|it| it.1.weight > 0).filter_map(|it| must_answer(it.1)),
+            );
+            if !answers.is_empty() && !answers.contains(&false) {
                 for (client, to) in self.calls_to_balancer(number) {
                     let held = self.held_by_vms();
                     opened.extend(self.guests.open(
@@ -93,6 +131,7 @@ impl World {
                 self.history.port(vm).filter(|_| self.guests.host_of(vm) == Some(agent))
         {
             let fails = self.io.now < self.scenario.storm_ends && self.io.random.random_ratio(1, 8);
+            self.checks.choices.checked(vm, !fails, self.io.now);
             let answer = check.reply(Kind::tcp(
                 if fails { "AR" } else { "SA" },
                 0,

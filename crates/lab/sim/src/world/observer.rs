@@ -14,7 +14,7 @@ use crate::{
     checks::{
         Arrival, Verdict,
         audit::Audit,
-        balancers::{self, is_balanced},
+        balancers::{self, Choice, Choices, is_balanced},
         connections::{Connections, Relation, reopens},
         deadline,
         isolation::{self, Isolation},
@@ -28,7 +28,7 @@ use crate::{
     },
     nodes::{HOLD_DOWN, Observation},
     scenario::{Fleet, Node},
-    workload::{DHCP_CLIENT_PORT, Packet, Party, is_public},
+    workload::{DHCP_CLIENT_PORT, Packet, Party, Side, is_public},
 };
 
 pub struct Checks {
@@ -39,6 +39,7 @@ pub struct Checks {
     connections: Connections,
     pub trips: Trips,
     pub segments: Segments,
+    pub choices: Choices,
     pub nonces: Nonces,
     pub audit: Audit,
     /// When each guest last left a health check unanswered.
@@ -65,6 +66,7 @@ impl Checks {
             connections: Connections::default(),
             trips: Trips::default(),
             segments: Segments::default(),
+            choices: Choices::default(),
             nonces: Nonces::default(),
             audit: Audit::default(),
             silent_at: Default::default(),
@@ -228,7 +230,21 @@ impl World {
         let is_unread = party.is_some_and(|vm| self.guests.has_left(vm, agent, device));
         let arrival = Arrival { party, packet, version, sent, connection, is_unread };
         let is_expected = if is_balanced(connection) {
-            balancers::judge(&arrival, (all, &self.history), &mut self.coverage)?
+            let version =
+                checks.order.held(agent, balancers::tenant_of(connection)).unwrap_or_default();
+            let member = balancers::member_of(&arrival, version, &self.history)?;
+            if let Some(member) = member.filter(|_| sent.side == Side::Client) {
+                let choice = Choice { member, version, sent, connection };
+                if !checks.trips.has_begun(packet.mark) {
+                    checks.choices.made(
+                        &choice,
+                        (&self.history, &self.scenario, now),
+                        &mut self.coverage,
+                    )?;
+                }
+                checks.choices.arrived(&choice, now);
+            }
+            balancers::judge(&arrival, all, &mut self.coverage)?
         } else {
             checks.isolation.arrived(&arrival)?;
             checks.rests.arrived(party, (packet.mark, sent, connection))?;

@@ -1,6 +1,10 @@
-//! A balanced connection reaches only members of its balancer, and over TCP only one. Replies reach only its client.
+//! A balanced connection reaches only members that may have it, and over TCP only one. Replies reach only its client.
 
-use meshgate_model::{Id, Member, Object, ObjectRef, TenantId, Version};
+mod choices;
+pub mod config;
+
+pub use choices::{Choice, Choices};
+use meshgate_model::{Id, TenantId, Version};
 
 use super::{Arrival, Violation, require};
 use crate::Coverage;
@@ -10,7 +14,7 @@ pub fn is_balanced(connection: &Connection) -> bool {
     connection.to.port() == balancer::VIP.port()
 }
 
-fn tenant_of(connection: &Connection) -> TenantId {
+pub fn tenant_of(connection: &Connection) -> TenantId {
     let by_address = || {
         balancer::tenant_id(
             (connection.to.ip().to_bits() - balancer::floating_ip(0).ip().to_bits()) as usize,
@@ -19,34 +23,64 @@ fn tenant_of(connection: &Connection) -> TenantId {
     connection.client.map_or_else(by_address, |it| it.tenant)
 }
 
-/// Those of the pool for that protocol.
-pub fn members(state: &State, protocol: Protocol) -> impl Iterator<Item = (Id, &Member)> {
-    let pool = state.objects.values().find_map(|it| match &**it {
-        Object::Listener(listener) if listener.protocol == protocol as u8 => listener.pool,
-        _ => None,
-    });
-    state.objects.iter().filter_map(move |(&id, it)| match &**it {
-        Object::Member(member) if Some(member.pool) == pool => Some((id, member)),
-        _ => None,
-    })
+/// The member at which a connection looks like that.
+fn member_at(state: &State, connection: &Connection, callee: Callee) -> Option<Id> {
+    let vm = callee.party.filter(|it| it.tenant == tenant_of(connection))?;
+    let (id, member) = config::members(state, connection.protocol).find(|(_, it)| {
+        (it.port, it.address, it.protocol_port)
+            == (Some(vm.id), (*callee.to.ip()).into(), callee.to.port())
+    })?;
+    let is_source_right = match config::sees_client(state, member, connection) {
+        true => callee.from == connection.from,
+        false => callee.from.ip() == balancer::VIP.ip(),
+    };
+    config::serving(state, id, connection).filter(|_| is_source_right).map(|_| id)
 }
 
-fn has_member(state: &State, protocol: Protocol, vm: ObjectRef) -> bool {
-    members(state, protocol).any(|it| it.1.port == Some(vm.id))
+/// The same, if its security groups admit that.
+fn admitting_member(state: &State, connection: &Connection, callee: Callee) -> Option<Id> {
+    let id = member_at(state, connection, callee)?;
+    config::admits(state, config::serving(state, id, connection)?, connection).then_some(id)
 }
 
 /// Whether the config has allowed a TCP connection ever since it began. Datagrams may change members.
 pub fn stands(connection: &Connection, history: &History) -> bool {
-    let Some(vm) = connection.callee.and_then(|it| it.party) else { return false };
+    let Some(callee) = connection.callee else { return false };
     let since =
         connection.since.into_iter().filter(|&it| it > Version::ZERO).min().unwrap_or_default();
     // One commit may delete a member and make another on the same port.
-    let id_in =
-        |state| members(state, Protocol::Tcp).find(|it| it.1.port == Some(vm.id)).map(|it| it.0);
-    let mut ids = history.since(vm.tenant, since).iter().map(id_in);
+    let mut ids = history
+        .since(tenant_of(connection), since)
+        .iter()
+        .map(|it| admitting_member(it, connection, callee));
     connection.protocol == Protocol::Tcp
         && connection.client.is_none_or(|it| history.port(it).is_some())
         && ids.next().flatten().is_some_and(|first| ids.all(|it| it == Some(first)))
+}
+
+/// The member that a packet has come to or from. The agent that hands it over decides, by the version that it
+/// holds. A member's host may also go by a newer one that has judged the flow.
+pub fn member_of(
+    arrival: &Arrival,
+    version: Version,
+    history: &History,
+) -> Result<Option<Id>, Violation> {
+    let &Arrival { party, packet, sent, connection, .. } = arrival;
+    let states = history.since(tenant_of(connection), version);
+    let member = match sent.side {
+        Side::Client => {
+            let here = Callee { party, from: packet.from, to: packet.to };
+            states.iter().find_map(|it| admitting_member(it, connection, here))
+        }
+        Side::Server if packet.from != connection.to => return Ok(None),
+        Side::Server => states.first().and_then(|it| member_at(it, connection, connection.callee?)),
+    };
+    require!(
+        member.is_some(),
+        "verdict",
+        "{party:?} got {packet:?}, which {version} denies, of {connection:?}"
+    );
+    Ok(member)
 }
 
 /// Whether it has come to the end that has its connection.
@@ -64,27 +98,12 @@ fn is_expected(&Arrival { party, packet, sent, connection, .. }: &Arrival) -> bo
 /// Returns whether its receiver takes it.
 pub fn judge(
     arrival: &Arrival,
-    (all, history): (&[Connection], &History),
+    all: &[Connection],
     coverage: &mut Coverage,
 ) -> Result<bool, Violation> {
     let &Arrival { party, packet, sent, connection, .. } = arrival;
     let is_right = match sent.side {
-        Side::Client => {
-            let was_member = |vm: ObjectRef| {
-                history
-                    .since(vm.tenant, Version::ZERO)
-                    .iter()
-                    .any(|it| has_member(it, packet.protocol, vm))
-            };
-            let is_allowed =
-                party.is_some_and(|vm| vm.tenant == tenant_of(connection) && was_member(vm));
-            require!(
-                is_allowed,
-                "leak",
-                "{party:?} is no member, and got {packet:?} of {connection:?}"
-            );
-            packet.protocol == Protocol::Udp || sent.step == Step::Open
-        }
+        Side::Client => packet.protocol == Protocol::Udp || sent.step == Step::Open,
         // Without its flow, a datagram for the client's own address begins a connection from the member's.
         Side::Server => {
             packet.protocol == Protocol::Udp

@@ -1,0 +1,238 @@
+//! A chooser picks only a member that has a weight and passes its checks, by those weights, and once for a flow of datagrams.
+
+use std::{collections::BTreeMap, net::SocketAddrV4, ops::Range};
+
+use meshgate_model::{Id, Member, ObjectRef, Version};
+use meshgate_sync::timing::Now;
+use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+
+use super::{config, tenant_of};
+use crate::{
+    Coverage,
+    checks::{Verdict, require},
+    scenario::{Fault, Node, Scenario, ms},
+    workload::{Connection, History, Party, Protocol, Sent, State, Step},
+};
+
+/// The workload's monitors check this often, wait as long for an answer, and take one failure for a verdict.
+const CHECK_GAP: Now = ms(1_000);
+/// The documents' own allowance.
+const HEALTH_SLACK: Now = ms(100);
+/// Three messages take no longer while the underlay is calm.
+const FLIGHT: Now = ms(10);
+/// No flow of datagrams times out sooner.
+const LEAST_IDLE: Now = ms(25_000);
+
+/// A packet that an agent with this version has given a member.
+pub struct Choice<'a> {
+    pub member: Id,
+    pub version: Version,
+    pub sent: Sent,
+    pub connection: &'a Connection,
+}
+
+/// All that a client's socket has sent to a balancer.
+struct Socket {
+    opened_at: Now,
+    /// The oldest version that may have picked for it.
+    since: Version,
+    /// Their ports. A member that is deleted and made again may keep its flows.
+    chosen: Vec<Option<Id>>,
+    holder: Option<Holder>,
+}
+
+/// The member at which a socket's datagrams arrive.
+#[derive(Clone, Copy, Debug)]
+struct Holder {
+    member: Id,
+    since: Version,
+    first_at: Now,
+    last_at: Now,
+    /// They have been sent to another too, which may have kept their flow.
+    is_shared: bool,
+}
+
+#[derive(Default)]
+pub struct Choices {
+    sockets: BTreeMap<(Protocol, Party, SocketAddrV4, SocketAddrV4), Socket>,
+    /// For each VM: when it last passed a check, and when it has refused one since.
+    checks: BTreeMap<ObjectRef, (Now, Option<Now>)>,
+}
+
+/// Whether agents have heard each other at once in all of that time. A gateway may have been down.
+fn is_calm(scenario: &Scenario, span: Range<Now>) -> bool {
+    !scenario.faults.iter().any(|episode| {
+        let lingers = match &episode.fault {
+            Fault::Delay(most)
+            | Fault::Straggle(most)
+            | Fault::FullLinks(most)
+            | Fault::SlowLink(_, most) => 3 * most,
+            Fault::Lose(_) => 300,
+            Fault::Kill(Node::Agent(agent), _) if !scenario.fleet.is_gateway(*agent) => 300,
+            Fault::Pause(Node::Agent(_)) | Fault::Backlog(_) => 0,
+            Fault::Cut(pairs)
+                if pairs.iter().any(|it| matches!(it, (Node::Agent(_), Node::Agent(_)))) =>
+            {
+                300
+            }
+            _ => return false,
+        };
+        episode.during.start <= span.end && span.start <= episode.during.end + ms(lingers)
+    })
+}
+
+/// One run has too few picks to judge their shares. So each is counted beside a fair draw, and a sweep compares the two.
+fn count_heavy_picks(
+    chosen: &Member,
+    takers: &[(Id, &Member)],
+    seed: usize,
+    coverage: &mut Coverage,
+) {
+    let weights = Vec::from_iter(takers.iter().map(|it| it.1.weight));
+    let mut random = SmallRng::seed_from_u64(seed as u64 ^ chosen.pool.0 << 20);
+    let fair = weights.choose_weighted(&mut random, |&it| u32::from(it)).ok();
+    for (weight, case) in [
+        (Some(&chosen.weight), "balancer: the heaviest member is picked"),
+        (fair, "balancer: the heaviest member wins a fair draw"),
+    ] {
+        if weight == weights.iter().max() && weight != weights.iter().min() {
+            coverage.count(case);
+        }
+    }
+}
+
+impl Choices {
+    pub fn checked(&mut self, vm: ObjectRef, has_passed: bool, now: Now) {
+        match self.checks.get_mut(&vm) {
+            _ if has_passed => _ = self.checks.insert(vm, (now, None)),
+            Some((_, refused_at)) => _ = refused_at.get_or_insert(now),
+            None => {}
+        }
+    }
+
+    fn healthy_until(&self, vm: ObjectRef) -> Option<Now> {
+        let &(passed_at, refused_at) = self.checks.get(&vm)?;
+        let verdict_at =
+            refused_at.unwrap_or(Now::MAX).clamp(passed_at + CHECK_GAP, passed_at + 2 * CHECK_GAP);
+        Some(verdict_at + HEALTH_SLACK + FLIGHT)
+    }
+
+    fn socket(&mut self, it: &Connection) -> &mut Socket {
+        let new = Socket {
+            opened_at: it.opened_at,
+            since: it.since[0],
+            chosen: Vec::new(),
+            holder: None,
+        };
+        self.sockets.entry((it.protocol, it.client, it.from, it.to)).or_insert(new)
+    }
+
+    pub fn made(
+        &mut self,
+        choice @ &Choice { member: id, version, sent, connection }: &Choice,
+        (history, scenario, now): (&History, &Scenario, Now),
+        coverage: &mut Coverage,
+    ) -> Verdict {
+        let (tenant, protocol) = (tenant_of(connection), connection.protocol);
+        let state = history.at(tenant, version);
+        let member = state.and_then(|it| config::serving(it, id, connection));
+        let Some((state, member)) = state.zip(member) else {
+            return Err(crate::Violation::new(
+                "verdict",
+                format!("{version} has no member {id:?} for {connection:?}"),
+            ));
+        };
+        let socket = self.socket(connection);
+        socket.check_stays(choice, (history, scenario, now), coverage)?;
+        if socket.chosen.contains(&member.port)
+            || protocol == Protocol::Tcp && sent.step != Step::Open
+        {
+            return Ok(());
+        }
+        socket.chosen.push(member.port);
+        // A host keeps its pick even if that packet gets no further. A gateway does not.
+        let (since, picked_at, is_first) = match connection.client {
+            Some(_) => (socket.since.min(version), socket.opened_at, false),
+            None => (version, sent.at, socket.chosen.len() == 1),
+        };
+        let has_moved = socket.may_have_moved(connection);
+        let is_monitored = config::is_monitored(state, member);
+        let may_take = |state: &State| match is_monitored {
+            true => config::serving(state, id, connection).is_some_and(|it| it.weight > 0),
+            false => config::takers(state, protocol).iter().any(|it| it.0 == id),
+        };
+        let mut states = history.since(tenant, since).iter();
+        let is_taker = states.any(|it| (it.version <= version || has_moved) && may_take(it));
+        require!(
+            is_taker,
+            "verdict",
+            "{member:?} takes nothing new in {version}, and got {connection:?}"
+        );
+        coverage.count("balancer: a pick has a weight");
+
+        let vm = ObjectRef { tenant, id: member.port.unwrap_or_default() };
+        if is_monitored && is_calm(scenario, picked_at.saturating_sub(2 * CHECK_GAP)..now) {
+            let until = self.healthy_until(vm);
+            require!(
+                Some(picked_at) <= until,
+                "verdict",
+                "{vm:?} is out since {until:?}, and got {connection:?}"
+            );
+            coverage.count("balancer: a pick is healthy");
+        }
+        if is_first && !is_monitored {
+            count_heavy_picks(member, &config::takers(state, protocol), sent.connection, coverage);
+        }
+        Ok(())
+    }
+
+    /// A client's packet has come to a member, whose host holds `version`.
+    pub fn arrived(&mut self, &Choice { member, version, sent, connection }: &Choice, now: Now) {
+        let socket = self.socket(connection);
+        if connection.protocol == Protocol::Udp {
+            let is_shared = socket.chosen.len() > 1;
+            let new = Holder { member, since: version, first_at: now, last_at: sent.at, is_shared };
+            let holder = socket.holder.get_or_insert(new);
+            holder.last_at = holder.last_at.max(sent.at);
+        }
+    }
+}
+
+impl Socket {
+    /// A guest uses a socket again only after a move or a boot.
+    fn may_have_moved(&self, connection: &Connection) -> bool {
+        connection.displaced_at.is_some() || connection.opened_at != self.opened_at
+    }
+
+    fn check_stays(
+        &mut self,
+        &Choice { member, sent, connection, .. }: &Choice,
+        (history, scenario, now): (&History, &Scenario, Now),
+        coverage: &mut Coverage,
+    ) -> Verdict {
+        let has_moved = self.may_have_moved(connection);
+        let Some(holder) = self.holder.as_mut().filter(|it| !it.is_shared) else { return Ok(()) };
+        let mut ports = history
+            .since(tenant_of(connection), holder.since)
+            .iter()
+            .map(|it| config::serving(it, holder.member, connection)?.port);
+        let has_stayed =
+            ports.next().flatten().is_some_and(|first| ports.all(|it| it == Some(first)));
+        // A client's host needs to hear from nobody, unless the client has moved.
+        let is_known = connection.client.is_some() && !has_moved
+            || holder.first_at + FLIGHT <= sent.at && is_calm(scenario, holder.first_at..now);
+        if has_stayed && is_known && !connection.is_forgotten && now < holder.last_at + LEAST_IDLE {
+            require!(
+                member == holder.member,
+                "mistranslated",
+                "{sent:?} left {holder:?} for {member:?} in {connection:?}"
+            );
+            coverage.count(match connection.client {
+                Some(_) => "balancer: a VM's datagram keeps its member",
+                None => "balancer: the outside's datagram keeps its member",
+            });
+        }
+        holder.is_shared = member != holder.member;
+        Ok(())
+    }
+}
