@@ -95,6 +95,9 @@ pub struct Member {
     /// The subnet that has its address.
     #[schema(3)]
     pub subnet: Option<Id>,
+    /// Its addresses that were given in another form than the shortest, by attribute. Octavia shows them as given.
+    #[schema(4)]
+    pub spellings: Vec<(String, String)>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -113,7 +113,7 @@ fn a_balancer_has_one_vip_of_each_version_and_members_of_those() {
         "subnet",
         json!({"network_id": routed.network, "cidr": "fd00::/64", "ip_version": 6}),
     );
-    let six = json!({"address": "fd00::9", "protocol_port": 80, "subnet_id": subnet});
+    let six = json!({"address": "fd00:0::9", "protocol_port": 80, "subnet_id": subnet});
     api.refused(
         &format!("POST {pool}/members"),
         json!({"member": six}),
@@ -131,6 +131,8 @@ fn a_balancer_has_one_vip_of_each_version_and_members_of_those() {
     api.refused(line, body(json!([{"ip_address": "fd00::80"}])), 400, "subnet_id");
     let made = api.ok(line, body(json!([vip])))["loadbalancer"].take();
     assert_eq!(made["additional_vips"], json!([vip]));
+    let members = api.get(&format!("lbaas/pools/{}/members", text(&made["pools"][0]["id"])));
+    assert_eq!(column(&members["members"], "address"), json!(["10.0.0.9", "fd00:0::9"]));
     let only_first = json!({"port": {"fixed_ips": [{"ip_address": made["vip_address"]}]}});
     api.refused(
         &format!("PUT ports/{}", text(&made["vip_port_id"])),

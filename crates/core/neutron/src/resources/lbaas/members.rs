@@ -173,6 +173,12 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
             )),
         }
     })?;
+    for name in ["address", "monitor_address"].into_iter().filter(|it| fields.get(it).is_some()) {
+        let is_unusual = |text: &&str| text.parse().is_ok_and(|it: IpAddr| it.to_string() != *text);
+        let text = fields.optional(name, Field::str)?.filter(is_unusual);
+        member.spellings.retain(|it| it.0 != name);
+        member.spellings.extend(text.map(|it| (name.to_owned(), it.to_owned())));
+    }
     edit.put(id, member);
     Ok(())
 }
@@ -249,8 +255,8 @@ fn read_batch<'a>(
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    let Member { object, named_subnet, .. } = view.tenant.get(id)?;
-    Some(json!({
+    let Member { object, named_subnet, spellings, .. } = view.tenant.get(id)?;
+    let mut shown = json!({
         "address": object.address,
         "admin_state_up": object.up,
         "backup": object.is_backup,
@@ -261,5 +267,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "provisioning_status": status::ACTIVE,
         "subnet_id": named_subnet.map(|subnet| view.tenant.uuid(subnet)),
         "weight": object.weight,
-    }))
+    });
+    spellings.iter().for_each(|(name, text)| shown[name] = text.as_str().into());
+    Some(shown)
 }
