@@ -51,6 +51,7 @@ pub struct Report {
     pub writes: Writes,
     /// One for each such event. Their writes count nowhere else.
     pub write_floods: Vec<WriteFlood>,
+    pub balancers: Option<Balancers>,
     pub connections: Connections,
     pub cost: Cost,
     /// Every kind, with 0 for those that never occurred.
@@ -217,6 +218,14 @@ pub struct Writes {
     pub unknown: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+}
+
+/// The times of the load balancers of `balancers` events, each from its POST.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Balancers {
+    pub saved_ms: Spread,
+    /// Until a VM has had a member's answer to a request.
+    pub working_ms: Spread,
 }
 
 /// What a `write_flood` event got, and what it did to the plan's own changes.

@@ -86,7 +86,14 @@ pub(crate) fn verdict(report: &Report) -> String {
 pub(crate) fn sections(report: &Report) -> Vec<Section> {
     let floods = report.write_floods.iter().map(write_flood);
     let rest = [failover(report), connections(report), cost(report), machines(report)];
-    [changes(report)].into_iter().chain(floods).chain(rest).collect()
+    let balancers = report.balancers.iter().map(|it| Section {
+        title: "Load balancers",
+        rows: vec![
+            row("time to save", spread(&it.saved_ms)),
+            row("time to work", spread(&it.working_ms)),
+        ],
+    });
+    [changes(report)].into_iter().chain(floods).chain(balancers).chain(rest).collect()
 }
 
 fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report) -> Section {

@@ -30,7 +30,9 @@ impl StoredTables {
         let own = reference(&object["id"])?;
         let digests = self.tenants.entry(own.tenant).or_default();
         match collection {
-            "ports" if object["device_owner"] == "compute:nova" => {
+            "ports"
+                if matches!(object["device_owner"].as_str(), Some("compute:nova" | "Octavia")) =>
+            {
                 let host = self.tunnels.get(object["binding:host_id"].as_str()?).copied();
                 let groups = list(&object["security_groups"]).iter().filter_map(reference);
                 digests.add_port(own.id, host, &groups.map(|group| group.id).collect::<Vec<_>>());

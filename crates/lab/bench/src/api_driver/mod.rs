@@ -1,5 +1,6 @@
 //! Makes the API calls of the plan's tenants and of its operator.
 
+mod balancers;
 mod changes;
 mod digests;
 mod dual_stack;
@@ -17,6 +18,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+pub(crate) use balancers::BalancedProject;
 pub(crate) use changes::ChangeListener;
 use meshgate_client::Client;
 use meshgate_workload::{Plan, VmIx};

@@ -93,6 +93,7 @@ pub(crate) struct Journal {
     pub skipped: u64,
     pub contradictions: Contradictions,
     pub floods: Vec<FloodResult>,
+    pub balancers: Option<crate::report::Balancers>,
     /// The latest write, loading included.
     pub revision: Revision,
     #[serde(skip)]

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Result;
-use futures_util::future::{join, join_all};
+use futures_util::future::{join_all, join3};
 use meshgate_guests::{Findings, ShardMap, lead_time};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{HostIx, Micros, SECOND};
@@ -19,7 +19,7 @@ use tokio::sync::{SetOnce, watch};
 
 use self::{faults::Watch, notifier::Notifier, progress::ProgressTable};
 use crate::{
-    api_driver::{ApiDriver, WriteFlood},
+    api_driver::{ApiDriver, BalancedProject, WriteFlood},
     clock::Clock,
     link::{Down, Ending, Hub, Reports, Up},
     machine::shard_map,
@@ -56,6 +56,7 @@ pub(crate) async fn coordinate(
     ));
     api_driver.load().await?;
     let floods = WriteFlood::prepare(plan, cluster.admin()).await?;
+    let balanced = BalancedProject::prepare(site, cluster.admin()).await?;
     steps.done("objects loaded");
     api_driver.await_hosts().await?;
     steps.done("hosts caught up");
@@ -82,8 +83,9 @@ pub(crate) async fn coordinate(
     };
     let first_term = cluster.store_term().await;
     let floods = join_all(floods.into_iter().map(|flood| flood.play(cluster, clock)));
-    let ((outages, costs), floods) = tokio::select! {
-        played = join(stage.play(), floods) => played,
+    let balancers = BalancedProject::play(balanced, cluster.admin(), clock);
+    let ((outages, costs), floods, balancers) = tokio::select! {
+        played = join3(stage.play(), floods, balancers) => played,
         error = progress::follow(&mut reports, hub, &board) => return Err(error),
         never = notifier.keep_up(site) => match never {},
         never = progress::show(&stage) => match never {},
@@ -91,6 +93,7 @@ pub(crate) async fn coordinate(
 
     eprintln!("checking the API's history and the agents' logs");
     api_driver.journal.lock().floods = floods;
+    api_driver.journal.lock().balancers = balancers;
     let acks = api_driver.journal.lock().acks.clone();
     hub.tell_all(Down::Ended(Ending { acks, outages: outages.clone() }));
     let hosts = site.layout.of_role(Role::Host).iter();

@@ -23,6 +23,10 @@ pub(super) fn missed(plan: &Plan, report: &Report, stats: &Stats) -> Vec<String>
         missed.push(below("first try", report.connections.first_try_share, limits.first_try));
     }
 
+    if report.balancers.as_ref().is_some_and(|it| it.working_ms.max >= NEVER_MS) {
+        missed.push("a new load balancer carried nothing".to_owned());
+    }
+
     // A tenant that floods may pay for it.
     let floods: HashSet<_> =
         plan.floods.iter().flat_map(|it| &it.vms).map(|&vm| plan.vm(vm).tenant).collect();

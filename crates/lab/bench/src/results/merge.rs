@@ -151,6 +151,7 @@ impl Run<'_> {
                 &self.coordinator.journal.floods,
                 &self.effects,
             ),
+            balancers: self.coordinator.journal.balancers.clone(),
             connections: self.connections(),
             cost: self.cost(),
             violations: violations

@@ -74,6 +74,7 @@ impl Spec {
             | Event::Boot { over_s, .. }
             | Event::EditRouter { over_s, .. }
             | Event::EditFirewall { over_s, .. }
+            | Event::Balancers { over_s, .. }
             | Event::RecycleTenants { over_s, .. } => {
                 return within("over_s", over_s, 0.0, MAX_SECONDS);
             }
@@ -86,6 +87,7 @@ impl Spec {
                 within("projects", projects, 1, 10_000)?;
                 within("writes_per_s", writes_per_s, 0.0, 1e6)?;
             }
+
             Event::Lose { share: lost, .. } => share("share", lost)?,
             Event::Kill(ref outage)
             | Event::Pause(ref outage)

@@ -75,6 +75,11 @@ pub enum Event {
         writes_per_s: f64,
         for_s: f64,
     },
+    Balancers {
+        at_s: f64,
+        count: u32,
+        over_s: f64,
+    },
     Kill(Outage),
     Pause(Outage),
     Cut(Outage),
@@ -170,6 +175,7 @@ impl Event {
             | Self::EditRouter { at_s, .. }
             | Self::EditFirewall { at_s, .. }
             | Self::RecycleTenants { at_s, .. }
+            | Self::Balancers { at_s, .. }
             | Self::Surge { at_s, .. }
             | Self::Flood { at_s, .. }
             | Self::WriteFlood { at_s, .. }
@@ -189,6 +195,7 @@ impl Event {
             | Self::Boot { over_s, .. }
             | Self::EditRouter { over_s, .. }
             | Self::EditFirewall { over_s, .. }
+            | Self::Balancers { over_s, .. }
             | Self::RecycleTenants { over_s, .. } => over_s,
             Self::Bounce { for_s, .. }
             | Self::Surge { for_s, .. }
@@ -212,6 +219,7 @@ impl Event {
             Self::EditRouter { count, .. } => format!("edit {count} routes"),
             Self::EditFirewall { count, .. } => format!("edit {count} rules"),
             Self::RecycleTenants { count, .. } => format!("recycle {count} tenants"),
+            Self::Balancers { count, .. } => format!("create {count} load balancers"),
             Self::Surge { factor, .. } => format!("surge x{factor}"),
             Self::Flood { vms, .. } => format!("flood from {vms} VMs"),
             Self::WriteFlood { projects, .. } => format!("write flood from {projects} projects"),

@@ -56,6 +56,7 @@ impl Event {
             | Self::Flood { vms, .. } => Some(("vms", vms)),
             Self::EditRouter { count, .. }
             | Self::EditFirewall { count, .. }
+            | Self::Balancers { count, .. }
             | Self::RecycleTenants { count, .. } => Some(("count", count)),
             Self::Kill(outage)
             | Self::Pause(outage)
