@@ -36,8 +36,8 @@ struct Socket {
     opened_at: Now,
     /// The oldest version that may have picked for it.
     since: Version,
-    /// Their ports. A member that is deleted and made again may keep its flows.
-    chosen: Vec<Option<Id>>,
+    /// Each with its port. A member keeps its flows if it is made again, or if another port gets its address.
+    chosen: Vec<(Id, Option<Id>)>,
     holder: Option<Holder>,
 }
 
@@ -144,12 +144,11 @@ impl Choices {
         };
         let socket = self.socket(connection);
         socket.check_stays(choice, (history, scenario, now), coverage)?;
-        if socket.chosen.contains(&member.port)
-            || protocol == Protocol::Tcp && sent.step != Step::Open
-        {
+        let is_known = socket.chosen.iter().any(|it| it.0 == id || it.1 == member.port);
+        if is_known || protocol == Protocol::Tcp && sent.step != Step::Open {
             return Ok(());
         }
-        socket.chosen.push(member.port);
+        socket.chosen.push((id, member.port));
         // A host keeps its pick even if that packet gets no further. A gateway does not.
         let (since, picked_at, is_first) = match connection.client {
             Some(_) => (socket.since.min(version), socket.opened_at, false),
