@@ -115,3 +115,10 @@ Its kind `balancers` changes pools through every fault, and sends each packet fr
 Four of its first checks were wrong. Its guests accepted a SYN on a tuple that they had open, it called members that had just booted and had yet to pass a check,
 it expected a search to pass a silent host with one packet, and it missed a member that one commit deleted and made again.
 With all that mended, 500 seeds gave no wrong answer and lost no balanced connection. One lost a datagram flow through NAT after a restore.
+
+Those checks skipped security groups, weights, health, deleted members and the stability of datagrams. With them added, and with `allowed_cidrs` and backups in the workload,
+one seed of 400 gave a segment to a second member. The client had used its socket twice and lost the later flow with a disk, and the first member had just moved, so its host trusted no sequence numbers
+and took any. That host now asks its guest with a keepalive instead.
+
+Faults planted in the product failed so many of 40 seeds: backups ignored 33, groups 29, deletions 22, `allowed_cidrs` 14, leases 8, and reports of datagrams 2.
+A gateway that skips the list gave no wrong answer there, and only host tests catch it. Ignored weights passed a test of each run's own picks, which are too few, so a sweep now adds them up.
