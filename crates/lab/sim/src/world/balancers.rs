@@ -120,8 +120,8 @@ impl World {
 
     /// A guest answers a health check. In the storm, one in eight fails. `None` for any other packet.
     pub(super) fn answer_check(&mut self, agent: usize, vm: ObjectRef, bytes: &[u8]) -> Option<()> {
-        // Every packet of a user has a mark after its headers.
-        let check = (bytes.len() == 40 && bytes[12..16] == balancer::VIP.ip().octets())
+        // Every packet of a user has a mark after its headers. A host's keepalive has none, and gets no answer.
+        let check = (bytes.len() == 40 && (bytes[0], bytes[9]) == (0x45, Protocol::Tcp as u8))
             .then(|| Packet::parse([bytes]))?;
         if !self.guests.can_talk(vm) {
             self.checks.silent_at.insert(vm, self.io.now);
