@@ -25,15 +25,15 @@ pub struct Index {
     live: u32,
     deleted: u32,
     hasher: FixedState,
-    /// How much more room it keeps, in 256ths of its length. Each host draws its own: otherwise
+    /// How much less room it keeps than for twice its rows, in 256ths of them. Each host draws its own: otherwise
     /// the port that fills a large tenant's index makes thousands of hosts rebuild it at once.
-    spare: u8,
+    thrift: u8,
 }
 
 impl Index {
     /// For keys that a tenant chooses, and so could make collide.
     pub fn seeded(seed: u64) -> Self {
-        Self { hasher: FixedState::with_seed(seed), spare: (seed >> 24) as u8, ..Self::default() }
+        Self { hasher: FixedState::with_seed(seed), thrift: (seed >> 24) as u8, ..Self::default() }
     }
 
     /// Where a key's entries begin, and their high bits.
@@ -123,14 +123,17 @@ impl Index {
     }
 
     fn length_for(&self, rows: usize) -> usize {
-        (rows * (400 + usize::from(self.spare))).div_ceil(256).next_multiple_of(GUESSED_ENTRIES)
+        (rows * (655 - usize::from(self.thrift))).div_ceil(256).next_multiple_of(GUESSED_ENTRIES)
     }
 
     #[cold]
     fn rebuild<K: Hash>(&mut self, rows: usize, key_of: impl Fn(Slot) -> K) {
         let entries = vec![EMPTY; self.length_for(rows)].into();
         let mut fresh = Self { entries, live: 0, deleted: 0, hasher: self.hasher.clone(), ..*self };
-        self.slots().for_each(|slot| fresh.place(slot, key_of(slot)));
+        // The rows are cold, and come several times faster in their order.
+        let mut is_held = vec![false; self.slots().max().map_or(0, |last| last as usize + 1)];
+        self.slots().for_each(|slot| is_held[slot as usize] = true);
+        (0..).zip(is_held).filter(|it| it.1).for_each(|(slot, _)| fresh.place(slot, key_of(slot)));
         *self = fresh;
     }
 

@@ -9,6 +9,8 @@ use crate::timing::{MERGE_PERIOD, Now};
 /// waits for its turn in the periodic round (see [`Wheel`]).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
+    /// It has come first in another queue, and now waits only for the [`StormWindow`].
+    Storm,
     /// A change's own hosts, the gateways, and hosts whose traffic waits for it.
     Own,
     /// Agents that just connected, and so may lack anything. A busy relay's later queues are never
@@ -26,7 +28,7 @@ const TURN_EVERY: u64 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct PriorityQueues {
-    queues: [VecDeque<StreamId>; 4],
+    queues: [VecDeque<StreamId>; 5],
     served: u64,
 }
 
@@ -43,7 +45,8 @@ impl PriorityQueues {
         {
             return Some((Priority::Turn, stream));
         }
-        let queues = [Priority::Own, Priority::Join, Priority::Prompt, Priority::Turn];
+        let queues =
+            [Priority::Storm, Priority::Own, Priority::Join, Priority::Prompt, Priority::Turn];
         let mut queues =
             queues.into_iter().zip(&mut self.queues).filter(|(priority, _)| open(*priority));
         queues.find_map(|(priority, queue)| Some((priority, queue.pop_front()?)))
@@ -88,5 +91,34 @@ impl Wheel {
             self.next_turn += tick;
         }
         due
+    }
+}
+
+/// With a round trip of 1 ms, the relay's core is then full.
+const STORM_WINDOW: usize = 16;
+
+/// An agent that takes longer gives up its place, so that 1,000 dead ones hold the rest up for 1.3 s at most.
+const STORM_PATIENCE: Now = Now::from_millis(20);
+
+/// Lets only a few agents at a time have a storm of placement unconfirmed. The others' batches grow meanwhile,
+/// so each gets fewer, and hosts that share a link or a core go on forwarding in between.
+#[derive(Debug, Default)]
+pub(super) struct StormWindow {
+    /// Each with when it got its place.
+    sent: Vec<(StreamId, Now)>,
+}
+
+impl StormWindow {
+    pub fn has_room(&mut self, now: Now) -> bool {
+        self.sent.retain(|(_, at)| now < *at + STORM_PATIENCE);
+        self.sent.len() < STORM_WINDOW
+    }
+
+    pub fn take(&mut self, stream: StreamId, now: Now) {
+        self.sent.push((stream, now));
+    }
+
+    pub fn release(&mut self, stream: StreamId) {
+        self.sent.retain(|it| it.0 != stream);
     }
 }

@@ -248,3 +248,16 @@ fn a_named_port_wakes_and_waits_for_only_the_hosts_that_have_asked_for_a_name_si
         assert_eq!((rig.current(TENANT), ready(&rig)), (vec![2], rig.revision));
     }
 }
+
+#[test]
+fn a_storm_goes_to_16_hosts_at_a_time_and_silent_ones_soon_give_up_their_places() {
+    for (mute, at_once) in [(false, 49), (true, 16)] {
+        let mut rig = large_tenant();
+        (1_000..1_500).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 999)))));
+        rig.agents.values_mut().for_each(|agent| agent.mute = mute);
+        rig.write(TENANT, 200, rule(200).1);
+        assert_eq!(rig.current(TENANT).len(), at_once);
+        rig.pass(60);
+        assert!(rig.current(TENANT).len() >= 49);
+    }
+}
