@@ -49,7 +49,10 @@ Hosts get a new VM's port up to 200 ms late, and a resolver cannot hold a query 
 |---|---|
 | confirm the config with the store before each NXDOMAIN | up to 200 ms for each miss, and none comes with the store down |
 | a new message that asks the relay to catch up | search lists make misses common, so every host would send it all the time |
-| **count a new name as a change of policy** | one line: `ACTIVE` waits for the tenant's hosts after such a change already. A named port's boot costs a prompt batch to each of them |
+| count a new name as a change of policy | one line, and so built first. But Nova names every port, so each real boot woke all of its tenant's hosts and waited for them. The benchmark's ports have no names, and hid that |
+| **a host that is asked for a name has its relay catch it up, and is told of the next change at once** | one round trip for the first query after each change. In the relay's test a named boot wakes 1 host of 49, not all |
+
+A query for an outside name needs neither. So a name that could pass for one, because it has dots or a domain of its own, is still policy.
 
 ## Fair shares
 
@@ -80,7 +83,7 @@ their ports, but do not run. The clients are Python, and each time includes maki
 
 The limit of 16 requests to Nova for one tenant makes that storm take at least 12.5 s. On four cores of an overloaded machine, the p99 beside the floods was 165 and 370 ms.
 
-Not measured: what the prompt batch for each named port costs when thousands of hosts run, and an emulated host's memory before and after. Such a host has no proxy and no table of names.
+Not measured: named ports' boots when thousands of hosts run, and an emulated host's memory before and after. Such a host has no proxy and no table of names.
 
 ## Why `--proxy-socket` is off by default
 

@@ -123,7 +123,7 @@ impl Index {
     }
 
     fn length_for(&self, rows: usize) -> usize {
-        (rows * (655 - usize::from(self.thrift))).div_ceil(256).next_multiple_of(GUESSED_ENTRIES)
+        (rows * (640 - usize::from(self.thrift))).div_ceil(256).next_multiple_of(GUESSED_ENTRIES)
     }
 
     #[cold]
