@@ -202,6 +202,14 @@ impl Guests {
         if vm.paused.is_some_and(|it| it.host == host) {
             return self.fall_back(id, io);
         }
+        // A move back may be prepared already. A RARP would complete it, and nothing here would call it off:
+        // these agents do not tell the API servers where they see a guest.
+        let prepared = history.port(id).and_then(|it| it.prepared);
+        if prepared
+            .is_some_and(|it| crate::scenario::Fleet::agent_at(it.host.tunnel) == vm.running.host)
+        {
+            self.vms.get_mut(&id)?.owes_rarp = false;
+        }
         self.resume((id, host), history, io)?;
         self.end_paused(id, io);
         Some(())
