@@ -118,6 +118,33 @@ fn streams_keep_every_byte_while_the_number_of_workers_changes_and_a_guest_moves
     streams.into_iter().for_each(Stream::finish);
 }
 
+#[test]
+fn agents_that_lose_cores_use_fewer_workers_and_keep_every_byte() {
+    let Some(cloud) = Cloud::start_if_installed(&["taskset"]) else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guests = [0, 0, 1, 1].into_iter().zip(10..);
+    let guests = Vec::from_iter(
+        guests
+            .map(|(host, n)| tenant.boot(&cloud, &format!("10.1.0.{n}"), &format!("host-{host}"))),
+    );
+    let mut streams = Vec::from_iter(guests.iter().map(|it| it.call(SERVER, &cloud.internet).0));
+    streams.push(guests[0].call(guests[2].address(), &guests[2]).0);
+    let streams = Vec::from_iter(streams.into_iter().map(Stream::start));
+    let workers = |agent| cloud.counters(agent).unwrap()["gauges"]["workers"].as_u64().unwrap();
+    let cores = cloud.fleet.run("sed -n 's/Cpus_allowed_list:.//p' /proc/self/status");
+    let first = cores.split(|it: char| !it.is_ascii_digit()).next().unwrap();
+    for (cores, expected) in [(first, 1), (cores.trim(), workers("host-0"))] {
+        for agent in AGENTS {
+            // Only its main thread's count, and a busy machine could starve the others on one core.
+            cloud.fleet.run(&format!("taskset -pc {cores} {}", cloud.pid(agent)));
+        }
+        eventually("the agents have noticed", || AGENTS.map(workers) == [expected; 5]);
+        streams.iter().for_each(|it| it.goes_on(cores));
+    }
+    streams.iter().for_each(|it| it.is_over.store(true, Relaxed));
+    streams.into_iter().for_each(Stream::finish);
+}
+
 /// Puts a host with an address of its own in the place of one on the loopback, and returns its name.
 fn replace_host(cloud: &mut Cloud, number: u8) -> String {
     let (old, name, address) =

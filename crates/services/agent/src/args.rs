@@ -73,7 +73,7 @@ pub struct Args {
     pub link_mbit_s: Option<NonZeroU32>,
 
     /// How many threads forward packets; each VM's have one of them. It may change at any restart
-    /// [default: one for each core, up to 8]
+    /// [default: one for each core that it has at its start and still has, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=64))]
     pub workers: Option<u8>,
 

@@ -3,7 +3,10 @@
 use std::{
     convert::Infallible,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
     time::Duration,
 };
@@ -21,6 +24,9 @@ use crate::{
     worker::Worker,
 };
 
+/// How often it looks how many cores it may use.
+const CORES_GAP: Duration = Duration::from_secs(1);
+
 /// Returns when any of them has failed. The process must then end, or that one's ports would stay cut off.
 pub fn run<R: Role + Send + 'static>(
     args: &Args,
@@ -29,7 +35,8 @@ pub fn run<R: Role + Send + 'static>(
     workers: Vec<(Poll, Outbound)>,
 ) -> anyhow::Result<Infallible> {
     let (shared, control) = (Arc::new(Mutex::new(worker)), Arc::new(Mutex::new(control)));
-    let ((failed, failure), is_alone) = (mpsc::channel(), workers.len() == 1);
+    let ((failed, failure), count) = (mpsc::channel(), workers.len());
+    let is_alone = count == 1;
     for (poll, outbound) in workers {
         let (args, shared, control, failed) =
             (args.clone(), shared.clone(), control.clone(), failed.clone());
@@ -43,7 +50,23 @@ pub fn run<R: Role + Send + 'static>(
         };
         thread::Builder::new().name(name).spawn(work).context("cannot start a thread")?;
     }
-    failure.recv()?
+    // Workers that outnumber their cores delay every tenant by whole time slices, and the cores may change.
+    let mut in_use = count;
+    loop {
+        match failure.recv_timeout(CORES_GAP) {
+            Err(RecvTimeoutError::Timeout) => {}
+            ended => return ended?,
+        }
+        let wanted = args.worker_count().min(count);
+        if wanted != in_use {
+            let mut worker = shared.lock();
+            worker.role.use_workers(wanted as u8);
+            let steered = worker.uplink.tunnel.assignment.use_workers(wanted as u8);
+            drop(worker);
+            tracing::info!(workers = wanted, ?steered, "the number of cores has changed");
+            in_use = steered.map_or(0, |()| wanted);
+        }
+    }
 }
 
 /// Only the first worker is signalled, but any may have something to tell the relay.

@@ -66,7 +66,7 @@ pub struct Dispatcher {
 #[derive(Default)]
 struct Scheduler {
     queue: FairQueue<Kept>,
-    /// How many the agent has.
+    /// How many the agent has in use.
     workers: usize,
     /// [`DIRECT_TIME`] has passed in this turn.
     is_long: bool,
@@ -94,6 +94,10 @@ impl Dispatcher {
     #[inline]
     pub fn queue(&self) -> &FairQueue<Kept> {
         &self.scheduler.queue
+    }
+
+    pub fn set_workers(&mut self, count: usize) {
+        self.scheduler.workers = count;
     }
 
     pub fn take_samples(&mut self) -> Vec<Sample> {

@@ -137,6 +137,11 @@ impl Intake {
         self.dispatcher.end_turn(access, last_job)
     }
 
+    /// How many the agent has in use.
+    pub fn set_workers(&mut self, count: usize) {
+        self.dispatcher.set_workers(count);
+    }
+
     /// Some of the packets since the last call.
     pub fn take_samples(&mut self) -> Vec<Sample> {
         self.dispatcher.take_samples()

@@ -51,10 +51,27 @@ fn key_of(port: ObjectRef) -> [u32; 2] {
 impl Assignment {
     pub fn start(role: HostRole, workers: usize, socket: Arc<UdpSocket>) -> io::Result<Self> {
         let key_at = if role == HostRole::Host { DESTINATION_KEY_AT } else { SOURCE_KEY_AT };
-        let steering = Steering { queues: workers as u8, key_at, mark: CONTROL_BIT };
+        let steering = Steering {
+            queues: workers as u8,
+            marked_queue: workers as u8,
+            key_at,
+            mark: CONTROL_BIT,
+        };
         let (moved, shares) = (BTreeMap::new(), vec![Default::default(); workers]);
         let assignment = Self { steering, socket, moved, shares, busy_at: Duration::ZERO };
         assignment.steer().map(|()| assignment)
+    }
+
+    /// Has the hash choose among the first so many workers, for every port.
+    pub fn use_workers(&mut self, count: u8) -> io::Result<()> {
+        (self.steering.queues, self.shares) = (count, vec![Default::default(); count.into()]);
+        self.moved.clear();
+        self.steer()
+    }
+
+    /// How many are in use.
+    pub fn workers(&self) -> usize {
+        self.shares.len()
     }
 
     /// Takes a worker's report of its load. Returns the ports whose devices must go to another worker.
@@ -64,7 +81,8 @@ impl Assignment {
         samples: &[Sample],
         now: Duration,
     ) -> Vec<(ObjectRef, u8)> {
-        self.shares[usize::from(worker)] = (share, now);
+        let Some(own) = self.shares.get_mut(usize::from(worker)) else { return Vec::new() };
+        *own = (share, now);
         let is_idle = |&(share, at): &(f32, Duration)| share < IDLE_SHARE || now > at + REPORT_LIFE;
         let (workers, idle) = (self.shares.len(), self.shares.iter().rposition(is_idle));
         if share >= IDLE_SHARE {

@@ -22,9 +22,11 @@ const FIBONACCI: u32 = 0x9e37_79b9;
 pub struct Steering {
     /// How many sockets share the ordinary datagrams.
     pub queues: u8,
+    /// The socket for those with the [`mark`](Self::mark).
+    pub marked_queue: u8,
     /// Where the two big-endian words are that choose among those.
     pub key_at: [usize; 2],
-    /// A byte, and a bit in it. A datagram that has it goes to one further socket.
+    /// A byte, and a bit in it.
     pub mark: (usize, u8),
 }
 
@@ -45,7 +47,7 @@ impl Steering {
             [libc::sock_filter { jf: 1, ..step(BPF_JMP | test, k) }, step(BPF_RET, queue.into())]
         };
         let mut steps = vec![step(BPF_LD | BPF_B | BPF_ABS, self.mark.0 as u32)];
-        steps.extend(choose_if(BPF_JSET, self.mark.1.into(), self.queues));
+        steps.extend(choose_if(BPF_JSET, self.mark.1.into(), self.marked_queue));
         steps.extend([
             step(BPF_LD | BPF_W | BPF_ABS, self.key_at[0] as u32),
             step(BPF_ALU | BPF_MUL | BPF_K, FIBONACCI),
@@ -94,7 +96,7 @@ mod tests {
     fn each_datagram_reaches_the_socket_of_its_key_or_mark_and_no_stranger_can_bind() {
         let mut sockets = vec![bind(([127, 0, 0, 1], 0).into(), 1 << 20).unwrap()];
         (0..3).for_each(|_| sockets.push(bind_beside(&sockets[0], 1 << 20).unwrap()));
-        let steering = Steering { queues: 3, key_at: [4, 8], mark: (3, 0x80) };
+        let steering = Steering { queues: 3, marked_queue: 3, key_at: [4, 8], mark: (3, 0x80) };
         steering.attach([([u32::MAX, 7], 3)], &sockets[0]).unwrap();
         let (address, mut counts) = (sockets[0].local_addr().unwrap(), [0; 4]);
         assert!(bind(address, 1 << 20).is_err());

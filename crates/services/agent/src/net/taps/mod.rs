@@ -16,7 +16,6 @@ mod tests;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
-    os::fd::AsRawFd,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -28,7 +27,7 @@ use anyhow::Context;
 use meshgate_model::ObjectRef;
 use meshgate_sys::links::{Link, LinkEvent, Links};
 use meshgate_wire::stream::Device;
-use mio::{Registry, unix::SourceFd};
+use mio::Registry;
 
 pub use self::guests::GuestChange;
 use self::{
@@ -61,6 +60,8 @@ pub struct Taps {
     filter_failures: Arc<AtomicU64>,
     /// Each worker's.
     registries: Vec<Registry>,
+    /// How many of those are in use.
+    workers: usize,
     links: Arc<Links>,
     /// By a number that is never used again, so a late event cannot name another port's device.
     devices: BTreeMap<usize, Attached>,
@@ -107,6 +108,7 @@ impl Taps {
             filter_failures,
             has_new_port: false,
             registries: workers.iter().map(Registry::try_clone).collect::<Result<_, _>>()?,
+            workers: workers.len(),
             links,
             devices: BTreeMap::new(),
             numbers: BTreeMap::new(),
@@ -277,12 +279,15 @@ impl Taps {
     /// Has that worker read the port's device from now on.
     pub fn assign(&mut self, port: ObjectRef, worker: u8) {
         let Some(&number) = self.numbers.get(&port) else { return };
-        let registry = |worker: u8| &self.registries[usize::from(worker)];
-        if let Some(Attached { file: device, .. }) = self.devices.get_mut(&number)
-            && Source::Device(number).watch(&device.file.raw, registry(worker)).is_ok()
-        {
-            let before = registry(mem::replace(&mut Arc::make_mut(device).worker, worker));
-            _ = before.deregister(&mut SourceFd(&device.file.raw.as_raw_fd()));
+        if let Some(device) = self.devices.get_mut(&number) {
+            device.file.assign(number, worker, &self.registries);
+        }
+    }
+
+    pub fn use_workers(&mut self, count: u8) {
+        self.workers = count.into();
+        for (&number, device) in &mut self.devices {
+            device.file.assign(number, home_of(device.port, self.workers), &self.registries);
         }
     }
 
@@ -299,7 +304,7 @@ impl Taps {
         let Found { port, mut file, ifindex, id, peer, .. } = found;
         let number = self.next_number;
         self.next_number += 1;
-        file.worker = home_of(port, self.registries.len());
+        file.worker = home_of(port, self.workers);
         let registry = &self.registries[usize::from(file.worker)];
         if let Err(error) = Source::Device(number).watch(&file.file.raw, registry) {
             self.finder.close(file);

@@ -138,6 +138,10 @@ impl Role for HostShell {
         self.vms.taps.iter_mut().for_each(|taps| taps.assign(port, worker));
     }
 
+    fn use_workers(&mut self, count: u8) {
+        self.vms.taps.iter_mut().for_each(|taps| taps.use_workers(count));
+    }
+
     fn on_device_failure(&mut self, number: usize, error: &io::Error, now: Duration) {
         if let Some((port, taps)) = self.vms.port_of(number).zip(self.vms.taps.as_mut()) {
             taps.on_failure(port, error, now);
