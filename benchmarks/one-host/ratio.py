@@ -15,6 +15,7 @@ A system is `kernel`, `ovs` (its userspace datapath), `meshgate`, or `wire`: the
 Options follow it, after commas:
   threads=N     of each host's wire.c; 8 by default
   loss=PERCENT  also cuts the underlay's packets to its MTU in software; it needs ethtool
+  limit=MBIT_S  a QoS policy gives each client that much, each way
   tap           the agent holds a TAP's file, and not a packet socket as on a hypervisor
   agent=PATH    another build of the agent
   shards=N      each host runs N agents that share nothing, and deals its guests out among them
@@ -93,7 +94,7 @@ def run_test(site: Site, agents: list[Agent], test: str, arguments: argparse.Nam
     cores, stolen, *shares = (round(it / elapsed, 2) for it in used)
     value = times[0] if times else rate / 1e3 if kind in ("pps", "cps") else rate * 8e-9
     time.sleep(0.4 if kind == "pps" else 0.1)
-    result = {"value": round(value, 2), "cores": cores, "stolen": stolen, "agents": shares, "failed": int(failed)}
+    result = {"value": round(value, 5), "cores": cores, "stolen": stolen, "agents": shares, "failed": int(failed)}
     return result | ({"p99": round(times[1])} if times else {})
 
 

@@ -219,8 +219,18 @@ def meshgate(site: Site) -> list[Agent]:
         if name not in agents:
             agents[name] = start_agent(site, guest.host, shard)
         plug_port(site, tenant, guest, agents[name])
+    if "limit" in site.options:
+        limit_network(site.rig, tenant.networks[0], int(site.options["limit"]))
     site.rig.settle()
     return list(agents.values())
+
+
+def limit_network(rig: Rig, network: str, mbit_s: int) -> None:
+    policy = rig.api("POST", "/v2.0/qos/policies", {"policy": {}})["policy"]["id"]
+    for direction in ("egress", "ingress"):
+        rule = {"bandwidth_limit_rule": {"max_kbps": 1000 * mbit_s, "direction": direction}}
+        rig.api("POST", f"/v2.0/qos/policies/{policy}/bandwidth_limit_rules", rule)
+    rig.api("PUT", f"/v2.0/networks/{network}", {"network": {"qos_policy_id": policy}})
 
 
 def plug_port(site: Site, tenant: Tenant, guest: Guest, agent: Agent) -> None:

@@ -81,6 +81,7 @@ MEANT = {
         r"\.(ipv[46]_address_scope|qinq|vlan_transparent|flavor_id|standard_attr_id|distributed|ha|ha_vr_id|gw_port_id"
         r'|enable_default_route_\w+|router_route): .* -> "absent"',
     ],
+    "This Neutron runs without its QoS plugin": [r'qos_(network_)?policy_id: "absent" -> null'],
     "Subnet pools and policies have another quota": [r"quota.(subnetpool|rbac_policy)(.limit)?: (-1|10) -> 100"],
     "An overlay has no segmentation_id": [r"provider:segmentation_id: \d+ -> null"],
     # Both refuse, or both accept.

@@ -14,6 +14,10 @@ SUITES = r"^(tempest\.api\.network|neutron_tempest_plugin\.api)\."
 
 # Why a test may fail: a pattern for its name and its traceback. The first that fits counts.
 CAUSES = {
+    "a QoS policy that the member does not see gives 404": r"QoS policy \S+ could not be found",
+    "a QoS policy that only its owner uses can be unshared": r"test_policy_sharing_with_wildcard\[",
+    "a share can be narrowed to its only user": r"test_network_presence_prevents_policy_rbac_policy_deletion",
+    "minimum bandwidth": r"guarantees none",
     "a member's access_as_external policy": r"Making a network external is disallowed",
     "an admin is not stopped by a default quota": r"test_rbac_policy_quota",
     "another project's subnet pool that is not shared": r"test_create_subnet_different_pools_same_network"

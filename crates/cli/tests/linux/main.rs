@@ -36,6 +36,7 @@ mod offloads;
 mod overload;
 mod pauses;
 mod qemu;
+mod qos;
 mod reboots;
 mod recovery;
 mod restores;

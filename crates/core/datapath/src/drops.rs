@@ -132,6 +132,8 @@ reasons! {
     Overdue = "overdue",
     /// It would open a connection, and this agent has fallen behind.
     Overloaded = "overloaded",
+    /// Its port is over a limit of its QoS policy, and its queue is full.
+    QosLimit = "qos_limit",
     /// Its path through the underlay is full.
     Congested = "congested",
     /// It may have been in the underlay for seconds.

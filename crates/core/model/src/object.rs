@@ -38,6 +38,8 @@ pub enum Object {
     Member(Member),
     #[schema(1014, must_understand)]
     Monitor(Monitor),
+    #[schema(60)]
+    QosPolicy(crate::QosPolicy),
     /// A kind from a newer release, which this one may pass on and otherwise ignore.
     #[schema(unknown)]
     Unknown(Unknown),
@@ -73,7 +75,7 @@ impl Object {
             Self::Rule(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => true,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => true,
             Self::Member(_) | Self::Monitor(_) => true,
-            Self::Host(_) => false,
+            Self::Host(_) | Self::QosPolicy(_) => false,
             // A newer agent of either role may have a use for it.
             Self::Unknown(_) => true,
         };
@@ -93,6 +95,9 @@ pub struct Network {
     /// A further domain of its ports' names, without the final dot. Empty for none.
     #[schema(20)]
     pub dns_domain: String,
+    /// The policy of each of its ports that has none of its own.
+    #[schema(60)]
+    pub qos_policy: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

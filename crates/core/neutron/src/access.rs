@@ -72,6 +72,7 @@ fn is_shared_with(owner: &Tenant, id: Id, project: &str) -> bool {
     let whole = match owner.resource(id) {
         Some(Resource::DefaultRule(_)) => return true,
         Some(Resource::Subnet(subnet)) => subnet.object.network,
+        Some(rule) if let Some(terms) = rule.qos_terms() => terms.policy,
 
         _ => id,
     };
@@ -89,6 +90,8 @@ fn admins_change(owner: &Tenant, id: Id, resource: &Resource) -> Option<&'static
             Some("Changing a shared subnet pool")
         }
         Resource::AddressScope(_) if is_everyones() => Some("Changing a shared address scope"),
+        Resource::QosPolicy(_) => Some("Changing a QoS policy"),
+        _ if resource.qos_terms().is_some() => Some("Changing a QoS policy"),
         Resource::DefaultRule(_) => Some("Changing a default security group rule"),
         Resource::Policy(it) => admins_change(owner, it.resource, owner.resource(it.resource)?),
         _ => None,

@@ -52,7 +52,7 @@ impl Touched {
             self.concerned.extend(resource.concerns().map(|guest| (guest, own)));
             self.copies.extend(resource.source().map(|source| (source, own)));
             let needs_one = match resource {
-                Resource::Group(_) => None,
+                Resource::Group(_) | Resource::QosPolicy(_) => None,
                 Resource::FloatingIp(it) => it.remote.map(|it| it.tenant),
                 Resource::DeletedFloatingIp(_) => Some(own),
                 _ => continue,

@@ -14,6 +14,7 @@ mod pairs;
 mod path_tests;
 mod ports;
 mod prefixes;
+mod qos;
 mod router;
 mod routing;
 mod rules;

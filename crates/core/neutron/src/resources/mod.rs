@@ -12,6 +12,7 @@ pub mod networks;
 pub mod ports;
 pub mod provider;
 pub mod public;
+pub mod qos;
 pub mod rbac;
 pub mod routers;
 pub mod rules;
@@ -34,6 +35,10 @@ pub static COLLECTIONS: &[&Collection] = &[
     &rules::defaults::DEFAULT_RULES,
     &floating_ips::FLOATING_IPS,
     &forwardings::FORWARDINGS,
+    &qos::POLICIES,
+    &qos::rules::BANDWIDTH_RULES,
+    &qos::rules::PACKET_RATE_RULES,
+    &qos::rules::DSCP_RULES,
     &rbac::POLICIES,
     &lbaas::balancers::BALANCERS,
     &lbaas::listeners::LISTENERS,

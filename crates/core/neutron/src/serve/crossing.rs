@@ -34,7 +34,7 @@ impl Request {
         let target = self.target().tenant;
         let is_others = |uuid: &str| directory::locate(uuid).is_some_and(|it| it.tenant != target);
         let crosses = |fields: Fields<'_>| {
-            ["security_groups", "remote_group_id", "port_id"]
+            ["security_groups", "remote_group_id", "port_id", "qos_policy_id"]
                 .into_iter()
                 .flat_map(|name| uuids(fields, name))
                 .any(is_others)
@@ -112,13 +112,15 @@ impl Request {
         Some(project).filter(|it| directory::tenant_id(it) != target)
     }
 
-    /// Whether it may change a group or a floating IP, of which other tenants may have copies.
+    /// Whether it may change a group, a floating IP or a QoS policy, of which other tenants may have copies.
     pub fn may_outdate_copies(&self) -> bool {
         let of = match &self.route {
-            Route::Collection(of, _) => Some(*of),
+            Route::Collection(of, None) => Some(*of),
             route => route.owner().map(|it| it.collection),
         };
-        of.is_some_and(|of| matches!(of.kind, Kind::Group | Kind::Rule | Kind::FloatingIp))
+        of.is_some_and(|of| {
+            matches!(of.kind, Kind::Group | Kind::Rule | Kind::FloatingIp | Kind::QosPolicy)
+        })
     }
 
     /// Each resource that the body creates or edits.

@@ -126,7 +126,12 @@ fn sources(reader: Reader<'_>, of: &Collection) -> Option<Vec<Tenant>> {
     } else if !caller.is_admin() {
         let is_shareable = matches!(
             of.kind,
-            Kind::Network | Kind::Subnet | Kind::SubnetPool | Kind::AddressScope | Kind::Group
+            Kind::Network
+                | Kind::Subnet
+                | Kind::SubnetPool
+                | Kind::AddressScope
+                | Kind::Group
+                | Kind::QosPolicy
         );
         let others = if is_shareable { reader.cloud.external_tenants() } else { Vec::new() };
         others.into_iter().chain(tenants_of(reader, &caller.project)).collect()

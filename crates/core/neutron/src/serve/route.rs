@@ -66,6 +66,13 @@ impl Route {
             [] => Self::Index,
             ["extensions"] => Self::Extensions(None),
             ["extensions", alias] => Self::Extensions(Some(alias.into())),
+            // Neutron has the tags of QoS policies here.
+            ["policies", _, "tags", ..] => Self::of_resources(
+                COLLECTIONS,
+                None,
+                &[&["qos"], &segments[..]].concat(),
+                (method, query),
+            )?,
             ["quotas"] => Self::Quotas(QuotaRoute::All),
             ["quotas", "tenant" | "project"] => Self::Quotas(QuotaRoute::Caller),
             ["quotas", project] => Self::Quotas(QuotaRoute::Limits(project.into())),

@@ -21,6 +21,7 @@ pub static SERVICES: &[&Service] = &[
     &auto_topology::AUTO_TOPOLOGY,
     &ip_availability::IP_AVAILABILITY,
     &lbaas::LBAAS,
+    &crate::resources::qos::rules::RULE_TYPES,
     &zones::ZONES,
     &PROVIDERS,
 ];
@@ -103,11 +104,11 @@ pub struct Asked<'a> {
 }
 
 impl Endpoint {
-    const fn new(method: Method, path: &'static str, serve: Serve) -> Self {
+    pub const fn new(method: Method, path: &'static str, serve: Serve) -> Self {
         Self { method, path, parameter: None, serve }
     }
 
-    const fn list(path: &'static str, listing: &'static Listing) -> Self {
+    pub const fn list(path: &'static str, listing: &'static Listing) -> Self {
         Self::new(Method::Get, path, Serve::List(listing))
     }
 }

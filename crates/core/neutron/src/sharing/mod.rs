@@ -1,4 +1,4 @@
-//! Keeps copies of one tenant's security groups and floating IPs in another.
+//! Keeps copies of one tenant's security groups, floating IPs and QoS policies in another.
 //!
 //! A host decides a packet from one tenant at one version. So a port is stored in the tenant of its network,
 //! the *holder*, with a copy of whatever it uses of another tenant, the *lender*. A write changes only the
@@ -7,6 +7,7 @@
 
 pub(crate) mod floating;
 pub(crate) mod groups;
+pub(crate) mod qos;
 
 use meshgate_model::{Format, ObjectRef};
 
@@ -21,7 +22,9 @@ use crate::{
 
 /// Whether `holder` has another copy of `source` than it should, or lacks one. `lender` is the tenant of `source`.
 pub fn is_stale(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> bool {
-    groups::is_stale(holder, lender, source) || floating::is_stale(holder, lender, source)
+    groups::is_stale(holder, lender, source)
+        || floating::is_stale(holder, lender, source)
+        || qos::is_stale(holder, lender, source)
 }
 
 /// Brings this tenant's copy of `source` up to date. In the lender itself, it releases the address of a
@@ -32,6 +35,7 @@ pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
     } else if let Some(lender) = edit.cloud.tenant(source.tenant) {
         groups::refresh(edit, &lender, source);
         floating::refresh(edit, &lender, source);
+        qos::refresh(edit, &lender, source);
     }
 }
 

@@ -53,6 +53,8 @@ pub enum Key {
     PartOf(model::ObjectRef),
     /// The default security group.
     DefaultGroup,
+    /// The default QoS policy.
+    DefaultQos,
     /// Finds nothing, but marks these ports of this public address as taken.
     NatPorts(IpAddr, u16, u16),
     /// The ports that have a NAT range on this router.
@@ -113,6 +115,7 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
     keys.extend(resource.common().filter(|c| !c.name.is_empty()).map(|c| Key::named(&c.name)));
     keys.extend(resource.guest().map(Key::Guest));
     keys.extend(resource.source().map(Key::CopyOf));
+    keys.extend(resource.qos_policy().or(resource.qos_terms().map(|it| it.policy)).map(names));
     match resource {
         Resource::Policy(policy) => {
             let target = crate::directory::tenant_id(&policy.target);
@@ -152,6 +155,7 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Router(router) => {
             keys.extend(router.ipv6_gateway.map(|it| Key::PartOf(it.network)))
         }
+        Resource::QosPolicy(policy) if policy.is_default => keys.push(Key::DefaultQos),
         Resource::Group(group) if group.is_default => keys.push(Key::DefaultGroup),
         Resource::Rule(rule) => {
             keys.extend([names(rule.object.group), Key::rule_like(&rule.object)]);
@@ -195,6 +199,11 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         | Resource::AddressScope(_)
         | Resource::Lender(_)
         | Resource::GroupCopy(_)
+        | Resource::QosPolicy(_)
+        | Resource::QosCopy(_)
+        | Resource::BandwidthRule(_)
+        | Resource::PacketRateRule(_)
+        | Resource::DscpRule(_)
         | Resource::DeletedFloatingIp(_)
         | Resource::ServicePort(_)
         | Resource::Unknown(_) => {}

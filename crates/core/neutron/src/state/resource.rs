@@ -31,6 +31,9 @@ macro_rules! column {
     (sent_as_rule, $variant:ident, $($rest:tt)*) => {
         column!(sent, Rule, $($rest)*)
     };
+    (sent_as_qos, $variant:ident, $($rest:tt)*) => {
+        column!(sent, QosPolicy, $($rest)*)
+    };
     (unsent, $variant:ident, get $it:ident) => {
         None
     };
@@ -167,6 +170,11 @@ resources! {
     #[schema(42)] Pool(lbaas::MemberPool): shown, sent, Some(("pool", 2_000));
     #[schema(43)] Member(lbaas::Member): shown, sent, Some(("member", 20_000));
     #[schema(44)] Monitor(lbaas::Monitor): shown, sent, Some(("health_monitor", 2_000));
+    #[schema(60)] QosPolicy(super::QosPolicy): shown, sent, None;
+    #[schema(61)] QosCopy(super::QosCopy): hidden, sent_as_qos, None;
+    #[schema(62)] BandwidthRule(super::BandwidthRule): shown, unsent, None;
+    #[schema(63)] PacketRateRule(super::PacketRateRule): shown, unsent, None;
+    #[schema(64)] DscpRule(super::DscpRule): shown, unsent, None;
     #[schema(1050, must_understand)] Policy(Policy): shown, unsent, Some(("rbac_policy", 100));
     #[schema(50)] Lender(Lender): hidden, unsent, None;
     #[schema(1052, must_understand)] GroupCopy(GroupCopy): hidden, unsent, None;

@@ -131,10 +131,11 @@ pub struct DeletedFloatingIp {
 }
 
 impl Resource {
-    /// The group or floating IP that it is a copy of.
+    /// The group, floating IP or QoS policy that it is a copy of.
     pub fn source(&self) -> Option<ObjectRef> {
         match self {
             Self::GroupCopy(copy) => Some(copy.source),
+            Self::QosCopy(copy) => Some(copy.source),
             Self::FloatingCopy(copy) => Some(copy.source),
             _ => None,
         }

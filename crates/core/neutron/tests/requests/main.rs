@@ -18,6 +18,7 @@ mod like_neutron;
 mod lists;
 mod moves;
 mod ports;
+mod qos;
 mod routers;
 mod services;
 mod sharing;

@@ -198,6 +198,11 @@ impl<B: AsRef<[u8]>> Ip<B> {
 }
 
 impl<B: AsRef<[u8]> + AsMut<[u8]>> Ip<B> {
+    /// Sets the DSCP, and leaves the ECN bits.
+    pub fn set_dscp(&mut self, dscp: u8) {
+        either!(self, packet => packet.set_dscp(dscp))
+    }
+
     /// Sets the time to live, or the hop limit.
     #[inline]
     pub fn set_ttl(&mut self, ttl: u8) {

@@ -22,6 +22,14 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv4<B> {
         &mut self.buffer.as_mut()[..length]
     }
 
+    /// Sets the DSCP, and leaves the ECN bits.
+    pub fn set_dscp(&mut self, dscp: u8) {
+        let packet = self.bytes_mut();
+        let old = be16(packet, 0);
+        packet[1] = dscp << 2 | packet[1] & 3;
+        adjust(packet, IP_CHECKSUM_AT, Sum::default().replace(old, be16(packet, 0)));
+    }
+
     /// Sets the time to live.
     pub fn set_ttl(&mut self, ttl: u8) {
         let packet = self.bytes_mut();
@@ -55,6 +63,12 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv6<B> {
     fn bytes_mut(&mut self) -> &mut [u8] {
         let length = self.bytes().len();
         &mut self.buffer.as_mut()[..length]
+    }
+
+    /// Sets the DSCP, and leaves the ECN bits.
+    pub fn set_dscp(&mut self, dscp: u8) {
+        let packet = self.bytes_mut();
+        put16(packet, 0, be16(packet, 0) & 0xf03f | u16::from(dscp & 0x3f) << 6);
     }
 
     /// Sets the hop limit.

@@ -41,7 +41,9 @@ impl CopyGuards {
         let mut written =
             change.records.iter().filter_map(|&(id, _)| before.resource(id).or(after.resource(id)));
         if after.is_lender()
-            && written.any(|it| matches!(it, Resource::Group(_) | Resource::FloatingIp(_)))
+            && written.any(|it| {
+                matches!(it, Resource::Group(_) | Resource::FloatingIp(_) | Resource::QosPolicy(_))
+            })
         {
             write(GlobalKey::LastLenderEdit(own));
         }

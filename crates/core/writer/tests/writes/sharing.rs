@@ -3,7 +3,7 @@
 use meshgate_model::{ObjectRef, TenantId};
 use meshgate_neutron::{
     Steps, Tenant,
-    state::{Kind, Port},
+    state::{Kind, Port, QosCopy},
 };
 use meshgate_writer::{RequestContext, Work, Write};
 use serde_json::{Value, json};
@@ -169,6 +169,39 @@ fn a_groups_first_use_and_its_deletion_or_unsharing_never_both_succeed() {
             rig.finish(server, number).response.status
         });
         assert_eq!(statuses, if use_is_first { [201, 409] } else { [204, 404] });
+    }
+}
+
+#[test]
+fn a_qos_policys_first_use_misses_neither_its_edit_nor_its_deletion() {
+    for (deletes, use_is_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = shared().0;
+        let (_, policy) =
+            rig.send("admin", "POST", "qos/policies", json!({"policy": {"shared": true}}));
+        let path = format!("qos/policies/{}", policy["id"].as_str().unwrap());
+        let mark = json!({"dscp_marking_rule": {"dscp_mark": 8}});
+        let change = match deletes {
+            true => write("admin", "DELETE", &path, Value::Null, None),
+            false => write("admin", "POST", &format!("{path}/dscp_marking_rules"), mark, None),
+        };
+        let writes =
+            [(1, post("owner", "network", json!({"qos_policy_id": policy["id"]}))), (2, change)];
+        let mut decided = writes.map(|(server, write)| {
+            let write = rig.prepare(server, write);
+            (server, rig.submit(server, write), rig.poll(server))
+        });
+        decided.rotate_left(usize::from(!use_is_first));
+        let statuses = decided.map(|(server, number, steps)| {
+            rig.execute(server, steps);
+            rig.finish(server, number).response.status
+        });
+        rig.refreshes(0).into_iter().for_each(|it| drop(rig.run(0, it)));
+        if deletes {
+            assert_eq!(statuses, if use_is_first { [201, 409] } else { [204, 404] });
+        } else {
+            let marks = Vec::from_iter(rig.owner().all::<QosCopy>().map(|(_, it)| it.object.dscp));
+            assert_eq!((statuses, marks), ([201; 2], vec![Some(8)]));
+        }
     }
 }
 

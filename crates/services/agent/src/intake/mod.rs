@@ -20,7 +20,7 @@ use meshgate_wire::offload::{Burst, expand, expand_bare, restore_tag};
 
 use self::{
     dispatch::Dispatcher,
-    packet::{Packet, Pieces, longer_if_overdue},
+    packet::{Kept, Packet, Pieces, longer_if_overdue},
 };
 use crate::{
     access::Access,
@@ -117,6 +117,18 @@ impl Intake {
         let has_more = self.read(source, packets, access);
         leftovers.note_turn(self.unread_for, self.dispatcher.count - before);
         has_more
+    }
+
+    /// Takes about so many of the packets whose turn under a QoS limit has come.
+    #[inline(never)]
+    pub fn resume_delayed<R: Role>(&mut self, packets: usize, access: &mut Access<R>) {
+        let (end, now) = (self.dispatcher.count + packets, access.now);
+        while self.dispatcher.count < end
+            && let Some(mut frame) = access.outbound().delayed.pop_due(now)
+        {
+            let kept = Kept::delayed(frame.delayed, frame.turn, frame.burst);
+            kept.as_packet(&mut frame.bytes, |packet| self.dispatcher.take(packet, access));
+        }
     }
 
     /// A VM's device is not read while its port has packets in the queue. What is left there delays no

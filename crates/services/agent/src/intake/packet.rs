@@ -117,6 +117,21 @@ impl<'a> Packet<'a> {
 }
 
 impl Kept {
+    /// Its wait for that `turn` is no backlog.
+    pub fn delayed(
+        delayed: meshgate_datapath::Delayed,
+        turn: Duration,
+        burst: Option<Box<Burst>>,
+    ) -> Self {
+        Self {
+            owner: delayed.port,
+            origin: Origin::Delayed(delayed),
+            came: turn,
+            doubt: Duration::ZERO,
+            burst,
+        }
+    }
+
     pub fn is_burst(&self) -> bool {
         self.burst.is_some()
     }

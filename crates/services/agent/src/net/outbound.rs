@@ -5,15 +5,21 @@ use std::{
     mem,
     net::{SocketAddr, UdpSocket},
     sync::Arc,
+    time::Duration,
 };
 
+use meshgate_datapath::Delayed;
 use meshgate_wire::{
-    offload::{Burst, VIRTIO_BYTES},
+    offload::{Burst, Framing, Tail, VIRTIO_BYTES},
     tunnel::{Sealer, is_control, path_of},
 };
 use smallvec::SmallVec;
 
-use super::{DeviceFile, Source, socket::Socket};
+use super::{
+    DeviceFile, Source,
+    delay::{DelayQueue, DelayedFrame},
+    socket::Socket,
+};
 
 /// A write runs the whole receive path of a guest that is a namespace. With no more than this many at once,
 /// a tenant that floods its own guests pays for that in its own turn.
@@ -32,6 +38,7 @@ pub struct Outbound {
     writes: Vec<(Arc<DeviceFile>, usize)>,
     /// Where the burst in hand is to go. Its data stays where it was read.
     pub burst: Option<Box<(Exit, Burst)>>,
+    pub delayed: DelayQueue,
     failed_writes: u64,
 }
 
@@ -39,6 +46,7 @@ pub struct Outbound {
 pub enum Exit {
     Tunnel(SocketAddr, Sealer),
     Device(Arc<DeviceFile>),
+    Delay(Box<DelayedFrame>),
 }
 
 impl Outbound {
@@ -53,6 +61,7 @@ impl Outbound {
             frames,
             writes,
             burst: None,
+            delayed: DelayQueue::default(),
             failed_writes: 0,
         }
     }
@@ -94,6 +103,27 @@ impl Outbound {
         self.is_full |= self.writes.len() >= FULL_WRITES;
     }
 
+    /// Keeps a frame and its tail until their `turn`. `None` if their tenant has its share of the room.
+    pub fn delay(
+        &mut self,
+        delayed: Delayed,
+        (head, tail): (&[u8], Tail),
+        turn: Duration,
+    ) -> Option<()> {
+        let mut bytes = Vec::with_capacity(head.len() + usize::from(tail.bytes));
+        bytes.extend_from_slice(head);
+        let frame = Box::new(DelayedFrame { delayed, turn, bytes, burst: None });
+        let mut frame = Some(frame).filter(|it| self.delayed.has_room(it))?;
+        if tail.is_empty() {
+            self.delayed.push(frame);
+        } else {
+            let burst = Burst::led_by(head, Framing::Ethernet, tail)?;
+            frame.burst = Some(burst.into());
+            self.burst = Some(Box::new((Exit::Delay(frame), burst)));
+        }
+        Some(())
+    }
+
     /// Sends the burst in hand, if it has been given a way out. `data` has that of each segment.
     pub fn send_burst<'a>(&mut self, data: impl Iterator<Item = &'a [u8]>) {
         let Some((exit, burst)) = self.burst.take().map(|it| *it) else { return };
@@ -105,6 +135,10 @@ impl Outbound {
                     outbox.push_with(to, |out| sealer.seal(out, write));
                 }
                 self.is_full |= outbox.is_half_full();
+            }
+            Exit::Delay(mut frame) => {
+                data.skip(1).for_each(|it| frame.bytes.extend_from_slice(it));
+                self.delayed.push(frame);
             }
             Exit::Device(device) => {
                 self.flush_frames();

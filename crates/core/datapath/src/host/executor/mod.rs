@@ -28,6 +28,7 @@ use super::{
     ingress,
     meters::Meters,
     output::Output,
+    qos::Qos,
     queue::{Entry, Origin, Queues, Wait, Work},
     reach::Reach,
     recovery,
@@ -80,6 +81,7 @@ pub struct Executor {
     addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
+    pub qos: Qos,
     pub monitors: Monitors,
     pub listeners: Listeners,
     pub advertiser: Advertiser,
@@ -118,6 +120,7 @@ impl Executor {
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
+            qos: Qos::default(),
             monitors: Monitors::default(),
             listeners: Listeners::default(),
             advertiser: Advertiser::default(),
@@ -335,6 +338,15 @@ impl Executor {
         self.apply_side_effects(&mut effects, sink);
         self.side_effects = effects;
 
+        let mut shaped = None;
+        if let Verdict::Forward(Action { target: Target::Vm(port), .. }) = verdict
+            && self.qos.limits_delivery(port)
+        {
+            if !self.has_turn((port, *entry), bytes, sink)? {
+                return Ok(Next::Done);
+            }
+            (shaped, frame) = (Some((port, self.output.admission.tail())), self.parse(bytes));
+        }
         match verdict {
             Verdict::Forward(Action { ref flow, ref mut target }) => {
                 let Some((update, rewrite)) = flow else {
@@ -373,6 +385,9 @@ impl Executor {
                     }
                     _ => self.emit(target, piece, sink),
                 });
+                if let Some((port, tail)) = shaped {
+                    self.charge_tail((port, *entry), (length, tail));
+                }
                 return Ok(next);
             }
             Verdict::Local(Some(Reply { port, ref frame })) => {

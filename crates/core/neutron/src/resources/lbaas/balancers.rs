@@ -220,7 +220,11 @@ fn choose_address(
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
-    require_unused(call.fields, &["vip_qos_policy_id"], "Meshgate has no QoS")?;
+    require_unused(
+        call.fields,
+        &["vip_qos_policy_id"],
+        "Only a VM's port can have a QoS policy; give one to each member's",
+    )?;
     require_unused(call.fields, &["vip_sg_ids"], "Use the listeners' allowed_cidrs")?;
     let mut balancer: Balancer = edit.copy(id)?;
     assign_up(call.fields, &mut balancer.object.up)?;

@@ -45,6 +45,7 @@ pub static PORTS: Collection = Collection {
         "extra_dhcp_opts",
         "dns_name",
         "dns_domain",
+        "qos_policy_id",
         "binding:host_id",
         "binding:profile",
         "binding:vnic_type",
@@ -52,6 +53,7 @@ pub static PORTS: Collection = Collection {
     computed: &[
         "dns_assignment",
         "ip_allocation",
+        "qos_network_policy_id",
         "status",
         "binding:vif_type",
         "binding:vif_details",
@@ -159,6 +161,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
         security::set_aside(&mut port);
     }
     dhcp::assign(&mut port, fields)?;
+    assign_qos(edit, &mut port, call)?;
     dns::assign(edit, &mut port, fields)?;
     placement::assign(edit, id, &mut port, call)?;
     placement::require_own_device_name(edit, id, &port)?;
@@ -174,6 +177,18 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
 pub fn settle(edit: &mut Edit<'_>, id: Id, mut port: Port) {
     ranges::settle(edit, &mut port);
     edit.put(id, port);
+}
+
+fn assign_qos(edit: &mut Edit<'_>, port: &mut Port, call: Call<'_>) -> Result<()> {
+    let old = port.object.detail.as_ref().and_then(|it| it.qos_policy);
+    let new = super::qos::read(edit, old, call)?;
+    if new != old {
+        if new.is_some() && port.object.router.is_some() {
+            return Err(Error::invalid("qos_policy_id", "Only a VM's port can have one"));
+        }
+        port.detail_mut().qos_policy = new;
+    }
+    Ok(())
 }
 
 fn assign_device(port: &mut Port, fields: Fields<'_>) -> Result<()> {
@@ -240,6 +255,8 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
         "mac_address": object.mac.to_string(),
         "network_id": view.tenant.uuid(object.network),
         "port_security_enabled": object.port_security,
+        "qos_network_policy_id": super::qos::show_id(view.tenant, view.tenant.resource(object.network).and_then(|it| it.qos_policy())),
+        "qos_policy_id": super::qos::show_id(view.tenant, object.detail.as_ref().and_then(|it| it.qos_policy)),
         "security_groups": Vec::from_iter(object.groups.iter().map(|&it| view.tenant.original(it).uuid())),
         "status": status(view, id, port),
     });

@@ -1,4 +1,4 @@
-//! RBAC policies: which other projects may use a network, a security group, a subnet pool or an address scope.
+//! RBAC policies: which other projects may use a network, a security group, a subnet pool, an address scope or a QoS policy.
 
 mod users;
 
@@ -47,16 +47,17 @@ pub static POLICIES: Collection = Collection {
     show,
 };
 
-/// Each one's `object_type` is its `singular`.
-static SHAREABLE: [&Collection; 4] = [&NETWORKS, &GROUPS, &SUBNET_POOLS, &ADDRESS_SCOPES];
+static SHAREABLE: [&Collection; 5] =
+    [&NETWORKS, &GROUPS, &SUBNET_POOLS, &ADDRESS_SCOPES, &super::qos::POLICIES];
 const ACTIONS: [(&str, Access); 2] =
     [("access_as_shared", Access::Shared), ("access_as_external", Access::External)];
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let (kind, action) = (call.fields.require("object_type")?, call.fields.require("action")?);
-    let of = SHAREABLE.iter().find(|it| kind.value == it.singular);
-    let of =
-        of.ok_or_else(|| kind.is_not("network, security_group, subnetpool or address_scope"))?;
+    let of = SHAREABLE.iter().find(|it| kind.value == object_type(it));
+    let of = of.ok_or_else(|| {
+        kind.is_not("network, security_group, subnetpool, address_scope or qos_policy")
+    })?;
     let actions = &ACTIONS[..if of.kind == Kind::Network { 2 } else { 1 }];
     let &(_, access) = actions.iter().find(|it| action.value == it.0).ok_or_else(|| {
         action.is_not(format_args!("an action for a {}", of.singular)).named("InvalidActionForType")
@@ -77,6 +78,10 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         }
     }
     put(edit, id, Policy { common, resource, target, access, ..Policy::default() })
+}
+
+fn object_type(of: &Collection) -> &'static str {
+    if of.kind == Kind::QosPolicy { "qos_policy" } else { of.singular }
 }
 
 fn require_owner(caller: &Caller, project: &str) -> Result<()> {
@@ -207,7 +212,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     Some(json!({
         "action": ACTIONS.iter().find(|it| it.1 == *access)?.0,
         "object_id": view.tenant.uuid(*resource),
-        "object_type": SHAREABLE.iter().find(|it| it.kind == kind)?.singular,
+        "object_type": object_type(SHAREABLE.iter().find(|it| it.kind == kind)?),
         "target_tenant": target,
     }))
 }

@@ -44,7 +44,7 @@ pub fn require_none(edit: &mut Edit<'_>, old: &Policy) -> Result<()> {
 /// Has the write saved only if no other tenant has begun to use the resource meanwhile.
 fn exclude_new_users(edit: &mut Edit<'_>, resource: Id) {
     match edit.resource(resource) {
-        Some(Resource::Group(_)) => edit.claims.rely_on_holders(),
+        Some(Resource::Group(_) | Resource::QosPolicy(_)) => edit.claims.rely_on_holders(),
         Some(Resource::Network(_)) => {
             edit.ids(Key::Names(resource, Kind::Subnet)).any(|it| subnets::is_claimed(edit, it));
         }
@@ -65,6 +65,13 @@ fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
                 || home.all::<FloatingIp>().any(|(_, it)| it.public.network == at)
         }),
         (Resource::Network(_), _) => with_port(edit, guest, |port| port.object.network == at.id),
+        (Resource::QosPolicy(_), _) => {
+            crate::sharing::qos::find_user(edit, at.id, |tenant, user| {
+                Some(tenant.project_of(user))
+                    .filter(|it| directory::tenant_id(it) == guest)
+                    .map(String::from)
+            })
+        }
         (Resource::Group(_), _) => {
             let has_own_port = |home: &Tenant| {
                 let mut ports = home.copy_of(at).into_iter().flat_map(|it| home.naming::<Port>(it));

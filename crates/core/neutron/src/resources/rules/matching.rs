@@ -84,7 +84,7 @@ pub fn read(
     Ok(Rule { common, object, protocol: spelling, prefix, unknown: Default::default() })
 }
 
-fn read_direction(field: Field<'_>) -> Result<Direction> {
+pub fn read_direction(field: Field<'_>) -> Result<Direction> {
     match field.str()? {
         "ingress" => Ok(Direction::Ingress),
         "egress" => Ok(Direction::Egress),

@@ -11,7 +11,7 @@ use std::{
 };
 
 use meshgate_datapath::{
-    Arrival, BurstTunnel, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
+    Arrival, BurstTunnel, Delayed, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
     overload::{Authenticated, Load},
 };
 use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
@@ -19,7 +19,7 @@ use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery, Traffic},
     digest::Digests,
     ledger::Meter,
-    offload::Burst,
+    offload::{Burst, Tail},
     proxy::{Occupant, ProxyTrouble},
     stream::{Devices, FromAgent, Update, Want},
     tunnel::{Outgoing, PacketKey, Sealed},
@@ -162,6 +162,7 @@ impl Role for HostShell {
             }
             Origin::Guests(_) => VmDatagram::parse(bytes).map(|datagram| datagram.port),
             Origin::Device(number) => self.vms.port_of(number),
+            Origin::Delayed(delayed) => Some(delayed.port),
         }
     }
 
@@ -211,6 +212,7 @@ impl Role for HostShell {
             Origin::Authenticated(proof) => {
                 self.host.from_authenticated(proof, bytes, arrival, &mut out)
             }
+            Origin::Delayed(delayed) => self.host.resume(delayed, bytes, arrival, &mut out),
             Origin::Guests(from) => self.receive_emulated(from, bytes, arrival, uplink),
             Origin::Device(number) => {
                 if let Some(port) = out.vms.port_of(number).filter(|_| !bytes.is_empty()) {
@@ -399,6 +401,15 @@ impl Sink for Outputs<'_> {
 
     fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
         self.uplink.send(to, packet);
+    }
+
+    fn delay(
+        &mut self,
+        delayed: Delayed,
+        frame: (&[u8], Tail),
+        until: Duration,
+    ) -> Result<(), DropReason> {
+        self.uplink.outbound.delay(delayed, frame, until).ok_or(DropReason::QosLimit)
     }
 
     fn burst_tunnel(&mut self) -> Option<&mut dyn BurstTunnel> {

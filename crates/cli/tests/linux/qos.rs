@@ -1,0 +1,112 @@
+//! QoS policies. A busy machine can only be slower, so `benchmarks/one-host/ratio.py` shows that a limit is reached.
+
+use std::{
+    net::UdpSocket,
+    time::{Duration, Instant},
+};
+
+use meshgate_client::Request;
+use serde_json::{Value, json};
+
+use crate::{
+    cloud::{Cloud, SERVER},
+    eventually,
+    guest::Guest,
+    tenant::{OPEN_PORT, Tenant, id},
+};
+
+/// One of the admin's project, with one rule. Returns its id and the rule's path.
+fn policy(cloud: &Cloud, kind: &str, rule: Value) -> (String, String) {
+    let policy = cloud.call(Request::post("/v2.0/qos/policies", &json!({"policy": {}})));
+    let rules = format!("/v2.0/qos/policies/{}/{kind}s", id(&policy["policy"]));
+    let rule = cloud.call(Request::post(&rules, &json!({kind: rule})));
+    (id(&policy["policy"]).into(), format!("{rules}/{}", id(&rule[kind])))
+}
+
+fn apply(cloud: &Cloud, (kind, id): (&str, &Value), policy: &str) {
+    let path = format!("/v2.0/{kind}s/{}", id.as_str().unwrap());
+    cloud.call(Request::put(path, &json!({kind: {"qos_policy_id": policy}})));
+    cloud.settle();
+}
+
+fn three_guests(cloud: &Cloud) -> [Guest; 3] {
+    let tenant = Tenant::new(cloud, "a");
+    [("10.1.0.10", "host-0"), ("10.1.0.11", "host-0"), ("10.2.0.10", "host-1")]
+        .map(|(address, host)| tenant.boot(cloud, address, host))
+}
+
+#[test]
+fn a_bandwidth_limit_holds_each_way_on_every_path_and_keeps_every_byte() {
+    // A megabyte takes 1.05 s at this rate, less one burst.
+    const LEAST_TIME: Duration = Duration::from_millis(950);
+    let Some(mut cloud) = Cloud::start() else { return };
+    let [guest, near, far] = &three_guests(&cloud);
+    let (limit, rule) = policy(&cloud, "bandwidth_limit_rule", json!({"max_kbps": 8_000}));
+    apply(&cloud, ("port", &guest.port["id"]), &limit);
+    let is_limited = |case, exchange: &dyn Fn() -> String| {
+        let began = Instant::now();
+        exchange();
+        assert!(began.elapsed() > LEAST_TIME, "{case}: {:?}", began.elapsed());
+    };
+    for direction in ["egress", "ingress"] {
+        cloud.call(Request::put(&rule, &json!({"bandwidth_limit_rule": {"direction": direction}})));
+        cloud.settle();
+        is_limited(direction, &|| guest.exchange(near.address(), near));
+        is_limited(direction, &|| guest.exchange(far.address(), far));
+        is_limited(direction, &|| guest.exchange(SERVER, &cloud.internet));
+    }
+    let path = format!("/v2.0/ports/{}", id(&guest.port));
+    cloud.call(Request::put(path, &json!({"port": {"binding:host_id": "host-2"}})));
+    eventually("the guest has moved", || {
+        cloud.counters("host-2").unwrap()["gauges"]["devices_attached"] == 1
+    });
+    cloud.settle();
+    ["store-0", "host-2"].into_iter().for_each(|it| cloud.kill(it));
+    cloud.restart("host-2");
+    guest.ping(far.address(), "");
+    is_limited("a move, and a restart without the store", &|| guest.exchange(far.address(), far));
+}
+
+#[test]
+fn a_packet_rate_limit_drops_what_its_queue_has_no_room_for() {
+    let Some(cloud) = Cloud::start() else { return };
+    let [guest, _, far] = &three_guests(&cloud);
+    let (limit, _) = policy(&cloud, "packet_rate_limit_rule", json!({"max_kpps": 1}));
+    apply(&cloud, ("network", &guest.port["network_id"]), &limit);
+    guest.ping(far.address(), "");
+    let [sender, receiver] =
+        [guest, far].map(|it| it.inside(|| UdpSocket::bind((it.address(), OPEN_PORT)).unwrap()));
+    receiver.set_nonblocking(true).unwrap();
+    let (began, mut received) = (Instant::now(), 0);
+    eventually("some have passed, and some were dropped", || {
+        (0..200).for_each(|_| _ = sender.send_to(&[0], (far.address(), OPEN_PORT)));
+        received += std::iter::from_fn(|| receiver.recv(&mut [0]).ok()).count() as u128;
+        assert!(
+            received <= began.elapsed().as_millis() + 20,
+            "{received} in {:?}",
+            began.elapsed()
+        );
+        received > 100 && cloud.drops("host-0", &["qos_limit"]) > Some(0)
+    });
+}
+
+#[test]
+fn a_ports_dscp_replaces_its_networks_and_the_guests_own_and_leaves_ecn() {
+    let Some(cloud) = Cloud::start() else { return };
+    let [guest, near, far] = &three_guests(&cloud);
+    for (whose, mark) in
+        [(("network", &guest.port["network_id"]), 10), (("port", &near.port["id"]), 46)]
+    {
+        apply(&cloud, whose, &policy(&cloud, "dscp_marking_rule", json!({"dscp_mark": mark})).0);
+    }
+    for (sender, mark) in [(guest, "af11"), (near, "ef")] {
+        for (address, receiver) in [(far.address(), &**far), (SERVER, &cloud.internet)] {
+            receiver.run(&format!(
+                "nft 'flush ruleset; table ip t {{ chain in {{ type filter hook input priority 0; policy drop
+                     ip protocol tcp ip dscp {mark} accept; ip dscp {mark} ip ecn ect0 accept; }}; }}'"
+            ));
+            sender.ping(address, "-Q 0x22");
+            sender.exchange(address, receiver);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! What a host asks of its agent under a QoS limit.
+
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+
+use etherparse::PacketBuilder;
+use meshgate_datapath::{Arrival, Delayed, DropReason, Sink};
+use meshgate_model::{Direction, Object, ObjectRef, QosPolicy, RangeRequest, Version};
+use meshgate_wire::{
+    offload::{Burst, Framing, Tail},
+    stream::Want,
+    tunnel::Outgoing,
+};
+
+use crate::world::{Kind, World};
+
+/// An agent that takes whole bursts, and counts their segments.
+#[derive(Default)]
+struct Agent {
+    delayed: VecDeque<(Duration, Delayed, Vec<u8>, Tail)>,
+    delivered: usize,
+}
+
+impl Sink for Agent {
+    fn deliver(&mut self, _: ObjectRef, _: &[u8]) {
+        self.delivered += 1;
+    }
+    fn deliver_burst(&mut self, _: ObjectRef, burst: Burst) -> bool {
+        self.delivered += 1 + usize::from(burst.tail().segments);
+        true
+    }
+    fn delay(
+        &mut self,
+        it: Delayed,
+        (frame, tail): (&[u8], Tail),
+        until: Duration,
+    ) -> Result<(), DropReason> {
+        self.delayed.push_back((until, it, frame.to_vec(), tail));
+        Ok(())
+    }
+    fn tunnel(&mut self, _: SocketAddr, _: Outgoing<'_>) {}
+    fn want(&mut self, _: Want) {}
+    fn ask_ranges(&mut self, _: RangeRequest) {}
+    fn port_placed(&mut self, _: ObjectRef, _: Option<Version>) {}
+}
+
+impl Agent {
+    fn resume(&mut self, world: &mut World, after: Duration) {
+        world.now += after;
+        while let Some((_, it, mut frame, tail)) = self.delayed.pop_front_if(|it| it.0 <= world.now)
+        {
+            let arrival = Arrival { tail, ..world.now.into() };
+            world.hosts[0].host.as_mut().unwrap().resume(it, &mut frame, arrival, self);
+        }
+    }
+}
+
+/// Two VMs on one host. Returns the sender, whose way to the other takes 10 Mbit/s.
+fn limited(direction: Direction) -> (World, ObjectRef) {
+    let mut world = World::new();
+    let vms = ["10.0.0.5", "10.0.0.6"].map(|it| world.vm(0, it));
+    world.edit(|cloud| {
+        let mut policy = QosPolicy::default();
+        policy.limits_mut(direction).bits.rate = 10_000;
+        let policy = cloud.add(0, Object::QosPolicy(policy));
+        for vm in vms {
+            cloud.detail(vm).qos_policy = Some(policy);
+            cloud.port(vm).port_security = false;
+        }
+    });
+    world.boot(vms[0]);
+    (world, vms[0])
+}
+
+#[test]
+fn a_burst_counts_once_whether_it_waits_or_not() {
+    for direction in [Direction::Egress, Direction::Ingress] {
+        let ((mut world, vm), mut agent, mut packet) =
+            (limited(direction), Agent::default(), Vec::new());
+        // Ten segments of 10,000 bits.
+        let tcp = PacketBuilder::ipv4([10, 0, 0, 5], [10, 0, 0, 6], 64).tcp(1, 2, 0, 1).ack(1);
+        tcp.write(&mut packet, &[0; 12_100]).unwrap();
+        let virtio = [&[0, 1], [54, 1_210, 0, 0].map(u16::to_ne_bytes).as_flattened()].concat();
+        let mut read = [virtio, world.frame(vm, &packet)].concat();
+        let (burst, head, _) = Burst::from_device(&mut read, Framing::Ethernet).unwrap();
+        for _ in 0..1_000 {
+            let arrival = Arrival { tail: burst.tail(), ..world.now.into() };
+            world.hosts[0].host.as_mut().unwrap().from_vm(
+                vm,
+                &mut head.to_vec(),
+                arrival,
+                &mut agent,
+            );
+            agent.resume(&mut world, Duration::from_millis(1));
+        }
+        // A second's worth, and a full bucket.
+        assert!((1_010..=1_020).contains(&agent.delivered), "{direction:?}: {}", agent.delivered);
+    }
+}
+
+#[test]
+fn a_frame_that_waits_does_not_pass_for_the_ports_next_guests() {
+    for boots in [false, true] {
+        let ((mut world, vm), mut agent) = (limited(Direction::Egress), Agent::default());
+        let packet = world.packet(vm, "10.0.0.6:53", Kind::Udp).bytes();
+        while agent.delayed.is_empty() {
+            let mut frame = world.frame(vm, &packet);
+            world.hosts[0].host.as_mut().unwrap().from_vm(vm, &mut frame, world.now, &mut agent);
+        }
+        if boots {
+            world.boot(vm);
+        }
+        agent.delivered = 0;
+        agent.resume(&mut world, Duration::from_millis(10));
+        assert_eq!(agent.delivered, usize::from(!boots));
+    }
+}

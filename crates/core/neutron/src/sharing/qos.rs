@@ -1,0 +1,78 @@
+//! Copies of QoS policies. A copy exists while a port or a network has it.
+
+use meshgate_model::{Id, ObjectRef};
+
+use crate::{
+    Caller, Edit, Tenant,
+    access::Operation,
+    http::Result,
+    resources::qos::POLICIES,
+    state::{Key, Kind, QosCopy, QosPolicy},
+};
+
+/// This tenant's id for a policy that the caller sees, whichever tenant that is in.
+pub fn find(edit: &mut Edit<'_>, caller: &Caller, uuid: &str) -> Result<Id> {
+    let owner = edit.owner_of(uuid);
+    let source = owner.object_ref(POLICIES.find_for(caller, &owner, uuid, Operation::See)?);
+    let Some(copy) = copy_of(&owner, source).filter(|_| source.tenant != edit.id()) else {
+        return Ok(source.id);
+    };
+    // A write that edits, unshares or deletes it meanwhile would not know of this use.
+    edit.claims.rely_on(source.tenant);
+    let id = edit.copy_of(source).unwrap_or_else(|| edit.take_id());
+    edit.put(id, copy);
+    Ok(id)
+}
+
+/// The ports and networks that have been given a policy, or a copy.
+pub fn users(tenant: &Tenant, policy: Id) -> impl Iterator<Item = Id> {
+    [Kind::Network, Kind::Port].into_iter().flat_map(move |it| tenant.ids(Key::Names(policy, it)))
+}
+
+/// The first result of `check` on a user of this tenant's policy, in any tenant.
+pub fn find_user<T>(
+    edit: &Edit<'_>,
+    policy: Id,
+    check: impl Fn(&Tenant, Id) -> Option<T>,
+) -> Option<T> {
+    let source = edit.object_ref(policy);
+    let search = |tenant: &Tenant, id| users(tenant, id).find_map(|user| check(tenant, user));
+    search(edit, policy).or_else(|| {
+        edit.cloud.holders(source).iter().find_map(|it| search(it, it.copy_of(source)?))
+    })
+}
+
+/// Ends a request: deletes the copies that have lost their last user.
+pub fn settle(edit: &mut Edit<'_>) {
+    if edit.count(Kind::QosCopy) == 0 {
+        return;
+    }
+    for id in Vec::from_iter(edit.written().filter_map(|(_, old)| old?.qos_policy())) {
+        if edit.get::<QosCopy>(id).is_some() && users(edit, id).next().is_none() {
+            edit.remove(id);
+        }
+    }
+}
+
+pub(super) fn is_stale(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> bool {
+    let copy = holder.copy_of(source).and_then(|id| holder.get::<QosCopy>(id));
+    copy.zip(lender.get::<QosPolicy>(source.id))
+        .is_some_and(|(copy, it)| copy.revision != it.common.revision)
+}
+
+/// As for a group, it needs no guard on the lender.
+pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
+    if let Some((id, copy)) = edit.copy_of(source).zip(copy_of(lender, source)) {
+        edit.put(id, copy);
+    }
+}
+
+fn copy_of(lender: &Tenant, source: ObjectRef) -> Option<QosCopy> {
+    let QosPolicy { common, object, .. } = lender.get(source.id)?;
+    Some(QosCopy {
+        source,
+        revision: common.revision,
+        object: object.clone(),
+        ..QosCopy::default()
+    })
+}
