@@ -93,6 +93,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [prefetching](prefetching.md): what a connection does on a full machine, and the 14% that fetching memory ahead saved.
 - [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.
 - [one-host](one-host.md): throughput and new connections beside OVN.
+- [qos](qos.md): why a packet over a rate limit waits, and who keeps it meanwhile.
+- [the-lock](the-lock.md): what sockets allow at best, and how near workers around one lock come to that.
 - [workers](workers.md): one verdict for 64 KiB, and several threads around one datapath.
 
 **The lab**

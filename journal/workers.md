@@ -96,7 +96,7 @@ That benchmark confines each agent to two cores after it has started, so it give
 
 At first a turn read 1,024 packets from one VM, and now it reads 128. A row also depends on whether the hash gives the bystander the flooded worker.
 With eight workers the SYNs at first cost 129 ms: the kernel spread them over eight queues, none filled, and so the gateway's filter never came on.
-A small packet from the outside now counts in its queue once for each worker. Workers that outnumber their cores remain [a known issue](../docs/known-issues.md#more-workers-than-cores).
+A small packet from the outside now counts in its queue once for each worker. [The lock](the-lock.md) goes on from here.
 
 ## The roofline
 

@@ -1,0 +1,31 @@
+# Rate limits
+
+**The problem.** A public cloud sells its flavours by bandwidth, and had no way to enforce that. The aim was TCP within 5% of any limit from 10 Mbit/s to 5 Gbit/s.
+
+## Drop, or delay
+
+Only the last row was built. The others were ruled out by reasoning.
+
+| option | verdict |
+|---|---|
+| Drop what is over the limit. | With a round trip of 50 µs, TCP's least window is some 400 Mbit/s. Below that it lives in its 200 ms timeout, and gets its rate only from a bucket at least that deep. |
+| Hold packets in the datapath's pending queue. | That takes a burst apart. At 5 Gbit/s it would be 470,000 segments a second, each decided twice, which is more than [the lock](the-lock.md) allows. |
+| Stop reading the VM's device. | Nothing for ingress, and the socket's buffer is seconds long at 10 Mbit/s. |
+| Hold sealed datagrams. | Each leaves a hole in its receiver's replay window, which other tenants share. |
+| Leave it to `tc` on the device. | libvirt sets its own there, and emulated VMs have no device. |
+| **The datapath gives each packet a turn, and the worker keeps it, burst and all, until then.** | Chosen. It is decided at its turn, so a rule that is deleted meanwhile holds for it. |
+
+`benchmarks/one-host/ratio.py meshgate,limit=N,CHECK_BYTES=1`, one run of 2 s each, in Mbit/s of TCP's data. Headers take 3.8% of the limit.
+
+| limit | 10 | 100 | 1,000 | 5,000 |
+|---|---|---|---|---|
+| to another host | 9.8 | 96.2 | 962 | 4,810 |
+| through a gateway | 9.8 | 96.2 | 962 | 4,810 |
+
+The first measurement gave every receiver exactly half: a burst that had waited was charged again when it left. The tests with real guests had passed, since a
+test on a busy machine can only check that a limit is not exceeded. A test on the datapath's own clock now checks both sides.
+
+## Where a shared policy lives
+
+Hosts could get every policy with the fleet's config, and an edit would then be one write. But each host would hold each project's policies, and a port could name one that its host
+lacked. So a tenant that uses another's policy has a copy, by [the rules for security groups](../docs/internals/sharing.md). An edit costs one write for each such tenant.

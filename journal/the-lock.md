@@ -1,0 +1,57 @@
+# The lock, and what sockets allow
+
+**The problem.** With [workers around one datapath](workers.md), four VMs opened 0.3 times as many connections a second as through the kernel, against a target of 0.8.
+A profile had a quarter of the workers' time in waiting for the lock, and over a third of the cores idle.
+
+All figures are from `benchmarks/one-host/ratio.py` on 16 cores of a virtual Xeon whose other cores were busy. The kernel's own rate varied from 99,000 to 140,000 connections
+a second between tables, so compare only within one.
+
+## The roofline
+
+`wire.c` makes an agent's system calls and nothing else: no table, lock, checksum or cipher, and one connected socket for each VM. Ratios to the kernel:
+
+| | 16 cores, two runs | target | 5 cores, one run | target |
+|---|---|---|---|---|
+| one stream | 1.10 | 0.5 | 0.99 | 0.5 |
+| four VMs' streams | 0.76 to 0.85 | 0.5 | 0.50 | 0.25 |
+| four VMs' connections | **0.64** | **0.8** | 0.94 | 0.65 |
+| a round trip | 1.25 | 1.5 | 1.29 | 1.5 |
+
+**So no agent on sockets reaches 0.8 on 16 cores.** The kernel forwards on the sender's core, and an agent adds two hand-overs to each packet, of which a connection has about nine.
+Agents that share nothing (`shards=4`) reach 0.45, which is the most that any removal of the lock could give. No such bound excuses the other rows.
+
+## Combining lost
+
+The guess was that a packet costs 3 µs under the lock, and 0.7 in a loop, because the datapath moves to another core at each turn. So the holder was made to run the waiters' jobs too
+(commit 7b07a632). A packet got no cheaper in the profile, and the holder's own I/O waited.
+
+| three runs | connections, 1,000/s | four streams, Gbit/s |
+|---|---|---|
+| kernel | 104 (101 to 106) | 72 (71 to 78) |
+| combining, without the AVX2 checksum | 34.0 (32.9 to 34.4) | 27.8 (27.3 to 28.5) |
+| a plain lock, whose waiters spin | 33.6 (33.2 to 34.3) | 30.1 (29.8 to 30.6) |
+| whose waiters yield | 37.7 (37.5 to 37.9) | 32.5 (30.9 to 32.6) |
+| **and whose holder first prefetches the datapath** | 39.1 (37.8 to 39.9) | 31.8 (31.1 to 32.5) |
+
+## What each change gave
+
+| change | gain by itself |
+|---|---|
+| One turn at the lock for all that a worker has read, in place of four or five. | Little: 0.27 to 0.31, in different tables. |
+| A waiter yields for 2 ms before it sleeps. | 31,000 to 38,500 connections a second. An unfair lock makes some waiter wait for 100 µs all the time, and each sleeper then left it idle. This was found by accident, in the control for combining. |
+| No peek before a busy device's reads, and no read to confirm that it is empty. | Nothing that stood out of the noise. |
+| Ports change workers every 20 ms, the checksum uses AVX2, the replay window is searched from its end, and a polling worker yields less often. | Not timed alone. |
+
+The lock is now held 90% of the time at 53,000 connections a second: 1.9 µs for each packet, and five packets a turn. Four streams hold it 40% of the time. The cipher of small
+packets is about a tenth of that, and the flow table's cache misses another. Shards would add a third at most, and [their costs](workers.md#shards-or-one-datapath-under-a-lock) still stand.
+
+## More workers than cores
+
+`run.py --parts neighbours` confines each agent to two cores after it has started eight workers. The cells are a bystander's worse p99 in ms, for each run.
+
+| the flood | before | waiters yield | **and two workers are in use** |
+|---|---|---|---|
+| four VMs' UDP to a fifth | 34 | 5.9 | 23, 3.9 |
+| SYNs from the outside | 18 | 35 | 6.4, 4.8 |
+
+The agent now looks at its cores once a second, and deals all devices and ports out among that many workers. The machine's own noise reached 10 ms in these runs, without any flood.
