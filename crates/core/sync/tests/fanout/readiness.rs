@@ -213,7 +213,7 @@ fn a_large_tenants_edit_is_sent_at_once_and_confirmed_within_a_second_or_when_an
 }
 
 #[test]
-fn a_deletion_reaches_all_hosts_in_one_round_and_a_storm_a_third_of_them_in_each() {
+fn a_deletion_reaches_all_hosts_in_one_round_and_a_storm_in_the_fourth() {
     let mut rig = large_tenant();
     rig.write(TENANT, 7, None);
     rig.pass(220);
@@ -221,7 +221,7 @@ fn a_deletion_reaches_all_hosts_in_one_round_and_a_storm_a_third_of_them_in_each
     rig.pass(5_000);
     (1_000..1_500).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 2)))));
     let counts = [(); 4].map(|()| (rig.pass(200), rig.current(TENANT).len()).1);
-    assert!(matches!(counts, [..8, 14..24, 30..40, 50]), "{counts:?}");
+    assert!(matches!(counts, [..8, ..8, ..8, 50]), "{counts:?}");
 }
 
 #[test]
