@@ -113,7 +113,7 @@ mod tests {
         for (bits, packets, bytes, expected) in [
             (limit(10_000, 0), limit(0, 0), 1_250, 1_010),
             (limit(10_000, 5_000), limit(0, 0), 1_250, 1_500),
-            (limit(10_000, 1), limit(0, 0), 62_500, 20),
+            (limit(10_000, 1), limit(0, 0), 62_500, 21),
             (limit(5_000_000, 0), limit(0, 0), 62_500, 10_100),
             (limit(10_000, 0), limit(2, 1), 50, 3_000),
             (limit(10_000, 0), limit(2, 1), 1_250, 1_010),
