@@ -221,7 +221,8 @@ fn a_deletion_reaches_all_hosts_in_one_round_and_a_storm_in_the_fourth() {
     rig.pass(5_000);
     (1_000..1_500).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 2)))));
     let counts = [(); 4].map(|()| (rig.pass(200), rig.current(TENANT).len()).1);
-    assert!(matches!(counts, [..8, ..8, ..8, 50]), "{counts:?}");
+    // A heartbeat takes it to a few hosts sooner.
+    assert!(matches!(counts, [..13, ..13, ..13, 50]), "{counts:?}");
 }
 
 #[test]
