@@ -8,7 +8,7 @@ use std::{
 use meshgate_model::{Id, NatRange, ObjectRef, PortRun, RangeState};
 
 use crate::{
-    ClaimLimits, Claims, Edit, PublicSubnet, Tenant,
+    ClaimLimits, Claims, Edit, Error, PublicSubnet, Tenant,
     resources::public,
     state::{Blocks, FIRST_PORT, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router},
 };
@@ -18,6 +18,39 @@ pub(super) const NO_ROUTER: Id = Id(0);
 
 fn gateway(tenant: &Tenant, router: Id) -> Option<PublicAddress> {
     tenant.get::<Router>(router)?.gateway
+}
+
+/// Whether the tenant has fixed the router's addresses, for others' allow-lists.
+pub(super) fn are_fixed(tenant: &Tenant, router: Id) -> bool {
+    tenant.get::<Router>(router).is_some_and(|it| it.snat_address_count.is_some())
+}
+
+/// Takes addresses, or releases the newest empty ones, until the router has its `snat_address_count`.
+pub(crate) fn match_count(edit: &mut Edit<'_>, router: Id) -> Result<(), Error> {
+    let wanted = edit.get::<Router>(router).and_then(|it| it.gateway.and(it.snat_address_count));
+    let Some(wanted) = wanted.map(usize::from) else { return Ok(()) };
+    let further = Vec::from_iter(
+        edit.naming::<NatAddress>(router).map(|it| IpAddr::from(it.1.public.address)),
+    );
+    let held = 1 + further.len();
+    for _ in held..wanted {
+        take_another(edit, router, false).ok_or_else(|| {
+            let message = format!("The router cannot have {wanted} addresses: the public_address quota or the public pool is used up.");
+            Error::conflict("OverQuota", message)
+        })?;
+    }
+    let empty = Vec::from_iter(
+        further.into_iter().rev().filter(|&it| edit.nat_space.of(it).free == Blocks::ALL),
+    );
+    let Some(surplus) = empty.get(..held.saturating_sub(wanted)) else {
+        let used = held - empty.len();
+        let message = format!(
+            "VMs have NAT ports on {used} of the router's addresses, so snat_address_count cannot be less."
+        );
+        return Err(Error::conflict("SnatAddressInUse", message));
+    };
+    surplus.iter().for_each(|&address| give_back(edit, Key::NatAddress(router, address)));
+    Ok(())
 }
 
 /// The addresses of a router that may have a free block, oldest first.
@@ -112,6 +145,7 @@ pub fn reclaim(edit: &mut Edit<'_>, most: usize) {
         routers.extend(retired.ranges.iter().map(|range| range.router));
     }
     records.into_iter().for_each(|id| edit.remove(id));
+    routers.retain(|&router| !are_fixed(edit, router));
     for router in routers {
         for address in surplus(edit, router) {
             give_back(edit, Key::NatAddress(router, address));

@@ -380,6 +380,9 @@ pub struct Router {
     /// In place of `gateway`, on an external network without IPv4.
     #[schema(1001, must_understand)]
     pub ipv6_gateway: Option<Ipv6Gateway>,
+    /// It keeps just so many public addresses. Without it, it takes and releases them as its VMs need.
+    #[schema(1070, must_understand)]
+    pub snat_address_count: Option<u16>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

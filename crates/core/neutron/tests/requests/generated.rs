@@ -127,6 +127,8 @@ fn run(seed: u64, templates: &[&'static str], shares: bool) -> BTreeSet<&'static
         api.sign_in("admin").share("network", &public, "*");
     }
     let mut succeeded = BTreeSet::new();
+    // An admin may give a rule any project's group as its remote, and the rule then shows that id.
+    let mut told = BTreeSet::new();
     for project in ["alice", "bob"] {
         generator.furnish(api.sign_in(project), project);
     }
@@ -149,13 +151,20 @@ fn run(seed: u64, templates: &[&'static str], shares: bool) -> BTreeSet<&'static
         let caller = if caller == "admin" && is_barred { project } else { caller };
         let (status, reply) = api.sign_in(caller).send(line, &body);
         assert!(status < 500, "seed {seed}: {line} {body} gave {reply}");
+        if let Some(change) = api.change.as_ref().filter(|_| caller == "admin") {
+            let remotes = ids_in(&body["security_group_rule"]["remote_group_id"].to_string());
+            told.extend(remotes.into_iter().map(|id| (change.tenant, id)));
+        }
         if caller != "admin" && !shares {
             let own = TenantId::of_project(if caller == "auditor" { "alice" } else { caller });
             assert!(api.change.as_ref().is_none_or(|change| change.tenant == own));
             let sent = ids_in(&format!("{line} {body}"));
             let may_see = |id: &ObjectRef| {
                 let is_anothers = id.tenant != own && api.cloud.tenants.contains_key(&id.tenant);
-                !is_anothers || public.contains(id) || status >= 400 && sent.contains(id)
+                !is_anothers
+                    || public.contains(id)
+                    || told.contains(&(own, *id))
+                    || status >= 400 && sent.contains(id)
             };
             assert!(
                 ids_in(&reply.to_string()).iter().all(may_see),

@@ -29,7 +29,7 @@ pub static ROUTERS: Collection = Collection {
     title: "Router",
     missing: "RouterNotFound",
     fixed: &["availability_zone_hints"],
-    editable: &["name", "admin_state_up", "external_gateway_info", "routes"],
+    editable: &["name", "admin_state_up", "external_gateway_info", "routes", "snat_address_count"],
     computed: &["availability_zones", "status"],
     parent: None,
     embeds: &[],
@@ -47,6 +47,8 @@ pub static ROUTERS: Collection = Collection {
     delete,
     show,
 };
+
+const MAX_SNAT_ADDRESSES: u16 = 64;
 
 const ACTIONS: &[Action] = &[
     Action::new(Put, "add_router_interface", Run::Write(add_interface)).class(Class::FarReaching),
@@ -77,11 +79,21 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     call.fields.assign("routes", &mut router.object.routes, |f| {
         routes::replace(edit, id, call.caller, f)
     })?;
-    gateway::save(edit, id, router);
-    match call.fields.get("external_gateway_info") {
-        Some(field) => gateway::assign(edit, id, call.caller, field),
-        None => Ok(()),
+    if call.fields.get("snat_address_count").is_some() {
+        let count = call
+            .fields
+            .optional("snat_address_count", |it| it.integer_in(0..=MAX_SNAT_ADDRESSES))?;
+        // Terraform can send no null.
+        router.snat_address_count = count.filter(|&it| it > 0);
+        if router.snat_address_count.is_some() {
+            edit.require_format(Format::THIRD, "snat_address_count", call.caller)?;
+        }
     }
+    gateway::save(edit, id, router);
+    if let Some(field) = call.fields.get("external_gateway_info") {
+        gateway::assign(edit, id, call.caller, field)?;
+    }
+    ranges::match_count(edit, id)
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
@@ -111,12 +123,17 @@ fn settle_distant_ports(edit: &mut Edit<'_>, router: Id) {
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let router = view.tenant.get::<Router>(id)?;
-    Some(json!({
+    let mut shown = json!({
         "admin_state_up": router.object.up,
         "availability_zone_hints": router.zone_hints,
         "availability_zones": [zones::ZONE],
         "external_gateway_info": gateway::show(view.tenant, id, router),
         "routes": router.object.routes,
         "status": "ACTIVE",
-    }))
+    });
+    // Neutron has no such attribute, so other routers look as they do there.
+    if let Some(count) = router.snat_address_count {
+        shown["snat_address_count"] = count.into();
+    }
+    Some(shown)
 }
