@@ -49,3 +49,9 @@ The walk from agent to agent moved from the command into the API server, which c
 - `protected`, as a destination or as a source, which shows the hosts' addresses;
 - an error from another project's host, so the walk stops before it;
 - on a shared network, the copy of a guest's rule, which is stored in the owner's tenant and so passed for the owner's.
+
+## Firewall logs
+
+They are lines in the agent's own log, as with OVN, so they need no path of their own, and a stalled reader holds up nothing. A log is an object of its tenant,
+and a host finds it by the port and its groups, so a thousand logs cost a new flow no more than one. A tenant without logs pays one lookup for each new flow.
+Copying logs into the tenants of shared networks, as groups are, was left out: such a port is logged by its id.

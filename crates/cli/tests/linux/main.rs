@@ -20,6 +20,7 @@ mod dhcp;
 mod dns;
 mod echoes;
 mod faults;
+mod firewall_logs;
 mod flows;
 mod fragments;
 mod guest;

@@ -55,7 +55,7 @@ impl Object {
             Self::Subnet(subnet) => subnet.public_pools.is_none() && !subnet.is_routed,
             Self::Rule(_) | Self::Network(_) | Self::Router(_) => true,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
-            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) => false,
+            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
             Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) | Self::Unknown(_) => false,
         }
     }
@@ -66,7 +66,7 @@ impl Object {
             Self::Port(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
-            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) => false,
+            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
             // A newer release's kind may forbid something.
             Self::Unknown(_) => true,
         }
@@ -79,7 +79,7 @@ impl Object {
             Self::Rule(_) | Self::Unknown(_) => true,
             // Both ends of a balanced connection check these, whatever the other holds.
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
-            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) => false,
+            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
             // The API removes these only after their last port.
             Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
             Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
@@ -153,7 +153,7 @@ impl Object {
             }) => None,
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) => None,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => None,
-            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) => None,
+            Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => None,
             Self::RetiredName(_) | Self::Unknown(_) => None,
         }
     }

@@ -6,7 +6,7 @@ use ipnet::IpNet;
 use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 
-use crate::{Balancer, Id, Ipv6Mode, Keyring, Listener, Member, Monitor, Pool, Port, Rule};
+use crate::{Balancer, Id, Ipv6Mode, Keyring, Listener, Log, Member, Monitor, Pool, Port, Rule};
 
 /// One piece of a tenant's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -40,6 +40,8 @@ pub enum Object {
     Monitor(Monitor),
     #[schema(60)]
     QosPolicy(crate::QosPolicy),
+    #[schema(1070, must_understand)]
+    Log(Log),
     /// A kind from a newer release, which this one may pass on and otherwise ignore.
     #[schema(unknown)]
     Unknown(Unknown),
@@ -75,7 +77,7 @@ impl Object {
             Self::Rule(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => true,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => true,
             Self::Member(_) | Self::Monitor(_) => true,
-            Self::Host(_) | Self::QosPolicy(_) => false,
+            Self::Host(_) | Self::QosPolicy(_) | Self::Log(_) => false,
             // A newer agent of either role may have a use for it.
             Self::Unknown(_) => true,
         };

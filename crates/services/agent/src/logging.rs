@@ -1,5 +1,7 @@
 //! Log lines on standard error, which no packet and no change waits for.
 
+use meshgate_datapath::FirewallEvent;
+use meshgate_model::ObjectRef;
 use meshgate_sys::log::Lines;
 use tracing::level_filters::LevelFilter;
 
@@ -13,4 +15,22 @@ pub fn start(level: LevelFilter, format: LogFormat) {
         LogFormat::Text => logs.try_init(),
         LogFormat::Json => logs.json().flatten_event(true).try_init(),
     };
+}
+
+pub fn firewall(
+    FirewallEvent { port, log, is_accepted, is_egress, packet, skipped }: FirewallEvent,
+) {
+    tracing::info!(
+        event = if is_accepted { "ACCEPT" } else { "DROP" },
+        direction = if is_egress { "egress" } else { "ingress" },
+        port = %port.uuid(),
+        log = %ObjectRef { id: log, ..port }.uuid(),
+        protocol = packet.protocol,
+        source = %packet.source,
+        source_port = packet.source_port,
+        destination = %packet.destination,
+        destination_port = packet.destination_port,
+        skipped,
+        "firewall"
+    );
 }

@@ -7,6 +7,7 @@
 mod cost_tests;
 mod fleet;
 mod interfaces;
+mod logs;
 mod members;
 mod names;
 mod pairs;

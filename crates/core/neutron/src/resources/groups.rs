@@ -98,6 +98,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
         return Err(Error::conflict("SecurityGroupCannotRemoveDefault", message));
     }
     remove_rules_about(edit, id);
+    super::logs::remove_those_of(edit, id);
     Vec::from_iter(edit.ids(Key::Names(id, Kind::Rule)))
         .into_iter()
         .for_each(|rule| edit.remove(rule));

@@ -8,6 +8,7 @@ pub mod floating_ips;
 pub mod forwardings;
 pub mod groups;
 pub mod lbaas;
+pub mod logs;
 pub mod networks;
 pub mod ports;
 pub mod provider;
@@ -40,6 +41,7 @@ pub static COLLECTIONS: &[&Collection] = &[
     &qos::rules::PACKET_RATE_RULES,
     &qos::rules::DSCP_RULES,
     &rbac::POLICIES,
+    &logs::LOGS,
     &lbaas::balancers::BALANCERS,
     &lbaas::listeners::LISTENERS,
     &lbaas::pools::POOLS,

@@ -203,7 +203,7 @@ impl Request {
             (Route::Collection(collection, _), _) => {
                 let first = *self.new_resources(collection).ok()?.0.first()?;
                 let named = |name| Target::of_object(first.filled(name)?.str().ok()?);
-                let others = ["vip_network_id", "vip_port_id", "listener_id"];
+                let others = ["vip_network_id", "vip_port_id", "listener_id", "resource_id"];
                 let parent = || collection.parent.into_iter().chain(others).find_map(named);
                 let project = named_project(first).ok()?.map(Target::of_project);
                 let is_others = |it: &Target| {

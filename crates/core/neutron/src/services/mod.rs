@@ -24,6 +24,7 @@ pub static SERVICES: &[&Service] = &[
     &crate::resources::qos::rules::RULE_TYPES,
     &zones::ZONES,
     &PROVIDERS,
+    &LOGGABLE,
 ];
 
 /// `openstack project cleanup` fails unless it can ask here about VPNs.
@@ -40,6 +41,19 @@ static PROVIDERS: Service = Service {
                     json!({"service_type": "L3_ROUTER_NAT", "name": "meshgate", "default": true});
                 vec![(ObjectRef::default(), routing)]
             },
+        },
+    )],
+};
+
+static LOGGABLE: Service = Service {
+    extensions: &[],
+    endpoints: &[Endpoint::list(
+        "log/loggable-resources",
+        &Listing {
+            plural: "loggable_resources",
+            attributes: &["type"],
+            hidden: &[],
+            rows: |_| vec![(ObjectRef::default(), json!({"type": "security_group"}))],
         },
     )],
 };

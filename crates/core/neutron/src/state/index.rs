@@ -189,6 +189,9 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             keys.extend(member.subnet.map(|subnet| Key::MemberAt(subnet, address)));
         }
         Resource::Monitor(monitor) => keys.push(names(monitor.object.pool)),
+        Resource::Log(log) => {
+            keys.extend([log.object.group, log.object.port].into_iter().flatten().map(names))
+        }
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
         Resource::Bare(_)
         | Resource::Network(_)

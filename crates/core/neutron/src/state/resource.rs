@@ -175,6 +175,7 @@ resources! {
     #[schema(62)] BandwidthRule(super::BandwidthRule): shown, unsent, None;
     #[schema(63)] PacketRateRule(super::PacketRateRule): shown, unsent, None;
     #[schema(64)] DscpRule(super::DscpRule): shown, unsent, None;
+    #[schema(1070, must_understand)] Log(Log): shown, sent, Some(("log", 1_000));
     #[schema(1050, must_understand)] Policy(Policy): shown, unsent, Some(("rbac_policy", 100));
     #[schema(50)] Lender(Lender): hidden, unsent, None;
     #[schema(1052, must_understand)] GroupCopy(GroupCopy): hidden, unsent, None;

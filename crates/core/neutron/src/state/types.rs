@@ -429,6 +429,20 @@ pub struct Group {
     pub unknown: Unknown,
 }
 
+/// A firewall log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct Log {
+    /// The standard attributes.
+    #[schema(1)]
+    pub common: Common,
+    /// What hosts are sent.
+    #[schema(skip)]
+    pub object: model::Log,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
 /// A security group rule.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Rule {

@@ -167,3 +167,17 @@ fn no_ipv6_rule_is_stored_while_an_older_server_could_show_it_as_ipv4() {
     let body = json!({"security_group_rule": rule});
     api.refused("POST security-group-rules", body, 409, "UpgradeInProgress");
 }
+
+#[test]
+fn a_firewall_log_is_for_admins_and_goes_with_its_group() {
+    let mut api = Api::new();
+    let group = api.sign_in("a").create("security_group", json!({}));
+    let log = json!({"log": {"resource_type": "security_group", "resource_id": group}});
+    api.refused("POST log/logs", log.clone(), 403, "admin");
+    let id = api.sign_in("admin").ok("POST log/logs", log)["log"]["id"].take();
+    let path = format!("log/logs/{}", id.as_str().unwrap());
+    assert_eq!(api.sign_in("a").get("log/logs")["logs"], json!([]));
+    api.refused(&format!("DELETE {path}"), json!(null), 404, "could not be found");
+    api.delete(&format!("security-groups/{group}"));
+    assert_eq!(api.sign_in("admin").get("log/logs")["logs"], json!([]));
+}

@@ -5,6 +5,7 @@
 mod addresses;
 mod copies;
 mod effects;
+mod firewall_log;
 mod metering;
 mod peers;
 
@@ -408,7 +409,10 @@ impl Executor {
                 self.queues.defer(work, (wait, port), reason);
             }
             Verdict::Defer(Wait::Migration, ..) => return Err(DropReason::HoldFull),
-            Verdict::Defer(_, _, reason) | Verdict::Drop(reason) => return Err(reason),
+            Verdict::Defer(_, _, reason) | Verdict::Drop(reason) => {
+                self.log_denial((entry, &frame), reason, sink);
+                return Err(reason);
+            }
             Verdict::Recirculate { entry: next, skip } => {
                 *entry = next;
                 return Ok(Next::Again(skip..length));
@@ -479,6 +483,9 @@ impl Executor {
         }
         let Some(flow) = changed else { return Ok(()) };
         self.report_datagrams(update, &flow, sink);
+        if update.is_new() && self.has_logs(port) {
+            self.log_verdict((port, update.side), packet.key(), Some(&flow), sink);
+        }
         if update.is_new() && flow.nat == Some(NatKind::Source) {
             self.port_event(index, Event::SnatPortTaken(flow), sink);
         }

@@ -221,6 +221,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     }
     external::release(edit, &port.object.fixed_ips);
     ranges::release(edit, &mut port);
+    super::logs::remove_those_of(edit, id);
     edit.remove(id);
     super::uplink::remove_if_unused(edit, port.object.network)?;
     lbaas::ports::follow(edit, id)

@@ -385,6 +385,10 @@ impl Inspect for HostShell {
 }
 
 impl Sink for Outputs<'_> {
+    fn log_firewall(&mut self, event: meshgate_datapath::FirewallEvent) {
+        crate::logging::firewall(event);
+    }
+
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
         self.vms.captures.offer(port, frame, self.now);
         let sent = self.vms.write_to_device(port, frame, &mut self.uplink.outbound)

@@ -1,0 +1,73 @@
+//! Reports the firewall's verdicts that a tenant's logs select.
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::packet::FlowKey;
+
+use super::Executor;
+use crate::{
+    Counter, DropReason, FirewallEvent, Sink,
+    conntrack::{Flow, Side},
+    host::{queue::Entry, view::Frame},
+    tables::RemoteEndpoint,
+};
+
+/// Of one tenant on one host.
+const LINES_PER_SECOND: usize = 100;
+
+impl Executor {
+    pub(super) fn log_denial(
+        &mut self,
+        (entry, frame): (&Entry, &Frame),
+        reason: DropReason,
+        sink: &mut dyn Sink,
+    ) {
+        let at = match (*entry, reason) {
+            (Entry::Vm { port, .. }, DropReason::EgressDenied) => (port, Side::Vm),
+            (Entry::Port { header, .. }, DropReason::IngressDenied) => {
+                (ObjectRef { tenant: header.tenant, id: header.destination.port }, Side::Peer)
+            }
+            _ => return,
+        };
+        if let Some(packet) = frame.packet().filter(|_| self.has_logs(at.0)) {
+            self.log_verdict(at, packet.key(), None, sink);
+        }
+    }
+
+    #[inline]
+    pub(super) fn has_logs(&self, port: ObjectRef) -> bool {
+        self.config.tenants.get(&port.tenant).is_some_and(|it| it.logs.is_some())
+    }
+
+    /// A packet that has not `opened` a flow was dropped.
+    #[cold]
+    pub(super) fn log_verdict(
+        &mut self,
+        (port, sender): (ObjectRef, Side),
+        packet: FlowKey,
+        opened: Option<&Flow>,
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let config = self.ports.find(port)?.config.as_ref().filter(|it| it.port_security)?;
+        let tenant = self.config.tenants.get_mut(&port.tenant)?;
+        let allows = |flow: &Flow, group| {
+            let ((direction, service), address) =
+                (flow.asked_for(), flow.sent_by(Side::Vm).destination);
+            let other =
+                RemoteEndpoint { address, groups: &tenant.ports.groups_of(flow.peer, address) };
+            tenant.rules.allow(&[group], direction, other, service)
+        };
+        let (is_accepted, has_decided) =
+            (opened.is_some(), |group| opened.is_none_or(|it| allows(it, group)));
+        let log =
+            tenant.logs.as_ref()?.find((port.id, &config.groups), is_accepted, has_decided)?;
+        let logs = tenant.logs.as_mut()?;
+        if !logs.rate.take(1, LINES_PER_SECOND, LINES_PER_SECOND, self.output.admission.now()) {
+            logs.skipped += 1;
+            self.output.stats.count(Counter::FirewallLogSkipped);
+            return None;
+        }
+        let (is_egress, skipped) = (sender == Side::Vm, std::mem::take(&mut logs.skipped));
+        sink.log_firewall(FirewallEvent { port, log, is_accepted, is_egress, packet, skipped });
+        Some(())
+    }
+}
