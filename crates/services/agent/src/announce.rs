@@ -7,7 +7,7 @@ use std::{
     collections::BTreeSet,
     convert::Infallible,
     io::{self, BufRead, BufReader, ErrorKind, Write},
-    os::unix::net::UnixStream,
+    os::unix::net::{UnixDatagram, UnixStream},
     path::{Path, PathBuf},
     thread,
     time::Duration,
@@ -61,7 +61,11 @@ pub fn announce(args: &AnnounceArgs) -> anyhow::Result<Infallible> {
     let mut table = Table { kernel, routes: BTreeSet::new() };
     let mut agent = Agent { path: &args.admin_socket, stream: None, answer: None };
     let (mut watch, mut logged) = (Watch::default(), None);
+    let (watchdog, systemd) = (UnixDatagram::unbound()?, std::env::var_os("NOTIFY_SOCKET"));
+    watchdog.set_nonblocking(true)?;
     loop {
+        // systemd kills this process if it freezes, and that withdraws the routes.
+        systemd.iter().for_each(|path| _ = watchdog.send_to(b"WATCHDOG=1", path));
         let silence = match agent.ask() {
             Ok(line) => {
                 watch = Watch { routes: parse(&line)?, silent_rounds: 0 };
