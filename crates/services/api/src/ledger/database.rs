@@ -12,10 +12,10 @@ use rusqlite::{Connection, Transaction};
 use tokio::sync::{mpsc, oneshot};
 
 /// Nothing is synced but at a checkpoint, so a power loss may undo the last transactions.
-/// A file stops growing at 8 GiB, because it may share its disk with the store.
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
-    PRAGMA max_page_count = 2097152; PRAGMA cache_size = -32768;";
+    PRAGMA cache_size = -32768;";
 
+const PAGES_PER_GIB: u64 = 1 << 18;
 const MAX_QUEUED_JOBS: usize = 16;
 
 type Job = Box<dyn FnOnce(Result<Transaction<'_>>) -> bool + Send>;
@@ -27,12 +27,14 @@ pub struct Database {
 
 impl Database {
     /// The file is opened for the first job, and again after each that fails.
-    pub fn start(path: PathBuf, schema: &'static str) -> Result<Self> {
+    pub fn start(path: PathBuf, schema: &str, max_gib: u16) -> Result<Self> {
+        let schema =
+            format!("PRAGMA max_page_count = {}; {schema}", u64::from(max_gib) * PAGES_PER_GIB);
         let ((jobs, mut queue), file) = (mpsc::channel::<Job>(MAX_QUEUED_JOBS), path.clone());
         thread::Builder::new().name("ledger".into()).spawn(move || {
             let mut kept = None;
             while let Some(job) = queue.blocking_recv() {
-                match kept.take().filter(|_| file.exists()).map_or_else(|| open(&file, schema), Ok)
+                match kept.take().filter(|_| file.exists()).map_or_else(|| open(&file, &schema), Ok)
                 {
                     Ok(mut connection) => {
                         let has_worked = job(connection.transaction().map_err(Into::into));

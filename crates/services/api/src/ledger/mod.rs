@@ -59,6 +59,9 @@ pub struct LedgerArgs {
     /// How long to remember who had a public address
     #[arg(long, value_name = "DAYS", default_value_t = 180, value_parser = clap::value_parser!(u16).range(1..))]
     pub address_log_days: u16,
+    /// Each of its two files stops growing at this size, because it may share its disk with the store
+    #[arg(long, value_name = "GIB", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=4_096))]
+    pub ledger_file_gib: u16,
 }
 
 pub struct Ledger {
@@ -84,8 +87,9 @@ impl Ledger {
         links: Arc<Links>,
         tasks: &mut JoinSet<Result<()>>,
     ) -> Result<Arc<Self>> {
-        let usage = Database::start(dir.join("usage.sqlite"), usage::SCHEMA)?;
-        let addresses = Database::start(dir.join("addresses.sqlite"), addresses::SCHEMA)?;
+        let usage = Database::start(dir.join("usage.sqlite"), usage::SCHEMA, args.ledger_file_gib)?;
+        let addresses =
+            Database::start(dir.join("addresses.sqlite"), addresses::SCHEMA, args.ledger_file_gib)?;
         let ledger = Arc::new(Self { engine, links, usage, addresses, last: Mutex::default() });
         let (sender, views) = mpsc::channel(MAX_QUEUED_VIEWS);
         tasks.spawn(watch_store(ledger.engine.clone(), sender));

@@ -32,7 +32,7 @@ impl Unit {
     /// Those that began earlier are deleted.
     pub fn kept_since(self, now: Timestamp) -> Timestamp {
         let days = match self {
-            Self::Month => 1_100,
+            Self::Month => 400,
             Self::Day => 93,
             Self::Hour => 7,
         };
@@ -63,7 +63,7 @@ impl Range {
                 (start == at && end <= to && at >= unit.kept_since(now)).then_some((unit, end))
             };
             let (unit, end) = Unit::ALL.into_iter().find_map(fits).with_context(|| {
-                format!("nothing is kept for just {at} to {to}: give whole hours of the last 7 days, whole days of the last 93, or whole months of the last 3 years, in UTC")
+                format!("nothing is kept for just {at} to {to}: give whole hours of the last 7 days, whole days of the last 93, or whole months of the last 13, in UTC")
             })?;
             periods.push((unit, at));
             at = end;

@@ -103,13 +103,17 @@ pub fn add<'a>(
         sums.join(", ")
     ))?;
     for unit in Unit::ALL {
-        db.execute(
+        let expired = db.execute(
             "DELETE FROM usage WHERE unit = ? AND start < ?",
             (unit as u8, unit.kept_since(at).as_second()),
         )?;
         let start = unit.around(at)?.0.as_second();
         for &(series, [a, b, c, d]) in &rises {
             raise.execute((unit as u8, start, series, a, b, c, d))?;
+        }
+        if unit == Unit::Month && expired > 0 {
+            let used = "SELECT series FROM usage WHERE unit = ? UNION SELECT series FROM meters";
+            db.execute(&format!("DELETE FROM series WHERE id NOT IN ({used})"), [unit as u8])?;
         }
     }
     db.execute("DELETE FROM meters WHERE changed < ?", [forgotten.as_second()])?;

@@ -67,6 +67,16 @@ fn a_meter_that_is_older_than_what_the_ledger_knows_counts_only_from_its_first_r
 }
 
 #[test]
+fn a_port_is_forgotten_with_its_last_month() {
+    let db = ledger_of(&[(1, 7, 0, 100)]);
+    let left = [3_000, 10_000].map(|at| {
+        add(&db, Vec::new(), (hour(at), hour(at)), |_| None).unwrap();
+        db.query_row("SELECT count(*) FROM series", [], |row| row.get::<_, u8>(0)).unwrap()
+    });
+    assert_eq!(left, [1, 0]);
+}
+
+#[test]
 fn absurd_totals_break_no_report() {
     let db = ledger_of(&Vec::from_iter((0..20).map(|id| (1, id, 0, u64::MAX))));
     assert_eq!(sent(&db, 1, 2, 2), MAX_TOTAL);
@@ -77,7 +87,7 @@ fn absurd_totals_break_no_report() {
 async fn times_of_a_ledger_with_90_000_ports() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("usage.sqlite");
-    let db = Database::start(path.clone(), SCHEMA).unwrap();
+    let db = Database::start(path.clone(), SCHEMA, 1).unwrap();
     db.run(|db| {
         begin(db);
         Ok(())
