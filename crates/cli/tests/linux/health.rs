@@ -263,7 +263,9 @@ fn a_busy_gateway_that_loses_packets_or_cannot_send_is_left_and_stays_announced(
             eventually("the other is preferred", || {
                 has_med(victim, "200") && has_med(1 - victim, "0")
             });
-            assert!(problems(cloud).contains(&format!("gateway-{victim}")));
+            eventually("status names it", || {
+                problems(cloud).contains(&format!("gateway-{victim}"))
+            });
             route_inbound_by(cloud, 1 - victim);
             eventually("its hosts have left", || loads(cloud, streams)[victim] == 0);
             lose(0.0);
