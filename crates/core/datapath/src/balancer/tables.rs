@@ -97,10 +97,6 @@ impl Balancers {
         self.service_of(id, None).ok()
     }
 
-    pub fn has_listener(&self, id: Id) -> bool {
-        self.listeners.contains_key(&id)
-    }
-
     fn service_of(
         &self,
         listener_id: Id,

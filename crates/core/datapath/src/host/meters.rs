@@ -15,6 +15,7 @@ use std::{
 
 use meshgate_model::{Id, ObjectRef, TenantId};
 use meshgate_wire::{
+    admin::Traffic,
     ledger::{Meter, Scope},
     offload::Tail,
 };
@@ -54,13 +55,23 @@ const LAST_PLACE: usize = 2;
 const LAST_BORN: usize = 3;
 const THIS_LAYOUT: u64 = 1;
 
+/// The scope of a load balancer's listener, which has a line as a port does.
+const LISTENER: u64 = 3 << 32;
+
+pub enum ListenerEvent {
+    Opened,
+    Refused,
+    /// From this side of a member's flow, and of this length.
+    Packet(Side, usize, Tail),
+}
+
 pub struct Meters {
     words: PersistentMemory,
     /// By port index: where its meters were last found. Each use checks that.
     hints: Vec<[u16; 4]>,
     places: BTreeMap<(ObjectRef, u64), u16>,
     /// What the tail of the burst in hand adds, if it leaves with its head: place, word, bytes and packets.
-    tails: SmallVec<[(u16, usize, usize, u16); 2]>,
+    tails: SmallVec<[(u16, usize, usize, u16); 3]>,
     /// How many meters have lost their place early.
     pub evictions: u64,
 }
@@ -122,6 +133,32 @@ impl Meters {
         }
     }
 
+    /// The same for a listener. Its line has connections and refusals where a port's has packets.
+    pub fn count_listener(&mut self, listener: ObjectRef, event: ListenerEvent, now: Duration) {
+        let place = self.place_of((listener, LISTENER), now);
+        self.line(place)[SCOPE].store(LISTENER << SECOND_BITS | now.as_secs() & SECONDS, Relaxed);
+        match event {
+            ListenerEvent::Opened => add(self.line(place), TOTALS, 0, 1),
+            ListenerEvent::Refused => add(self.line(place), TOTALS + 2, 0, 1),
+            ListenerEvent::Packet(sender, bytes, tail) => {
+                let word = TOTALS + if sender == Side::Vm { 0 } else { 2 };
+                add(self.line(place), word, bytes, 0);
+                self.tails.extend(
+                    (!tail.is_empty()).then(|| (place, word, tail.length_behind(bytes), 0)),
+                );
+            }
+        }
+    }
+
+    /// Without its active connections, which the flow table has.
+    pub fn read_listener(&self, listener: ObjectRef) -> Traffic {
+        let Some(&place) = self.places.get(&(listener, LISTENER)) else {
+            return Traffic::default();
+        };
+        let [bytes_out, total_connections, bytes_in, request_errors] = totals_of(self.line(place));
+        Traffic { bytes_out, total_connections, bytes_in, request_errors, active_connections: 0 }
+    }
+
     /// A tail that has not left with its head comes again, one segment at a time.
     #[inline]
     pub fn end_burst(&mut self, has_left: bool) {
@@ -150,11 +187,12 @@ impl Meters {
                     _ => Scope::Ipv6,
                 },
                 age_ms: (now.as_micros() as u64).saturating_sub(born) / 1_000,
-                totals: [0, 1, 2, 3].map(|at| line[TOTALS + at].load(Relaxed)),
+                totals: totals_of(line),
             }
         };
         let limit = idle_s.unwrap_or(u64::MAX).min(KEPT_SECONDS);
-        self.in_use().filter(|(_, line)| idle_seconds(line, now) <= limit).map(describe).collect()
+        let ports = self.in_use().filter(|(_, line)| key_of(line).1 != LISTENER);
+        ports.filter(|(_, line)| idle_seconds(line, now) <= limit).map(describe).collect()
     }
 
     #[inline]
@@ -174,10 +212,14 @@ impl Meters {
         (index, way): (PortIndex, usize),
         now: Duration,
     ) -> u16 {
-        let place = self.places.get(&key).copied().unwrap_or_else(|| self.begin(key, now));
+        let place = self.place_of(key, now);
         self.hints.resize(self.hints.len().max(index.as_usize() + 1), [0; 4]);
         self.hints[index.as_usize()][way] = place;
         place
+    }
+
+    fn place_of(&mut self, key: (ObjectRef, u64), now: Duration) -> u16 {
+        self.places.get(&key).copied().unwrap_or_else(|| self.begin(key, now))
     }
 
     fn begin(&mut self, key @ (port, scope): (ObjectRef, u64), now: Duration) -> u16 {
@@ -226,6 +268,10 @@ fn key_of(line: &Line) -> (ObjectRef, u64) {
     (ObjectRef { tenant, id }, line[SCOPE].load(Relaxed) >> SECOND_BITS)
 }
 
+fn totals_of(line: &Line) -> [u64; 4] {
+    [0, 1, 2, 3].map(|at| line[TOTALS + at].load(Relaxed))
+}
+
 fn idle_seconds(line: &Line, now: Duration) -> u64 {
     (now.as_secs() & SECONDS).saturating_sub(line[SCOPE].load(Relaxed) & SECONDS)
 }
@@ -264,6 +310,31 @@ mod tests {
             first.iter().map(|it| (it.scope, it.totals)).eq(scopes.map(|it| (it, [200, 2, 0, 0])))
         );
         assert!(first.iter().map(|it| Meter { totals: [400, 4, 0, 0], ..*it }).eq(second));
+    }
+
+    #[test]
+    fn a_listeners_totals_outlive_a_restart_and_are_not_billed() {
+        let (words, listener) = (FlowMemory::heap_words(HEAP_BYTES), port(1, 1));
+        let open = || Meters::open(PersistentMemory::Heap(words.clone()), 0);
+        let packet = |side, bytes| ListenerEvent::Packet(side, bytes, Tail::default());
+        for event in [
+            ListenerEvent::Opened,
+            ListenerEvent::Opened,
+            ListenerEvent::Refused,
+            packet(Side::Peer, 60),
+            packet(Side::Vm, 40),
+        ] {
+            open().count_listener(listener, event, Duration::ZERO);
+        }
+        let expected = Traffic {
+            total_connections: 2,
+            request_errors: 1,
+            bytes_in: 60,
+            bytes_out: 40,
+            active_connections: 0,
+        };
+        assert_eq!(open().read_listener(listener), expected);
+        assert_eq!(open().read(None, Duration::ZERO), []);
     }
 
     #[test]

@@ -177,7 +177,9 @@ impl Executor {
                 }
             }
             Event::HeldShare(tenant, held) => self.hear_share(tenant, *held, sink),
-            Event::Refused(listener) => self.totals_of(listener).request_errors += 1,
+            Event::Refused(listener) => {
+                self.count_listener(listener, super::meters::ListenerEvent::Refused)
+            }
             Event::Heard(tenant, health) => {
                 let balancers =
                     self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());

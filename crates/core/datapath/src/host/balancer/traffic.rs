@@ -1,6 +1,6 @@
 //! What the members on this host have carried for each listener. The API adds up all hosts' figures.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{mem, time::Duration};
 
 use meshgate_model::{Id, ObjectRef, TenantId};
 use meshgate_wire::{admin::Traffic, packet::Ip};
@@ -8,8 +8,8 @@ use meshgate_wire::{admin::Traffic, packet::Ip};
 use super::limits::{Holder, Limits};
 use crate::{
     balancer::Service,
-    conntrack::{NatKind, Served, Side},
-    host::{Host, commit::FlowUpdate, executor::Executor, view::HostView},
+    conntrack::{NatKind, Served},
+    host::{Host, commit::FlowUpdate, executor::Executor, meters::ListenerEvent, view::HostView},
     ports::{LocalPort, Phase},
 };
 
@@ -19,7 +19,6 @@ const MIN_KEPT: usize = 4_096;
 #[derive(Debug, Default)]
 pub struct Listeners {
     pub(super) limits: Limits,
-    totals: BTreeMap<ObjectRef, Traffic>,
     /// How many entries the last pruning has left.
     kept: usize,
 }
@@ -64,29 +63,24 @@ impl Executor {
         };
         let view = self.ports.get(update.port_index).and_then(|it| self.view().of_port(it).ok());
         let Some((service, _)) = view.and_then(|it| it.member_of(flow)) else { return };
-        let (tail, head) = (self.output.admission.tail(), packet.bytes().len());
-        let headers = head - packet.transport_payload().len();
-        let bytes = head + usize::from(tail.bytes) + headers * usize::from(tail.segments);
-        let totals = self.totals_of(ObjectRef { id: service.listener_id, ..update.port });
-        totals.total_connections += u64::from(update.is_new());
-        match update.side {
-            Side::Peer => totals.bytes_in += bytes as u64,
-            Side::Vm => totals.bytes_out += bytes as u64,
+        let listener = ObjectRef { id: service.listener_id, ..update.port };
+        if update.is_new() {
+            self.count_listener(listener, ListenerEvent::Opened);
         }
+        let tail = self.output.admission.tail();
+        self.count_listener(
+            listener,
+            ListenerEvent::Packet(update.side, packet.bytes().len(), tail),
+        );
     }
 
-    pub(super) fn totals_of(&mut self, listener: ObjectRef) -> &mut Traffic {
-        let len = |it: &Listeners| it.totals.len() + it.limits.len();
-        if len(&self.listeners) >= MIN_KEPT.max(2 * self.listeners.kept) {
-            let (mut all, host) = (mem::take(&mut self.listeners), self.view());
-            all.limits.retain(|it| host.holder(it).is_some());
-            all.totals.retain(|it, _| {
-                let balancers = host.config.tenant(it.tenant).and_then(|it| it.balancers.as_ref());
-                balancers.is_some_and(|all| all.has_listener(it.id))
-            });
-            self.listeners = Listeners { kept: len(&all), ..all };
+    pub(super) fn count_listener(&mut self, listener: ObjectRef, event: ListenerEvent) {
+        if self.listeners.limits.len() >= MIN_KEPT.max(2 * self.listeners.kept) {
+            let (mut limits, host) = (mem::take(&mut self.listeners.limits), self.view());
+            limits.retain(|it| host.holder(it).is_some());
+            self.listeners = Listeners { kept: limits.len(), limits };
         }
-        self.listeners.totals.entry(listener).or_default()
+        self.meters.count_listener(listener, event, self.output.admission.now());
     }
 }
 
@@ -106,7 +100,7 @@ impl Host {
         };
         let of = |listener: &ObjectRef| Traffic {
             active_connections: active(*listener).unwrap_or_default(),
-            ..host.listeners.totals.get(listener).copied().unwrap_or_default()
+            ..self.executor.meters.read_listener(*listener)
         };
         listeners.iter().map(of).fold(Traffic::default(), Traffic::plus)
     }
