@@ -129,7 +129,13 @@ async fn destination(
             .filter(IpAddr::is_ipv6)
             .with_context(|| format!("{to} has no IPv6 address"));
     }
-    if caller.is_some_and(|caller| caller.project_id == port.project_id) {
+    let is_near = |it: &Port| it.project_id == port.project_id || it.network_id == port.network_id;
+    let is_public = async || {
+        let network =
+            client.call(Request::get(format!("/v2.0/networks/{}", port.network_id))).await?;
+        anyhow::Ok(network.field::<serde_json::Value>("network")?["router:external"] == true)
+    };
+    if caller.is_some_and(is_near) || is_public().await? {
         return address_of(&port, false).with_context(|| format!("{to} has no address"));
     }
     let floating = client.floating_ip_of(port.id).await?;

@@ -125,6 +125,15 @@ fn a_trace_on_a_shared_network_shows_only_the_callers_rules() {
     cloud
         .run(&format!("trace a b --icmp --token {token}"))
         .expect(0, &["from group default", "Delivered"]);
+    cloud
+        .run(&format!("trace a 10.0.0.222 --icmp --token {token}"))
+        .expect(1, &["no_such_address"]);
+    cloud.run("trace web a --icmp").expect(1, &["ingress_denied"]);
+    let public = json!({"name": "public", "network_id": cloud.manifest()["public_network"], "binding:host_id": "host-0"});
+    cloud.create("port", public);
+    cloud.run("wait --timeout 60").expect(0, &[]);
+    cloud.attach("public", "host-0");
+    cloud.run("trace 203.0.113.1 public --icmp").expect(1, &["ingress_denied"]);
     for from in ["a", "b"] {
         for to in ["10.0.0.20 --tcp 80", "10.0.0.20 --tcp 81"] {
             let hop =
@@ -132,7 +141,10 @@ fn a_trace_on_a_shared_network_shows_only_the_callers_rules() {
                     .take();
             let stages =
                 Vec::from_iter(hop["steps"].as_array().unwrap().iter().map(|it| &it["stage"]));
-            assert_eq!(json!([stages, hop["outcome"]]), json!([["egress"], {"result": "passed"}]));
+            assert_eq!(
+                json!([stages, hop["outcome"]]),
+                json!([["arp", "egress"], {"result": "passed"}])
+            );
         }
     }
 }

@@ -15,6 +15,7 @@ pub struct Port {
     pub id: Uuid,
     pub name: String,
     pub project_id: String,
+    pub network_id: String,
     pub mac_address: String,
     pub status: String,
     #[serde(default)]

@@ -6,8 +6,8 @@ use meshgate_wire::{
 };
 use uuid::Uuid;
 
-/// Steps whose object may be another project's without the packet leaving the caller's: a shared network or its router.
-const ON_THE_WAY: [&str; 4] = ["arp", "ndp", "replicate", "route"];
+/// Steps about the sender's own network. Its guest sees as much, whoever owns that.
+const ON_THE_LINK: [&str; 3] = ["arp", "ndp", "replicate"];
 
 pub fn receiver(entry: TraceEntry) -> Option<Uuid> {
     match entry {
@@ -25,13 +25,14 @@ pub fn for_tenant(hops: Vec<Hop>, is_own: impl Fn(Uuid) -> bool) -> Option<Trace
     let (mut steps, mut has_decided) = (Vec::new(), true);
     for step in hops.into_iter().flat_map(|hop| hop.trace.steps).filter(|it| it.stage != "pass on")
     {
-        if step.object.is_none_or(&is_own) {
+        if step.object.is_none_or(&is_own) || ON_THE_LINK.contains(&step.stage.as_str()) {
             // After "source", a gateway has let the packet out of the project.
             has_decided = step.stage != "source";
             steps.push(step);
         } else {
             has_decided = false;
-            if !ON_THE_WAY.contains(&step.stage.as_str()) {
+            // Another project's router may lead back to one of the tenant's ports.
+            if step.stage != "route" {
                 break;
             }
         }
