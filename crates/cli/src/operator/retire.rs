@@ -29,10 +29,13 @@ pub struct Args {
 }
 
 pub async fn run(Args { name, force, connection }: Args) -> Result<()> {
-    let removed = connection
-        .client()?
-        .call(Request::delete(format!("/meshgate/v1/hosts/{name}?force={force}")))
-        .await;
+    let client = connection.client()?;
+    // Nobody can ask it afterwards. But a stolen host must go at once.
+    if !force {
+        super::usage::read_hosts(&client, 0..client.urls().len()).await;
+    }
+    let removed =
+        client.call(Request::delete(format!("/meshgate/v1/hosts/{name}?force={force}"))).await;
     removed.with_context(|| format!("cannot retire {name}"))?;
     tell!("Retired {name}. Relays no longer serve it, and agents no longer speak with it.");
     Ok(())

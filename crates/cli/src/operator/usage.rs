@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meshgate_client::Request;
+use futures_util::future::join_all;
+use meshgate_client::{Client, Request};
 use meshgate_wire::ledger::{Usage, UsageRow};
 use uuid::Uuid;
 
@@ -12,7 +13,7 @@ use super::{Connection, lookup};
 
 const EXAMPLES: &str = "\
 The table has the bytes of IP packets; --json has packets too. Periods are in UTC.
-It asks only the first API server, because each keeps a ledger of its own.
+Each API server keeps a ledger of its own. It has them all read the hosts, and shows the first one's.
 
 Examples:
   meshgate usage
@@ -59,6 +60,7 @@ pub async fn run(
         }
         id => id,
     };
+    let others = 1..if to.is_none() { client.urls().len() } else { 1 };
     let parameters = [
         ("from", from),
         ("to", to),
@@ -68,8 +70,15 @@ pub async fn run(
         ("address", address),
     ];
     let request = Request::get_with("/meshgate/v1/usage", parameters);
-    let reply = client.with_timeout(PATIENCE).attempt(0, &request).await.into_result();
+    let first = async { client.with_timeout(PATIENCE).attempt(0, &request).await.into_result() };
+    let (reply, ()) = tokio::join!(first, read_hosts(&client, others));
     output.print(&reply.context("cannot read the first API server's ledger")?.json()?, render)
+}
+
+/// Has those of these API servers that answer read the hosts' counts now.
+pub(super) async fn read_hosts(client: &Client, servers: std::ops::Range<usize>) {
+    let request = Request::get(format!("/meshgate/v1/usage?port={}", Uuid::nil()));
+    join_all(servers.map(|server| client.attempt(server, &request))).await;
 }
 
 fn render(Usage { from, to, counted_since, silent_hosts, rows }: &Usage) -> String {

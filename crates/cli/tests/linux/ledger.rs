@@ -96,6 +96,7 @@ fn usage_agrees_with_iperf3_through_restarts_a_move_and_a_deletion() {
     let together = iperf(&vm, peer.address(), &peer);
     let by_floating = iperf(&vm, SERVER, &cloud.internet);
     cloud.call(Request::delete(path));
+    cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&peer.port))));
     cloud.settle();
 
     for server in cloud.manifest["api"].as_array().unwrap() {
@@ -117,6 +118,24 @@ fn usage_agrees_with_iperf3_through_restarts_a_move_and_a_deletion() {
         let address = &rows(format!("--by address --address {floating}"))[0]["outside"];
         assert_carried(address, "sent", &[by_floating, ACKNOWLEDGEMENTS]);
         assert_carried(address, "received", &[inbound, ACKNOWLEDGEMENTS]);
+    }
+}
+
+#[test]
+fn every_ledger_has_a_hosts_last_counts_after_a_planned_reboot_and_a_retirement() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    for (n, host) in ["host-0", "host-1"].into_iter().enumerate() {
+        let guest = tenant.boot(&cloud, &format!("10.1.0.1{n}"), host);
+        guest.ping(SERVER, "");
+        cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&guest.port))));
+        cloud.operate(["usage", "retire host-1"][n]);
+        cloud.kill(host);
+    }
+    for server in cloud.manifest["api"].as_array().unwrap() {
+        let usage = ask(&cloud, &format!("usage --by port --api {}", server.as_str().unwrap()));
+        let has_ping = |n: usize| usage["rows"][n]["outside"]["sent_bytes"].as_u64() >= Some(84);
+        assert!(has_ping(0) && has_ping(1), "{usage}");
     }
 }
 
