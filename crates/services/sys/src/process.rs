@@ -85,14 +85,6 @@ pub fn run_in_order_of_waking(thread: u32) -> io::Result<()> {
     set_scheduler(thread, libc::SCHED_RR, 1)
 }
 
-/// While it has precedence, this thread interrupts the others that [run in order of waking](run_in_order_of_waking).
-/// That fails unless it is one of them.
-pub fn set_precedence(has_it: bool) -> io::Result<()> {
-    let parameters = libc::sched_param { sched_priority: 1 + libc::c_int::from(has_it) };
-    // SAFETY: it only reads `parameters`, which outlives the call.
-    check(unsafe { libc::sched_setparam(0, &parameters) }).map(drop)
-}
-
 /// Whether this thread has a real-time priority.
 pub fn is_real_time() -> bool {
     // SAFETY: it takes no pointer.

@@ -9,7 +9,6 @@ mod edge_socket;
 mod faults;
 mod moderation;
 mod outside_socket;
-mod precedence;
 mod rings;
 mod slow_link;
 mod time_slice;

@@ -16,7 +16,6 @@ use meshgate_ring::AgentEnd;
 use mio::{Registry, unix::SourceFd};
 use smallvec::SmallVec;
 
-use super::precedence::Precedence;
 use crate::net::{Source, listen_unix};
 
 /// Every turn looks at every ring. Further peers keep to UDP.
@@ -34,7 +33,6 @@ pub struct Rings {
     registry: Registry,
     /// Whose ring is being read.
     turn: usize,
-    precedence: Precedence,
 }
 
 struct Peer {
@@ -54,7 +52,6 @@ impl Rings {
             listener,
             registry: registry.try_clone()?,
             turn: 0,
-            precedence: Precedence::default(),
         })
     }
 
@@ -106,7 +103,6 @@ impl Rings {
             if let Some(sent) = end.receive(datagram) {
                 // Guests from before the rings had times leave them zero.
                 let waited = if sent.is_zero() { sent } else { now.saturating_sub(sent) };
-                self.precedence.note_frame(waited);
                 return Some((end.address(), waited));
             }
         }
@@ -118,7 +114,6 @@ impl Rings {
         let peer = self.peers.iter_mut().find(|peer| peer.end.address() == to)?;
         let mut joined = SmallVec::<[u8; USUAL_BYTES]>::new();
         parts.iter().for_each(|part| joined.extend_from_slice(part));
-        self.precedence.note_delivery();
         Some(peer.end.send(&joined))
     }
 
@@ -128,18 +123,11 @@ impl Rings {
 
     pub fn flush(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.end.flush());
-        if self.precedence.end() {
-            _ = meshgate_sys::set_precedence(false);
-        }
     }
 
     /// Asks for the doorbells, and returns whether every ring is empty.
-    pub fn arm(&mut self) -> bool {
-        let may_sleep = self.peers.iter().all(|peer| peer.end.arm());
-        if may_sleep && self.precedence.begin() {
-            _ = meshgate_sys::set_precedence(true);
-        }
-        may_sleep
+    pub fn arm(&self) -> bool {
+        self.peers.iter().all(|peer| peer.end.arm())
     }
 }
 
