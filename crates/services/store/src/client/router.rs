@@ -23,8 +23,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 /// A member that takes longer to confirm a read is shown as not healthy.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
-/// A call that takes longer sets off probes.
-const SUSPECT_AFTER: Duration = Duration::from_millis(150);
+/// A call that takes longer sets off probes. A relay calls every 200 ms, so it probes before a frozen leader is replaced.
+const SUSPECT_AFTER: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// A read failed, as it does rather than give a stale answer.
@@ -182,6 +182,14 @@ impl Router {
     pub async fn pause(&self) {
         self.suspicion.send_replace(());
         sleep(RETRY_PAUSE).await;
+    }
+
+    /// The same, but it ends as soon as there is a better route than `route`.
+    pub async fn pause_on(&self, route: &Route) {
+        tokio::select! {
+            () = self.pause() => {}
+            () = self.superseded(route) => {}
+        }
     }
 
     /// Returns when there is a better route than `route`.
