@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::Arrival;
+use super::{Arrival, trend::Trend};
 
 const INTERVAL: Duration = Duration::from_millis(100);
 
@@ -28,12 +28,13 @@ const MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Backlog {
-    /// Each bad interval adds one, and each good one takes one away.
+    /// Each bad interval adds one unless the queue is draining, and each good one takes one away.
     score: u8,
     interval_end: Duration,
     /// In this interval.
     packets: u32,
     late_packets: u32,
+    trend: Trend,
 }
 
 impl Backlog {
@@ -48,13 +49,15 @@ impl Backlog {
     fn count(&mut self, Arrival { now, waited, .. }: Arrival) {
         if now >= self.interval_end {
             let was_bad = self.late_packets > 0 && self.late_packets >= self.packets / 4;
-            let score = match was_bad {
+            let is_draining = self.trend.has_drained(INTERVAL);
+            self.score = match was_bad {
                 _ if now >= self.interval_end + MEMORY => 0,
-                true => MAX_SCORE.min(self.score + 1),
+                true => MAX_SCORE.min(self.score + u8::from(!is_draining)),
                 false => self.score.saturating_sub(1),
             };
-            *self = Self { score, interval_end: now + INTERVAL, ..Self::default() };
+            (self.interval_end, self.packets, self.late_packets) = (now + INTERVAL, 0, 0);
         }
+        self.trend.note(waited);
         let limit = if self.score >= OVERLOADED { SHORT_WAIT } else { LONG_WAIT };
         self.packets = self.packets.saturating_add(1);
         self.late_packets = self.late_packets.saturating_add((waited > limit).into());

@@ -46,8 +46,31 @@ fn keep_busy(world: &mut World) {
     for_each_load(world, |load, now| load.note_cpu(CpuUse::FULL, now));
 }
 
+/// In each 10 ms, every agent's oldest packet has waited for so many.
+fn note_lags(world: &mut World, lags: impl IntoIterator<Item = u32>) {
+    for lag in lags {
+        world.wait(10);
+        let oldest = Arrival::after(lag * MS, world.now);
+        world.hosts.iter_mut().flat_map(|it| &mut it.host).for_each(|it| it.note_lag(oldest));
+        world.gateways.iter_mut().for_each(|it| it.gateway.note_lag(oldest));
+    }
+}
+
+/// Such an agent uses two thirds of its core.
 #[test]
-fn a_packet_is_overdue_after_100_ms_in_a_busy_agent_and_after_a_second_in_any() {
+fn a_busy_agent_that_catches_up_after_a_stall_loses_nothing() {
+    let (mut world, inside) = two_vms();
+    keep_busy(&mut world);
+    for lag in (0..=200).rev().step_by(5) {
+        note_lags(&mut world, [lag]);
+        world.waited = lag * MS;
+        assert!(world.works(&inside), "{lag}");
+        assert!(world.connect(inside.client, SERVER, TCP).is_some(), "{lag}");
+    }
+}
+
+#[test]
+fn a_packet_is_overdue_after_100_ms_in_a_busy_agent_that_stays_behind_and_after_a_second_in_any() {
     let (mut world, inside) = two_vms();
     let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
     for (waited, is_busy, passes) in
@@ -55,6 +78,7 @@ fn a_packet_is_overdue_after_100_ms_in_a_busy_agent_and_after_a_second_in_any() 
     {
         if is_busy {
             keep_busy(&mut world);
+            note_lags(&mut world, [101; 30]);
         }
         world.waited = waited * MS;
         assert_eq!(world.client_speaks(&inside), passes, "from a VM");
