@@ -107,6 +107,16 @@ machines. Figures are the slowest time to effect, in ms.
 The one `applied_late` was a new rule whose probes never passed, shortly after the refused writes. No host's log was over 1.4 s late in that run.
 I did not find the cause, and it did not come again.
 
+## From the election to the hosts
+
+After a leader had frozen, the slowest change was saved at 334 ms and took effect at 498. Three waits lay between. A relay probed for a new leader only once its own read had waited 150 ms.
+It then paused for 20 ms. And etcd serves a watch that starts in the past only at a tick of 100 ms. They are now 50, 0 and 20 ms, changed together.
+The same change was then saved at 369 ms and took effect at 426. Each is one run at half scale, at 10,000 connections a second.
+
+**The p99 did not fall** (298 ms before, and 323 after in a run of 62 s), and no work on this path takes it to 150. A hundredth of that run's changes is 43 to 48.
+Of those, 34 to 41 were calls to the frozen API server, which the benchmark's load balancer leaves after 0.8 to 1 s. So the p99 is nearly the slowest of the other changes,
+and a frozen leader alone is given 275 ms. To reach 150, a leader and a relay would have to be given up after about 80 ms, which sound virtual machines often stall for.
+
 ## What is left
 
 While a fleet is being loaded, relays sometimes
