@@ -52,10 +52,10 @@ fn measure(hosts: u32, rate: f64) -> io::Result<()> {
     let (before, doorbells) = (usage(&children)?, &doorbells);
     let packets_per_s = rate * PACKETS_PER_CONNECTION / for_guests.len() as f64;
     thread::scope(|scope| {
-        for &core in for_guests {
-            scope.spawn(move || ring(doorbells, packets_per_s, core).expect("cannot ring"));
-        }
-    });
+        let start = |&core| scope.spawn(move || ring(doorbells, packets_per_s, core));
+        let threads = Vec::from_iter(for_guests.iter().map(start));
+        threads.into_iter().filter_map(|it| it.join().ok()).collect::<io::Result<()>>()
+    })?;
     let (after, connections) = (usage(&children)?, rate * DURATION.as_secs_f64());
     let [ran_us, waited_us] = [0, 1].map(|it| (after[it] - before[it]) / 1e3);
     let wakes = after[2] - before[2];
