@@ -47,6 +47,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [shares](shares.md): keeping one tenant from filling the store, an API server or the public pool; logins.
 - [largest-edits](largest-edits.md): a router of 4,000 routes that stalled every relay, and the search for more of its kind.
 - [api-seams](api-seams.md): what a new resource must not have to touch; agents, zones, providers and a network for Nova.
+- [sharing](sharing.md): several projects on one network, and how copies of their rules stay in step.
+- [provider-networks](provider-networks.md): bridging to a physical network without loops or duplicates.
 - [neutron-comparison](neutron-comparison.md): sending the same requests to a real Neutron; IPv6 rules that an older host ignores; Keystone's tokens.
 - [operators-text](operators-text.md): lists with spaces and files with a byte order mark.
 - [write-overload](write-overload.md): more writes than the store can take, and why refusing them was not enough.

@@ -162,6 +162,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Guests on {{ $labels.instance }} get no metadata or no DNS. `meshgate status` says why."
+      - alert: MeshgatePhysicalDeviceMissing
+        expr: meshgate_agent_physical_devices_missing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A device of --physical-network on {{ $labels.instance }} is down or gone. Guests there cannot reach that network."
       - alert: MeshgateHookMissing
         expr: meshgate_agent_hook_missing > 0
         for: 1m

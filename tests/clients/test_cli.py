@@ -42,7 +42,6 @@ def test_networks_subnets_and_ports(run):
     assert column(run("network list --tags blue --long"), "Name") == ["www"]
     assert column(run("network list --external"), "Name") == ["public"]
     run("network show www", cloud="meshgate-other", fails="No Network found")
-    run("network create shared --share", cloud="meshgate-admin", fails="share a network")
 
     run(
         "subnet create s --network www --subnet-range 10.0.0.0/24 --dns-nameserver 9.9.9.9"
@@ -167,3 +166,16 @@ def test_quotas_and_other_projects(run):
     assert "router" in column(run("extension list --network"), "Alias")
     run("project cleanup --auth-project --auto-approve")
     assert column(run("network list"), "Name") == ["public"]
+
+
+def test_a_network_is_shared_with_one_project_and_taken_back(cluster, run):
+    other = cluster.connect("meshgate-other").current_project_id
+    run("network create common")
+    run("subnet create common --network common --subnet-range 10.7.0.0/24")
+    policy = run(f"network rbac create --type network --action access_as_shared --target-project {other} common")["id"]
+    assert run("port create lodger --network common", cloud="meshgate-other")["project_id"] == other
+    run("port create forged --network common --fixed-ip ip-address=10.7.0.9", cloud="meshgate-other", fails="owner")
+    run(f"network rbac delete {policy}", fails=f"Project {other} uses it")
+    run("port delete lodger", cloud="meshgate-other")
+    run(f"network rbac delete {policy}")
+    run("network show common", cloud="meshgate-other", fails="No Network found")

@@ -32,8 +32,6 @@ def test_public_addresses_are_counted(cluster, admin, demo):
 
 def test_a_flat_external_network_as_kolla_makes_it(admin):
     flat = {"provider_network_type": "flat", "provider_physical_network": "physnet1"}
-    with pytest.raises(openstack.exceptions.BadRequestException, match="Only an external network"):
-        admin.network.create_network(**flat)
     network = admin.network.create_network(is_router_external=True, **flat)
     found = list(admin.network.networks(**flat))
     admin.network.delete_network(network)

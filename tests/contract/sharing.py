@@ -40,7 +40,7 @@ def shared_network(run):
     def admit_green():
         rule = api.create("red", "security_group_rule", security_group_id=reds, direction="ingress", protocol="udp",
                           port_range_min=PORT, port_range_max=PORT, remote_ip_prefix=f"{green.ip}/32")
-        run.fact([2], "a rule of a guest project admits another's VM within 3 s", mail.arrive([welcome], 3), True)
+        run.fact([3], "a rule of a guest project admits another's VM within 3 s", mail.arrive([welcome], 3), True)
         return f"/security-group-rules/{rule['id']}"
 
     def green_is_kept_out():
@@ -81,4 +81,4 @@ def shared_network(run):
         run.applied()
         green_is_kept_out()
         run.fact([4], "they reach each other after a restore", mail.arrive(own, 4), True)
-    run.fact([2, 4], f"of {len(mail.meant)} datagrams, those that reached a guest that did not admit them, or one twice", mail.wrong(), [])
+    run.fact([3, 4], f"of {len(mail.meant)} datagrams, those that reached a guest that did not admit them, or one twice", mail.wrong(), [])

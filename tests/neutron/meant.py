@@ -38,7 +38,7 @@ MEANT = {
         r'extraroutes .* => router.enable_snat: \w+ -> "absent"',
     ],
     "It has no agents here": [
-        r'(floatingip|port).status: "DOWN" -> "ACTIVE"',
+        r'(floatingip|ports?).status: "DOWN" -> "ACTIVE"',
         r'availability_zones: \[\] -> \["nova"\]',
     ],
     # Meshgate takes more.
@@ -86,6 +86,7 @@ MEANT = {
     "An overlay has no segmentation_id": [r"provider:segmentation_id: \d+ -> null"],
     # Both refuse, or both accept.
     "A refusal has another name": [
+        r'security-group-rules/<rule> => error: "HTTPNotFound" -> "SecurityGroupRuleNotFound"',
         r'host_routes.* => error: "InvalidInput" -> "InvalidRoutes"',
         r' => error: "(HTTPBadRequest|BadRequest|InvalidInput|AddrFormatError|\w+Exhausted|\w*Prefix\w+)" -> '
         r'"(HTTPBadRequest|BadRequest|InvalidInput|MalformedRequestBody)"',

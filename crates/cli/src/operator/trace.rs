@@ -95,7 +95,9 @@ async fn first_packet(client: &Client, args: &Args) -> Result<TraceQuery> {
     let lacks_ipv4 =
         caller.as_ref().is_some_and(|it| address_of(it, false).is_some_and(|it| it.is_ipv6()));
     let is_ipv6 = args.ipv6 || lacks_ipv4 || source.is_some_and(|it: IpAddr| it.is_ipv6());
-    let destination = destination(client, &args.to, caller.as_ref(), is_ipv6).await?;
+    let (destination, direct) = destination(client, &args.to, caller.as_ref(), is_ipv6).await?;
+    let entry =
+        direct.map_or(entry, |port| TraceEntry::Tunnel { source: None, destination: Some(port) });
     let source = source.or_else(|| address_of(caller.as_ref()?, destination.is_ipv6()));
     if source.is_some_and(|it| it.is_ipv6() != destination.is_ipv6()) {
         bail!("{} has no address of the same IP version as {destination}", args.from);
@@ -114,21 +116,22 @@ fn address_of(port: &Port, is_ipv6: bool) -> Option<IpAddr> {
     port.fixed_ips.iter().map(|it| it.ip_address).min_by_key(|it| it.is_ipv6() != is_ipv6)
 }
 
+/// With the port's id, if a machine outside calls that port's own IPv4 address.
 async fn destination(
     client: &Client,
     to: &str,
     caller: Option<&Port>,
     is_ipv6: bool,
-) -> Result<IpAddr> {
+) -> Result<(IpAddr, Option<Uuid>)> {
     if let Ok(address) = to.parse() {
-        return Ok(address);
+        return Ok((address, None));
     }
     let port = lookup::port(client, to).await?;
     if is_ipv6 {
-        return address_of(&port, true)
-            .filter(IpAddr::is_ipv6)
-            .with_context(|| format!("{to} has no IPv6 address"));
+        let address = address_of(&port, true).filter(IpAddr::is_ipv6);
+        return Ok((address.with_context(|| format!("{to} has no IPv6 address"))?, None));
     }
+    let own = address_of(&port, false).with_context(|| format!("{to} has no address"))?;
     let is_near = |it: &Port| it.project_id == port.project_id || it.network_id == port.network_id;
     let is_public = async || {
         let network =
@@ -136,11 +139,13 @@ async fn destination(
         anyhow::Ok(network.field::<serde_json::Value>("network")?["router:external"] == true)
     };
     if caller.is_some_and(is_near) || is_public().await? {
-        return address_of(&port, false).with_context(|| format!("{to} has no address"));
+        return Ok((own, None));
     }
-    let floating = client.floating_ip_of(port.id).await?;
-    floating
-        .with_context(|| format!("{to} has no floating IP, so only its own tenant can reach it"))
+    match client.floating_ip_of(port.id).await? {
+        Some(floating) => Ok((floating, None)),
+        None if caller.is_none() => Ok((own, Some(port.id))),
+        None => bail!("{to} has no floating IP, so only its own tenant can reach it"),
+    }
 }
 
 /// Agents know rules by id only. Without a store majority, ids are all that is shown.

@@ -36,6 +36,7 @@ mod nat;
 mod offloads;
 mod overload;
 mod pauses;
+mod provider;
 mod qemu;
 mod qos;
 mod reboots;

@@ -16,14 +16,14 @@ use crate::{
 };
 
 /// One of the admin's project, with one rule. Returns its id and the rule's path.
-fn policy(cloud: &Cloud, kind: &str, rule: Value) -> (String, String) {
+pub fn policy(cloud: &Cloud, kind: &str, rule: Value) -> (String, String) {
     let policy = cloud.call(Request::post("/v2.0/qos/policies", &json!({"policy": {}})));
     let rules = format!("/v2.0/qos/policies/{}/{kind}s", id(&policy["policy"]));
     let rule = cloud.call(Request::post(&rules, &json!({kind: rule})));
     (id(&policy["policy"]).into(), format!("{rules}/{}", id(&rule[kind])))
 }
 
-fn apply(cloud: &Cloud, (kind, id): (&str, &Value), policy: &str) {
+pub fn apply(cloud: &Cloud, (kind, id): (&str, &Value), policy: &str) {
     let path = format!("/v2.0/{kind}s/{}", id.as_str().unwrap());
     cloud.call(Request::put(path, &json!({kind: {"qos_policy_id": policy}})));
     cloud.settle();

@@ -24,6 +24,8 @@ counters! {
     Handshakes = "handshakes": "Sessions of other agents that took a round trip to open",
     TunnelSent = "tunnel_sent": "Tenants' packets sent to other agents",
     Redirected = "redirected": "Packets passed on to a VM's new host",
+    WireReceived = "physical_received": "Frames from physical networks",
+    WireSent = "physical_sent": "Frames to physical networks",
     Replicated = "replicated": "Broadcast and multicast frames from VMs that were copied to other ports",
     AddressesClaimed = "addresses_claimed": "Times that a port here has taken a virtual IP",
     WantsSent = "wants_sent": "Requests to the relay for config that a packet waits for",
@@ -53,11 +55,17 @@ counters! {
 }
 
 /// Counts since the start.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stats {
     /// Dropped packets, by reason.
     pub drops: DropCounts,
     events: [u64; METRICS.len()],
+}
+
+impl Default for Stats {
+    fn default() -> Self {
+        Self { drops: DropCounts::default(), events: [0; METRICS.len()] }
+    }
 }
 
 impl Stats {
@@ -68,7 +76,13 @@ impl Stats {
 
     /// How many packets have been sent on, to anywhere.
     pub fn outputs(&self) -> u64 {
-        let counters = [Counter::VmSent, Counter::TunnelSent, Counter::Inbound, Counter::Outbound];
+        let counters = [
+            Counter::VmSent,
+            Counter::WireSent,
+            Counter::TunnelSent,
+            Counter::Inbound,
+            Counter::Outbound,
+        ];
         counters.into_iter().map(|counter| self.get(counter)).sum()
     }
 

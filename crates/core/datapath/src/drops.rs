@@ -120,6 +120,8 @@ reasons! {
     OutOfService = "out_of_service",
     /// It is for the host's proxy, which is not running or does not keep up.
     NoProxy = "no_proxy",
+    /// This host has no working device for the physical network that its network is bridged to.
+    NoPhysicalNetwork = "no_physical_network",
     /// Its port or its tenant has sent the proxy its share of frames.
     ProxyQuota = "proxy_quota",
     /// No gateway is known.

@@ -119,7 +119,14 @@ impl Object {
                         || loses(address_pairs, &new.address_pairs),
                 )
             }
-            Self::Network(Network { up, mtu: _, dns_domain: _, qos_policy: _, unknown: _ }) => {
+            Self::Network(Network {
+                up,
+                mtu: _,
+                dns_domain: _,
+                qos_policy: _,
+                segment: _,
+                unknown: _,
+            }) => {
                 let Self::Network(new) = new else { return None };
                 Some(*up && !new.up)
             }

@@ -100,9 +100,24 @@ pub struct Network {
     /// The policy of each of its ports that has none of its own.
     #[schema(60)]
     pub qos_policy: Option<Id>,
+    /// The physical network that hosts bridge it to, if any. It never changes while the network has ports.
+    #[schema(1001, must_understand)]
+    pub segment: Option<Segment>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
+}
+
+/// A physical network, or one VLAN of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct Segment {
+    /// The name by which each host knows its own device for it.
+    #[schema(1)]
+    pub physical_network: String,
+    /// Zero for untagged frames.
+    #[schema(2)]
+    pub vlan: u16,
 }
 
 /// An address range on a network.

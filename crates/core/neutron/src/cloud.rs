@@ -56,6 +56,11 @@ pub trait Cloud {
         false
     }
 
+    /// The physical networks that a host says it has, each with its device. `None` if it is not connected.
+    fn physical_networks(&self, _host: HostId) -> Option<&[(String, String)]> {
+        None
+    }
+
     /// The enrolled host of this name. A gateway is not one: it runs no VMs.
     fn host(&self, name: &str) -> Option<HostRef>;
 

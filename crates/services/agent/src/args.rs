@@ -124,6 +124,16 @@ pub struct Args {
     #[arg(value_parser = meshgate_input::value::<Ipv4Addr>)]
     pub dns_servers: Vec<Ipv4Addr>,
 
+    /// Bridge the flat and VLAN networks of this physical network to this device; repeat it for each
+    #[arg(
+        long = "physical-network",
+        help_heading = "Host",
+        value_name = "NAME=DEVICE",
+        value_delimiter = ','
+    )]
+    #[arg(value_parser = physical_network)]
+    pub physical_networks: Vec<(String, String)>,
+
     /// Serve emulated VMs on this UDP address. Whoever can reach it can pose as any port
     #[arg(long, help_heading = "Host", value_name = "ADDR")]
     #[arg(hide = !HAS_LAB)]
@@ -251,6 +261,16 @@ pub enum LogFormat {
 fn role_parser() -> impl TypedValueParser<Value = HostRole> {
     clap::builder::PossibleValuesParser::new(["host", "gateway"])
         .map(|role| if role == "host" { HostRole::Host } else { HostRole::Gateway })
+}
+
+/// Also with a colon, as in Neutron's `bridge_mappings`.
+fn physical_network(text: &str) -> Result<(String, String), &'static str> {
+    let pair = text
+        .rsplit_once(['=', ':'])
+        .map(|(name, device)| (name.trim().to_owned(), device.trim().to_owned()));
+    let is_valid =
+        |(name, device): &(String, String)| !name.is_empty() && (1..16).contains(&device.len());
+    pair.filter(is_valid).ok_or("write a name and a device, such as physnet1=eth1")
 }
 
 impl Args {

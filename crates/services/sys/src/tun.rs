@@ -93,6 +93,27 @@ pub fn attach_link(name: &str) -> io::Result<Option<File>> {
     Ok(Some(OwnedFd::from(socket).into()))
 }
 
+/// As [`attach_link`], for a device on a physical network. Reads give the frames for every MAC but the device's own,
+/// so the host's own traffic costs nothing. The device is promiscuous for as long as the socket is open.
+pub fn attach_promiscuous(name: &str) -> io::Result<Option<File>> {
+    let Some((link, index)) = attach_link(name)?.zip(index(name)) else { return Ok(None) };
+    let step = |code: u32, if_true, k| socket2::SockFilter::new(code as u16, if_true, 0, k);
+    SockRef::from(&link).attach_filter(&[
+        step(libc::BPF_LD | libc::BPF_ABS, 0, (libc::SKF_AD_OFF + libc::SKF_AD_PKTTYPE) as u32),
+        step(libc::BPF_JMP | libc::BPF_JEQ, 1, libc::PACKET_HOST.into()),
+        step(libc::BPF_RET, 0, u32::MAX),
+        step(libc::BPF_RET, 0, 0),
+    ])?;
+    let membership = libc::packet_mreq {
+        mr_ifindex: index as libc::c_int,
+        mr_type: libc::PACKET_MR_PROMISC as u16,
+        mr_alen: 0,
+        mr_address: [0; 8],
+    };
+    crate::options::set_value(&link, libc::SOL_PACKET, libc::PACKET_ADD_MEMBERSHIP, &membership)?;
+    Ok(Some(link))
+}
+
 /// Whether the next frame on a socket of [`attach_link`] has an offload that a virtio header cannot express.
 /// An ordinary read would drop it.
 pub fn is_next_inexpressible(link: &File) -> io::Result<bool> {

@@ -60,6 +60,16 @@ impl Output {
         Some(())
     }
 
+    pub fn burst_to_wire(
+        &mut self,
+        wire: crate::Wire,
+        head: &[u8],
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let burst = Burst::led_by(head, Framing::Ethernet, self.admission.tail())?;
+        sink.send_burst_to_wire(wire, burst).then(|| self.count_burst(Counter::WireSent))
+    }
+
     fn count_burst(&mut self, counter: Counter) {
         self.stats.add(counter, self.admission.send_tail() + 1);
     }

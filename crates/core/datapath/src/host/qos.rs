@@ -78,7 +78,7 @@ impl Host {
             return executor.output.stats.drops.count(DropReason::NotHere);
         }
         executor.output.admission.arrive(arrival);
-        executor.qos.has_waited = matches!(delayed.entry, Entry::Port { .. });
+        executor.qos.has_waited = matches!(delayed.entry, Entry::Port { .. } | Entry::Wire { .. });
         executor.run(delayed.entry, frame, sink);
         executor.qos.has_waited = false;
     }

@@ -24,6 +24,7 @@ mod tenant;
 mod tests;
 mod topology;
 mod unreadable;
+mod wire;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
@@ -38,6 +39,7 @@ pub use rules::{RemoteEndpoint, Rules, Service};
 pub use tenant::{Tenant, Touched};
 pub use topology::Topology;
 pub use unreadable::Unreadable;
+pub use wire::{PhysicalNetwork, Wire};
 
 /// The address, for code that serves only IPv4: ARP, DHCP and NAT.
 pub fn v4(address: IpAddr) -> Option<Ipv4Addr> {

@@ -293,6 +293,40 @@ fn a_storm_keeps_to_its_budget_and_delays_no_other_tenant() {
 }
 
 #[test]
+fn reading_the_rules_of_many_projects_counts_against_the_budget_although_none_admits() {
+    let (mut world, [sender]) = network([0]);
+    world.edit(|cloud| {
+        let host = HostRef { id: HostId(100), tunnel: SocketAddr::from(([127, 9, 9, 9], 10_000)) };
+        for n in 0..6_400_u16 {
+            let ([high, low], binding) =
+                (n.to_be_bytes(), Some(Binding { host, generation: Generation(1) }));
+            let (mac, groups) = (
+                Mac::openstack([0, high, low]),
+                vec![meshgate_model::Id(1 << 30 | u64::from(n))].into(),
+            );
+            let port = Port {
+                mac,
+                groups,
+                fixed_ips: Default::default(),
+                binding,
+                detail: None,
+                ..cloud.read(sender).clone()
+            };
+            cloud.add(sender.tenant.0 - 1, Object::Port(port));
+        }
+    });
+    for _ in 0..200 {
+        let frame = group_frame(&mut world, sender, GROUP_ADDRESS);
+        world.send_frame(0, sender, frame);
+    }
+    // Each counts as 100 copies, of half a second's 12,500.
+    assert_eq!(
+        [DropReason::NoReceiver, DropReason::CopyBudget].map(|it| world.drops(it)),
+        [125, 75]
+    );
+}
+
+#[test]
 fn trace_counts_the_receivers_of_a_group_frame() {
     let (world, [sender, ..]) = network([0, 1, 1, 2]);
     let query = TraceQuery {

@@ -47,7 +47,7 @@ pub static NETWORKS: Collection = Collection {
         ("external-net", "External networks"),
         ("net-mtu", "A network shows its MTU"),
         ("net-mtu-writable", "A network's MTU can be set"),
-        ("provider", "The type of a network: an overlay, or a flat external one"),
+        ("provider", "The type of a network: an overlay, or a flat or VLAN one"),
         ("tag", "Tags on networks, under the name that older clients know"),
     ],
     since: Format::FIRST,
@@ -100,21 +100,23 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
     let is_external = network.external;
     edit.put(id, network);
     if changes_role {
-        set_external(edit, id, is_external)?;
+        set_external(edit, id, is_external, call.caller)?;
         rbac::set_for_everyone(edit, call.caller, (id, Access::External), is_external)?;
     }
     rbac::assign_shared(edit, id, call)
 }
 
 /// Makes an unused network external, or ends that.
-pub fn set_external(edit: &mut Edit<'_>, id: Id, external: bool) -> Result<()> {
+pub fn set_external(edit: &mut Edit<'_>, id: Id, external: bool, caller: &Caller) -> Result<()> {
     require_unused(edit, id)?;
 
     let network: Network = edit.copy(id)?;
     if external && !network.object.up {
         return Err(Error::invalid("admin_state_up", "An external network must be up"));
     }
-    edit.put(id, Network { external, is_default: external && network.is_default, ..network });
+    let mut network = Network { external, is_default: external && network.is_default, ..network };
+    provider::place(edit, id, &mut network, caller)?;
+    edit.put(id, network);
     if !external {
         rbac::remove_all(edit, id, Some(Access::External));
     }

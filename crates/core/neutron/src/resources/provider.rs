@@ -1,14 +1,14 @@
 //! What an admin says of a network's place in the cloud: the `provider` attributes and `is_default`.
 //!
-//! Meshgate has two kinds of network. A project's is an overlay, and an external one is a pool of
-//! addresses that the gateways route untagged. A type that means one of those is kept as it was given.
+//! A network is an overlay, or hosts bridge it to a physical network, or it is external. Gateways route an
+//! external one untagged, so its type is only a label.
 
-use meshgate_model::Id;
+use meshgate_model::{Format, HostId, Id, Segment};
 use serde_json::{Value, json};
 
 use super::Call;
 use crate::{
-    Cloud, Edit, Error, Tenant,
+    Caller, Cloud, Edit, Error, Tenant,
     http::{Field, Result},
     state::{Key, Network, Provider},
 };
@@ -20,15 +20,15 @@ const SEGMENT: &str = "provider:segmentation_id";
 /// The type of a network that names none, as with OVN.
 const OVERLAY: &str = "geneve";
 const FLAT: &str = "flat";
+const VLAN: &str = "vlan";
 
 const MAX_PHYSICAL_CHARS: usize = 64;
 const MAX_SEGMENT: u32 = (1 << 24) - 1;
 
-const NO_BRIDGING: &str = "Meshgate joins no network to a physical one. Only an external network \
-                           can be flat, and the gateways route it by their own uplinks";
+const MAX_VLAN: u32 = 4094;
 
 /// Applies a create or an update, after its `router:external`.
-pub fn assign(edit: &Edit<'_>, id: Id, network: &mut Network, call: Call<'_>) -> Result<()> {
+pub fn assign(edit: &mut Edit<'_>, id: Id, network: &mut Network, call: Call<'_>) -> Result<()> {
     let given = |name| call.fields.given(name).filter(|field| field.value != "");
     if [TYPE, PHYSICAL, SEGMENT].into_iter().any(|name| given(name).is_some()) {
         call.caller.require_admin("Setting a provider attribute")?;
@@ -44,21 +44,82 @@ pub fn assign(edit: &Edit<'_>, id: Id, network: &mut Network, call: Call<'_>) ->
             }
         }
     }
-    let physical = network.provider.as_ref().and_then(|it| it.physical_network.as_ref());
-    if physical.is_some() && !network.external {
-        return Err(Error::invalid(TYPE, NO_BRIDGING));
-    }
-    let is_beside = |other: &Network| {
-        other.provider.as_ref().is_some_and(|it| it.physical_network.as_ref() == physical)
-    };
-    if let Some(name) = physical.filter(|_| edit.resource(id).is_none())
-        && other_external(edit, id, is_beside).is_some()
-    {
-        let message =
-            format!("Unable to create the flat network. Physical network {name} is in use.");
-        return Err(Error::conflict("FlatNetworkInUse", message));
-    }
+    place(edit, id, network, call.caller)?;
     assign_default(edit, id, network, call)
+}
+
+fn segment_of(network: &Network) -> Option<Segment> {
+    let provider = network.provider.as_ref()?;
+    Some(Segment {
+        physical_network: provider.physical_network.clone()?,
+        vlan: provider.segmentation_id.unwrap_or(0) as u16,
+    })
+}
+
+/// Has hosts bridge a flat or VLAN network, unless it is external. No two networks have one segment.
+pub fn place(edit: &mut Edit<'_>, id: Id, network: &mut Network, caller: &Caller) -> Result<()> {
+    let Some(segment) = segment_of(network) else { return Ok(()) };
+    let Segment { physical_network: name, vlan } = &segment;
+    if network.external && *vlan != 0 {
+        return Err(Error::invalid(
+            TYPE,
+            "Gateways route an external network by their own uplinks, and tag no VLAN. Make it flat",
+        ));
+    }
+    let is_newly_bridged = !network.external && network.object.segment.is_none();
+    if is_newly_bridged {
+        edit.require_format(Format::THIRD, "flat and VLAN networks", caller)?;
+        // Two that raced for it would join their projects.
+        edit.claims.lock_pools();
+    }
+    let is_beside = |other: &Network| segment_of(other).as_ref() == Some(&segment);
+    if (is_newly_bridged || edit.resource(id).is_none())
+        && other_network(edit, id, is_beside).is_some()
+    {
+        return Err(match vlan {
+            0 => Error::conflict(
+                "FlatNetworkInUse",
+                format!("Unable to create the flat network. Physical network {name} is in use."),
+            ),
+            _ => Error::conflict(
+                "VlanIdInUse",
+                format!(
+                    "Unable to create the network. The VLAN {vlan} on physical network {name} is in use."
+                ),
+            ),
+        });
+    }
+    network.object.segment = Some(segment).filter(|_| !network.external);
+    Ok(())
+}
+
+/// Refuses a host that lacks the physical network to which `network` is bridged.
+pub fn require_on_host(edit: &Edit<'_>, network: Id, name: &str, host: HostId) -> Result<()> {
+    let Some(segment) = edit.get(network).and_then(|it: &Network| it.object.segment.as_ref())
+    else {
+        return Ok(());
+    };
+    let wanted = &segment.physical_network;
+    let message = match edit.cloud.physical_networks(host) {
+        Some(all) if all.iter().any(|it| it.0 == *wanted) => return Ok(()),
+        Some(_) => format!(
+            "Host {name} lacks the physical network {wanted}. Start its agent with --physical-network {wanted}=DEVICE."
+        ),
+        None => format!(
+            "Host {name} is not connected, so it cannot say whether it has the physical network {wanted}."
+        ),
+    };
+    Err(Error::conflict("PortBindingError", message))
+}
+
+/// Every host is a part of each router and load balancer, so none of those has a place on a physical network.
+pub fn require_overlay(tenant: &Tenant, network: Id, what: &str) -> Result<()> {
+    let reason = format!(
+        "Network {} is bridged to a physical one, where only VMs can have ports",
+        tenant.uuid(network)
+    );
+    let is_bridged = tenant.get(network).is_some_and(|it: &Network| it.object.segment.is_some());
+    if is_bridged { Err(Error::senseless(what, reason)) } else { Ok(()) }
 }
 
 fn read(
@@ -73,8 +134,8 @@ fn read(
         OVERLAY | "vxlan" => (false, true),
         // The first choice in that form. OVN too makes it an overlay.
         "local" => (false, false),
-        "vlan" => return Err(kind.invalid(format_args!("No VLAN is tagged. {NO_BRIDGING}"))),
-        _ => return Err(kind.is_not("one of geneve, vxlan, local and flat")),
+        VLAN => (true, true),
+        _ => return Err(kind.is_not("one of geneve, vxlan, local, flat and vlan")),
     };
     let unwanted = [physical.filter(|_| !takes_physical), segment.filter(|_| !takes_segment)];
     if let Some(field) = unwanted.into_iter().flatten().next() {
@@ -83,14 +144,21 @@ fn read(
     let physical_network = physical.map(Field::text).transpose()?;
     let length = physical_network.as_ref().map_or(0, |name| name.chars().count());
     if takes_physical && !(1..=MAX_PHYSICAL_CHARS).contains(&length) {
-        let reason =
-            format!("A flat network needs one, of at most {MAX_PHYSICAL_CHARS} characters");
+        let reason = format!(
+            "A {} network needs one, of at most {MAX_PHYSICAL_CHARS} characters",
+            kind.shown()
+        );
         return Err(Error::invalid(PHYSICAL, reason));
     }
+    let is_vlan = kind.value == VLAN;
+    if is_vlan && segment.is_none() {
+        return Err(Error::invalid(SEGMENT, "Give the number of a VLAN that the switches carry"));
+    }
+    let most = if is_vlan { MAX_VLAN } else { MAX_SEGMENT };
     Ok(Provider {
         network_type: kind.text()?,
         physical_network,
-        segmentation_id: segment.map(|it| it.integer_in(1..=MAX_SEGMENT)).transpose()?,
+        segmentation_id: segment.map(|it| it.integer_in(1..=most)).transpose()?,
         unknown: Default::default(),
     })
 }
@@ -106,7 +174,7 @@ fn assign_default(edit: &Edit<'_>, id: Id, network: &mut Network, call: Call<'_>
             ));
         }
         if let Some(other) =
-            other_external(edit, id, |other| other.is_default && !network.is_default)
+            other_network(edit, id, |other| other.is_default && !network.is_default)
         {
             let message = format!("A default external network already exists: {other}.");
             return Err(Error::conflict("DefaultExternalNetworkExists", message));
@@ -116,8 +184,8 @@ fn assign_default(edit: &Edit<'_>, id: Id, network: &mut Network, call: Call<'_>
     Ok(())
 }
 
-/// Some external network of any project, other than `id`.
-fn other_external(
+/// Some external or bridged network of any project, other than `id`.
+fn other_network(
     edit: &Edit<'_>,
     id: Id,
     is_wanted: impl Fn(&Network) -> bool,
@@ -125,7 +193,7 @@ fn other_external(
     let others = edit.cloud.external_tenants();
     let mut tenants = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
     tenants.find_map(|tenant| {
-        let mut networks = tenant.find::<Network>(Key::External);
+        let mut networks = tenant.find::<Network>(Key::External).chain(tenant.find(Key::CloudWide));
         let found = networks
             .find(|&(other, it)| tenant.object_ref(other) != edit.object_ref(id) && is_wanted(it));
         found.map(|(other, _)| tenant.uuid(other))

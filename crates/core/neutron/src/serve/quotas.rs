@@ -70,6 +70,15 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
     let grown = edit.grown().filter_map(|id| edit.resource(id)?.charged_to());
     BTreeSet::from_iter(grown).into_iter().try_for_each(|guest| require_room(edit, guest, 0))?;
 
+    let projects =
+        edit.grown().map(|id| edit.project_of(id)).filter(|&it| it != edit.head().project);
+    for project in BTreeSet::from_iter(projects) {
+        let home = directory::tenant(edit.cloud, project);
+        require_within(caller, edit.cloud, &home, |quota| {
+            (quota == Quota::StoreMib).then(|| store_mib(edit.cloud, &home, edit))
+        })?;
+    }
+
     // A rule's copy is smaller than the rule.
     let more = edit.totals().stored_bytes.saturating_sub(before.stored_bytes);
     let rules = edit.grown().filter_map(|id| edit.get::<crate::state::Rule>(id));
@@ -157,10 +166,19 @@ fn details(cloud: &dyn Cloud, tenant: &Tenant) -> Map<String, Value> {
 
 /// How many of a kind the project of `home` has in all tenants. `edited` is newer than the cloud's copy of it.
 fn count(cloud: &dyn Cloud, home: &Tenant, edited: &Tenant, kind: Kind) -> i64 {
+    sum(cloud, home, edited, |it| it.counts[kind as usize] as usize) as i64
+}
+
+/// The same for its `store_mib`. Copies do not count, because other projects decide how many a shared group has.
+fn store_mib(cloud: &dyn Cloud, home: &Tenant, edited: &Tenant) -> i64 {
+    sum(cloud, home, edited, |it| it.stored_bytes - it.copied_bytes).div_ceil(1 << 20) as i64
+}
+
+fn sum(cloud: &dyn Cloud, home: &Tenant, edited: &Tenant, part: impl Fn(Totals) -> usize) -> usize {
     let stored = cloud.tenants_concerning(home.id());
     let holders = stored.iter().filter(|it| it.id() != edited.id()).chain([edited]);
     let abroad = holders.filter_map(|it| it.guests.get(&home.id()).copied());
-    abroad.chain([home.totals()]).map(|it| i64::from(it.counts[kind as usize])).sum()
+    abroad.chain([home.totals()]).map(part).sum()
 }
 
 fn used(cloud: &dyn Cloud, tenant: &Tenant, quota: Quota) -> i64 {
@@ -170,7 +188,7 @@ fn used(cloud: &dyn Cloud, tenant: &Tenant, quota: Quota) -> i64 {
             let all = cloud.public_addresses(tenant.id());
             all.saturating_sub(tenant.addresses_beyond_quota()) as i64
         }
-        Quota::StoreMib => tenant.totals().stored_bytes.div_ceil(1 << 20) as i64,
+        Quota::StoreMib => store_mib(cloud, tenant, tenant),
     }
 }
 

@@ -94,6 +94,8 @@ fn show(asked: Asked<'_>, agent: &Agent) -> Value {
     // A relay hears a connected agent several times a second. Nobody records when it last heard another.
     let now = i64::try_from(asked.cloud.now()).ok().filter(|_| agent.is_connected);
     let heard = now.and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+    let mappings = asked.cloud.physical_networks(agent.id).unwrap_or_default();
+    let mappings = std::collections::BTreeMap::from_iter(mappings.iter().cloned());
     json!({
         "admin_state_up": true,
         "agent_type": match agent.host.role {
@@ -103,7 +105,7 @@ fn show(asked: Asked<'_>, agent: &Agent) -> Value {
         "alive": agent.is_connected,
         "availability_zone": ZONE,
         "binary": "meshgate-agent",
-        "configurations": {"tunneling_ip": agent.host.tunnel.ip(), "tunnel_port": agent.host.tunnel.port()},
+        "configurations": {"tunneling_ip": agent.host.tunnel.ip(), "tunnel_port": agent.host.tunnel.port(), "bridge_mappings": mappings},
         "created_at": null,
         "description": agent.description,
         "heartbeat_timestamp": heard.map(|time| time.strftime("%F %T").to_string()),

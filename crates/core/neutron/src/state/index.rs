@@ -46,7 +46,7 @@ pub enum Key {
     Named(u64),
     /// The external networks.
     External,
-    /// The default subnet pools, and the policies for every project.
+    /// The default subnet pools, the bridged networks, and the policies for every project.
     CloudWide,
     /// The subnets of this shared pool, the pools of this address scope, the routers without an address on this
     /// external network, or the remote floating IPs of this port. That may be another tenant's.
@@ -136,6 +136,7 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             keys.push(Key::named(&it.name))
         }
         Resource::Network(network) if network.external => keys.push(Key::External),
+        Resource::Network(network) if network.object.segment.is_some() => keys.push(Key::CloudWide),
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;
             keys.extend(subnet.shared_origin.map(Key::PartOf));

@@ -50,10 +50,12 @@ pub struct Tenant {
 pub(crate) struct Totals {
     pub counts: [u32; Kind::COUNT],
     pub stored_bytes: usize,
+    /// The part of those that copies take.
+    pub copied_bytes: usize,
 }
 
 impl Totals {
-    pub const NONE: Self = Self { counts: [0; Kind::COUNT], stored_bytes: 0 };
+    pub const NONE: Self = Self { counts: [0; Kind::COUNT], stored_bytes: 0, copied_bytes: 0 };
 
     /// Adds an entry, or with a `sign` of -1 takes it away.
     fn add(&mut self, entry: &Entry, sign: i32) {
@@ -61,6 +63,9 @@ impl Totals {
         *count = count.saturating_add_signed(sign);
         let bytes = sign as isize * entry.stored_bytes as isize;
         self.stored_bytes = self.stored_bytes.saturating_add_signed(bytes);
+        if entry.resource.guest().is_none() {
+            self.copied_bytes = self.copied_bytes.saturating_add_signed(bytes);
+        }
     }
 }
 
@@ -182,6 +187,7 @@ impl Tenant {
         Totals {
             counts: std::array::from_fn(|kind| self.counts[kind] - self.all_guests.counts[kind]),
             stored_bytes: self.stored_bytes - self.all_guests.stored_bytes,
+            copied_bytes: 0,
         }
     }
 

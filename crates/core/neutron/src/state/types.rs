@@ -83,16 +83,16 @@ pub struct Network {
     pub unknown: Unknown,
 }
 
-/// A network's `provider` attributes. Hosts never hear of them.
+/// A network's `provider` attributes, as they were given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Provider {
     /// As it was given.
     #[schema(1)]
     pub network_type: String,
-    /// Only a flat network has one.
+    /// Only a flat or a VLAN network has one.
     #[schema(2)]
     pub physical_network: Option<String>,
-    /// Only an overlay may have one.
+    /// A VLAN's number, or an overlay's label.
     #[schema(3)]
     pub segmentation_id: Option<u32>,
     /// What a newer release added.

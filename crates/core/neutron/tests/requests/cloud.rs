@@ -13,6 +13,8 @@ pub struct Memory {
     /// Set while some process is too old for this release's features.
     pub old_format: Option<Format>,
     pub agents: Vec<Agent>,
+    /// Those of `host-1`. Only that and `host-2` are connected.
+    pub physical_networks: Vec<(String, String)>,
     pub addresses: Addresses,
     draws: Cell<u128>,
 }
@@ -42,6 +44,10 @@ impl Cloud for Memory {
     fn host(&self, name: &str) -> Option<HostRef> {
         let number: u16 = name.strip_prefix("host-")?.parse().ok()?;
         Some(HostRef { id: HostId(number.into()), tunnel: (Ipv4Addr::LOCALHOST, number).into() })
+    }
+
+    fn physical_networks(&self, host: HostId) -> Option<&[(String, String)]> {
+        [&self.physical_networks[..], &[]].get(host.0 as usize - 1).copied()
     }
 
     fn agents(&self) -> Vec<Agent> {

@@ -159,9 +159,6 @@ fn provider_attributes_that_describe_meshgate_read_back_and_never_change() {
         api.refused(&format!("PUT networks/{id}"), other, 400, "only at creation");
     }
     api.refused("POST networks", json!({"network": flat}), 409, "FlatNetworkInUse");
-    let id = text(&api.get("networks?provider:network_type=flat")["networks"][0]["id"]);
-    let inside = json!({"network": {"router:external": false}});
-    api.refused(&format!("PUT networks/{id}"), inside, 400, "Only an external network");
 }
 
 #[test]
@@ -169,8 +166,8 @@ fn provider_attributes_that_the_datapath_would_not_enforce_are_refused() {
     let mut api = Api::new();
     api.refused("POST networks", json!({"network": provider("geneve", None, None)}), 403, "admin");
     for (fields, words) in [
-        (provider("flat", Some("physnet1"), None), "Only an external network"),
-        (provider("vlan", Some("physnet1"), Some(7)), "No VLAN is tagged"),
+        (provider("vlan", Some("physnet1"), None), "Give the number"),
+        (provider("vlan", Some("physnet1"), Some(4095)), "from 1 to 4094"),
         (provider("flat", None, None), "needs one"),
         (provider("flat", Some("physnet1"), Some(7)), "A flat network has none"),
         (provider("geneve", Some("physnet1"), None), "A geneve network has none"),
@@ -274,4 +271,58 @@ fn address_counts_are_those_of_ports_and_of_public_addresses() {
     assert_eq!(show(&mut api, &public)["used_ips"], 2);
     api.delete(&format!("floatingips/{floating}"));
     assert_eq!(show(&mut api, &public)["used_ips"], 1);
+}
+
+#[test]
+fn a_vlan_has_one_network_whose_vms_run_only_on_hosts_with_its_physical_network() {
+    let mut api = Api::new();
+    api.cloud.physical_networks = vec![("physnet1".into(), "eth1".into())];
+    let mut vlan = provider("vlan", Some("physnet1"), Some(7));
+    let network = api.sign_in("admin").create("network", vlan.clone());
+    vlan["project_id"] = "bob".into();
+    api.refused("POST networks", json!({"network": vlan}), 409, "VlanIdInUse");
+    api.refused(
+        &format!("PUT networks/{network}"),
+        json!({"network": {"router:external": true}}),
+        400,
+        "tag no VLAN",
+    );
+
+    let (subnet, router) = (api.subnet(&network, "10.0.0.0/24"), api.create("router", json!({})));
+    api.refused(
+        &format!("PUT routers/{router}/add_router_interface"),
+        json!({"subnet_id": subnet}),
+        400,
+        "bridged",
+    );
+    api.refused(
+        "POST lbaas/loadbalancers",
+        json!({"loadbalancer": {"vip_subnet_id": subnet}}),
+        400,
+        "bridged",
+    );
+    let port = api.create("port", json!({"network_id": network, "binding:host_id": "host-1"}));
+    for (host, why) in
+        [("host-2", "lacks the physical network physnet1"), ("host-3", "not connected")]
+    {
+        api.refused(
+            &format!("PUT ports/{port}"),
+            json!({"port": {"binding:host_id": host}}),
+            409,
+            why,
+        );
+        api.refused(
+            &format!("POST ports/{port}/bindings"),
+            json!({"binding": {"host": host}}),
+            409,
+            why,
+        );
+    }
+    api.cloud.old_format = Some(meshgate_model::Format::SECOND);
+    api.refused(
+        "POST networks",
+        json!({"network": provider("flat", Some("physnet1"), None)}),
+        409,
+        "UpgradeInProgress",
+    );
 }

@@ -52,6 +52,8 @@ fn a_guest_sees_the_shared_network_and_its_own_ports_and_nothing_else() {
             api.refused(&format!("{method} {path}"), Value::Null, 404, "NotFound");
         }
     }
+    let hidden = json!({"port": {"fixed_ips": [{"subnet_id": private.subnet}]}});
+    api.refused(&format!("PUT ports/{bobs}"), hidden, 404, "SubnetNotFound");
     let both = json!({"ports": [{"network_id": network}, {"network_id": private.network}]});
     api.refused("POST ports", both, 404, "NetworkNotFound");
     let carols_group = api.sign_in("carol").show("port", &carols)["security_groups"].take();
@@ -235,6 +237,13 @@ fn a_service_has_its_own_port_and_group_on_a_private_network() {
         .sign_in("admin")
         .create("port", json!({"network_id": network, "project_id": "service"}));
     let shown = api.sign_in("service").set("port", &port, json!({"name": "database"}));
+    let wish = json!({"subnet_id": shown["fixed_ips"][0]["subnet_id"]});
+    api.refused(
+        &format!("PUT ports/{port}"),
+        json!({"port": {"fixed_ips": [wish, wish]}}),
+        403,
+        "fixed_ips",
+    );
     assert_eq!(
         api.show("security_group", &text(&shown["security_groups"][0]))["project_id"],
         "service"
@@ -291,4 +300,29 @@ fn nothing_is_shared_until_every_process_is_upgraded() {
         api.refused(&line, body, 409, "UpgradeInProgress");
     }
     assert!(before == api.cloud.tenants);
+}
+
+#[test]
+fn the_owners_balancer_gets_no_guests_port_as_a_member() {
+    let (mut api, Routed { network, subnet, .. }, _) = shared();
+    api.port(&network);
+    let pool = json!({"protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": [{"address": "10.0.0.2", "protocol_port": 22}]});
+    let balancer = json!({"vip_subnet_id": subnet, "listeners": [{"protocol": "TCP", "protocol_port": 22, "default_pool": pool}]});
+    api.sign_in("alice").ok("POST lbaas/loadbalancers", json!({"loadbalancer": balancer}));
+    let members = api
+        .cloud
+        .tenants
+        .values()
+        .flat_map(|it| it.all::<meshgate_neutron::state::lbaas::Member>());
+    assert_eq!(Vec::from_iter(members.map(|(_, it)| it.object.port)), [None]);
+}
+
+#[test]
+fn a_guests_ports_count_against_its_room_in_the_store() {
+    let (mut api, Routed { network, .. }, _) = shared();
+    api.sign_in("admin").ok("PUT quotas/bob", json!({"quota": {"store_mib": 1}}));
+    let tags = Vec::from_iter((0..50).map(|n| format!("{n:0>240}")));
+    let ports = json!({"ports": vec![json!({"network_id": network, "tags": tags}); 50]});
+    api.sign_in("bob").ok("POST ports", ports.clone());
+    api.refused("POST ports", ports, 409, "['store_mib']");
 }

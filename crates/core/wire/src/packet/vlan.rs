@@ -28,6 +28,25 @@ pub fn push(frame: &[u8], tag: Tag, out: &mut Vec<u8>) {
     [addresses, &tag, rest].iter().for_each(|part| out.extend_from_slice(part));
 }
 
+/// The VLAN of the outermost tag. Zero without one.
+pub fn number(frame: &[u8]) -> u16 {
+    tags(frame).next().map_or(0, |&[.., high, low]| u16::from_be_bytes([high & 0xf, low]))
+}
+
+/// The 802.1Q tag of a VLAN.
+pub fn tag(number: u16) -> Tag {
+    (u32::from(TYPES[0]) << 16 | u32::from(number)).to_be_bytes()
+}
+
+/// The frame without its outermost tag, if it has one.
+pub fn pop(frame: &mut [u8]) -> &mut [u8] {
+    let start = tags(frame).next().map_or(0, |tag| tag.len());
+    if start > 0 {
+        frame.copy_within(..ADDRESS_BYTES, start);
+    }
+    &mut frame[start..]
+}
+
 /// The frame without the outer tags of VLAN 0. Those give only a priority, and every receiver takes
 /// the frame for one of the plain network.
 #[inline]

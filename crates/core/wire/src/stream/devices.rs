@@ -107,6 +107,8 @@ pub struct Devices {
     all: Arc<[Device]>,
     /// libvirt runs on the host without the hook, so a guest that started there would have no NAT.
     pub hook_missing: bool,
+    /// The physical networks that the host has been given a device for, each with that device's name.
+    pub physical_networks: Arc<[(String, String)]>,
 }
 
 impl Devices {
@@ -122,7 +124,9 @@ impl Devices {
 
     /// Whether one is a clone of the other, which is quicker to tell than equality.
     pub fn is_clone_of(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.all, &other.all) && self.hook_missing == other.hook_missing
+        Arc::ptr_eq(&self.all, &other.all)
+            && self.hook_missing == other.hook_missing
+            && self.physical_networks == other.physical_networks
     }
 }
 
@@ -131,7 +135,7 @@ impl From<Vec<Device>> for Devices {
         devices.sort_by_key(|device| device.port);
         devices.dedup_by_key(|device| device.port);
         devices.truncate(MAX_DEVICES);
-        Self { all: devices.into(), hook_missing: false }
+        Self { all: devices.into(), ..Self::default() }
     }
 }
 
@@ -143,16 +147,23 @@ struct DeviceList {
     devices: Vec<Device>,
     #[schema(2)]
     hook_missing: bool,
+    #[schema(3)]
+    physical_networks: Vec<(String, String)>,
 }
 
 impl Value<'_> for Devices {
     fn put(&self, number: u32, out: &mut Vec<u8>) {
-        DeviceList { devices: self.all.to_vec(), hook_missing: self.hook_missing }.put(number, out);
+        DeviceList {
+            devices: self.all.to_vec(),
+            hook_missing: self.hook_missing,
+            physical_networks: self.physical_networks.to_vec(),
+        }
+        .put(number, out);
     }
 
     fn take(raw: Raw<'_>) -> Result<Self, Error> {
-        let DeviceList { devices, hook_missing } = DeviceList::take(raw)?;
-        Ok(Self { hook_missing, ..devices.into() })
+        let DeviceList { devices, hook_missing, physical_networks } = DeviceList::take(raw)?;
+        Ok(Self { hook_missing, physical_networks: physical_networks.into(), ..devices.into() })
     }
 
     fn describe(proto: &mut Proto) -> String {
@@ -172,7 +183,8 @@ mod tests {
         let port = |id| ObjectRef { tenant: TenantId(1), id: Id(id) };
         let ids = (0..2 * MAX_DEVICES as u64).rev().chain([7]);
         let sent: Vec<_> = ids.map(|id| Device { port: port(id), ..Device::default() }).collect();
-        let sent = DeviceList { devices: sent, hook_missing: false }.encode();
+        let sent = DeviceList { devices: sent, hook_missing: false, physical_networks: Vec::new() }
+            .encode();
         let devices = Devices::take(Raw::Bytes(&sent)).unwrap();
         assert_eq!(devices.iter().count(), MAX_DEVICES);
         assert!((0..MAX_DEVICES as u64).all(|id| devices.get(port(id)).is_some()));

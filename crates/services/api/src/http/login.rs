@@ -174,6 +174,10 @@ fn service(kind: &str, name: &str, url: &str) -> Value {
     json!({"id": name, "type": kind, "name": name, "endpoints": endpoints})
 }
 
+/// As from Keystone, whether or not it exists. Clients then take what they were given for an id, as sharing needs.
+const OTHER_PROJECT: Denial =
+    Denial(StatusCode::FORBIDDEN, "Only an admin may look up another project.");
+
 /// The projects in the users file that the caller may know of, by id. Also whether it is an admin.
 fn known_projects<'a>(
     server: &'a Server,
@@ -197,10 +201,15 @@ async fn list_projects(
 ) -> Result<Json<Value>, Denial> {
     let query = query.unwrap_or_default();
     let wanted = form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == "name");
-    let projects: Vec<_> = (known_projects(&server, &parts)?.0.into_iter())
+    let (projects, admin) = known_projects(&server, &parts)?;
+    let projects: Vec<_> = projects
+        .into_iter()
         .filter(|(_, name)| wanted.as_ref().is_none_or(|(_, wanted)| wanted == name))
         .map(|(id, name)| project_document(id, name))
         .collect();
+    if projects.is_empty() && !admin {
+        return Err(OTHER_PROJECT);
+    }
     Ok(Json(json!({"projects": projects, "links": {"next": null}})))
 }
 
@@ -214,6 +223,7 @@ async fn show_project(
         Some(name) => name,
         // Projects need no creation, so to an admin any id is one, unless it is another's name.
         None if admin && !projects.values().any(|name| *name == id) => id.as_str(),
+        None if !admin => return Err(OTHER_PROJECT),
         None => return Err(Denial(StatusCode::NOT_FOUND, "Could not find project.")),
     };
     Ok(Json(json!({"project": project_document(&id, name)})))

@@ -33,7 +33,7 @@ async fn a_token_from_one_server_works_on_another_and_roles_hold() {
     let basic =
         |password| send(there.request("", Method::GET, &path).basic_auth("ann", Some(password)));
     assert_eq!([basic("pw").await.status, basic("no").await.status], [200, 401]);
-    assert_eq!(there.get(token, "/identity/v3/projects/admin").await.status, 404);
+    assert_eq!(there.get(token, "/identity/v3/projects/admin").await.status, 403);
 }
 
 /// The first server's own small Keystone stands in for the operator's.

@@ -22,6 +22,9 @@ impl Executor {
         frame: &[u8],
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
+        if let Some(result) = self.replicate_on_wire(replication, frame, sink) {
+            return result;
+        }
         let tenant = self.config.tenant(port.tenant).ok_or(DropReason::UnknownTenant)?;
         let (local, sender) =
             self.ports.find(port).zip(self.config.id()).ok_or(DropReason::NotHere)?;

@@ -183,6 +183,7 @@ impl Executor {
         } else if has_claims {
             self.address_event(port, AddressEvent::Reviewed(review), sink);
         }
+        self.follow_wire(port, sink);
     }
 
     /// Keeps what the API servers are told of a port's prepared move up to date.

@@ -23,6 +23,7 @@ impl Executor {
     ) {
         let at = match (*entry, reason) {
             (Entry::Vm { port, .. }, DropReason::EgressDenied) => (port, Side::Vm),
+            (Entry::Wire { port }, DropReason::IngressDenied) => (port, Side::Peer),
             (Entry::Port { header, .. }, DropReason::IngressDenied) => {
                 (ObjectRef { tenant: header.tenant, id: header.destination.port }, Side::Peer)
             }

@@ -3,6 +3,7 @@
 //! This module decides nothing.
 
 mod addresses;
+mod bridge;
 mod copies;
 mod effects;
 mod firewall_log;
@@ -22,6 +23,7 @@ use super::{
     addresses::Addresses,
     advertiser::Advertiser,
     balancer::{Listeners, Monitors},
+    bridge::Members,
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
     egress,
@@ -79,6 +81,7 @@ pub struct Executor {
     fragments_made: usize,
     renewals: Renewals,
     replicator: Replicator,
+    members: Members,
     addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
@@ -118,6 +121,7 @@ impl Executor {
             fragments_made: 0,
             renewals: Renewals::default(),
             replicator: Replicator::default(),
+            members: Members::default(),
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
@@ -334,6 +338,11 @@ impl Executor {
                     Err(reason) => tunnel::reject(&self.config, reason, bytes, &mut effects),
                 }
             }
+            Entry::Wire { port } => {
+                frame = self.parse(bytes);
+                super::bridge::decide(&self.view(), port, &frame, &mut effects)
+                    .unwrap_or_else(Verdict::Drop)
+            }
             Entry::Unproved(opened) => self.decapsulate(opened, entry, bytes, &mut effects, sink),
         };
         self.apply_side_effects(&mut effects, sink);
@@ -461,7 +470,7 @@ impl Executor {
         let receiver = || match *target {
             Target::Host(to, _) => Some(to),
             Target::Gateway(..) => self.gateways.peek(self.now),
-            Target::Vm(_) | Target::Successor(..) => None,
+            Target::Vm(_) | Target::Successor(..) | Target::Wire(..) => None,
         };
         admission.check_path(|| self.config.fleet.me.zip(receiver()), offer)
     }
@@ -533,6 +542,11 @@ impl Executor {
                     run => Message::InFlight(run, frame.to_vec()),
                 };
                 self.output.state_message(&self.config, to, port, &message, sink);
+            }
+            Target::Wire(wire, port) => {
+                if let Err(reason) = self.send_to_wire((wire, port), frame, sink) {
+                    self.output.stats.drops.count(reason);
+                }
             }
             Target::Gateway(..) => debug_assert!(false, "no gateway has been chosen"),
         }

@@ -10,6 +10,7 @@ use super::{Request, Service, arp, build};
 use crate::{
     DropReason,
     host::verdict::{SideEffect, Verdict},
+    pipeline::View,
     services::dhcp::{self, Defaults, Lease},
 };
 
@@ -32,7 +33,12 @@ fn is_for_us(request: &Request, packet: Ipv4<&[u8]>) -> bool {
 /// What ARP says of the server's address, or of the proxy's, while no router and no VM has that.
 pub fn server_mac(request: &Request, address: Ipv4Addr) -> Option<Mac> {
     let is_proxys = request.settings.has_proxy && is_service_address(address.into());
-    (is_proxys || lease(request).is_some_and(|it| it.server == address))
+    // A bridged network's gateway is a physical router, which answers for itself.
+    let View { tenant, port, .. } = request.view;
+    let mut subnets = port.fixed_ips.iter().filter_map(|ip| tenant.subnet(ip.subnet, port.network));
+    let is_physical =
+        tenant.wire(port.network).is_some() && subnets.any(|it| it.gateway == Some(address.into()));
+    (is_proxys || !is_physical && lease(request).is_some_and(|it| it.server == address))
         .then(|| spare_mac(request, address))
 }
 

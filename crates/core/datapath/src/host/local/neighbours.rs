@@ -9,6 +9,7 @@ use crate::{
     DropReason,
     host::{
         addresses::{AddressEvent, PROBE_MAC, Statement},
+        bridge,
         queue::Wait,
         segment::{Audience, Replication},
         verdict::{SideEffect, Verdict},
@@ -20,12 +21,17 @@ use crate::{
 pub fn unknown(request: &Request, target: IpAddr, effects: &mut Vec<SideEffect>) -> Verdict {
     pass_on(request, effects);
     effects.push(SideEffect::Want(request.port.tenant, Wanted::Address(target)));
+    if bridge::wire_for(request.view, request.link).is_some() {
+        return Verdict::Local(None);
+    }
     Verdict::Defer(Wait::Config, request.port, DropReason::NoSuchAddress)
 }
 
-/// Gives a question to the network's ports without port security.
+/// Gives a question to the network's ports without port security, or to its wire.
 pub fn pass_on(request: &Request, effects: &mut Vec<SideEffect>) {
-    if Audience::Unsecured.choose(request.view.tenant, request.port.id).is_ok() {
+    if bridge::wire_for(request.view, request.link).is_some()
+        || Audience::Unsecured.choose(request.view.tenant, request.port.id).is_ok()
+    {
         let frame = [&request.link.to_bytes(), request.frame.payload()].concat();
         effects.push(SideEffect::ReplicateOnce(
             Replication::new(request.port, Audience::Unsecured),
@@ -46,7 +52,8 @@ pub fn stated(request: &Request, statement: Statement, effects: &mut Vec<SideEff
         && tenant.ports.with_address(network, address).is_none()
         && tenant.interfaces.with_address(network, address).is_none()
         && mac.is_unicast()
-        && (tenant.ports.has_own_mac(view.id, mac) || !tenant.has_mac(network, mac, address));
+        && (tenant.ports.has_own_mac(view.id, mac)
+            || tenant.wire(network).is_none() && !tenant.has_mac(network, mac, address));
     if is_free {
         effects.push(SideEffect::Address(request.port, AddressEvent::Stated(statement)));
     }
@@ -62,7 +69,8 @@ pub fn advertised(
     let Request { port, view, link, .. } = *request;
     let is_for_guest =
         !view.port.port_security && !statement.is_announcement && link.destination != PROBE_MAC;
-    if !(stated(request, statement, effects) && is_for_guest) {
+    let is_for_wire = link.destination != PROBE_MAC && bridge::wire_for(view, link).is_some();
+    if !(stated(request, statement, effects) && is_for_guest || is_for_wire) {
         return Verdict::Local(None);
     }
     let asker = view.tenant.ports.with_mac(view.port.network, link.destination);

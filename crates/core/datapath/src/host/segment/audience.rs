@@ -47,7 +47,9 @@ impl Audience {
                     tenant.ports.get(id).filter(|_| id != sender).and_then(|it| it.receiver());
             }
             Self::Unsecured if !tenant.ports.has_unsecured() => {}
-            Self::Unsecured => chosen.sets.extend(all().filter(|it| it.0.is_none()).map(|it| it.1)),
+            Self::Unsecured => {
+                chosen.sets.extend(all().take_while(|it| it.0.is_none()).map(|it| it.1))
+            }
             Self::Admitting { source, service, .. } => {
                 let other = RemoteEndpoint {
                     address: source,

@@ -18,7 +18,7 @@ use meshgate_wire::{
 };
 pub use replicator::{Replica, Replicator};
 
-use self::traffic::Traffic;
+pub use self::traffic::Traffic;
 use super::{
     addresses::AddressEvent,
     commit::is_first_fragment,
@@ -104,6 +104,7 @@ pub fn learn_source(
         && let Some(port) = tenant.ports.get(sender.id)
         && !port.has_port_security()
         && link.source != port.mac()
+        && tenant.wire(port.network()).is_none()
         && link.source.is_unicast()
         && tenant.ports.port_before(port.network(), link.source) != Some(sender.id)
     {

@@ -34,6 +34,8 @@ const BURST: Duration = Duration::from_millis(500);
 
 /// So many further ports on a host count as one more copy.
 const PORTS_PER_COPY: usize = 8;
+/// So does reading the rules of so many sets of groups. A shared network has a set for each project.
+const SETS_PER_COPY: usize = 64;
 
 /// The most copies in one turn.
 const TURN: usize = 32;
@@ -132,6 +134,16 @@ impl Replicator {
             .for_each(|it| self.firsts.insert(port.tenant, (port, it), audience, now));
     }
 
+    /// Charges a port for copies that others make.
+    pub fn spend(
+        &mut self,
+        port: ObjectRef,
+        copies: usize,
+        now: Duration,
+    ) -> Result<(), DropReason> {
+        self.budgets.check(port, now).map(|()| self.budgets.charge(port, copies, now))
+    }
+
     /// Queues a frame that reached this machine at `came`. Returns its receivers.
     pub fn push(
         &mut self,
@@ -140,6 +152,17 @@ impl Replicator {
         (came, now): (Duration, Duration),
     ) -> Result<&[Receiver], DropReason> {
         let port = ObjectRef { tenant: header.tenant, id: header.source.port };
+        let sets = || {
+            tenant
+                .ports
+                .get(port.id)
+                .into_iter()
+                .flat_map(|it| tenant.ports.receivers(it.network()))
+        };
+        if matches!(audience, Audience::Admitting { .. }) && sets().nth(SETS_PER_COPY).is_some() {
+            self.budgets.check(port, now)?;
+            self.budgets.charge(port, sets().count() / SETS_PER_COPY, now);
+        }
         let chosen = audience.choose(tenant, port.id)?;
         // A frame for one port costs what any packet does, so it needs no budget and waits for no other.
         let is_single = chosen.count == 1;

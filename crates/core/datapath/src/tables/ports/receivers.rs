@@ -30,15 +30,16 @@ pub(super) struct Receivers {
 
 #[derive(Debug, Default)]
 struct Index {
-    /// By network and class.
-    classes: BTreeMap<(Id, Slot), BTreeSet<Receiver>>,
+    /// By network, port security and class.
+    classes: BTreeMap<(Id, bool, Slot), BTreeSet<Receiver>>,
     /// How many receivers each host has, on all networks.
     hosts: BTreeMap<Slot, u32>,
 }
 
 impl Index {
     fn set(&mut self, port: PortEntry, is_present: bool) {
-        let (key, host) = ((port.network(), port.row.class), port.row.host);
+        let (key, host) =
+            ((port.network(), port.has_port_security(), port.row.class), port.row.host);
         let (class, receiver) =
             (self.classes.entry(key).or_default(), Receiver { host, port: port.id() });
         let count = self.hosts.entry(host).or_default();
@@ -70,13 +71,14 @@ impl Ports {
         self.receivers.unsecured > 0
     }
 
-    /// The receivers on a network, in sets with the same security groups. Those are `None` without port security.
+    /// The receivers on a network, in sets with the same security groups. Those are `None` without port security,
+    /// and such sets come first.
     pub fn receivers(
         &self,
         network: Id,
     ) -> impl Iterator<Item = (Option<&[Id]>, &BTreeSet<Receiver>)> {
-        let classes = self.index().classes.range((network, 0)..=(network, Slot::MAX));
-        classes.map(|(&(_, class), receivers)| {
+        let classes = self.index().classes.range((network, false, 0)..=(network, true, Slot::MAX));
+        classes.map(|(&(.., class), receivers)| {
             let class = &self.classes.at(class).0;
             (class.port_security.then_some(&class.groups[..]), receivers)
         })

@@ -200,6 +200,7 @@ fn choose_address(
     (fields, [subnet, address]): (Fields<'_>, [&str; 2]),
     taken: Option<FixedIp>,
 ) -> Result<FixedIp> {
+    crate::resources::provider::require_overlay(edit, port.object.network, "loadbalancer")?;
     if crate::resources::public::is_external(edit, port.object.network) {
         return Err(unsupported("a VIP on an external network", "Give its port a floating IP"));
     }

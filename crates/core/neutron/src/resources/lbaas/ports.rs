@@ -51,8 +51,11 @@ pub fn follow_vip(edit: &mut Edit<'_>, port: Id) -> Result<()> {
     Ok(())
 }
 
+/// Never another project's port, because health checks need not pass a member's security groups.
 pub(super) fn owner(tenant: &Tenant, ip: FixedIp) -> Option<Id> {
-    tenant.ids(Key::Address(ip.subnet, ip.address)).next()
+    tenant
+        .ids(Key::Address(ip.subnet, ip.address))
+        .find(|&id| tenant.project_of(id) == tenant.head().project)
 }
 
 /// Gives a member the port that has its address.

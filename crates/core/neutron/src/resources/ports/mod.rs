@@ -152,6 +152,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     }
     let former_device = port.device_id.clone();
     assign_device(&mut port, fields)?;
+    guests::require_visible_subnets(edit, &port, call)?;
     addresses::assign(edit, id, &mut port, fields)?;
     security::assign(edit, &mut port, call)?;
     guests::check(edit, edit.get(id), &port, call)?;

@@ -37,7 +37,7 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
             unbind(edit, port);
         } else {
             let host = read_host(edit, field)?;
-            require_hook(edit, port, &name, host)?;
+            require_fit_host(edit, port, &name, host)?;
             // Naming the host that it has calls off a move whose new host is gone.
             let is_same = port.object.binding.is_some_and(|binding| binding.host == host);
             if is_same && edit.cloud.whereabouts(id, port) == Whereabouts::Unheard {
@@ -70,11 +70,15 @@ pub fn read_host(edit: &Edit<'_>, field: Field<'_>) -> Result<HostRef> {
     edit.cloud.host(field.str()?).ok_or_else(|| field.is_not("an enrolled host; enrol it first"))
 }
 
-/// Keeps new guests off a hypervisor where they would have no NAT. One that may run there already is not refused.
-pub fn require_hook(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef) -> Result<()> {
+/// Keeps new guests off a hypervisor that cannot serve them. One that may run there already is not refused.
+pub fn require_fit_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef) -> Result<()> {
     let is_known = port.object.placed_on().any(|placed| placed == host.id)
         || port.inactive.iter().any(|binding| binding.host == name);
-    if is_known || !edit.cloud.lacks_hook(host.id) {
+    if is_known {
+        return Ok(());
+    }
+    crate::resources::provider::require_on_host(edit, port.object.network, name, host.id)?;
+    if !edit.cloud.lacks_hook(host.id) {
         return Ok(());
     }
     let message = format!(

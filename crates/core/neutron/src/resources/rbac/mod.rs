@@ -74,7 +74,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         call.caller.require_admin("Making a network external")?;
         if !edit.copy::<Network>(resource)?.external {
             store_policies(edit, resource)?;
-            networks::set_external(edit, resource, true)?;
+            networks::set_external(edit, resource, true, call.caller)?;
         }
     }
     put(edit, id, Policy { common, resource, target, access, ..Policy::default() })
@@ -151,7 +151,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     edit.touch(old.resource);
     let is_external = |policy: &Policy| policy.access == Access::External;
     if is_external(&old) && !edit.naming(old.resource).any(|(_, it)| is_external(it)) {
-        networks::set_external(edit, old.resource, false)?;
+        networks::set_external(edit, old.resource, false, caller)?;
     }
     Ok(())
 }

@@ -12,7 +12,7 @@ use crate::{
     resources::{
         floating_ips,
         ports::{self, PORTS, ROUTER_INTERFACE, addresses, security},
-        public,
+        provider, public,
         subnets::SUBNETS,
     },
     state::{Common, HostBinding, Key, Port, Router, Subnet},
@@ -25,6 +25,7 @@ pub fn add(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value>
         (None, Some(subnet)) => (edit.take_port_id(), gateway_port(edit, subnet)?),
         _ => return Err(Error::senseless("router", "Specify one of subnet_id and port_id")),
     };
+    provider::require_overlay(edit, port.object.network, "router")?;
     let ips = port.object.fixed_ips.clone();
     let subnets = BTreeSet::from_iter(ips.iter().map(|ip| ip.subnet));
     let ipv4_count = ips.iter().filter(|ip| ip.address.is_ipv4()).count();

@@ -2,6 +2,7 @@
 
 mod guests;
 mod name_watches;
+mod physical;
 mod proxy;
 
 use std::{
@@ -11,7 +12,7 @@ use std::{
 };
 
 use meshgate_datapath::{
-    Arrival, BurstTunnel, Delayed, DropReason, FlowCursor, FlowPage, Host, Settings, Sink,
+    Arrival, BurstTunnel, Delayed, DropReason, FlowCursor, FlowPage, Host, Settings, Sink, Wire,
     overload::{Authenticated, Load},
 };
 use meshgate_model::{HostId, HostTag, ObjectRef, RangeRequest, Run, TenantId, Version};
@@ -27,7 +28,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-pub use self::{name_watches::WatchNews, proxy::Proxy};
+pub use self::{name_watches::WatchNews, physical::PhysicalDevices, proxy::Proxy};
 use super::{Edge, Inspect, Origin, Role, Uplink, vms::Vms};
 use crate::{
     Args,
@@ -123,6 +124,9 @@ impl Role for HostShell {
                 self.vms.proxy.as_mut()?.stream.is_ready = true;
                 None
             }
+            Source::Device(number) if let Some((_, device)) = self.vms.physical.get(number) => {
+                Some(Edge::Device(number, device.clone()))
+            }
             Source::Device(number) => {
                 let device = self.vms.taps.as_mut()?.readable(number)?;
                 Some(Edge::Device(number, device))
@@ -143,6 +147,7 @@ impl Role for HostShell {
     }
 
     fn on_device_failure(&mut self, number: usize, error: &io::Error, now: Duration) {
+        self.vms.physical.on_failure(number, error, now);
         if let Some((port, taps)) = self.vms.port_of(number).zip(self.vms.taps.as_mut()) {
             taps.on_failure(port, error, now);
         }
@@ -161,6 +166,9 @@ impl Role for HostShell {
                 })
             }
             Origin::Guests(_) => VmDatagram::parse(bytes).map(|datagram| datagram.port),
+            Origin::Device(number) if let Some((network, _)) = self.vms.physical.get(number) => {
+                self.host.receiver_on_wire(network, bytes)
+            }
             Origin::Device(number) => self.vms.port_of(number),
             Origin::Delayed(delayed) => Some(delayed.port),
         }
@@ -214,6 +222,9 @@ impl Role for HostShell {
             }
             Origin::Delayed(delayed) => self.host.resume(delayed, bytes, arrival, &mut out),
             Origin::Guests(from) => self.receive_emulated(from, bytes, arrival, uplink),
+            Origin::Device(number) if let Some((network, _)) = out.vms.physical.get(number) => {
+                self.host.from_wire(network, bytes, arrival, &mut out)
+            }
             Origin::Device(number) => {
                 if let Some(port) = out.vms.port_of(number).filter(|_| !bytes.is_empty()) {
                     out.vms.captures.offer(port, bytes, arrival.now);
@@ -246,13 +257,20 @@ impl Role for HostShell {
         let taps = self.vms.taps.as_ref().and_then(Taps::next_deadline);
         let proxy =
             self.vms.proxy.as_ref().and_then(|it| it.stream.is_ready.then_some(Duration::ZERO));
-        self.host.next_deadline().into_iter().chain(taps).chain(proxy).min()
+        self.host
+            .next_deadline()
+            .into_iter()
+            .chain(taps)
+            .chain(proxy)
+            .chain(self.vms.physical.retry_at)
+            .min()
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
         self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
         self.follow_guests(now, uplink);
         self.read_proxy(now, uplink);
+        self.vms.physical.on_timer(now);
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
     }
 
@@ -333,6 +351,11 @@ impl Inspect for HostShell {
             "device_filter_failures",
             "Devices whose frames it could not keep from the host's kernel",
             self.vms.taps.as_ref().map_or(0, Taps::filter_failures),
+        );
+        counters.gauge(
+            "physical_devices_missing",
+            "Devices of --physical-network that are down or do not exist",
+            self.vms.physical.missing() as u64,
         );
         counters.gauge(
             "hook_missing",
@@ -422,6 +445,18 @@ impl Sink for Outputs<'_> {
 
     fn send_to_proxy(&mut self, from: Occupant, frame: Vec<u8>) -> Result<(), DropReason> {
         self.vms.proxy.as_mut().ok_or(DropReason::NoProxy)?.send_frame(from, frame, self.now)
+    }
+
+    fn send_to_wire(&mut self, wire: Wire, frame: &[u8]) -> Result<(), DropReason> {
+        self.vms.physical.send(wire, frame, &mut self.uplink.outbound)
+    }
+
+    fn send_burst_to_wire(&mut self, wire: Wire, burst: Burst) -> bool {
+        let Some(file) = self.vms.physical.file(wire.network).filter(|_| wire.vlan == 0) else {
+            return false;
+        };
+        self.uplink.outbound.burst = Some(Box::new((Exit::Device(file.clone()), burst)));
+        true
     }
 
     fn want(&mut self, want: Want) {

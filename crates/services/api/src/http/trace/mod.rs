@@ -15,7 +15,7 @@ use axum::{
 use meshgate_model::{HostId, HostRole, ObjectRef};
 use meshgate_neutron::{
     Error,
-    state::{Port, RuleCopy},
+    state::{Network, Port, RuleCopy},
 };
 use meshgate_wire::{
     admin::{Answer, Query, Trace, TraceEntry, TraceOutcome, TraceQuery},
@@ -87,10 +87,14 @@ pub(super) async fn trace(
     sleep(TENANTS_PAUSE).await;
     let (_place, view) = (server.tracers.all.enter(()).await, view().await?);
     let is_own = |resource| project_of(&view, resource) == Some(project);
-    if let TraceEntry::Vm { port } = packet.entry
-        && !is_own(port)
-    {
-        return Err(no_such_port(port).into());
+    match packet.entry {
+        TraceEntry::Vm { port } if !is_own(port) => return Err(no_such_port(port).into()),
+        TraceEntry::Tunnel { destination: Some(port), .. } if !is_own(port) => {
+            return Err(
+                Error::invalid("entry", "its destination is no port of this project").into()
+            );
+        }
+        _ => {}
     }
     let hops =
         server.follow(&view, packet, Some(project)).await.map_err(|error| match error.status {
@@ -117,6 +121,7 @@ impl Server {
         packet: TraceQuery,
         project: Option<&str>,
     ) -> Result<Vec<Hop>, Error> {
+        let packet = TraceQuery { entry: entry_without_nat(view, packet.entry)?, ..packet };
         let (mut hops, mut next) = (Vec::new(), Some((first_agent(view, packet.entry)?, packet)));
         while let Some((id, packet)) = next.take() {
             let retired = || {
@@ -182,9 +187,27 @@ fn copied_rule(view: &View, copy: uuid::Uuid) -> Option<uuid::Uuid> {
     Some(view.tenant(*lender)?.uuid(*source))
 }
 
+/// A machine outside reaches a port's own IPv4 address by a gateway on an external network, and by its host on a bridged one.
+fn entry_without_nat(view: &View, entry: TraceEntry) -> Result<TraceEntry, Error> {
+    let TraceEntry::Tunnel { source: None, destination: Some(port) } = entry else {
+        return Ok(entry);
+    };
+    let network = ObjectRef::from_uuid(port).and_then(|it| {
+        let tenant = view.tenant(it.tenant)?;
+        tenant.get::<Network>(tenant.get::<Port>(it.id)?.object.network)
+    });
+    match network.ok_or_else(|| no_such_port(port))? {
+        it if it.external => Ok(TraceEntry::Outside),
+        it if it.object.segment.is_some() => Ok(entry),
+        _ => Err(Error::bad_request(
+            "That port has no floating IP, so only its own tenant can reach it.",
+        )),
+    }
+}
+
 fn first_agent(view: &View, entry: TraceEntry) -> Result<HostId, Error> {
     match entry {
-        TraceEntry::Vm { port } => {
+        TraceEntry::Vm { port } | TraceEntry::Tunnel { source: None, destination: Some(port) } => {
             let found = ObjectRef::from_uuid(port)
                 .and_then(|it| view.tenant(it.tenant)?.get::<Port>(it.id));
             let binding = found.ok_or_else(|| no_such_port(port))?.object.binding;

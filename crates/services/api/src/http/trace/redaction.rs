@@ -7,7 +7,7 @@ use meshgate_wire::{
 use uuid::Uuid;
 
 /// Steps about the sender's own network. Its guest sees as much, whoever owns that.
-const ON_THE_LINK: [&str; 3] = ["arp", "ndp", "replicate"];
+const ON_THE_LINK: [&str; 4] = ["arp", "bridge", "ndp", "replicate"];
 
 pub fn receiver(entry: TraceEntry) -> Option<Uuid> {
     match entry {

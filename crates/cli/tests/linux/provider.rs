@@ -1,0 +1,376 @@
+//! Flat and VLAN networks. `host-0` and `host-1` each have a cable to a Linux bridge, whose own address is the physical router's.
+
+use std::{
+    fs::File,
+    io::Write,
+    net::{Ipv4Addr, TcpStream, UdpSocket},
+    thread::sleep,
+    time::Duration,
+};
+
+use meshgate_client::Request;
+use meshgate_sys::{tun, udp::Inbox};
+use meshgate_wire::{offload::VIRTIO_BYTES, packet::vlan};
+use serde_json::{Value, json};
+
+use crate::{
+    PATIENCE,
+    cloud::Cloud,
+    eventually,
+    guest::Guest,
+    migration::assert_alive,
+    namespace::Namespace,
+    qemu::{self, Hypervisor},
+    sharing::{assert_silent, boot, port},
+    tenant::{OPEN_PORT, Tenant, id},
+};
+
+const HOSTS: [&str; 2] = ["host-0", "host-1"];
+const ROUTER: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+const BROADCAST: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 255);
+/// It is behind that router.
+const FAR: Ipv4Addr = Ipv4Addr::new(198, 51, 100, 7);
+
+struct Site {
+    switch: Namespace,
+    tenant: Tenant,
+    cloud: Cloud,
+}
+
+impl Site {
+    fn start() -> Option<Self> {
+        let (mut cloud, switch) = (Cloud::start()?, Namespace::new());
+        switch.run(&format!(
+            "for filter in /proc/sys/net/bridge/bridge-nf-call-*; do echo 0 > $filter || true; done
+             ip link add lan address 02:00:00:00:00:01 up type bridge mcast_snooping 0
+             ip address add {ROUTER}/24 dev lan; ip address add {FAR} dev lan; ip address add fd00::1/64 dev lan nodad"
+        ));
+        for host in HOSTS {
+            cloud.fleet.run(&format!("ip link add {host} up type veth peer to-{host} netns {}; ip link set {host} arp off", switch.name));
+            switch.run(&format!("ip link set to-{host} up master lan"));
+            let mut processes = cloud.manifest["processes"].as_array_mut().unwrap().iter_mut();
+            let command = &mut processes.find(|it| it["name"] == host).unwrap()["command"];
+            command.as_array_mut().unwrap().push(format!("--physical-network=lab={host}").into());
+            cloud.kill(host);
+            cloud.restart(host);
+        }
+        let site = Self { tenant: Tenant::new(&cloud, "a"), switch, cloud };
+        site.await_hosts();
+        Some(site)
+    }
+
+    fn await_hosts(&self) {
+        for host in HOSTS {
+            eventually("the host reports its device", || {
+                let agent =
+                    self.cloud.call(Request::get(format!("/v2.0/agents?host={host}")))["agents"][0]
+                        .take();
+                agent["configurations"]["bridge_mappings"] == json!({"lab": host})
+            });
+        }
+        self.cloud.settle();
+    }
+
+    fn network(&self, vlan: Option<u16>) -> Value {
+        let kind = vlan.map_or("flat", |_| "vlan");
+        let network = json!({"provider:network_type": kind, "provider:physical_network": "lab", "provider:segmentation_id": vlan, "shared": true});
+        let network = self
+            .cloud
+            .call(Request::post("/v2.0/networks", &json!({"network": network})))["network"]["id"]
+            .take();
+        self.add_subnet(json!({"network_id": network, "ip_version": 4, "cidr": "192.0.2.0/24"}));
+        network
+    }
+
+    fn add_subnet(&self, subnet: Value) {
+        self.cloud.call(Request::post("/v2.0/subnets", &json!({"subnet": subnet})));
+    }
+
+    fn boot(&self, network: &Value, host: &str, more: Value) -> Guest {
+        boot(&self.cloud, &self.tenant, (network, host), more)
+    }
+}
+
+fn listen(place: &Namespace, port: u16) -> UdpSocket {
+    let socket = place.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).unwrap());
+    socket.set_broadcast(true).and(socket.set_read_timeout(Some(PATIENCE))).unwrap();
+    socket
+}
+
+/// Sends and receives whole frames on a device.
+struct Cable(File);
+
+impl Cable {
+    fn on(place: &Namespace, device: &str) -> Self {
+        Self(place.inside(|| tun::attach_link(device).unwrap().unwrap()))
+    }
+
+    /// Asks by ARP who has `target`, from a MAC that ends in `mark`.
+    fn ask(&self, (mark, address): (u8, Ipv4Addr), target: Ipv4Addr, tags: &[vlan::Tag]) {
+        let (mac, tags) = ([2, 0, 0, 0, 7, mark], tags.concat());
+        let arp = [
+            &[8, 6, 0, 1, 8, 0, 6, 4, 0, 1][..],
+            &mac,
+            &address.octets(),
+            &[0; 6],
+            &target.octets(),
+        ]
+        .concat();
+        self.broadcast(mac, &[tags, arp].concat());
+    }
+
+    fn broadcast(&self, from: [u8; 6], rest: &[u8]) {
+        (&self.0).write_all(&[&[0; VIRTIO_BYTES][..], &[255; 6], &from, rest].concat()).unwrap();
+    }
+
+    /// The mark and the VLAN of each frame to or from such a MAC, up to the one marked `last`.
+    fn marks_until(&self, last: u8) -> Vec<(u8, Option<vlan::Tag>)> {
+        let mark = |frame: &[u8]| {
+            Some(frame[..12].chunks(6).find(|it| it.starts_with(&[2, 0, 0, 0, 7]))?[5])
+        };
+        let frames = self.frames_until(|it| mark(it) == Some(last));
+        frames.iter().filter_map(|(frame, tag)| Some((mark(frame)?, *tag))).collect()
+    }
+
+    fn frames_until(&self, is_last: impl Fn(&[u8]) -> bool) -> Vec<(Vec<u8>, Option<vlan::Tag>)> {
+        let (mut inbox, mut frames) = (Inbox::default(), Vec::new());
+        eventually("the last frame has come", || {
+            _ = inbox.fill(inbox.room(), &self.0);
+            frames.extend(inbox.drain().map(|it| (it.bytes[VIRTIO_BYTES..].to_vec(), it.tag)));
+            frames.iter().any(|it| is_last(&it.0))
+        });
+        frames
+    }
+}
+
+#[test]
+fn guests_on_a_flat_network_talk_with_its_physical_machines_through_their_firewalls() {
+    let Some(mut site) = Site::start() else { return };
+    let network = site.network(None);
+    site.add_subnet(json!({"network_id": network, "ip_version": 6, "cidr": "fd00::/64", "gateway_ip": "fd00::1"}));
+    crate::ipv6::open_firewall(&site.cloud, &site.tenant);
+    let guests = ["host-0", "host-0", "host-1"].map(|host| site.boot(&network, host, json!({})));
+    let (guest, router) = (&guests[0], &site.switch);
+    assert_eq!(router.exchange(guest.address(), guest), ROUTER.to_string());
+    assert_eq!(guests[2].exchange(FAR, router), guests[2].address().to_string());
+    guest.exchange(guests[2].address(), &guests[2]);
+    guest.ping(ROUTER, "-s 4000 -M dont");
+    assert_silent(router, guest.address(), OPEN_PORT + 1);
+    let ipv6 = guest.port["fixed_ips"][1]["ip_address"].as_str().unwrap();
+    guest.run(&format!("ip address add {ipv6}/64 dev {} nodad", guest.device()));
+    router.exchange(ipv6.parse::<std::net::IpAddr>().unwrap(), guest);
+
+    // Everyone gets each broadcast once: a second copy would come in the place of the next.
+    let sockets = [router, &guests[0], &guests[1], &guests[2]].map(|it| listen(it, OPEN_PORT));
+    let closed = listen(guest, OPEN_PORT + 1);
+    sockets[0].send_to(b"x", (BROADCAST, OPEN_PORT + 1)).unwrap();
+    for (number, sender) in (0..12).zip(sockets.iter().cycle()) {
+        sender.send_to(&[number], (BROADCAST, OPEN_PORT)).unwrap();
+        for socket in &sockets {
+            let mut got = [0];
+            assert_eq!(socket.recv(&mut got).map(|_| got).unwrap(), [number]);
+        }
+    }
+    assert!(closed.set_nonblocking(true).and_then(|()| closed.recv(&mut [0])).is_err());
+
+    guest.run(&format!("ip address add 192.0.2.200 dev {}", guest.device()));
+    guest.inside(|| {
+        UdpSocket::bind("192.0.2.200:0").unwrap().send_to(b"forged", (ROUTER, OPEN_PORT)).unwrap()
+    });
+    sockets[1].send_to(b"own", (ROUTER, OPEN_PORT)).unwrap();
+    assert_eq!(sockets[0].recv(&mut [0; 9]).unwrap(), 3);
+
+    let trace = |words: String| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_meshgate"));
+        let output = command
+            .arg("trace")
+            .args(words.split(' '))
+            .arg("--dir")
+            .arg(site.cloud.dir.path())
+            .output()
+            .unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    for (words, expected) in [
+        (format!("{} {FAR} --tcp 80", id(&guest.port)), "physical network"),
+        (format!("{ROUTER} {} --tcp 80", id(&guest.port)), "ingress_denied"),
+        (format!("{ROUTER} {} --tcp {OPEN_PORT}", id(&guest.port)), "Delivered"),
+    ] {
+        let text = trace(words);
+        assert!(text.contains(expected), "{text}");
+    }
+
+    let binding = json!({"binding": {"host": "host-2"}});
+    let refusal = site
+        .cloud
+        .try_call(Request::post(format!("/v2.0/ports/{}/bindings", id(&guest.port)), &binding));
+    assert!(refusal.unwrap_err().contains("lacks the physical network lab"));
+
+    let open = [guest.call(FAR, router).0];
+    ["store-0", "host-0"].into_iter().for_each(|name| site.cloud.kill(name));
+    site.cloud.restart("host-0");
+    assert_alive(&open, "after a restart without the store");
+    site.cloud.fleet.run("ip link set host-0 down");
+    eventually("the agent misses it", || {
+        site.cloud.counters("host-0").unwrap()["gauges"]["physical_devices_missing"] == 1
+    });
+    site.cloud.fleet.run("ip link set host-0 up");
+    assert_alive(&open, "after its device was down");
+}
+
+#[test]
+fn a_vlan_carries_only_its_own_networks_frames_whatever_a_guest_sends() {
+    let Some(site) = Site::start() else { return };
+    let (flat, tagged, unsecured) = (
+        site.network(None),
+        site.network(Some(100)),
+        json!({"port_security_enabled": false, "security_groups": []}),
+    );
+    let [guest, other] = HOSTS.map(|host| site.boot(&tagged, host, json!({})));
+    let cable = Cable::on(&site.switch, "to-host-0");
+    let machine = Ipv4Addr::new(192, 0, 2, 250);
+    let (own, foreign, service) = (vlan::tag(100), vlan::tag(200), [0x88, 0xa8, 0, 100]);
+    for (mark, vlans) in
+        [(0, &[service][..]), (1, &[]), (2, &[foreign]), (3, &[foreign, own]), (4, &[own, own])]
+    {
+        cable.ask((mark, machine), guest.address(), vlans);
+    }
+    cable.ask((5, other.address()), guest.address(), &[own]);
+    cable.ask((6, machine), guest.address(), &[own]);
+    assert_eq!(cable.marks_until(6), [(6, Some(own))]);
+
+    // A switch's IGMP query reaches a guest, and another guest's does not.
+    let query = |from: Ipv4Addr| {
+        let mut header =
+            [&[0x45, 0, 0, 28, 0, 0, 0, 0, 1, 2, 0, 0][..], &from.octets(), &[224, 0, 0, 1]]
+                .concat();
+        let sum: u32 = header.chunks(2).map(|it| u32::from(it[0]) << 8 | u32::from(it[1])).sum();
+        header[10..12].copy_from_slice(&(!(sum % 0xffff)).to_be_bytes()[2..]);
+        [&[8, 0][..], &header, &[0x11, 0, 0xee, 0xff, 0, 0, 0, 0]].concat()
+    };
+    let [nic, others] = [&guest, &other].map(|it| Cable::on(it, &it.device()));
+    let mac: meshgate_model::Mac = other.port["mac_address"].as_str().unwrap().parse().unwrap();
+    let (forged, others_cable) = (query(other.address()), Cable::on(&site.switch, "to-host-1"));
+    others.broadcast(mac.0, &forged);
+    let mut report = forged.clone();
+    report[22] = 0x12;
+    others.broadcast(mac.0, &report);
+    assert!(
+        !others_cable
+            .frames_until(|it| it.ends_with(&report))
+            .iter()
+            .any(|it| it.0.ends_with(&forged))
+    );
+    cable.broadcast([2, 0, 0, 0, 8, 1], &[&own[..], &query(machine)].concat());
+    nic.frames_until(|it| it.ends_with(&query(machine)));
+
+    for (network, tag) in [(&tagged, Some(vlan::tag(100))), (&flat, None)] {
+        let free = site.boot(network, "host-0", unsecured.clone());
+        let nic = Cable::on(&free, &free.device());
+        nic.broadcast([2, 0, 0, 0, 7, 1], &[0x88, 0xcc].repeat(24));
+        for (mark, vlans) in [(7, &[foreign][..]), (8, &[vlan::tag(0), foreign]), (9, &[])] {
+            nic.ask((mark, Ipv4Addr::new(192, 0, 2, 251)), machine, vlans);
+        }
+        assert_eq!(cable.marks_until(9), [(9, tag)]);
+    }
+}
+
+#[test]
+fn a_bandwidth_limit_holds_to_and_from_the_wire() {
+    let Some(site) = Site::start() else { return };
+    let guest = site.boot(&site.network(None), "host-0", json!({}));
+    for direction in ["egress", "ingress"] {
+        let rule = json!({"max_kbps": 8_000, "direction": direction});
+        let (limit, _) = crate::qos::policy(&site.cloud, "bandwidth_limit_rule", rule);
+        crate::qos::apply(&site.cloud, ("port", &guest.port["id"]), &limit);
+        let began = std::time::Instant::now();
+        guest.exchange(ROUTER, &site.switch);
+        assert!(began.elapsed().as_millis() > 950, "{direction}: {:?}", began.elapsed());
+    }
+}
+
+#[test]
+fn a_mac_behind_a_port_without_port_security_is_reached_from_the_wire_and_from_other_guests() {
+    let Some(site) = Site::start() else { return };
+    let network = site.network(None);
+    let free = site.boot(
+        &network,
+        "host-0",
+        json!({"port_security_enabled": false, "security_groups": []}),
+    );
+    let (nested, address) = (Namespace::new(), Ipv4Addr::new(192, 0, 2, 240));
+    free.run(&format!(
+        "ip link add eth9 link {} netns {} type macvlan",
+        free.device(),
+        nested.name
+    ));
+    nested.run(&format!("ip link set eth9 up; ip address add {address}/24 dev eth9"));
+    let guests = HOSTS.map(|host| site.boot(&network, host, json!({})));
+    for (caller, own) in [
+        (&site.switch, ROUTER),
+        (&guests[0], guests[0].address()),
+        (&guests[1], guests[1].address()),
+    ] {
+        caller.exchange(address, &nested);
+        nested.exchange(own, caller);
+    }
+}
+
+#[test]
+fn a_migrating_guest_keeps_its_physical_connections_and_gets_no_frame_twice() {
+    let Some(mut site) = qemu::is_installed().then(Site::start).flatten() else { return };
+    let mut hosts = HOSTS.map(|name| Hypervisor::new(&mut site.cloud, name));
+    site.await_hosts();
+    let (network, Site { cloud, switch, tenant }) = (site.network(None), &site);
+    let unsecured = json!({"port_security_enabled": false, "security_groups": []});
+    let neighbours =
+        HOSTS.map(|host| Guest::new(port(cloud, tenant, (&network, host), unsecured.clone())));
+    for neighbour in &neighbours {
+        neighbour.plug_veth(cloud);
+        neighbour.configure("eth0");
+    }
+    let mut vm = hosts[0].boot(&port(cloud, tenant, (&network, "host-0"), json!({})));
+    vm.run(&format!(
+        "echo 0 > /proc/sys/net/ipv4/icmp_echo_ignore_broadcasts; nc -ll -p {OPEN_PORT} -e cat &"
+    ));
+    vm.run(&format!("until netstat -ltn | grep -q :{OPEN_PORT}; do sleep 0.1; done"));
+    let (address, bindings) = (vm.address(), format!("/v2.0/ports/{}/bindings", id(&vm.port)));
+    let open = [switch
+        .inside(|| TcpStream::connect_timeout(&(address, OPEN_PORT).into(), PATIENCE).unwrap())];
+
+    let folder = cloud.dir.path().display();
+    let pings = [
+        (switch, address),
+        (switch, BROADCAST),
+        (&*neighbours[0], BROADCAST),
+        (&*neighbours[1], BROADCAST),
+    ];
+    for (number, (from, to)) in pings.iter().enumerate() {
+        from.run(&format!("timeout 200 ping -bn -i 0.005 {to} > {folder}/ping-{number} 2>&1 & echo $! > {folder}/pid-{number}"));
+    }
+    // After the first move the switch learns nothing, and floods unicast too.
+    for ageing in [30_000, 0, 0] {
+        switch.run(&format!("ip link set lan type bridge ageing_time {ageing}"));
+        cloud.call(Request::post(&bindings, &json!({"binding": {"host": hosts[1].name}})));
+        cloud.settle();
+        let mut target = hosts[1].receive(&vm);
+        vm.migrate_to(&mut target);
+        vm = target;
+        assert_alive(&open, "before the store knows of the move");
+        cloud.call(Request::put(format!("{bindings}/{}/activate", hosts[1].name), &json!({})));
+        cloud.call(Request::delete(format!("{bindings}/{}", hosts[0].name)));
+        hosts.reverse();
+        // A firewall drops the answer to a broadcast, which has no flow.
+        cloud.call(Request::put(
+            format!("/v2.0/ports/{}", id(&vm.port)),
+            &json!({"port": unsecured}),
+        ));
+        cloud.settle();
+        sleep(Duration::from_millis(100));
+    }
+    for number in 0..pings.len() {
+        let log = switch.run(&format!("kill -INT $(cat {folder}/pid-{number}); until grep -q transmitted {folder}/ping-{number}; do sleep 0.05; done; cat {folder}/ping-{number}"));
+        println!("{}", log.lines().find(|it| it.contains("transmitted")).unwrap());
+        assert!(log.contains(&format!("from {address}")) && !log.contains("DUP"), "{log}");
+    }
+}

@@ -1,0 +1,71 @@
+//! The stage for networks that are bridged to a physical one, the *wire*.
+//!
+//! The sender's host chooses one medium for each frame. Unicast between two ports' own MACs takes the tunnel.
+//! All else goes to the wire and to this host's other ports. A frame from the wire goes only to local
+//! ports. So nothing that a host receives is ever sent on, and no frame comes both ways.
+
+mod members;
+mod receiver;
+
+pub use members::Members;
+use meshgate_model::{Id, Mac, ObjectRef};
+use meshgate_wire::{packet::Ethernet, tunnel::End};
+pub use receiver::{decide, is_group_query};
+
+use super::{
+    commit::FlowUpdate,
+    verdict::{Action, SideEffect, Target, Verdict},
+};
+use crate::{
+    conntrack::Side,
+    pipeline::{FollowUp, Plan, Rejection, View},
+    tables::Wire,
+};
+
+/// The wire that a VM's frame takes, unless it is for the tunnel.
+#[inline]
+pub fn wire_for(view: &View, link: Ethernet) -> Option<Wire> {
+    let wire = view.tenant.wire(view.port.network)?;
+    let is_between_ports = view.tenant.ports.has_own_mac(view.id, link.source)
+        && port_with(view, link.destination).is_some();
+    (!is_between_ports).then_some(wire)
+}
+
+/// A port that is not bound may only reserve the addresses of a physical machine.
+fn port_with(view: &View, mac: Mac) -> Option<Id> {
+    let ports = &view.tenant.ports;
+    ports
+        .with_mac(view.port.network, mac)
+        .filter(|&id| ports.get(id).is_some_and(|it| it.is_bound()))
+}
+
+/// Turns the pipeline's decision on a unicast packet to or from the wire into a verdict.
+pub fn verdict(
+    (port, view, side): (ObjectRef, &View, Side),
+    decision: Result<Plan, Rejection>,
+    target: Target,
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    match decision {
+        Ok(plan) => {
+            let update = FlowUpdate {
+                port,
+                port_index: view.port_index,
+                side,
+                peer: End::OUTSIDE.port,
+                ct_state: plan.ct_state,
+                version: view.tenant.version,
+                is_from_gateway: false,
+            };
+            Verdict::Forward(Action { flow: Some((update, plan.rewrite())), target })
+        }
+        Err(Rejection { reason, follow_up }) => {
+            match follow_up {
+                FollowUp::Cut(slot) => effects.push(SideEffect::CutFlow(slot, side)),
+                FollowUp::Forget(slot) => effects.push(SideEffect::RemoveFlow(slot)),
+                _ => {}
+            }
+            reason.into()
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Moves frames between the wires of physical networks and the local ports on them.
+
+use meshgate_model::{Mac, ObjectRef};
+use meshgate_wire::packet::{ETHERNET_BYTES, EtherType, Ethernet, Ip, vlan};
+use smallvec::SmallVec;
+
+use super::Executor;
+use crate::{
+    Arrival, Counter, DropReason, Host, Sink,
+    host::{bridge, queue::Entry, segment::Replication},
+    ports::Phase,
+    tables::{PhysicalNetwork, Wire},
+    time::Millis,
+};
+
+/// Every machine on the wire must look at a broadcast, so it counts as this many copies: 1,000 a second for a port.
+const COPIES_PER_BROADCAST: usize = 25;
+/// IEEE 802.1ad's. Its VLANs are others than those of the same numbers in 802.1Q.
+const SERVICE_TAG: u16 = 0x88a8;
+const LACP: u16 = 0x8809;
+const LLDP: u16 = 0x88cc;
+
+impl Host {
+    /// An Ethernet frame from the device of a physical network, with its VLAN tag if it has one.
+    pub fn from_wire(
+        &mut self,
+        network: PhysicalNetwork,
+        frame: &mut [u8],
+        arrival: impl Into<Arrival>,
+        sink: &mut impl Sink,
+    ) {
+        let arrival = arrival.into();
+        self.wake(arrival.now, sink);
+        if Ethernet::parse(frame).is_ok_and(|it| it.ether_type.0 == SERVICE_TAG) {
+            return;
+        }
+        let (executor, wire) = (&mut self.executor, Wire { network, vlan: vlan::number(frame) });
+        let frame = vlan::pop(frame);
+        let Ok(link) = Ethernet::parse(frame) else { return };
+        // A bond, or a switch that reflects, may hand a port's own frame back.
+        if executor.members.with_mac(wire, link.source).is_some() || is_for_switch(link) {
+            return;
+        }
+        let age = Some(Millis::from(arrival.waited));
+        let ports = SmallVec::<[_; 4]>::from_iter(executor.members.candidates(
+            (wire, link.destination),
+            age,
+            executor.now,
+        ));
+        // A burst has one way out, so several ports get it segment by segment.
+        let tail = if ports.len() == 1 { arrival.tail } else { Default::default() };
+        for port in ports {
+            executor.output.admission.arrive(Arrival { tail, ..arrival });
+            executor.run(Entry::Wire { port }, frame, sink);
+        }
+        executor
+            .output
+            .stats
+            .add(Counter::WireReceived, 1 + executor.output.admission.take_sent_tail());
+    }
+
+    /// The local port whose own MAC such a frame is for.
+    pub fn receiver_on_wire(&self, network: PhysicalNetwork, frame: &[u8]) -> Option<ObjectRef> {
+        let wire = Wire { network, vlan: vlan::number(frame) };
+        self.executor.members.with_mac(wire, Ethernet::parse(frame).ok()?.destination)
+    }
+}
+
+impl Executor {
+    /// Call it after each event of a port. Only an active port is on its wire, and so only on one host.
+    pub(super) fn follow_wire(&mut self, port: ObjectRef, sink: &mut dyn Sink) {
+        let local = self.ports.find(port).filter(|it| it.phase() == Phase::Active);
+        let config = local.and_then(|it| it.config.as_ref());
+        let place = config
+            .and_then(|it| Some((self.config.tenant(port.tenant)?.wire(it.network)?, it.mac)));
+        let has_guest = local.is_some_and(|it| it.attachment().guest().is_some());
+        // The guest's own announcements may have come before the port was active.
+        if self.members.set(port, place, self.now)
+            && has_guest
+            && let Some((wire, mac)) = place
+        {
+            _ = sink.send_to_wire(wire, &announcement(mac));
+        }
+    }
+
+    /// Carries out a replication, if its frame is for a wire.
+    pub(super) fn replicate_on_wire(
+        &mut self,
+        replication: Replication,
+        frame: &[u8],
+        sink: &mut dyn Sink,
+    ) -> Option<Result<(), DropReason>> {
+        let port = replication.port;
+        let (view, link) =
+            (self.view().of_port(self.ports.find(port)?).ok()?, Ethernet::parse(frame).ok()?);
+        let wire = bridge::wire_for(&view, link)?;
+        // Every port takes these from the wire, and a switch would take their sender for a router.
+        if view.port.port_security
+            && Ip::parse(link.ether_type, &frame[ETHERNET_BYTES..])
+                .is_ok_and(bridge::is_group_query)
+        {
+            return Some(Err(DropReason::Spoofed));
+        }
+        let spent = match link.destination.is_group() {
+            true => self.replicator.spend(port, COPIES_PER_BROADCAST, self.output.admission.now()),
+            false => Ok(()),
+        };
+        Some(spent.and_then(|()| {
+            self.replicator.remember_first(replication, self.now);
+            self.send_to_wire((wire, port), frame, sink)
+        }))
+    }
+
+    /// The wire does not bring a host's frames back, so the other local ports are offered it too.
+    pub(super) fn send_to_wire(
+        &mut self,
+        (wire, sender): (Wire, ObjectRef),
+        frame: &[u8],
+        sink: &mut dyn Sink,
+    ) -> Result<(), DropReason> {
+        let link = Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?;
+        // A late frame from a guest that has left would have switches send its traffic here again.
+        if !self.members.has(sender) {
+            return Err(DropReason::NotHere);
+        }
+        if is_for_switch(link) {
+            return Err(DropReason::Unsupported);
+        }
+        let is_local = self.members.with_mac(wire, link.destination).is_some();
+        let ports = &self.config.tenant(sender.tenant).ok_or(DropReason::UnknownTenant)?.ports;
+        let may_be_local = link.destination.is_group() || ports.has_unsecured();
+        let may_want = |it: &ObjectRef| {
+            link.destination.is_group()
+                || ports.has_own_mac(it.id, link.destination)
+                || ports.get(it.id).is_some_and(|it| !it.has_port_security())
+        };
+        let others = self
+            .members
+            .candidates((wire, link.destination), None, self.now)
+            .take_while(|_| may_be_local);
+        let others = Vec::from_iter(others.filter(|it| *it != sender && may_want(it)));
+        others.iter().for_each(|&port| self.enqueue(Entry::Wire { port }, frame.to_vec()));
+        if is_local || others.is_empty() && self.output.burst_to_wire(wire, frame, sink).is_some() {
+            return Ok(());
+        }
+        sink.send_to_wire(wire, frame).map(|()| self.output.stats.count(Counter::WireSent))
+    }
+}
+
+/// A guest's VLAN tag could take its frame to another network. Its spanning tree, link aggregation or
+/// trunk negotiation (IEEE's and Cisco's) could make a switch shut or change the whole host's link.
+fn is_for_switch(link: Ethernet) -> bool {
+    matches!(link.ether_type.0, 0x8100 | SERVICE_TAG | 0x9100 | 0x9200 | LACP | LLDP)
+        || matches!(link.destination.0, [1, 0x80, 0xc2, 0, 0, _] | [1, 0, 0x0c, ..])
+}
+
+/// The RARP request by which QEMU, too, teaches switches where a MAC is.
+fn announcement(mac: Mac) -> Vec<u8> {
+    let link = Ethernet { source: mac, destination: Mac::BROADCAST, ether_type: EtherType::RARP };
+    [&link.to_bytes()[..], &[0, 1, 8, 0, 6, 4, 0, 3], &mac.0, &[0; 4], &mac.0, &[0; 22]].concat()
+}
