@@ -32,7 +32,7 @@ The launcher's balance is not the cause: at 90,000 a second, the ten cores' roun
 
 | attempt | result |
 |---|---|
-| A host that has just delivered a frame takes its guest's answer ahead of its neighbours (the commit "an emulated host takes its guest's answer ahead of its neighbours") | At 60,000 a second the median change took 86 ms with one such wake-up in a row and 76 with two, against 50. |
+| A host that has just delivered a frame takes its guest's answer ahead of its neighbours (39c7d40d, removed in 168f423f) | At 60,000 a second the median change took 86 ms with one such wake-up in a row and 76 with two, against 50. |
 | Each host's heap in huge pages, side by side in one run | 28.3 µs a wake-up against 29.7, for 2 MiB more. Not kept, [as before](prefetching.md). |
 | 12 MiB of a gateway's heap in huge pages, side by side | no difference |
 | 6 threads of guests | the generator ran later: 164 ms at p99, against 57 |
@@ -49,6 +49,9 @@ A gateway at the full load is always busy, and virtual machines stall for that l
 
 Another program took each core for 100 to 350 ms, about every 12 s, at 20,000 connections a second. In one run each, the agents dropped 28,014 packets as `overdue` before, and none after.
 The first tries stayed at 96.6%, probably because guests repeat a packet during such a stall anyway. The p99 time to effect was 410 and 514 ms, so this shows no gain in time.
+
+In a real overload, dropping by age now begins 200 to 300 ms later. Four runs of `benchmarks/few-cores 1 OUT --scale 0.05` at once could not show what that costs, since all were invalid for a late generator.
+Before, 1,879 and 2,694 connections a second completed, and 5,332 and 2,984 broke. After, 1,908 and 2,619 completed, and 5,610 and 3,446 broke.
 
 ## Under `corvale-faults`
 

@@ -65,7 +65,8 @@ A holder's announcement used to repeat its old claim, which cannot outrank a riv
 Saving each would let a guest that announces every few seconds write to the store for ever, so a renewal is saved only once it has passed a rival's claim. Otherwise it lapses after 10 s, on its own host too.
 My first version renewed at every frame, and sent the number later. A test without clocks then lost a real failover to a number that no other host had heard.
 
-Seeds 10,000 to 14,999 ended with an address at the wrong port 7 times before these changes, and twice after, while a renewal was sent only once. In both, a gateway had missed that message. It is now repeated like any claim.
+Seeds 10,000 to 14,999 ended with an address at the wrong port 7 times before these changes, and twice after, while a renewal was sent only once. In both, a gateway had missed that message. It is now repeated like any claim, and both pass.
+A new seed, 21278, still ended so: a gateway was cut off through all the repeats, while the rival's host lost its power.
 
 ## Time
 
