@@ -20,9 +20,12 @@ Only the last row was built. The others were ruled out by reasoning.
 | limit | 10 | 100 | 1,000 | 5,000 |
 |---|---|---|---|---|
 | to another host | 9.8 | 96.2 | 962 | 4,810 |
-| through a gateway | 9.8 | 96.2 | 962 | 4,810 |
+| out through a gateway | 9.8 | 96.2 | 962 | 4,810 |
+| from another host | 9.48 | 96.2 | 962 | 4,810 |
+| from the same host | 9.54 | 96.2 | 962 | 4,811 |
+| in through a gateway | 9.46 | 96.2 | 962 | 4,810 |
 
-The first measurement gave every receiver exactly half: a burst that had waited was charged again when it left. The tests with real guests had passed, since a
+Two of the cells for 10 Mbit/s miss the aim, by up to 0.4 points. The first measurement gave every receiver exactly half: a burst that had waited was charged again when it left. The tests with real guests had passed, since a
 test on a busy machine can only check that a limit is not exceeded. A test on the datapath's own clock now checks both sides.
 
 ## Where a shared policy lives

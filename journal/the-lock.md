@@ -45,6 +45,21 @@ The guess was that a packet costs 3 µs under the lock, and 0.7 in a loop, becau
 The lock is now held 90% of the time at 53,000 connections a second: 1.9 µs for each packet, and five packets a turn. Four streams hold it 40% of the time. The cipher of small
 packets is about a tenth of that, and the flow table's cache misses another. Shards would add a third at most, and [their costs](workers.md#shards-or-one-datapath-under-a-lock) still stand.
 
+## The result
+
+Medians of three rounds' ratios to the kernel, for e4021cc7 and 0513f65f, both with thin LTO.
+
+| | 16 cores: before | after | target | 5 cores: before | after | target |
+|---|---|---|---|---|---|---|
+| one stream | 0.50 | 0.51 | 0.5 | 0.48 | 0.51 | 0.5 |
+| four VMs' streams | 0.45 | 0.47 | 0.5 | 0.22 | 0.21 | 0.25 |
+| four VMs' connections | 0.26 | **0.36** | 0.8 | 0.46 | 0.52 | 0.65 |
+| a round trip | 1.68 | 1.62 | 1.5 | 1.53 | 1.50 | 1.5 |
+| a gateway's streams | 0.41 | 0.42 | 0.5 | 0.23 | 0.23 | 0.2 |
+| a gateway's connections | 0.30 | **0.40** | 0.8 | 0.50 | 0.54 | 0.6 |
+
+Only the two bold gains stand out of the noise. Eight of the twelve targets are still missed. `wire.c` has no gateway, so the last two rows have no roofline.
+
 ## More workers than cores
 
 `run.py --parts neighbours` confines each agent to two cores after it has started eight workers. The cells are a bystander's worse p99 in ms, for each run.

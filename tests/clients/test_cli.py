@@ -179,3 +179,27 @@ def test_a_network_is_shared_with_one_project_and_taken_back(cluster, run):
     run("port delete lodger", cloud="meshgate-other")
     run(f"network rbac delete {policy}")
     run("network show common", cloud="meshgate-other", fails="No Network found")
+
+
+def test_qos_policies(run):
+    def admin(line, **more):
+        return run(f"network qos {line}", cloud="meshgate-admin", **more)
+
+    policy = admin("policy create --share small")["id"]
+    admin("rule create small --type bandwidth-limit --max-kbps 100000 --egress")
+    rule = admin("rule create small --type bandwidth-limit --max-kbps 500000 --ingress")["id"]
+    admin("rule create small --type dscp-marking --dscp-mark 26")
+    admin(f"rule set small {rule} --max-kbps 200000")
+    assert run(f"network qos rule show small {rule}")["max_kbps"] == 200000
+    assert len(run("network qos rule list small")) == 3
+
+    run("network create private")
+    run("port create web --network private")
+    run("port set --qos-policy small web")
+    run("network set --qos-policy small private")
+    shown = run("port show web")
+    assert (shown["qos_policy_id"], shown["qos_network_policy_id"]) == (policy, policy)
+    admin("policy delete small", fails="409")
+    run("port unset --qos-policy web")
+    run("network set --no-qos-policy private")
+    admin("policy delete small")

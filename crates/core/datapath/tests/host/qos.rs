@@ -18,11 +18,13 @@ use crate::world::{Kind, World};
 struct Agent {
     delayed: VecDeque<(Duration, Delayed, Vec<u8>, Tail)>,
     delivered: usize,
+    last_frame: Vec<u8>,
 }
 
 impl Sink for Agent {
-    fn deliver(&mut self, _: ObjectRef, _: &[u8]) {
+    fn deliver(&mut self, _: ObjectRef, frame: &[u8]) {
         self.delivered += 1;
+        self.last_frame = frame.to_vec();
     }
     fn deliver_burst(&mut self, _: ObjectRef, burst: Burst) -> bool {
         self.delivered += 1 + usize::from(burst.tail().segments);
@@ -54,12 +56,12 @@ impl Agent {
     }
 }
 
-/// Two VMs on one host. Returns the sender, whose way to the other takes 10 Mbit/s.
+/// Two VMs on one host. Returns the sender, whose way to the other takes 10 Mbit/s and sets DSCP 46.
 fn limited(direction: Direction) -> (World, ObjectRef) {
     let mut world = World::new();
     let vms = ["10.0.0.5", "10.0.0.6"].map(|it| world.vm(0, it));
     world.edit(|cloud| {
-        let mut policy = QosPolicy::default();
+        let mut policy = QosPolicy { dscp: Some(46), ..QosPolicy::default() };
         policy.limits_mut(direction).bits.rate = 10_000;
         let policy = cloud.add(0, Object::QosPolicy(policy));
         for vm in vms {
@@ -113,4 +115,17 @@ fn a_frame_that_waits_does_not_pass_for_the_ports_next_guests() {
         agent.resume(&mut world, Duration::from_millis(10));
         assert_eq!(agent.delivered, usize::from(!boots));
     }
+}
+
+#[test]
+fn a_mark_replaces_the_guests_and_keeps_ecn_and_the_flow_label() {
+    let ((mut world, vm), mut agent) = (limited(Direction::Egress), Agent::default());
+    let packet = world.packet(vm, "10.0.0.6:53", Kind::Udp).bytes();
+    let mut frame = [&world.frame(vm, &packet)[..12], &[0x86, 0xdd]].concat();
+    PacketBuilder::ipv6([0xfd; 16], [0xfc; 16], 64).udp(1, 2).write(&mut frame, &[]).unwrap();
+    let with_class = |class: u32| {
+        [&frame[..14], &(0x600f_ffff | class << 20).to_be_bytes(), &frame[18..]].concat()
+    };
+    world.hosts[0].host.as_mut().unwrap().from_vm(vm, &mut with_class(0xff), world.now, &mut agent);
+    assert_eq!(agent.last_frame, with_class(46 << 2 | 3));
 }
