@@ -98,7 +98,8 @@ fn a_datagram_that_an_old_guest_leaves_to_its_device_to_fragment_arrives() {
 fn an_old_guests_first_ufo_datagram_arrives_behind_a_backlog() {
     with_old_guest(|cloud, send, socket| {
         while_stopped(cloud, "host-1", || {
-            (0..16).for_each(|_| send(GSO_NONE, 100));
+            // All in one batch: a slow agent would take the time between two for a pause, and peek again.
+            (0..8).for_each(|_| send(GSO_NONE, 100));
             send(GSO_UDP, 3_000);
         });
         // After a pause it may be overdue, so the test asks whether it could be read.
