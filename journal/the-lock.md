@@ -59,6 +59,10 @@ Medians of three rounds' ratios to the kernel, for e4021cc7 and 0513f65f, both w
 | a gateway's connections | 0.30 | **0.40** | 0.8 | 0.50 | 0.54 | 0.6 |
 
 Only the two bold gains stand out of the noise. Eight of the twelve targets are still missed. `wire.c` has no gateway, so the last two rows have no roofline.
+Eight VMs' streams get 37 Gbit/s, which is 0.29 of the kernel's: both then fill 14 of the 16 cores.
+
+`run.py --parts ceilings` gave next to no packets before and after, and so did its hosts at 0.2.0. It floods the socket of emulated VMs, and the agent drops nearly all that it reads as `overdue`.
+That is not mended. A real guest's flood (`far.pps`) gets 224,000 packets a second through.
 
 ## More workers than cores
 
