@@ -53,6 +53,7 @@ Hosts get a new VM's port up to 200 ms late, and a resolver cannot hold a query 
 | **a host that is asked for a name has its relay catch it up, and is told of the next change at once** | one round trip for the first query after each change. In the relay's test a named boot wakes 1 host of 49, not all |
 
 A query for an outside name needs neither. So a name that could pass for one, because it has dots or a domain of its own, is still policy.
+My first version kept held queries over a restart of the proxy, whose numbers then begin again, so one could answer another guest's query.
 
 ## Fair shares
 

@@ -1,6 +1,6 @@
 //! The hosts' resolver, with dig, glibc and dhclient as the guests' clients, and dnsmasq as its forwarder.
 
-use std::fs;
+use std::{fs, net::UdpSocket, time::Duration};
 
 use meshgate_client::Request;
 use rustix::process::{Pid, Signal, kill_process};
@@ -207,16 +207,43 @@ fn a_query_that_waits_for_a_frozen_relay_is_answered_from_the_hosts_own_copy() {
     let Some(site) = Sealed::start() else { return };
     let (cloud, tenant) = (&site.cloud, Tenant::new(&site.cloud, "a"));
     let guest = site.boot(&tenant, ("10.1.0.5", "host-0"), json!({}));
-    let signal = |signal| {
-        let pids = ["relay-0", "relay-1"].map(|it| Pid::from_raw(cloud.pid(it) as i32).unwrap());
-        pids.into_iter().for_each(|pid| kill_process(pid, signal).unwrap());
-    };
     assert_eq!(resolve(&guest, "db"), "NXDOMAIN");
     tenant.port_with(cloud, "10.1.0.6", "host-1", json!({"dns_name": "db"}));
-    signal(Signal::STOP);
+    signal_relays(&site, Signal::STOP);
     let answer = resolve(&guest, "+tries=1 db");
-    signal(Signal::CONT);
+    signal_relays(&site, Signal::CONT);
     assert_eq!(answer, "NOERROR 10.1.0.6");
     tenant.port_with(cloud, "10.1.0.7", "host-1", json!({"dns_name": "db"}));
     assert_eq!(resolve(&guest, "db"), "NOERROR 10.1.0.6 10.1.0.7");
+}
+
+#[test]
+fn a_query_that_was_held_for_a_dead_proxy_answers_none_of_the_next_proxys() {
+    let Some(mut site) = Sealed::start() else { return };
+    let [first, second] = [("b", "10.1.0.5"), ("a", "10.1.0.6")].map(|(tenant, address)| {
+        site.boot(&Tenant::new(&site.cloud, tenant), (address, "host-0"), json!({"dns_name": "db"}))
+    });
+    signal_relays(&site, Signal::STOP);
+    let [old, new] =
+        [&first, &second].map(|it| it.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap()));
+    let query = b"id\x01\0\0\x01\0\0\0\0\0\0\x02db\0\0\x01\0\x01";
+    let ask = |socket: &UdpSocket| _ = socket.send_to(query, "169.254.169.253:53");
+    (0..60).for_each(|_| ask(&old));
+    let outside = resolve(&first, "www.example");
+    site.cloud.kill("proxy-0");
+    site.cloud.restart("proxy-0");
+    new.set_read_timeout(Some(Duration::from_millis(30))).unwrap();
+    let mut answer = [0; 36];
+    eventually("the new proxy answers", || {
+        ask(&new);
+        new.recv(&mut answer).is_ok_and(|length| length == answer.len())
+    });
+    signal_relays(&site, Signal::CONT);
+    assert_eq!((&*outside, &answer[32..]), ("NOERROR 192.0.2.7", &[10, 1, 0, 6][..]));
+}
+
+fn signal_relays(site: &Sealed, signal: Signal) {
+    for relay in ["relay-0", "relay-1"] {
+        kill_process(Pid::from_raw(site.cloud.pid(relay) as i32).unwrap(), signal).unwrap();
+    }
 }

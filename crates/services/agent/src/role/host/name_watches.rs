@@ -39,6 +39,11 @@ impl NameWatches {
         (held.len() < MAX_HELD).then(|| (held.push(lookup), held.len() == 1).1)
     }
 
+    /// A lookup's number holds only on its stream to the proxy. On the next it is another guest's.
+    pub fn drop_held(&mut self) {
+        self.held.clear();
+    }
+
     /// Returns the lookups to try again. That is all of them, since a request for a watch may have been lost.
     pub fn hear(&mut self, news: WatchNews) -> impl Iterator<Item = Lookup> + use<> {
         match news {

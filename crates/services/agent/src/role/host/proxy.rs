@@ -93,6 +93,7 @@ impl HostShell {
         let Some(proxy) = self.vms.proxy.as_mut().filter(|it| it.stream.is_ready) else { return };
         if proxy.stream.accept() {
             tracing::info!("a proxy has connected");
+            proxy.watches.drop_held();
         }
         proxy.stream.read();
         let (mut inbox, mut taken) = (mem::take(&mut proxy.stream.inbox), 0);
