@@ -1,7 +1,7 @@
 //! A hash index whose lookup reads one cache line.
 //!
 //! A host's tables are cold when a change comes. hashbrown reads two lines, one after the other, and cannot be
-//! asked for them ahead of time. See journal/cheaper-batches.md.
+//! asked for them ahead of time. See journal/large-edits.md.
 
 use std::hash::{BuildHasher, Hash};
 
