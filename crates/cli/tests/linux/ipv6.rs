@@ -27,6 +27,7 @@ const POOL: &str = "2001:db8:100::/48";
 pub fn enable(cloud: &Cloud) {
     cloud.fleet.run(
         "echo 1 > /proc/sys/net/ipv6/conf/all/forwarding
+         echo 1 > /proc/sys/net/ipv6/conf/all/ignore_routes_with_linkdown
          ip address add 2001:db8:ffff::1/64 dev border nodad",
     );
     cloud.internet.run(&format!(
