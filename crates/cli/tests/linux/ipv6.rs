@@ -124,14 +124,17 @@ fn dhclient(guest: &Guest, flags: &str) -> String {
 }
 
 fn assert_closed(
-    caller: &crate::namespace::Namespace,
+    callers: &[&crate::namespace::Namespace],
     address: Ipv6Addr,
     port: u16,
     callee: &Guest,
 ) {
+    // One for all callers: another test's fork can keep a closed listener's port for a moment.
     let _listener = callee.inside(|| TcpListener::bind((address, port)).unwrap());
     let call = || TcpStream::connect_timeout(&(address, port).into(), Duration::from_millis(300));
-    assert_eq!(caller.inside(call).unwrap_err().kind(), ErrorKind::TimedOut);
+    for caller in callers {
+        assert_eq!(caller.inside(call).unwrap_err().kind(), ErrorKind::TimedOut);
+    }
 }
 
 #[test]
@@ -157,8 +160,7 @@ fn guests_get_addresses_in_each_mode_and_reach_each_other_and_the_outside() {
         [&first, &neighbour, &stranger, &routed].map(|it| await_address(&cloud, it));
 
     // IPv4's rules admit no IPv6.
-    assert_closed(&first, near, OPEN_PORT, &neighbour);
-    assert_closed(&cloud.internet, near, OPEN_PORT, &neighbour);
+    assert_closed(&[&first, &cloud.internet], near, OPEN_PORT, &neighbour);
     open_firewall(&cloud, &tenant);
     open_firewall(&cloud, &other);
     for (address, callee, ttl) in [
@@ -172,7 +174,7 @@ fn guests_get_addresses_in_each_mode_and_reach_each_other_and_the_outside() {
         assert_eq!(first.exchange(address, callee), own.to_string());
     }
     assert_eq!(cloud.internet.exchange(leased, &routed), SERVER.to_string());
-    assert_closed(&cloud.internet, leased, OPEN_PORT + 1, &routed);
+    assert_closed(&[&cloud.internet], leased, OPEN_PORT + 1, &routed);
     assert!(cloud.internet.run(&format!("ip route get {own}")).contains("mtu 1370"));
 
     let router = Ipv6Addr::from_bits(own.to_bits() >> 64 << 64 | 1);
