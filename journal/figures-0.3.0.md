@@ -12,3 +12,5 @@ without whole-program optimisation. The first run on a new machine always lost C
 | | `corvale`, 50,000 | 381 | | passed |
 | | `corvale`, 100,000 | 26,349 | | failed: 237,216 connections were dropped, and the hosts' cores were full |
 | | `boot-storm` | 1,281, 667 | | both failed: 92% and 97% worked at the first try |
+| c48bb6d7 | `dual-stack`, 20,000 | 135 | 1,092 | passed, on a machine that lost 90 s of CPU to its hypervisor. With 359 s lost it failed (7,181 dropped), and with 2,599 s it was invalid |
+| a081ff3f | `balancers`, 20,000 | 176 | 1,091 | passed, with 3 s lost. With 329 s lost it failed (4,222 dropped), and with 1,116 s it was invalid |

@@ -73,6 +73,12 @@ them, so they show no gain: the p99 of 152 to 219 ms is worse than the best run 
 - The failover run failed, at six times the rate that its target names. One machine's bare round trips had a p99 of 803 ms, and it had a part in 45 of the
   69 slowest changes. The logs show every change applied within 935 ms. We have not shown that the stall explains the lost SYNs.
 
+## 96 machines, at 72539306
+
+**The question.** Does the full load hold now that a slow link no longer sheds? 0.2.0 failed all five runs on 96 machines of 4 cores, with a p99 of 349 and 473 ms in `corvale`.
+One machine cannot tell: [its cores are full](full-cores.md) at under half of that load, and it has no link that is slow by itself. We want no violation,
+99.99% at the first try, and a p99 within 2.5 times that of a bare round trip, or 5 times in `corvale-failover`.
+
 ## `slow`
 
 A lower priority does nothing on an idle machine, and cgroups need root. The launcher stops and wakes the
