@@ -90,6 +90,8 @@ def shared_group(cloud: Transcript) -> None:
         cloud.ask("DELETE", "rbac-policies/<policy>")
         cloud.ask("DELETE", "security-groups/<group>")
         cloud.send("DELETE", "ports/<port>", by="other")
+        # Neutron would end the share, and leave this rule in force. Here it counts as a use.
+        cloud.send("DELETE", "security-group-rules/<about>", by="other")
 
 
 @scenario

@@ -1,7 +1,7 @@
 //! Several projects on one network: a tenant's that is shared, and the public one.
 
 use std::{
-    net::{Ipv4Addr, TcpStream},
+    net::{Ipv4Addr, TcpStream, UdpSocket},
     time::Duration,
 };
 
@@ -70,6 +70,26 @@ fn projects_on_a_shared_network_keep_their_own_firewalls_and_floating_ips() {
     assert_eq!(a0.exchange(a1.address(), &a1), a0.address().to_string());
     a0.exchange(b0.address(), &b0);
     assert_silent(&b0, a1.address(), OPEN_PORT + 1);
+    // The owner may send from a member's address, and is no member for that.
+    let pairs = json!({"allowed_address_pairs": [{"ip_address": a0.address()}]});
+    let poser = boot(&cloud, &owner, (network, "host-1"), pairs);
+    poser.run(&format!("ip address add {}/32 dev {}", a0.address(), poser.device()));
+    let inbox = a1.inside(|| UdpSocket::bind(("0.0.0.0", 9)).unwrap());
+    for (sender, port, text) in [(&poser, 1001, "forged"), (&a0, 1002, "own")] {
+        let socket = sender.inside(|| UdpSocket::bind((a0.address(), port)).unwrap());
+        socket.set_broadcast(true).unwrap();
+        sender.run(&format!(
+            "ip neighbour replace {} lladdr {} dev {}",
+            a1.address(),
+            a1.port["mac_address"].as_str().unwrap(),
+            sender.device()
+        ));
+        for to in [a1.address(), Ipv4Addr::BROADCAST] {
+            socket.send_to(text.as_bytes(), (to, 9)).unwrap();
+        }
+    }
+    inbox.set_read_timeout(Some(crate::PATIENCE)).unwrap();
+    assert_eq!([(); 2].map(|()| inbox.recv(&mut [0; 9]).unwrap()), ["own".len(); 2]);
     // Its project's own network has the same range, and stays apart.
     let at_home = b.boot(&cloud, "10.1.0.200", "host-2");
     assert!(at_home.try_run(&format!("ping -c 1 -W 0.3 {}", b0.address())).is_err());

@@ -52,7 +52,7 @@ pub fn decide(
             ));
         }
         Traffic::Ruled(meta, service) => {
-            let groups = sender.map(|it| ports.groups_of(it, meta.key.source)).unwrap_or_default();
+            let groups = sender.map(|it| view.groups_of(it, meta.key.source)).unwrap_or_default();
             let other = RemoteEndpoint { address: meta.key.source, groups: &groups };
             view.tenant.rules.allow(&view.port.groups, Direction::Ingress, other, service)
         }

@@ -219,7 +219,7 @@ pub fn check_receiver(
                 }
                 check_egress(tenant, sender.groups(), &meta, service)?;
             }
-            let groups = &tenant.ports.groups_of(source, meta.key.source);
+            let groups = &view.groups_of(source, meta.key.source);
             let other = RemoteEndpoint { address: meta.key.source, groups };
             let is_allowed = !is_secured
                 || tenant.rules.allow(&view.port.groups, Direction::Ingress, other, service);

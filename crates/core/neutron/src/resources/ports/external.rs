@@ -6,7 +6,7 @@ use meshgate_model::{FixedIp, Floating, Format, Id, Mac};
 use serde_json::{Value, json};
 
 use crate::{
-    Edit, Resource,
+    Edit, Error, Resource,
     http::{Field, Result},
     resources::{
         Call, View,
@@ -14,7 +14,7 @@ use crate::{
         subnets::SUBNETS,
         uplink,
     },
-    state::{NatAddress, Port, PublicAddress, implied},
+    state::{NatAddress, Port, PublicAddress, Subnet, implied},
 };
 
 /// Claims the IPv4 addresses that a port is about to get, and releases those that it loses. Routers and floating
@@ -30,6 +30,7 @@ pub fn settle(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
             .require_format(Format::THIRD, "a port on an external network", call.caller)
             .map(|()| Default::default())?,
     };
+    leave_out_pooled_ipv6(edit, port, &held, call)?;
     let router = uplink::ensure(edit, network)?;
     release(edit, held.iter().filter(|it| !port.object.fixed_ips.contains(it)));
     let project = super::project(edit, port).to_owned();
@@ -46,6 +47,23 @@ pub fn settle(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
     let addresses = port.object.fixed_ips.iter().map(|ip| ip.address).filter(IpAddr::is_ipv4);
     port.detail_mut().floating =
         addresses.map(|it| Floating { router, public: it, private: it }).collect();
+    Ok(())
+}
+
+/// An IPv6 address from an allocation pool would go to the next project with no quarantine. An automatic one follows a random MAC.
+fn leave_out_pooled_ipv6(
+    edit: &Edit<'_>,
+    port: &mut Port,
+    held: &[FixedIp],
+    call: Call<'_>,
+) -> Result<()> {
+    let is_pooled = |it: &Subnet| it.object.is_routed && !it.object.is_automatic();
+    let (count, ips) = (port.object.fixed_ips.len(), &mut port.object.fixed_ips);
+    ips.retain(|ip| held.contains(ip) || !edit.get(ip.subnet).is_some_and(is_pooled));
+    if ips.len() < count && (ips.is_empty() || call.fields.given("fixed_ips").is_some()) {
+        let reason = "On an external network, a port's public IPv6 address must be on a slaac or dhcpv6-stateless subnet";
+        return Err(Error::invalid("fixed_ips", reason));
+    }
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use crate::{
     Edit, Error, Resource, Tenant, directory,
     http::Result,
     resources::{ports::security, subnets},
-    state::{Access, EVERYONE, FloatingIp, Key, Kind, Network, Policy, Port, Router},
+    state::{Access, EVERYONE, FloatingIp, Key, Kind, Network, Policy, Port, Router, Rule},
 };
 
 /// Fails if some project needs the policy `old`, which this write has deleted or given another target.
@@ -77,9 +77,14 @@ fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
                 let mut ports = home.copy_of(at).into_iter().flat_map(|it| home.naming::<Port>(it));
                 ports.any(|(_, port)| port.common.project.is_empty())
             };
+            let has_own_rule = |home: &Tenant| {
+                home.copy_of(at)
+                    .is_some_and(|it| home.find::<Rule>(Key::RemoteGroup(it)).next().is_some())
+            };
             let others = edit.cloud.tenants_concerning(guest);
             let mut holders = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
-            at_home(&has_own_port).or_else(|| holders.find_map(|it| with_member(it, guest, at)))
+            at_home(&|home| has_own_port(home) || has_own_rule(home))
+                .or_else(|| holders.find_map(|it| with_member(it, guest, at)))
         }
         _ => at_home(&|home| home.ids(Key::PartOf(at)).next().is_some()),
     }
