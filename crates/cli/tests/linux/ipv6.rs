@@ -276,3 +276,22 @@ fn a_gateway_whose_ipv6_next_hop_is_silent_withdraws_and_returns() {
     border("add", 1);
     eventually("both are healthy", || (0..2).all(|n| health::complaint(&cloud, n).is_none()));
 }
+
+#[test]
+fn a_gateway_takes_over_the_route_of_a_dead_one_on_its_machine() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    enable(&cloud);
+    // By default, a route stays in use when its link has no carrier.
+    cloud.fleet.run("echo 0 > /proc/sys/net/ipv6/conf/all/ignore_routes_with_linkdown");
+    let leads_to = |cloud: &Cloud, gateway: usize| {
+        cloud.fleet.run(&format!("ip -6 route show {POOL}")).contains(&format!("outside{gateway}"))
+    };
+    let first = usize::from(leads_to(&cloud, 1));
+    for (dead, alive) in [(first, 1 - first), (1 - first, first)] {
+        cloud.kill(&format!("gateway-{dead}"));
+        eventually("the pool leads to the gateway that lives", || {
+            leads_to(&cloud, alive) && !leads_to(&cloud, dead)
+        });
+        cloud.restart(&format!("gateway-{dead}"));
+    }
+}

@@ -1,9 +1,11 @@
 //! Keeps every public address routed into a gateway's TUN device.
 //!
 //! A packet for one that is not would follow the default route back to the border router, and loop.
-//! Routes that lead into a TUN device already are left alone, whoever made them.
+//! Routes that lead into a TUN device already are left alone. But gateways that share a machine, as under
+//! `meshgate up`, share one route, so one that lives takes it over from one that has died.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     net::IpAddr,
 };
@@ -55,13 +57,16 @@ impl WayIn {
             gone.for_each(|prefix| kernel.remove_own_routes(prefix));
         }
 
-        let mut lookup = Lookup { kernel, is_tun: BTreeMap::new() };
+        let mut lookup = Lookup { kernel, links: BTreeMap::new() };
+        let by_agents = LazyCell::new(|| kernel.own_routes().unwrap_or_default());
         let start = if self.next < prefixes.len() { self.next } else { 0 };
         self.next = start + PREFIXES_PER_ROUND;
         for (&prefix, block) in prefixes.iter().skip(start).take(PREFIXES_PER_ROUND) {
             let mut way = lookup.way_of(prefix);
             let may_take = !block.is_protected && !local.iter().any(|it| prefix.contains(it));
-            if way == Way::Elsewhere && may_take {
+            let needs_route =
+                way == Way::Elsewhere || way == Way::Unread && by_agents.contains(&prefix);
+            if needs_route && may_take {
                 self.own.iter_mut().for_each(|own| _ = own.insert(prefix));
                 // The kernel deletes a device's routes when it goes down. The blackhole stays.
                 let _ = kernel.set_own_route(prefix, OwnRoute::Blackhole);
@@ -71,7 +76,7 @@ impl WayIn {
                     way = lookup.way_of(prefix);
                 }
             }
-            self.verdicts.insert(prefix, way == Way::In);
+            self.verdicts.insert(prefix, matches!(way, Way::In | Way::Unread));
         }
 
         [true, false].map(|is_ipv4| {
@@ -93,6 +98,8 @@ impl WayIn {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Way {
     In,
+    /// Into a TUN device that no process holds. That is another gateway's fault, and must not withdraw this one.
+    Unread,
     /// To a router, or nowhere.
     Elsewhere,
     /// Other machines on a link may have these addresses.
@@ -101,7 +108,7 @@ enum Way {
 
 struct Lookup<'a> {
     kernel: &'a Kernel,
-    is_tun: BTreeMap<u32, bool>,
+    links: BTreeMap<u32, Option<Link>>,
 }
 
 impl Lookup<'_> {
@@ -111,11 +118,11 @@ impl Lookup<'_> {
 
     fn way_to(&mut self, address: IpAddr) -> Way {
         let Some(route) = self.kernel.route(address, None) else { return Way::Elsewhere };
-        let ask = || self.kernel.link(route.link).is_some_and(|link| link.is_tun);
-        match *self.is_tun.entry(route.link).or_insert_with(ask) {
-            true => Way::In,
-            false if route.is_on_link => Way::OnLink,
-            false => Way::Elsewhere,
+        match self.links.entry(route.link).or_insert_with(|| self.kernel.link(route.link)) {
+            Some(Link { is_tun: true, has_carrier: true, .. }) => Way::In,
+            Some(Link { is_tun: true, .. }) => Way::Unread,
+            _ if route.is_on_link => Way::OnLink,
+            _ => Way::Elsewhere,
         }
     }
 }
