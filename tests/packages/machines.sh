@@ -20,7 +20,7 @@ boot() { # NAME
   ip tuntap add "$1" mode tap
   ip link set "$1" up master underlay
   # shellcheck disable=SC2086
-  TMPDIR=$work qemu-system-x86_64 -accel "${ACCEL:-tcg}" -cpu Westmere -m 1024 -nodefaults -display none \
+  TMPDIR=$work qemu-system-x86_64 -accel "${ACCEL:-tcg,tb-size=256}" -cpu Westmere -m 768 -nodefaults -display none \
     -serial "file:$1.console" -kernel "$image/vmlinuz" -initrd "$image/initrd" -device virtio-rng \
     -drive "file=$image/disk,format=raw,if=virtio,snapshot=on" -smbios "type=11,value=$key=$(base64 -w0 key.pub)" \
     -nic "tap,ifname=$1,script=no,downscript=no,model=virtio,mac=52:54$(printf ':%02x' ${address//./ })" \
