@@ -174,7 +174,7 @@ def neutron(folder: pathlib.Path, identity: Keystone) -> Iterator[str]:
 
 
 def create(url: str, token: str, kind: str, fields: dict[str, Any]) -> str:
-    path = f"{url}/v2.0/{kind.replace('_', '-')}s"
+    path = f"{url}/v2.0/{kind.replace('_', '-').replace('policy', 'policie')}s"
     reply = http.post(path, json={kind: fields}, headers={"X-Auth-Token": token})
     assert reply.ok, reply.text
     return reply.json()[kind]["id"]

@@ -11,12 +11,11 @@ from services import BIN, HERE, PASSWORD
 OVERRIDE = f'provider_installation {{\n  dev_overrides {{ "terraform-provider-openstack/openstack" = "{BIN}" }}\n}}'
 
 
-@pytest.mark.parametrize("region", ["neutron", "meshgate"])
-def test_terraform_settles(region, request, keystone, tmp_path):
+def terraform_for(region, keystone, tmp_path):
+    """Runs Terraform on cluster.tf, as a member of a new project."""
     terraform = shutil.which("terraform") or shutil.which("tofu")
     if not terraform:
         pytest.skip("needs terraform or tofu on the PATH")
-    request.getfixturevalue(region)
     user = keystone.new_user("member")
     shutil.copy(HERE / "cluster.tf", tmp_path)
     (tmp_path / "terraformrc").write_text(OVERRIDE)
@@ -31,6 +30,13 @@ def test_terraform_settles(region, request, keystone, tmp_path):
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
 
+    return run
+
+
+@pytest.mark.parametrize("region", ["neutron", "meshgate"])
+def test_terraform_settles(region, request, keystone, tmp_path):
+    run = terraform_for(region, keystone, tmp_path)
+    request.getfixturevalue(region)
     assert "29 added" in run("apply", "-auto-approve")
     run("plan", "-detailed-exitcode")
     assert "29 destroyed" in run("destroy", "-auto-approve")

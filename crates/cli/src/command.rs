@@ -48,6 +48,8 @@ pub enum Command {
     Join(machine::join::Args),
     /// Renew this machine's certificates, as its timer does every day
     Renew(machine::renew::Args),
+    /// Bring over the projects of a running Neutron, with their ids
+    Import(crate::import::Args),
 
     /// Show the store, relays, gateways and hosts, and who lags
     Status(operator::status::Args),
@@ -140,6 +142,7 @@ impl Command {
                 let installed = crate::LAB_COMMANDS.into_iter().fold(Cli::command(), hide);
                 clap_mangen::generate_to(installed, out)?.into()
             }
+            Self::Import(args) => crate::import::run(args).await?.into(),
             Self::Status(args) => operator::status::run(args).await?.into(),
             Self::Wait(args) => operator::wait::run(args).await?.into(),
             Self::Trace(args) => operator::trace::run(args).await?.into(),

@@ -5,6 +5,7 @@
 
 mod command;
 mod exit;
+mod import;
 mod lab;
 pub mod local_cluster;
 mod machine;

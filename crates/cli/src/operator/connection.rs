@@ -8,7 +8,7 @@ use meshgate_client::{Client, Transport};
 use crate::local_cluster::{ApiAccess, MANIFEST_FILE, read_manifest};
 use crate::machine::CONFIG_DIR;
 
-const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
+pub(crate) const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 
 /// The flags that say which cluster to talk to.
 #[derive(clap::Args)]

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 pub use connection::Connection;
+pub(crate) use connection::SYSTEM_AUTHORITIES;
 
 /// The value of a flag such as `--timeout 0.5`.
 pub fn parse_seconds(text: &str) -> Result<Duration> {

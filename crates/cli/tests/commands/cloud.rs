@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use meshgate_client::{Client, Request, Transport};
+use meshgate_client::{Client, Outcome, Request, Transport};
 use meshgate_model::Life;
 use meshgate_wire::vm::{VmRun, VmStart};
 use rustix::process::{Pid, Signal, kill_process};
@@ -139,14 +139,23 @@ impl Cloud {
     }
 
     pub fn call_as(&self, user: &str, request: Request) -> Result<Value, meshgate_client::Error> {
+        self.send(request, user).into_result()?.json()
+    }
+
+    pub fn call_for_status(&self, request: Request, user: &str) -> u16 {
+        match self.send(request, user) {
+            Outcome::Saved(reply) | Outcome::Refused(reply) => reply.status.as_u16(),
+            Outcome::Unknown(why) => panic!("{why}"),
+        }
+    }
+
+    fn send(&self, request: Request, user: &str) -> Outcome {
         let manifest = self.manifest();
         let tls = meshgate_pki::client_config_trusting(&self.dir().join("ca.pem")).unwrap();
         let urls = serde_json::from_value(manifest["api"].clone()).unwrap();
         let client =
             Client::new(Transport::new(tls), urls, manifest["tokens"][user].as_str().unwrap());
-        let outcome =
-            tokio::runtime::Runtime::new().unwrap().block_on(client.settle(0, &request, PATIENCE));
-        outcome.into_result()?.json()
+        tokio::runtime::Runtime::new().unwrap().block_on(client.settle(0, &request, PATIENCE))
     }
 
     /// Attaches an emulated VM that has booted, and never speaks, to the port of this name.

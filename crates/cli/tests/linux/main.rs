@@ -25,6 +25,7 @@ mod flows;
 mod fragments;
 mod guest;
 mod health;
+mod import;
 mod ipv6;
 mod ipv6_only;
 mod ledger;

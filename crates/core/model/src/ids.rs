@@ -112,7 +112,7 @@ pub struct ObjectRef {
 }
 
 impl ObjectRef {
-    /// The id that API clients see: a version 8 (vendor-defined) UUID, RFC 9562.
+    /// The id that API clients see, unless it has kept Neutron's: a version 8 (vendor-defined) UUID, RFC 9562.
     pub fn uuid(self) -> Uuid {
         let right = self.id.0 ^ mix(self.tenant.0);
         let left = (self.tenant.0 ^ mix(right)) & TENANT_MASK;
@@ -133,15 +133,25 @@ impl ObjectRef {
         Some(Self { tenant: TenantId(tenant), id: Id(right ^ mix(tenant)) })
     }
 
-    /// The TAP device of a port, as Nova names it.
+    /// The [`tap_name`] of a port that was not imported.
     pub fn tap_name(self) -> String {
-        format!("tap{:.11}", self.uuid().to_string())
+        tap_name(self.uuid())
     }
 
-    /// The 40 bits that [`tap_name`](Self::tap_name) spells out.
+    /// Its [`tap_number`].
     pub fn tap_number(self) -> u64 {
-        self.uuid().as_u64_pair().0 >> 24
+        tap_number(self.uuid())
     }
+}
+
+/// The TAP device of the port that clients know by this id, as Nova names it.
+pub fn tap_name(port: Uuid) -> String {
+    format!("tap{:.11}", port.to_string())
+}
+
+/// The 40 bits that [`tap_name`] spells out.
+pub fn tap_number(port: Uuid) -> u64 {
+    port.as_u64_pair().0 >> 24
 }
 
 /// One round of SplitMix64. It spreads bits; it hides nothing.

@@ -4,6 +4,7 @@ use std::{net::Ipv4Addr, time::Duration};
 
 use ipnet::IpNet;
 use meshgate_model::{Format, Formats, Host, HostId, HostRef, ObjectRef, TenantId, Version};
+use uuid::Uuid;
 
 use crate::{
     ranges::RangeSizes,
@@ -35,6 +36,16 @@ pub trait Cloud {
     /// The tenants that have a copy of this group or floating IP.
     fn holders(&self, source: ObjectRef) -> Vec<Tenant> {
         self.tenants().into_iter().filter(|it| it.copy_of(source).is_some()).collect()
+    }
+
+    /// The resource that has kept this id of Neutron's.
+    fn imported(&self, uuid: Uuid) -> Option<ObjectRef> {
+        self.tenants().iter().find_map(|it| Some(it.object_ref(it.imported_id(uuid)?)))
+    }
+
+    /// The id by which clients know an object.
+    fn uuid(&self, object: ObjectRef) -> Uuid {
+        self.tenant(object.tenant).unwrap_or_else(|| Tenant::new(object.tenant)).uuid(object.id)
     }
 
     /// The ports of all tenants that have this [`ObjectRef::tap_number`].

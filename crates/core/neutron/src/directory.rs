@@ -4,20 +4,39 @@
 #![allow(clippy::disallowed_methods, reason = "this is the one place")]
 
 use meshgate_model::{Id, ObjectRef, TenantId};
+use uuid::Uuid;
 
 use crate::{Cloud, Tenant, state::bootstrap};
 
 /// Holds what belongs to no project: the default security group rules.
 pub const CLOUD_PROJECT: &str = "meshgate:cloud";
 
-/// The object that a UUID stands for, whether or not it exists. It is never one of the fleet's.
-pub fn locate(uuid: &str) -> Option<ObjectRef> {
-    ObjectRef::from_uuid(uuid.parse().ok()?).filter(|object| object.tenant != TenantId::FLEET)
+/// The object that one of Meshgate's own UUIDs stands for, whether or not it exists. It is never one of the fleet's.
+pub fn decode(uuid: Uuid) -> Option<ObjectRef> {
+    ObjectRef::from_uuid(uuid).filter(|object| object.tenant != TenantId::FLEET)
+}
+
+/// Whether Meshgate cannot have made a UUID. Only an index finds the imported resource that has one.
+pub fn is_foreign(uuid: Uuid) -> bool {
+    ObjectRef::from_uuid(uuid).is_none()
+}
+
+/// The object that a UUID of either sort stands for.
+pub fn locate(cloud: &dyn Cloud, uuid: &str) -> Option<ObjectRef> {
+    let uuid = uuid.parse().ok()?;
+    decode(uuid).or_else(|| cloud.imported(uuid))
 }
 
 /// The same, if that object is `tenant`'s.
 pub fn locate_in(tenant: &Tenant, uuid: &str) -> Option<Id> {
-    locate(uuid).filter(|object| object.tenant == tenant.id()).map(|object| object.id)
+    let uuid = uuid.parse().ok()?;
+    let own = decode(uuid).filter(|object| object.tenant == tenant.id());
+    own.map(|object| object.id).or_else(|| tenant.imported_id(uuid))
+}
+
+/// The id by which clients know an object of any tenant. `newest` may be ahead of the cloud's copy of it.
+pub fn uuid(cloud: &dyn Cloud, newest: &Tenant, object: ObjectRef) -> Uuid {
+    if object.tenant == newest.id() { newest.uuid(object.id) } else { cloud.uuid(object) }
 }
 
 /// The tenant that holds a project's resources.

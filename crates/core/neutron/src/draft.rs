@@ -82,7 +82,7 @@ impl Draft {
     ) -> Result<T, E> {
         let savepoint = self.savepoint();
         self.logged.clear();
-        let result = work(&mut Edit { draft: self, cloud, claims });
+        let result = work(&mut Edit { draft: self, cloud, claims, is_import: false });
         if result.is_err() {
             self.roll_back(savepoint);
         }
@@ -146,6 +146,8 @@ pub struct Edit<'a> {
     pub cloud: &'a dyn Cloud,
     /// Public addresses.
     pub claims: &'a mut dyn Claims,
+    /// An import grants no NAT ranges. For those a router might take an address that Neutron has given out.
+    pub(crate) is_import: bool,
 }
 
 impl std::ops::Deref for Edit<'_> {
@@ -200,7 +202,7 @@ impl Edit<'_> {
 
     /// The tenant in which to look for `uuid`: another one as it is stored, or else this one as edited.
     pub(crate) fn owner_of(&self, uuid: &str) -> Cow<'_, Tenant> {
-        let other = directory::locate(uuid).filter(|object| object.tenant != self.id());
+        let other = directory::locate(self.cloud, uuid).filter(|object| object.tenant != self.id());
         let other = other.and_then(|object| directory::tenant_by_id(self.cloud, object.tenant));
         other.map_or(Cow::Borrowed(&self.draft.tenant), Cow::Owned)
     }
@@ -247,15 +249,15 @@ impl Edit<'_> {
             let head = &mut self.draft.tenant.head;
             head.last_id = head.last_id.max(bootstrap::LAST_ID);
             let id = head.take_random_id(self.draft.epoch, random);
-            if self.resource(id).is_none() && self.namesakes(id).next().is_none() {
+            if self.resource(id).is_none() && self.namesakes(id, self.uuid(id)).next().is_none() {
                 return id;
             }
         }
     }
 
-    /// The other ports, of any tenant, whose devices have the name that this one's has.
-    pub(crate) fn namesakes(&self, id: Id) -> impl Iterator<Item = ObjectRef> {
-        let number = self.object_ref(id).tap_number();
+    /// The other ports, of any tenant, whose devices have the name that this one's has by its `uuid`.
+    pub(crate) fn namesakes(&self, id: Id, uuid: uuid::Uuid) -> impl Iterator<Item = ObjectRef> {
+        let number = meshgate_model::tap_number(uuid);
         let own = self.ids(Key::Tap(number)).filter(move |&other| other != id);
         let others = self.cloud.ports_with_tap(number).into_iter();
         own.map(|id| self.object_ref(id)).chain(others.filter(|port| port.tenant != self.id()))

@@ -10,6 +10,7 @@
 //! resources   what each kind of resource means             ranges   NAT port ranges
 //! access      who may do what with a resource              directory  whose a UUID is
 //! sharing     one project's groups and floating IPs in another's tenant
+//! import      resources that come from Neutron, and keep their ids
 //! draft, cloud
 //! state       a tenant and its indexes                     http     fields, queries, errors
 //! ```
@@ -19,6 +20,7 @@ mod cloud;
 mod directory;
 mod draft;
 mod http;
+pub mod import;
 pub mod ranges;
 mod resources;
 mod serve;

@@ -19,6 +19,7 @@
 mod follow;
 mod global;
 mod hold_down;
+mod imports;
 mod nova;
 mod pool;
 mod seen;
@@ -38,5 +39,5 @@ pub use settings::Settings;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
     ANSWER_TIME, Answer, FleetChanges, GroupCommit, IdempotencyKey, KeyStage, Overloaded, Position,
-    Scheduler, Scope, Step, Work, Write, WriteQueue, check_fleet, set_fleet,
+    Scheduler, Scope, Step, Work, Write, WriteQueue, check_fleet, rehearse_import, set_fleet,
 };

@@ -1,8 +1,8 @@
 //! Every port of the cloud, by the name of its device, and the hosts that may still have another port
-//! under such a name. Only release 0.1.0 gave two ports one name.
+//! under such a name. Only release 0.1.0 and Neutron give two ports one name.
 
 use imbl::{OrdMap, OrdSet};
-use meshgate_model::{Change, GlobalWrite, HostId, ObjectRef, Revision};
+use meshgate_model::{Change, GlobalWrite, HostId, ObjectRef, Revision, tap_number};
 use meshgate_neutron::{Tenant, state::Port};
 
 use crate::global::GlobalKey;
@@ -10,6 +10,8 @@ use crate::global::GlobalKey;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TapNames {
     ports: OrdSet<(u64, ObjectRef)>,
+    /// The imported resources that the change in hand deletes.
+    deleted: Vec<(u64, ObjectRef)>,
     /// The numbers that several ports have.
     shared: OrdSet<u64>,
     /// Those, and the numbers that have been shared since this server loaded the store.
@@ -41,11 +43,17 @@ impl TapNames {
 
     /// Takes in a change, with its tenant as that found it.
     pub fn before_change(&mut self, change: &Change, tenant: &Tenant, revision: Revision) {
+        // Once an imported port is deleted, nothing has its name any more.
+        for &(id, _) in change.records.iter().filter(|(_, record)| record.is_none()) {
+            if let Some(number) = tenant.imported_as(id).map(tap_number) {
+                self.deleted.push((number, tenant.object_ref(id)));
+            }
+        }
         if self.shared.is_empty() {
             return;
         }
         for &(id, _) in &change.records {
-            let number = tenant.object_ref(id).tap_number();
+            let number = tap_number(tenant.uuid(id));
             if let Some(port) = tenant.get::<Port>(id).filter(|_| self.shared.contains(&number)) {
                 self.awaited.extend(port.object.placed_on().map(|host| ((host, number), revision)));
             }
@@ -54,9 +62,9 @@ impl TapNames {
 
     /// Takes in a change, with its tenant as that left it.
     pub fn on_change(&mut self, change: &Change, tenant: &Tenant) {
-        for &(id, _) in &change.records {
-            let port = tenant.object_ref(id);
-            let entry @ (number, _) = (port.tap_number(), port);
+        let entry = |&(id, _): &(_, _)| (tap_number(tenant.uuid(id)), tenant.object_ref(id));
+        let entries = change.records.iter().map(entry).chain(std::mem::take(&mut self.deleted));
+        for entry @ (number, ObjectRef { id, .. }) in entries {
             match (tenant.get::<Port>(id).is_some(), self.ports.contains(&entry)) {
                 (true, false) => drop(self.ports.insert(entry)),
                 (false, true) => drop(self.ports.remove(&entry)),

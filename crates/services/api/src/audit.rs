@@ -144,11 +144,14 @@ impl Entry {
 /// Routes ignore empty segments, needless escapes and how an id is spelled, which could hide an id from a search of the log.
 fn plainly_spelled(path: &str) -> String {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
+    let names_a_project = path.contains("quotas") || path.contains("auto-allocated-topology");
     let plain = |segment| {
         let bytes: Vec<_> = percent_decode_str(segment).collect();
         let (name, suffix) =
             bytes.strip_suffix(b".json").map_or((&bytes[..], ""), |it| (it, ".json"));
-        match Uuid::try_parse_ascii(name).ok().filter(|&id| ObjectRef::from_uuid(id).is_some()) {
+        // A project's id has no hyphens, and must stay so.
+        let is_id = |id: &Uuid| ObjectRef::from_uuid(*id).is_some() || !names_a_project;
+        match Uuid::try_parse_ascii(name).ok().filter(is_id) {
             Some(id) => format!("/{id}{suffix}"),
             None => format!("/{}", percent_encode(&bytes, ESCAPED)),
         }

@@ -64,7 +64,7 @@ pub(super) fn assign(
         Some(_) => {
             call.fields.optional("address_scope_id", Collection::uuid_text)?.map(String::from)
         }
-        None => pool.scope.map(|it| it.uuid().to_string()),
+        None => pool.scope.map(|it| crate::directory::uuid(edit.cloud, edit, it).to_string()),
     };
     pool.scope = None;
     let Some(text) = text else { return Ok(()) };

@@ -97,6 +97,11 @@ impl<'a> View<'a> {
         Self { tenant: edit, cloud: edit.cloud, caller }
     }
 
+    /// That of an object that may be another tenant's.
+    pub fn uuid(self, object: meshgate_model::ObjectRef) -> Uuid {
+        directory::uuid(self.cloud, self.tenant, object)
+    }
+
     pub fn uuids(self, ids: impl IntoIterator<Item = Id>) -> Vec<Uuid> {
         ids.into_iter().map(|id| self.tenant.uuid(id)).collect()
     }
@@ -111,6 +116,11 @@ impl Collection {
     /// Whether one may belong to another project than its [`parent`](Self::parent), in whose tenant it is.
     pub fn may_be_guests(&self) -> bool {
         matches!(self.kind, Kind::Port | Kind::Subnet | Kind::Rule | Kind::Policy)
+    }
+
+    /// The attributes that may name its [`parent`](Self::parent), with those of logs and of a load balancer's parts.
+    pub fn parents(&self) -> impl Iterator<Item = &'static str> {
+        self.parent.into_iter().chain(["vip_network_id", "vip_port_id", "listener_id", "resource_id"])
     }
 
     pub fn has_attribute(&self, name: &str) -> bool {

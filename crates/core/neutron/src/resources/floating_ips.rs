@@ -191,9 +191,9 @@ pub(crate) fn reach(
     // Replies follow the VM's default route, so that router is the best.
     let router = routers.map(|(id, _)| id).min_by_key(|&id| !is_default(id)).ok_or_else(|| {
         let message = format!(
-            "External network {} is not reachable from subnet {}. Therefore, cannot associate \
+            "The external network of {} is not reachable from subnet {}. Therefore, cannot associate \
              Port {} with a Floating IP. Give the subnet a router with that gateway.",
-            public.network.uuid(),
+            public.address,
             tenant.uuid(ip.subnet),
             tenant.uuid(port)
         );
@@ -265,13 +265,13 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "dns_name": "",
         "fixed_ip_address": association.map(|to| to.address),
         "floating_ip_address": public.address,
-        "floating_network_id": public.network.uuid(),
+        "floating_network_id": view.uuid(public.network),
         "port_details": association.and_then(|to| show_port(View { tenant: holder, ..view }, to.port)),
         "port_forwardings": forwardings.collect::<Value>(),
         "port_id": association.map(|to| holder.uuid(to.port)),
         "router_id": router.map(|router| holder.uuid(router)),
         "status": if router.is_some() { "ACTIVE" } else { "DOWN" },
-        "subnet_id": public.subnet.uuid(),
+        "subnet_id": view.uuid(public.subnet),
     }))
 }
 

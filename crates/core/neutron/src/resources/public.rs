@@ -79,9 +79,9 @@ impl External {
 
     /// Whether an address that is held already fulfils a wish.
     pub fn satisfies(&self, held: PublicAddress, wish: Wish<'_>) -> bool {
-        let subnet = |field: Field<'_>| directory::locate(field.value.as_str()?);
+        let subnet = |field: Field<'_>| directory::locate_in(&self.owner, field.value.as_str()?);
         held.network == self.id()
-            && wish.subnet.is_none_or(|field| subnet(field) == Some(held.subnet))
+            && wish.subnet.is_none_or(|field| subnet(field) == Some(held.subnet.id))
             && wish.address.is_none_or(|address| address == held.address)
     }
 
@@ -161,7 +161,7 @@ impl External {
     }
 
     fn explain(&self, refusal: ClaimError, wish: Wish<'_>) -> Error {
-        let network = self.id().uuid();
+        let network = self.owner.uuid(self.network);
         let retry = |wait: Duration| {
             let seconds = wait.as_secs() + 1;
             format!("Try again in {seconds} s; it takes longer if a gateway is down.")
@@ -206,7 +206,10 @@ impl External {
         let mut ids: Vec<_> =
             subnets.filter(|it| it.1.object.cidr.addr().is_ipv4()).map(|it| it.0).collect();
         if ids.is_empty() {
-            let reason = format!("Network {} does not contain any IPv4 subnet", self.id().uuid());
+            let reason = format!(
+                "Network {} does not contain any IPv4 subnet",
+                self.owner.uuid(self.network)
+            );
             return Err(Error::senseless("external network", reason));
         }
         if let Some(field) = wish.subnet {

@@ -98,7 +98,9 @@ pub fn share(edit: &mut Edit<'_>, id: Id, target: &str) -> Result<()> {
         let (prefixes, wanted, length) = (&pool.prefixes[..], Some(cidr), cidr.prefix_len());
         let request =
             PrefixRequest { pool: at, prefixes, wanted, length, quota: None, must_share: false };
-        edit.claims.claim_prefix(&request, holder).map_err(|refusal| explain(refusal, at))?;
+        edit.claims
+            .claim_prefix(&request, holder)
+            .map_err(|refusal| explain(refusal, edit.uuid(id)))?;
         edit.put(subnet_id, Subnet { origin: None, shared_origin: Some(at), ..subnet });
     }
     edit.put(id, SubnetPool { is_shared: true, ..pool });
@@ -248,7 +250,7 @@ pub fn allocate(
         _ if pool.is_shared => edit.claims.claim_prefix(&request, holder),
         _ => allocate_own(edit, &request),
     };
-    found.map_err(|refusal| explain(refusal, *at))
+    found.map_err(|refusal| explain(refusal, crate::directory::uuid(edit.cloud, edit, *at)))
 }
 
 /// The same from a pool that no other tenant uses.
@@ -278,7 +280,7 @@ fn allocate_own(
     request.prefixes.iter().find_map(free_in).ok_or(ClaimError::Exhausted(None))
 }
 
-fn explain(refusal: ClaimError, pool: ObjectRef) -> Error {
+fn explain(refusal: ClaimError, pool: uuid::Uuid) -> Error {
     let why = match refusal {
         ClaimError::OverQuota(_) => {
             let message = "The pool's default_quota, or without one this project's share of the pool, \
@@ -294,7 +296,7 @@ fn explain(refusal: ClaimError, pool: ObjectRef) -> Error {
             wait.as_secs() + 1
         ),
     };
-    let message = format!("Subnet pool {} has no such range free.{why}", pool.uuid());
+    let message = format!("Subnet pool {pool} has no such range free.{why}");
     Error::conflict("SubnetAllocationError", message)
 }
 
@@ -315,7 +317,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let pool = view.tenant.get::<SubnetPool>(id)?;
     // Neutron shows the lengths as text.
     Some(json!({
-        "address_scope_id": pool.scope.map(ObjectRef::uuid),
+        "address_scope_id": pool.scope.map(|it| view.uuid(it)),
         "default_prefixlen": pool.default_length.to_string(),
         "default_quota": pool.quota,
         "ip_version": pool.ip_version(),

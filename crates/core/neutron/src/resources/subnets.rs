@@ -350,6 +350,6 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "router:external": view.tenant.get::<Network>(object.network)?.external,
         "service_types": [],
         "shared": rbac::show_shared(view, object.network),
-        "subnetpool_id": origin.map(|pool| view.tenant.uuid(pool)).or(shared_origin.map(|it| it.uuid())),
+        "subnetpool_id": origin.map(|pool| view.tenant.uuid(pool)).or(shared_origin.map(|it| view.uuid(it))),
     }))
 }

@@ -32,7 +32,8 @@ impl Request {
     /// [`first_writes`](Self::first_writes), with a cloud that has every write which was answered before it came.
     pub fn is_crossing(&self, cloud: &dyn Cloud) -> bool {
         let target = self.target().tenant;
-        let is_others = |uuid: &str| directory::locate(uuid).is_some_and(|it| it.tenant != target);
+        let is_others =
+            |uuid: &str| directory::locate(cloud, uuid).is_some_and(|it| it.tenant != target);
         let crosses = |fields: Fields<'_>| {
             ["security_groups", "remote_group_id", "port_id", "qos_policy_id"]
                 .into_iter()
@@ -47,11 +48,9 @@ impl Request {
     pub fn named_holder(&self) -> Option<ObjectRef> {
         let named = match (&self.route, self.route.owner()) {
             _ if self.caller.is_admin() => None,
-            (_, Some(Item { collection, id })) if collection.may_be_guests() => {
-                directory::locate(id)
-            }
+            (_, Some(Item { collection, id })) if collection.may_be_guests() => self.locate(id),
             (Route::Collection(of, None), _) if of.kind == Kind::Port => {
-                directory::locate(uuids(*self.resources().first()?, "network_id").next()?)
+                self.locate(uuids(*self.resources().first()?, "network_id").next()?)
             }
             _ => None,
         };
@@ -118,13 +117,12 @@ impl Request {
             Route::Collection(of, None) => Some(*of),
             route => route.owner().map(|it| it.collection),
         };
-        of.is_some_and(|of| {
-            matches!(of.kind, Kind::Group | Kind::Rule | Kind::FloatingIp | Kind::QosPolicy)
-        })
+        matches!(self.route, Route::Import(_))
+            || of.is_some_and(|of| matches!(of.kind, Kind::Group | Kind::Rule | Kind::FloatingIp | Kind::QosPolicy))
     }
 
     /// Each resource that the body creates or edits.
-    fn resources(&self) -> Vec<Fields<'_>> {
+    pub(super) fn resources(&self) -> Vec<Fields<'_>> {
         match (&self.route, self.method) {
             (Route::Collection(of, _), Method::Post) => {
                 self.new_resources(of).map(|it| it.0).unwrap_or_default()

@@ -161,7 +161,7 @@ fn tenants_of(reader: Reader<'_>, project: &str) -> impl Iterator<Item = Tenant>
 /// Whether the filter `network_id` names an external network.
 fn names_external(reader: Reader<'_>) -> bool {
     let networks = reader.request.query.all("network_id").iter();
-    networks.filter_map(|it| directory::locate(it)).any(|at| {
+    networks.filter_map(|it| directory::locate(reader.cloud, it)).any(|at| {
         reader.cloud.tenant(at.tenant).is_some_and(|owner| public::is_external(&owner, at.id))
     })
 }
@@ -234,7 +234,7 @@ fn ids(
         by_text("name", Key::named)
     } else if let Some(parent) = of.parent.filter(narrows) {
         let is_external = names_external(reader);
-        let remote = query.all(parent).iter().filter_map(|it| directory::locate(it));
+        let remote = query.all(parent).iter().filter_map(|it| directory::locate(reader.cloud, it));
         let remote = remote
             .filter(|_| of.kind == Kind::FloatingIp)
             .flat_map(|it| tenant.ids(Key::PartOf(it)));
@@ -255,7 +255,7 @@ fn ids(
 
 /// In the default order a marker's id is its place, so it may have been deleted meanwhile.
 fn read_marker(reader: Reader<'_>, of: &'static Collection, id: &str, by_id: bool) -> Result<Row> {
-    let place = directory::locate(id).ok_or_else(|| of.not_found(id))?;
+    let place = directory::locate(reader.cloud, id).ok_or_else(|| of.not_found(id))?;
     if by_id {
         return Ok((place, Value::Null));
     }

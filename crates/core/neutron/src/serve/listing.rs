@@ -13,7 +13,7 @@ pub fn read(reader: Reader<'_>, path: &str, of: &Listing, asked: Asked<'_>) -> R
     let mut rows = (of.rows)(asked);
     let page = Page::parse(asked.query, is_shown, |marker, _| {
         let uuid = marker.parse().ok();
-        let row = rows.iter().find(|row| Some(row.0.uuid()) == uuid);
+        let row = rows.iter().find(|row| Some(asked.cloud.uuid(row.0)) == uuid);
         row.cloned().ok_or_else(|| {
             Error::new(
                 404,

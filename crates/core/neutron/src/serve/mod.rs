@@ -3,6 +3,7 @@
 mod crossing;
 mod extensions;
 mod filter;
+mod imported;
 mod list;
 mod listing;
 mod page;
@@ -13,5 +14,6 @@ mod route;
 mod tags;
 mod write;
 
+pub(crate) use quotas::require_size;
 pub use read::{is_costly, read};
 pub use request::{Request, Target};

@@ -135,7 +135,7 @@ fn read_order<'a>(
 }
 
 fn link(reader: Reader<'_>, path: &str, relation: &str, marker: Option<ObjectRef>) -> Value {
-    let marker = marker.map(|marker| marker.uuid().to_string());
+    let marker = marker.map(|marker| reader.cloud.uuid(marker).to_string());
     let query = reader.request.query.for_page(marker, relation == "previous");
     let href = format!("{}/v2.0/{path}?{query}", reader.cloud.base_url());
     json!({"rel": relation, "href": href})

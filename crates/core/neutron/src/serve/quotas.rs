@@ -24,10 +24,8 @@ const ROOM_FACTOR: usize = 4;
 /// An admin is stopped only by a count that was set for this project. Public addresses are counted as they are claimed.
 pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
     let after = edit.totals();
-    if after.stored_bytes > before.stored_bytes && edit.stored_bytes() > MAX_TENANT_BYTES {
-        let message =
-            "Quota exceeded for resources: ['store_mib']. No project can have over 160 MiB.";
-        return Err(Error::conflict("OverQuota", message));
+    if after.stored_bytes > before.stored_bytes {
+        require_size(edit)?;
     }
     let grew = |quota| match quota {
         Quota::Count(kind) => after.counts[kind as usize] > before.counts[kind as usize],
@@ -39,7 +37,14 @@ pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
     })
 }
 
-/// The same for a new resource that belongs to another project than its tenant does.
+/// Refuses a tenant that is too large for relays to send.
+pub fn require_size(tenant: &Tenant) -> Result<()> {
+    let message = "Quota exceeded for resources: ['store_mib']. No project can have over 160 MiB.";
+    let fits = tenant.stored_bytes() <= MAX_TENANT_BYTES;
+    fits.then_some(()).ok_or_else(|| Error::conflict("OverQuota", message))
+}
+
+/// [`enforce`] for a new resource that belongs to another project than its tenant does.
 pub fn enforce_for_guest(caller: &Caller, edit: &Edit<'_>, id: Id) -> Result<()> {
     let project = edit.project_of(id);
     let Some(kind) =

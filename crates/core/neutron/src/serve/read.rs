@@ -69,7 +69,7 @@ impl<'a> Reader<'a> {
     fn answer(self) -> Result<Response> {
         match &self.request.route {
             Route::Index => Ok(self.index()),
-            Route::Project(_) | Route::Lender(_) => Err(Error::no_such_path()),
+            Route::Project(_) | Route::Lender(_) | Route::Import(_) => Err(Error::no_such_path()),
             Route::Extensions(alias) => extensions::read(alias.as_deref()),
             Route::Service(endpoint, segment) => self.serve(endpoint, segment),
             Route::Quotas(route) => quotas::read(self, route),
@@ -148,7 +148,7 @@ impl<'a> Reader<'a> {
     /// The tenant that a UUID points into. The caller's own always exists.
     pub fn owner(self, uuid: &str) -> Option<Tenant> {
         let own = &self.request.caller.project;
-        match directory::locate(uuid)?.tenant {
+        match directory::locate(self.cloud, uuid)?.tenant {
             id if id == directory::tenant_id(own) => Some(self.project(own)),
             id => directory::tenant_by_id(self.cloud, id),
         }

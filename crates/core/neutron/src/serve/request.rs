@@ -31,10 +31,6 @@ impl Target {
     fn of_project(project: &str) -> Self {
         Self { tenant: directory::tenant_id(project), project: Some(project.to_owned()) }
     }
-
-    fn of_object(id: &str) -> Option<Self> {
-        Some(Self { tenant: directory::locate(id)?.tenant, project: None })
-    }
 }
 
 /// A request to the Networking API.
@@ -49,6 +45,8 @@ pub struct Request {
     pub(super) if_match: Option<Vec<u64>>,
     /// The other tenant that [`route_in`](Self::route_in) has sent a member's write to.
     pub(super) holder: Option<TenantId>,
+    /// What [`resolve`](Self::resolve) has found.
+    pub(super) located: Vec<(uuid::Uuid, meshgate_model::ObjectRef)>,
 }
 
 impl Request {
@@ -79,7 +77,13 @@ impl Request {
         let has_body = matches!(method, Method::Post | Method::Put) && !takes_none;
         let body = if has_body { read_body(body)? } else { Map::new() };
         let if_match = if_match.filter(|text| text.trim() != "*").map(read_if_match).transpose()?;
-        Ok(Self { caller, method, route, query, body, if_match, holder: None })
+        Ok(Self { caller, method, route, query, body, if_match, holder: None, located: Vec::new() })
+    }
+
+    /// A write that no path leads to.
+    pub(super) fn internal(caller: Caller, route: Route) -> Self {
+        let (query, body, if_match, holder, located) = Default::default();
+        Self { caller, method: Method::Put, route, query, body, if_match, holder, located }
     }
 
     /// Whether it goes to [`Draft::write`](crate::Draft::write), not to
@@ -144,6 +148,9 @@ impl Request {
         if let Some(tenant) = self.holder {
             return Target { tenant, project: None };
         }
+        if let Route::Import(batch) = &self.route {
+            return Target::of_project(&batch.holder);
+        }
         if let Route::Lender(project) = &self.route {
             return Target::of_project(project);
         }
@@ -158,10 +165,7 @@ impl Request {
     /// makes the default one, as in Neutron: its id leads to no project until that is written. A
     /// member's list makes it again if an admin has deleted it.
     pub fn first_writes(&self, cloud: &dyn Cloud) -> Vec<Self> {
-        let write = |route| {
-            let (caller, (query, body)) = (self.caller.clone(), Default::default());
-            Self { caller, method: Method::Put, route, query, body, if_match: None, holder: None }
-        };
+        let write = |route| Self::internal(self.caller.clone(), route);
         if self.is_write() {
             return self.new_lenders(cloud).into_iter().map(Route::Lender).map(write).collect();
         }
@@ -184,13 +188,14 @@ impl Request {
     }
 
     fn named_target(&self) -> Option<Target> {
+        let of_object = |id: &str| Some(Target { tenant: self.locate(id)?.tenant, project: None });
         match (&self.route, self.route.owner()) {
             (Route::Collection(of, _) | Route::Item(Item { collection: of, .. }, _), _)
                 if of.kind == Kind::DefaultRule =>
             {
                 Some(Target::of_project(directory::CLOUD_PROJECT))
             }
-            (_, Some(owner)) => Target::of_object(&owner.id),
+            (_, Some(owner)) => of_object(&owner.id),
             (Route::Quotas(QuotaRoute::Limits(project)) | Route::Project(project), _) => {
                 (project.len() <= MAX_TEXT_CHARS).then(|| Target::of_project(project))
             }
@@ -202,9 +207,8 @@ impl Request {
             }
             (Route::Collection(collection, _), _) => {
                 let first = *self.new_resources(collection).ok()?.0.first()?;
-                let named = |name| Target::of_object(first.filled(name)?.str().ok()?);
-                let others = ["vip_network_id", "vip_port_id", "listener_id", "resource_id"];
-                let parent = || collection.parent.into_iter().chain(others).find_map(named);
+                let named = |name| of_object(first.filled(name)?.str().ok()?);
+                let parent = || collection.parents().find_map(named);
                 let project = named_project(first).ok()?.map(Target::of_project);
                 let is_others = |it: &Target| {
                     project

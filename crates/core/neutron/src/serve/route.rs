@@ -30,6 +30,8 @@ pub enum Route {
     Project(String),
     /// Nor here. It does the same, and lets other tenants make copies of the project's groups.
     Lender(String),
+    /// Nor here. An operator sends it to `/meshgate/v1/import`.
+    Import(std::sync::Arc<crate::import::Batch<'static>>),
     Quotas(QuotaRoute),
     /// A collection, perhaps nested under another resource.
     Collection(&'static Collection, Option<Item>),

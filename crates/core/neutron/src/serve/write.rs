@@ -28,6 +28,9 @@ const MAX_BULK_STEPS: usize = 2_500_000;
 
 impl Request {
     pub(crate) fn write(&self, edit: &mut Edit<'_>) -> Result<Response> {
+        if let Route::Import(batch) = &self.route {
+            return crate::import::write(edit, batch);
+        }
         if let Some(project) = self.target().project {
             edit.bootstrap(&project)?;
         }
@@ -142,6 +145,16 @@ impl Request {
     }
 
     pub(crate) fn create(edit: &mut Edit<'_>, of: &Collection, call: Call<'_>) -> Result<Id> {
+        let (id, common) = Self::begin_create(edit, of, call)?;
+        (of.create)(edit, id, common, call).map(|()| id)
+    }
+
+    /// The id and the standard attributes of a new resource.
+    pub(crate) fn begin_create(
+        edit: &mut Edit<'_>,
+        of: &Collection,
+        call: Call<'_>,
+    ) -> Result<(Id, Common)> {
         let fields = call.fields;
         check_names(of, fields, &[of.fixed, &["project_id", "tenant_id", "tags"]], |name| {
             format!("Attribute '{name}' not allowed in POST")
@@ -150,8 +163,7 @@ impl Request {
         let mut common = Common { project, ..Common::new(edit.cloud.now()) };
         assign_common(of, &mut common, fields)?;
         let id = if of.kind == Kind::Port { edit.take_port_id() } else { edit.take_id() };
-        (of.create)(edit, id, common, call)?;
-        Ok(id)
+        Ok((id, common))
     }
 
     /// A PUT or a DELETE of a resource.
@@ -173,6 +185,16 @@ impl Request {
         let (update, fields) = (of.update.ok_or_else(Error::no_such_method)?, call.fields);
         check_names(of, fields, &[], |name| format!("Cannot update read-only attribute {name}"))?;
         update(edit, id, call)?;
+        Self::set_common(edit, of, id, fields)
+    }
+
+    /// Applies whichever of `name`, `description` and `tags` are given.
+    pub(crate) fn set_common(
+        edit: &mut Edit<'_>,
+        of: &Collection,
+        id: Id,
+        fields: Fields<'_>,
+    ) -> Result<()> {
         edit_common(edit, id, |common| assign_common(of, common, fields))
     }
 

@@ -53,10 +53,13 @@ fn id_of(agent: &Agent) -> ObjectRef {
 
 fn find(asked: Asked<'_>) -> Result<Agent> {
     let uuid = asked.segment.parse().ok();
-    visible(asked).into_iter().find(|agent| Some(id_of(agent).uuid()) == uuid).ok_or_else(|| {
-        let message = format!("Agent {} could not be found.", excerpt(asked.segment));
-        Error::new(404, "AgentNotFound", message)
-    })
+    visible(asked)
+        .into_iter()
+        .find(|agent| Some(asked.cloud.uuid(id_of(agent))) == uuid)
+        .ok_or_else(|| {
+            let message = format!("Agent {} could not be found.", excerpt(asked.segment));
+            Error::new(404, "AgentNotFound", message)
+        })
 }
 
 fn read(asked: Asked<'_>) -> Result<Response> {
@@ -110,7 +113,7 @@ fn show(asked: Asked<'_>, agent: &Agent) -> Value {
         "description": agent.description,
         "heartbeat_timestamp": heard.map(|time| time.strftime("%F %T").to_string()),
         "host": agent.host.name,
-        "id": id_of(agent).uuid(),
+        "id": crate::Tenant::new(TenantId::FLEET).uuid(id_of(agent).id),
         "started_at": null,
         "topic": "N/A",
     })

@@ -60,7 +60,7 @@ fn rows(asked: Asked<'_>) -> Vec<(ObjectRef, Value)> {
 
 fn read(asked: Asked<'_>) -> Result<Response> {
     let missing = || NETWORKS.not_found(asked.segment);
-    let found = directory::locate(asked.segment).filter(|_| asked.caller.is_admin());
+    let found = directory::locate(asked.cloud, asked.segment).filter(|_| asked.caller.is_admin());
     let ObjectRef { tenant, id } = found.ok_or_else(missing)?;
     let tenant = asked.cloud.tenant(tenant).ok_or_else(missing)?;
     let shown = show(asked.cloud, &tenant, id, tenant.get(id).ok_or_else(missing)?);

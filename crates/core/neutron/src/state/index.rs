@@ -150,7 +150,7 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         }
 
         Resource::Port(port) => {
-            keys.push(Key::Tap(id.tap_number()));
+            keys.push(Key::Tap(port.common.imported.map_or(id.tap_number(), model::tap_number)));
             port_keys(port, &mut keys);
         }
         Resource::Router(router) => {
@@ -202,6 +202,7 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         | Resource::DefaultRule(_)
         | Resource::AddressScope(_)
         | Resource::Lender(_)
+        | Resource::ImportRecord(_)
         | Resource::GroupCopy(_)
         | Resource::QosPolicy(_)
         | Resource::QosCopy(_)

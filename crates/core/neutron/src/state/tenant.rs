@@ -43,6 +43,8 @@ pub struct Tenant {
     pub(crate) guests: OrdMap<TenantId, Totals>,
     /// Their sum.
     all_guests: Totals,
+    /// The resources that have kept Neutron's ids.
+    imported: OrdMap<Uuid, Id>,
 }
 
 /// How much a tenant holds.
@@ -104,6 +106,7 @@ impl Tenant {
             stored_bytes: 0,
             guests: OrdMap::new(),
             all_guests: Totals::NONE,
+            imported: OrdMap::new(),
         }
     }
 
@@ -137,8 +140,24 @@ impl Tenant {
     }
 
     /// The UUID of one of its ids.
+    #[allow(clippy::disallowed_methods, reason = "this is the one place")]
     pub fn uuid(&self, id: Id) -> Uuid {
-        self.object_ref(id).uuid()
+        self.imported_as(id).unwrap_or_else(|| self.object_ref(id).uuid())
+    }
+
+    /// The id that a resource has kept from Neutron.
+    pub fn imported_as(&self, id: Id) -> Option<Uuid> {
+        let entry = (!self.imported.is_empty()).then(|| self.resources.get(&id))??;
+        entry.resource.common()?.imported
+    }
+
+    /// The resource that has kept this id.
+    pub fn imported_id(&self, uuid: Uuid) -> Option<Id> {
+        self.imported.get(&uuid).copied()
+    }
+
+    pub(crate) fn imported_ids(&self) -> impl Iterator<Item = Id> {
+        self.imported.values().copied()
     }
 
     /// Whatever it holds under `id`.
@@ -278,6 +297,8 @@ impl Tenant {
     fn replace_one(&mut self, id: Id, new: Option<Arc<Entry>>) -> Option<Arc<Entry>> {
         let object = self.object_ref(id);
         let keys_of = |entry: &Arc<Entry>| index::keys(object, &entry.resource);
+        let kept_id = |entry: &Option<Arc<Entry>>| entry.as_ref()?.resource.common()?.imported;
+        let imported = kept_id(&new);
         let new_keys = new.as_ref().map_or_else(Keys::new, keys_of);
         let old = match new {
             Some(new) => {
@@ -287,6 +308,12 @@ impl Tenant {
             None => self.resources.remove(&id),
         };
         self.stored_bytes -= old.as_ref().map_or(0, |old| old.stored_bytes);
+        if imported != kept_id(&old) {
+            // A stored change may list an id's new holder before its old one.
+            let freed = kept_id(&old).filter(|&it| self.imported_id(it) == Some(id));
+            freed.and_then(|uuid| self.imported.remove(&uuid));
+            self.imported.extend(imported.map(|uuid| (uuid, id)));
+        }
         let old_keys = old.as_ref().map_or_else(Keys::new, keys_of);
         steps::take(old_keys.len() + new_keys.len() + old_keys.len() * new_keys.len() / 16);
         for &key in old_keys.iter().filter(|key| !new_keys.contains(key)) {

@@ -30,6 +30,9 @@ pub struct Common {
     /// Its project, if that is not its tenant's own: a port on a shared network is in the owner's tenant.
     #[schema(1001, must_understand)]
     pub project: String,
+    /// The id that it has kept from Neutron.
+    #[schema(1010, must_understand)]
+    pub imported: Option<uuid::Uuid>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -615,4 +618,24 @@ impl AgentDescription {
     pub fn id_for(agent: model::HostId) -> Id {
         Id(agent.0 | model::HostId::PER_EPOCH)
     }
+}
+
+/// What the last import has left of its tenant's project.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct ImportRecord {
+    /// That import is under way, or was interrupted.
+    #[schema(1)]
+    pub is_unfinished: bool,
+    /// Of all that Neutron had.
+    #[schema(2)]
+    pub digest: String,
+    /// Nothing of that was left out.
+    #[schema(3)]
+    pub is_whole: bool,
+    /// Of the ids and revisions that the imported resources then had.
+    #[schema(4)]
+    pub fingerprint: u64,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }

@@ -70,6 +70,8 @@ pub struct NovaEvent {
     pub server: Uuid,
     /// To which of its ports.
     pub port: ObjectRef,
+    /// The id by which Nova knows that port.
+    pub tag: Uuid,
     slot: Slot,
 }
 
@@ -126,7 +128,8 @@ impl Notifier {
             let pending = saved.map(|saved| {
                 let wait =
                     if saved.writer == self.api_server { Duration::ZERO } else { TAKEOVER_TIME };
-                Pending::saved(NovaEvent { name: saved.name, server, port, slot }, now + wait)
+                let tag = saved.imported.unwrap_or_else(|| port.uuid());
+                Pending::saved(NovaEvent { name: saved.name, server, port, tag, slot }, now + wait)
             });
             self.queue.set(port, slot, pending);
         }

@@ -100,7 +100,13 @@ impl Plugs {
             Some((plug, _)) => self.plugged.insert((id, slot), plug),
             None => self.plugged.remove(&(id, slot)),
         };
-        let event = |name, plug: Plug| NovaEvent { name, server: plug.server, port: id, slot };
+        let event = |name, plug: Plug| NovaEvent {
+            name,
+            server: plug.server,
+            port: id,
+            tag: view.uuid(id),
+            slot,
+        };
         let event = match (old, found) {
             (None, None) => return None,
             (Some(old), Some((plug, _))) if old == plug => return None,

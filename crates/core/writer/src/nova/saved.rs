@@ -38,11 +38,17 @@ pub(crate) struct SavedEvent {
     /// The API server that saved it.
     #[schema(3)]
     pub writer: u64,
+    /// The id that the port has kept from Neutron. The port itself may be gone.
+    #[schema(1001, must_understand)]
+    pub imported: Option<Uuid>,
 }
+
+/// What happened, and [`SavedEvent::imported`].
+pub(crate) type Caused = (EventName, Option<Uuid>);
 
 /// What a write that replaced `old` has to tell Nova. It is asked for each write, since a batch may
 /// give a port its server and then delete it.
-pub(crate) fn caused_by(id: Id, old: &Resource, after: &Tenant) -> Option<(SavedKey, EventName)> {
+pub(crate) fn caused_by(id: Id, old: &Resource, after: &Tenant) -> Option<(SavedKey, Caused)> {
     let Resource::Port(old) = old else { return None };
     let server = server_of(old)?;
     let name = match after.get::<Port>(id) {
@@ -52,12 +58,12 @@ pub(crate) fn caused_by(id: Id, old: &Resource, after: &Tenant) -> Option<(Saved
         }
         Some(_) => return None,
     };
-    Some(((after.object_ref(id), server), name))
+    Some(((after.object_ref(id), server), (name, old.common.imported)))
 }
 
 /// The writes that save a change's events, as far as its tenant has room for them.
 pub(crate) fn save(
-    events: BTreeMap<SavedKey, EventName>,
+    events: BTreeMap<SavedKey, Caused>,
     change: &Change,
     view: &View,
 ) -> impl Iterator<Item = GlobalWrite> {
@@ -66,8 +72,9 @@ pub(crate) fn save(
         count += 1;
         count <= MAX_PER_TENANT || view.nova_events.contains_key(key)
     };
-    events.into_iter().filter(fits).map(|(key, name)| {
-        let saved = SavedEvent { name, version: change.head.version, writer: change.head.writer };
+    events.into_iter().filter(fits).map(|(key, (name, imported))| {
+        let saved =
+            SavedEvent { name, version: change.head.version, writer: change.head.writer, imported };
         GlobalKey::NovaEvent(key).holding(Some(&saved))
     })
 }

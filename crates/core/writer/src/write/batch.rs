@@ -6,17 +6,14 @@ use std::{
 };
 
 use imbl::OrdMap;
-use meshgate_model::{Change, Head, Id, TenantId, Transaction};
+use meshgate_model::{Change, Head, Id, TenantId, Transaction, tap_number};
 use meshgate_neutron::{Draft, Error, Resource, Response, Tenant, ranges, rebind, state::Port};
 
 use super::{Answer, Work, Write, addresses::Addresses, cost, hosts, keys, rates::Usage};
 use crate::{
     RequestContext,
     global::{Claim, GlobalKey, SavedReply},
-    nova::{
-        EventName,
-        saved::{self, SavedKey},
-    },
+    nova::saved::{self, SavedKey},
 };
 
 /// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
@@ -32,7 +29,7 @@ pub(super) struct Batch<'a> {
     draft: Draft,
     addresses: Addresses<'a>,
     saved_replies: Vec<SavedReply>,
-    events: BTreeMap<SavedKey, EventName>,
+    events: BTreeMap<SavedKey, saved::Caused>,
     /// An id that is written again counts again.
     bytes: usize,
     /// By [payer](Work::payer).
@@ -156,6 +153,16 @@ impl<'a> Batch<'a> {
         Decision::Made(response)
     }
 
+    /// Adds `work` if it succeeds, for a batch that will not be saved.
+    pub fn attempt<T>(
+        &mut self,
+        work: impl FnOnce(&mut meshgate_neutron::Edit<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let before = self.addresses.clone();
+        let done = self.draft.attempt(&self.context, &mut self.addresses, work);
+        done.inspect_err(|_| self.addresses = before)
+    }
+
     fn check_room(&self, write: &Write) -> Result<(), Answer> {
         let view = self.context.view;
         if !write.limited {
@@ -266,8 +273,11 @@ impl<'a> Batch<'a> {
                 .push(GlobalKey::SavedReplies(id, version).holding(Some(&saved_replies)));
         }
         transaction.globals.extend(saved::save(events, &change, context.view));
-        let numbers: BTreeSet<_> =
-            change.records.iter().map(|&(id, _)| base.object_ref(id).tap_number()).collect();
+        let numbers: BTreeSet<_> = change
+            .records
+            .iter()
+            .map(|&(id, _)| tap_number(base.imported_as(id).unwrap_or_else(|| tenant.uuid(id))))
+            .collect();
         transaction
             .globals
             .extend(numbers.iter().filter_map(|&it| context.view.tap_names.mark_for(it)));

@@ -14,6 +14,7 @@ mod prefixes;
 mod queue;
 mod rates;
 pub(crate) mod receipts;
+mod rehearsal;
 mod saved_replies;
 mod scheduler;
 mod window;
@@ -31,6 +32,7 @@ use meshgate_model::{
 };
 use meshgate_neutron::{Error, Request, Response};
 pub use queue::{Step, WriteQueue};
+pub use rehearsal::rehearse_import;
 pub use saved_replies::IdempotencyKey;
 pub use scheduler::{Overloaded, Scheduler};
 

@@ -48,6 +48,8 @@ pub struct Link {
     pub carrier_losses: u32,
     pub is_tun: bool,
     pub is_veth: bool,
+    /// Whether it is a port of a bridge, Linux's or Open vSwitch's.
+    pub is_bridged: bool,
     pub alias: String,
     /// The kind of its root qdisc.
     pub qdisc: String,
@@ -268,7 +270,7 @@ impl Kernel {
     fn ask_link(&self, request: LinkMessage) -> Option<Link> {
         let Message::NewLink(reply) = self.ask(Message::GetLink(request), 0)? else { return None };
         let (mut name, mut alias, mut carrier_losses) = (String::new(), String::new(), 0);
-        let mut is_veth = false;
+        let (mut is_veth, mut is_bridged) = (false, false);
         let (mut qdisc, mut bytes) = (String::new(), [0; 2]);
         for attribute in reply.attributes {
             match attribute {
@@ -277,6 +279,7 @@ impl Kernel {
                 LinkAttribute::LinkInfo(it) => {
                     is_veth = it.contains(&LinkInfo::Kind(InfoKind::Veth))
                 }
+                LinkAttribute::Controller(_) => is_bridged = true,
                 LinkAttribute::IfName(it) => name = it,
                 LinkAttribute::IfAlias(it) => alias = it,
                 LinkAttribute::CarrierDownCount(it) => carrier_losses = it,
@@ -291,6 +294,7 @@ impl Kernel {
             bytes,
             carrier_losses,
             is_veth,
+            is_bridged,
             is_up: reply.header.flags.contains(LinkFlags::Up),
             has_carrier: reply.header.flags.contains(LinkFlags::LowerUp),
             is_tun: reply.header.link_layer_type == LinkLayerType::None,

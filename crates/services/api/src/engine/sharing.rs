@@ -46,6 +46,12 @@ impl Engine {
     ) -> Result<(), Answer> {
         let view = self.view_for_writes().await?;
         let Write { work: Work::Request(request), key, .. } = write else { return Ok(()) };
+        if !request.resolve(&self.context(&view, ""), None) {
+            // This server may be behind, or an earlier attempt at this write has deleted what it names.
+            let view = self.current().await?;
+            let answered_in = key.as_ref().and_then(|key| view.imported_tenant_that_answered(key));
+            request.resolve(&self.context(&view, ""), answered_in);
+        }
         if !with_effort(effort, || request.is_crossing(&self.context(&view, ""))) {
             return Ok(());
         }

@@ -64,7 +64,7 @@ impl Nova {
         }
         let reply: Reply = response.json().await.context("its answer of 207 is unreadable")?;
         let code = |event: &NovaEvent| {
-            let sent = (event.name.as_str(), event.server, event.port.uuid());
+            let sent = (event.name.as_str(), event.server, event.tag);
             let found = reply.events.iter().find(|e| (&*e.name, e.server_uuid, e.tag) == sent);
             found.map(|answered| answered.code).context("its answer of 207 leaves out an event")
         };
@@ -77,7 +77,7 @@ impl Nova {
             None => self.account.log_in(&self.client).await?,
         };
         let describe = |event: &NovaEvent| {
-            let (name, tag) = (event.name.as_str(), event.port.uuid());
+            let (name, tag) = (event.name.as_str(), event.tag);
             json!({"name": name, "server_uuid": event.server, "tag": tag, "status": "completed"})
         };
         let body = json!({"events": events.iter().map(describe).collect::<Vec<_>>()});

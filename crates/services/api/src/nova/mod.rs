@@ -82,7 +82,7 @@ async fn deliver(nova: &mut Nova, notifier: &mut Notifier, events: &[NovaEvent],
 }
 
 fn name(event: &NovaEvent) -> String {
-    format!("{} for port {} of server {}", event.name.as_str(), event.port.uuid(), event.server)
+    format!("{} for port {} of server {}", event.name.as_str(), event.tag, event.server)
 }
 
 fn advice(status: u16) -> &'static str {

@@ -162,6 +162,7 @@ impl Executor {
                 }
                 Effect::RequestRanges(request) => sink.ask_ranges(request),
                 Effect::ConfirmConfigAfter(time) => self.config.freshness.hurry(port.tenant, time),
+                Effect::SetImported(id) => sink.port_imported(port, id),
                 Effect::SetPlacement(placement) => sink.port_placed(port, placement),
                 Effect::ProbeGuest => {
                     let probe = self.ports.get(index).and_then(sightings::probe);

@@ -97,6 +97,10 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         Some(&common.project).filter(|it| !it.is_empty()).map(|it| directory::tenant_id(it));
     let mut port = blank(common, network);
     port.detail_mut().guest = guest;
+    if let Some(uuid) = port.common.imported {
+        port.detail_mut().imported = Some(uuid);
+        port.had_unique_name = edit.namesakes(id, uuid).next().is_none();
+    }
     port.object.port_security = edit.copy::<Network>(network)?.port_security;
     if fields.get("mac_address").is_none() {
         port.object.mac = addresses::free_mac(edit, network)?;
@@ -259,7 +263,7 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
         "port_security_enabled": object.port_security,
         "qos_network_policy_id": super::qos::show_id(view.tenant, view.tenant.resource(object.network).and_then(|it| it.qos_policy())),
         "qos_policy_id": super::qos::show_id(view.tenant, object.detail.as_ref().and_then(|it| it.qos_policy)),
-        "security_groups": Vec::from_iter(object.groups.iter().map(|&it| view.tenant.original(it).uuid())),
+        "security_groups": Vec::from_iter(object.groups.iter().map(|&it| view.uuid(view.tenant.original(it)))),
         "status": status(view, id, port),
     });
     dns::show(view.cloud, port, shown.as_object_mut()?);

@@ -1,6 +1,8 @@
 //! Which host a port's VM runs on.
 
-use meshgate_model::{Binding, Generation, HostRef, Id, MAX_PREVIOUS_BINDINGS, PortDetail};
+use meshgate_model::{
+    Binding, Generation, HostRef, Id, MAX_PREVIOUS_BINDINGS, PortDetail, tap_name, tap_number,
+};
 use serde_json::{Value, json};
 
 use crate::{
@@ -94,8 +96,8 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
     let hosts_of = |tenant: &Tenant, id| -> Vec<_> {
         tenant.get::<Port>(id).iter().flat_map(|port| port.object.placed_on()).collect()
     };
-    let (own, before) = (edit.object_ref(id), hosts_of(edit, id));
-    for other in edit.namesakes(id) {
+    let (own, before) = (port.common.imported.unwrap_or_else(|| edit.uuid(id)), hosts_of(edit, id));
+    for other in edit.namesakes(id, own) {
         let theirs = match other.tenant == edit.id() {
             true => hosts_of(edit, other.id),
             false => edit.cloud.tenant(other.tenant).map_or(vec![], |it| hosts_of(&it, other.id)),
@@ -104,17 +106,17 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
             let message = format!(
                 "Another port on that host has the device name {}. `meshgate status` names both: \
                  replace either with a new port.",
-                other.tap_name()
+                tap_name(own)
             );
             return Err(Error::conflict("PortBindingError", message));
         }
     }
     let mut new_hosts = port.object.placed_on().filter(|host| !before.contains(host));
-    if new_hosts.any(|host| edit.cloud.may_mistake(host, own.tap_number(), port.had_unique_name)) {
+    if new_hosts.any(|host| edit.cloud.may_mistake(host, tap_number(own), port.had_unique_name)) {
         let message = format!(
             "That host is not connected, or is behind, and may still have another port with the \
              device name {}. Try again once it is connected.",
-            own.tap_name()
+            tap_name(own)
         );
         return Err(Error::new(503, "PortBindingError", message));
     }

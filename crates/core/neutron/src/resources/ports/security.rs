@@ -45,7 +45,7 @@ fn default_group(edit: &mut Edit<'_>, project: &str) -> Result<Id> {
 /// A port keeps a group that an admin has put it in, although its project does not see that.
 fn read_group(edit: &mut Edit<'_>, port: &Port, call: Call<'_>, field: Field<'_>) -> Result<Id> {
     let uuid = Collection::uuid_text(field)?;
-    let copy = directory::locate(uuid).and_then(|it| edit.copy_of(it));
+    let copy = directory::locate(edit.cloud, uuid).and_then(|it| edit.copy_of(it));
     let kept = copy.filter(|it| port.object.groups.contains(it));
     kept.map_or_else(|| sharing::groups::find(edit, call.caller, uuid), Ok)
 }

@@ -130,6 +130,7 @@ pub fn read(edit: &mut Edit<'_>, old: Option<Id>, call: Call<'_>) -> Result<Opti
     uuid.map(|it| sharing::qos::find(edit, call.caller, it)).transpose()
 }
 
+#[allow(clippy::disallowed_methods, reason = "no QoS policy is imported")]
 pub fn show_id(tenant: &Tenant, policy: Option<Id>) -> Value {
     json!(policy.map(|it| tenant.original(it).uuid()))
 }

@@ -118,7 +118,7 @@ fn put(edit: &mut Edit<'_>, id: Id, policy: Policy) -> Result<()> {
 }
 
 /// Ends the policy for every project that an external network implies.
-fn store_policies(edit: &mut Edit<'_>, network: Id) -> Result<()> {
+pub fn store_policies(edit: &mut Edit<'_>, network: Id) -> Result<()> {
     edit.put(network, Network { has_stored_policies: true, ..edit.copy(network)? });
     Ok(())
 }

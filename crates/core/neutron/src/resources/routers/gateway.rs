@@ -11,7 +11,7 @@ use crate::{
     http::{Field, Result},
     ranges,
     resources::{
-        floating_ips,
+        View, floating_ips,
         public::{External, Wish},
     },
     state::{Ipv6Gateway, NatAddress, PublicAddress, Router},
@@ -76,7 +76,7 @@ pub fn clear(edit: &mut Edit<'_>, id: Id) -> Result<()> {
             "Gateway cannot be updated for router {}, since a gateway to external network {} is \
              required by one or more floating IPs.",
             edit.uuid(id),
-            held.network.uuid()
+            crate::directory::uuid(edit.cloud, edit, held.network)
         );
         return Err(Error::conflict("RouterExternalGatewayInUseByFloatingIp", message));
     }
@@ -112,18 +112,19 @@ fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) 
 }
 
 /// Lists every address that outside servers can see the router's VMs come from.
-pub fn show(tenant: &Tenant, id: Id, router: &Router) -> Option<Value> {
+pub fn show(view: View<'_>, id: Id, router: &Router) -> Option<Value> {
     if let Some(Ipv6Gateway { network, enable_snat }) = router.ipv6_gateway {
         return Some(
-            json!({"enable_snat": enable_snat, "external_fixed_ips": [], "network_id": network.uuid()}),
+            json!({"enable_snat": enable_snat, "external_fixed_ips": [], "network_id": view.uuid(network)}),
         );
     }
     let own = router.gateway?;
-    let further = tenant.naming::<NatAddress>(id).map(|(_, further)| further.public);
-    let show = |ip: PublicAddress| json!({"subnet_id": ip.subnet.uuid(), "ip_address": ip.address});
+    let further = view.tenant.naming::<NatAddress>(id).map(|(_, further)| further.public);
+    let show =
+        |ip: PublicAddress| json!({"subnet_id": view.uuid(ip.subnet), "ip_address": ip.address});
     Some(json!({
         "enable_snat": router.object.snat,
         "external_fixed_ips": std::iter::once(own).chain(further).map(show).collect::<Value>(),
-        "network_id": own.network.uuid(),
+        "network_id": view.uuid(own.network),
     }))
 }

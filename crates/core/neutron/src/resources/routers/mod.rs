@@ -127,7 +127,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "admin_state_up": router.object.up,
         "availability_zone_hints": router.zone_hints,
         "availability_zones": [zones::ZONE],
-        "external_gateway_info": gateway::show(view.tenant, id, router),
+        "external_gateway_info": gateway::show(view, id, router),
         "routes": router.object.routes,
         "status": "ACTIVE",
     });

@@ -80,7 +80,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let rule @ Rule { object, prefix, .. } = view.tenant.get(id)?;
-    let mut shown = matching::show(rule, |group| json!(view.tenant.original(group).uuid()));
+    let mut shown = matching::show(rule, |group| json!(view.uuid(view.tenant.original(group))));
     shown["belongs_to_default_sg"] =
         view.tenant.ids(Key::DefaultGroup).any(|id| id == object.group).into();
     shown["normalized_cidr"] = match object.remote {

@@ -68,7 +68,7 @@ impl Finder {
                     if let Some(keeper) = keeper.as_ref().filter(|_| found.side == TapSide::Link) {
                         keeper.keep(&found.file.file.raw);
                     }
-                    let link = links.query(&found.port.tap_name());
+                    let link = links.query(&found.name);
                     (found, link)
                 });
                 Answer::Found(found.collect())

@@ -6,7 +6,7 @@ use meshgate_datapath::Guest;
 use meshgate_model::{ObjectRef, Run, RunName, Start};
 use uuid::Uuid;
 
-use super::{Taps, search::Peer};
+use super::{Names, Taps, search::Peer};
 use crate::{
     net::Device,
     runs::{self, Nic, Reports},
@@ -52,11 +52,11 @@ impl Taps {
         self.reports.tidy();
         let has_reports = !self.reports.is_empty();
         for &port in self.numbers.keys().chain(&self.missing).take_while(|_| has_reports) {
-            let past = self.reports.take_past(&port.tap_name());
+            let past = self.reports.take_past(&self.names.of(port));
             changes.extend(past.into_iter().map(|run| (port, GuestChange::Past(run))));
         }
         for device in self.devices.values_mut().filter(|it| has_reports || it.told.is_none()) {
-            let guest = device.next_guest(&mut self.reports, server_of(device.port));
+            let guest = device.next_guest(&mut self.reports, &self.names, server_of(device.port));
             changes.extend(guest.map(|guest| (device.port, GuestChange::Attached(guest))));
         }
         changes
@@ -70,7 +70,7 @@ impl Taps {
     /// See [`Sink::take_report`](meshgate_datapath::Sink::take_report).
     pub fn take_report(&mut self, port: ObjectRef, id: u64) -> Option<Run> {
         self.must_match_reports |= self.reports.read_new();
-        self.reports.take_by_id(&port.tap_name(), id)
+        self.reports.take_by_id(&self.names.of(port), id)
     }
 
     /// A port's `device_id` may have changed, and so lead to a report.
@@ -118,12 +118,17 @@ impl Taps {
 
 impl Attached {
     /// `None` unless it is news. A report counts before a namespace's alias.
-    fn next_guest(&mut self, reports: &mut Reports, server: Option<Uuid>) -> Option<Guest> {
+    fn next_guest(
+        &mut self,
+        reports: &mut Reports,
+        names: &Names,
+        server: Option<Uuid>,
+    ) -> Option<Guest> {
         // The next run's report is for the next file.
         if self.file.has_lost_hypervisor() {
             return None;
         }
-        let nic = Nic { name: &self.port.tap_name(), ifindex: self.ifindex, server };
+        let nic = Nic { name: &names.of(self.port), ifindex: self.ifindex, server };
         let run = match (reports.take(nic, self.told.flatten()), self.peer) {
             (Some((run, process)), peer) => {
                 Arc::make_mut(&mut self.file).hypervisor = Some(process);

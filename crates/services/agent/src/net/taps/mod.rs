@@ -8,6 +8,7 @@ mod alias;
 mod filter;
 mod finder;
 mod guests;
+mod names;
 mod owners;
 mod search;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use self::{
     filter::Filters,
     finder::{Answer, Finder, Job},
     guests::Attached,
+    names::Names,
     owners::Owners,
     search::{Found, Peer, Search, Wanted},
 };
@@ -75,6 +77,7 @@ pub struct Taps {
     has_yet_to_search: bool,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
+    pub names: Names,
     owners: Owners,
     reports: Reports,
     is_hook_missing: bool,
@@ -117,6 +120,7 @@ impl Taps {
             has_yet_to_search: false,
             next_number: 0,
             missing: BTreeSet::new(),
+            names: Names::default(),
             owners: Owners::default(),
             reports,
             is_hook_missing: false,
@@ -132,6 +136,7 @@ impl Taps {
         if !present {
             self.missing.remove(&port);
             self.detach(port);
+            self.names.forget(port);
         } else if !self.numbers.contains_key(&port) && self.missing.insert(port) {
             (self.has_new_port, self.has_yet_to_search) = (true, true);
             self.must_match_reports = true;
@@ -158,11 +163,11 @@ impl Taps {
     fn take_event(&mut self, event: LinkEvent, concerns: impl Fn(&ObjectRef) -> bool) {
         let states = self.states.values_mut().filter(|it| it.ifindex != 0 && concerns(&it.port));
         let LinkEvent::Changed(Link { ifindex, carrier }) = event else {
-            let names = states.map(|state| state.port.tap_name()).collect();
+            let names = states.map(|state| self.names.of(state.port)).collect();
             return self.finder.ask(Job::Query(names, self.events_seen));
         };
         for state in states.filter(|state| state.ifindex == ifindex && state.carrier != carrier) {
-            tracing::info!(device = state.port.tap_name(), carrier, "carrier changed");
+            tracing::info!(device = self.names.of(state.port), carrier, "carrier changed");
             *state = Device { carrier, since: clock::unix_seconds(), ..*state };
             self.changed = true;
             // Without a report, only this tells that a hypervisor has ended.
@@ -179,7 +184,7 @@ impl Taps {
 
     /// A port's device failed. Another may be made under the same name.
     pub fn on_failure(&mut self, port: ObjectRef, error: &io::Error, now: Duration) {
-        tracing::info!(device = port.tap_name(), %error, "lost a device");
+        tracing::info!(device = self.names.of(port), %error, "lost a device");
         self.detach(port);
         self.lost.push(port);
         self.missing.insert(port);
@@ -217,7 +222,7 @@ impl Taps {
 
     fn wanted(&mut self) -> Wanted {
         let (attached, missing) = (self.numbers.keys().copied(), self.missing.iter().copied());
-        self.owners.wanted(attached, missing, meshgate_sys::tun::index)
+        self.owners.wanted(&self.names, attached, missing, meshgate_sys::tun::index)
     }
 
     fn take_answer(&mut self, answer: Answer, now: Duration) {
@@ -228,7 +233,7 @@ impl Taps {
                 let wanted = if all.is_empty() { Wanted::new() } else { self.wanted() };
                 let mut ports = BTreeSet::new();
                 for (found, link) in all {
-                    if wanted.get(&found.port.tap_name()) == Some(&found.port) {
+                    if wanted.get(&self.names.of(found.port)) == Some(&found.port) {
                         ports.insert(found.port);
                         self.attach(found, link);
                     } else {
@@ -308,9 +313,9 @@ impl Taps {
         let registry = &self.registries[usize::from(file.worker)];
         if let Err(error) = Source::Device(number).watch(&file.file.raw, registry) {
             self.finder.close(file);
-            return tracing::warn!(device = port.tap_name(), %error, "cannot watch a device");
+            return tracing::warn!(device = self.names.of(port), %error, "cannot watch a device");
         }
-        tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
+        tracing::info!(device = self.names.of(port), port = %self.names.id(port), "attached");
         self.devices
             .insert(number, Attached { port, file: file.into(), ifindex, id, peer, told: None });
         self.must_match_reports = true;
@@ -319,7 +324,7 @@ impl Taps {
         // The kernel says nothing of a device in another namespace, so its carrier is assumed.
         let elsewhere = Link { ifindex: 0, carrier: true };
         let Link { ifindex, carrier } = link.unwrap_or(elsewhere);
-        self.owners.on_attach(port, ifindex);
+        self.owners.on_attach(self.names.id(port), ifindex);
         let since = clock::unix_seconds();
         self.states.insert(port, Device { port, ifindex, carrier, since, ..Device::default() });
         self.changed = true;

@@ -39,6 +39,7 @@ pub(super) type Wanted = BTreeMap<String, ObjectRef>;
 
 pub(super) struct Found {
     pub port: ObjectRef,
+    pub name: String,
     pub file: net::Device,
     pub side: TapSide,
     /// In its own namespace.
@@ -99,6 +100,11 @@ impl Search {
         wanted.retain(|name, &mut port| {
             let Some(ifindex) = tun::index(name) else { return true };
             let Ok(kernel) = &*kernel else { return true };
+            // An imported port's guest stays on Neutron's network until its device leaves that bridge.
+            let is_imported = *name != port.tap_name();
+            if is_imported && kernel.link(ifindex).is_none_or(|link| link.is_bridged) {
+                return true;
+            }
             let (file, side) = match self.attach(name) {
                 Ok(Some(attached)) => attached,
                 Ok(None) => return true,
@@ -124,7 +130,7 @@ impl Search {
             };
             let mut file = net::Device::new(file, Framing::Ethernet);
             file.offers_ufo = !link.is_veth;
-            found.push(Found { port, file, side, ifindex, id, peer });
+            found.push(Found { port, name: name.clone(), file, side, ifindex, id, peer });
             false
         });
     }

@@ -16,7 +16,7 @@ impl HostShell {
         let changes = taps.map(|taps| taps.guest_changes(|port| self.host.server_of(port)));
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         for (port, change) in changes.into_iter().flatten() {
-            tracing::debug!(device = port.tap_name(), ?change, "guest changed");
+            tracing::debug!(port = %port.uuid(), ?change, "guest changed");
             match change {
                 GuestChange::Attached(guest) => _ = self.host.attach(port, guest, now, &mut out),
                 GuestChange::Detached => self.host.detach(port, now, &mut out),

@@ -488,6 +488,10 @@ impl Sink for Outputs<'_> {
             .or_else(|| self.vms.taps.as_mut()?.take_report(port, id))
     }
 
+    fn port_imported(&mut self, port: ObjectRef, id: uuid::Uuid) {
+        self.vms.taps.iter_mut().for_each(|taps| taps.names.keep(port, id));
+    }
+
     fn port_placed(&mut self, port: ObjectRef, placement: Option<Version>) {
         self.vms.set_placement(port, placement, self.now);
     }

@@ -101,15 +101,14 @@ pub(super) async fn query(mut operator: Operator) -> Result<Reply, Reply> {
     let asked: Value =
         serde_json::from_slice(&body).map_err(|_| Error::bad_request("The body must be JSON."))?;
     // The agent is sent what was logged, so that the two cannot read one text in two ways.
-    let body = &asked.to_string();
-    server.audit.log(server.entry(Event::Query, parts).by(principal).asking(asked));
+    server.audit.log(server.entry(Event::Query, parts).by(principal).asking(asked.clone()));
     let view = match server.engine.latest().filter(|view| view.host(host).is_some()) {
         Some(view) => view,
         None => server.engine.current().await?,
     };
     let unknown = || Error::new(404, "HostNotFound", format!("Host {host} is not enrolled."));
     let (id, _) = view.host(host).ok_or_else(unknown)?;
-    let answer = server.links.query(id, body).await.ok_or_else(|| {
+    let answer = server.ask_agent(&view, id, asked).await.ok_or_else(|| {
         let message = format!("The agent of {host} does not answer. See `meshgate status`.");
         Error::new(503, "HostUnreachable", message)
     })?;

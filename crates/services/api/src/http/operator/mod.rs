@@ -2,6 +2,7 @@
 
 mod blame;
 mod hosts;
+mod import;
 mod ledger;
 mod status;
 mod wait;
@@ -27,6 +28,8 @@ pub fn routes() -> Router<Arc<Server>> {
         .route("/meshgate/v1/hosts", get(hosts::list).post(hosts::enrol).put(hosts::change))
         .route("/meshgate/v1/hosts/{name}", get(hosts::show).delete(hosts::remove))
         .route("/meshgate/v1/hosts/{name}/query", post(hosts::query))
+        .route("/meshgate/v1/import", get(import::list).post(import::write))
+        .route("/meshgate/v1/import/rehearsal", post(import::rehearse))
         .route("/meshgate/v1/init", post(hosts::init))
         .route("/meshgate/v1/join", post(hosts::join))
         .route("/meshgate/v1/status", get(status::status))

@@ -71,6 +71,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     }
     status.problems.splice(..0, server.why_closed(&view).filter(|_| is_open));
     status.problems.extend(overdue);
+    status.problems.extend(super::import::unfinished(&view));
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || ports_without_nat(&view)));
@@ -87,7 +88,7 @@ fn ports_without_device(view: &View) -> Vec<PortWithoutDevice> {
     let describe = |(id, port): (ObjectRef, &Port)| {
         let has_moved = port.object.detail.as_ref().is_some_and(|d| !d.previous.is_empty());
         PortWithoutDevice {
-            port: id.uuid(),
+            port: view.uuid(id),
             name: port.common.name.clone(),
             server: port.device_id.clone(),
             host: port.active.host.clone(),
@@ -120,7 +121,7 @@ fn stranded_ports(view: &View) -> Option<String> {
 
 fn ports_without_nat(view: &View) -> Option<String> {
     let ports: Vec<_> = view.ports_without_nat().collect();
-    let ids: Vec<_> = ports.iter().take(MAX_NAMES).map(|id| id.uuid().to_string()).collect();
+    let ids: Vec<_> = ports.iter().take(MAX_NAMES).map(|&id| view.uuid(id).to_string()).collect();
     let advice = "bring back or retire any gateway that is down, raise their project's \
                   public_address quota, or add a public subnet";
     let (count, ids) = (ports.len(), ids.join(", "));
@@ -134,7 +135,7 @@ fn needs_gateway(view: &View) -> bool {
 
 fn stuck_moves(view: &View) -> Vec<String> {
     let describe = |(id, port): (ObjectRef, &Port)| {
-        let (id, to) = (id.uuid(), port.inactive.last().map_or("", |binding| &binding.host));
+        let (id, to) = (view.uuid(id), port.inactive.last().map_or("", |binding| &binding.host));
         format!(
             "the move of port {id} from {} to {to} is stuck: activate that binding if the VM runs \
              there, and delete it if not",
@@ -187,7 +188,7 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
         problems.push(text.to_owned());
     }
     for ports in view.namesakes().take(MAX_NAMES) {
-        let ids: Vec<_> = ports.iter().map(|port| port.uuid().to_string()).collect();
+        let ids: Vec<_> = ports.iter().map(|&port| view.uuid(port).to_string()).collect();
         let advice = "a host could take one's VM for the other's; replace one with a new port";
         problems.push(format!("ports {} have one device name: {advice}", ids.join(" and ")));
     }
@@ -229,11 +230,11 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
     problems.extend(name(status.hosts.iter().filter(is_absent), "not connected"));
     problems
         .extend(name(status.gateways.iter().chain(&status.hosts).filter(lags), "over 3 s behind"));
-    problems.extend(warnings(status, &blame));
+    problems.extend(warnings(status, view, &blame));
     problems
 }
 
-fn warnings(status: &Status, blame: &Blame) -> impl Iterator<Item = String> + use<> {
+fn warnings(status: &Status, view: &View, blame: &Blame) -> impl Iterator<Item = String> + use<> {
     let (gateways, hosts) = (&status.gateways, &status.hosts);
     let all = || gateways.iter().chain(hosts);
     let lines = [
@@ -277,7 +278,7 @@ fn warnings(status: &Status, blame: &Blame) -> impl Iterator<Item = String> + us
             hosts.iter().filter(|it| it.warnings.proxy.reaches_no_forwarder),
             "proxy reaching no name server, so guests resolve no outside name; check its --dns-forwarders",
         ),
-        unreported_guests(hosts),
+        unreported_guests(view, hosts),
     ];
     let cuts = blame.cuts.iter().take(MAX_NAMES).map(|(from, to)| format!("{from} to {to}"));
     let cuts = Vec::from_iter(cuts);
@@ -289,9 +290,9 @@ fn warnings(status: &Status, blame: &Blame) -> impl Iterator<Item = String> + us
     lines.into_iter().chain([cuts]).flatten()
 }
 
-fn unreported_guests(hosts: &[Agent]) -> Option<String> {
+fn unreported_guests(view: &View, hosts: &[Agent]) -> Option<String> {
     let describe = |host: &Agent| {
-        Some(format!("port {} on {}", host.warnings.port_without_run?.uuid(), host.name))
+        Some(format!("port {} on {}", view.uuid(host.warnings.port_without_run?), host.name))
     };
     let ports = Vec::from_iter(hosts.iter().filter_map(describe).take(MAX_NAMES));
     let advice = "see docs/operating/hypervisors.md. One port of each host";

@@ -1,0 +1,223 @@
+//! The writes that make Meshgate's projects like Neutron's.
+//!
+//! A project that names nothing of another's but its public network is one write. Otherwise it has three
+//! stages, so that two projects can each have a port on the other's network:
+//!
+//! 1. Its ports leave other projects' networks, if they are gone or have changed.
+//! 2. Its own tenant is written.
+//! 3. Its ports join other projects' networks, and then comes whatever names those ports, or others' groups.
+
+use std::borrow::Cow;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use meshgate_neutron::import::{self, Attributes, Batch, Held, Step, without};
+use serde_json::Value;
+
+use super::source::{
+    FLOATING_IPS, FORWARDINGS, KINDS, POLICIES, PORTS, ROUTERS, RULES, Resource, Source,
+};
+
+/// A batch takes a tenth of a second, and is far from the API's limit on a body.
+const MAX_STEPS: usize = 2000;
+const MAX_BYTES: usize = 3 << 20;
+
+/// These can be deleted only once nothing uses them, so they go last.
+const DELETED_LAST: [&str; 4] = [POLICIES, "security_groups", "subnetpools", "address_scopes"];
+
+/// What names another project's resource by one of these waits for the third stage.
+const LATE_NAMES: [&str; 3] = ["port_id", "internal_port_id", "remote_group_id"];
+
+const PORT_IDENTITY: [&str; 5] = ["id", "mac_address", "fixed_ips", "device_owner", "device_id"];
+
+pub type Inventory = BTreeMap<String, import::Project>;
+
+/// Each step with the project in whose tenant it is.
+type Steps<'a> = Vec<(&'a str, Step<'a>)>;
+
+#[derive(Default)]
+struct Stage<'a> {
+    steps: Steps<'a>,
+    /// The projects whose second stages must come first.
+    needs: BTreeSet<&'a str>,
+}
+
+#[derive(Default)]
+struct Plan<'a> {
+    /// The second and third stages of the projects that are not in a batch yet.
+    waiting: BTreeMap<&'a str, [Stage<'a>; 2]>,
+    /// The third stages whose second ones are.
+    begun: Vec<(&'a str, Stage<'a>)>,
+    batches: Vec<Batch<'a>>,
+    /// Of the last batch.
+    bytes: usize,
+}
+
+pub fn import<'a>(
+    source: &'a Source,
+    inventory: &'a Inventory,
+    projects: &BTreeSet<&'a str>,
+    overwrite: bool,
+) -> Vec<Batch<'a>> {
+    let mut plan = Plan::default();
+    for &project in projects {
+        let held = inventory.get(project).map(|it| &it.resources[..]);
+        let [first, second, third] = stages(source, project, held, overwrite);
+        plan.add(project, first.steps);
+        plan.waiting.insert(project, [second, third]);
+    }
+    for &project in projects {
+        plan.begin(project);
+        while let Some((project, third)) = plan.begun.pop() {
+            third.needs.iter().for_each(|other| plan.begin(other));
+            plan.add(project, third.steps);
+        }
+    }
+    plan.batches
+}
+
+/// Deletes all that was imported. All projects let go of one level before any deletes the level below.
+pub fn undo<'a>(
+    inventory: &'a Inventory,
+    projects: &BTreeSet<&'a str>,
+    overwrite: bool,
+) -> Vec<Batch<'a>> {
+    let levels = [rank(RULES)..KINDS.len(), rank("subnets")..rank(RULES), 1..rank("subnets"), 0..1];
+    let mut plan = Plan::default();
+    for level in &levels {
+        for &project in projects {
+            if level.end == KINDS.len() {
+                plan.add(project, vec![(project, Step::Begin { overwrite })]);
+            }
+            let held = users_first(&inventory[project].resources).into_iter();
+            let held = held.filter(|it| level.contains(&rank(&it.kind)) && it.kind != POLICIES);
+            let delete =
+                |it: &'a Held| (it.holder.as_deref().unwrap_or(project), Step::Delete(it.id));
+            plan.add(project, held.map(delete).collect());
+            if level.start == 0 {
+                let last = [Step::Quotas(Cow::default()), Step::Forget];
+                plan.add(project, last.map(|step| (project, step)).into());
+            }
+        }
+    }
+    plan.batches
+}
+
+fn rank(kind: &str) -> usize {
+    KINDS.iter().position(|&it| it == kind).unwrap_or_default()
+}
+
+fn users_first(held: &[Held]) -> Vec<&Held> {
+    let mut held = Vec::from_iter(held);
+    held.sort_by_key(|it| (Reverse(rank(&it.kind)), it.holder.as_ref()));
+    held
+}
+
+/// `held` is what an earlier import has left, if there was one.
+fn stages<'a>(
+    source: &'a Source,
+    project: &'a str,
+    held: Option<&'a [Held]>,
+    overwrite: bool,
+) -> [Stage<'a>; 3] {
+    let wanted = &source.projects[project];
+    let by_id: HashMap<_, _> = wanted.resources.iter().map(|it| (it.id, it)).collect();
+    let ([mut first, mut second, mut third], mut last) = (<[Stage<'_>; 3]>::default(), Vec::new());
+
+    let earlier = users_first(held.unwrap_or_default());
+    let linked =
+        earlier.iter().filter(|it| [FORWARDINGS, FLOATING_IPS, ROUTERS].contains(&&*it.kind));
+    second.steps.extend(linked.map(|it| (project, Step::Unlink(it.id))));
+    for Held { kind, id, holder } in earlier {
+        let step = match by_id.get(id) {
+            None => Step::Delete(*id),
+            Some(port) if kind == PORTS => Step::Vacate(only(&port.attributes, &PORT_IDENTITY)),
+            Some(_) => continue,
+        };
+        match holder {
+            Some(holder) => first.steps.push((holder, step)),
+            None if DELETED_LAST.contains(&&**kind) => last.push(step),
+            None => second.steps.push((project, step)),
+        }
+    }
+    let opening = if first.steps.is_empty() { &mut second } else { &mut first };
+    opening.steps.insert(0, (project, Step::Begin { overwrite }));
+
+    second.steps.extend(wanted.lends.then_some((project, Step::Lend)));
+    for resource in &wanted.resources {
+        let Resource { kind, id, attributes } = resource;
+        let holder = source.places[id].holder.as_str();
+        let is_abroad = |name| {
+            let named = attributes.get(name).and_then(|it| source.place(it));
+            named.is_some_and(|it| it.holder != project || it.project != project)
+        };
+        let is_late = holder != project || LATE_NAMES.into_iter().any(is_abroad);
+        let stage = if is_late { &mut third } else { &mut second };
+        attributes.iter().for_each(|(name, value)| find_needs(source, name, value, stage));
+
+        let put = |attributes| Step::Put { kind: Cow::Borrowed(kind), attributes };
+        // A route needs its router's interfaces, which need the router.
+        if *kind == ROUTERS {
+            stage.steps.push((holder, put(Cow::Owned(without(attributes, "routes")))));
+            last.insert(0, put(Cow::Owned(only(attributes, &["id", "name", "routes"]))));
+        } else {
+            stage.steps.push((holder, put(Cow::Borrowed(attributes))));
+        }
+    }
+    third.steps.sort_by_key(|&(holder, _)| (holder == project, holder));
+    if held.is_some() || !wanted.quotas.is_empty() {
+        last.push(Step::Quotas(Cow::Borrowed(&wanted.quotas)));
+    }
+    last.push(Step::Finish { digest: wanted.digest(), is_whole: true });
+    third.steps.extend(last.into_iter().map(|step| (project, step)));
+    [first, second, third]
+}
+
+fn find_needs<'a>(source: &'a Source, name: &str, value: &Value, stage: &mut Stage<'a>) {
+    match value {
+        Value::Array(all) => all.iter().for_each(|it| find_needs(source, name, it, stage)),
+        Value::Object(all) => all.iter().for_each(|it| find_needs(source, it.0, it.1, stage)),
+        _ if name.ends_with("_id") || name == "security_groups" => {
+            stage.needs.extend(source.place(value).map(|it| it.project.as_str()));
+        }
+        _ => {}
+    }
+}
+
+fn only(attributes: &Attributes, names: &[&str]) -> Attributes {
+    names.iter().filter_map(|&it| Some((it.to_owned(), attributes.get(it)?.clone()))).collect()
+}
+
+impl<'a> Plan<'a> {
+    fn begin(&mut self, project: &'a str) {
+        let Some([second, third]) = self.waiting.remove(project) else { return };
+        second.needs.iter().for_each(|other| self.begin(other));
+        self.add(project, second.steps);
+        if third.needs.iter().all(|&other| other == project) {
+            self.add(project, third.steps);
+        } else {
+            self.begun.push((project, third));
+        }
+    }
+
+    fn add(&mut self, project: &str, steps: Steps<'a>) {
+        for (holder, step) in steps {
+            let bytes = serde_json::to_vec(&step).map_or(0, |it| it.len());
+            self.bytes += bytes;
+            match self.batches.last_mut() {
+                Some(last)
+                    if (&*last.project, &*last.holder) == (project, holder)
+                        && last.steps.len() < MAX_STEPS
+                        && self.bytes <= MAX_BYTES =>
+                {
+                    last.steps.push(step);
+                }
+                _ => {
+                    let (project, holder) = (project.to_owned(), holder.to_owned());
+                    self.batches.push(Batch { project, holder, steps: vec![step] });
+                    self.bytes = bytes;
+                }
+            }
+        }
+    }
+}

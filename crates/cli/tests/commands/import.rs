@@ -1,0 +1,260 @@
+//! `meshgate import`. tests/neutron/test_import.py runs it against a real Neutron.
+
+use meshgate_client::Request;
+use serde_json::{Value, json};
+use uuid::Uuid;
+
+use crate::cloud::{Cloud, Ran};
+use crate::neutron::{Neutron, is_named};
+
+const PATHS: [&str; 8] = [
+    "networks",
+    "subnets",
+    "ports",
+    "routers",
+    "security-groups",
+    "security-group-rules",
+    "floatingips",
+    "rbac-policies",
+];
+
+struct Move {
+    cloud: Cloud,
+    neutron: Neutron,
+}
+
+impl Move {
+    fn new() -> Self {
+        let cloud = Cloud::up("--hosts 2 --gateways 1 --store-replicas 1");
+        let both = Self { cloud, neutron: Neutron::start() };
+        both.cloud
+            .call_for_status(Request::delete(url("networks", &both.list("networks")[0])), "admin");
+        both
+    }
+
+    fn import(&self, flags: &str) -> Ran {
+        self.cloud.run(&format!("{} {flags}", self.neutron.import()))
+    }
+
+    fn list(&self, path: &str) -> Vec<Value> {
+        let key = path.split('?').next().unwrap().replace('-', "_");
+        serde_json::from_value(self.cloud.call(Request::get(format!("/v2.0/{path}")))[key].take())
+            .unwrap()
+    }
+
+    fn named(&self, path: &str, name: &str) -> Value {
+        self.list(path).into_iter().find(|it| is_named(it, name)).unwrap_or_default()
+    }
+
+    fn project(&self, name: &str) -> String {
+        self.neutron.named("networks", name)["project_id"].as_str().unwrap().into()
+    }
+
+    fn set(&self, path: &str, name: &str, changes: Value) {
+        self.neutron.edit(path, |rows| {
+            let row = rows.iter_mut().find(|it| is_named(it, name)).unwrap();
+            *row = changed(row, changes);
+        });
+    }
+
+    /// Adds one that is like the one with this name.
+    fn add(&self, path: &str, like: &str, changes: Value) {
+        let new = changed(&self.neutron.named(path, like), json!({"id": new_id()}));
+        self.neutron.edit(path, |rows| rows.push(changed(&new, changes)));
+    }
+
+    #[track_caller]
+    fn assert_alike(&self) {
+        let compared = "id name project_id mac_address cidr mtu device_id port_id routes tags \
+                        floating_ip_address external_gateway_info remote_group_id target_tenant";
+        let projects = ["red", "blue", "public"].map(|name| json!(self.project(name)));
+        let essence = |mut rows: Vec<Value>| {
+            let services = ["network:dhcp", "network:router_gateway", "network:floatingip"];
+            rows.retain(|it| !services.iter().any(|&own| it["device_owner"] == own));
+            rows.retain(|it| projects.contains(&it["project_id"]));
+            rows.sort_by_key(|it| it["id"].to_string());
+            Vec::from_iter(rows.iter().map(|row| {
+                let lists =
+                    ["fixed_ips", "security_groups"].iter().filter_map(|it| row[it].as_array());
+                let mut items = Vec::from_iter(lists.flatten().map(Value::to_string));
+                items.sort();
+                json!([Vec::from_iter(compared.split(' ').map(|name| &row[name])), items])
+                    .to_string()
+            }))
+        };
+        for path in PATHS {
+            assert_eq!(essence(self.list(path)), essence(self.neutron.edit(path, |it| it.clone())));
+        }
+    }
+}
+
+fn changed(resource: &Value, changes: Value) -> Value {
+    let both = [resource, &changes].into_iter().flat_map(|it| it.as_object().unwrap().clone());
+    Value::Object(both.collect())
+}
+
+fn new_id() -> Uuid {
+    uuid::Builder::from_random_bytes(rand::random()).into_uuid()
+}
+
+fn url(path: &str, resource: &Value) -> String {
+    format!("/v2.0/{path}/{}", resource["id"].as_str().unwrap())
+}
+
+#[test]
+fn an_import_keeps_ids_that_then_work_like_any_others() {
+    let both = Move::new();
+    both.import("--dry-run").expect(0, &["4 projects would be imported"]);
+    assert!(both.list("networks").is_empty());
+    both.import("").expect(0, &["4 projects imported"]);
+    both.assert_alike();
+    both.import("").expect(0, &["4 projects unchanged"]);
+
+    let (port, network) = (both.named("ports", "red-abroad"), both.named("networks", "blue"));
+    assert_eq!(both.cloud.call(Request::get(url("ports", &port)))["port"]["name"], "red-abroad");
+    let on_it = format!("ports?network_id={}", network["id"].as_str().unwrap());
+    let all = both.list(&on_it);
+    let page = both.cloud.call(Request::get(format!("/v2.0/{on_it}&limit=1")));
+    let marker = format!("marker={}", page["ports"][0]["id"].as_str().unwrap());
+    assert!(page["ports_links"][0]["href"].as_str().unwrap().contains(&marker));
+    assert_eq!(both.list(&format!("{on_it}&limit=9&{marker}")).len(), all.len() - 1);
+    let new = json!({"project_id": port["project_id"], "security_groups": port["security_groups"]});
+    both.cloud.create("port", changed(&new, json!({"network_id": network["id"]})));
+    assert_eq!(both.list(&on_it).len(), all.len() + 1);
+    let delete = Request::delete(url("ports", &port));
+    let attempts = [delete.clone(), delete.clone(), delete.with_new_key()];
+    assert_eq!(attempts.map(|it| both.cloud.call_for_status(it, "admin")), [204, 204, 404]);
+}
+
+#[test]
+fn a_repeated_import_brings_what_has_changed_in_neutron() {
+    let both = Move::new();
+    both.import("").expect(0, &[]);
+    let [one, other] = ["red-1", "blue-abroad"].map(|name| both.neutron.named("ports", name));
+    let at = |address| json!([changed(&one["fixed_ips"][0], json!({"ip_address": address}))]);
+    both.set("ports", "red-1", json!({"fixed_ips": at("10.1.0.12")}));
+    both.add(
+        "ports",
+        "red-1",
+        json!({"fixed_ips": one["fixed_ips"], "mac_address": "fa:16:3e:00:00:01"}),
+    );
+    both.add(
+        "ports",
+        "red-1",
+        json!({"fixed_ips": other["fixed_ips"], "mac_address": "fa:16:3e:00:00:02"}),
+    );
+    both.neutron.edit("ports", |rows| rows.retain(|it| *it != other));
+    both.neutron.edit("security-group-rules", |rows| rows.retain(|it| !is_named(it, "https")));
+    both.neutron
+        .edit("rbac-policies", |rows| rows.retain(|it| it["object_id"] != one["network_id"]));
+    both.set(
+        "floatingips",
+        "abroad",
+        json!({"port_id": one["id"], "fixed_ip_address": "10.1.0.12"}),
+    );
+    both.set(
+        "routers",
+        "red",
+        json!({"routes": [{"destination": "10.9.0.0/16", "nexthop": "10.1.0.12"}]}),
+    );
+    both.set("networks", "red", json!({"tags": ["moved"], "mtu": 1300}));
+    both.import("").expect(0, &["2 projects updated", "2 projects unchanged"]);
+    both.assert_alike();
+    assert_eq!(
+        both.named("floatingips", "forwarding")["port_forwardings"].as_array().unwrap().len(),
+        2
+    );
+}
+
+#[test]
+fn an_import_undoes_no_edit_unless_it_is_told_to() {
+    let both = Move::new();
+    both.import("").expect(0, &[]);
+    let rule = url("security-group-rules", &both.named("security-group-rules", "https"));
+    assert_eq!(both.cloud.call_for_status(Request::delete(rule), "admin"), 204);
+    both.set("networks", "red", json!({"tags": ["later"]}));
+    both.import("").expect(1, &["1 project left alone", &both.project("red")]);
+    both.cloud.run("import --undo").expect(1, &["1 project left alone"]);
+    assert!(both.named("security-group-rules", "https").is_null());
+    assert!(!both.named("ports", "red-abroad").is_null());
+
+    both.import("--overwrite").expect(0, &[]);
+    both.assert_alike();
+    both.cloud.run("import --undo").expect(0, &["4 projects removed"]);
+    for path in PATHS {
+        assert!(both.list(path).iter().all(|it| it["project_id"] == "admin"), "{path}");
+    }
+    assert_eq!(both.list("default-security-group-rules").len(), 4);
+    both.import("").expect(0, &["4 projects imported"]);
+    both.assert_alike();
+}
+
+#[test]
+fn a_dry_run_lists_every_loss_and_a_project_with_one_is_held_back_whole() {
+    let both = Move::new();
+    both.set("networks", "red", json!({"mtu": 1442}));
+    both.set("ports", "red-1", json!({"binding:host_id": "host-9", "qos_policy_id": new_id()}));
+    both.set("security-group-rules", "https", json!({"remote_address_group_id": new_id()}));
+    both.set("security-groups", "web", json!({"stateful": false}));
+    let trunk = json!({"id": new_id(), "project_id": both.project("red")});
+    both.neutron.edit("trunks", |rows| rows.push(trunk));
+    let words = "binding:host_id,mtu,qos_policy_id,security_group_rules,stateful,trunks";
+    let summary = format!("--accept: {} (1).", words.replace(',', " (1), "));
+    both.import("--dry-run").expect(1, &[&summary, "--underlay-mtu", "host-9"]);
+
+    let needed = format!("import the project {} too", both.project("red"));
+    both.import("--accept mtu")
+        .expect(1, &["2 projects imported", "2 projects held back", &needed]);
+    assert_eq!(both.list("networks").len(), 1);
+
+    both.import(&format!("--accept {words}")).expect(0, &["2 projects imported"]);
+    assert_eq!(both.named("networks", "red")["mtu"], 1370);
+    assert!(both.named("security-group-rules", "https").is_null());
+    assert_eq!(both.named("ports", "red-1")["binding:host_id"], "");
+    both.cloud.run("enrol host-9 --tunnel 127.0.0.1:9 --out host-9").expect(0, &[]);
+    both.import(&format!("--accept {words}")).expect(0, &["1 project updated"]);
+    assert_eq!(both.named("ports", "red-1")["binding:host_id"], "host-9");
+}
+
+#[test]
+fn an_external_network_is_shared_with_no_more_projects_than_in_neutron() {
+    let both = Move::new();
+    let red = both.project("red");
+    both.neutron.edit("rbac-policies", |rows| {
+        rows.iter_mut().find(|it| it["target_tenant"] == "*").unwrap()["target_tenant"] =
+            red.into();
+    });
+    both.import("").expect(0, &[]);
+    both.assert_alike();
+    let public = Request::get(url("networks", &both.named("networks", "public")));
+    assert_eq!(both.cloud.call_for_status(public, "demo"), 404);
+}
+
+#[test]
+fn an_interrupted_import_is_closed_to_members_until_it_is_run_again() {
+    let both = Move::new();
+    both.add("networks", "red", json!({"project_id": "demo", "name": "demos"}));
+    let network = json!({"kind": "networks", "attributes": {"id": new_id(), "name": "half"}});
+    let steps = json!([{"begin": {"overwrite": false}}, {"put": network}]);
+    let first_batch = json!({"project": "demo", "holder": "demo", "steps": steps});
+    both.cloud.call_for_status(Request::post("/meshgate/v1/import", &first_batch), "admin");
+    both.cloud.run("status").expect(1, &["the import of demo"]);
+    assert_eq!(both.cloud.call_for_status(Request::get("/v2.0/networks"), "demo"), 409);
+
+    both.import("--project demo").expect(0, &["1 project updated"]);
+    assert_eq!(both.cloud.call_for_status(Request::get("/v2.0/networks"), "demo"), 200);
+    assert_eq!(
+        Vec::from_iter(both.list("networks").iter().map(|it| it["name"].clone())),
+        ["demos"]
+    );
+}
+
+#[test]
+fn an_import_with_bad_input_names_the_cause_and_changes_nothing() {
+    let both = Move::new();
+    both.cloud.run(&both.neutron.import().replace("admin", "member")).expect(4, &["Only admin"]);
+    both.import("--project red").expect(4, &["give its id"]);
+    both.set("ports", "red-0", json!({"id": "seven"}));
+    both.import("").expect(4, &["one of Neutron's ports has the id \"seven\""]);
+    assert!(both.list("networks").is_empty());
+}

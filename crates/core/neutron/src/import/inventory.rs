@@ -1,0 +1,106 @@
+//! What earlier imports have left, and whether anything else has changed it since.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::Id;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+use uuid::Uuid;
+
+use super::put::collection_of;
+use crate::state::{ImportRecord, Key, Kind, QuotaOverrides};
+use crate::{Cloud, Tenant};
+
+/// A project that an import has written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Project {
+    /// What has become of it.
+    pub standing: Standing,
+    /// Of all that Neutron had at the last import.
+    pub digest: String,
+    /// What it still has of that.
+    pub resources: Vec<Held>,
+}
+
+/// What has become of an imported project.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It is as Neutron had it.
+    Whole,
+    /// The same, but for what the operator agreed to lose.
+    WithLosses,
+    /// A client of this API has changed or deleted a part of it.
+    Edited,
+    /// Its import is under way, or was interrupted.
+    Unfinished,
+}
+
+/// An imported resource.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// As in [`Step::Put`](super::Step::Put).
+    pub kind: String,
+    /// Neutron's.
+    pub id: Uuid,
+    /// The project in whose tenant it is, if that is another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holder: Option<String>,
+}
+
+/// Every project that an import has written.
+pub fn inventory(cloud: &dyn Cloud) -> BTreeMap<String, Project> {
+    let describe = |home: Tenant| {
+        let (standing, mut resources) = (standing(cloud, &home)?, Vec::new());
+        for_each(cloud, &home, |tenant, id| {
+            let holder = (tenant.id() != home.id()).then(|| tenant.head().project.clone());
+            let kind = collection_of(tenant, id).map(|it| it.plural.to_owned());
+            resources.extend(kind.map(|kind| Held { kind, id: tenant.uuid(id), holder }));
+        });
+        let digest = record(&home)?.1.digest.clone();
+        Some((home.head().project.clone(), Project { standing, digest, resources }))
+    };
+    cloud.tenants().into_iter().filter_map(describe).collect()
+}
+
+/// Whether this tenant's project is closed to its members, who would see only a part of it.
+pub fn is_unfinished(home: &Tenant) -> bool {
+    home.count(Kind::ImportRecord) > 0 && record(home).is_some_and(|(_, it)| it.is_unfinished)
+}
+
+pub(super) fn record(home: &Tenant) -> Option<(Id, &ImportRecord)> {
+    home.all().next()
+}
+
+pub(super) fn standing(cloud: &dyn Cloud, home: &Tenant) -> Option<Standing> {
+    Some(match record(home)?.1 {
+        it if it.is_unfinished => Standing::Unfinished,
+        it if it.fingerprint != fingerprint(cloud, home) => Standing::Edited,
+        it if it.is_whole => Standing::Whole,
+        _ => Standing::WithLosses,
+    })
+}
+
+/// Changes with any edit or deletion of what was imported. So no ordinary write need know of imports.
+pub(super) fn fingerprint(cloud: &dyn Cloud, home: &Tenant) -> u64 {
+    let hash = |name: &[u8], number: [u8; 8]| SipHasher13::new().hash(&[name, &number].concat());
+    let limits = home.all::<QuotaOverrides>().flat_map(|(_, it)| &it.limits);
+    let mut sum = limits.fold(0, |sum, it| sum ^ hash(it.0.as_bytes(), it.1.to_le_bytes()));
+    for_each(cloud, home, |tenant, id| {
+        let revision = tenant.resource(id).and_then(|it| it.common()).map_or(0, |it| it.revision);
+        sum ^= hash(tenant.uuid(id).as_bytes(), revision.to_le_bytes());
+    });
+    sum
+}
+
+/// A port is imported with its own project. Anything else goes with the project that holds it.
+fn for_each(cloud: &dyn Cloud, home: &Tenant, mut visit: impl FnMut(&Tenant, Id)) {
+    let is_guests_port = |tenant: &Tenant, id| {
+        tenant.resource(id).is_some_and(|it| it.kind() == Kind::Port && it.guest().is_some())
+    };
+    home.imported_ids().filter(|&id| !is_guests_port(home, id)).for_each(|id| visit(home, id));
+    for holder in cloud.tenants_concerning(home.id()) {
+        let ports = holder.ids(Key::Guest(home.id())).filter(|&id| is_guests_port(&holder, id));
+        ports.filter(|&id| holder.imported_as(id).is_some()).for_each(|id| visit(&holder, id));
+    }
+}

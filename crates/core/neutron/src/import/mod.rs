@@ -1,0 +1,69 @@
+//! Moving in from Neutron.
+//!
+//! `meshgate import` sends each project as [`Batch`]es of [`Step`]s. A step runs the same code as an admin's
+//! request, so nothing is stored that the API would refuse. But the resource keeps its id, and a step that
+//! has been done already does nothing. See journal/moving-in.md.
+
+mod inventory;
+mod put;
+mod rehearsal;
+mod steps;
+
+use std::borrow::Cow;
+
+pub use inventory::{Held, Project, Standing, inventory, is_unfinished};
+pub use rehearsal::{Finding, Flaw, rehearse, without};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+pub(crate) use steps::write;
+use uuid::Uuid;
+
+pub use crate::directory::CLOUD_PROJECT;
+pub use crate::resources::ports::ROUTER_INTERFACE;
+
+/// A resource as Neutron shows it.
+pub type Attributes = Map<String, Value>;
+
+/// Steps that are saved together or not at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Batch<'a> {
+    /// The project that is being imported.
+    pub project: String,
+    /// The project in whose tenant the steps are: for ports, the owner of their network.
+    pub holder: String,
+    /// In order.
+    pub steps: Vec<Step<'a>>,
+}
+
+/// One part of a [`Batch`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Step<'a> {
+    /// Closes the project to its members. Unless it may `overwrite`, it fails if the project has been edited.
+    Begin { overwrite: bool },
+    /// Lets the project's groups be used on other projects' networks.
+    Lend,
+    /// Parts a router from its routes, and a floating IP from its port or its forwardings.
+    Unlink(Uuid),
+    /// Deletes this port if it has other addresses or another router, which others may be about to take.
+    Vacate(Attributes),
+    /// Deletes a resource.
+    Delete(Uuid),
+    /// Creates or updates a resource. Its `kind` is what wraps a list of them, such as `security_groups`.
+    Put { kind: Cow<'a, str>, attributes: Cow<'a, Attributes> },
+    /// Replaces the project's own limits.
+    Quotas(Cow<'a, Attributes>),
+    /// Opens the project. The `digest` is of all that Neutron had, and `is_whole` if nothing was left out.
+    Finish { digest: String, is_whole: bool },
+    /// Opens the project, as one that was never imported.
+    Forget,
+}
+
+impl Batch<'_> {
+    /// The tenant that it is written to.
+    pub fn tenant(&self) -> meshgate_model::TenantId {
+        crate::directory::tenant_id(&self.holder)
+    }
+}

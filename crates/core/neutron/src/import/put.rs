@@ -1,0 +1,167 @@
+//! Creates or updates one resource as Neutron shows it.
+
+use meshgate_model::{FixedIp, Id};
+use serde_json::json;
+use uuid::Uuid;
+
+use super::steps::{one, remove_all};
+use super::{Attributes, ROUTER_INTERFACE};
+use crate::http::{Field, Fields, Result};
+use crate::resources::{
+    COLLECTIONS, Call, Collection, floating_ips::FLOATING_IPS, groups::GROUPS, rbac,
+    routers::ROUTERS, routers::interfaces, subnets::SUBNETS,
+};
+use crate::state::{Common, Group, Key, Kind, Network, Port, Subnet, bootstrap::DEFAULT_GROUP};
+use crate::{Caller, Edit, Error, Request, Tenant, directory};
+
+/// What makes a port a router's. The API sets these only by `add_router_interface`.
+const OF_INTERFACES: [&str; 3] = ["device_id", "device_owner", "fixed_ips"];
+
+pub(super) fn collection_of(tenant: &Tenant, id: Id) -> Option<&'static Collection> {
+    let kind = tenant.resource(id)?.kind();
+    COLLECTIONS.iter().copied().find(|it| it.kind == kind)
+}
+
+pub(super) fn read_id(attributes: &Attributes) -> Result<Uuid> {
+    let field = Fields::new(attributes).require("id")?;
+    let uuid = field.str()?.parse().map_err(|_| field.is_not("a valid UUID"))?;
+    match directory::is_foreign(uuid) {
+        true => Ok(uuid),
+        false => Err(field.invalid("A UUID of version 8 could clash with one of Meshgate's own")),
+    }
+}
+
+pub(super) fn is_interface(port: &Attributes) -> bool {
+    port.get("device_owner").is_some_and(|it| it == ROUTER_INTERFACE)
+}
+
+pub(super) fn put(
+    edit: &mut Edit<'_>,
+    caller: &Caller,
+    kind: &str,
+    all: &Attributes,
+) -> Result<()> {
+    let of = COLLECTIONS.iter().find(|it| it.plural == kind && !it.is_octavias());
+    let (of, uuid) = (of.ok_or_else(Error::no_such_path)?, read_id(all)?);
+    let only = |lists: &[&[&str]]| {
+        let is_taken = |name: &str| {
+            of.has_attribute(name)
+                && lists.iter().any(|list| list.contains(&name))
+                && !(is_interface(all) && OF_INTERFACES.contains(&name))
+        };
+        let taken = all.iter().filter(|(name, _)| is_taken(name));
+        Attributes::from_iter(taken.map(|(name, value)| (name.clone(), value.clone())))
+    };
+    if edit.imported_id(uuid).is_some() {
+        let (id, given) =
+            (of.find(edit, &uuid.to_string())?, only(&[of.editable, &["description"]]));
+        return update(
+            edit,
+            of,
+            id,
+            Call { caller, fields: Fields::new(&given), under: None },
+            all,
+        );
+    }
+    if edit.cloud.imported(uuid).is_some_and(|it| it.tenant != edit.id()) {
+        return Err(Error::conflict("IdInUse", format!("Another project has the id {uuid}.")));
+    }
+    let mut given = only(&[of.fixed, of.editable, &["description", "project_id", "tags"]]);
+    if is_interface(all) {
+        given.insert("fixed_ips".into(), json!([]));
+    }
+    let parent = |_| FLOATING_IPS.named_by(edit, Fields::new(all).require("floatingip_id")?);
+    let under = of.nested.as_ref().map(parent).transpose()?;
+    create(edit, of, uuid, Call { caller, fields: Fields::new(&given), under }, all)
+}
+
+fn create(
+    edit: &mut Edit<'_>,
+    of: &Collection,
+    uuid: Uuid,
+    call: Call<'_>,
+    all: &Attributes,
+) -> Result<()> {
+    let (id, mut common) = Request::begin_create(edit, of, call)?;
+    common.imported = Some(uuid);
+    Fields::new(all).assign("created_at", &mut common.created_at, read_time)?;
+    if of.kind == Kind::Group && common.name == DEFAULT_GROUP {
+        return replace_default_group(edit, id, common, call);
+    }
+    (of.create)(edit, id, common, call)?;
+    // Rules and policies come by themselves, with their own ids. Any that came unasked could allow too much.
+    match of.kind {
+        Kind::Group => remove_all(edit, Key::Names(id, Kind::Rule)),
+        Kind::Network if edit.copy::<Network>(id)?.external => rbac::store_policies(edit, id)?,
+        Kind::Port if is_interface(all) => join_router(edit, id, Fields::new(all))?,
+        _ => {}
+    }
+    rbac::remove_all(edit, id, None);
+    Ok(())
+}
+
+fn update(
+    edit: &mut Edit<'_>,
+    of: &Collection,
+    id: Id,
+    call: Call<'_>,
+    all: &Attributes,
+) -> Result<()> {
+    let before = edit.resource(id).cloned();
+    if of.update.is_some() {
+        Request::update(edit, of, id, call)?;
+    }
+    if let Some(tags) = all.get("tags") {
+        Request::set_common(edit, of, id, Fields::new(&one("tags", tags.clone())))?;
+    }
+    if edit.resource(id) != before.as_ref() {
+        edit.touch(id);
+    }
+    Ok(())
+}
+
+/// Every project starts with one, which gives way unless somebody has used it.
+fn replace_default_group(
+    edit: &mut Edit<'_>,
+    id: Id,
+    common: Common,
+    call: Call<'_>,
+) -> Result<()> {
+    let old = edit.find::<Group>(Key::DefaultGroup).next().map(|(id, it)| (id, it.common.clone()));
+    if let Some((old, Common { revision, imported, .. })) = old {
+        let message = format!(
+            "The project uses another default group in Meshgate, {}. Delete that first.",
+            edit.uuid(old)
+        );
+        let is_named = edit.ids(Key::RemoteGroup(old)).any(|rule| {
+            edit.get::<crate::state::Rule>(rule).is_none_or(|it| it.object.group != old)
+        });
+        let is_wanted = imported.is_none() && (revision > 1 || is_named);
+        if is_wanted || (GROUPS.delete)(edit, old, call.caller).is_err() {
+            return Err(Error::conflict("SecurityGroupDefaultAlreadyExists", message));
+        }
+    }
+    edit.put(id, Group { common, is_default: true, unknown: Default::default() });
+    GROUPS.update.map_or(Ok(()), |check| check(edit, id, call))
+}
+
+/// An interface has exactly these addresses, even on a subnet where other ports make their own.
+fn join_router(edit: &mut Edit<'_>, id: Id, all: Fields<'_>) -> Result<()> {
+    let router = ROUTERS.named_by(edit, all.require("device_id")?)?;
+    let mut port: Port = edit.copy(id)?;
+    let ips = all.require("fixed_ips")?.list(usize::MAX, |field| {
+        let ip = field.object(&["subnet_id", "ip_address"])?;
+        let subnet = SUBNETS.named_by(edit, ip.require("subnet_id")?)?;
+        let (on, address): (Subnet, _) = (edit.copy(subnet)?, ip.require("ip_address")?.address()?);
+        let fits = on.object.network == port.object.network && on.admits(address);
+        fits.then_some(FixedIp { subnet, address }).ok_or_else(|| field.is_not("on its network"))
+    })?;
+    (port.object.fixed_ips, port.is_unaddressed) = (ips.into(), false);
+    edit.put(id, port);
+    interfaces::add(edit, router, Fields::new(&one("port_id", json!(edit.uuid(id))))).map(drop)
+}
+
+fn read_time(field: Field<'_>) -> Result<u64> {
+    let time = field.str()?.parse::<jiff::Timestamp>().ok();
+    time.and_then(|it| it.as_second().try_into().ok()).ok_or_else(|| field.is_not("a time"))
+}
