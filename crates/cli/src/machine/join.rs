@@ -53,6 +53,7 @@ pub async fn run(Args { mut token, name, address, services }: Args) -> Result<()
     };
     settings.add("NAME", &name)?;
     settings.add("ADDRESS", address)?;
+    let tunnel_port = settings.list("TUNNEL_PORT")?.pop();
     services.check(kind, address)?;
 
     let _lock = folder.lock()?;
@@ -63,7 +64,8 @@ pub async fn run(Args { mut token, name, address, services }: Args) -> Result<()
         return Ok(());
     }
     let seed = folder.secret(JOINING_FILE)?;
-    let request = JoinRequest { token, name: name.clone(), address, keys: public_keys(&seed)? };
+    let request =
+        JoinRequest { token, name: name.clone(), address, tunnel_port, keys: public_keys(&seed)? };
     match meshgate_issuer::join(request).await {
         Ok(joined) => folder.save(settings, &joined, &seed)?,
         Err(failure @ Failure::Unknown(_)) => {

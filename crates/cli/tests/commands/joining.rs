@@ -40,12 +40,13 @@ fn three_control_machines_and_a_host_make_a_healthy_cloud() {
     first.found(&[&second, &third], flags).expect(0, &["founded already"]);
     first.run("token control-1 --role control").expect(4, &["--replace"]);
 
+    fs::write(first.path("meshgate.env"), first.read("meshgate.env") + "TUNNEL_PORT=6181").unwrap();
     host.join(&first.token("host-0")).expect(0, &["host-0 has joined"]);
     assert_eq!(host.names(), ["host", "meshgate.env"]);
     assert!(!host.read("meshgate.env").contains("API_FLAGS"));
     host.start(&["host"]);
     eventually("all is well", || second.run("status").code == Some(0));
-    second.run("status").expect(0, &["host-0"]);
+    second.run("fleet").expect(0, &["host-0", ":6181"]);
 }
 
 #[test]

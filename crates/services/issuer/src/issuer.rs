@@ -19,11 +19,12 @@ use crate::{JoinRequest, Joined, Kind, Role, Settings};
 pub const API_SERVER_FILES: [&str; 3] = ["users.toml", "cluster.json", "ca.pem"];
 
 /// What a host or gateway is told. The control plane's flags may hold secrets.
-const AGENT_SETTINGS: [&str; 8] = [
+const AGENT_SETTINGS: [&str; 9] = [
     "CONTROL",
     "RELAYS",
     "PUBLIC_POOL",
     "PROTECT",
+    "TUNNEL_PORT",
     "HOST_FLAGS",
     "PROXY_FLAGS",
     "GATEWAY_FLAGS",
@@ -49,7 +50,7 @@ pub struct Issuer {
 
 impl Issuer {
     pub(crate) async fn join(&self, request: &JoinRequest, now: SystemTime) -> Result<Joined> {
-        let JoinRequest { name, address, keys, token } = request;
+        let JoinRequest { name, address, tunnel_port, keys, token } = request;
         let grant = token.verify(&self.secret, now)?;
         ensure!(grant.issuers.contains(&self.address), "this token is for another issuer");
         let turn = *grant.names.get(name).context("this token was not made for that name")?;
@@ -80,7 +81,8 @@ impl Issuer {
             self.take_control_name(name, turn, &machine)?;
             settings.only(|name| !["NAME", "ADDRESS"].contains(&name))
         } else {
-            let tunnel = SocketAddr::new(*address, roles[0].port());
+            let port = tunnel_port.or(settings.list("TUNNEL_PORT")?.pop());
+            let tunnel = SocketAddr::new(*address, port.unwrap_or(roles[0].port()));
             let host = json!({"name": name, "tunnel": tunnel, "role": roles[0].name()});
             let body = json!({"host": host, "retirements": turn});
             let post = Request::post("/meshgate/v1/join", &body);

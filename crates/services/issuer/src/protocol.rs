@@ -40,6 +40,8 @@ pub struct JoinRequest {
     pub name: String,
     /// Its `ADDRESS`.
     pub address: IpAddr,
+    /// Its `TUNNEL_PORT`, if it has one of its own.
+    pub tunnel_port: Option<u16>,
     /// A key for each credentials folder that it may be given.
     pub keys: BTreeMap<String, PublicKey>,
 }
