@@ -14,6 +14,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [first-reader](first-reader.md): what a newcomer misread in the migration module, and the 12 files of a new resource.
 - [api-choice](api-choice.md): serving Neutron's API ourselves, and keeping each write cheap.
 - [joining](joining.md): who holds the secret, tokens that need no record, renewal, and packages under real systemd.
+- [moving-in](moving-in.md): keeping Neutron's ids, a dry run on a copy of the store, and what must wait while Neutron still runs.
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
 - [ipv6](ipv6.md): extension headers without reassembly, routing at the gateways, claims on prefixes, what each family costs, and judges for both.
 - [load-balancers](load-balancers.md): who picks a member, how a gateway finds a connection again, and leases for health.

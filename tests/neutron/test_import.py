@@ -16,9 +16,9 @@ from test_terraform import terraform_for
 PATHS = """networks subnets subnetpools address-scopes ports routers security-groups security-group-rules
     default-security-group-rules floatingips rbac-policies""".split()
 
-# docs/operating/moving-in.md lists these too.
+# These are made anew or follow from others. A group's rules are compared in their own list.
 NOT_KEPT = """status revision_number updated_at availability_zones port_details standard_attr_id
-    ipv4_address_scope ipv6_address_scope flavor_id""".split()
+    ipv4_address_scope ipv6_address_scope security_group_rules""".split()
 NEUTRONS_OWN = ["network:dhcp", "network:router_gateway", "network:floatingip"]
 
 

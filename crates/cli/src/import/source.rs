@@ -266,6 +266,9 @@ fn simplify(kind: &str, row: &mut Attributes) {
     row.retain(|name, _| {
         !DERIVED.contains(&&**name) && (name != "shared" || kind == "subnetpools")
     });
+    if let Some(description @ Value::Null) = row.get_mut("description") {
+        *description = "".into();
+    }
     // Neutron's order of these differs from one read to the next.
     for name in ["security_groups", "tags", "routes", "allowed_address_pairs", "extra_dhcp_opts"] {
         if let Some(Value::Array(list)) = row.get_mut(name) {
