@@ -42,6 +42,11 @@ impl View {
         self.imports.places.get(&uuid).copied()
     }
 
+    /// The object that an id of either sort stands for.
+    pub fn locate(&self, uuid: Uuid) -> Option<ObjectRef> {
+        ObjectRef::from_uuid(uuid).or_else(|| self.imported(uuid))
+    }
+
     /// The id by which clients know an object.
     pub fn uuid(&self, object: ObjectRef) -> Uuid {
         self.tenant(object.tenant).map_or_else(|| object.uuid(), |it| it.uuid(object.id))

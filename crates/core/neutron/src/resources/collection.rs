@@ -120,7 +120,12 @@ impl Collection {
 
     /// The attributes that may name its [`parent`](Self::parent), with those of logs and of a load balancer's parts.
     pub fn parents(&self) -> impl Iterator<Item = &'static str> {
-        self.parent.into_iter().chain(["vip_network_id", "vip_port_id", "listener_id", "resource_id"])
+        self.parent.into_iter().chain([
+            "vip_network_id",
+            "vip_port_id",
+            "listener_id",
+            "resource_id",
+        ])
     }
 
     pub fn has_attribute(&self, name: &str) -> bool {

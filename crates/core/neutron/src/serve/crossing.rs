@@ -118,7 +118,9 @@ impl Request {
             route => route.owner().map(|it| it.collection),
         };
         matches!(self.route, Route::Import(_))
-            || of.is_some_and(|of| matches!(of.kind, Kind::Group | Kind::Rule | Kind::FloatingIp | Kind::QosPolicy))
+            || of.is_some_and(|of| {
+                matches!(of.kind, Kind::Group | Kind::Rule | Kind::FloatingIp | Kind::QosPolicy)
+            })
     }
 
     /// Each resource that the body creates or edits.

@@ -106,7 +106,8 @@ fn log_changes(db: &Connection, (earlier, view): (&View, &View), at: i64) -> Res
             if old.get::<Port>(id).is_some() && new.resource(id).is_none() {
                 let mut insert =
                     db.prepare_cached("INSERT OR REPLACE INTO deleted_ports VALUES (?, ?, ?)")?;
-                insert.execute((old.uuid(id).to_string(), old.project_of(id), at))?;
+                // Under the id that its host's meters have, even if it was imported.
+                insert.execute((old.object_ref(id).uuid().to_string(), old.project_of(id), at))?;
             }
         }
     }

@@ -165,6 +165,9 @@ impl Ledger {
             Vec::from_iter(hosts().filter(|it| !heard.contains(&it.0)).map(|it| it.1.name.clone()));
 
         let view = self.engine.latest().unwrap_or(view);
+        for meter in &mut meters {
+            meter.port = view.locate(meter.port).map_or(meter.port, |it| view.uuid(it));
+        }
         let is_gone = |port: &uuid::Uuid| project_of(&view, *port).is_none();
         let gone = with_effort(Effort::Heavy, || {
             Vec::from_iter(meters.iter().map(|it| it.port).filter(is_gone))
@@ -217,7 +220,7 @@ impl Ledger {
 
 /// The project of a resource that exists.
 pub fn project_of(view: &View, resource: uuid::Uuid) -> Option<&str> {
-    let ObjectRef { tenant, id } = ObjectRef::from_uuid(resource)?;
+    let ObjectRef { tenant, id } = view.locate(resource)?;
     view.tenant(tenant).filter(|it| it.resource(id).is_some()).map(|it| it.project_of(id))
 }
 

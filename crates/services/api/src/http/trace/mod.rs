@@ -128,7 +128,7 @@ impl Server {
                 Error::conflict("HostRetired", "The packet goes to a host that has been retired.")
             };
             let agent = view.hosts().find(|it| it.0 == id).ok_or_else(retired)?.1.name.clone();
-            let mut trace = self.ask((id, &agent), packet).await?;
+            let mut trace = self.ask(view, (id, &agent), packet).await?;
             // That a gateway refuses a source would show a tenant which addresses the hosts have.
             if project.is_some() && packet.entry == TraceEntry::Outside && trace.steps.is_empty() {
                 let source = Some(if packet.destination.is_ipv4() {
@@ -136,7 +136,7 @@ impl Server {
                 } else {
                     NOBODY.1.into()
                 });
-                trace = self.ask((id, &agent), TraceQuery { source, ..packet }).await?;
+                trace = self.ask(view, (id, &agent), TraceQuery { source, ..packet }).await?;
                 if let TraceOutcome::Tunnelled { next, .. } = &mut trace.outcome {
                     next.source = packet.source;
                 }
@@ -162,10 +162,14 @@ impl Server {
         Ok(hops)
     }
 
-    async fn ask(&self, (id, name): (HostId, &str), packet: TraceQuery) -> Result<Trace, Error> {
+    async fn ask(
+        &self,
+        view: &View,
+        (id, name): (HostId, &str),
+        packet: TraceQuery,
+    ) -> Result<Trace, Error> {
         let answer =
-            timeout(AGENT_TIME, self.links.query(id, &json!(Query::Trace(packet)).to_string()))
-                .await;
+            timeout(AGENT_TIME, self.ask_agent(view, id, json!(Query::Trace(packet)))).await;
         match answer.ok().flatten().and_then(|it| serde_json::from_str(&it).ok()) {
             Some(Answer::Trace(trace)) => Ok(trace),
             Some(Answer::Error { message }) => {
@@ -192,7 +196,7 @@ fn entry_without_nat(view: &View, entry: TraceEntry) -> Result<TraceEntry, Error
     let TraceEntry::Tunnel { source: None, destination: Some(port) } = entry else {
         return Ok(entry);
     };
-    let network = ObjectRef::from_uuid(port).and_then(|it| {
+    let network = view.locate(port).and_then(|it| {
         let tenant = view.tenant(it.tenant)?;
         tenant.get::<Network>(tenant.get::<Port>(it.id)?.object.network)
     });
@@ -208,8 +212,7 @@ fn entry_without_nat(view: &View, entry: TraceEntry) -> Result<TraceEntry, Error
 fn first_agent(view: &View, entry: TraceEntry) -> Result<HostId, Error> {
     match entry {
         TraceEntry::Vm { port } | TraceEntry::Tunnel { source: None, destination: Some(port) } => {
-            let found = ObjectRef::from_uuid(port)
-                .and_then(|it| view.tenant(it.tenant)?.get::<Port>(it.id));
+            let found = view.locate(port).and_then(|it| view.tenant(it.tenant)?.get::<Port>(it.id));
             let binding = found.ok_or_else(|| no_such_port(port))?.object.binding;
             let unbound = || {
                 Error::conflict(
