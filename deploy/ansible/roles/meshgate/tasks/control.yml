@@ -11,6 +11,22 @@
       {{ inventory_hostname == meshgate_founder
          and meshgate_founding.files | map(attribute='path') | list != ['/etc/meshgate/secret'] }}
 
+- name: Look for a cloud on the other control machines
+  ansible.builtin.find:
+    paths: /etc/meshgate
+    file_type: directory
+    patterns: [store, relay, api]
+  delegate_to: "{{ item }}"
+  loop: "{{ groups.meshgate_control }}"
+  register: meshgate_others
+  when: meshgate_founds and meshgate_founding.matched == 0
+
+- name: Stop if the founder has only lost its disk
+  ansible.builtin.fail:
+    msg: The cloud exists, and meshgate_founder lacks its secret. See "Replacing a control machine".
+  any_errors_fatal: true
+  when: meshgate_others.results | selectattr('matched', 'defined') | selectattr('matched') | list != []
+
 - name: Begin to found it
   ansible.builtin.command:
     argv: "{{ meshgate_command + meshgate_found_flags + ['--no-wait'] }}"
