@@ -44,3 +44,18 @@ An import binds ports to hosts whose VMs are still on Neutron's network. Two thi
   That also makes the switch-over one command for each device.
 - **A router with over 50 VMs would take further public addresses,** perhaps one that a project yet to be imported has. So the import grants no NAT ranges. We first
   thought that enough, but a host asks for a range as soon as it has a port without one. For an imported port it now waits until it has the guest.
+
+## Timing
+
+`tests/neutron/time_import.py` fills a real Neutron 29 (one worker, SQLite) with 3,000 projects, each with a router, a public address and 30 VMs on 4,000 hosts.
+Those hosts were enrolled and had no agents. It is one run, of the dev build with a store of one member, on a machine at a load of over 100.
+The whole took 771 s, and the parts are read off the progress bar.
+
+| part | about |
+|---|---|
+| Neutron lists 96,000 ports and 3,000 routers | 4 minutes |
+| Neutron lists 12,000 rules, at 40 s a page | 8 minutes |
+| the rehearsal | 13 s |
+| 3,002 transactions, one after another | 32 s |
+
+We had expected the ports to be Neutron's slow list. We did not find out why the rules are slower. A single project of 40,000 ports was not timed.
