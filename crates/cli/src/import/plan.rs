@@ -87,7 +87,9 @@ pub fn undo<'a>(
     for level in &levels {
         for &project in projects {
             if level.end == KINDS.len() {
+                let routers = inventory[project].resources.iter().filter(|it| it.kind == ROUTERS);
                 plan.add(project, vec![(project, Step::Begin { overwrite })]);
+                plan.add(project, routers.map(|it| (project, Step::Unlink(it.id))).collect());
             }
             let held = users_first(&inventory[project].resources).into_iter();
             let held = held.filter(|it| level.contains(&rank(&it.kind)) && it.kind != POLICIES);

@@ -33,7 +33,7 @@ pub const PORTS: &str = "ports";
 pub const FLOATING_IPS: &str = "floatingips";
 pub const FORWARDINGS: &str = "port_forwardings";
 
-/// What Neutron may have and Meshgate has not: its path, and what wraps its list.
+/// What Neutron may have and is not imported: its path, and what wraps its list.
 const UNSUPPORTED: [(&str, &str); 12] = [
     ("trunks", "trunks"),
     ("qos/policies", "policies"),
@@ -152,7 +152,8 @@ impl Source {
         let forwards = |it: &&Attributes| it.get(FORWARDINGS).is_some_and(|all| *all != json!([]));
         for floating in lists[FLOATING_IPS].iter().filter(forwards) {
             let path = format!("floatingips/{}/{FORWARDINGS}", text(floating, "id"));
-            for mut row in list(&path, FORWARDINGS).await?.unwrap_or_default() {
+            let rows = list(&path, FORWARDINGS).await?;
+            for mut row in rows.with_context(|| format!("Neutron has no {path}; try again"))? {
                 row.insert("floatingip_id".into(), text(floating, "id").into());
                 forwardings.push(row);
             }
@@ -195,6 +196,14 @@ impl Source {
         };
         let own = if kind == TEMPLATES { CLOUD_PROJECT } else { owner(&row) };
         let holder = row.get(parent).and_then(|it| self.place(it)).map_or(own, |it| &it.holder);
+        // Meshgate cannot take a router's gateway down by itself.
+        if text(&row, "device_owner") == "network:router_gateway"
+            && row.get("admin_state_up").is_some_and(|it| it == false)
+            && let Some(router) = row.get("device_id").and_then(|it| self.place(it)).cloned()
+        {
+            let entry = ("disabled_gateway_ports".into(), text(&row, "id").into());
+            self.project(&router.project).unsupported.push(entry);
+        }
         // The networks between the halves of a highly available router have no project.
         if holder.is_empty() || NEUTRONS_OWN.contains(&text(&row, "device_owner")) {
             return Ok(());
@@ -243,6 +252,9 @@ fn simplify(kind: &str, row: &mut Attributes) {
         ROUTERS => {
             let gateways = row.get("external_gateways").and_then(|it| it.as_array()?.get(1..));
             row.insert("further_gateways".into(), json!(gateways));
+            let gateway = row.get_mut("external_gateway_info").and_then(Value::as_object_mut);
+            let policy = gateway.and_then(|it| it.remove("qos_policy_id"));
+            row.insert("gateway_qos_policy_id".into(), json!(policy));
             let gateway = row.get_mut("external_gateway_info");
             if let Some(Value::Array(all)) = gateway.and_then(|it| it.get_mut("external_fixed_ips"))
             {
@@ -253,6 +265,8 @@ fn simplify(kind: &str, row: &mut Attributes) {
                 row.insert("further_gateway_addresses".into(), further.into());
             }
         }
+        // It shows a null that it would not take.
+        "subnetpools" => row.retain(|name, value| name != "default_quota" || !value.is_null()),
         // It shows a single port as a range too.
         FORWARDINGS => {
             for single in ["external_port", "internal_port"] {

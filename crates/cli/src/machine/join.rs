@@ -59,6 +59,13 @@ pub async fn run(Args { mut token, name, address, services }: Args) -> Result<()
     let _lock = folder.lock()?;
     let was_interrupted = folder.has(JOINING_FILE);
     if has_joined(folder, &token, &name, was_interrupted)? {
+        // Only an issuer knows whether it has been retired since.
+        let agent =
+            roles(kind, &settings, address)?.into_iter().find(|it| it.listed_in().is_none());
+        if let Some(role) = agent {
+            let credentials = Credentials::load(folder.path.join(role.credentials()))?;
+            meshgate_issuer::renew(&token.grant.issuers, &credentials).await?;
+        }
         services.start(&roles(kind, &settings, address)?, &[], false)?;
         tell!("{name} has joined already.");
         return Ok(());
@@ -110,7 +117,13 @@ fn has_joined(folder: &Folder, token: &Token, name: &str, was_interrupted: bool)
             return Ok(!was_interrupted && (has(Role::Store) || has(Role::Relay) || has(Role::Api)));
         }
     };
-    ensure!(!has(other), "this machine is a {}, and cannot be a {} too", other.name(), role.name());
+    ensure!(
+        !has(other),
+        "this machine is a {}, and cannot be a {} too; if it is retired, delete {}",
+        other.name(),
+        role.name(),
+        folder.path.join(other.name()).display()
+    );
     let turn = load(&role.credentials()).map(|it| it.retirements());
     Ok(!was_interrupted && turn.as_ref() == token.grant.names.get(name))
 }

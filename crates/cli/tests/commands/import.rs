@@ -167,6 +167,22 @@ fn a_repeated_import_brings_what_has_changed_in_neutron() {
 }
 
 #[test]
+fn a_router_with_routes_and_a_pool_without_a_quota_come_and_go() {
+    let both = Move::new();
+    let routes = json!([{"destination": "10.9.0.0/16", "nexthop": "10.1.0.11"}]);
+    both.set("routers", "red", json!({"routes": routes}));
+    let pool = json!({"id": new_id(), "project_id": both.project("red"), "name": "pool",
+                      "prefixes": ["10.8.0.0/16"], "default_quota": null});
+    both.neutron.edit("subnetpools", |rows| rows.push(pool));
+    both.import("").expect(0, &[]);
+    assert_eq!(
+        (&both.named("routers", "red")["routes"], both.list("subnetpools").len()),
+        (&routes, 1)
+    );
+    both.cloud.run("import --undo").expect(0, &["4 projects removed"]);
+}
+
+#[test]
 fn an_import_undoes_no_edit_unless_it_is_told_to() {
     let both = Move::new();
     both.import("").expect(0, &[]);
@@ -198,7 +214,17 @@ fn a_dry_run_lists_every_loss_and_a_project_with_one_is_held_back_whole() {
     both.set("security-groups", "web", json!({"stateful": false}));
     let trunk = json!({"id": new_id(), "project_id": both.project("red")});
     both.neutron.edit("trunks", |rows| rows.push(trunk));
-    let words = "binding:host_id,mtu,qos_policy_id,security_group_rules,stateful,trunks";
+    let router = both.neutron.named("routers", "red");
+    let gateway = changed(&router["external_gateway_info"], json!({"qos_policy_id": new_id()}));
+    both.set("routers", "red", json!({"external_gateway_info": gateway}));
+    both.neutron.edit("ports", |rows| {
+        let mut gateways =
+            rows.iter_mut().filter(|it| it["device_owner"] == "network:router_gateway");
+        gateways.find(|it| it["device_id"] == router["id"]).unwrap()["admin_state_up"] =
+            false.into();
+    });
+    let words = "binding:host_id,disabled_gateway_ports,gateway_qos_policy_id,\
+                 mtu,qos_policy_id,security_group_rules,stateful,trunks";
     let summary = format!("--accept: {} (1).", words.replace(',', " (1), "));
     both.import("--dry-run").expect(1, &[&summary, "--underlay-mtu", "host-9"]);
 
@@ -254,6 +280,9 @@ fn an_import_with_bad_input_names_the_cause_and_changes_nothing() {
     let both = Move::new();
     both.cloud.run(&both.neutron.import().replace("admin", "member")).expect(4, &["Only admin"]);
     both.import("--project red").expect(4, &["give its id"]);
+    both.add("floatingips", "forwarding", json!({}));
+    both.import("").expect(4, &["/port_forwardings; try again"]);
+    both.neutron.edit("floatingips", Vec::pop);
     both.set("ports", "red-0", json!({"id": "seven"}));
     both.import("").expect(4, &["one of Neutron's ports has the id \"seven\""]);
     assert!(both.list("networks").is_empty());

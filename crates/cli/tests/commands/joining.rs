@@ -82,6 +82,7 @@ fn a_token_gives_each_of_its_names_once_in_its_own_role() {
     assert_eq!((two.names(), founder.run("fleet").out), (Vec::new(), fleet));
 
     founder.run("retire host-0").expect(0, &[]);
+    one.join(&as_host_0).expect(4, &["host-0 has been retired"]);
     two.join(&as_host_0).expect(4, &["retired since this token was made"]);
     one.join(&founder.token("host-0")).expect(0, &["host-0 has joined, at"]);
     assert_ne!(one.read("host/credentials/key.pem"), key);

@@ -41,7 +41,9 @@ pub(super) fn put(
     kind: &str,
     all: &Attributes,
 ) -> Result<()> {
-    let of = COLLECTIONS.iter().find(|it| it.plural == kind && !it.is_octavias());
+    let of = COLLECTIONS
+        .iter()
+        .find(|it| it.plural == kind && !it.is_octavias() && it.kind != Kind::QosPolicy);
     let (of, uuid) = (of.ok_or_else(Error::no_such_path)?, read_id(all)?);
     let only = |lists: &[&[&str]]| {
         let is_taken = |name: &str| {
@@ -62,6 +64,10 @@ pub(super) fn put(
             Call { caller, fields: Fields::new(&given), under: None },
             all,
         );
+    }
+    // A router's routes come in a later step, which must not make a router that was refused.
+    if all.contains_key("routes") {
+        return Err(of.not_found(&uuid.to_string()));
     }
     if edit.cloud.imported(uuid).is_some_and(|it| it.tenant != edit.id()) {
         return Err(Error::conflict("IdInUse", format!("Another project has the id {uuid}.")));

@@ -11,7 +11,7 @@ use super::{Attributes, Batch, Step, steps};
 use crate::{Edit, Error, http::Result, resources::View, state::Kind};
 
 /// The attributes that a resource can do without. No rule has one: without a condition, it would admit more.
-const DISPENSABLE: [&str; 16] = [
+const DISPENSABLE: [&str; 17] = [
     "mtu",
     "binding:host_id",
     "binding:vnic_type",
@@ -27,6 +27,7 @@ const DISPENSABLE: [&str; 16] = [
     "service_types",
     "availability_zone_hints",
     "stateful",
+    "qos_policy_id",
     "is_default",
 ];
 
