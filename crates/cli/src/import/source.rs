@@ -101,6 +101,8 @@ pub struct Source {
     pub projects: BTreeMap<String, Project>,
     /// Where each resource belongs.
     pub places: HashMap<Uuid, Place>,
+    /// The address scopes of each network, and of each router's first one.
+    scopes: HashMap<String, Value>,
 }
 
 #[derive(Clone)]
@@ -183,10 +185,32 @@ impl Source {
         self.places.get(&named.as_str()?.parse().ok()?)
     }
 
+    /// Neutron routes nothing between two address scopes, and Meshgate would.
+    fn check_scopes(&mut self, kind: &str, row: &Attributes, project: &str) {
+        if kind == "networks" {
+            let scopes = json!([row.get("ipv4_address_scope"), row.get("ipv6_address_scope")]);
+            self.scopes.insert(text(row, "id").into(), scopes);
+        } else if INTERFACES.contains(&text(row, "device_owner"))
+            && let Some(own) = self.scopes.get(text(row, "network_id")).cloned()
+            && *self.scopes.entry(text(row, "device_id").into()).or_insert(own.clone()) != own
+        {
+            let entry = ("address_scope_isolation".into(), text(row, "device_id").into());
+            self.project(project).unsupported.push(entry);
+        }
+    }
+
     fn add(&mut self, kind: &'static str, mut row: Attributes) -> Result<()> {
         let id = text(&row, "id");
         let id =
             id.parse().with_context(|| format!("one of Neutron's {kind} has the id {id:?}"))?;
+        // Meshgate cannot take a router's gateway down by itself.
+        if text(&row, "device_owner") == "network:router_gateway"
+            && row.get("admin_state_up").is_some_and(|it| it == false)
+            && let Some(router) = row.get("device_id").and_then(|it| self.place(it)).cloned()
+        {
+            let entry = ("disabled_gateway_ports".into(), text(&row, "id").into());
+            self.project(&router.project).unsupported.push(entry);
+        }
         let parent = match kind {
             "subnets" | PORTS => "network_id",
             RULES => "security_group_id",
@@ -196,14 +220,6 @@ impl Source {
         };
         let own = if kind == TEMPLATES { CLOUD_PROJECT } else { owner(&row) };
         let holder = row.get(parent).and_then(|it| self.place(it)).map_or(own, |it| &it.holder);
-        // Meshgate cannot take a router's gateway down by itself.
-        if text(&row, "device_owner") == "network:router_gateway"
-            && row.get("admin_state_up").is_some_and(|it| it == false)
-            && let Some(router) = row.get("device_id").and_then(|it| self.place(it)).cloned()
-        {
-            let entry = ("disabled_gateway_ports".into(), text(&row, "id").into());
-            self.project(&router.project).unsupported.push(entry);
-        }
         // The networks between the halves of a highly available router have no project.
         if holder.is_empty() || NEUTRONS_OWN.contains(&text(&row, "device_owner")) {
             return Ok(());
@@ -222,6 +238,7 @@ impl Source {
                 .unsupported
                 .push(("load_balancers".into(), balancer.into()));
         }
+        self.check_scopes(kind, &row, &place.project);
         simplify(kind, &mut row);
         self.project(&place.project).resources.push(Resource { kind, id, attributes: row });
         self.places.insert(id, place);

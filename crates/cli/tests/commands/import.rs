@@ -243,6 +243,19 @@ fn a_dry_run_lists_every_loss_and_a_project_with_one_is_held_back_whole() {
 }
 
 #[test]
+fn a_router_between_address_scopes_is_a_loss() {
+    let both = Move::new();
+    both.set("networks", "blue", json!({"ipv4_address_scope": new_id()}));
+    let router = both.neutron.named("routers", "red")["id"].take();
+    both.set(
+        "ports",
+        "blue-0",
+        json!({"device_owner": "network:router_interface", "device_id": router}),
+    );
+    both.import("--dry-run").expect(1, &["address_scope_isolation"]);
+}
+
+#[test]
 fn an_external_network_is_shared_with_no_more_projects_than_in_neutron() {
     let both = Move::new();
     let red = both.project("red");

@@ -183,7 +183,7 @@ resources! {
     #[schema(1054, must_understand)] FloatingCopy(FloatingCopy): hidden, unsent, None;
     #[schema(1055, must_understand)] DeletedFloatingIp(DeletedFloatingIp): hidden, unsent, None;
     #[schema(1056, must_understand)] ServicePort(ServicePort): shown, unsent, None;
-    #[schema(1070, must_understand)] ImportRecord(ImportRecord): hidden, unsent, None;
+    #[schema(1090, must_understand)] ImportRecord(ImportRecord): hidden, unsent, None;
 }
 
 impl Resource {
