@@ -65,7 +65,7 @@ impl Move {
 
     #[track_caller]
     fn assert_alike(&self) {
-        let compared = "id name project_id mac_address cidr mtu device_id port_id routes tags \
+        let compared = "id name project_id mac_address cidr mtu device_id port_id routes \
                         floating_ip_address external_gateway_info remote_group_id target_tenant";
         let projects = ["red", "blue", "public"].map(|name| json!(self.project(name)));
         let essence = |mut rows: Vec<Value>| {
@@ -159,6 +159,7 @@ fn a_repeated_import_brings_what_has_changed_in_neutron() {
     );
     both.set("networks", "red", json!({"tags": ["moved"], "mtu": 1300}));
     both.import("").expect(0, &["2 projects updated", "2 projects unchanged"]);
+    assert_eq!(both.named("networks", "red")["tags"], json!(["moved"]));
     both.assert_alike();
     assert_eq!(
         both.named("floatingips", "forwarding")["port_forwardings"].as_array().unwrap().len(),
@@ -272,15 +273,17 @@ fn an_external_network_is_shared_with_no_more_projects_than_in_neutron() {
 #[test]
 fn an_interrupted_import_is_closed_to_members_until_it_is_run_again() {
     let both = Move::new();
-    both.add("networks", "red", json!({"project_id": "demo", "name": "demos"}));
+    let caller = both.cloud.call_as("demo", Request::get("/v2.0/quotas/project")).unwrap();
+    let demo = caller["project"]["project_id"].as_str().unwrap();
+    both.add("networks", "red", json!({"project_id": demo, "name": "demos"}));
     let network = json!({"kind": "networks", "attributes": {"id": new_id(), "name": "half"}});
     let steps = json!([{"begin": {"overwrite": false}}, {"put": network}]);
-    let first_batch = json!({"project": "demo", "holder": "demo", "steps": steps});
+    let first_batch = json!({"project": demo, "holder": demo, "steps": steps});
     both.cloud.call_for_status(Request::post("/meshgate/v1/import", &first_batch), "admin");
-    both.cloud.run("status").expect(1, &["the import of demo"]);
+    both.cloud.run("status").expect(1, &[&format!("the import of {demo}")]);
     assert_eq!(both.cloud.call_for_status(Request::get("/v2.0/networks"), "demo"), 409);
 
-    both.import("--project demo").expect(0, &["1 project updated"]);
+    both.import(&format!("--project {demo}")).expect(0, &["1 project updated"]);
     assert_eq!(both.cloud.call_for_status(Request::get("/v2.0/networks"), "demo"), 200);
     assert_eq!(
         Vec::from_iter(both.list("networks").iter().map(|it| it["name"].clone())),
