@@ -198,8 +198,9 @@ fn an_import_undoes_no_edit_unless_it_is_told_to() {
     both.import("--overwrite").expect(0, &[]);
     both.assert_alike();
     both.cloud.run("import --undo").expect(0, &["4 projects removed"]);
+    let projects = ["red", "blue", "public"].map(|name| json!(both.project(name)));
     for path in PATHS {
-        assert!(both.list(path).iter().all(|it| it["project_id"] == "admin"), "{path}");
+        assert!(both.list(path).iter().all(|it| !projects.contains(&it["project_id"])), "{path}");
     }
     assert_eq!(both.list("default-security-group-rules").len(), 4);
     both.import("").expect(0, &["4 projects imported"]);

@@ -48,7 +48,9 @@ fn running_guests_are_switched_over_on_their_own_devices_and_back() {
         guests.iter().all(|it| without_device().contains(id(&it.port)))
     });
     first.exchange(second.address(), second);
-    assert_eq!(cloud.counters("host-0").unwrap()["counters"]["range_requests_sent"], 0);
+    let counters = || cloud.counters("host-0").unwrap()["counters"].take();
+    let has_asked_for_ranges = || counters()["range_asks_sent"].as_u64() > Some(0);
+    assert!(!has_asked_for_ranges());
 
     on_devices("ip link set TAP nomaster");
     eventually("all are active", || {
@@ -57,6 +59,7 @@ fn running_guests_are_switched_over_on_their_own_devices_and_back() {
     first.exchange(second.address(), second);
     let router = &neutron.named("routers", "red")["external_gateway_info"]["external_fixed_ips"];
     assert_eq!(first.exchange(SERVER, &cloud.internet), router[0]["ip_address"]);
+    assert!(has_asked_for_ranges(), "{}", counters());
     let floating = &neutron.named("floatingips", "abroad")["floating_ip_address"];
     assert_eq!(abroad.exchange(SERVER, &cloud.internet), *floating);
     let trace = meshgate(&format!("trace {} red-1 --icmp --json", id(&first.port)));
