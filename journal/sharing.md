@@ -39,3 +39,9 @@ See [the figures](../docs/performance.md#a-shared-network). `a_guests_request_ta
 ## Left out
 
 A guest's own router on a shared network would route between two tenants, and so needs a packet with two versions. It is refused.
+
+## After an outsider's check
+
+Three answers were as Neutron's, but not as our pages promise, so they now differ from it. A guest's port sees a peer only in groups
+that the peer's port is in; before, the owner could borrow a member's address. A rule that names a shared group keeps its policy.
+A port on an external network gets no pooled public IPv6 address, since nothing quarantines one. A claim for each would lift that limit.

@@ -171,6 +171,10 @@ fn guests_on_a_flat_network_talk_with_its_physical_machines_through_their_firewa
             assert_eq!(socket.recv(&mut got).map(|_| got).unwrap(), [number]);
         }
     }
+    for sender in &sockets {
+        sender.send_to(&[0; 4000], (BROADCAST, OPEN_PORT)).unwrap();
+        sockets.iter().for_each(|it| assert_eq!(it.recv(&mut [0; 5000]).unwrap(), 4000));
+    }
     assert!(closed.set_nonblocking(true).and_then(|()| closed.recv(&mut [0])).is_err());
 
     guest.run(&format!("ip address add 192.0.2.200 dev {}", guest.device()));
@@ -240,14 +244,15 @@ fn a_vlan_carries_only_its_own_networks_frames_whatever_a_guest_sends() {
     assert_eq!(cable.marks_until(6), [(6, Some(own))]);
 
     // A switch's IGMP query reaches a guest, and another guest's does not.
-    let query = |from: Ipv4Addr| {
+    let packet = |from: Ipv4Addr, offset: u8| {
         let mut header =
-            [&[0x45, 0, 0, 28, 0, 0, 0, 0, 1, 2, 0, 0][..], &from.octets(), &[224, 0, 0, 1]]
+            [&[0x45, 0, 0, 28, 0, 0, 0, offset, 1, 2, 0, 0][..], &from.octets(), &[224, 0, 0, 1]]
                 .concat();
         let sum: u32 = header.chunks(2).map(|it| u32::from(it[0]) << 8 | u32::from(it[1])).sum();
         header[10..12].copy_from_slice(&(!(sum % 0xffff)).to_be_bytes()[2..]);
         [&[8, 0][..], &header, &[0x11, 0, 0xee, 0xff, 0, 0, 0, 0]].concat()
     };
+    let (query, orphan) = (|from| packet(from, 0), packet(machine, 9));
     let [nic, others] = [&guest, &other].map(|it| Cable::on(it, &it.device()));
     let mac: meshgate_model::Mac = other.port["mac_address"].as_str().unwrap().parse().unwrap();
     let (forged, others_cable) = (query(other.address()), Cable::on(&site.switch, "to-host-1"));
@@ -261,8 +266,10 @@ fn a_vlan_carries_only_its_own_networks_frames_whatever_a_guest_sends() {
             .iter()
             .any(|it| it.0.ends_with(&forged))
     );
+    cable.broadcast([2, 0, 0, 0, 8, 1], &[&own[..], &orphan].concat());
     cable.broadcast([2, 0, 0, 0, 8, 1], &[&own[..], &query(machine)].concat());
-    nic.frames_until(|it| it.ends_with(&query(machine)));
+    let got = nic.frames_until(|it| it.ends_with(&query(machine)));
+    assert!(!got.iter().any(|it| it.0.ends_with(&orphan)), "a fragment came without its first");
 
     for (network, tag) in [(&tagged, Some(vlan::tag(100))), (&flat, None)] {
         let free = site.boot(network, "host-0", unsecured.clone());

@@ -9,6 +9,7 @@ use super::{port_with, verdict};
 use crate::{
     DropReason,
     conntrack::Side,
+    fragments::Datagram,
     host::{
         segment::Traffic,
         verdict::{Action, SideEffect, Target, Verdict},
@@ -56,9 +57,11 @@ pub fn decide(
             let other = RemoteEndpoint { address: meta.key.source, groups: &groups };
             view.tenant.rules.allow(&view.port.groups, Direction::Ingress, other, service)
         }
-        // The wire's routers and DHCP servers are the operator's. A later fragment is of no use without its first.
+        // The wire's routers and DHCP servers are the operator's.
         Traffic::FromServer { client } => client.is_none_or(|it| ports.has_own_mac(port.id, it)),
-        Traffic::LaterFragment(_) => true,
+        Traffic::LaterFragment(meta) => {
+            host.replicator.audience_of(port, Datagram::of(&meta), host.now).is_some()
+        }
         Traffic::ForServers => neighbour.map_or_else(
             || link.destination.is_group() && frame.packet().is_some_and(is_group_query),
             |it| it.concerns(view),

@@ -7,7 +7,15 @@ use smallvec::SmallVec;
 use super::Executor;
 use crate::{
     Arrival, Counter, DropReason, Host, Sink,
-    host::{bridge, queue::Entry, segment::Replication},
+    fragments::Datagram,
+    host::{
+        bridge,
+        commit::is_first_fragment,
+        queue::Entry,
+        segment::{Audience, Replication},
+        verdict::{Action, SideEffect, Verdict},
+        view::Frame,
+    },
     ports::Phase,
     tables::{PhysicalNetwork, Wire},
     time::Millis,
@@ -81,6 +89,26 @@ impl Executor {
         {
             _ = sink.send_to_wire(wire, &announcement(mac));
         }
+    }
+
+    /// A broadcast's later fragments go only to the ports that have taken its first.
+    pub(super) fn decide_from_wire(
+        &mut self,
+        port: ObjectRef,
+        frame: &Frame,
+        effects: &mut Vec<SideEffect>,
+    ) -> Verdict {
+        let verdict =
+            bridge::decide(&self.view(), port, frame, effects).unwrap_or_else(Verdict::Drop);
+        if let Verdict::Forward(Action { flow: None, .. }) = verdict {
+            let begins =
+                frame.packet().filter(is_first_fragment).map(|it| Datagram::of(&it.meta()));
+            self.replicator.remember_first(
+                Replication { port, audience: Audience::Port(port.id), begins },
+                self.now,
+            );
+        }
+        verdict
     }
 
     /// Carries out a replication, if its frame is for a wire.

@@ -340,8 +340,7 @@ impl Executor {
             }
             Entry::Wire { port } => {
                 frame = self.parse(bytes);
-                super::bridge::decide(&self.view(), port, &frame, &mut effects)
-                    .unwrap_or_else(Verdict::Drop)
+                self.decide_from_wire(port, &frame, &mut effects)
             }
             Entry::Unproved(opened) => self.decapsulate(opened, entry, bytes, &mut effects, sink),
         };
