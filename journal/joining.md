@@ -45,3 +45,18 @@ The token holds the authority's public key, and not a hash of its certificate. T
 
 `deploy/debian/build` calls `dpkg-shlibdeps`, `dpkg-gencontrol` and `dpkg-deb`. With debhelper we would have to turn off most of what it does: the compilers
 are newer than Debian's, and a package must restart nothing, because an upgrade has an order across machines.
+
+The three packages take 8.1, 7.4 and 4.0 MB. Linked by mold 1.10, the static agent crashes at its start, and `make package` stops there. GNU ld's works.
+
+## Under real systemd
+
+The first run of `tests/packages/run` showed that **the proxy could not start under its unit:** as a user other than root it may not bind ports 53 and 80.
+It now lowers `ip_unprivileged_port_start` in its own namespace, which needs no further capability. `deploy/rehearse` had hidden that twice over. It stopped
+at `/dev/net/tun`, and it set a unit's `Environment` only after its command.
+
+The test machine's KVM boots no stock kernel, so the guests are emulated. With a quarter of a core each, three control machines did nothing but serve their
+timers, and elected no leader. With `-icount` a guest's clock goes by its instructions, and they did.
+
+The guide's ten commands with one control machine took 20 minutes that way. The VM under libvirt then had its lease, reached a neighbour and the outside by name,
+and fetched its metadata. The Ansible role founded a cloud of three control machines, and joined a host later with `--limit`. **The test has not yet been run to its end:**
+the reboots, the loss of the founder, the new secret and the removal of the packages have never run under systemd.
