@@ -79,6 +79,14 @@ them, so they show no gain: the p99 of 152 to 219 ms is worse than the best run 
 One machine cannot tell: [its cores are full](full-cores.md) at under half of that load, and it has no link that is slow by itself. We want no violation,
 99.99% at the first try, and a p99 within 2.5 times that of a bare round trip, or 5 times in `corvale-failover`.
 
+**The answer** is that [it holds, and is too slow](../docs/performance.md#the-full-load-on-96-machines): `corvale` passed with a p99 of 161 ms, 6.5 times the bare round trip's, and
+`corvale-failover` with 626 ms, 15 times. Each is one run, with seeds 602 and 603. 0.2.0 was not timed beside them, and its machines had a slower network, so the times show no gain.
+
+- The first run, with seed 601, was invalid, and had a p99 of 548 ms. Machine 46 lost up to 2.6 of its 4 cores, and had a part in 32 of the 41 slowest changes. We replaced it.
+- In the second, the median boot took 59 ms, a move 28 and a write 12. That is 13, 6 and 3 median round trips. So the number of steps in a change is the next thing to look at.
+- A connection cost 305 µs, against 820 on one machine at a twelfth of the rate.
+- `corvale-faults` was not run.
+
 ## `slow`
 
 A lower priority does nothing on an idle machine, and cgroups need root. The launcher stops and wakes the
