@@ -85,7 +85,7 @@ One machine cannot tell: [its cores are full](full-cores.md) at under half of th
 - The first run, with seed 601, was invalid, and had a p99 of 548 ms. Machine 46 lost up to 2.6 of its 4 cores, and had a part in 32 of the 41 slowest changes. We replaced it.
 - In the second, the median boot took 59 ms, a move 28 and a write 12. That is 13, 6 and 3 median round trips. So the number of steps in a change is the next thing to look at.
 - A connection cost 305 µs, against 820 on one machine at a twelfth of the rate.
-- `corvale-faults` was not run.
+- No run dropped a packet as `congested`. `corvale-faults` was not run.
 
 ## `slow`
 
