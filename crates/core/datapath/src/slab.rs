@@ -1,14 +1,11 @@
 //! Dense tables with four-byte indexes. A hash map of the same rows would be up to half empty,
 //! and a host holds tens of thousands of rows in a few megabytes.
 
-use std::{
-    hash::{BuildHasher, Hash},
-    ops,
-};
+mod index;
 
-use foldhash::fast::FixedState;
-use hashbrown::HashTable;
+use std::{hash::Hash, ops};
 
+pub use self::index::Index;
 use crate::Prefetch;
 
 /// A row's place in a [`Slab`]. It stays the same while the row lives.
@@ -58,6 +55,11 @@ impl<T> Slab<T> {
         cache.fetch(self.rows.as_slice());
     }
 
+    /// Some row, which is that of `slot` if it has one.
+    pub fn peek(&self, slot: Slot) -> Option<&T> {
+        self.rows.get((slot as usize).min(self.rows.len().wrapping_sub(1)))
+    }
+
     pub fn reserve(&mut self, rows: usize) {
         self.rows.reserve_exact(rows.saturating_sub(self.free.len()));
     }
@@ -99,75 +101,6 @@ impl<T> ops::IndexMut<Slot> for Slab<T> {
     }
 }
 
-/// Finds slots by a key that is stored only in the rows. Several rows may share a key.
-#[derive(Debug, Default)]
-pub struct Index {
-    slots: HashTable<Slot>,
-    hasher: FixedState,
-    /// How much room it keeps spare, in 256ths of its length. Each host draws its own: otherwise
-    /// the port that fills a large tenant's index makes thousands of hosts rebuild it at once.
-    spare: u8,
-}
-
-impl Index {
-    /// For keys that a tenant chooses, and so could make collide.
-    pub fn seeded(seed: u64) -> Self {
-        Self {
-            slots: HashTable::new(),
-            hasher: FixedState::with_seed(seed),
-            spare: (seed >> 24) as u8,
-        }
-    }
-
-    fn room_for(&self, rows: usize) -> usize {
-        rows + rows * usize::from(self.spare) / 256
-    }
-
-    /// The slots that may have this key. The caller checks the rows.
-    pub fn candidates<K: Hash>(&self, key: K) -> impl Iterator<Item = Slot> + use<'_, K> {
-        self.slots.iter_hash(self.hasher.hash_one(key)).copied()
-    }
-
-    pub fn find(&self, key: impl Hash, mut matches: impl FnMut(Slot) -> bool) -> Option<Slot> {
-        self.slots.find(self.hasher.hash_one(key), |&slot| matches(slot)).copied()
-    }
-
-    pub fn insert<K: Hash>(&mut self, slot: Slot, key_of: impl Fn(Slot) -> K) {
-        let hash = |&slot: &Slot| self.hasher.hash_one(key_of(slot));
-        let room = self.room_for(self.slots.len());
-        if room >= self.slots.capacity() {
-            // Churn fills a table with tombstones. Left alone, it would double to be rid of them.
-            let mut fresh = HashTable::with_capacity(room + room / 64 + 1);
-            for slot in &self.slots {
-                fresh.insert_unique(hash(slot), *slot, hash);
-            }
-            self.slots = fresh;
-        }
-        self.slots.insert_unique(hash(&slot), slot, hash);
-    }
-
-    pub fn remove(&mut self, slot: Slot, key: impl Hash) {
-        if let Ok(entry) = self.slots.find_entry(self.hasher.hash_one(key), |&held| held == slot) {
-            entry.remove();
-        }
-    }
-
-    pub fn reserve<K: Hash>(&mut self, rows: usize, key_of: impl Fn(Slot) -> K) {
-        let more = self.room_for(self.slots.len() + rows) - self.slots.len();
-        self.slots.reserve(more, |&slot| self.hasher.hash_one(key_of(slot)));
-    }
-
-    pub fn shrink_to_fit<K: Hash>(&mut self, key_of: impl Fn(Slot) -> K) {
-        let room = self.room_for(self.slots.len()) + 1;
-        self.slots.shrink_to(room, |&slot| self.hasher.hash_one(key_of(slot)));
-    }
-
-    /// In no particular order, so sort before acting on it.
-    pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.slots.iter().copied()
-    }
-}
-
 /// A map in a [`Slab`].
 #[derive(Debug)]
 pub struct Table<K, V> {
@@ -188,6 +121,16 @@ impl<K: Hash + Eq, V> Table<K, V> {
 
     pub fn slot_of(&self, key: &K) -> Option<Slot> {
         self.rows.find(&self.by_key, key, |slot| self.rows[slot].0 == *key)
+    }
+
+    /// See [`Index::guess`].
+    pub fn guess(&self, key: &K) -> Slot {
+        self.by_key.guess(key)
+    }
+
+    /// See [`Slab::peek`].
+    pub fn peek(&self, slot: Slot) -> Option<&(K, V)> {
+        self.rows.peek(slot)
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {

@@ -5,6 +5,7 @@
 //! depends on these lists being complete.
 
 use meshgate_model::ObjectRef;
+use meshgate_wire::stream::Update;
 
 use super::Host;
 use crate::Prefetch;
@@ -17,6 +18,13 @@ impl Host {
         executor.ports.prefetch(cache);
         executor.flows.prefetch(cache);
         executor.gateways.prefetch(cache);
+    }
+
+    /// Names what these updates read first.
+    pub fn prefetch_tenants(&self, updates: &[Update], cache: &impl Prefetch) {
+        let tenants = updates.iter().filter_map(|it| self.executor.config.tenant(it.tenant));
+        tenants.clone().for_each(|tenant| cache.fetch(tenant));
+        tenants.for_each(|tenant| tenant.ports.prefetch(cache));
     }
 
     /// Names what a packet from or to this local port reads first.

@@ -75,6 +75,15 @@ impl Hosts {
         self.0.slot_of(&host)
     }
 
+    /// This and [`peek`](Self::peek) only bring a host into the cache.
+    pub fn guess(&self, host: HostId) -> Slot {
+        self.0.guess(&host)
+    }
+
+    pub fn peek(&self, guess: Slot) -> u32 {
+        self.0.peek(guess).map_or(0, |(id, tunnel)| id.0 as u32 ^ u32::from(tunnel.port()))
+    }
+
     pub fn get(&self, slot: Slot) -> HostRef {
         let &(id, tunnel) = self.0.at(slot);
         HostRef { id, tunnel }

@@ -191,6 +191,7 @@ impl Follower {
                     self.objects.set(update.tenant, entry.id, !entry.is_delete());
                     keyring = Some(entry).filter(|it| it.id == Id::SECRET).or(keyring);
                 }
+                self.objects.tidy();
                 if let Some(Ok(Some(Object::Keyring(keyring)))) = keyring.map(|it| it.object()) {
                     self.note_keyring(update.tenant, keyring);
                 }

@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use meshgate_model::{Id, TenantId};
 use meshgate_wire::stream::IdSet;
 
-/// Ports' ids are scattered, so that about 128 of them differ only in so many low bits.
-const LOW_BITS: u32 = 22;
-
-/// So many changes are filed together. One by one, each would wait for memory that has long gone cold.
-const MAX_UNFILED: usize = 128;
+/// Changes are filed once they are this many, or a 16th of the ids. One by one, each would wait for
+/// memory that has long gone cold.
+const MIN_UNFILED: usize = 256;
 
 /// Only a rare hello needs them, so they are kept up to date lazily.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct HeldObjects {
-    tenants: BTreeMap<TenantId, HeldIds>,
+    /// The low halves of each tenant's ids, in order, by their high half.
+    filed: BTreeMap<(TenantId, u32), Box<[u32]>>,
+    count: usize,
     unfiled: Vec<(TenantId, Id, bool)>,
 }
 
@@ -22,67 +22,54 @@ impl HeldObjects {
     /// Adds the id, or removes it.
     pub fn set(&mut self, tenant: TenantId, id: Id, present: bool) {
         self.unfiled.push((tenant, id, present));
-        if self.unfiled.len() == MAX_UNFILED {
-            self.file();
-        }
     }
 
     pub fn forget(&mut self, tenant: TenantId) {
         self.unfiled.retain(|it| it.0 != tenant);
-        self.tenants.remove(&tenant);
+        let runs = self.filed.extract_if((tenant, 0)..=(tenant, u32::MAX), |_, _| true);
+        self.count -= runs.map(|(_, run)| run.len()).sum::<usize>();
+    }
+
+    /// Call it after each update.
+    pub fn tidy(&mut self) {
+        if self.unfiled.len() >= MIN_UNFILED.max(self.count / 16) {
+            self.file();
+        }
     }
 
     fn file(&mut self) {
-        for (tenant, id, present) in self.unfiled.drain(..) {
-            self.tenants.entry(tenant).or_default().set(id, present);
+        let mut unfiled = std::mem::take(&mut self.unfiled);
+        unfiled.sort_by_key(|&(tenant, id, _)| (tenant, id));
+        let key = |&(tenant, id, _): &(TenantId, Id, bool)| (tenant, (id.0 >> 32) as u32);
+        for changes in unfiled.chunk_by(|a, b| key(a) == key(b)) {
+            let old = self.filed.remove(&key(&changes[0])).unwrap_or_default();
+            let (mut rest, mut new) = (&old[..], Vec::with_capacity(old.len() + changes.len()));
+            for &(_, id, present) in changes.chunk_by(|a, b| a.1 == b.1).filter_map(<[_]>::last) {
+                let low = id.0 as u32;
+                let (before, after) = rest.split_at(rest.partition_point(|&it| it < low));
+                new.extend(before.iter().chain(present.then_some(&low)));
+                rest = after.strip_prefix(&[low]).unwrap_or(after);
+            }
+            new.extend(rest);
+            self.count = self.count + new.len() - old.len();
+            self.filed.extend((!new.is_empty()).then(|| (key(&changes[0]), new.into())));
         }
     }
 
-    /// Without the latest few changes.
+    /// Without the latest changes.
     pub fn rough_count(&self) -> usize {
-        self.tenants.values().map(HeldIds::len).sum()
+        self.count
     }
 
     /// As a hello lists them.
-    pub fn to_sets(&self) -> impl Iterator<Item = (TenantId, IdSet)> {
-        let mut all = self.clone();
+    pub fn to_sets(&self) -> BTreeMap<TenantId, IdSet> {
+        let (mut all, mut sets) = (self.clone(), BTreeMap::<_, IdSet>::new());
         all.file();
-        all.tenants.into_iter().map(|(tenant, ids)| (tenant, ids.to_set()))
-    }
-}
-
-/// One tenant's. It takes about six bytes for each, where an [`IdSet`] takes over 30 for a port.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct HeldIds {
-    /// The low bits, in order, by the high ones.
-    runs: BTreeMap<u64, Vec<u32>>,
-}
-
-impl HeldIds {
-    /// Adds the id, or removes it.
-    pub fn set(&mut self, id: Id, present: bool) {
-        let (high, low) = (id.0 >> LOW_BITS, (id.0 % (1 << LOW_BITS)) as u32);
-        let run = self.runs.entry(high).or_default();
-        match (run.binary_search(&low), present) {
-            (Err(at), true) => run.insert(at, low),
-            (Ok(at), false) => _ = run.remove(at),
-            _ => {}
+        for ((tenant, high), run) in all.filed {
+            let set = sets.entry(tenant).or_default();
+            run.iter().for_each(|&low| set.set(Id(u64::from(high) << 32 | u64::from(low)), true));
         }
-        if run.is_empty() {
-            self.runs.remove(&high);
-        }
-    }
-
-    pub fn len(&self) -> usize {
-        self.runs.values().map(Vec::len).sum()
-    }
-
-    pub fn to_set(&self) -> IdSet {
-        let mut set = IdSet::default();
-        for (high, run) in &self.runs {
-            run.iter().for_each(|&low| set.set(Id(high << LOW_BITS | u64::from(low)), true));
-        }
-        set
+        sets
     }
 }
 
@@ -94,16 +81,19 @@ mod tests {
 
     #[test]
     fn scattered_ids_take_little_room_and_are_listed_as_they_were() {
-        let (mut held, mut expected) = (HeldIds::default(), IdSet::default());
-        let (mut random, mut last) = (SplitMix::new(1), 7 << 40);
+        let (mut held, mut expected) = (HeldObjects::default(), IdSet::default());
+        let (mut random, mut last) = (SplitMix::new(1), (7 << 40) - 99_999_999);
         for step in 0..20_000 {
             let is_deleted = step % 4 == 3;
             last += if is_deleted { 0 } else { 1 + random.next_u64() % 65_536 };
-            held.set(Id(last), !is_deleted);
+            held.set(TenantId(1), Id(last), !is_deleted);
+            held.set(TenantId(2), Id(last), true);
+            held.tidy();
+            assert!(held.unfiled.len() <= MIN_UNFILED + held.count / 16);
             expected.set(Id(last), !is_deleted);
         }
-        assert_eq!(held.to_set(), expected);
-        let bytes: usize = held.runs.values().map(|run| 4 * run.capacity() + 64).sum();
-        assert!(bytes < 8 * 10_000, "{bytes}");
+        held.forget(TenantId(2));
+        assert_eq!(held.to_sets(), [(TenantId(1), expected)].into());
+        assert_eq!((held.rough_count(), held.filed.len()), (10_000, 2));
     }
 }

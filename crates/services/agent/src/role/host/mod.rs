@@ -177,6 +177,10 @@ impl Role for HostShell {
         self.host.prefetch(&Cache);
     }
 
+    fn prefetch_tenants(&self, updates: &[Update<'_>]) {
+        self.host.prefetch_tenants(updates, &Cache);
+    }
+
     fn prefetch_for(&self, origin: &Origin, bytes: &[u8]) {
         if let Some(port) = self.owner(origin, bytes) {
             self.host.prefetch_port(port, &Cache);
