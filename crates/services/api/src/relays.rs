@@ -72,6 +72,11 @@ impl Links {
         replies.into_iter().filter_map(lags).collect()
     }
 
+    /// See [`FromApi::Hurry`].
+    pub fn hurry(&self, revision: meshgate_model::Revision) {
+        self.ask_all(Duration::ZERO, |_| FromApi::Hurry(revision));
+    }
+
     /// An agent's answer, from whichever relay has it.
     pub async fn query(&self, host: HostId, body: &str) -> Option<String> {
         let question = |id| FromApi::Query { id, host, body: body.to_owned() };

@@ -162,3 +162,64 @@ fn a_confirmation_comes_with_the_next_batch_and_at_once_for_the_last_release() {
         assert_eq!(rig.agents[&2].echo, 7);
     }
 }
+
+fn rule(id: u64) -> (u64, Option<Object>) {
+    (id, Some(Object::Rule(Rule::default())))
+}
+
+#[test]
+fn a_new_port_waits_for_no_rule_and_only_for_routes_that_lead_to_it_or_through_it() {
+    assert!(!waits_for(3, &[rule(200), (200, None), put(99, port(99, 2))]));
+    for (destination, hop, waits) in
+        [("10.9.0.0/16", 7, false), ("10.0.0.96/28", 7, true), ("10.9.0.0/16", 99, true)]
+    {
+        let route = Route { destination: destination.parse().unwrap(), nexthop: address(hop) };
+        for lists in [[vec![], vec![route]], [vec![route], vec![]]] {
+            let [old, new] =
+                lists.map(|routes| Some(Object::Router(Router { routes, ..Router::default() })));
+            let mut rig = large_tenant();
+            rig.write(TENANT, 200, old);
+            rig.pass(5_000);
+            rig.agents.get_mut(&3).unwrap().mute = true;
+            rig.write(TENANT, 200, new);
+            rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
+            assert_eq!(ready(&rig) < rig.revision, waits, "{route:?}");
+            rig.fanout.applied(rig.agents[&3].stream.unwrap());
+            assert_eq!(ready(&rig), rig.revision, "the others were asked at once");
+        }
+    }
+}
+
+#[test]
+fn a_large_tenants_edit_is_sent_at_once_and_confirmed_within_a_second_or_when_an_operator_waits() {
+    let applied = |rig: &Rig| rig.fanout.progress(&mut Presence::default(), rig.now).applied;
+    for is_awaited in [false, true] {
+        let mut rig = large_tenant();
+        let (before, confirmations) = (rig.revision, rig.agents[&3].confirmations);
+        [200, 201].map(rule).into_iter().for_each(|(id, rule)| rig.write(TENANT, id, rule));
+        assert!(rig.current(TENANT).len() >= 49);
+        assert_eq!(applied(&rig), before, "what is only sent does not count as applied");
+        if is_awaited {
+            rig.fanout.hurry(rig.revision, rig.now);
+            rig.pump();
+        } else {
+            rig.pass(820);
+        }
+        assert_eq!(
+            (applied(&rig), rig.agents[&3].confirmations),
+            (rig.revision, confirmations + 1)
+        );
+    }
+}
+
+#[test]
+fn a_deletion_reaches_all_hosts_in_one_round_and_a_storm_a_third_of_them_in_each() {
+    let mut rig = large_tenant();
+    rig.write(TENANT, 7, None);
+    rig.pass(220);
+    assert_eq!(rig.current(TENANT).len(), 50);
+    rig.pass(5_000);
+    (1_000..1_500).for_each(|id| rig.write(TENANT, id, Some(Object::Port(port(id, 2)))));
+    let counts = [(); 4].map(|()| (rig.pass(200), rig.current(TENANT).len()).1);
+    assert!(matches!(counts, [..8, 14..24, 30..40, 50]), "{counts:?}");
+}

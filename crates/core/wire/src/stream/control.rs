@@ -44,6 +44,9 @@ pub enum FromApi {
     /// A report has arrived. It is sent a few times a second.
     #[schema(4)]
     Heard,
+    /// An operator waits for every agent to confirm this. It only saves time, and has no reply.
+    #[schema(5)]
+    Hurry(Revision),
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,

@@ -23,6 +23,7 @@ pub(super) async fn wait(operator: Operator) -> Result<Json<Wait>, Reply> {
         Some(number) => Revision(number),
         None => engine.current().await?.revision(),
     };
+    server.links.hurry(revision);
     loop {
         let live = engine.view_when(|view| view.live_revision() >= revision);
         let live = timeout_at(deadline, live).await.is_ok();
