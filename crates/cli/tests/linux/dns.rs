@@ -3,6 +3,7 @@
 use std::fs;
 
 use meshgate_client::Request;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::{
@@ -199,4 +200,23 @@ fn a_guest_gets_aaaa_and_ptr_records_and_its_metadata_by_ipv6() {
     }
     let url = format!("http://[fe80::a9fe:a9fe%25{device}]/openstack");
     assert!(guest.run(&format!("curl -qsg --noproxy '*' -m 60 {url}")).contains(server));
+}
+
+#[test]
+fn a_query_that_waits_for_a_frozen_relay_is_answered_from_the_hosts_own_copy() {
+    let Some(site) = Sealed::start() else { return };
+    let (cloud, tenant) = (&site.cloud, Tenant::new(&site.cloud, "a"));
+    let guest = site.boot(&tenant, ("10.1.0.5", "host-0"), json!({}));
+    let signal = |signal| {
+        let pids = ["relay-0", "relay-1"].map(|it| Pid::from_raw(cloud.pid(it) as i32).unwrap());
+        pids.into_iter().for_each(|pid| kill_process(pid, signal).unwrap());
+    };
+    assert_eq!(resolve(&guest, "db"), "NXDOMAIN");
+    tenant.port_with(cloud, "10.1.0.6", "host-1", json!({"dns_name": "db"}));
+    signal(Signal::STOP);
+    let answer = resolve(&guest, "+tries=1 db");
+    signal(Signal::CONT);
+    assert_eq!(answer, "NOERROR 10.1.0.6");
+    tenant.port_with(cloud, "10.1.0.7", "host-1", json!({"dns_name": "db"}));
+    assert_eq!(resolve(&guest, "db"), "NOERROR 10.1.0.6 10.1.0.7");
 }

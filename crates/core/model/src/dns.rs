@@ -30,6 +30,14 @@ pub struct PortName {
     pub unknown: Unknown,
 }
 
+impl PortName {
+    /// Whether it is one label without a domain of its own, as Nova's names are. A host can tell which queries
+    /// such a name might answer.
+    pub fn is_simple(&self) -> bool {
+        self.domain.is_empty() && !self.name.contains('.')
+    }
+}
+
 /// The name that every fixed IP has, such as `host-10-0-0-5`.
 pub fn name_for(address: IpAddr) -> String {
     format!("host-{address}").replace(['.', ':'], "-")

@@ -15,8 +15,8 @@ pub struct Effect {
     /// A host that lacks it could let through what the tenant has since forbidden. So receivers and
     /// gateways apply the present rules and routes to that host's packets.
     pub takes_away: bool,
-    /// It changes a rule, a route, a membership or a name, which a host cannot notice for itself. The
-    /// other kind only adds, removes or moves a VM, and the hosts that talk to it will notice.
+    /// It changes a rule, a route or a membership, which a host cannot notice for itself. The other kind
+    /// only adds, removes, moves or simply names a VM, and the hosts that talk to it or look for it will notice.
     pub is_policy: bool,
 }
 
@@ -30,9 +30,11 @@ impl Effect {
         });
         let is_policy = match (old.map(Object::vm_port), new.map(Object::vm_port)) {
             (Some(Some(_)), None) => false,
-            (None, Some(Some(new))) => new.dns.is_some(),
+            (None, Some(Some(new))) => !has_simple_name(new),
             (Some(Some(old)), Some(Some(new))) => {
+                let named = if has_simple_name(old) && has_simple_name(new) { new } else { old };
                 Port {
+                    dns: named.dns.clone(),
                     binding: new.binding,
                     prepared: new.prepared,
                     detail: new.detail.clone(),
@@ -161,6 +163,10 @@ impl Object {
     }
 }
 
+fn has_simple_name(port: &Port) -> bool {
+    port.dns.as_ref().is_none_or(|it| it.is_simple())
+}
+
 /// A router has up to 4,096 routes, and a relay has one core for all tenants: so not by `contains`.
 fn loses<T: Ord>(old: &[T], new: &[T]) -> bool {
     let shared = old.iter().zip(new).take_while(|(old, new)| old == new).count();
@@ -183,10 +189,16 @@ mod tests {
     }
 
     #[test]
-    fn a_new_port_is_policy_only_if_it_has_a_name() {
-        let is_policy =
-            |dns| Effect::of(None, Some(&Object::Port(Port { dns, ..Port::default() }))).is_policy;
-        assert!(is_policy(Some(Box::default())) && !is_policy(None));
+    fn a_ports_name_is_policy_only_if_it_could_pass_for_an_outside_one() {
+        for (name, domain, expected) in [("db", "", false), ("db.eu", "", true), ("db", "eu", true)]
+        {
+            let (name, domain) = (name.into(), domain.into());
+            let dns = Some(crate::dns::PortName { name, domain, ..Default::default() }.into());
+            let new = Object::Port(Port { dns, ..Port::default() });
+            for old in [None, Some(&Object::Port(Port::default()))] {
+                assert_eq!(Effect::of(old, Some(&new)).is_policy, expected, "{new:?}");
+            }
+        }
     }
 
     #[test]

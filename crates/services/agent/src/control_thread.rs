@@ -51,6 +51,7 @@ enum Job {
     /// The config is sent back once it is in use, so that the control thread also frees it.
     Apply(OwnedConfig, SyncSender<OwnedConfig>),
     Inspect(Read),
+    Watches(crate::role::WatchNews, SyncSender<()>),
     /// The control thread has failed. An agent that can take no more config must not run on.
     Exit(anyhow::Error),
 }
@@ -142,6 +143,10 @@ impl ControlSide for ControlThread {
                 config.apply_to(worker);
                 let _ = done.send(config);
             }
+            Job::Watches(news, done) => {
+                worker.tell_of_watches(news);
+                let _ = done.send(());
+            }
             Job::Inspect(read) => worker.inspect(read),
             Job::Exit(error) => return Err(error),
         }
@@ -183,6 +188,10 @@ impl RemoteWorker {
 }
 
 impl Workers for RemoteWorker {
+    fn tell_of_watches(&mut self, news: crate::role::WatchNews) {
+        self.call(|done| Job::Watches(news, done));
+    }
+
     fn apply(&mut self, config: Config<'_>) {
         self.call(|done| Job::Apply(OwnedConfig::copy(config), done));
     }

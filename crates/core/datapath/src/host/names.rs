@@ -15,6 +15,17 @@ const MAX_ADDRESSES: usize = 128;
 const MAX_LABELS: usize = 8;
 
 impl Host {
+    /// Whether a [simple name](dns::PortName::is_simple) that this host has yet to hear of could change the answer.
+    pub fn may_lack_answer(&self, tenant: TenantId, question: &Question) -> bool {
+        let config = &self.executor.config;
+        let Some(tenant) = config.tenant(tenant).filter(|it| !it.left) else { return false };
+        let (names, Question::Name(name)) = (tenant.names.as_ref(), question) else { return true };
+        name.split_once('.').is_none_or(|(_, domain)| {
+            domain == config.settings.dns_domain
+                || names.is_some_and(|it| it.may_have_domain(domain))
+        })
+    }
+
     /// What the tenant of `port` has of that name or address.
     pub fn look_up(&self, port: ObjectRef, question: &Question) -> Found {
         let host = self.executor.view();

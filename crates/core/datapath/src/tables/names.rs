@@ -46,6 +46,8 @@ pub struct Names {
     /// The hash of a key and its project, a network, and a port. Keys that collide cost only their own tenant answers.
     index: BTreeSet<(u64, Id, Id)>,
     network_domains: BTreeMap<Id, Box<str>>,
+    /// The same the other way round, by the domain's hash.
+    domain_networks: BTreeSet<(u64, Id)>,
 }
 
 impl Names {
@@ -60,10 +62,9 @@ impl Names {
                 table.get_or_insert_default().put_port(id, port);
             }
             Some(Object::Network(Network { dns_domain, .. })) if !dns_domain.is_empty() => {
-                table
-                    .get_or_insert_default()
-                    .network_domains
-                    .insert(id, dns_domain.as_str().into());
+                let names = table.get_or_insert_default();
+                names.network_domains.insert(id, dns_domain.as_str().into());
+                names.domain_networks.insert((hash(NameKey::Name(dns_domain), None), id));
             }
             _ => {}
         }
@@ -83,11 +84,19 @@ impl Names {
     }
 
     fn remove(&mut self, id: Id) {
-        self.network_domains.remove(&id);
+        if let Some(domain) = self.network_domains.remove(&id) {
+            self.domain_networks.remove(&(hash(NameKey::Name(&domain), None), id));
+        }
         if let Some(old) = self.ports.remove(&id) {
             old.keys()
                 .for_each(|key| _ = self.index.remove(&(hash(key, old.guest), old.network, id)));
         }
+    }
+
+    /// False only if no network has this domain.
+    pub fn may_have_domain(&self, domain: &str) -> bool {
+        let hash = hash(NameKey::Name(domain), None);
+        self.domain_networks.range((hash, Id(0))..=(hash, Id(u64::MAX))).next().is_some()
     }
 
     pub fn domain_of(&self, network: Id) -> Option<&str> {

@@ -79,7 +79,7 @@ impl Fanout {
             self.departures += 1;
         }
         for tenant in subscriber.following {
-            self.followers.entry(tenant).or_default().hosts.remove(&stream);
+            self.followers.entry(tenant).or_default().remove(stream);
         }
     }
 
@@ -93,6 +93,9 @@ impl Fanout {
         self.expel_removed();
         if before.epoch() < revision.epoch() {
             self.begin_epoch(&old);
+        }
+        for id in Vec::from_iter(self.followers.keys().copied()) {
+            self.end_watches(id, Backlog::new(before, now));
         }
         self.followers.clear();
         for stream in self.by_host.values().copied().collect::<Vec<_>>() {
@@ -240,8 +243,9 @@ impl Fanout {
         let ended: Vec<_> = subscriber.lingering.extract_if(.., |_, until| *until <= now).collect();
         for (id, _) in ended {
             subscriber.following.remove(&id);
+            subscriber.watched_names.insert(id, false);
             subscriber.mark_dirty(id, Backlog::new(self.catalog.revision, now));
-            self.followers.entry(id).or_default().hosts.remove(&stream);
+            self.followers.entry(id).or_default().remove(stream);
         }
     }
 

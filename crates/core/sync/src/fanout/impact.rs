@@ -24,6 +24,8 @@ pub(super) struct Impact {
     pub common_bytes: usize,
     /// Whether it edits a rule, a route or a membership.
     pub policy: bool,
+    /// Whether it gives, changes or removes a port's name.
+    pub renames: bool,
     /// Whether it adds, moves or edits a port that is on a host.
     pub places: bool,
     /// The addresses of the VMs that it adds, moves or edits.
@@ -37,6 +39,14 @@ pub(super) struct Impact {
 }
 
 impl Impact {
+    pub fn add_names(&mut self, old: Option<&Object>, new: Option<&Object>) {
+        let [old, new] = [old, new].map(|it| match it {
+            Some(Object::Port(port)) => port.dns.as_ref(),
+            _ => None,
+        });
+        self.renames |= old != new;
+    }
+
     /// Takes an edit of policy. A host that lacks a rule is misled about no new VM: it asks for the VM's port when
     /// it first meets that, and so gets the rule too.
     pub fn add_policy(&mut self, old: Option<&Object>, new: Option<&Object>) {

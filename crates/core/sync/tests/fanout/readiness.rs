@@ -223,3 +223,28 @@ fn a_deletion_reaches_all_hosts_in_one_round_and_a_storm_a_third_of_them_in_each
     let counts = [(); 4].map(|()| (rig.pass(200), rig.current(TENANT).len()).1);
     assert!(matches!(counts, [..8, 14..24, 30..40, 50]), "{counts:?}");
 }
+
+#[test]
+fn a_named_port_wakes_and_waits_for_only_the_hosts_that_have_asked_for_a_name_since_the_last() {
+    let named = |id| Port { dns: Some(Box::default()), ..port(id, 2) };
+    for is_bound_later in [false, true] {
+        let mut rig = large_tenant();
+        rig.write(TENANT, 98, Some(Object::Port(named(98))));
+        assert_eq!((rig.current(TENANT), ready(&rig)), (vec![2], rig.revision));
+
+        let stream = rig.agents[&3].stream.unwrap();
+        rig.fanout.want(stream, Want { tenant: TENANT, what: Wanted::Names }, rig.now);
+        rig.pump();
+        assert!(rig.current(TENANT) == [2, 3] && rig.agents[&3].watched_names[&TENANT]);
+
+        rig.agents.get_mut(&3).unwrap().mute = true;
+        if is_bound_later {
+            rig.write(TENANT, 99, Some(Object::Port(Port { binding: None, ..named(99) })));
+        }
+        rig.write(TENANT, 99, Some(Object::Port(named(99))));
+        assert!(ready(&rig) < rig.revision && !rig.agents[&3].watched_names[&TENANT]);
+        rig.fanout.applied(stream);
+        rig.write(TENANT, 100, Some(Object::Port(named(100))));
+        assert_eq!((rig.current(TENANT), ready(&rig)), (vec![2], rig.revision));
+    }
+}

@@ -41,7 +41,10 @@ async fn relay(site: &Site, agent: HostId, state: Arc<Mutex<(Revision, Devices)>
                 let hosts =
                     vec![HostLag { host: agent, applied, tenants: 1, ..HostLag::default() }];
                 match message {
-                    FromApi::Hello { .. } | FromApi::Heard | FromApi::Unknown => {}
+                    FromApi::Hello { .. }
+                    | FromApi::Heard
+                    | FromApi::Hurry(_)
+                    | FromApi::Unknown => {}
                     FromApi::Lags { id } => put_message(&mut output, &ToApi::Lags { id, hosts }),
                     FromApi::Query { id, host, body } => {
                         let body = Some(body).filter(|_| host == agent);

@@ -1,6 +1,7 @@
 //! A host: the datapath between its VMs and the tunnel.
 
 mod guests;
+mod name_watches;
 mod proxy;
 
 use std::{
@@ -25,7 +26,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-pub use self::proxy::Proxy;
+pub use self::{name_watches::WatchNews, proxy::Proxy};
 use super::{Edge, Inspect, Origin, Role, Uplink, vms::Vms};
 use crate::{
     Args,
@@ -81,6 +82,11 @@ impl Role for HostShell {
 
     fn set_current(&mut self, is_current: bool) {
         self.host.set_current(is_current);
+    }
+
+    fn hear_of_watches(&mut self, news: WatchNews, uplink: &mut Uplink) {
+        let held = self.vms.proxy.as_mut().map(|it| it.watches.hear(news));
+        held.into_iter().flatten().for_each(|lookup| self.look_up(lookup, uplink));
     }
 
     fn use_paths(&mut self) {

@@ -7,13 +7,14 @@ use meshgate_datapath::{DropReason, ProxyShares};
 use meshgate_wire::{
     admin::{Trace, TraceOutcome, TraceStep},
     proxy::{
-        Check, FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, Occupant, ProxyTrouble, ToProxy,
+        Check, Found, FromProxy, HEALTH_PERIOD, Lookup, MAX_MESSAGE_BYTES, Occupant, ProxyTrouble,
+        ToProxy,
     },
-    stream::take_message,
+    stream::{FromAgent, Want, Wanted, take_message},
 };
 use mio::Registry;
 
-use super::{HostShell, Outputs};
+use super::{HostShell, Outputs, name_watches::NameWatches};
 use crate::{Args, clock, net::ProxyStream, role::Uplink};
 
 /// A proxy that has missed this many reports of its health is reported as down.
@@ -24,6 +25,7 @@ pub struct Proxy {
     frames: ProxyShares,
     /// Counted apart, because one frame of TCP can hold many queries.
     lookups: ProxyShares,
+    pub watches: NameWatches,
     reported: ProxyTrouble,
     /// When that was, or when the agent started.
     reported_at: Duration,
@@ -35,8 +37,15 @@ impl Proxy {
         let stream = ProxyStream::listen(path, registry).with_context(|| {
             format!("cannot listen on {}; choose another --proxy-socket", path.display())
         })?;
-        let (frames, lookups, reported) = Default::default();
-        Ok(Some(Box::new(Self { stream, frames, lookups, reported, reported_at: clock::now() })))
+        let (frames, lookups, watches, reported) = Default::default();
+        Ok(Some(Box::new(Self {
+            stream,
+            frames,
+            lookups,
+            watches,
+            reported,
+            reported_at: clock::now(),
+        })))
     }
 
     pub fn send_frame(
@@ -105,6 +114,24 @@ impl HostShell {
         }
     }
 
+    /// Answers a lookup, or holds it.
+    pub(super) fn look_up(&mut self, lookup: Lookup, uplink: &mut Uplink) {
+        let Some(proxy) = &mut self.vms.proxy else { return };
+        let (number, tenant) = (lookup.number, lookup.port.tenant);
+        if !(proxy.watches.must_hold(tenant) && self.host.may_lack_answer(tenant, &lookup.question))
+        {
+            let found = self.host.look_up(lookup.port, &lookup.question);
+            return proxy.stream.send(&ToProxy::Found(number, found));
+        }
+        match proxy.watches.hold(lookup) {
+            Some(true) => {
+                uplink.requests.push(FromAgent::Want(Want { tenant, what: Wanted::Names }))
+            }
+            Some(false) => {}
+            None => proxy.stream.send(&ToProxy::Found(number, Found::default())),
+        }
+    }
+
     fn hear_proxy(&mut self, message: FromProxy, now: Duration, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         match message {
@@ -117,11 +144,11 @@ impl HostShell {
                     (proxy.reported, proxy.reported_at) = (trouble, now);
                 }
             }
-            FromProxy::Lookup(Lookup { number, port, question }) => {
-                if let Some(proxy) = &mut out.vms.proxy {
-                    let found =
-                        proxy.lookups.take(port, now).then(|| self.host.look_up(port, &question));
-                    proxy.stream.send(&ToProxy::Found(number, found.unwrap_or_default()));
+            FromProxy::Lookup(lookup) => {
+                let Some(proxy) = &mut out.vms.proxy else { return };
+                match proxy.lookups.take(lookup.port, now) {
+                    true => self.look_up(lookup, uplink),
+                    false => proxy.stream.send(&ToProxy::Found(lookup.number, Found::default())),
                 }
             }
             FromProxy::Unknown => {}
