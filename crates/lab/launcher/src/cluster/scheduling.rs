@@ -35,9 +35,12 @@ impl Cluster {
             let (hosts, others): (Vec<_>, Vec<_>) =
                 cluster.members().partition(|member| member.place.id.role == Role::Host);
             let hosts: Vec<_> = hosts.into_iter().filter_map(usage).collect();
+            let relays = others.iter().filter(|member| member.place.id.role == Role::Relay);
+            let relays = Vec::from_iter(relays.filter_map(|member| member.process.lock().pid()));
             let others = others.iter().flat_map(|member| member.process.lock().family());
             let others: Vec<_> = others.chain([std::process::id()]).collect();
             cluster.0.scheduler.rebalance(&hosts, &others);
+            cluster.0.scheduler.spread_relays(&relays);
             Ok(())
         })
         .await

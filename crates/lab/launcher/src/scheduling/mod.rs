@@ -153,6 +153,26 @@ impl Scheduler {
         self.cores.as_ref().inspect(|cores| confine(own, cores.lock().split.others()));
     }
 
+    pub fn spread_relays(&self, relays: &[u32]) {
+        let Some(cores) = &self.cores else { return };
+        let cores = cores.lock().split.others().to_vec();
+        let spike = std::env::var("SPIKE").unwrap_or_default();
+        for (&pid, core) in relays.iter().zip(cores.iter().rev().cycle()) {
+            for thread in procfs::threads(pid) {
+                let name =
+                    std::fs::read_to_string(format!("/proc/{thread}/comm")).unwrap_or_default();
+                if spike.contains('p') || spike.contains('t') && name.starts_with("fanout") {
+                    confine_thread(thread, &[*core]);
+                }
+                if spike.contains('r') && !name.starts_with("handsh")
+                    || spike.contains('f') && name.starts_with("fanout")
+                {
+                    _ = meshgate_sys::run_in_order_of_waking(thread);
+                }
+            }
+        }
+    }
+
     /// Follows the load, given what each running host has used in the last second, and the pids of
     /// all else.
     pub fn rebalance(&self, hosts: &[Usage], others: &[u32]) {
