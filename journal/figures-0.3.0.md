@@ -14,3 +14,5 @@ without whole-program optimisation. The first run on a new machine always lost C
 | | `boot-storm` | 1,281, 667 | | both failed: 92% and 97% worked at the first try |
 | c48bb6d7 | `dual-stack`, 20,000 | 135 | 1,092 | passed, on a machine that lost 90 s of CPU to its hypervisor. With 359 s lost it failed (7,181 dropped), and with 2,599 s it was invalid |
 | a081ff3f | `balancers`, 20,000 | 176 | 1,091 | passed, with 3 s lost. With 329 s lost it failed (4,222 dropped), and with 1,116 s it was invalid |
+| ca0e2fc6 | `corvale`, 20,000 | 100, 58, 50 | 923, 813, 762 | passed |
+| 90d8e932, alternately with that | the same | 49, 48, 41 | 860, 836, 775 | passed. The API servers' cores rose from 0.53 to 0.65, perhaps by the ledger |
