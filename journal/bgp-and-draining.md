@@ -39,3 +39,9 @@ It would have wandered to drained ones too. A reply from a worse rank now makes 
 
 SIGTERM must work without the store, so it uses the notice that hosts of the last release already obey. The wait cannot end at the first quiet moment: a host that has sent
 nothing has not been told, and trusts its gateway for up to 2.2 s. Telling every host at once would save those seconds, for a probe from each idle one. Waiting is simpler.
+
+## The border router's own gap
+
+The test of a rolling restart once lost 8 of 8,640 datagrams. One drain of eight then lost 7, all IPv6, and the border's kernel counted exactly 7 `Ip6OutNoRoutes`.
+FRR 8.4 changes an IPv6 route's next hops by deleting the route and adding it again, twice for each restart of a gateway. With `zebra --v6-rr-semantics` it replaces the route,
+and six runs lost nothing. The guide and the test's border now have that flag.

@@ -197,7 +197,7 @@ fn start_frr(border: &Namespace) -> ([Daemon; 3], TempDir) {
     let folder = tempfile::tempdir().unwrap();
     fs::set_permissions(&folder, Permissions::from_mode(0o777)).unwrap();
     let dir = folder.path().display();
-    let daemons = [("zebra", String::new()), ("bfdd", format!("--bfdctl {dir}/bfd")), ("bgpd", String::new())].map(|(name, more)| {
+    let daemons = [("zebra", "--v6-rr-semantics".into()), ("bfdd", format!("--bfdctl {dir}/bfd")), ("bgpd", String::new())].map(|(name, more)| {
         let line = format!("/usr/lib/frr/{name} -f /dev/null -P 0 -i {dir}/{name}.pid -z {dir}/zserv --vty_socket {dir} {more}");
         let daemon = Daemon::start(border, &line, &folder.path().join("log"));
         eventually("FRR has started", || folder.path().join(format!("{name}.vty")).exists());
