@@ -17,6 +17,20 @@ Only the last was built.
 The second was the first plan. It fails because it has the receiver infer what the sender did.
 For the same reason a host learns no MACs on such a network: a learnt MAC would change medium in mid-connection, and its flow would have the wrong peer.
 
+## A member's broadcast
+
+The choice above still put broadcasts on the wire, and a receiver took the source MAC as proof of the sender's groups. An outside check sent one from a VM without
+port security, with a member's MAC and address, and it passed a firewall that admitted only members.
+
+| | against |
+|---|---|
+| The sender's host refuses other ports' MACs | Physical machines, and hosts that lack the port, still can. |
+| The wire proves no membership, and that is all | Multicast VRRP stops working under the default group. |
+| Ports that admit it only as a member's take a copy from the tunnel instead | A rule that is added between the two copies lets both pass. |
+| **Such ports get it once both copies have come** | A table of digests, and a tunnel packet for each host of a member. |
+
+Only the last was built. Every delivery uses up one copy from the wire, so no change of config can double a frame.
+
 ## Moves
 
 The wire has no generations. A flooded frame reaches both the old host and the new, and a paused new host may read it long after the old one has delivered it.

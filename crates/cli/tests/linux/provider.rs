@@ -20,6 +20,7 @@ use crate::{
     guest::Guest,
     migration::assert_alive,
     namespace::Namespace,
+    offloads::mac_of,
     qemu::{self, Hypervisor},
     sharing::{assert_silent, boot, port},
     tenant::{OPEN_PORT, Tenant, id},
@@ -120,7 +121,11 @@ impl Cable {
     }
 
     fn broadcast(&self, from: [u8; 6], rest: &[u8]) {
-        (&self.0).write_all(&[&[0; VIRTIO_BYTES][..], &[255; 6], &from, rest].concat()).unwrap();
+        self.send(&[&[255; 6], &from, rest].concat());
+    }
+
+    fn send(&self, frame: &[u8]) {
+        (&self.0).write_all(&[&[0; VIRTIO_BYTES], frame].concat()).unwrap();
     }
 
     /// The mark and the VLAN of each frame to or from such a MAC, up to the one marked `last`.
@@ -279,6 +284,69 @@ fn a_vlan_carries_only_its_own_networks_frames_whatever_a_guest_sends() {
             nic.ask((mark, Ipv4Addr::new(192, 0, 2, 251)), machine, vlans);
         }
         assert_eq!(cable.marks_until(9), [(9, tag)]);
+    }
+}
+
+/// A frame with a datagram to the open port.
+fn datagram(from: &(Vec<u8>, Ipv4Addr), to: &(Vec<u8>, Ipv4Addr), data: &[u8]) -> Vec<u8> {
+    let mut frame = [&to.0[..], &from.0, &[8, 0]].concat();
+    let headers = etherparse::PacketBuilder::ipv4(from.1.octets(), to.1.octets(), 64);
+    headers.udp(OPEN_PORT, OPEN_PORT).write(&mut frame, data).unwrap();
+    frame
+}
+
+#[test]
+fn a_remote_group_admits_its_members_broadcasts_once_and_nobody_who_poses_as_one() {
+    let Some(site) = Site::start() else { return };
+    let Site { cloud, tenant, switch } = &site;
+    let flat = json!({"provider:network_type": "flat", "provider:physical_network": "lab"});
+    let network = tenant.create(cloud, "network", flat)["id"].take();
+    site.add_subnet(json!({"network_id": network, "ip_version": 4, "cidr": "192.0.2.0/24"}));
+    let group = tenant.create(cloud, "security_group", json!({}))["id"].take();
+    let rule =
+        json!({"security_group_id": group, "direction": "ingress", "remote_group_id": group});
+    tenant.create(cloud, "security_group_rule", rule);
+    let members = ["host-0", "host-0", "host-1"]
+        .map(|host| site.boot(&network, host, json!({"security_groups": [group]})));
+    let unsecured = json!({"port_security_enabled": false, "security_groups": []});
+    let others = HOSTS.map(|host| site.boot(&network, host, unsecured.clone()));
+    let sockets = members.each_ref().map(|it| listen(it, OPEN_PORT));
+    let [victim, _, posed] = members.each_ref().map(|it| (mac_of(it), it.address()));
+
+    let forged = datagram(&posed, &(vec![255; 6], BROADCAST), b"forged");
+    Cable::on(switch, "lan").send(&forged);
+    for other in &others {
+        let nic = Cable::on(other, &other.device());
+        nic.send(&forged);
+        nic.send(&datagram(&(mac_of(other), posed.1), &victim, b"forged"));
+    }
+    for (number, sender) in (0..12).zip(sockets.iter().cycle()) {
+        let data = vec![number; if number < 6 { 1 } else { 4000 }];
+        sender.send_to(&data, (BROADCAST, OPEN_PORT)).unwrap();
+        for socket in &sockets {
+            let mut got = [0; 5000];
+            let length = socket.recv(&mut got).unwrap();
+            assert_eq!(got[..length], data);
+        }
+    }
+}
+
+#[test]
+fn a_guests_tagged_unicast_reaches_no_other_guest() {
+    let Some(site) = Site::start() else { return };
+    let (network, unsecured) =
+        (site.network(None), json!({"port_security_enabled": false, "security_groups": []}));
+    let guests =
+        ["host-0", "host-0", "host-1"].map(|it| site.boot(&network, it, unsecured.clone()));
+    let [sender, nics @ ..] =
+        guests.each_ref().map(|it| (Cable::on(it, &it.device()), (mac_of(it), it.address())));
+    for (nic, to) in nics {
+        let (frame, mut tagged) = (|data| datagram(&sender.1, &to, data), Vec::new());
+        vlan::push(&frame(b"tagged"), vlan::tag(200), &mut tagged);
+        sender.0.send(&tagged);
+        sender.0.send(&frame(b"plain"));
+        let frames = nic.frames_until(|it| it.ends_with(b"plain"));
+        assert!(!frames.iter().any(|it| it.0.ends_with(b"tagged")));
     }
 }
 

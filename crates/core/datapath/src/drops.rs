@@ -33,6 +33,8 @@ reasons! {
     Unsupported = "unsupported",
     /// Its destination is a group by its MAC address or by its IP address, but not by both.
     NotUnicast = "not_unicast",
+    /// It has a VLAN tag that its port may not use.
+    UnknownVlan = "unknown_vlan",
     /// It is a broadcast or a multicast, and no other port of the network may receive it.
     NoReceiver = "no_receiver",
     /// Its port or its tenant has had as many copies made as it may.

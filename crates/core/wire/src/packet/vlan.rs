@@ -8,6 +8,11 @@ pub type Tag = [u8; 4];
 const ADDRESS_BYTES: usize = 12;
 const TYPES: [u16; 2] = [0x8100, 0x88a8];
 
+/// Whether any switch or guest takes this type for a tag's. Some know two from before 802.1ad.
+pub fn is_tag(EtherType(number): EtherType) -> bool {
+    TYPES.contains(&number) || matches!(number, 0x9100 | 0x9200)
+}
+
 /// Outermost first.
 #[inline]
 fn tags(frame: &[u8]) -> impl Iterator<Item = &Tag> {

@@ -2,14 +2,16 @@
 //!
 //! The sender's host chooses one medium for each frame. Unicast between two ports' own MACs takes the tunnel.
 //! All else goes to the wire and to this host's other ports. A frame from the wire goes only to local
-//! ports. So nothing that a host receives is ever sent on, and no frame comes both ways.
+//! ports. So nothing that a host receives is ever sent on, and only a frame that needs a [proof](proofs) comes both ways.
 
 mod members;
+mod proofs;
 mod receiver;
 
 pub use members::Members;
 use meshgate_model::{Id, Mac, ObjectRef};
 use meshgate_wire::{packet::Ethernet, tunnel::End};
+pub use proofs::{Medium, Proofs};
 pub use receiver::{decide, is_group_query};
 
 use super::{

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{Direction, Mac, ObjectRef, has_link_scope};
+use meshgate_model::{Direction, Id, Mac, ObjectRef, has_link_scope};
 use meshgate_wire::packet::{Arp, ArpOperation, EtherType, Ethernet, Ip, Transport, icmpv6};
 
 use super::{port_with, verdict};
@@ -23,19 +23,20 @@ use crate::{
 /// Most of what a wire carries is for others, which counts as no drop.
 const NOT_FOR_IT: Verdict = Verdict::Local(None);
 
+/// `None` if the port gets it only with a [proof](super::proofs).
 pub fn decide(
     host: &HostView,
     port: ObjectRef,
     frame: &Frame,
     effects: &mut Vec<SideEffect>,
-) -> Result<Verdict, DropReason> {
+) -> Result<Option<Verdict>, DropReason> {
     let (view, link) = (&host.active_view(port)?, frame.link.ok_or(DropReason::Malformed)?);
     let (ports, is_secured) = (&view.tenant.ports, view.port.port_security);
     let (is_addressed, sender) =
         (ports.has_own_mac(port.id, link.destination), port_with(view, link.source));
     let is_for_guests = || !is_secured && port_with(view, link.destination).is_none();
     if !(is_addressed || link.destination.is_group() || is_for_guests()) {
-        return Ok(NOT_FOR_IT);
+        return Ok(Some(NOT_FOR_IT));
     }
     let neighbour = Neighbour::of(link, frame);
     // Another port's unicast would have come through the tunnel.
@@ -45,22 +46,34 @@ pub fn decide(
     let is_wanted = match Traffic::of(link, frame)? {
         _ if !is_secured => true,
         Traffic::Ruled(meta, _) | Traffic::LaterFragment(meta) if is_addressed => {
-            return Ok(verdict(
+            return Ok(Some(verdict(
                 (port, view, Side::Peer),
                 view.ingress_from_wire(&meta),
                 Target::Vm(port),
                 effects,
-            ));
+            )));
         }
         Traffic::Ruled(meta, service) => {
-            let groups = sender.map(|it| view.groups_of(it, meta.key.source)).unwrap_or_default();
-            let other = RemoteEndpoint { address: meta.key.source, groups: &groups };
-            view.tenant.rules.allow(&view.port.groups, Direction::Ingress, other, service)
+            let admits = |groups: &[Id]| {
+                let other = RemoteEndpoint { address: meta.key.source, groups };
+                view.tenant.rules.allow(&view.port.groups, Direction::Ingress, other, service)
+            };
+            let admits_anyone = admits(&[]);
+            if !admits_anyone
+                && sender.is_some_and(|it| admits(&view.groups_of(it, meta.key.source)))
+            {
+                return Ok(None);
+            }
+            admits_anyone
         }
         // The wire's routers and DHCP servers are the operator's.
         Traffic::FromServer { client } => client.is_none_or(|it| ports.has_own_mac(port.id, it)),
         Traffic::LaterFragment(meta) => {
-            host.replicator.audience_of(port, Datagram::of(&meta), host.now).is_some()
+            let first = host.replicator.audience_of(port, Datagram::of(&meta), host.now);
+            if first.is_none() && sender.is_some() {
+                return Ok(None);
+            }
+            first.is_some()
         }
         Traffic::ForServers => neighbour.map_or_else(
             || link.destination.is_group() && frame.packet().is_some_and(is_group_query),
@@ -68,11 +81,11 @@ pub fn decide(
         ),
         Traffic::NotIp => false,
     };
-    Ok(if is_wanted {
+    Ok(Some(if is_wanted {
         Verdict::Forward(Action { flow: None, target: Target::Vm(port) })
     } else {
         NOT_FOR_IT
-    })
+    }))
 }
 
 /// A switch that snoops stops sending a multicast group to a guest that does not answer these.

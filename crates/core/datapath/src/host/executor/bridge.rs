@@ -9,11 +9,11 @@ use crate::{
     Arrival, Counter, DropReason, Host, Sink,
     fragments::Datagram,
     host::{
-        bridge,
+        bridge::{self, Medium},
         commit::is_first_fragment,
         queue::Entry,
         segment::{Audience, Replication},
-        verdict::{Action, SideEffect, Verdict},
+        verdict::{Action, SideEffect, Target, Verdict},
         view::Frame,
     },
     ports::Phase,
@@ -98,8 +98,11 @@ impl Executor {
         frame: &Frame,
         effects: &mut Vec<SideEffect>,
     ) -> Verdict {
-        let verdict =
-            bridge::decide(&self.view(), port, frame, effects).unwrap_or_else(Verdict::Drop);
+        let verdict = match bridge::decide(&self.view(), port, frame, effects) {
+            Ok(Some(verdict)) => verdict,
+            Ok(None) => return self.deliver_if_paired(port, Medium::Wire, frame),
+            Err(reason) => reason.into(),
+        };
         if let Verdict::Forward(Action { flow: None, .. }) = verdict {
             let begins =
                 frame.packet().filter(is_first_fragment).map(|it| Datagram::of(&it.meta()));
@@ -109,6 +112,27 @@ impl Executor {
             );
         }
         verdict
+    }
+
+    /// On a wire, a broadcast from the tunnel is only a proof.
+    #[cold]
+    pub(super) fn take_as_proof(&mut self, verdict: Verdict, frame: &Frame) -> Verdict {
+        match verdict {
+            Verdict::Forward(Action { target: Target::Vm(port), .. })
+                if self.members.has(port)
+                    && frame.link.is_some_and(|it| it.destination.is_group()) =>
+            {
+                self.deliver_if_paired(port, Medium::Tunnel, frame)
+            }
+            verdict => verdict,
+        }
+    }
+
+    fn deliver_if_paired(&mut self, port: ObjectRef, medium: Medium, frame: &Frame) -> Verdict {
+        match self.proofs.pair(port, medium, frame, self.now) {
+            true => Verdict::Forward(Action { flow: None, target: Target::Vm(port) }),
+            false => Verdict::Local(None),
+        }
     }
 
     /// Carries out a replication, if its frame is for a wire.
@@ -129,13 +153,20 @@ impl Executor {
         {
             return Some(Err(DropReason::Spoofed));
         }
+        let may_need_proof =
+            view.port.port_security && matches!(replication.audience, Audience::Admitting { .. });
         let spent = match link.destination.is_group() {
             true => self.replicator.spend(port, COPIES_PER_BROADCAST, self.output.admission.now()),
             false => Ok(()),
         };
         Some(spent.and_then(|()| {
             self.replicator.remember_first(replication, self.now);
-            self.send_to_wire((wire, port), frame, sink)
+            self.send_to_wire((wire, port), frame, sink)?;
+            match may_need_proof.then(|| self.replicate_by_tunnel(replication, frame, sink)) {
+                None | Some(Ok(()) | Err(DropReason::NoReceiver)) => {}
+                Some(Err(reason)) => self.output.stats.drops.count(reason),
+            }
+            Ok(())
         }))
     }
 
@@ -178,7 +209,8 @@ impl Executor {
 /// A guest's VLAN tag could take its frame to another network. Its spanning tree, link aggregation or
 /// trunk negotiation (IEEE's and Cisco's) could make a switch shut or change the whole host's link.
 fn is_for_switch(link: Ethernet) -> bool {
-    matches!(link.ether_type.0, 0x8100 | SERVICE_TAG | 0x9100 | 0x9200 | LACP | LLDP)
+    vlan::is_tag(link.ether_type)
+        || matches!(link.ether_type.0, LACP | LLDP)
         || matches!(link.destination.0, [1, 0x80, 0xc2, 0, 0, _] | [1, 0, 0x0c, ..])
 }
 

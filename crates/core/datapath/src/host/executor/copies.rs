@@ -18,13 +18,20 @@ use crate::{
 impl Executor {
     pub(super) fn replicate(
         &mut self,
+        replication: Replication,
+        frame: &[u8],
+        sink: &mut dyn Sink,
+    ) -> Result<(), DropReason> {
+        self.replicate_on_wire(replication, frame, sink)
+            .unwrap_or_else(|| self.replicate_by_tunnel(replication, frame, sink))
+    }
+
+    pub(super) fn replicate_by_tunnel(
+        &mut self,
         replication @ Replication { port, audience, .. }: Replication,
         frame: &[u8],
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
-        if let Some(result) = self.replicate_on_wire(replication, frame, sink) {
-            return result;
-        }
         let tenant = self.config.tenant(port.tenant).ok_or(DropReason::UnknownTenant)?;
         let (local, sender) =
             self.ports.find(port).zip(self.config.id()).ok_or(DropReason::NotHere)?;

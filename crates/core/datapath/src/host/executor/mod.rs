@@ -16,14 +16,14 @@ use meshgate_model::{ObjectRef, Port, TenantId};
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ip},
     stream::{Want, Wanted},
-    tunnel::{End, Header, Peers},
+    tunnel::{End, Header, Kind, Peers},
 };
 
 use super::{
     addresses::Addresses,
     advertiser::Advertiser,
     balancer::{Listeners, Monitors},
-    bridge::Members,
+    bridge::{Members, Proofs},
     commit::{FlowUpdate, is_first_fragment},
     config::Config,
     egress,
@@ -82,6 +82,7 @@ pub struct Executor {
     renewals: Renewals,
     replicator: Replicator,
     members: Members,
+    proofs: Proofs,
     addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
@@ -122,6 +123,7 @@ impl Executor {
             renewals: Renewals::default(),
             replicator: Replicator::default(),
             members: Members::default(),
+            proofs: Proofs::new(seed),
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
@@ -330,7 +332,13 @@ impl Executor {
             }
             Entry::Port { ref header, from } => {
                 frame = self.parse(bytes);
-                ingress::decide(&self.view(), header, (from, came), &frame, &mut effects)
+                let verdict =
+                    ingress::decide(&self.view(), header, (from, came), &frame, &mut effects);
+                if header.kind == Kind::Replicated {
+                    self.take_as_proof(verdict, &frame)
+                } else {
+                    verdict
+                }
             }
             Entry::Tunnel { from } => {
                 match tunnel::open(&self.config, &mut self.output, from, bytes) {

@@ -19,7 +19,7 @@ pub enum Audience {
     Port(Id),
     /// Those without port security.
     Unsecured,
-    /// Those, and the ones whose rules admit this.
+    /// Those, and the ones whose rules admit this. On a wire, only the ports that need a proof of its sender.
     Admitting {
         source: IpAddr,
         service: Service,
@@ -51,13 +51,17 @@ impl Audience {
                 chosen.sets.extend(all().take_while(|it| it.0.is_none()).map(|it| it.1))
             }
             Self::Admitting { source, service, .. } => {
-                let other = RemoteEndpoint {
-                    address: source,
-                    groups: &tenant.ports.groups_of(sender, source),
+                let admits = |own, groups: &[Id]| {
+                    let other = RemoteEndpoint { address: source, groups };
+                    tenant.rules.allow(own, Direction::Ingress, other, service)
                 };
-                let admits =
-                    |groups| tenant.rules.allow(groups, Direction::Ingress, other, service);
-                chosen.sets.extend(all().filter(|it| it.0.is_none_or(admits)).map(|it| it.1));
+                let (groups, has_wire) =
+                    (tenant.ports.groups_of(sender, source), tenant.wire(from.network()).is_some());
+                let needs_copy = |own: Option<_>| {
+                    own.is_none_or(|it| admits(it, &groups))
+                        && !(has_wire && own.is_none_or(|it| admits(it, &[])))
+                };
+                chosen.sets.extend(all().filter(|it| needs_copy(it.0)).map(|it| it.1));
             }
             Self::All => chosen.sets.extend(all().map(|it| it.1)),
         }

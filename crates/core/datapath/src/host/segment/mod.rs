@@ -13,7 +13,7 @@ use std::net::IpAddr;
 pub use audience::Audience;
 use meshgate_model::{Direction, Id, Mac, ObjectRef};
 use meshgate_wire::{
-    packet::{Ethernet, Ip, PacketMeta},
+    packet::{Ethernet, Ip, PacketMeta, vlan},
     tunnel::Header,
 };
 pub use replicator::{Replica, Replicator};
@@ -124,6 +124,7 @@ pub fn audience_of(
     {
         return Err(DropReason::Spoofed);
     }
+    check_tag(view, link)?;
     let port_with = |mac| view.tenant.ports.with_mac(view.port.network, mac).map(Audience::Port);
     Ok(Some(match traffic {
         Traffic::ForServers => Audience::Unsecured,
@@ -148,6 +149,14 @@ pub fn audience_of(
             Audience::Admitting { source, service, is_discovery }
         }
     }))
+}
+
+/// Guests have VLANs of their own only where a tag stands for no other network.
+fn check_tag(view: &View, link: Ethernet) -> Result<(), DropReason> {
+    match vlan::is_tag(link.ether_type) && view.tenant.wire(view.port.network).is_some() {
+        true => Err(DropReason::UnknownVlan),
+        false => Ok(()),
+    }
 }
 
 fn check_secured_sender(
@@ -200,6 +209,7 @@ pub fn check_receiver(
     if !sender.is_up() {
         return Err(DropReason::AdminDown);
     }
+    check_tag(view, link)?;
     let (is_secured, is_from_secured) = (view.port.port_security, sender.has_port_security());
     match Traffic::of(link, frame)? {
         Traffic::ForServers | Traffic::NotIp if is_secured => Err(DropReason::IngressDenied),
