@@ -58,7 +58,13 @@ because that host's clock had stood still.
 |---|---|
 | Go by the order of the bindings alone | That is not the order of the guest's hosts. 2 of 400 seeds failed: in one a host handed over an old table for a binding that the guest never used, and in one a restore had erased a binding. |
 | Stamp each flow with its binding | A generation has 64 bits, and the record 16 spare. |
-| **The later flow stays, by version and then time, and none that is handed over is later than the port's arrival** | Two flows that are both from before the arrival can still be misdated, by a stale host or by a stopped clock under one version. |
+| The later flow stays, by version and then time, and none that is handed over is later than the port's arrival (8f6634d6) | A flow from the guest's earlier visit beat the one that was handed over, if its host's clock had stood still. That was a case of the unit test, and the test was changed to fit. |
+| A host drops a port's flows when a new run begins | After a quick move there and back, they are the only copy. |
+| One bit marks a flow as left over | It cannot tell which of two earlier runs is the parent. |
+| **Each flow has 16 bits of its run's name** | Two names may share them. |
+
+The first four options all guess the order of the guest's hosts, which the hypervisor had been reporting all along. The name also showed a leak that no order mends:
+while the last host was silent, a member's flow from its earlier visit would carry its data to a client that no longer had that port of the VIP.
 
 ## Picking
 

@@ -97,12 +97,16 @@ impl Attachment {
             (None, None) => return cx.update_table(cx.index, |it| it.is_attached = false),
         }
         self.is_nameless = false;
+        let old_name = cx.ownership().table.map(|it| it.run);
         cx.update_table(cx.index, |table| {
             (table.device, table.is_attached) = (Some(device), true);
             if let Some(Run { name, .. }) = run {
                 (table.run, table.life) = (name.id, name.life);
             }
         });
+        if let Some(old) = old_name.filter(|&old| run.is_some_and(|it| it.name.id != old)) {
+            handover::succeed(old, cx);
+        }
     }
 
     /// A process closes its TAP before it ends, so the next one may have the same device.

@@ -5,7 +5,7 @@ use meshgate_wire::packet::protocol;
 
 use crate::{
     Counter,
-    conntrack::{Coverage, Flow, NatTable, Past, PortIndex, UNNAMED},
+    conntrack::{Coverage, Flow, NatTable, Past, PortIndex, RunTag, UNNAMED},
     effects::{Context, Effect},
     time::Millis,
 };
@@ -75,6 +75,10 @@ pub fn remove_datagrams(index: PortIndex, cx: &mut Context) {
 /// Takes the table that the serving one lacks. With `None`, its host no longer has that.
 pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow>, cx: &mut Context) {
     let Some(own) = cx.serving() else { return };
+    // What was copied ahead of its other flows is then all that is left of them.
+    if let Some(lost) = own.past.lacks.filter(|_| parent.is_none()) {
+        succeed(lost.run, cx);
+    }
     let is_taken = |parent: &Handover| {
         let takes_datagrams = own.past.takes_datagrams_of(&parent.past);
         let is_wanted = |it: &Flow| takes_datagrams || it.protocol() == protocol::TCP;
@@ -94,13 +98,20 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow>, cx: &mu
     });
 }
 
+/// The port's latest run has the memory of that one, which was on this host too.
+pub fn succeed(run: u64, cx: &mut Context) {
+    let own = cx.ownership().lineage().own;
+    cx.host.flows.retag(cx.index, RunTag::of(run), own);
+    cx.invalidate_copies();
+}
+
 /// Puts flows into the port's table, behind its own. Returns whether all found room.
 #[must_use]
 pub fn import(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> bool {
-    let (mut has_room, arrived_at) = (true, cx.ownership().arrived_at());
+    let (mut has_room, lineage) = (true, cx.ownership().lineage());
     for flow in flows {
         if let Err(reason) =
-            cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, arrived_at, cx.host.now)
+            cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, lineage, cx.host.now)
         {
             cx.emit(Effect::CountDrop(reason));
             has_room = false;

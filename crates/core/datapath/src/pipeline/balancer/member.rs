@@ -13,7 +13,7 @@ use super::{groups_of, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
     balancer::Service,
-    conntrack::{Flow, Found, NatKind, Side, State},
+    conntrack::{Flow, Found, NatKind, Origin, Side, State},
     pipeline::{
         CtState, Plan, Rejection, View,
         conntrack::{self, Packet, Peer},
@@ -123,10 +123,11 @@ pub fn reply<'a>(
 ) -> Result<Plan<'a>, Rejection> {
     let flow = &found.flow;
     let mut ct_state = established::follow(view, packet, found, |it| check(view, it))?;
-    // The guest may still have another client's connection on this tuple, whose flow is gone. None of its data may
-    // reach this client. A bare ACK must: the client answers that with a reset, which frees the tuple.
+    let is_left_over = ct_state.flow().is_some_and(|it| view.lineage.origin(it) == Origin::Other);
+    // The guest may still have another client's connection on this tuple, whose flow is gone or has yet to come.
+    // None of its data may reach this client. A bare ACK must: the client answers that with a reset, which frees the tuple.
     if let Transport::Tcp(tcp) = packet.transport
-        && !flow.proto.has_answered(Side::Vm)
+        && (!flow.proto.has_answered(Side::Vm) || is_left_over)
         && !flow.is_answered_by(tcp)
     {
         if tcp.payload_len > 0 || tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN) {

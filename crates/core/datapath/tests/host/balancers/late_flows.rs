@@ -48,3 +48,69 @@ fn a_moved_member_gets_a_segment_that_does_not_fit_only_once_its_guest_expects_t
     assert!(site.world.server_speaks(&open));
     assert_eq!(site.world.send(open.client, &open.request).unwrap().1.data, open.request.data);
 }
+
+/// Its first host keeps its flows, since the move back is prepared at once.
+fn leave_for_a_while(world: &mut World, vm: ObjectRef, other: usize) -> usize {
+    let home = world.cloud.runs_on[&vm];
+    world.move_to(vm, other);
+    world.edit(|cloud| cloud.prepare(vm, home));
+    world.wait(3_000);
+    home
+}
+
+#[test]
+fn a_flow_from_a_clients_earlier_visit_gives_way_whatever_its_date() {
+    let mut site = Site::new(false, 2);
+    site.edit_member(1, |it| it.weight = 0);
+    let old = site.world.connect(site.client, VIP, TCP).unwrap();
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site.world.edit(|cloud| cloud.prepare(site.client, 2));
+    // Both flows get the same version, and the first host's clock then stands still.
+    assert!(site.world.works(&old));
+    site.world.migrate(site.client, 2);
+    site.world.send_rarp(site.client);
+    site.world.hosts[HOSTS - 1].kill();
+    site.world.wait(1_000);
+    (site.world.last_port, site.world.first_number) = (site.world.last_port - 1, 1 << 30);
+    let new = site.world.connect(site.client, VIP, TCP).unwrap();
+    assert!(new.request.from == old.request.from && new.server != old.server);
+
+    site.world.edit(|cloud| cloud.bind(site.client, 2));
+    site.world.wait(20_000);
+    site.world.restart(HOSTS - 1, Disk::Kept);
+    site.world.move_to(site.client, HOSTS - 1);
+    site.world.wait(100);
+    assert!(site.world.works(&new));
+}
+
+#[test]
+fn a_binding_that_a_client_never_used_brings_back_no_flow_of_its_earlier_visit() {
+    let mut site = Site::new(false, 2);
+    site.edit_member(1, |it| it.weight = 0);
+    site.world.connect(site.client, VIP, TCP).unwrap();
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    let first = leave_for_a_while(&mut site.world, site.client, 2);
+    (site.world.last_port, site.world.first_number) = (site.world.last_port - 1, 1 << 30);
+    let new = site.world.connect(site.client, VIP, TCP).unwrap();
+    site.world.edit(|cloud| {
+        cloud.bind(site.client, first);
+        cloud.commit();
+        cloud.bind(site.client, 2);
+    });
+    site.world.wait(100);
+    assert!(site.world.works(&new));
+}
+
+#[test]
+fn a_flow_from_a_members_earlier_visit_carries_none_of_its_data() {
+    let mut site = Site::new(false, 1);
+    let (vm, old) = (site.members[0].1, site.world.connect(Party::Outside, PUBLIC, TCP).unwrap());
+    let home = leave_for_a_while(&mut site.world, vm, 2);
+    site.world.close(&old);
+    site.world.wait(200_000);
+    site.world.hosts[2].kill();
+    site.world.move_to(vm, home);
+    site.world.wait(1_000);
+    // The dead host may have given that port of the VIP to another client.
+    assert!(!site.world.server_speaks(&old));
+}

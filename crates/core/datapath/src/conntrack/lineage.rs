@@ -1,0 +1,53 @@
+//! Which of two flows on one tuple is the guest's.
+//!
+//! A host may still hold flows from the guest's earlier visit, and may be handed flows by a host that the guest has
+//! not come from. Clocks, versions and bindings order none of them. So each flow names the run that has it.
+
+use super::{Flow, NatTable, UNNAMED};
+
+/// Sixteen bits of a run's id. Zero is also that of [`UNNAMED`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RunTag(pub u16);
+
+impl RunTag {
+    pub fn of(run: u64) -> Self {
+        let folded = run ^ run >> 32;
+        Self((folded ^ folded >> 16) as u16)
+    }
+}
+
+/// Whose a flow is, in the order in which the guest has had them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// It may have ended, and its tuple may have been used again since.
+    Other,
+    /// From the table that the run has yet to take.
+    Parent,
+    /// The run has opened it or taken it.
+    Own,
+}
+
+/// A port's latest run, and the one whose table that lacks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lineage {
+    pub own: RunTag,
+    pub parent: Option<RunTag>,
+}
+
+impl Lineage {
+    #[inline]
+    pub fn of(table: Option<&NatTable>) -> Self {
+        Self {
+            own: RunTag::of(table.map_or(UNNAMED, |it| it.run)),
+            parent: table.and_then(|it| Some(RunTag::of(it.past.lacks?.run))),
+        }
+    }
+
+    pub fn origin(self, flow: &Flow) -> Origin {
+        match flow.run {
+            run if run == self.own => Origin::Own,
+            run if Some(run) == self.parent => Origin::Parent,
+            _ => Origin::Other,
+        }
+    }
+}
