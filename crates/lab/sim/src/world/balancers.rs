@@ -59,8 +59,8 @@ impl World {
             .get(packet.mark)
             .filter(|_| !self.checks.trips.has_begun(packet.mark))?;
         let version = Sealed::parse(datagram).ok()?.claimed().version;
-        let choice =
-            Choice { member, version, sent, connection: &self.guests.connections[sent.connection] };
+        let all = &self.guests.connections;
+        let choice = Choice { member, version, sent, connection: &all[sent.connection], all };
         Some(self.checks.choices.made(
             &choice,
             (&self.history, &self.scenario, self.io.now),

@@ -234,7 +234,7 @@ impl World {
                 checks.order.held(agent, balancers::tenant_of(connection)).unwrap_or_default();
             let member = balancers::member_of(&arrival, version, &self.history)?;
             if let Some(member) = member.filter(|_| sent.side == Side::Client) {
-                let choice = Choice { member, version, sent, connection };
+                let choice = Choice { member, version, sent, connection, all };
                 if !checks.trips.has_begun(packet.mark) {
                     checks.choices.made(
                         &choice,

@@ -29,6 +29,7 @@ pub struct Choice<'a> {
     pub version: Version,
     pub sent: Sent,
     pub connection: &'a Connection,
+    pub all: &'a [Connection],
 }
 
 /// All that a client's socket has sent to a balancer.
@@ -117,19 +118,25 @@ impl Choices {
         Some(verdict_at + HEALTH_SLACK + FLIGHT)
     }
 
-    fn socket(&mut self, it: &Connection) -> &mut Socket {
-        let new = Socket {
-            opened_at: it.opened_at,
-            since: it.since[0],
-            chosen: Vec::new(),
-            holder: None,
-        };
-        self.sockets.entry((it.protocol, it.client, it.from, it.to)).or_insert(new)
+    /// A flow of datagrams outlasts its client's boot. Its host may have picked for one that got no further.
+    fn socket(&mut self, &Choice { connection, all, .. }: &Choice) -> &mut Socket {
+        let key = |it: &Connection| (it.protocol, it.client, it.from, it.to);
+        self.sockets.entry(key(connection)).or_insert_with(|| {
+            let has_its_flow =
+                |it: &&Connection| it.protocol == Protocol::Udp && key(it) == key(connection);
+            let first = all.iter().find(has_its_flow).unwrap_or(connection);
+            Socket {
+                opened_at: first.opened_at,
+                since: first.since[0],
+                chosen: Vec::new(),
+                holder: None,
+            }
+        })
     }
 
     pub fn made(
         &mut self,
-        choice @ &Choice { member: id, version, sent, connection }: &Choice,
+        choice @ &Choice { member: id, version, sent, connection, .. }: &Choice,
         (history, scenario, now): (&History, &Scenario, Now),
         coverage: &mut Coverage,
     ) -> Verdict {
@@ -142,7 +149,7 @@ impl Choices {
                 format!("{version} has no member {id:?} for {connection:?}"),
             ));
         };
-        let socket = self.socket(connection);
+        let socket = self.socket(choice);
         socket.check_stays(choice, (history, scenario, now), coverage)?;
         let is_known = socket.chosen.iter().any(|it| it.0 == id || it.1 == member.port);
         if is_known || protocol == Protocol::Tcp && sent.step != Step::Open {
@@ -186,8 +193,12 @@ impl Choices {
     }
 
     /// A client's packet has come to a member, whose host holds `version`.
-    pub fn arrived(&mut self, &Choice { member, version, sent, connection }: &Choice, now: Now) {
-        let socket = self.socket(connection);
+    pub fn arrived(
+        &mut self,
+        choice @ &Choice { member, version, sent, connection, .. }: &Choice,
+        now: Now,
+    ) {
+        let socket = self.socket(choice);
         if connection.protocol == Protocol::Udp {
             let is_shared = socket.chosen.len() > 1;
             let new = Holder { member, since: version, first_at: now, last_at: sent.at, is_shared };
