@@ -30,7 +30,7 @@ use crate::{
     time::{Millis, Time},
 };
 
-/// How long a new connection waits for a member. A client repeats its SYN after a second.
+/// How long a packet waits for its member. A client repeats its SYN after a second.
 const MEMBER_WAIT: Millis = Millis(900);
 
 /// A balancer, as the outside knows it.

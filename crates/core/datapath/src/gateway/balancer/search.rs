@@ -8,14 +8,17 @@ use std::time::Duration;
 use meshgate_model::{Id, ObjectRef, TenantId, Version};
 use meshgate_wire::packet::{FlowKey, Ip, TcpFlags, Transport};
 
-use super::cache::{Entry, Search};
+use super::{
+    MEMBER_WAIT,
+    cache::{Entry, Search},
+};
 use crate::{
     Counter, DropReason,
     balancer::{Connection, Seek},
     gateway::{
         Gateway, GatewaySink,
         forward::flow_of,
-        queues::{defer, millis},
+        queues::{defer_until, millis},
     },
     migration::Message,
 };
@@ -60,12 +63,12 @@ impl Gateway {
         if goes_on || !has_asked {
             self.widen((tenant, tuple), search, now, sink);
         }
-        defer(
+        defer_until(
             &mut self.queues.sought,
             (tenant, tuple, millis(now)),
             packet.bytes(),
             DropReason::NoFlow,
-            now,
+            millis(now) + MEMBER_WAIT,
         )
     }
 
