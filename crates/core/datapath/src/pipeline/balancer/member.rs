@@ -47,6 +47,10 @@ impl<'a> View<'a> {
         }
         let on_tuple = self.balanced_flow(&packet.key, packet.transport);
         let own = on_tuple.filter(|it| it.flow.peer == source && serves(member, &it.flow));
+        let own = own.filter(|it| {
+            it.flow.validated >= self.tenant.version
+                || has_right_source(self, service.balancer, &it.flow)
+        });
         let ct_state = match own.filter(|it| !packet.reopens(&it.flow)) {
             Some(found) if !fits(&found.flow, packet.transport) => {
                 return Err(DropReason::NoFlow.into());
@@ -205,7 +209,17 @@ fn fits(flow: &Flow, transport: Transport) -> bool {
 
 /// Whether the config still allows a flow.
 fn check(view: &View, flow: &Flow) -> Result<(), DropReason> {
-    check_new(view, of_flow(view, flow)?, flow)
+    let served @ (service, _) = of_flow(view, flow)?;
+    if !has_right_source(view, service.balancer, flow) {
+        return Err(DropReason::FlowCut);
+    }
+    check_new(view, served, flow)
+}
+
+/// Whether the member sees the address that its rules are judged for. Another provider's balancer may have had the VIP.
+fn has_right_source(view: &View, balancer: &Balancer, flow: &Flow) -> bool {
+    sees_client(view, balancer, view.id, (flow.peer, &flow.original))
+        == (flow.reply.destination == flow.original.source)
 }
 
 fn check_new(
@@ -316,7 +330,11 @@ fn translate(
     let is_live = |it: &Flow| it.state() != State::Closed && !it.proto.is_cut();
     match replaced {
         // The guest may have that port in TIME_WAIT, and only the same client's numbers are sure to end that.
-        Some(old) if old.peer == flow.peer && serves(member, &old) => {
+        Some(old)
+            if old.peer == flow.peer
+                && serves(member, &old)
+                && has_right_source(view, balancer, &old) =>
+        {
             return Ok(old.translated(Side::Peer));
         }
         // Two ports have the client's address, and the first still has its connection.

@@ -331,3 +331,38 @@ fn a_direct_call_cannot_take_the_tuple_of_a_balanced_connection() {
     assert_eq!(site.world.send(site.client, &direct), None);
     assert!(site.world.works(&open));
 }
+
+/// The member's rules would otherwise be judged for one address, while it sees another.
+#[test]
+fn a_balancer_of_another_provider_on_the_same_vip_carries_no_earlier_connection() {
+    for keeps_source in [false, true] {
+        let mut site = Site::new(keeps_source, 1);
+        let open = site.connect_all(1);
+        site.edit(site.balancer, |it| {
+            if let Object::Balancer(it) = it {
+                it.keeps_source = !keeps_source
+            }
+        });
+        assert!(open.iter().all(|it| !site.world.server_speaks(it)));
+        site.world.last_port -= 4;
+        for (old, new) in open.iter().zip(site.connect_all(1)) {
+            assert_eq!(new.request.from, old.request.from);
+            assert_eq!(new.response.to == new.request.from, !keeps_source);
+        }
+    }
+}
+
+#[test]
+fn a_segment_waits_for_a_members_host_that_answers_slowly() {
+    let mut site = Site::new(false, 1);
+    let open = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+    site.world.gateways[1].is_dead = true;
+    site.world.hosts[0].pause();
+    site.world.inject(Party::Outside, &open.request.bytes());
+    site.world.settle();
+    let question = site.world.capture.pop().unwrap();
+    site.wait(500);
+    site.world.hosts[0].resume(site.world.now);
+    site.world.receive(question);
+    assert_eq!(site.world.arrival().map(|it| it.0), Some(open.server));
+}
