@@ -96,3 +96,9 @@ The costs:
 - A host that loses a running guest's table while the store is down gives it no NAT until the store is back. Before, the gateways could vouch for it.
 - A fall back costs UDP a write and a query, or 193 s beside a dead gateway.
 - If the old host is silent when the guest arrives, TCP waits for it. Before, a copy served segments whose numbers fitted.
+
+## A table is released by its name
+
+About one `segments` seed in a thousand lost a TCP connection after a guest had moved to and fro while one of its hosts was cut off. That host had taken its parent's table, and could say so only once it heard a relay again.
+It then dropped all the port's other tables as needless, because the serving one lacked nothing. But by then none was serving, and some belonged to *later* runs, whose children had yet to ask.
+Now a host drops only a table that it has taken itself, or that a child says it has.

@@ -73,6 +73,25 @@ fn a_late_table_of_the_term_before_ends_the_wait_for_udp() {
     assert!(all.iter().all(|it| world.works(it)) && world.connect(vm, SERVER, UDP).is_some());
 }
 
+/// Host 1 learns only after the guest's return that its first move was recorded.
+#[test]
+fn a_host_that_releases_the_tables_it_took_keeps_one_that_no_child_has_taken() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    resume(&mut world, vm, 1);
+    world.cut(1, true);
+    isolate(&mut world, 1);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.move_to(vm, 2);
+    world.answers_probes = false;
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.resume(vm);
+    world.cut(1, false);
+    world.send_rarp(vm);
+    heal(&mut world);
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
 /// Host 0 is never frozen, and gets its binding back.
 #[test]
 fn a_table_whose_term_is_overtaken_forgets_its_datagrams_and_asks_again() {
