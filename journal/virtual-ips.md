@@ -68,6 +68,21 @@ My first version renewed at every frame, and sent the number later. A test witho
 Seeds 10,000 to 14,999 ended with an address at the wrong port 7 times before these changes, and twice after, while a renewal was sent only once. In both, a gateway had missed that message. It is now repeated like any claim, and both pass.
 A new seed, 21278, still ended so: a gateway was cut off through all the repeats, while the rival's host lost its power.
 
+## Every claim is saved
+
+Seeds 21278 and 11267 had one cause: a renewal was the only claim that could end without being saved. Its host judged that from the rivals that it knew, and it had missed one.
+
+| option | result |
+|---|---|
+| Repeat a renewal until it lapses | not built: a cut of over 10 s brings the case back |
+| Forget an unsaved claim once its repeats stop | not built: with the store down, a restart of the holder's agent would send clients to the old master |
+| **Repeat every claim until it is saved, and ration the writes** | kept. A guest that announces every 3 s causes one write a minute, and one message a second to each agent, as before |
+
+That removed the lapse on the holder's own host, the test of whether a renewal had passed a rival, and the code that defended one.
+
+One history is left, and needs three faults. The master's agent is down for its only announcement, the rival's claim is unsaved, and the rival's host loses it. Other agents then keep that claim for 10 s.
+An agent could renew its guests' claims whenever it starts, but a crashed keepalived's leftover address would then win after each restart.
+
 ## Time
 
 In [the run that timed broadcasts](broadcast.md#cost), with the store up, the last VM had a failover's announcement after a median of 0.6 ms among 10 hosts.

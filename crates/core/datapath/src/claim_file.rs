@@ -124,17 +124,6 @@ impl ClaimFile {
         }
     }
 
-    /// The same for the claims that need no saving. Other hosts forget those, and could then not outrank them.
-    pub fn forget_renewals(&mut self, port: ObjectRef, tables: &mut Ports) {
-        for AddressClaim { address, .. } in tables.claims_of(port.id) {
-            if !tables.needs_saving(port.id, address) {
-                self.remove(port, address);
-                tables.unclaim(port.id, address);
-            }
-        }
-        self.mirror(port, tables);
-    }
-
     /// Call it once the update is in the `tables` of its tenant.
     pub fn follow(&mut self, update: &Update<'_>, tables: &mut Ports) {
         let port = |id| ObjectRef { tenant: update.tenant, id };

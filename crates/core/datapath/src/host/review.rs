@@ -19,10 +19,8 @@ pub fn review(executor: &mut Executor, sink: &mut dyn Sink) {
         // A port's own host keeps its claims, to save them again after a restore.
         if executor.ports.find(port).is_none() {
             executor.config.claims.forget(port, tables);
-        } else if let Some(tables) = tables {
-            executor.config.claims.forget_renewals(port, tables);
+            executor.follow_addresses(port.tenant, sink);
         }
-        executor.follow_addresses(port.tenant, sink);
     }
 }
 

@@ -60,7 +60,7 @@ impl Topology {
     /// Nobody here needs to know which addresses `edit` moves.
     pub fn edit_ports(&mut self, edit: impl FnOnce(&mut Ports)) {
         edit(&mut self.tables.ports);
-        self.tables.ports.take_changed_addresses();
+        self.tables.ports.take_moved_addresses();
     }
 
     pub fn is_empty(&self) -> bool {

@@ -337,15 +337,18 @@ fn a_holder_whose_guest_was_paused_gets_the_address_back_from_an_old_master() {
 }
 
 #[test]
-fn a_holder_that_goes_on_announcing_writes_nothing_to_the_store() {
+fn a_holder_that_goes_on_announcing_writes_to_the_store_once_a_minute() {
     let mut it = Cluster::new();
-    [0, 1].into_iter().for_each(|master| it.announce(master));
-    let saved = it.saved();
-    for _ in 0..20 {
+    let mut saved = Vec::new();
+    for _ in 0..200 {
         it.announce(1);
         it.run(3_000, &[1]);
+        saved.push(it.saved()[1]);
     }
-    assert_eq!(it.saved(), saved);
+    saved.dedup();
+    assert!(saved.len() <= 4 + 10, "{saved:?}");
+    it.run(61_000, &[1]);
+    assert_eq!(it.saved()[1], Some(200));
     it.world.assert_quiet();
 }
 
@@ -400,6 +403,45 @@ fn an_announcement_outranks_a_dead_hosts_claim_that_its_own_host_missed() {
     it.announce(0);
     it.run(2_500, &[0]);
     assert_eq!(it.callee(Party::Outside, PUBLIC), Some(it.masters[0].into()));
+}
+
+/// Only the others hear the rival's claim, and then miss the holder's announcement.
+#[test]
+fn an_announcement_reaches_agents_that_were_cut_off_with_a_lost_rivals_claim() {
+    for (store_down, cut_ms) in [(false, 2_000), (true, 2_000), (true, 60_000)] {
+        let mut it = Cluster::new();
+        it.world.hosts[0].clock_origin = Some(Duration::from_secs(1_800_000_000));
+        it.world.restart(0, Disk::Kept);
+        it.announce(0);
+        it.run(2_000, &[0]);
+        it.world.store_down = true;
+        it.world.network = Box::new(|datagram| (usize::from(datagram.to != 0), false));
+        it.announce(1);
+        it.world.hosts[1].kill();
+        it.world.store_down = store_down;
+        it.world.network = Box::new(|_| (0, false));
+        it.announce(0);
+        it.run(cut_ms, &[0]);
+        it.world.network = Box::new(|_| (1, false));
+        it.run(1_100, &[0]);
+        it.assert_holder(0);
+    }
+}
+
+#[test]
+fn a_master_whose_announcement_was_lost_gets_the_address_from_a_forgotten_claim() {
+    let mut it = Cluster::new();
+    it.announce(0);
+    it.world.hosts[0].kill();
+    it.world.store_down = true;
+    it.announce(1);
+    it.world.restart(1, Disk::Empty);
+    it.world.store_down = false;
+    it.world.restart(0, Disk::Kept);
+    it.run(2_500, &[0]);
+    meshgate_testkit::expect_failure("virtual-ip-stays-with-the-old-holder", || {
+        it.assert_holder(0)
+    });
 }
 
 #[test]

@@ -16,6 +16,11 @@ const REPEAT_STEP: Millis = Millis(20);
 const ANNOUNCEMENT_COST: Millis = Millis(2_000);
 const MAX_DEBT: Millis = Millis(16_000);
 
+/// Each saved claim costs this much, and a renewal waits to be saved while the debt is over [`MAX_WRITE_DEBT`].
+/// So a holder that goes on announcing its address writes to the store once a minute.
+const WRITE_COST: Millis = Millis(60_000);
+const MAX_WRITE_DEBT: Millis = Millis(180_000);
+
 /// How often a contest asks the two guests.
 pub const ROUND: Millis = Millis(250);
 
@@ -32,6 +37,9 @@ pub struct Candidacy {
     renew_at: Time,
     /// When its debt is paid.
     clear_at: Time,
+    /// The same for its writes, and the last saved claim that it has paid for.
+    writes_clear_at: Time,
+    saved_number: u64,
     contest: Option<Contest>,
     pub used_at: Time,
 }
@@ -54,6 +62,8 @@ impl Candidacy {
             times_spread: 0,
             renew_at: now,
             clear_at: now,
+            writes_clear_at: now,
+            saved_number: 0,
             contest: None,
             used_at: now,
         }
@@ -70,8 +80,20 @@ impl Candidacy {
         self.clear_at == clear_at
     }
 
-    /// Has a new claim sent at once.
-    pub fn spread(&mut self, now: Time) {
+    /// The config has the port's claim with that number.
+    pub fn pay_for_write(&mut self, saved_number: u64, now: Time) {
+        if std::mem::replace(&mut self.saved_number, saved_number) < saved_number {
+            self.writes_clear_at = self.writes_clear_at.max(now) + WRITE_COST;
+        }
+    }
+
+    /// Has a claim that moves the address sent and saved at once.
+    pub fn win(&mut self, now: Time) {
+        self.writes_clear_at = now;
+        self.spread(now);
+    }
+
+    fn spread(&mut self, now: Time) {
         (self.spread_at, self.times_spread, self.contest) = (now, 0, None);
         self.renew_at = now + REPEAT_GAPS[LAST_GAP];
     }
@@ -105,7 +127,7 @@ impl Candidacy {
         }
         let next = (now + REPEAT_GAPS[times.min(LAST_GAP)]).0.next_multiple_of(REPEAT_STEP.0);
         (self.spread_at, self.times_spread) = (Time(next), times + 1);
-        Some(!is_saved && times != 1)
+        Some(!is_saved && times != 1 && self.writes_clear_at <= now + MAX_WRITE_DEBT)
     }
 
     /// One that is under way goes on, and gives this port's guest its full time to answer.

@@ -29,7 +29,7 @@ impl PortState {
     fn take_over(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) {
         if self.pay_for_news(host) && add_claim(port, statement, host) {
             host.output.stats.count(Counter::AddressesClaimed);
-            self.candidacy(statement.address, statement.mac, host.now).spread(host.now);
+            self.candidacy(statement.address, statement.mac, host.now).win(host.now);
         }
     }
 }
@@ -80,8 +80,8 @@ impl Addresses {
             |it: Holder| candidacy.is_given_up_by(it.port) || has_precedence(tables, port.id, it);
         if is_claim && tables.has_highest_claim(port.id, address, mac) {
             // Others may know of a rival's claim that this host has missed.
-            if candidacy.renew(now) && add_claim(port, statement, host) {
-                host.config.provisional.note_claims(port, now);
+            if candidacy.renew(now) {
+                add_claim(port, statement, host);
             }
         } else if rival.is_some_and(must_yield) || is_claim && candidacy.pay_for_announcement(now) {
             let statement = Statement { mac: candidacy.mac, ..statement };
@@ -131,12 +131,7 @@ impl Addresses {
 
     /// Tells the local guests of each address that has moved, and asks those that have lost one.
     pub fn follow(&mut self, tenant: TenantId, host: &mut Parts) {
-        let changed = host.tables_mut(tenant).map(|it| it.take_changed_addresses());
-        let mut moved = Vec::new();
-        for (network, address, has_moved) in changed.unwrap_or_default() {
-            self.defend(tenant, (network, address), host);
-            moved.extend(has_moved.then_some((network, address)));
-        }
+        let moved = host.tables_mut(tenant).map(Ports::take_moved_addresses).unwrap_or_default();
         for &(network, address) in &moved {
             let Some(tables) = host.tables(tenant) else { return };
             let Some((holder, mac)) = tables.resolve_exactly(network, address) else { continue };
@@ -157,20 +152,6 @@ impl Addresses {
         }
     }
 
-    /// Has a local holder's claim spread and saved, if only its renewal outranks a rival's.
-    fn defend(&mut self, tenant: TenantId, (network, address): (Id, IpAddr), host: &Parts) {
-        let Some(tables) = host.tables(tenant) else { return };
-        if let Some(holder) = tables.holder(network, address)
-            && let port = (ObjectRef { tenant, id: holder.port })
-            && let Some(state) = self.ports.get_mut(&port)
-            && let Some(candidacy) = state.candidacies.get_mut(&address)
-            && tables.needs_saving(port.id, address)
-        {
-            candidacy.repeat(host.now);
-            self.set_timer(port);
-        }
-    }
-
     /// Takes up the claims of a port that has come here, or that a restart or a restore has left unsaved.
     pub(super) fn review(&mut self, port: ObjectRef, review: Review, host: &mut Parts) {
         let (network, now) = (host.network_of_guest(port), host.now);
@@ -186,7 +167,7 @@ impl Addresses {
         for claim in tenant.ports.claims_of(port.id) {
             let is_new = !state.candidacies.contains_key(&claim.address);
             let candidacy = state.candidacy(claim.address, claim.mac, now);
-            if tenant.ports.needs_saving(port.id, claim.address) {
+            if !tenant.ports.is_saved(port.id, claim) {
                 candidacy.repeat(now);
             }
             if has_arrived || is_new {
@@ -224,7 +205,8 @@ impl Addresses {
             (tables.get(port.id).map(|it| it.network()), Vec::new(), Vec::new());
         for (&address, candidacy) in &mut state.candidacies {
             let claim = tables.claim_of(port.id, address);
-            let is_done = !is_bound || !tables.needs_saving(port.id, address);
+            let is_done = !is_bound || claim.is_none_or(|it| tables.is_saved(port.id, it));
+            candidacy.pay_for_write(tables.saved_number(port.id, address), host.now);
             let Some(should_save) = candidacy.poll_spread(is_done, host.now) else { continue };
             let holder = network.and_then(|it| tables.holder(it, address));
             held.extend(claim.filter(|_| holder.is_some_and(|it| it.port == port.id)));

@@ -125,24 +125,12 @@ impl Ports {
 
     /// Whether the config has that claim of the port's, or a later one.
     pub fn is_saved(&self, port: Id, claim: AddressClaim) -> bool {
-        let saved = self.claim_entry(port, claim.address).and_then(|it| it.saved);
-        saved.is_some_and(|it| it.number >= claim.number)
+        self.saved_number(port, claim.address) >= claim.number
     }
 
-    /// Whether the port's latest claim says more than its saved one: it has another MAC, or has passed a rival's.
-    /// So a holder that goes on announcing its address costs the store nothing.
-    pub fn needs_saving(&self, port: Id, address: IpAddr) -> bool {
-        let Some((claims, entry)) = self.claims.as_ref().zip(self.claim_entry(port, address))
-        else {
-            return false;
-        };
-        let Entry { network, latest, saved: Some(saved) } = entry else { return true };
-        let is_passed =
-            |since| move |it: Rank| it.0 >= since && it < (latest.number, port) && it.1 != port;
-        latest != saved
-            && (latest.mac != saved.mac
-                || ranks(&claims.by_address, network, address).any(is_passed(saved.announced))
-                || ranks(&claims.by_mac, network, latest.mac).any(is_passed(saved.number)))
+    /// That of the port's claim in the config, or zero.
+    pub fn saved_number(&self, port: Id, address: IpAddr) -> u64 {
+        self.claim_entry(port, address).and_then(|it| it.saved).map_or(0, |it| it.number)
     }
 
     /// Whether the port's claim, with that MAC, outranks every known one, also those of ports that are down.
@@ -186,18 +174,17 @@ impl Ports {
         self.claims.iter_mut().for_each(|claims| claims.set(port, address, saved));
     }
 
-    /// The addresses whose claims have changed since the last call. Each comes with its network, and with whether
-    /// it has another holder or another MAC.
-    pub fn take_changed_addresses(&mut self) -> Vec<(Id, IpAddr, bool)> {
+    /// The addresses that have another holder or another MAC since the last call, each with its network.
+    pub fn take_moved_addresses(&mut self) -> Vec<(Id, IpAddr)> {
         let touched = self.claims.as_mut().map(|it| std::mem::take(&mut it.touched));
-        let report = |key: (Id, IpAddr)| {
+        let has_moved = |&key: &(Id, IpAddr)| {
             let holder = self.holder(key.0, key.1).map(|it| (it.port, it.claim.mac));
             let reported = &mut self.claims.get_or_insert_default().reported;
             let before = reported.remove(&key);
             reported.extend(holder.map(|it| (key, it)));
-            (key.0, key.1, before != holder)
+            before != holder
         };
-        touched.into_iter().flatten().map(report).collect()
+        touched.into_iter().flatten().filter(has_moved).collect()
     }
 
     /// The addresses on a network that had a holder at that call.
