@@ -11,6 +11,8 @@ import urllib.request
 import uuid
 from pathlib import Path
 
+# An emulated VM's report that it has booted, in its first run.
+BOOTED = bytes(7) + b"\x01" + struct.pack("!I", 1)
 HERE = Path(__file__).resolve().parent
 
 
@@ -170,6 +172,6 @@ def attach(agent, ports):
     vms = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     vms.settimeout(10)
     for port in ports:
-        vms.sendto(tag_of(port), agent.edge())
+        vms.sendto(tag_of(port) + BOOTED, agent.edge())
         vms.recv(16)
     return vms

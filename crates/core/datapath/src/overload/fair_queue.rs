@@ -104,12 +104,27 @@ impl<T> FairQueue<T> {
                 Some(Served { bytes, cost: serve(packet) })
             })
         });
-        self.bytes -= served.map_or(0, |served| served.bytes);
+        self.shrink(served.map_or(0, |served| served.bytes));
+        served.is_some()
+    }
+
+    /// Removes a port's oldest packets, for as long as `is_lost` says so.
+    pub fn drop_while(&mut self, owner: ObjectRef, mut is_lost: impl FnMut(&T) -> bool) {
+        let Some(tenant) = self.tenants.members.get_mut(&owner.tenant) else { return };
+        let Some(port) = tenant.queue.members.get_mut(&owner.id) else { return };
+        let lost = std::iter::from_fn(|| port.queue.pop_front_if(|it| is_lost(&it.0.context)));
+        let bytes = lost.map(|(_, size)| size).sum();
+        port.bytes -= bytes;
+        tenant.bytes -= bytes;
+        self.shrink(bytes);
+    }
+
+    fn shrink(&mut self, bytes: usize) {
+        self.bytes -= bytes;
         if self.is_empty() {
             self.tenants.members.clear();
             self.tenants.order.clear();
         }
-        served.is_some()
     }
 }
 

@@ -330,11 +330,30 @@ impl Scheduler {
                 turn.now = clock::now();
                 chargeable(turn.now - began, outputs)
             });
+            if let Some(Queued { context: kept, .. }) = &last
+                && datapath.role.is_overdue(kept.arrival(turn))
+            {
+                turn.now = self.drop_overdue(kept.owner, &mut datapath.role, turn);
+            }
             let outbound = &datapath.uplink.outbound;
             if !has_served || outputs > 2 || outbound.burst.is_some() || outbound.is_full() {
                 break;
             }
         }
         last
+    }
+
+    /// Drops all that a port could not be served in time, and returns the time. One by one that would be no
+    /// quicker than a flood fills the queue, so every packet would be overdue by its turn.
+    #[cold]
+    fn drop_overdue(&mut self, owner: ObjectRef, role: &mut impl Role, turn: Turn) -> Duration {
+        let (soon, mut lost) = (Turn { now: turn.now + SERVICE_TIME, ..turn }, 0);
+        self.queue.drop_while(owner, |kept| {
+            role.is_overdue(kept.arrival(soon)).then(|| lost += kept.count()).is_some()
+        });
+        role.read_losses().overdue += lost;
+        let now = clock::now();
+        self.queue.charge(owner, chargeable(now - turn.now, 0));
+        now
     }
 }

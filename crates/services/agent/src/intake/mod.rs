@@ -1,8 +1,8 @@
 //! Reads one worker's sockets, rings and devices, and works out how long each packet has waited there.
 
 mod batch;
-mod dispatch;
-mod packet;
+pub mod dispatch;
+pub mod packet;
 mod tunnel;
 
 use std::{

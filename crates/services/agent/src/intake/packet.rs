@@ -136,6 +136,16 @@ impl Kept {
         self.burst.is_some()
     }
 
+    /// How many packets it stands for.
+    pub fn count(&self) -> u64 {
+        1 + self.burst.as_ref().map_or(0, |it| u64::from(it.tail().segments))
+    }
+
+    /// How long it will have waited by that turn.
+    pub fn arrival(&self, Turn { worker, now }: Turn) -> Arrival {
+        Arrival { worker, ..Arrival::after(now.saturating_sub(self.came), now) }
+    }
+
     /// Gives `work` the packet of which that is the `copy`.
     pub fn as_packet<T>(&self, copy: &mut [u8], work: impl FnOnce(Packet) -> T) -> T {
         let (Self { origin, came, doubt, .. }, burst) = (self, self.burst.as_deref());

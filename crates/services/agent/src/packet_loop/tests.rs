@@ -18,6 +18,7 @@ use meshgate_wire::{
 
 use super::*;
 use crate::{
+    intake::{dispatch::Dispatcher, packet::Packet},
     lab::Rings,
     net::{Device, Losses, Tunnel},
     role::{Inspect, Origin, Uplink},
@@ -25,21 +26,24 @@ use crate::{
 };
 
 /// Its first reads stand for those that find nothing, just before Linux has deleted a TAP.
-struct Dying {
+struct Stub {
     device: Device,
     reads: u32,
+    received: Vec<u8>,
     losses: Losses,
     load: Load,
 }
 
 #[rustfmt::skip]
-impl Role for Dying {
+impl Role for Stub {
     const HAS_VMS: bool = false;
 
     fn edge(&mut self, _: Source, _: Duration) -> Option<Edge> { Some(Edge::Device(0, self.device.clone().into())) }
     fn on_device_failure(&mut self, _: usize, _: &io::Error, _: Duration) { self.reads += 1 }
     fn failure(&self) -> Option<&'static str> { (self.reads > 3).then_some("it is gone") }
     fn read_losses(&mut self) -> &mut Losses { &mut self.losses }
+    fn receive(&mut self, _: Origin, bytes: &mut [u8], _: Arrival, _: &mut Uplink) { self.received.extend(&*bytes) }
+    fn is_overdue(&self, arrival: Arrival) -> bool { arrival.waited > MAX_WAIT }
 
     fn apply(&mut self, _: &Update<'_>, _: Duration, _: &mut Uplink) {}
     fn set_current(&mut self, _: bool) {}
@@ -48,7 +52,6 @@ impl Role for Dying {
     fn rings(&mut self) -> Option<&mut Rings> { None }
     fn owner(&self, _: &Origin, _: &[u8]) -> Option<ObjectRef> { None }
     fn authenticate(&mut self, _: SocketAddr, _: &mut [u8], _: Arrival, _: &mut Uplink) -> Option<Authenticated> { None }
-    fn receive(&mut self, _: Origin, _: &mut [u8], _: Arrival, _: &mut Uplink) {}
     fn key_for(&mut self, _: &Sealed) -> Option<PacketKey> { None }
     fn accept_tail(&mut self, _: &Sealed, _: u16) -> bool { false }
     fn outputs(&self) -> u64 { 0 }
@@ -60,7 +63,7 @@ impl Role for Dying {
 }
 
 #[rustfmt::skip]
-impl Inspect for Dying {
+impl Inspect for Stub {
     fn id(&self) -> Option<HostId> { None }
     fn why_out_of_service(&self) -> Option<&'static str> { None }
     fn learn_revocations(&mut self, _: &[(TenantId, Version)]) {}
@@ -89,8 +92,7 @@ impl ControlSide for Turns {
     }
 }
 
-#[test]
-fn a_device_that_signals_an_error_once_is_read_until_it_has_failed() {
+fn start() -> (Args, Poll, parking_lot::Mutex<Worker<Stub>>) {
     let flags = "agent --role host --name a --dir d --runtime-dir r --credentials c \
         --tunnel 127.0.0.1:0 --relays 127.0.0.1:1 --vm-listen 127.0.0.1:0";
     let (args, poll) = (Args::parse_from(flags.split_whitespace()), Poll::new().unwrap());
@@ -102,10 +104,42 @@ fn a_device_that_signals_an_error_once_is_read_until_it_has_failed() {
     let (tunnel, mut outbound) =
         Tunnel::open(&args, std::slice::from_ref(poll.registry())).unwrap();
     let worker = parking_lot::Mutex::new(Worker {
-        role: Dying { device, reads: 0, losses: Losses::default(), load: Load::default() },
+        role: Stub {
+            device,
+            reads: 0,
+            received: Vec::new(),
+            losses: Losses::default(),
+            load: Load::default(),
+        },
         uplink: Uplink::new(tunnel, outbound.remove(0)),
         timekeeper: None,
     });
+    (args, poll, worker)
+}
+
+#[test]
+fn a_device_that_signals_an_error_once_is_read_until_it_has_failed() {
+    let (args, poll, worker) = start();
     let Err(error) = PacketLoop::new(&args, poll, Access::new(&worker, None), Turns(100)).run();
     assert_eq!(error.to_string(), "it is gone");
+}
+
+#[test]
+fn a_flooded_ports_overdue_packets_are_dropped_together_and_its_fresh_one_passes() {
+    let (_, _, worker) = start();
+    let (mut access, mut dispatcher) = (Access::new(&worker, None), Dispatcher::new(1));
+    for is_fresh in (1..=10_000).map(|number| number == 10_000) {
+        let came = if is_fresh { Duration::MAX } else { Duration::ZERO };
+        dispatcher.take(Packet::new(Origin::Device(0), &mut [is_fresh.into()], came), &mut access);
+        if dispatcher.queue().is_empty() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+    while !dispatcher.queue().is_empty() {
+        dispatcher.end_turn(&mut access, |_| ());
+    }
+    access.with(|Worker { role, .. }, _| {
+        assert!(role.received.len() < 20 && role.received.ends_with(&[1]));
+        assert_eq!(role.losses.overdue + role.received.len() as u64, 10_000);
+    });
 }

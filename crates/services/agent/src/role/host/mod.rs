@@ -241,6 +241,10 @@ impl Role for HostShell {
         self.host.stats().outputs()
     }
 
+    fn is_overdue(&self, arrival: Arrival) -> bool {
+        self.host.is_overdue(arrival)
+    }
+
     fn load(&mut self) -> &mut Load {
         self.host.load()
     }
