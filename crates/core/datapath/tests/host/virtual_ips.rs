@@ -435,7 +435,7 @@ fn a_master_whose_announcement_was_lost_gets_the_address_from_a_forgotten_claim(
     it.world.hosts[0].kill();
     it.world.store_down = true;
     it.announce(1);
-    it.world.restart(1, Disk::Empty);
+    it.world.restart(1, Disk::Blank);
     it.world.store_down = false;
     it.world.restart(0, Disk::Kept);
     it.run(2_500, &[0]);
