@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::{
     cloud::{Cloud, SERVER},
     eventually,
-    sharing::assert_silent,
+    sharing::{assert_silent, boot, share},
     tenant::{OPEN_PORT, Tenant, id},
 };
 
@@ -23,6 +23,45 @@ fn lines(cloud: &Cloud) -> Vec<Value> {
         .filter_map(|it| serde_json::from_str::<Value>(it).ok())
         .filter(|it| it["message"] == "firewall")
         .collect()
+}
+
+fn log_as_json(cloud: &mut Cloud, devices: u32) {
+    cloud.kill("host-0");
+    cloud.restart_with(
+        "host-0",
+        |word| if word == "--allow-faults" { "--log-format=json" } else { word },
+    );
+    eventually("it has its devices", || {
+        cloud.counters("host-0").is_some_and(|it| it["gauges"]["devices_attached"] == devices)
+    });
+}
+
+#[test]
+fn a_log_covers_its_ports_on_another_projects_network() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let [owner, a] = ["owner", "a"].map(|name| Tenant::new(&cloud, name));
+    let place = (&owner.networks[0], "host-0");
+    share(&cloud, place.0);
+    let mut log = create(&cloud, json!({"resource_id": a.group})).unwrap();
+    let [vm, caller] = [&a, &owner].map(|it| boot(&cloud, it, place, json!({})));
+    log_as_json(&mut cloud, 2);
+    // The first log is older than the port, and the others are newer.
+    for next in [
+        json!({"resource_id": a.group}),
+        json!({"project_id": vm.port["project_id"]}),
+        json!({"resource_id": a.group, "target_id": vm.port["id"]}),
+        json!({"resource_id": a.group, "enabled": false}),
+    ] {
+        let (_, from) = caller.call(vm.address(), &vm);
+        let line = || lines(&cloud).into_iter().rfind(|it| it["source_port"] == from.port());
+        eventually("the call is logged", || line().is_some_and(|it| it["log"] == log["id"]));
+        cloud.call(Request::delete(format!("/v2.0/log/logs/{}", id(&log))));
+        log = create(&cloud, next).unwrap();
+        cloud.settle();
+    }
+    caller.exchange(vm.address(), &vm);
+    let ports = Vec::from_iter(lines(&cloud).into_iter().map(|it| it["port"].clone()));
+    assert_eq!(ports, vec![vm.port["id"].clone(); 4]);
 }
 
 #[test]
@@ -44,14 +83,7 @@ fn a_log_has_the_verdicts_that_it_selects_and_counts_those_beyond_its_rate() {
     let of_port = create(&cloud, json!({"target_id": vm.port["id"]})).unwrap();
     let of_group = create(&cloud, json!({"resource_id": b.group, "event": "ACCEPT"})).unwrap();
     cloud.settle();
-    cloud.kill("host-0");
-    cloud.restart_with(
-        "host-0",
-        |word| if word == "--allow-faults" { "--log-format=json" } else { word },
-    );
-    eventually("it has its devices", || {
-        cloud.counters("host-0").is_some_and(|it| it["gauges"]["devices_attached"] == 3)
-    });
+    log_as_json(&mut cloud, 3);
 
     let (_, caller) = cloud.internet.call(floating, &vm);
     let (_, own) = vm.call(unlogged.address(), &unlogged);

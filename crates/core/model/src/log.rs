@@ -22,6 +22,9 @@ pub struct Log {
     /// Only for this port.
     #[schema(5)]
     pub port: Option<Id>,
+    /// The id that its lines show, if it is a copy of another tenant's log.
+    #[schema(6)]
+    pub shown_as: Option<uuid::Uuid>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -1,7 +1,6 @@
 //! Log lines on standard error, which no packet and no change waits for.
 
 use meshgate_datapath::FirewallEvent;
-use meshgate_model::ObjectRef;
 use meshgate_sys::log::Lines;
 use tracing::level_filters::LevelFilter;
 
@@ -23,8 +22,8 @@ pub fn firewall(
     tracing::info!(
         event = if is_accepted { "ACCEPT" } else { "DROP" },
         direction = if is_egress { "egress" } else { "ingress" },
-        port = %port.uuid(),
-        log = %ObjectRef { id: log, ..port }.uuid(),
+        %port,
+        %log,
         protocol = packet.protocol,
         source = %packet.source,
         source_port = packet.source_port,

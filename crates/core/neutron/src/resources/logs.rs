@@ -3,7 +3,7 @@
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, groups::GROUPS, ports::PORTS};
+use super::{Call, Collection, View, ports::PORTS};
 use crate::{
     Edit, Error,
     http::{Field, Result},
@@ -30,6 +30,7 @@ pub static LOGS: Collection = Collection {
     create,
     update: Some(update),
     delete: |edit, id, _| {
+        sharing::logs::outdate(edit, &edit.copy::<Log>(id)?.object);
         edit.remove(id);
         Ok(())
     },
@@ -51,10 +52,13 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         found.ok_or_else(|| field.is_not("ALL, ACCEPT or DROP"))
     })?;
     let (_, (accepted, dropped)) = event.unwrap_or(EVENTS[0]);
-    let find = |name, among: &Collection| {
-        call.fields.optional(name, |it| among.find(edit, Collection::uuid_text(it)?))
+    let uuid = |name| call.fields.optional(name, Collection::uuid_text);
+    let port = uuid("target_id")?.map(|it| PORTS.find(edit, it)).transpose()?;
+    let find_group = |uuid| match port {
+        Some(_) => sharing::groups::find(edit, call.caller, uuid),
+        None => super::groups::GROUPS.find(edit, uuid),
     };
-    let (port, group) = (find("target_id", &PORTS)?, find("resource_id", &GROUPS)?);
+    let group = uuid("resource_id")?.map(find_group).transpose()?;
     if let Some(port) = port {
         let is_in_group = |it: &Port| group.is_none_or(|group| it.object.groups.contains(&group));
         if !edit.get::<Port>(port).is_some_and(|it| it.object.router.is_none() && is_in_group(it)) {
@@ -63,10 +67,6 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
                 "It must be a VM's port, and in the group if one is given",
             ));
         }
-    } else if group.is_some_and(|it| !sharing::groups::users(edit, it).is_empty()) {
-        let reason =
-            "The group has ports on other projects' networks; log each of those by its target_id";
-        return Err(Error::invalid("resource_id", reason));
     }
     let object = model::Log { enabled: true, accepted, dropped, group, port, ..Default::default() };
     edit.put(id, Log { common, object, ..Log::default() });
@@ -76,6 +76,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut log: Log = edit.copy(id)?;
     call.fields.assign("enabled", &mut log.object.enabled, Field::boolean)?;
+    sharing::logs::outdate(edit, &log.object);
     edit.put(id, log);
     Ok(())
 }

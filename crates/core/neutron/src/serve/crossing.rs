@@ -111,7 +111,7 @@ impl Request {
         Some(project).filter(|it| directory::tenant_id(it) != target)
     }
 
-    /// Whether it may change a group, a floating IP or a QoS policy, of which other tenants may have copies.
+    /// Whether it may change something of which other tenants may have copies.
     pub fn may_outdate_copies(&self) -> bool {
         let of = match &self.route {
             Route::Collection(of, None) => Some(*of),
@@ -119,7 +119,10 @@ impl Request {
         };
         matches!(self.route, Route::Import(_))
             || of.is_some_and(|of| {
-                matches!(of.kind, Kind::Group | Kind::Rule | Kind::FloatingIp | Kind::QosPolicy)
+                matches!(
+                    of.kind,
+                    Kind::Group | Kind::Rule | Kind::FloatingIp | Kind::QosPolicy | Kind::Log
+                )
             })
     }
 

@@ -1,4 +1,4 @@
-//! Copies of security groups. A copy exists while a port or a rule names it, and has rules while a port does.
+//! Copies of security groups. A copy exists while a port, a rule or a log names it, and has rules while a port does.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,6 +67,7 @@ pub fn settle(edit: &mut Edit<'_>) -> Result<()> {
                 named.extend(security::as_given(port).object.groups.iter().copied())
             }
             Resource::Rule(rule) => named.extend(rule.object.remote.group()),
+            Resource::Log(log) => named.extend(log.object.group),
             _ => {}
         }
     }
@@ -105,6 +106,7 @@ pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
     let exists = lender.get::<Group>(source.id).is_some();
     if !exists {
         groups::remove_rules_about(edit, id);
+        crate::resources::logs::remove_those_of(edit, id);
     }
     set_rules(edit, id, source, exists.then_some(lender));
 }
@@ -127,11 +129,14 @@ fn set_rules(edit: &mut Edit<'_>, id: Id, source: ObjectRef, lender: Option<&Ten
             }
         }
     }
+    super::logs::copy(edit, id, source.id, lender);
     let revision = lender.and_then(|it| it.get::<Group>(source.id)).map(|it| it.common.revision);
     edit.put(id, GroupCopy { source, revision, ..GroupCopy::default() });
     unwanted.values().for_each(|&(rule, _)| edit.remove(rule));
     for group in unwanted.values().filter_map(|(_, remote)| remote.group()).chain([id]) {
-        let is_named = has_ports(edit, group) || edit.ids(Key::RemoteGroup(group)).next().is_some();
+        let keys = [Key::RemoteGroup(group), Key::Names(group, Kind::Log)];
+        let is_named =
+            has_ports(edit, group) || keys.iter().any(|&it| edit.ids(it).next().is_some());
         if !is_named && edit.get::<GroupCopy>(group).is_some() {
             edit.remove(group);
         }

@@ -7,6 +7,7 @@
 
 pub(crate) mod floating;
 pub(crate) mod groups;
+pub(crate) mod logs;
 pub(crate) mod qos;
 
 use meshgate_model::{Format, ObjectRef};

@@ -193,6 +193,7 @@ pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Log(log) => {
             keys.extend([log.object.group, log.object.port].into_iter().flatten().map(names))
         }
+        Resource::LogCopy(log) => keys.extend(log.object.group.map(names)),
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
         Resource::Bare(_)
         | Resource::Network(_)

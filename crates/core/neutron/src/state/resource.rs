@@ -31,6 +31,9 @@ macro_rules! column {
     (sent_as_rule, $variant:ident, $($rest:tt)*) => {
         column!(sent, Rule, $($rest)*)
     };
+    (sent_as_log, $variant:ident, $($rest:tt)*) => {
+        column!(sent, Log, $($rest)*)
+    };
     (sent_as_qos, $variant:ident, $($rest:tt)*) => {
         column!(sent, QosPolicy, $($rest)*)
     };
@@ -176,6 +179,7 @@ resources! {
     #[schema(63)] PacketRateRule(super::PacketRateRule): shown, unsent, None;
     #[schema(64)] DscpRule(super::DscpRule): shown, unsent, None;
     #[schema(1070, must_understand)] Log(Log): shown, sent, Some(("log", 1_000));
+    #[schema(1071, must_understand)] LogCopy(LogCopy): hidden, sent_as_log, None;
     #[schema(1050, must_understand)] Policy(Policy): shown, unsent, Some(("rbac_policy", 100));
     #[schema(50)] Lender(Lender): hidden, unsent, None;
     #[schema(1052, must_understand)] GroupCopy(GroupCopy): hidden, unsent, None;

@@ -84,6 +84,20 @@ pub struct RuleCopy {
     pub unknown: Unknown,
 }
 
+/// A firewall log of a [`GroupCopy`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct LogCopy {
+    /// The tenant of the log that it copies.
+    #[schema(1)]
+    pub lender: TenantId,
+    /// What hosts are sent.
+    #[schema(skip)]
+    pub object: model::Log,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
 /// The private side of a floating IP whose port is in another tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 #[schema(closed)]
@@ -143,7 +157,11 @@ impl Resource {
 
     /// The other tenant whose share of this one it takes up.
     pub(crate) fn charged_to(&self) -> Option<TenantId> {
-        let lender = if let Self::RuleCopy(it) = self { Some(it.lender) } else { None };
+        let lender = match self {
+            Self::RuleCopy(it) => Some(it.lender),
+            Self::LogCopy(it) => Some(it.lender),
+            _ => None,
+        };
         self.guest().or(lender).or(self.source().map(|it| it.tenant))
     }
 

@@ -11,7 +11,7 @@ use crate::{
     tables::RemoteEndpoint,
 };
 
-/// Of one tenant on one host.
+/// Of one project on one host.
 const LINES_PER_SECOND: usize = 100;
 
 impl Executor {
@@ -62,12 +62,16 @@ impl Executor {
         let log =
             tenant.logs.as_ref()?.find((port.id, &config.groups), is_accepted, has_decided)?;
         let logs = tenant.logs.as_mut()?;
-        if !logs.rate.take(1, LINES_PER_SECOND, LINES_PER_SECOND, self.output.admission.now()) {
-            logs.skipped += 1;
+        let log = logs.shown_as(log).unwrap_or(ObjectRef { id: log, ..port }.uuid());
+        let budget =
+            logs.budgets.entry(config.detail.as_ref().and_then(|it| it.guest)).or_default();
+        let port = config.imported().unwrap_or(port.uuid());
+        if !budget.rate.take(1, LINES_PER_SECOND, LINES_PER_SECOND, self.output.admission.now()) {
+            budget.skipped += 1;
             self.output.stats.count(Counter::FirewallLogSkipped);
             return None;
         }
-        let (is_egress, skipped) = (sender == Side::Vm, std::mem::take(&mut logs.skipped));
+        let (is_egress, skipped) = (sender == Side::Vm, std::mem::take(&mut budget.skipped));
         sink.log_firewall(FirewallEvent { port, log, is_accepted, is_egress, packet, skipped });
         Some(())
     }

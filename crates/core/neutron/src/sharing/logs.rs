@@ -1,0 +1,34 @@
+//! Copies of firewall logs. They are a part of a group's copy, as its rules are.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::{self as model, Id};
+
+use crate::{
+    Edit, Tenant,
+    state::{Key, Kind, Log, LogCopy},
+};
+
+/// Gives the copy `id` of the lender's `group` the logs that select that group. Without a lender it gets none.
+pub(super) fn copy(edit: &mut Edit<'_>, id: Id, group: Id, lender: Option<&Tenant>) {
+    let held = edit.naming::<LogCopy>(id).map(|(id, it)| (it.object.shown_as, id));
+    let mut unwanted = BTreeMap::from_iter(held);
+    if let Some(lender) = lender {
+        let selects = |it: &model::Log| it.port.is_none() && it.group.is_none_or(|it| it == group);
+        for (source, log) in lender.all::<Log>().filter(|it| selects(&it.1.object)) {
+            let shown_as = Some(lender.uuid(source));
+            let copy = unwanted.remove(&shown_as).unwrap_or_else(|| edit.take_id());
+            let object = model::Log { group: Some(id), shown_as, ..log.object.clone() };
+            edit.put(copy, LogCopy { lender: lender.id(), object, ..LogCopy::default() });
+        }
+    }
+    unwanted.into_values().for_each(|it| edit.remove(it));
+}
+
+/// For a log that is made, edited or deleted: makes the copies of the groups that it selects stale.
+pub fn outdate(edit: &mut Edit<'_>, log: &model::Log) {
+    if edit.is_lender() && log.port.is_none() {
+        let all = || Vec::from_iter(edit.ids(Key::Kind(Kind::Group)));
+        log.group.map_or_else(all, |it| vec![it]).into_iter().for_each(|it| edit.touch(it));
+    }
+}
