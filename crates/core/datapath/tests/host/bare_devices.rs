@@ -21,11 +21,8 @@ fn calls_out(world: &mut World, vm: ObjectRef) -> [bool; 2] {
     world.send_rarp(vm);
     world.wait(1_000);
     [TCP, UDP].map(|it| {
-        (0..3).any(|_| {
-            world.wait(1_000);
-            world.arrived.clear();
-            world.connect(vm, SERVER, it).is_some()
-        })
+        world.arrived.clear();
+        world.connect(vm, SERVER, it).is_some()
     })
 }
 
@@ -81,8 +78,11 @@ fn a_host_that_has_missed_a_run_elsewhere_gives_its_flows_no_second_translation(
 fn a_bare_device_sends_datagrams_once_the_store_or_all_gateways_have_answered() {
     for (is_cut, is_gateway_dead) in [(true, false), (false, true), (true, true)] {
         let (mut world, vm) = unused_port();
+        let neighbour = world.vm(0, "10.0.0.6");
         world.cut(0, is_cut);
         world.gateways[0].is_dead = is_gateway_dead;
+        // A host notices a dead gateway only once it has used one.
+        calls_out(&mut world, neighbour);
         for device in ["first", "second"] {
             world.plug_bare_device(vm, 0);
             world.wait(10);
@@ -104,6 +104,12 @@ fn a_port_counts_as_never_run_only_while_its_hosts_record_is_unbroken() {
         |world, _| restore(world, &world.cloud.clone()),
     ];
     for (case, break_record) in breaks.into_iter().enumerate() {
+        let (mut world, vm) = unused_port();
+        world.restart(0, Disk::Empty);
+        break_record(&mut world, vm);
+        world.revert(vm, 0);
+        assert_eq!(calls_out(&mut world, vm), [true; 2], "{case}, from a snapshot");
+
         let (mut world, vm) = unused_port();
         world.restart(0, Disk::Empty);
         break_record(&mut world, vm);
