@@ -93,6 +93,10 @@ impl RollbackGuard {
             "--runtime-dir must be outside --dir, for example under /run"
         );
         let path = dir.join(format!("store-{name}.guard"));
+        let bytes = fs::read(&path).unwrap_or_default();
+        if let Ok(complaint) = serde_json::from_slice::<String>(&bytes) {
+            tracing::warn!("the last run left no rollback guard: {complaint}");
+        }
         Ok(Self { path, boot_id: boot_id()?, writer: None, was_refused: false })
     }
 
@@ -175,6 +179,18 @@ impl RollbackGuard {
 /// The process that [`RollbackGuard::arm`] starts.
 pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
     let mut file = File::options().write(true).open(&args.file)?;
+    let evidence = await_evidence(args);
+    // A supervisor that died with etcd hears no complaint, so the next one finds it here.
+    let bytes = match &evidence {
+        Ok(evidence) => serde_json::to_vec(evidence)?,
+        Err(error) => serde_json::to_vec(&format!("{error:#}"))?,
+    };
+    let written = file.set_len(0).and_then(|()| file.write_all(&bytes));
+    evidence?;
+    Ok(written?)
+}
+
+fn await_evidence(args: &GuardArgs) -> anyhow::Result<Evidence> {
     let files = Files::new(&args.dir);
     let (seal, owner) = (stamp(&files.seal())?, stamp(&files.owner())?);
     let (mut wal, mut writers) = (Wal::new(files.wal()), LogWriters::new(files.wal(), args.torn));
@@ -199,8 +215,7 @@ pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
         ensure!(!writers.has_seen_another(&log), "{CHANGED}: the log had another writer");
         bail!("something else has etcd's log open, or inotify or file leases are lacking");
     }
-    file.set_len(0)?;
-    Ok(file.write_all(&serde_json::to_vec(&evidence)?)?)
+    Ok(evidence)
 }
 
 fn evidence(files: &Files, seal: Stamp, wal: &mut Wal) -> anyhow::Result<Evidence> {

@@ -29,14 +29,21 @@ pub(super) struct LogWriters {
     events: Option<OwnedFd>,
     /// For each watch, those that etcd's own work does not explain. Its end explains one more.
     closes: BTreeMap<i32, i64>,
+    /// A look can find the folder and miss its first segment, whose two times differ for a moment in each write.
+    has_segment: bool,
     has_missed_events: bool,
 }
 
 impl LogWriters {
     pub fn new(folder: PathBuf, is_torn: bool) -> Self {
         let events = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).ok();
-        let mut writers =
-            Self { folder, events, closes: BTreeMap::new(), has_missed_events: false };
+        let mut writers = Self {
+            folder,
+            events,
+            closes: BTreeMap::new(),
+            has_segment: false,
+            has_missed_events: false,
+        };
         writers.watch_files(|path| {
             Some(if is_torn && !is_spare(path) { -CLOSES_FOR_A_REPAIR } else { 0 })
         });
@@ -45,7 +52,7 @@ impl LogWriters {
 
     /// Watches etcd's new files: a new member's first segment, and the spare that each later one begins as.
     pub fn follow(&mut self) {
-        let is_new = self.closes.is_empty();
+        let is_new = !self.has_segment;
         self.watch_files(|path| (is_spare(path) || is_new && is_as_written(path)).then_some(0));
         self.count();
     }
@@ -56,6 +63,7 @@ impl LogWriters {
         // The kernel merges like events in a row. Those of the folder come between them.
         for (count, path) in files.chain([(0, self.folder.clone())]) {
             if let Some(watch) = self.watch(&path) {
+                self.has_segment |= path != self.folder && !is_spare(&path);
                 self.closes.entry(watch).or_insert(count);
             }
         }
@@ -137,6 +145,19 @@ mod tests {
                 assert_eq!(writers.has_another_written(&segment), Some(closes > own));
             }
         }
+    }
+
+    #[test]
+    fn a_first_segment_that_one_look_misses_is_watched_from_the_next() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = root.path().join("wal");
+        let (mut writers, segment) = (LogWriters::new(folder.clone(), false), folder.join("0.wal"));
+        fs::create_dir(folder).unwrap();
+        writers.follow();
+        let etcds = fs::File::create(&segment).unwrap();
+        writers.follow();
+        drop(etcds);
+        assert!(writers.has_only_etcd_written(&segment, true));
     }
 
     #[test]
