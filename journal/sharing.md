@@ -45,3 +45,19 @@ A guest's own router on a shared network would route between two tenants, and so
 Three answers were as Neutron's, but not as our pages promise, so they now differ from it. A guest's port sees a peer only in groups
 that the peer's port is in; before, the owner could borrow a member's address. A rule that names a shared group keeps its policy.
 A port on an external network gets no pooled public IPv6 address, since nothing quarantines one. A claim for each would lift that limit.
+
+## Facts outside the tenant
+
+A write's version guards only its own tenant. Racing requests took a project 10 public addresses over its quota, and the same gap allowed two default
+networks, a group with old default rules, and a router on a deleted IPv6-only network. Six global keys already guarded other such facts, each with
+code of its own. They are now one mechanism, `writer/write/facts.rs`, with three more keys.
+
+| for quotas | why, or why not |
+|---|---|
+| guard the version of every tenant that was counted | A busy shared network's version never holds still, so its guests could make no port at home. |
+| give each tenant an allowance, and guard only near the limit | No race until the limit is near, but it needs a protocol to take allowances back. |
+| **one key for each project that is in several tenants** | Chosen. Only one project's additions in two tenants collide, and the loser is decided again. |
+
+`store_mib` grows with nearly every write, so it would have made them all collide. It now counts blocks of 16 KiB in each tenant.
+A write whose guard failed used to be tried again alone. Every guest's port now has a guard, so one collision would have split a whole storm
+into single transactions. Only those whose own key has changed are set apart now, and they still share one.

@@ -208,6 +208,9 @@ pub trait Claims {
     /// Has this write saved only if none has meanwhile [relied on](Self::rely_on) this tenant.
     fn rely_on_holders(&mut self) {}
 
+    /// Has this write saved only if nothing has meanwhile begun to use an external network.
+    fn rely_on_external_users(&self) {}
+
     /// Takes a range of a shared subnet pool for the subnet `holder`.
     fn claim_prefix(
         &mut self,

@@ -1,6 +1,6 @@
 //! Which tenants hold something of which others, and which of their copies are stale.
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use meshgate_model::{Change, Id, ObjectRef, TenantId};
 use meshgate_neutron::{Resource, sharing, state::DeletedFloatingIp};
 
@@ -17,9 +17,6 @@ pub(crate) struct Ties {
     copies: OrdSet<(ObjectRef, TenantId)>,
     /// The same for a tenant that needs a [refresh](Work::Refresh).
     stale: OrdSet<(ObjectRef, TenantId)>,
-    /// The values of the global keys in `write/copies.rs`.
-    pub last_edits: OrdMap<TenantId, u64>,
-    pub last_copies: OrdMap<TenantId, u64>,
 }
 
 impl Ties {

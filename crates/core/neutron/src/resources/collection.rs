@@ -115,7 +115,7 @@ impl Collection {
 
     /// Whether one may belong to another project than its [`parent`](Self::parent), in whose tenant it is.
     pub fn may_be_guests(&self) -> bool {
-        matches!(self.kind, Kind::Port | Kind::Subnet | Kind::Rule | Kind::Policy)
+        super::GUEST_KINDS.contains(&self.kind)
     }
 
     /// The attributes that may name its [`parent`](Self::parent), with those of logs and of a load balancer's parts.

@@ -23,6 +23,8 @@ mod uplink;
 
 pub use collection::{Call, Collection, Extension, Nested, View};
 
+use crate::state::Kind;
+
 /// Every collection.
 pub static COLLECTIONS: &[&Collection] = &[
     &networks::NETWORKS,
@@ -48,3 +50,6 @@ pub static COLLECTIONS: &[&Collection] = &[
     &lbaas::members::MEMBERS,
     &lbaas::monitors::MONITORS,
 ];
+
+/// What a project can have in another's tenant.
+pub const GUEST_KINDS: [Kind; 4] = [Kind::Port, Kind::Subnet, Kind::Rule, Kind::Policy];

@@ -200,13 +200,13 @@ fn other_network(
     })
 }
 
-/// The default external network. If admins of two projects have raced to set one, it is the lower id.
+/// The default external network.
 pub fn default_network(cloud: &dyn Cloud) -> Option<(Tenant, Id)> {
     let with_default = |tenant: Tenant| {
         let (id, _) = tenant.find::<Network>(Key::External).find(|(_, it)| it.is_default)?;
         Some((tenant, id))
     };
-    cloud.external_tenants().into_iter().filter_map(with_default).min_by_key(|it| it.0.id())
+    cloud.external_tenants().into_iter().find_map(with_default)
 }
 
 /// The `provider` attributes, which only an admin sees.

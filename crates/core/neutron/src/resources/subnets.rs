@@ -303,6 +303,9 @@ fn check_pools(subnet: &Subnet) -> Result<()> {
 
 /// Whether this is an external subnet of which some tenant holds an address.
 pub fn is_claimed(edit: &Edit<'_>, id: Id) -> bool {
+    if public::is_external(edit, id) {
+        edit.claims.rely_on_external_users();
+    }
     public::subnet(edit, id).is_some_and(|subnet| edit.claims.in_use(&subnet))
 }
 

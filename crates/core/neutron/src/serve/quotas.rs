@@ -9,6 +9,7 @@ use super::{Request, list, read::Reader, route::QuotaRoute};
 use crate::{
     Caller, Cloud, Edit, Error, Quotas, Resource, Response, Tenant, directory,
     http::{Field, Method, Result},
+    resources::GUEST_KINDS,
     sharing,
     state::{Kind, Quota, QuotaOverrides, Totals},
 };
@@ -19,6 +20,9 @@ const MAX_TENANT_BYTES: usize = 160 << 20;
 
 /// A project grows in another's tenant only while this many times what it has there is still free.
 const ROOM_FACTOR: usize = 4;
+
+/// `store_mib` counts whole blocks in each tenant, so that few writes change it and must be guarded against each other.
+const BLOCK_BYTES: usize = 16 << 10;
 
 /// Refuses a write that added to something of which the tenant now has too much.
 /// An admin is stopped only by a count that was set for this project. Public addresses are counted as they are claimed.
@@ -176,7 +180,23 @@ fn count(cloud: &dyn Cloud, home: &Tenant, edited: &Tenant, kind: Kind) -> i64 {
 
 /// The same for its `store_mib`. Copies do not count, because other projects decide how many a shared group has.
 fn store_mib(cloud: &dyn Cloud, home: &Tenant, edited: &Tenant) -> i64 {
-    sum(cloud, home, edited, |it| it.stored_bytes - it.copied_bytes).div_ceil(1 << 20) as i64
+    sum(cloud, home, edited, charged_bytes).div_ceil(1 << 20) as i64
+}
+
+fn charged_bytes(totals: Totals) -> usize {
+    (totals.stored_bytes - totals.copied_bytes).next_multiple_of(BLOCK_BYTES)
+}
+
+impl Tenant {
+    /// What the project of the tenant `home` has here of each quota that several tenants can use up, but for public addresses.
+    pub fn quota_use(&self, home: TenantId) -> [usize; 5] {
+        let totals =
+            if home == self.id() { Some(self.totals()) } else { self.guests.get(&home).copied() };
+        let totals = totals.unwrap_or(Totals::NONE);
+        let [ports, subnets, rules, policies] =
+            GUEST_KINDS.map(|it| totals.counts[it as usize] as usize);
+        [ports, subnets, rules, policies, charged_bytes(totals)]
+    }
 }
 
 fn sum(cloud: &dyn Cloud, home: &Tenant, edited: &Tenant, part: impl Fn(Totals) -> usize) -> usize {

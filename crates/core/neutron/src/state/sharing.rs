@@ -166,7 +166,7 @@ impl Resource {
     }
 
     /// Its project's own tenant, if it is stored in another.
-    pub(crate) fn guest(&self) -> Option<TenantId> {
+    pub fn guest(&self) -> Option<TenantId> {
         let project = self.common().map(|it| &it.project).filter(|it| !it.is_empty());
         project.map(|it| directory::tenant_id(it))
     }

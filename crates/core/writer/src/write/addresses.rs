@@ -3,7 +3,7 @@
 //! Each address is a global key, guarded in the claimant's own transaction. The choice of a free one
 //! has some chance in it, so concurrent claimants rarely pick the same and need share nothing.
 
-use std::{cell::Cell, net::Ipv4Addr, time::Duration};
+use std::{cell::RefCell, net::Ipv4Addr, time::Duration};
 
 use imbl::OrdMap;
 use ipnet::IpNet;
@@ -13,10 +13,10 @@ use meshgate_neutron::{
     state::Ipv4Pool,
 };
 
-use super::{copies::CopyGuards, prefixes::Prefixes};
+use super::{facts::Facts, prefixes::Prefixes};
 use crate::{
     RequestContext,
-    global::{Claim, Claimant, GlobalKey},
+    global::{Claim, Claimant, Fact, GlobalKey},
     pool::PublicPool,
 };
 
@@ -41,11 +41,17 @@ pub(super) struct Addresses<'a> {
     /// The view's, with `edits`.
     pool: PublicPool,
     edits: OrdMap<Ipv4Addr, Claim>,
-    relied_on_disuse: Cell<bool>,
     prefixes: Prefixes<'a>,
     /// For whom the claim in hand is.
     claimant: Claimant,
-    pub copies: CopyGuards,
+    pub facts: RefCell<Facts>,
+}
+
+/// The global keys of one change that its tenant's next change must know of.
+pub(super) struct Written {
+    /// The public addresses that it takes or releases.
+    pub claims: OrdMap<Ipv4Addr, Claim>,
+    pub facts: Vec<(Fact, u64)>,
 }
 
 impl<'a> Addresses<'a> {
@@ -58,37 +64,32 @@ impl<'a> Addresses<'a> {
             version,
             pool,
             edits,
-            relied_on_disuse: Cell::default(),
             prefixes: Prefixes::new(context, tenant, version),
             claimant: Claimant { tenant, holder: None },
-            copies: CopyGuards::default(),
+            facts: RefCell::default(),
         }
     }
 
     /// Adds the writes, and guards on all that was assumed. Returns what it wrote.
-    pub fn finish(self, transaction: &mut Transaction) -> OrdMap<Ipv4Addr, Claim> {
-        let (view, mut took_any) = (self.context.view, false);
+    pub fn finish(self, transaction: &mut Transaction) -> Written {
+        let (view, mut facts) = (self.context.view, self.facts.into_inner());
         for (&address, claim) in &self.edits {
             let (key, before) = (GlobalKey::Address(address), view.pool.get(address));
             transaction.globals.push(key.holding(Some(claim)));
             // What the tenant held, its head guards.
             if !before.is_some_and(|it| it.is_held()) {
                 transaction.global_guards.push(key.holding(before));
-                took_any = true;
             }
         }
-        if took_any {
-            transaction
-                .globals
-                .push(GlobalKey::LastClaim.holding(Some(&self.context.random_u64())));
-            let pools_unchanged = GlobalKey::LastPoolEdit.holding(view.last_pool_edit.as_ref());
-            transaction.global_guards.push(pools_unchanged);
-        }
-        if self.relied_on_disuse.get() {
-            transaction.global_guards.push(GlobalKey::LastClaim.holding(view.last_claim.as_ref()));
-        }
-        self.prefixes.finish(transaction);
-        self.edits
+        self.prefixes.finish(&mut facts, transaction);
+        Written { claims: self.edits, facts: facts.finish(self.context, transaction) }
+    }
+
+    fn take(&mut self, address: Ipv4Addr, owner: ObjectRef) {
+        self.set(address, Claim::Held(owner));
+        let facts = self.facts.get_mut();
+        facts.use_external_network();
+        facts.charge(self.context.view, self.tenant, self.claimant.tenant);
     }
 
     fn set(&mut self, address: Ipv4Addr, claim: Claim) {
@@ -210,7 +211,7 @@ impl Claims for Addresses<'_> {
         };
         self.check_restore()?;
         self.check_wanted(address, subnet, limits)?;
-        self.set(address, Claim::Held(owner));
+        self.take(address, owner);
         Ok(address)
     }
 
@@ -223,7 +224,7 @@ impl Claims for Addresses<'_> {
     ) -> Result<Ipv4Addr, ClaimError> {
         self.check_restore()?;
         let address = self.choose(subnet, has_room, limits)?;
-        self.set(address, Claim::Held(owner));
+        self.take(address, owner);
         Ok(address)
     }
 
@@ -258,11 +259,16 @@ impl Claims for Addresses<'_> {
     }
 
     fn rely_on(&mut self, lender: TenantId) {
-        self.copies.lenders.push_back(lender);
+        self.facts.get_mut().rely_on(Fact::Originals(lender));
+        self.facts.get_mut().change(Fact::Copies(lender));
     }
 
     fn rely_on_holders(&mut self) {
-        self.copies.disuses += 1;
+        self.facts.get_mut().rely_on(Fact::Copies(self.tenant));
+    }
+
+    fn rely_on_external_users(&self) {
+        self.facts.borrow_mut().rely_on(Fact::ExternalUsers);
     }
 
     fn claim_prefix(
@@ -282,7 +288,6 @@ impl Claims for Addresses<'_> {
     }
 
     fn in_use(&self, subnet: &PublicSubnet) -> bool {
-        self.relied_on_disuse.set(true);
         self.pool.held(subnet.cidr.network(), subnet.cidr.broadcast()).next().is_some()
     }
 

@@ -1,18 +1,19 @@
 //! Many writes to one tenant, decided in a row, which share one transaction.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::Ipv4Addr,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use imbl::OrdMap;
 use meshgate_model::{Change, Head, Id, TenantId, Transaction, tap_number};
-use meshgate_neutron::{Draft, Error, Resource, Response, Tenant, ranges, rebind, state::Port};
+use meshgate_neutron::{Draft, Error, Response, Tenant, ranges, rebind, state::Port};
 
-use super::{Answer, Work, Write, addresses::Addresses, cost, hosts, keys, rates::Usage};
+use super::{
+    Answer, Work, Write,
+    addresses::{Addresses, Written},
+    cost, hosts, keys,
+    rates::Usage,
+};
 use crate::{
     RequestContext,
-    global::{Claim, GlobalKey, SavedReply},
+    global::{Fact, GlobalKey, SavedReply},
     nova::saved::{self, SavedKey},
 };
 
@@ -35,6 +36,7 @@ pub(super) struct Batch<'a> {
     /// By [payer](Work::payer).
     limited: BTreeMap<TenantId, Limited>,
     limited_reply_bytes: usize,
+    relied_on: BTreeSet<Fact>,
 }
 
 /// What one project's members have touched, and what their saved replies take.
@@ -62,8 +64,7 @@ pub(super) struct Finished {
     /// The tenant once that is saved.
     pub tenant: Tenant,
     pub saved_replies: Vec<SavedReply>,
-    /// The public addresses that it takes or releases.
-    pub claims: OrdMap<Ipv4Addr, Claim>,
+    pub written: Written,
     /// By [payer](Work::payer).
     pub usage: Vec<(TenantId, Usage)>,
     /// Its keys and its KiB, added up.
@@ -84,6 +85,7 @@ impl<'a> Batch<'a> {
             bytes: 0,
             limited: BTreeMap::new(),
             limited_reply_bytes: 0,
+            relied_on: BTreeSet::new(),
         }
     }
 
@@ -92,9 +94,9 @@ impl<'a> Batch<'a> {
         self.draft.tenant()
     }
 
-    /// How often its writes have relied on a lender, or on the holders of copies.
-    pub fn copies(&self) -> usize {
-        self.addresses.copies.lenders.len() + self.addresses.copies.disuses
+    /// What the write that was last [made](Decision::Made) relies on.
+    pub fn take_relied_on(&mut self) -> BTreeSet<Fact> {
+        std::mem::take(&mut self.relied_on)
     }
 
     pub fn is_full(&self) -> bool {
@@ -140,6 +142,13 @@ impl<'a> Batch<'a> {
         let event = |(id, old)| saved::caused_by(id, old, self.draft.tenant());
         self.events.extend(self.draft.replaced(touched).filter_map(event));
         let written = &self.draft.touched()[touched..];
+        let facts = self.addresses.facts.get_mut();
+        // No quota applies to a move, so no other write may hold it up.
+        if !write.work.is_only_move() {
+            facts.add_edits(self.context.view, (&self.base, self.draft.tenant()), written);
+        }
+        let earlier = addresses.facts.borrow().relied_on.len();
+        self.relied_on = facts.relied_on.skip(earlier).into_iter().collect();
         self.bytes +=
             written.iter().map(|&id| self.draft.tenant().bytes_to_write(id)).sum::<usize>();
         if write.limited {
@@ -262,11 +271,7 @@ impl<'a> Batch<'a> {
 
         let mut transaction =
             Transaction { basis: context.view.revision, ..Transaction::default() };
-        addresses.copies.finish(context, (&base, &tenant), &change, &mut transaction);
-        let claims = addresses.finish(&mut transaction);
-        if edits_a_pool(&base, &change) {
-            transaction.globals.push(GlobalKey::LastPoolEdit.holding(Some(&context.random_u64())));
-        }
+        let written = addresses.finish(&mut transaction);
         if !saved_replies.is_empty() {
             transaction
                 .globals
@@ -306,14 +311,8 @@ impl<'a> Batch<'a> {
             cost::bytes_of_change(&change, &tenant) + cost::bytes_of_globals(&transaction.globals);
         let cost = change.records.len() + transaction.globals.len() + bytes / 1024;
         transaction.changes.push(change);
-        Finished { transaction, tenant, saved_replies, claims, usage, cost }
+        Finished { transaction, tenant, saved_replies, written, usage, cost }
     }
-}
-
-fn edits_a_pool(before: &Tenant, change: &Change) -> bool {
-    let mut edited = change.records.iter().filter_map(|(id, _)| before.resource(*id));
-    before.has_external_networks()
-        && edited.any(|resource| matches!(resource, Resource::Network(_) | Resource::Subnet(_)))
 }
 
 fn places_a_port(after: &Tenant, change: &Change) -> bool {

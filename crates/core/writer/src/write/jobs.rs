@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use super::Write;
+use crate::global::Fact;
 
 /// Which of a tenant's waiting writes may go into its next transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,10 +20,12 @@ pub(super) struct Job<T> {
     pub client: Option<T>,
     pub came: Duration,
     pub confirmed: bool,
-    /// Its batch was too large for the store, or may have failed by its guard, so it is tried in a transaction of its own.
+    /// Its batch was too large for the store, so it is tried in a transaction of its own.
     pub alone: bool,
-    /// Its last decision needed one of the guards in `copies.rs`.
-    pub copies: bool,
+    /// What its last decision relied on, and the value that each had.
+    pub relied_on: Vec<(Fact, Option<u64>)>,
+    /// The first of those that another tenant's write has changed under it. It shares a transaction only with its like.
+    pub contested: Option<Fact>,
 }
 
 pub(super) struct Jobs<T> {

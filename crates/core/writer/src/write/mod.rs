@@ -2,8 +2,8 @@
 
 mod addresses;
 mod batch;
-mod copies;
 mod cost;
+mod facts;
 mod fleet_file;
 mod group_commit;
 mod hosts;

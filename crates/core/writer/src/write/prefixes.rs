@@ -17,9 +17,10 @@ use meshgate_neutron::{
     },
 };
 
+use super::facts::Facts;
 use crate::{
     PoolUsage, RequestContext, View,
-    global::{Claim, GlobalKey, PrefixKey},
+    global::{Claim, Fact, GlobalKey, PrefixKey},
 };
 
 /// Claimants choose at random among the lowest free ranges, so that they seldom race for one: among one
@@ -51,22 +52,22 @@ impl<'a> Prefixes<'a> {
     }
 
     /// Adds the writes, and guards on all that was assumed.
-    pub fn finish(&self, transaction: &mut Transaction) {
+    pub fn finish(&self, facts: &mut Facts, transaction: &mut Transaction) {
         if self.edits.is_empty() && !self.is_exclusive {
             return;
         }
-        let (view, mark) = (self.context.view, self.context.random_u64());
+        let view = self.context.view;
         let Transaction { globals, global_guards: guards, .. } = transaction;
         for &prefix in &self.edits {
             let (key, claim) = (GlobalKey::Prefix(prefix), self.claims.get(&prefix));
             globals.push(key.holding(claim));
             guards.push(key.holding(view.prefixes.get(&prefix)));
         }
-        guards.push(GlobalKey::LastExclusivePrefix.holding(view.last_exclusive_prefix.as_ref()));
-        globals.push(GlobalKey::LastPrefix.holding(Some(&mark)));
+        facts.rely_on(Fact::ExclusivePrefixes);
+        facts.change(Fact::Prefixes);
         if self.is_exclusive {
-            guards.push(GlobalKey::LastPrefix.holding(view.last_prefix.as_ref()));
-            globals.push(GlobalKey::LastExclusivePrefix.holding(Some(&mark)));
+            facts.rely_on(Fact::Prefixes);
+            facts.change(Fact::ExclusivePrefixes);
         }
     }
 

@@ -2,12 +2,12 @@
 
 use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
-use imbl::OrdMap;
 use meshgate_model::{Outcome, Refusal, Revision, TenantId, Transaction, Version};
 use meshgate_neutron::{Error, Response, Steps, Tenant};
 
 use super::{
     ANSWER_TIME, Answer, Position, Scope, Work, Write,
+    addresses::Written,
     batch::{Batch, Decision, Finished},
     jobs::{Job, Jobs},
     pace::Pace,
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     RequestContext, Settings, View,
-    global::{Claim, GlobalKey, SavedReply, Ticket},
+    global::{Claim, Fact, GlobalKey, SavedReply, Ticket},
     tap_names::Doubts,
 };
 
@@ -74,7 +74,7 @@ struct InFlight<T> {
     base: Version,
     tenant: Tenant,
     saved_replies: Vec<SavedReply>,
-    claims: OrdMap<Ipv4Addr, Claim>,
+    written: Written,
     cost: usize,
 }
 
@@ -84,6 +84,8 @@ struct Unobserved {
     saved_replies: Vec<(Position, SavedReply)>,
     /// Oldest first. Without them the tenant's quota of public addresses would be counted short.
     claims: Vec<(Revision, Ipv4Addr, Claim)>,
+    /// Oldest first. Without them each change would lose a race with the one before.
+    facts: Vec<(Revision, Fact, u64)>,
 }
 
 /// How far a wait for a current view has got.
@@ -140,7 +142,8 @@ impl<T> WriteQueue<T> {
             came,
             confirmed: false,
             alone: false,
-            copies: false,
+            relied_on: Vec::new(),
+            contested: None,
         });
     }
 
@@ -223,9 +226,11 @@ impl<T> WriteQueue<T> {
         let tenants = view.tenants.update(self.tenant, Arc::new(unobserved.tenant.clone()));
         let mut pool = view.pool.clone();
         unobserved.claims.iter().for_each(|&(_, address, claim)| pool.set(address, Some(claim)));
+        let mut facts = view.facts.clone();
+        facts.extend(unobserved.facts.iter().map(|&(_, fact, value)| (fact, value)));
         self.decide(
             scope,
-            RequestContext { view: &View { tenants, pool, ..view.clone() }, ..context },
+            RequestContext { view: &View { tenants, pool, facts, ..view.clone() }, ..context },
         )
     }
 
@@ -236,14 +241,23 @@ impl<T> WriteQueue<T> {
             // A busy write queue may stay ahead of the feed for ever.
             unobserved.saved_replies.retain(|(saved, _)| saved.revision > view.revision);
             unobserved.claims.retain(|&(saved, ..)| saved > view.revision);
+            unobserved.facts.retain(|&(saved, ..)| saved > view.revision);
         }
         let ended = self
             .conflict
             .take_if(|(check, lost)| check.is_met(view) || view.version(self.tenant) > *lost);
         if ended.is_some_and(|(_, lost)| view.version(self.tenant) == lost) {
             // A global key was the cause. A project that keeps editing its groups must delay only its own writes.
-            for job in self.queue.extract(|job| job.copies) {
-                self.queue.push_last(Job { alone: true, copies: false, ..job });
+            let changed = |job: &Job<T>| {
+                let mut all = job.relied_on.iter();
+                all.find(|(fact, value)| view.facts.get(fact) != value.as_ref()).map(|it| it.0)
+            };
+            for job in self.queue.extract(|job| changed(job).is_some()) {
+                self.queue.push_last(Job {
+                    contested: changed(&job),
+                    relied_on: Vec::new(),
+                    ..job
+                });
             }
         }
         let met: Vec<_> =
@@ -309,9 +323,10 @@ impl<T> WriteQueue<T> {
                         | Work::Rotate(..)
                         | Work::TakeBack(..)
                 );
-            let copies = batch.copies();
             let decision = batch.decide(&job.write, job.confirmed || seen);
-            let job = Job { copies: batch.copies() > copies, ..job };
+            let with_value = |fact| (fact, context.view.facts.get(&fact).copied());
+            let relied_on = batch.take_relied_on().into_iter().map(with_value).collect();
+            let job = Job { relied_on, ..job };
             self.is_lender = batch.tenant().is_lender();
             let (Decision::Made(response)
             | Decision::Unconfirmed(response)
@@ -333,12 +348,12 @@ impl<T> WriteQueue<T> {
         if jobs.is_empty() {
             return None;
         }
-        let Finished { transaction, tenant, saved_replies, claims, usage, cost } = batch.finish();
+        let Finished { transaction, tenant, saved_replies, written, usage, cost } = batch.finish();
         debug_assert!(tenant.head().version > base, "a change must raise its tenant's version");
         for (payer, usage) in usage {
             self.rates.with(payer, self.now, |it| it.charge(usage, context.settings, self.now));
         }
-        self.in_flight = Some(InFlight { jobs, base, tenant, saved_replies, claims, cost });
+        self.in_flight = Some(InFlight { jobs, base, tenant, saved_replies, written, cost });
         Some(Step::Commit(transaction))
     }
 
@@ -404,16 +419,16 @@ impl<T> WriteQueue<T> {
         for (job, response) in in_flight.jobs {
             self.answer(job, Answer::at(response, position));
         }
-        let earlier =
-            self.unobserved.take().map(|unobserved| (unobserved.saved_replies, unobserved.claims));
-        let (mut saved_replies, mut claims) = earlier.unwrap_or_default();
-        claims.extend(
-            in_flight.claims.into_iter().map(|(address, claim)| (revision, address, claim)),
-        );
+        let earlier = self.unobserved.take().map(|it| (it.saved_replies, it.claims, it.facts));
+        let (mut saved_replies, mut claims, mut facts) = earlier.unwrap_or_default();
+        let written = in_flight.written;
+        claims
+            .extend(written.claims.into_iter().map(|(address, claim)| (revision, address, claim)));
+        facts.extend(written.facts.into_iter().map(|(fact, value)| (revision, fact, value)));
         saved_replies
             .extend(in_flight.saved_replies.into_iter().map(|saved_reply| (position, saved_reply)));
         self.unobserved =
-            Some(Unobserved { revision, tenant: in_flight.tenant, saved_replies, claims });
+            Some(Unobserved { revision, tenant: in_flight.tenant, saved_replies, claims, facts });
     }
 
     fn checks(&mut self) -> impl Iterator<Item = &mut Check> {
@@ -490,5 +505,6 @@ impl<T> WriteQueue<T> {
 
 fn fits<T>(job: &Job<T>, batch: &Batch<'_>, taken: &[(Job<T>, Response)]) -> bool {
     let Some((first, _)) = taken.first() else { return true };
-    !(first.alone || job.alone || batch.is_full() || batch.has_key_of(&job.write))
+    first.contested == job.contested
+        && !(first.alone || job.alone || batch.is_full() || batch.has_key_of(&job.write))
 }

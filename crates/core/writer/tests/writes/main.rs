@@ -10,6 +10,7 @@ mod nova;
 mod outcomes;
 mod ports;
 mod prefixes;
+mod races;
 mod ranges;
 mod restores;
 mod rig;

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::rig::*;
 
 /// The project `owner` shares a routed network with everyone.
-fn shared() -> (Rig, String) {
+pub fn shared() -> (Rig, String) {
     let mut rig = Rig::new("198.18.0.0/16");
     rig.pass(50);
     rig.confirm(&GATEWAYS);
@@ -24,7 +24,7 @@ fn shared() -> (Rig, String) {
 
 impl Rig {
     /// What an API server does before it queues a write.
-    fn prepare(&mut self, server: usize, mut write: Write) -> Write {
+    pub fn prepare(&mut self, server: usize, mut write: Write) -> Write {
         self.feed(server);
         let Server { cache, settings, random, .. } = &self.servers[server];
         let cloud =
@@ -85,7 +85,7 @@ fn port_in(network: &str, group: &str) -> Value {
     json!({"network_id": network, "security_groups": [group]})
 }
 
-fn post(project: &str, kind: &str, fields: Value) -> Write {
+pub fn post(project: &str, kind: &str, fields: Value) -> Write {
     write(project, "POST", &format!("{kind}s"), json!({kind: fields}), None)
 }
 
