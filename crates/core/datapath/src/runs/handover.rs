@@ -101,7 +101,7 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow>, cx: &mu
 /// The port's latest run has the memory of that one, which was on this host too.
 pub fn succeed(run: u64, cx: &mut Context) {
     let own = cx.ownership().lineage().own;
-    cx.host.flows.retag(cx.index, RunTag::of(run), own);
+    cx.host.flows.retag_all(cx.index, RunTag::of(run), own);
     cx.invalidate_copies();
 }
 

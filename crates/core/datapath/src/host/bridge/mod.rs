@@ -58,6 +58,7 @@ pub fn verdict(
                 ct_state: plan.ct_state,
                 version: view.tenant.version,
                 is_from_gateway: false,
+                sender: (side == Side::Vm).then_some(view.lineage.own),
             };
             Verdict::Forward(Action { flow: Some((update, plan.rewrite())), target })
         }

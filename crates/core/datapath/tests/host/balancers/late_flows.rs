@@ -114,3 +114,19 @@ fn a_flow_from_a_members_earlier_visit_carries_none_of_its_data() {
     // The dead host may have given that port of the VIP to another client.
     assert!(!site.world.server_speaks(&old));
 }
+
+#[test]
+fn a_member_keeps_a_connection_whose_syn_came_to_its_new_host_before_it_did() {
+    let mut site = Site::new(false, 1);
+    let vm = site.members[0].1;
+    site.world.cloud.bind(vm, 2);
+    site.world.cloud.runs_on.insert(vm, 0);
+    site.world.edit(|_| {});
+    let syn = site.world.packet(Party::Outside, PUBLIC, Kind::tcp("S", 99, 0));
+    site.world.send(Party::Outside, &syn).unwrap();
+    site.world.migrate(vm, 2);
+    site.world.send_rarp(vm);
+    site.world.last_port -= 1;
+    let open = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+    assert!(site.world.works(&open));
+}
