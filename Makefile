@@ -102,7 +102,8 @@ formats: bin/etcd ## Write this version's fixtures, unless it is released
 	@! grep -q '^$(VERSION) ' $(RELEASES) || { echo "$(VERSION) is released; raise the version first"; exit 1; }
 	rm -rf tests/formats/$(VERSION)
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
-	MESHGATE_WRITE_FIXTURES=1 $(TEST) --test commands _of_every_release
+	MESHGATE_WRITE_FIXTURES=1 $(TEST) --test commands the_backup_of_every_release
+	$(TEST) --test commands the_store_of_every_release
 	MESHGATE_WRITE_SCHEMA=1 MESHGATE_WRITE_FIXTURES=1 $(TEST) --test tidy -- the_schema_only _of_every_release
 
 SEEDS ?= 1 2 3

@@ -75,7 +75,8 @@ macro_rules! resources {
 
         impl Kind {
             pub(super) const COUNT: usize = [Self::Bare, $(Self::$variant,)* Self::Unknown].len();
-            pub(super) const ALL: [Self; Self::COUNT] = [Self::Bare, $(Self::$variant,)* Self::Unknown];
+            /// Every kind.
+            pub const ALL: [Self; Self::COUNT] = [Self::Bare, $(Self::$variant,)* Self::Unknown];
 
             /// Its name in `/quotas`, and its limit unless an operator sets another.
             pub(super) fn quota(self) -> Option<(&'static str, i64)> {
