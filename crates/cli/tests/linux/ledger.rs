@@ -15,6 +15,7 @@ use crate::{
     guest::Guest,
     ipv6,
     namespace::Namespace,
+    provider::{FAR, Site},
     tenant::{OPEN_PORT, Tenant, id},
 };
 
@@ -136,6 +137,42 @@ fn every_ledger_has_a_hosts_last_counts_after_a_planned_reboot_and_a_retirement(
         let usage = ask(&cloud, &format!("usage --by port --api {}", server.as_str().unwrap()));
         let has_ping = |n: usize| usage["rows"][n]["outside"]["sent_bytes"].as_u64() >= Some(84);
         assert!(has_ping(0) && has_ping(1), "{usage}");
+    }
+}
+
+#[test]
+fn traffic_with_a_physical_network_counts_as_outside_and_whois_knows_its_addresses() {
+    let Some(site) = meshgate_testkit::has_programs(&["iperf3"]).then(Site::start).flatten() else {
+        return;
+    };
+    let (network, cloud) = (site.network(None), &site.cloud);
+    site.add_subnet(json!({"network_id": network, "ip_version": 6, "cidr": "2001:db8::/64"}));
+    let unsecured = json!({"port_security_enabled": false, "security_groups": []});
+    let guests = [("host-0", json!({})), ("host-1", unsecured)]
+        .map(|(host, more)| site.boot(&network, host, more));
+    let between = iperf(&guests[0], guests[1].address(), &guests[1]);
+    for (guest, way) in guests.iter().zip(["sent", "received"]) {
+        let out = iperf(guest, FAR, &site.switch);
+        let back = iperf(&site.switch, guest.address(), guest);
+        let row = |flags: String| ask(cloud, &format!("usage {flags}"))["rows"][0].take();
+        let of_port = row(format!("--port {}", id(&guest.port)));
+        assert_carried(&of_port["outside"], "sent", &[out, ACKNOWLEDGEMENTS]);
+        assert_carried(&of_port["outside"], "received", &[back, ACKNOWLEDGEMENTS]);
+        assert_carried(&of_port["inside"], way, &[between, ACKNOWLEDGEMENTS]);
+        assert_carried(
+            &row(format!("--address {}", guest.address()))["outside"],
+            "sent",
+            &[out, ACKNOWLEDGEMENTS],
+        );
+        for ip in guest.port["fixed_ips"].as_array().unwrap() {
+            let holders =
+                ask(cloud, &format!("whois {}", ip["ip_address"].as_str().unwrap()))["holders"]
+                    .take();
+            assert!(
+                holders.as_array().unwrap().iter().any(|it| it["id"] == guest.port["id"]),
+                "{ip}: {holders}"
+            );
+        }
     }
 }
 

@@ -30,16 +30,16 @@ const HOSTS: [&str; 2] = ["host-0", "host-1"];
 const ROUTER: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 const BROADCAST: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 255);
 /// It is behind that router.
-const FAR: Ipv4Addr = Ipv4Addr::new(198, 51, 100, 7);
+pub const FAR: Ipv4Addr = Ipv4Addr::new(198, 51, 100, 7);
 
-struct Site {
-    switch: Namespace,
+pub struct Site {
+    pub switch: Namespace,
     tenant: Tenant,
-    cloud: Cloud,
+    pub cloud: Cloud,
 }
 
 impl Site {
-    fn start() -> Option<Self> {
+    pub fn start() -> Option<Self> {
         let (mut cloud, switch) = (Cloud::start()?, Namespace::new());
         switch.run(&format!(
             "for filter in /proc/sys/net/bridge/bridge-nf-call-*; do echo 0 > $filter || true; done
@@ -72,7 +72,7 @@ impl Site {
         self.cloud.settle();
     }
 
-    fn network(&self, vlan: Option<u16>) -> Value {
+    pub fn network(&self, vlan: Option<u16>) -> Value {
         let kind = vlan.map_or("flat", |_| "vlan");
         let network = json!({"provider:network_type": kind, "provider:physical_network": "lab", "provider:segmentation_id": vlan, "shared": true});
         let network = self
@@ -83,11 +83,11 @@ impl Site {
         network
     }
 
-    fn add_subnet(&self, subnet: Value) {
+    pub fn add_subnet(&self, subnet: Value) {
         self.cloud.call(Request::post("/v2.0/subnets", &json!({"subnet": subnet})));
     }
 
-    fn boot(&self, network: &Value, host: &str, more: Value) -> Guest {
+    pub fn boot(&self, network: &Value, host: &str, more: Value) -> Guest {
         boot(&self.cloud, &self.tenant, (network, host), more)
     }
 }

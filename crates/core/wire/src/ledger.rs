@@ -75,7 +75,7 @@ pub struct UsageRow {
     /// With `by=address`: an IPv4 address, or `ipv6`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,
-    /// What passed no gateway.
+    /// What passed no gateway and no physical network.
     pub inside: Traffic,
     /// What passed one.
     pub outside: Traffic,
@@ -90,7 +90,7 @@ pub struct Assignment {
     pub ports: Option<(u16, u16)>,
     /// The IP protocol of a port forwarding.
     pub protocol: Option<u8>,
-    /// `source_nat`, `floating_ip`, `port_forwarding`, `fixed_ip` or `subnet`.
+    /// `source_nat`, `floating_ip`, `port_forwarding`, `fixed_ip`, `address_pair` or `subnet`.
     pub kind: String,
     /// Whose.
     pub project: String,

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use meshgate_model::{Floating, Id};
 use meshgate_neutron::{
     Tenant,
-    state::{Port, Subnet},
+    state::{Network, Port, Subnet},
 };
 use meshgate_wire::ledger::Assignment;
 
@@ -33,8 +33,17 @@ pub fn of(tenant: &Tenant, id: Id) -> Vec<Assignment> {
     };
     let via = |kind, it: &Floating| Assignment { private: Some(it.private), ..on(kind, it.public) };
     let fixed = || port.object.fixed_ips.iter();
-    let mut all = Vec::from_iter(
-        fixed().filter(|it| routed(it.subnet).is_some()).map(|it| on("fixed_ip", it.address)),
+    // A physical network sees every address that its ports use.
+    let is_bridged =
+        tenant.get::<Network>(port.object.network).is_some_and(|it| it.object.segment.is_some());
+    let seen = fixed().filter(|it| is_bridged || routed(it.subnet).is_some());
+    let mut all = Vec::from_iter(seen.map(|it| on("fixed_ip", it.address)));
+    all.extend(
+        port.object
+            .address_pairs
+            .iter()
+            .filter(|_| is_bridged)
+            .map(|it| Assignment { prefix: it.cidr.trunc(), ..on("address_pair", it.cidr.addr()) }),
     );
     let Some(detail) = &port.object.detail else { return all };
     // A port on an external network has each of its addresses as a floating IP.

@@ -1,5 +1,8 @@
 //! Which [meter](crate::host::meters) a packet counts on.
 
+use std::net::{IpAddr, Ipv4Addr};
+
+use meshgate_model::ObjectRef;
 use meshgate_wire::{
     ledger::Scope,
     offload::Tail,
@@ -10,21 +13,39 @@ use meshgate_wire::{
 use super::Executor;
 use crate::{
     conntrack::Side,
-    host::{commit::FlowUpdate, meters::outside, queue::Entry, verdict::Target},
+    host::{commit::FlowUpdate, meters::outside, queue::Entry, verdict::Target, view::Frame},
 };
 
-/// The scope of a packet that is not yet translated, unless it is for the outside.
-#[inline]
-pub(super) fn scope_on_arrival(entry: &Entry, packet: &Ip<&mut [u8]>) -> Scope {
-    match entry {
-        Entry::Port { header, .. } if header.source == End::OUTSIDE => {
-            outside(packet.destination())
-        }
-        _ => Scope::Inside,
-    }
-}
-
 impl Executor {
+    /// The scope of a port's packet that is not yet translated, unless it is for the outside.
+    #[inline]
+    pub(super) fn scope_on_arrival(
+        &self,
+        port: ObjectRef,
+        entry: &Entry,
+        packet: &Ip<&mut [u8]>,
+    ) -> Scope {
+        match entry {
+            Entry::Port { header, .. } if header.source == End::OUTSIDE => {
+                outside(packet.destination())
+            }
+            Entry::Wire { .. } => self.scope_on_wire(port, packet.destination()),
+            _ => Scope::Inside,
+        }
+    }
+
+    /// Any address but a fixed IP counts under the first of those, or a guest could make meters without end.
+    fn scope_on_wire(&self, port: ObjectRef, address: IpAddr) -> Scope {
+        let fixed =
+            self.config.tenant(port.tenant).into_iter().flat_map(|it| it.ports.fixed_ips(port.id));
+        let own = fixed.filter(IpAddr::is_ipv4).min_by_key(|&it| it != address);
+        outside(if address.is_ipv4() {
+            own.unwrap_or(Ipv4Addr::UNSPECIFIED.into())
+        } else {
+            address
+        })
+    }
+
     /// Counts a packet that a port has accepted, and that has been translated.
     #[inline]
     pub(super) fn meter(
@@ -37,6 +58,7 @@ impl Executor {
             Target::Host(_, header) if header.destination == End::OUTSIDE => {
                 (outside(packet.source()), Side::Vm)
             }
+            Target::Wire(..) => (self.scope_on_wire(update.port, packet.source()), Side::Vm),
             _ => (arrival, update.side),
         };
         let admission = &self.output.admission;
@@ -44,13 +66,23 @@ impl Executor {
         self.meters.count((update.port, update.port_index), way, size, admission.now());
     }
 
+    /// Counts a frame that a port gets without a flow: a copy, or any from the wire if it has no port security.
+    pub(super) fn meter_delivery(&mut self, port: ObjectRef, entry: &Entry, bytes: &mut [u8]) {
+        let frame = Frame::parse(bytes);
+        let is_unicast = frame.link.is_some_and(|it| !it.destination.is_group());
+        match (entry, frame.packet(), self.ports.index_of(port)) {
+            (Entry::Wire { .. }, Some(packet), Some(index)) if is_unicast => {
+                let way = (self.scope_on_wire(port, packet.destination()), Side::Peer);
+                let admission = &self.output.admission;
+                let size = (packet.bytes().len(), admission.tail());
+                self.meters.count((port, index), way, size, admission.now());
+            }
+            _ => self.meter_copy(port, Side::Peer, bytes),
+        }
+    }
+
     /// Counts a frame that is copied within its network: once for its sender, and once for each receiver.
-    pub(super) fn meter_copy(
-        &mut self,
-        port: meshgate_model::ObjectRef,
-        sender: Side,
-        frame: &[u8],
-    ) {
+    pub(super) fn meter_copy(&mut self, port: ObjectRef, sender: Side, frame: &[u8]) {
         let Some(index) = self.ports.index_of(port) else { return };
         let size = (frame.len().saturating_sub(ETHERNET_BYTES), Tail::default());
         self.meters.count(

@@ -369,7 +369,7 @@ impl Executor {
                 let Some((update, rewrite)) = flow else {
                     self.choose_gateway(target)?;
                     if let Target::Vm(port) = *target {
-                        self.meter_copy(port, Side::Peer, bytes);
+                        self.meter_delivery(port, entry, bytes);
                     }
                     self.emit(target, bytes, sink);
                     return Ok(Next::Done);
@@ -385,7 +385,7 @@ impl Executor {
                 let number = update.number(&packet.view(), &mut self.fragments, self.now);
                 self.commit(update, (&packet.view(), number), sink)?;
                 number.into_iter().for_each(|number| packet.set_identification(number));
-                let scope = metering::scope_on_arrival(entry, packet);
+                let scope = self.scope_on_arrival(update.port, entry, packet);
                 rewrite.translate(packet, update.side, &update.ct_state);
                 self.meter(update, (scope, target), packet);
                 let length = ETHERNET_BYTES + packet.bytes().len();
