@@ -55,7 +55,10 @@ fn enter() -> anyhow::Result<SyncDevice> {
     let tun = DeviceBuilder::new().ipv4(KERNEL, 8, None).build_sync();
     let tun =
         tun.context("cannot make a TUN device, which needs CAP_NET_ADMIN and /dev/net/tun")?;
-    tun.set_tx_queue_len(QUEUE_PACKETS)?;
+    // Linux refuses this in an unprivileged container. TCP then sends again what a burst has lost.
+    if let Err(error) = tun.set_tx_queue_len(QUEUE_PACKETS) {
+        tracing::warn!(%error, "the proxy's device keeps its short queue");
+    }
     let ports = format!("{} {}", CLIENT_PORTS.start(), CLIENT_PORTS.end());
     fs::write("/proc/sys/net/ipv4/ip_local_port_range", ports)
         // For ports 53 and 80, which a user other than root could not bind.
