@@ -3,7 +3,8 @@
 //! A project that names nothing of another's but its public network is one write. Otherwise it has three
 //! stages, so that two projects can each have a port on the other's network:
 //!
-//! 1. Its ports leave other projects' networks, if they are gone or have changed.
+//! 1. Its ports leave other projects' networks, if they are gone or have changed. If one of its public
+//!    addresses has a new holder, all else that it gives up goes now too.
 //! 2. Its own tenant is written.
 //! 3. Its ports join other projects' networks, and then comes whatever names those ports, or others' groups.
 
@@ -130,10 +131,15 @@ fn stages<'a>(
     let linked =
         earlier.iter().filter(|it| [FORWARDINGS, FLOATING_IPS, ROUTERS].contains(&&*it.kind));
     second.steps.extend(linked.map(|it| (project, Step::Unlink(it.id))));
-    for Held { kind, id, holder } in earlier {
+    let mut goes_first = false;
+    for Held { kind, id, holder, public } in earlier {
+        let is_kept = |prefix| by_id.get(id).is_some_and(|it| it.public.contains(prefix));
+        let has_passed_on = public.iter().any(|it| !is_kept(it) && source.has_passed_on(*id, *it));
+        goes_first |= has_passed_on;
         let step = match by_id.get(id) {
             None => Step::Delete(*id),
             Some(port) if kind == PORTS => Step::Vacate(only(&port.attributes, &PORT_IDENTITY)),
+            Some(_) if kind == ROUTERS && has_passed_on => Step::ClearGateway(*id),
             Some(_) => continue,
         };
         match holder {
@@ -142,12 +148,15 @@ fn stages<'a>(
             None => second.steps.push((project, step)),
         }
     }
+    if goes_first {
+        first.steps.append(&mut second.steps);
+    }
     let opening = if first.steps.is_empty() { &mut second } else { &mut first };
     opening.steps.insert(0, (project, Step::Begin { overwrite }));
 
     second.steps.extend(wanted.lends.then_some((project, Step::Lend)));
     for resource in &wanted.resources {
-        let Resource { kind, id, attributes } = resource;
+        let Resource { kind, id, attributes, public } = resource;
         let holder = source.places[id].holder.as_str();
         let is_abroad = |name| {
             let named = attributes.get(name).and_then(|it| source.place(it));
@@ -157,6 +166,7 @@ fn stages<'a>(
         let stage = if is_late { &mut third } else { &mut second };
         attributes.iter().for_each(|(name, value)| find_needs(source, name, value, stage));
 
+        stage.steps.extend(public.iter().map(|&it| (holder, Step::Inherit(it))));
         let put = |attributes| Step::Put { kind: Cow::Borrowed(kind), attributes };
         // A route needs its router's interfaces, which need the router.
         if *kind == ROUTERS {

@@ -108,8 +108,8 @@ impl Reviewer<'_> {
         let mut message = finding.message.clone();
         let by = |word: &str| (Some(word.to_owned()), self.accepts(word, id));
         let (subject, accepted) = match &finding.flaw {
-            _ if kind.is_empty() => (None, false),
             Flaw::Lost(attribute) | Flaw::RefusedAttribute(attribute) => by(attribute),
+            _ if kind.is_empty() => (None, false),
             // The routes of a router that is left out.
             Flaw::Refused | Flaw::Lacks(_) if left_out.contains_key(&id.parse().ok()?) => {
                 return None;

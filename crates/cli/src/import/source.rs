@@ -1,9 +1,11 @@
 //! All that Neutron has, sorted by project.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::IpAddr;
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
+use ipnet::IpNet;
 use meshgate_neutron::import::{Attributes, CLOUD_PROJECT, ROUTER_INTERFACE};
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -103,6 +105,8 @@ pub struct Source {
     pub places: HashMap<Uuid, Place>,
     /// The address scopes of each network, and of each router's first one.
     scopes: HashMap<String, Value>,
+    /// The external networks and the shared pools.
+    public_sources: HashSet<String>,
 }
 
 #[derive(Clone)]
@@ -129,6 +133,9 @@ pub struct Resource {
     pub kind: &'static str,
     pub id: Uuid,
     pub attributes: Attributes,
+    /// What it has of an external network or a shared pool.
+    #[serde(skip)]
+    pub public: Vec<IpNet>,
 }
 
 impl Source {
@@ -199,6 +206,31 @@ impl Source {
         }
     }
 
+    fn find_public(&mut self, row: &Attributes) -> Vec<IpNet> {
+        let get = |name| row.get(name).unwrap_or(&Value::Null);
+        if get("router:external") == true || get("shared") == true {
+            self.public_sources.insert(text(row, "id").into());
+        }
+        let is_public = |name| self.public_sources.contains(text(row, name));
+        if is_public("subnetpool_id") {
+            return Vec::from_iter(text(row, "cidr").parse());
+        }
+        let ips = match is_public("network_id") {
+            true => get("fixed_ips"),
+            false => &get("external_gateway_info")["external_fixed_ips"],
+        };
+        let all = ips.as_array().into_iter().flatten().map(|it| &it["ip_address"]);
+        let parse = |it: &Value| Some(it.as_str()?.parse::<IpAddr>().ok()?.into());
+        all.chain([get("floating_ip_address")]).filter_map(parse).collect()
+    }
+
+    /// Whether another resource than `former` now has a part of this.
+    pub fn has_passed_on(&self, former: Uuid, prefix: IpNet) -> bool {
+        let others =
+            self.projects.values().flat_map(|it| &it.resources).filter(|it| it.id != former);
+        others.flat_map(|it| &it.public).any(|it| it.contains(&prefix) || prefix.contains(it))
+    }
+
     fn add(&mut self, kind: &'static str, mut row: Attributes) -> Result<()> {
         let id = text(&row, "id");
         let id =
@@ -240,7 +272,8 @@ impl Source {
         }
         self.check_scopes(kind, &row, &place.project);
         simplify(kind, &mut row);
-        self.project(&place.project).resources.push(Resource { kind, id, attributes: row });
+        let public = self.find_public(&row);
+        self.project(&place.project).resources.push(Resource { kind, id, attributes: row, public });
         self.places.insert(id, place);
         Ok(())
     }

@@ -208,6 +208,129 @@ fn an_import_undoes_no_edit_unless_it_is_told_to() {
 }
 
 #[test]
+fn an_undo_or_a_repeated_import_loses_nothing_that_was_made_in_meshgate() {
+    let both = Move::new();
+    both.add("networks", "red", json!({"name": "spare"}));
+    both.add("security-groups", "web", json!({"name": "spare"}));
+    both.import("").expect(0, &[]);
+    let id = |path, name| both.named(path, name)["id"].take();
+    let (red, port, public) = (both.project("red"), id("ports", "red-1"), id("networks", "public"));
+    let (network, group) = (id("networks", "spare"), id("security-groups", "spare"));
+    let own = json!(both.cloud.create("security_group", json!({"project_id": red})));
+    for (path, gone) in [("networks", &network), ("security-groups", &group), ("ports", &port)] {
+        both.neutron.edit(path, |rows| rows.retain(|it| it["id"] != *gone));
+    }
+    let floating = both.neutron.named("floatingips", "forwarding");
+    both.neutron
+        .edit(&format!("{}/port_forwardings", &url("floatingips", &floating)[6..]), Vec::clear);
+
+    let rule = |group, remote| json!({"security_group_id": group, "direction": "ingress", "remote_group_id": remote});
+    let rules = ("security-group-rules", "security_group_rule");
+    let share = json!({"object_type": "network", "object_id": network, "action": "access_as_shared", "target_tenant": "green"});
+    for ((path, kind), body) in [
+        (rules, rule(&group, &Value::Null)),
+        (rules, rule(&own, &group)),
+        (("rbac-policies", "rbac_policy"), share),
+        (
+            ("subnets", "subnet"),
+            json!({"network_id": network, "cidr": "10.7.0.0/24", "ip_version": 4}),
+        ),
+        (("log/logs", "log"), json!({"resource_type": "security_group", "target_id": port})),
+        (
+            ("floatingips", "floatingip"),
+            json!({"floating_network_id": public, "port_id": port, "project_id": red}),
+        ),
+    ] {
+        let made = both.cloud.call(Request::post(format!("/v2.0/{path}"), &json!({kind: body})))
+            [kind]
+            .take();
+        let refusal = ["held back", "made in Meshgate", made["id"].as_str().unwrap()];
+        both.import("--overwrite").expect(1, &refusal);
+        both.cloud.run("import --undo --overwrite").expect(1, &refusal);
+        assert_eq!(
+            both.cloud.call(Request::get(url(path, &made)))[kind]["port_id"],
+            made["port_id"]
+        );
+        assert_eq!(both.cloud.call_for_status(Request::delete(url(path, &made)), "admin"), 204);
+    }
+    both.import("--overwrite").expect(0, &[]);
+    assert!(both.named("networks", "spare").is_null());
+    both.cloud.run("import --undo").expect(0, &["4 projects removed"]);
+    assert!(both.list("security-groups").iter().any(|it| it["id"] == own));
+}
+
+#[test]
+fn an_import_and_its_undo_keep_the_quotas_and_default_rules_that_were_set_in_meshgate() {
+    let both = Move::new();
+    let red = both.project("red");
+    let path = format!("/v2.0/quotas/{red}");
+    let set = |limits| both.cloud.call(Request::put(&path, &json!({"quota": limits})));
+    let limits = || {
+        let all = both.cloud.call(Request::get(&path));
+        json!(["port", "router", "listener"].map(|name| &all["quota"][name]))
+    };
+    set(json!({"port": 70}));
+    let rule = json!({"default_security_group_rule": {"direction": "ingress", "protocol": "icmp", "description": "ours"}});
+    both.cloud.call(Request::post("/v2.0/default-security-group-rules", &rule));
+    both.neutron
+        .edit("quotas", |rows| *rows = vec![json!({"project_id": red, "port": 50, "router": 5})]);
+    both.import("--overwrite").expect(1, &["--accept: quotas (1)", "port would be 70"]);
+    both.import("--accept quotas").expect(0, &[]);
+    set(json!({"listener": 9}));
+    both.import("--accept quotas --overwrite").expect(0, &[]);
+    assert_eq!(limits(), json!([70, 5, 9]));
+    both.cloud.run("import --undo").expect(0, &[]);
+    assert_eq!(limits(), json!([70, 100, 9]));
+    assert!(!both.named("default-security-group-rules", "ours").is_null());
+    assert_eq!(both.list("default-security-group-rules").len(), 5);
+}
+
+#[test]
+fn projects_that_have_swapped_public_addresses_in_neutron_are_imported_in_one_run() {
+    let both = Move::new();
+    let [red, blue, admin] = ["red", "blue", "public"].map(|name| both.project(name));
+    let router = both.neutron.named("routers", "red");
+    let mut gateway = router["external_gateway_info"].clone();
+    let routers = gateway["external_fixed_ips"][0]["ip_address"].take();
+    let near = |last| format!("{}.{last}", routers.as_str().unwrap().rsplit_once('.').unwrap().0);
+    let pool =
+        json!({"id": new_id(), "project_id": admin, "prefixes": ["2001:db8::/48"], "shared": true});
+    both.neutron.edit("subnetpools", |rows| rows.push(pool.clone()));
+    both.neutron.edit("rbac-policies", |rows| {
+        rows.push(json!({"id": new_id(), "project_id": admin, "object_type": "subnetpool", "object_id": pool["id"],
+                         "action": "access_as_shared", "target_tenant": "*"}))
+    });
+    let give = |addresses: &[(&String, Value)], prefix_to: &str| {
+        for path in ["floatingips", "subnets"] {
+            both.neutron.edit(path, |rows| rows.retain(|it| !is_named(it, "passed")));
+        }
+        for (project, address) in addresses {
+            let floating = json!({"id": new_id(), "project_id": project, "floating_ip_address": address,
+                                  "floating_network_id": router["external_gateway_info"]["network_id"], "description": "passed"});
+            both.neutron.edit("floatingips", |rows| rows.push(floating));
+        }
+        let subnet = json!({"id": new_id(), "project_id": both.project(prefix_to), "name": "passed", "subnetpool_id": pool["id"],
+                            "network_id": both.neutron.named("networks", prefix_to)["id"], "cidr": "2001:db8::/64", "ip_version": 6});
+        both.neutron.edit("subnets", |rows| rows.push(subnet));
+    };
+    give(&[(&red, json!(near(201))), (&blue, json!(near(202))), (&blue, json!(near(203)))], "red");
+    both.import("").expect(0, &[]);
+
+    give(&[(&blue, json!(near(201))), (&red, json!(near(202))), (&blue, routers.clone())], "blue");
+    gateway["external_fixed_ips"][0]["ip_address"] = near(203).into();
+    both.set("routers", "red", json!({"external_gateway_info": gateway}));
+    both.import("").expect(0, &["2 projects updated"]);
+    both.assert_alike();
+
+    // What a project of Meshgate's own has released keeps its quarantine.
+    let other = json!({"project_id": "green", "floating_ip_address": near(204), "floating_network_id": gateway["network_id"]});
+    let other = json!({"id": both.cloud.create("floatingip", other)});
+    both.cloud.call_for_status(Request::delete(url("floatingips", &other)), "admin");
+    give(&[(&red, json!(near(204)))], "blue");
+    both.import("").expect(1, &["held back", "Try again in"]);
+}
+
+#[test]
 fn a_dry_run_lists_every_loss_and_a_project_with_one_is_held_back_whole() {
     let both = Move::new();
     both.set("networks", "red", json!({"mtu": 1442}));

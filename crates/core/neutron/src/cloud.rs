@@ -202,6 +202,16 @@ pub trait Claims {
         false
     }
 
+    /// Frees what overlaps `prefix`, if it is in quarantine and its former tenant `needs_none`. Fails until
+    /// every gateway has confirmed that release, unless that tenant is the `heir` itself.
+    fn end_quarantine(
+        &mut self,
+        (_prefix, _heir): (IpNet, TenantId),
+        _needs_none: &dyn Fn(TenantId) -> bool,
+    ) -> Result<(), ClaimError> {
+        Ok(())
+    }
+
     /// Has this write saved only if `lender` has changed no group or floating IP meanwhile.
     fn rely_on(&mut self, _lender: TenantId) {}
 

@@ -1,7 +1,9 @@
 //! What earlier imports have left, and whether anything else has changed it since.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
 
+use ipnet::IpNet;
 use meshgate_model::Id;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -9,7 +11,7 @@ use uuid::Uuid;
 
 use super::put::collection_of;
 use crate::state::{ImportRecord, Key, Kind, QuotaOverrides};
-use crate::{Cloud, Tenant};
+use crate::{Cloud, Resource, Tenant};
 
 /// A project that an import has written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +48,9 @@ pub struct Held {
     /// The project in whose tenant it is, if that is another.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holder: Option<String>,
+    /// What it has of an external network or a shared pool.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub public: Vec<IpNet>,
 }
 
 /// Every project that an import has written.
@@ -55,7 +60,8 @@ pub fn inventory(cloud: &dyn Cloud) -> BTreeMap<String, Project> {
         for_each(cloud, &home, |tenant, id| {
             let holder = (tenant.id() != home.id()).then(|| tenant.head().project.clone());
             let kind = collection_of(tenant, id).map(|it| it.plural.to_owned());
-            resources.extend(kind.map(|kind| Held { kind, id: tenant.uuid(id), holder }));
+            let public = tenant.resource(id).map(public_prefixes).unwrap_or_default();
+            resources.extend(kind.map(|kind| Held { kind, id: tenant.uuid(id), holder, public }));
         });
         let digest = record(&home)?.1.digest.clone();
         Some((home.head().project.clone(), Project { standing, digest, resources }))
@@ -81,11 +87,34 @@ pub(super) fn standing(cloud: &dyn Cloud, home: &Tenant) -> Option<Standing> {
     })
 }
 
+/// The project's own limits that an import has set, or else the others.
+pub(super) fn limits(home: &Tenant, are_imported: bool) -> impl Iterator<Item = &(String, i64)> {
+    let imported = record(home).map_or(&[][..], |it| &it.1.quotas);
+    let all = home.all::<QuotaOverrides>().flat_map(|(_, it)| &it.limits);
+    all.filter(move |it| imported.contains(&it.0) == are_imported)
+}
+
+fn public_prefixes(resource: &Resource) -> Vec<IpNet> {
+    let whole = |address: Ipv4Addr| IpAddr::from(address).into();
+    match resource {
+        Resource::FloatingIp(it) => vec![whole(it.public.address)],
+        Resource::Router(it) => Vec::from_iter(it.gateway.map(|it| whole(it.address))),
+        Resource::Subnet(it) => Vec::from_iter(it.shared_origin.map(|_| it.object.cidr)),
+        Resource::Port(it) if let Some(detail) = &it.object.detail => detail
+            .floating
+            .iter()
+            .filter(|it| it.public == it.private)
+            .map(|it| it.public.into())
+            .collect(),
+        _ => Vec::new(),
+    }
+}
+
 /// Changes with any edit or deletion of what was imported. So no ordinary write need know of imports.
 pub(super) fn fingerprint(cloud: &dyn Cloud, home: &Tenant) -> u64 {
     let hash = |name: &[u8], number: [u8; 8]| SipHasher13::new().hash(&[name, &number].concat());
-    let limits = home.all::<QuotaOverrides>().flat_map(|(_, it)| &it.limits);
-    let mut sum = limits.fold(0, |sum, it| sum ^ hash(it.0.as_bytes(), it.1.to_le_bytes()));
+    let mut sum =
+        limits(home, true).fold(0, |sum, it| sum ^ hash(it.0.as_bytes(), it.1.to_le_bytes()));
     for_each(cloud, home, |tenant, id| {
         let revision = tenant.resource(id).and_then(|it| it.common()).map_or(0, |it| it.revision);
         sum ^= hash(tenant.uuid(id).as_bytes(), revision.to_le_bytes());

@@ -4,6 +4,7 @@
 //! request, so nothing is stored that the API would refuse. But the resource keeps its id, and a step that
 //! has been done already does nothing. See journal/moving-in.md.
 
+mod guard;
 mod inventory;
 mod put;
 mod rehearsal;
@@ -49,11 +50,15 @@ pub enum Step<'a> {
     Unlink(Uuid),
     /// Deletes this port if it has other addresses or another router, which others may be about to take.
     Vacate(Attributes),
+    /// Has a router give up its public address.
+    ClearGateway(Uuid),
+    /// Ends the quarantine of a public address or prefix that Neutron has taken from another imported project.
+    Inherit(ipnet::IpNet),
     /// Deletes a resource.
     Delete(Uuid),
     /// Creates or updates a resource. Its `kind` is what wraps a list of them, such as `security_groups`.
     Put { kind: Cow<'a, str>, attributes: Cow<'a, Attributes> },
-    /// Replaces the project's own limits.
+    /// Replaces the limits that an import has given the project.
     Quotas(Cow<'a, Attributes>),
     /// Opens the project. The `digest` is of all that Neutron had, and `is_whole` if nothing was left out.
     Finish { digest: String, is_whole: bool },

@@ -118,6 +118,16 @@ fn is_in(name: &str, group: &str) -> bool {
 
 /// Compares what clients would be shown with what Neutron shows. That needs no list of Neutron's extensions.
 fn losses(edit: &Edit<'_>, batch: &Batch<'_>, step: &Step<'_>) -> Result<Vec<(String, String)>> {
+    if let Step::Quotas(given) = step {
+        let describe = |(name, own): &(String, i64)| {
+            let given = given.get(name).filter(|it| *it != own)?;
+            Some((
+                "quotas".into(),
+                format!("The quota {name} would be {own}, as set in Meshgate, and not {given}."),
+            ))
+        };
+        return Ok(super::inventory::limits(edit, false).filter_map(describe).collect());
+    }
     let Step::Put { attributes, .. } = step else { return Ok(Vec::new()) };
     let id = edit.imported_id(read_id(attributes)?).ok_or_else(Error::no_such_path)?;
     let of = collection_of(edit, id).ok_or_else(Error::no_such_path)?;

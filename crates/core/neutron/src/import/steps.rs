@@ -9,10 +9,14 @@ use super::put::{self, collection_of};
 use super::rehearsal::are_alike;
 use super::{Attributes, Batch, CLOUD_PROJECT, Step};
 use crate::http::{Fields, Result};
-use crate::resources::{Call, View, ports::PORTS, routers::interfaces};
+use crate::resources::{
+    Call, View,
+    ports::PORTS,
+    routers::{gateway, interfaces},
+};
 use crate::serve::require_size;
-use crate::state::{ImportRecord, Key, Kind, Port, QuotaOverrides, bootstrap};
-use crate::{Caller, Edit, Error, Request, Response, Role, sharing};
+use crate::state::{DefaultRule, ImportRecord, Key, Kind, Port, QuotaOverrides, Stored, bootstrap};
+use crate::{Caller, Edit, Error, Request, Response, Role, Tenant, sharing};
 
 /// What a port cannot change while it is in use.
 const IDENTITY: [&str; 2] = ["mac_address", "fixed_ips"];
@@ -26,6 +30,7 @@ pub(crate) fn write(edit: &mut Edit<'_>, batch: &Batch<'_>) -> Result<Response> 
 /// Ends a write. No quota applies but the size of a tenant: a project may be over its own in Neutron.
 pub(super) fn settle(edit: &mut Edit<'_>) -> Result<()> {
     sharing::groups::settle(edit)?;
+    super::guard::require_no_loss(edit)?;
     require_size(edit)
 }
 
@@ -46,13 +51,21 @@ pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>)
         Step::Lend => sharing::become_lender(edit, caller),
         Step::Unlink(uuid) => with(edit, *uuid, unlink),
         Step::Vacate(port) => vacate(edit, caller, port),
+        Step::ClearGateway(uuid) => with(edit, *uuid, |edit, _, id| gateway::clear(edit, id)),
+        Step::Inherit(prefix) => inherit(edit, caller, *prefix),
         Step::Delete(uuid) => with(edit, *uuid, delete),
         Step::Put { kind, attributes } => put::put(edit, caller, kind, attributes),
         Step::Quotas(limits) => set_quotas(edit, limits),
         Step::Finish { digest, is_whole } => {
             let (digest, is_whole) = (digest.clone(), *is_whole);
             let fingerprint = inventory::fingerprint(edit.cloud, edit);
-            save(edit, ImportRecord { digest, is_whole, fingerprint, ..Default::default() });
+            save(edit, |old| ImportRecord {
+                digest,
+                is_whole,
+                fingerprint,
+                is_unfinished: false,
+                ..old
+            });
             Ok(())
         }
         Step::Forget => {
@@ -76,9 +89,10 @@ fn begin(edit: &mut Edit<'_>, overwrite: bool) -> Result<()> {
         return Err(Error::conflict("EditedSinceImport", message));
     }
     if is_first_of_templates {
-        remove_all(edit, Key::Kind(Kind::DefaultRule));
+        let first = edit.all::<DefaultRule>().filter(|it| it.1.common.created_at == 0);
+        Vec::from_iter(first.map(|it| it.0)).into_iter().for_each(|id| edit.remove(id));
     }
-    save(edit, ImportRecord { is_unfinished: true, ..Default::default() });
+    save(edit, |old| ImportRecord { is_unfinished: true, ..old });
     Ok(())
 }
 
@@ -86,22 +100,53 @@ fn begin(edit: &mut Edit<'_>, overwrite: bool) -> Result<()> {
 fn has_first_rules(edit: &Edit<'_>) -> bool {
     let rules = edit.ids(Key::Kind(Kind::DefaultRule)).filter_map(|id| edit.resource(id)?.common());
     let first = bootstrap::resources(CLOUD_PROJECT, edit.cloud);
-    rules.map(|it| it.created_at).eq(first.iter().map(|_| 0))
+    rules.filter(|it| it.created_at == 0).count() == first.len()
 }
 
 fn forget(edit: &mut Edit<'_>) {
     remove_all(edit, Key::Kind(Kind::ImportRecord));
-    if edit.head().project == CLOUD_PROJECT && edit.count(Kind::DefaultRule) == 0 {
+    if edit.head().project == CLOUD_PROJECT
+        && edit.all::<DefaultRule>().all(|it| it.1.common.created_at != 0)
+    {
         for (_, rule) in bootstrap::resources(CLOUD_PROJECT, edit.cloud) {
-            let id = edit.take_id();
-            edit.put(id, rule);
+            let is_twin = |own: &DefaultRule| {
+                DefaultRule::of(&rule).is_some_and(|it| it.object == own.object)
+            };
+            if !edit.all().any(|it| is_twin(it.1)) {
+                let id = edit.take_id();
+                edit.put(id, rule);
+            }
         }
     }
 }
 
-fn save(edit: &mut Edit<'_>, record: ImportRecord) {
-    let id = inventory::record(edit).map(|it| it.0).unwrap_or_else(|| edit.take_id());
-    edit.put(id, record);
+fn save(edit: &mut Edit<'_>, change: impl FnOnce(ImportRecord) -> ImportRecord) {
+    let old = inventory::record(edit).map(|(id, it)| (id, it.clone()));
+    let (id, old) = old.unwrap_or_else(|| (edit.take_id(), ImportRecord::default()));
+    edit.put(id, change(old));
+}
+
+/// A quarantine keeps the replies to one project's connections from the next. An imported project
+/// has none here until one of its VMs has been switched over.
+fn inherit(edit: &mut Edit<'_>, caller: &Caller, prefix: ipnet::IpNet) -> Result<()> {
+    let cloud = edit.cloud;
+    let is_on_neutron = |id| {
+        let runs_any = |tenant: &Tenant, key| {
+            tenant.find::<Port>(key).any(|(id, it)| {
+                it.object.binding.is_some() && cloud.is_active(tenant.object_ref(id), it)
+            })
+        };
+        cloud.tenant(id).is_some_and(|it| {
+            inventory::record(&it).is_some() && !runs_any(&it, Key::Kind(Kind::Port))
+        }) && !cloud.tenants_concerning(id).iter().any(|it| runs_any(it, Key::Guest(id)))
+    };
+    edit.claims
+        .end_quarantine((prefix, crate::directory::tenant_id(&caller.project)), &is_on_neutron)
+        .map_err(|_| {
+            Error::unavailable(format!(
+                "A gateway has yet to confirm that {prefix} was released. See `meshgate status`."
+            ))
+        })
 }
 
 pub(super) fn remove_all(edit: &mut Edit<'_>, key: Key) {
@@ -140,17 +185,22 @@ fn delete(edit: &mut Edit<'_>, caller: &Caller, id: Id) -> Result<()> {
     (collection_of(edit, id).ok_or_else(Error::no_such_path)?.delete)(edit, id, caller)
 }
 
-/// Limits for kinds that Meshgate lacks limit nothing.
+/// Limits for kinds that Meshgate lacks limit nothing. One that was set in Meshgate stays.
 fn set_quotas(edit: &mut Edit<'_>, given: &Attributes) -> Result<()> {
-    let mut limits = Vec::new();
+    let mut limits = Vec::from_iter(inventory::limits(edit, false).cloned());
+    let mut quotas = Vec::new();
     for (_, name, _) in edit.cloud.default_quotas().iter() {
         let limit = Fields::new(given).optional(name, |it| it.integer_in(-1..=i32::MAX.into()))?;
-        limits.extend(limit.map(|limit| (name.to_owned(), limit)));
+        if let Some(limit) = limit.filter(|_| limits.iter().all(|it| it.0 != name)) {
+            limits.push((name.to_owned(), limit));
+            quotas.push(name.to_owned());
+        }
     }
     remove_all(edit, Key::Kind(Kind::Quota));
     if !limits.is_empty() {
         let id = edit.take_id();
         edit.put(id, QuotaOverrides { limits, ..Default::default() });
     }
+    save(edit, |old| ImportRecord { quotas, ..old });
     Ok(())
 }

@@ -77,7 +77,7 @@ pub enum Key {
     CopyOf(model::ObjectRef),
 }
 
-pub(super) type Keys = SmallVec<[Key; 12]>;
+pub(crate) type Keys = SmallVec<[Key; 12]>;
 
 impl Key {
     /// Finds ports by `device_id`.
@@ -108,7 +108,7 @@ fn digest(value: impl Hash) -> u64 {
 
 /// Every key that finds `resource`.
 #[deny(clippy::wildcard_enum_match_arm)]
-pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
+pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
     let kind = resource.kind();
     let names = |id| Key::Names(id, kind);
     let mut keys: Keys = smallvec![Key::Kind(kind)];

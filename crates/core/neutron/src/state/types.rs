@@ -635,6 +635,9 @@ pub struct ImportRecord {
     /// Of the ids and revisions that the imported resources then had.
     #[schema(4)]
     pub fingerprint: u64,
+    /// The quotas that it has set. Any others were set in Meshgate.
+    #[schema(5)]
+    pub quotas: Vec<String>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -3,7 +3,11 @@
 //! Each address is a global key, guarded in the claimant's own transaction. The choice of a free one
 //! has some chance in it, so concurrent claimants rarely pick the same and need share nothing.
 
-use std::{cell::RefCell, net::Ipv4Addr, time::Duration};
+use std::{
+    cell::RefCell,
+    net::{IpAddr, Ipv4Addr},
+    time::Duration,
+};
 
 use imbl::OrdMap;
 use ipnet::IpNet;
@@ -45,6 +49,8 @@ pub(super) struct Addresses<'a> {
     /// For whom the claim in hand is.
     claimant: Claimant,
     pub facts: RefCell<Facts>,
+    /// No gateway hears of a dry run's releases, so none is waited for.
+    pub is_rehearsal: bool,
 }
 
 /// The global keys of one change that its tenant's next change must know of.
@@ -67,6 +73,7 @@ impl<'a> Addresses<'a> {
             prefixes: Prefixes::new(context, tenant, version),
             claimant: Claimant { tenant, holder: None },
             facts: RefCell::default(),
+            is_rehearsal: false,
         }
     }
 
@@ -256,6 +263,33 @@ impl Claims for Addresses<'_> {
 
     fn is_released_by_port(&self, address: Ipv4Addr) -> bool {
         matches!(self.pool.get(address), Some(Claim::ReleasedByPort(..)))
+    }
+
+    fn end_quarantine(
+        &mut self,
+        (prefix, heir): (IpNet, TenantId),
+        needs_none: &dyn Fn(TenantId) -> bool,
+    ) -> Result<(), ClaimError> {
+        let (view, is_rehearsal) = (self.context.view, self.is_rehearsal);
+        let ends = |claim: Claim| match claim.release().filter(|(by, _)| needs_none(by.tenant)) {
+            Some((by, at))
+                if !is_rehearsal
+                    && by.tenant != heir
+                    && !view.hold_downs.in_flight.passed.covers(by.writer(), at) =>
+            {
+                Err(ClaimError::Resting(Duration::ZERO))
+            }
+            release => Ok(release.is_some()),
+        };
+        let IpAddr::V4(address) = prefix.addr() else {
+            return self.prefixes.end_quarantine(prefix, ends);
+        };
+        if prefix == prefix.addr().into()
+            && self.pool.get(address).map_or(Ok(false), |&it| ends(it))?
+        {
+            self.set(address, Claim::Rested(view.revision));
+        }
+        Ok(())
     }
 
     fn rely_on(&mut self, lender: TenantId) {

@@ -163,10 +163,11 @@ impl<'a> Batch<'a> {
     }
 
     /// Adds `work` if it succeeds, for a batch that will not be saved.
-    pub fn attempt<T>(
+    pub fn rehearse<T>(
         &mut self,
         work: impl FnOnce(&mut meshgate_neutron::Edit<'_>) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        self.addresses.is_rehearsal = true;
         let before = self.addresses.clone();
         let done = self.draft.attempt(&self.context, &mut self.addresses, work);
         done.inspect_err(|_| self.addresses = before)

@@ -92,6 +92,20 @@ impl<'a> Prefixes<'a> {
         self.set(key(pool, prefix), quarantined);
     }
 
+    /// Frees the IPv6 ranges that overlap `range`, and whose quarantine `ends`.
+    pub fn end_quarantine(
+        &mut self,
+        range: IpNet,
+        ends: impl Fn(Claim) -> Result<bool, ClaimError>,
+    ) -> Result<(), ClaimError> {
+        for (prefix, claim) in Vec::from_iter(self.overlapping(ObjectRef::default(), range)) {
+            if ends(claim)? {
+                self.set((None, prefix), None);
+            }
+        }
+        Ok(())
+    }
+
     fn set(&mut self, key: PrefixKey, claim: Option<Claim>) {
         self.claims = self.claims.alter(|_| claim, key);
         self.edits.insert(key);

@@ -17,7 +17,7 @@ pub fn rehearse_import<'a>(
     let rehearse = |steps: Result<import::Batch<'_>, Error>| {
         let steps = steps?;
         let findings = write(&mut copy, context, steps.tenant(), |batch| {
-            import::rehearse(&steps, |work| batch.attempt(work))
+            import::rehearse(&steps, |work| batch.rehearse(work))
         })?;
         // First the copies in other tenants, and then the addresses that those have let go.
         for _ in 0..2 {

@@ -1,6 +1,6 @@
 //! Routers.
 
-mod gateway;
+pub mod gateway;
 pub mod interfaces;
 pub mod routes;
 
