@@ -51,6 +51,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [api-seams](api-seams.md): what a new resource must not have to touch; agents, zones, providers and a network for Nova.
 - [sharing](sharing.md): several projects on one network, and how copies of their rules stay in step.
 - [provider-networks](provider-networks.md): bridging to a physical network without loops or duplicates.
+- [trunks](trunks.md): several ports on one device, and how they move together.
 - [neutron-comparison](neutron-comparison.md): sending the same requests to a real Neutron; IPv6 rules that an older host ignores; Keystone's tokens.
 - [operators-text](operators-text.md): lists with spaces and files with a byte order mark.
 - [write-overload](write-overload.md): more writes than the store can take, and why refusing them was not enough.

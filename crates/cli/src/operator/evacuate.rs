@@ -148,14 +148,16 @@ async fn plan(client: &Client, args: &Args) -> Result<(Vec<Agent>, Vec<Move>)> {
     let (mut moves, mut targets) = (Vec::new(), targets.iter().cycle());
     for source in &sources {
         let ports = client.ports_with("binding:host_id", &source.name).await?;
-        moves.extend(ports.into_iter().zip(&mut targets).map(|(port, target)| Move {
-            port: port.id,
-            nova: port.is_novas(),
-            name: port.name,
-            from: source.name.clone(),
-            to: target.name.clone(),
-            error: None,
-        }));
+        moves.extend(ports.into_iter().filter(|it| !it.is_subport()).zip(&mut targets).map(
+            |(port, target)| Move {
+                port: port.id,
+                nova: port.is_novas(),
+                name: port.name,
+                from: source.name.clone(),
+                to: target.name.clone(),
+                error: None,
+            },
+        ));
     }
     Ok((sources.into_iter().cloned().collect(), moves))
 }

@@ -53,6 +53,7 @@ mod stalls;
 mod tcp;
 mod tenant;
 mod traffic;
+mod trunks;
 mod tunnels;
 mod vlans;
 mod workers;

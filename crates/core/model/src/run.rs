@@ -73,3 +73,10 @@ impl HostTag {
         Self(hasher.finish())
     }
 }
+
+impl Run {
+    /// The same run, once its report has been used up.
+    pub fn without_report(self) -> Self {
+        if self.start == Start::Unreported { self } else { Self { start: Start::Unknown, ..self } }
+    }
+}

@@ -51,7 +51,7 @@ pub fn authorize(
         Resource::Port(_) => {
             (has_it || has_tenant, has_it || has_tenant && operation == Operation::Delete)
         }
-        Resource::Policy(_) => (has_it, has_it),
+        Resource::Policy(_) | Resource::Trunk(_) => (has_it, has_it),
         Resource::Subnet(_) => (has_it || has_tenant, has_it || has_tenant),
         Resource::ServicePort(_) | Resource::Log(_) => (false, false),
         _ => (has_tenant, has_tenant),
@@ -103,7 +103,8 @@ fn admins_change(owner: &Tenant, id: Id, resource: &Resource) -> Option<&'static
 pub fn sees_all_of(caller: &Caller, owner: &Tenant, kind: Kind) -> bool {
     caller.is_admin()
         || kind == Kind::DefaultRule
-        || !matches!(kind, Kind::Policy | Kind::Log) && owner.head().project == caller.project
+        || !matches!(kind, Kind::Policy | Kind::Trunk | Kind::Log)
+            && owner.head().project == caller.project
 }
 
 impl Collection {

@@ -48,6 +48,11 @@ impl Port {
         self.device_owner.starts_with("compute:")
     }
 
+    /// Whether it moves with a trunk's parent.
+    pub fn is_subport(&self) -> bool {
+        self.device_owner == "trunk:subport"
+    }
+
     /// Its first address.
     pub fn address(&self) -> Option<IpAddr> {
         self.fixed_ips.first().map(|fixed| fixed.ip_address)

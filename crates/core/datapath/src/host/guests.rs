@@ -1,4 +1,4 @@
-//! How the agent tells the host which run of a guest is on a port.
+//! How the agent tells the host which run of a guest is on a port. That holds for the port's subports too.
 
 use std::time::Duration;
 
@@ -24,7 +24,9 @@ impl Host {
         sink: &mut impl Sink,
     ) -> bool {
         self.wake(now, sink);
-        self.executor.follow_guest(port, guest, sink);
+        for port in self.executor.subports.on_device_of(port) {
+            self.executor.follow_guest(port, guest, sink);
+        }
         self.executor.drain(sink);
         self.executor.ports.index_of(port).is_some()
     }
@@ -35,8 +37,11 @@ impl Host {
         if local.is_none_or(|it| it.attachment().guest().is_none() && it.table().is_none()) {
             return;
         }
-        self.executor.queues.discard_from_vm(port, None, &mut self.executor.output.stats.drops);
-        self.tell_port(port, Event::Detached, now, sink);
+        self.wake(now, sink);
+        for port in self.executor.subports.on_device_of(port) {
+            self.executor.lose_guest(port, sink);
+        }
+        self.executor.drain(sink);
     }
 
     /// A run that was over before the agent could attach to it. Its child may still ask what it came from.
@@ -48,7 +53,12 @@ impl Host {
         now: Duration,
         sink: &mut impl Sink,
     ) -> bool {
-        self.tell_port(port, Event::PastRun(run), now, sink)
+        self.wake(now, sink);
+        for port in self.executor.subports.on_device_of(port) {
+            self.executor.tell_port(port, Event::PastRun(run), sink);
+        }
+        self.executor.drain(sink);
+        self.executor.ports.index_of(port).is_some()
     }
 
     /// A frame from an emulated guest, which [attaches](Self::attach) with each. An empty frame only attaches.
@@ -74,19 +84,5 @@ impl Host {
     pub fn ports_without_run(&self) -> impl Iterator<Item = ObjectRef> + '_ {
         let active = self.executor.ports.iter().filter(|it| it.phase() == Phase::Active);
         active.filter(|it| it.attachment().is_nameless()).map(|it| it.id())
-    }
-
-    fn tell_port(
-        &mut self,
-        port: ObjectRef,
-        event: Event,
-        now: Duration,
-        sink: &mut dyn Sink,
-    ) -> bool {
-        self.wake(now, sink);
-        let Some(index) = self.executor.ports.index_of(port) else { return false };
-        self.executor.port_event(index, event, sink);
-        self.executor.drain(sink);
-        true
     }
 }

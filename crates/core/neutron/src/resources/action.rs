@@ -22,6 +22,8 @@ pub struct Action {
     pub needs: Operation,
     /// Whatever body is sent goes unread.
     pub ignores_body: bool,
+    /// The resource in its reply is not wrapped in its name.
+    pub is_unwrapped: bool,
     /// A parameter that the query must have, and have as true.
     pub flag: Option<&'static str>,
 }
@@ -63,7 +65,16 @@ pub struct Arguments<'a> {
 impl Action {
     pub const fn new(method: Method, path: &'static str, run: Run) -> Self {
         let needs = if matches!(method, Method::Get) { Operation::See } else { Operation::Change };
-        Self { method, path, run, class: Class::Ordinary, needs, ignores_body: false, flag: None }
+        Self {
+            method,
+            path,
+            run,
+            class: Class::Ordinary,
+            needs,
+            ignores_body: false,
+            is_unwrapped: false,
+            flag: None,
+        }
     }
 
     pub const fn class(self, class: Class) -> Self {
@@ -76,6 +87,10 @@ impl Action {
 
     pub const fn ignoring_body(self) -> Self {
         Self { ignores_body: true, ..self }
+    }
+
+    pub const fn unwrapped(self) -> Self {
+        Self { is_unwrapped: true, ..self }
     }
 
     pub const fn admin_only(self, what: &'static str) -> Self {

@@ -19,6 +19,7 @@ pub mod routers;
 pub mod rules;
 pub mod subnet_pools;
 pub mod subnets;
+pub mod trunks;
 mod uplink;
 
 pub use collection::{Call, Collection, Extension, Nested, View};
@@ -32,6 +33,7 @@ pub static COLLECTIONS: &[&Collection] = &[
     &subnet_pools::SUBNET_POOLS,
     &address_scopes::ADDRESS_SCOPES,
     &ports::PORTS,
+    &trunks::TRUNKS,
     &routers::ROUTERS,
     &groups::GROUPS,
     &rules::RULES,
@@ -52,4 +54,5 @@ pub static COLLECTIONS: &[&Collection] = &[
 ];
 
 /// What a project can have in another's tenant.
-pub const GUEST_KINDS: [Kind; 4] = [Kind::Port, Kind::Subnet, Kind::Rule, Kind::Policy];
+pub const GUEST_KINDS: [Kind; 5] =
+    [Kind::Port, Kind::Subnet, Kind::Rule, Kind::Policy, Kind::Trunk];

@@ -44,13 +44,13 @@ impl Request {
         self.named_holder().is_some() || self.resources().into_iter().any(crosses)
     }
 
-    /// The other tenant's resource that a member's write is to, or the network of its new port.
+    /// The other tenant's resource that a member's write is to, or the parent of its new port or trunk.
     pub fn named_holder(&self) -> Option<ObjectRef> {
         let named = match (&self.route, self.route.owner()) {
             _ if self.caller.is_admin() => None,
             (_, Some(Item { collection, id })) if collection.may_be_guests() => self.locate(id),
-            (Route::Collection(of, None), _) if of.kind == Kind::Port => {
-                self.locate(uuids(*self.resources().first()?, "network_id").next()?)
+            (Route::Collection(of, None), _) if matches!(of.kind, Kind::Port | Kind::Trunk) => {
+                self.locate(uuids(*self.resources().first()?, of.parent?).next()?)
             }
             _ => None,
         };
@@ -62,7 +62,9 @@ impl Request {
     pub fn route_in(&mut self, cloud: &dyn Cloud, was_answered: impl Fn(TenantId) -> bool) {
         let Some(ObjectRef { tenant, id }) = self.named_holder() else { return };
         let may_write = |holder: Tenant| match self.route {
-            Route::Collection(..) => holder.grants(id, Access::Shared, &self.caller.project),
+            Route::Collection(of, _) if of.kind == Kind::Port => {
+                holder.grants(id, Access::Shared, &self.caller.project)
+            }
             _ => authorize(&self.caller, &holder, id, Operation::Change).is_ok(),
         };
         let own = directory::tenant_id(&self.caller.project);

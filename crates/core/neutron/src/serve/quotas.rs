@@ -189,13 +189,13 @@ fn charged_bytes(totals: Totals) -> usize {
 
 impl Tenant {
     /// What the project of the tenant `home` has here of each quota that several tenants can use up, but for public addresses.
-    pub fn quota_use(&self, home: TenantId) -> [usize; 5] {
+    pub fn quota_use(&self, home: TenantId) -> [usize; 6] {
         let totals =
             if home == self.id() { Some(self.totals()) } else { self.guests.get(&home).copied() };
         let totals = totals.unwrap_or(Totals::NONE);
-        let [ports, subnets, rules, policies] =
+        let [ports, subnets, rules, policies, trunks] =
             GUEST_KINDS.map(|it| totals.counts[it as usize] as usize);
-        [ports, subnets, rules, policies, charged_bytes(totals)]
+        [ports, subnets, rules, policies, trunks, charged_bytes(totals)]
     }
 }
 

@@ -211,6 +211,10 @@ impl Request {
             Run::Write(write) => self.revise(edit, id, |edit| write(edit, id, given)),
             Run::Update(update) => {
                 self.revise(edit, id, |edit| update(edit, id, given))?;
+                if action.is_unwrapped {
+                    let shown = item.collection.render(View::of(edit, &self.caller), id);
+                    return Ok(Response::json(200, &shown.unwrap_or_default()));
+                }
                 Ok(self.reply(edit, item.collection, id))
             }
             Run::List(..) | Run::Show(_) => Err(Error::no_such_method()),

@@ -190,6 +190,7 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             keys.extend(member.subnet.map(|subnet| Key::MemberAt(subnet, address)));
         }
         Resource::Monitor(monitor) => keys.push(names(monitor.object.pool)),
+        Resource::Trunk(trunk) => keys.push(names(trunk.parent)),
         Resource::Log(log) => {
             keys.extend([log.object.group, log.object.port].into_iter().flatten().map(names))
         }

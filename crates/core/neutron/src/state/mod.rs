@@ -14,6 +14,7 @@ mod runs;
 mod sharing;
 mod tenant;
 pub(crate) mod topology;
+mod trunks;
 mod types;
 
 pub use bootstrap::LAST_ID as LAST_BOOTSTRAP_ID;
@@ -28,4 +29,5 @@ pub use runs::Runs;
 pub use sharing::*;
 pub use tenant::Tenant;
 pub(crate) use tenant::{Entry, Totals};
+pub use trunks::Trunk;
 pub use types::*;

@@ -7,7 +7,7 @@ use meshgate_neutron::{
     Tenant,
     state::{
         FloatingCopy, FloatingIp, Group, GroupCopy, Network, Policy, Port, PortForwarding, Router,
-        Rule, RuleCopy, Subnet, SubnetPool,
+        Rule, RuleCopy, Subnet, SubnetPool, Trunk,
     },
 };
 
@@ -16,12 +16,32 @@ use crate::cloud::{Addresses, Memory};
 pub fn check(tenant: &Tenant, addresses: &Addresses) {
     check_layout(tenant);
     check_ports(tenant);
+    check_trunks(tenant);
     check_public(tenant, addresses);
     for (_, Rule { object, .. }) in tenant.all() {
         assert!(tenant.get::<Group>(object.group).is_some());
         assert!(object.remote.group().is_none_or(|id| is_group(tenant, id)));
     }
     assert!(tenant.all::<Policy>().all(|(_, it)| tenant.resource(it.resource).is_some()));
+}
+
+/// A trunk's ports name each other, have one project, and are on the same hosts.
+fn check_trunks(tenant: &Tenant) {
+    let mut count = 0;
+    for (id, trunk) in tenant.all::<Trunk>() {
+        let (parent, mut vlans) = (tenant.get::<Port>(trunk.parent).unwrap(), BTreeSet::new());
+        for &member in [&trunk.parent].into_iter().chain(&trunk.subports) {
+            let port = &tenant.get::<Port>(member).unwrap().object;
+            let place = port.trunk().unwrap();
+            assert!(
+                place.parent == trunk.parent && vlans.insert(place.vlan) && port.router.is_none()
+            );
+            assert!(port.placed_on().eq(parent.object.placed_on()));
+            assert_eq!(tenant.project_of(member), tenant.project_of(id));
+            count += 1;
+        }
+    }
+    assert_eq!(tenant.all::<Port>().filter_map(|it| it.1.object.trunk()).count(), count);
 }
 
 fn is_group(tenant: &Tenant, id: Id) -> bool {

@@ -127,7 +127,7 @@ fn run(seed: u64, templates: &[&'static str], shares: bool) -> BTreeSet<&'static
         api.sign_in("admin").share("network", &public, "*");
     }
     let mut succeeded = BTreeSet::new();
-    // An admin may give a rule any project's group as its remote, and the rule then shows that id.
+    // An admin may give a port or a rule any project's group, and that then shows that id.
     let mut told = BTreeSet::new();
     for project in ["alice", "bob"] {
         generator.furnish(api.sign_in(project), project);
@@ -152,8 +152,11 @@ fn run(seed: u64, templates: &[&'static str], shares: bool) -> BTreeSet<&'static
         let (status, reply) = api.sign_in(caller).send(line, &body);
         assert!(status < 500, "seed {seed}: {line} {body} gave {reply}");
         if let Some(change) = api.change.as_ref().filter(|_| caller == "admin") {
-            let remotes = ids_in(&body["security_group_rule"]["remote_group_id"].to_string());
-            told.extend(remotes.into_iter().map(|id| (change.tenant, id)));
+            let groups = ids_in(&format!(
+                "{} {}",
+                body["security_group_rule"]["remote_group_id"], body["port"]["security_groups"]
+            ));
+            told.extend(groups.into_iter().map(|id| (change.tenant, id)));
         }
         if caller != "admin" && !shares {
             let own = TenantId::of_project(if caller == "auditor" { "alice" } else { caller });

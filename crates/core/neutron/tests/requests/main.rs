@@ -23,3 +23,4 @@ mod routers;
 mod services;
 mod sharing;
 mod standard;
+mod trunks;

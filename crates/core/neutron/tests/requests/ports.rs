@@ -55,7 +55,7 @@ fn a_bad_port_is_refused_by_field() {
         ),
         (json!({"binding:vnic_type": "direct"}), 400, "binding:vnic_type"),
         (json!({"binding:host_id": "host-1"}), 403, "binding:host_id"),
-        (json!({"trunk_details": null}), 400, "Unrecognized attribute(s) 'trunk_details'"),
+        (json!({"trunk_details": null}), 400, "Attribute 'trunk_details' not allowed in POST"),
         (json!({"status": "ACTIVE"}), 400, "not allowed in POST"),
         (json!({"extra_dhcp_opts": [{"opt_name": "mtu", "opt_value": "70000"}]}), 400, "mtu"),
     ] {

@@ -11,14 +11,17 @@ use super::{
     segment::{IpHeader, advance_tcp},
 };
 use crate::packet::{
-    ETHERNET_BYTES, IPV4_BYTES, IPV6_BYTES, TCP_BYTES, TcpFlags, be32, protocol, put16,
+    ETHERNET_BYTES, IPV4_BYTES, IPV6_BYTES, TCP_BYTES, TcpFlags, be32, protocol, put16, vlan,
 };
 
 /// If its head does not pass at once, all of a burst is decided in one go. So it must not be too long.
 const MAX_TAIL_SEGMENTS: usize = 127;
 
+/// With one VLAN tag.
+const MAX_LINK_BYTES: usize = ETHERNET_BYTES + size_of::<vlan::Tag>();
+
 /// With the most options that TCP can have.
-const MAX_HEADER_BYTES: usize = ETHERNET_BYTES + IPV6_BYTES + 60;
+const MAX_HEADER_BYTES: usize = MAX_LINK_BYTES + IPV6_BYTES + 60;
 
 const FLAGS_AT: usize = 13;
 const ECE: u8 = 0x40;
@@ -80,8 +83,7 @@ pub fn is_cut_finely(read: &[u8]) -> bool {
 impl Burst {
     /// One that has no tail yet. `None` unless the frame is plain TCP data, which no router may split.
     fn of_head(frame: &[u8], framing: Framing) -> Option<Self> {
-        // A VLAN's frames have no flow, so each needs a verdict of its own.
-        let ip_at = framing.ip_at(frame).filter(|&it| it <= ETHERNET_BYTES)?;
+        let ip_at = framing.ip_at(frame).filter(|&it| it <= MAX_LINK_BYTES)?;
         let ip = IpHeader::parse(frame, ip_at).filter(|it| it.protocol == protocol::TCP)?;
         let tcp = frame.get(ip.end..ip.end + TCP_BYTES)?;
         let data_at = ip.end + usize::from(tcp[12] >> 4) * 4;
@@ -127,7 +129,7 @@ impl Burst {
         frames: impl IntoIterator<Item = &'a [u8]>,
         framing: Framing,
     ) -> Option<Self> {
-        let mut burst = Self::of_head(head, framing)?;
+        let mut burst = Self::of_head(head, framing).filter(|it| !it.is_tagged())?;
         for frame in frames {
             if !burst.is_continued_by(frame) {
                 break;
@@ -145,8 +147,27 @@ impl Burst {
         if tail.is_empty() {
             return None;
         }
-        let burst = Self::of_head(head, framing).filter(|it| it.tail.step == tail.step)?;
+        let burst = Self::of_head(head, framing)
+            .filter(|it| it.tail.step == tail.step && !it.is_tagged())?;
         Some(Self { tail, ..burst })
+    }
+
+    /// The same frames in that VLAN. `None` if they are in one already.
+    pub fn in_vlan(mut self, number: u16) -> Option<Self> {
+        let (tag, at) = (vlan::tag(number), vlan::ADDRESS_BYTES);
+        (self.ip.at == ETHERNET_BYTES).then(|| {
+            self.headers.copy_within(at..self.data_at, at + tag.len());
+            self.headers[at..][..tag.len()].copy_from_slice(&tag);
+            for offset in [&mut self.ip.at, &mut self.ip.end, &mut self.data_at] {
+                *offset += tag.len();
+            }
+            self
+        })
+    }
+
+    /// Frames that keep their tag have no flow, so each needs a verdict of its own.
+    fn is_tagged(&self) -> bool {
+        self.ip.at > ETHERNET_BYTES
     }
 
     /// What follows its head.

@@ -5,7 +5,7 @@ use super::EtherType;
 /// A tag's type, and then its priority and its VLAN's number.
 pub type Tag = [u8; 4];
 
-const ADDRESS_BYTES: usize = 12;
+pub(crate) const ADDRESS_BYTES: usize = 12;
 const TYPES: [u16; 2] = [0x8100, 0x88a8];
 
 /// Whether any switch or guest takes this type for a tag's. Some know two from before 802.1ad.
@@ -18,6 +18,12 @@ pub fn is_tag(EtherType(number): EtherType) -> bool {
 fn tags(frame: &[u8]) -> impl Iterator<Item = &Tag> {
     let words = frame.get(ADDRESS_BYTES..).unwrap_or_default().as_chunks::<4>().0;
     words.iter().take_while(|&&[high, low, ..]| TYPES.contains(&u16::from_be_bytes([high, low])))
+}
+
+/// Whether it has no tag of either standard.
+#[inline]
+pub fn is_untagged(frame: &[u8]) -> bool {
+    tags(frame).next().is_none()
 }
 
 /// What a frame carries behind all of its tags, and where that starts.
@@ -36,6 +42,11 @@ pub fn push(frame: &[u8], tag: Tag, out: &mut Vec<u8>) {
 /// The VLAN of the outermost tag. Zero without one.
 pub fn number(frame: &[u8]) -> u16 {
     tags(frame).next().map_or(0, |&[.., high, low]| u16::from_be_bytes([high & 0xf, low]))
+}
+
+/// The same, unless that tag is 802.1ad's, whose VLANs are others than 802.1Q's.
+pub fn customer_number(frame: &[u8]) -> u16 {
+    if tags(frame).next().is_some_and(|it| it[..2] == tag(0)[..2]) { number(frame) } else { 0 }
 }
 
 /// The 802.1Q tag of a VLAN.

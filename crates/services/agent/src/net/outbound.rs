@@ -11,6 +11,7 @@ use std::{
 use meshgate_datapath::Delayed;
 use meshgate_wire::{
     offload::{Burst, Framing, Tail, VIRTIO_BYTES},
+    packet::vlan,
     tunnel::{Sealer, is_control, path_of},
 };
 use smallvec::SmallVec;
@@ -97,10 +98,25 @@ impl Outbound {
     }
 
     pub fn write(&mut self, device: &Arc<DeviceFile>, frame: &[u8]) {
+        self.write_in_vlan(device, frame, 0);
+    }
+
+    /// VLAN 0 has no tag.
+    pub fn write_in_vlan(&mut self, device: &Arc<DeviceFile>, frame: &[u8], number: u16) {
         self.frames.extend([0; VIRTIO_BYTES]);
-        self.frames.extend_from_slice(frame);
+        match number {
+            0 => self.frames.extend_from_slice(frame),
+            _ => vlan::push(frame, vlan::tag(number), &mut self.frames),
+        }
         self.writes.push((Arc::clone(device), self.frames.len()));
         self.is_full |= self.writes.len() >= FULL_WRITES;
+    }
+
+    /// Gives the burst in hand its way out. Returns `false` if its frames must go one by one.
+    pub fn write_burst(&mut self, device: &Arc<DeviceFile>, burst: Burst, vlan: u16) -> bool {
+        let burst = if vlan == 0 { Some(burst) } else { burst.in_vlan(vlan) };
+        self.burst = burst.map(|it| Box::new((Exit::Device(device.clone()), it)));
+        self.burst.is_some()
     }
 
     /// Keeps a frame and its tail until their `turn`. `None` if their tenant has its share of the room.

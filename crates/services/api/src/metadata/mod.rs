@@ -88,7 +88,8 @@ impl Service {
         let port = port.ok_or(NOT_THERE)?;
         // Only the host knows who asks. This copy may be older or newer than that guest.
         let server = header(SERVER_HEADER).and_then(|it| it.parse().ok());
-        if server != port.device_id.parse().ok() {
+        let parent = port.object.as_subport().and_then(|it| tenant.get::<Port>(it.parent));
+        if server != parent.unwrap_or(port).device_id.parse().ok() {
             return Err(NOT_THERE);
         }
         let server = server.ok_or((StatusCode::NOT_FOUND, "This port belongs to no server.\n"))?;

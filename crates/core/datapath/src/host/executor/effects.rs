@@ -107,8 +107,14 @@ impl Executor {
         // A guest may have crossed this host while its config lacked the port.
         let asked = pull.wants.and_then(|it| it.parent).filter(|it| it.host == self.config.tag);
         let is_known = |run| self.ports.find(port).is_some_and(|it| it.has_table_of(run));
+        let device = self.subports.device_of(port);
         let report =
-            asked.filter(|it| !is_known(it.run)).and_then(|it| sink.take_report(port, it.run));
+            asked.filter(|it| !is_known(it.run)).and_then(|it| sink.take_report(device, it.run));
+        if let Some(run) = report {
+            for other in self.subports.on_device_of(device).into_iter().filter(|&it| it != port) {
+                self.tell_port(other, Event::PastRun(run), sink);
+            }
+        }
         // Config that has yet to come may bind the port here, so even an unknown port is frozen.
         if report.is_some() || pull.freeze.is_some() && self.ports.has_room_for_unknown(port.tenant)
         {
@@ -138,6 +144,8 @@ impl Executor {
 
     /// Gives an event to a port's state machine, and carries out the effects that it returns.
     pub fn port_event(&mut self, index: PortIndex, event: Event, sink: &mut dyn Sink) {
+        let reconciled = self.ports.get(index).filter(|_| matches!(event, Event::Reconcile));
+        let new_guest = reconciled.map(|it| it.id()).and_then(|it| self.follow_trunk(it, sink));
         let uptime = self.uptime(self.now);
         let Some(local) = self.ports.get_mut(index) else { return };
         let port = local.id();
@@ -181,10 +189,12 @@ impl Executor {
         if is_removed {
             self.address_event(port, AddressEvent::Removed, sink);
             self.remove_port(port, index);
+            self.follow_trunk(port, sink);
         } else if has_claims {
             self.address_event(port, AddressEvent::Reviewed(review), sink);
         }
         self.follow_wire(port, sink);
+        new_guest.into_iter().for_each(|guest| self.follow_guest(port, guest, sink));
     }
 
     /// Keeps what the API servers are told of a port's prepared move up to date.

@@ -9,6 +9,7 @@ mod effects;
 mod firewall_log;
 mod metering;
 mod peers;
+mod trunks;
 
 use std::{collections::BTreeMap, mem, net::SocketAddr, ops::Range};
 
@@ -83,6 +84,7 @@ pub struct Executor {
     replicator: Replicator,
     members: Members,
     proofs: Proofs,
+    pub subports: trunks::Subports,
     addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
@@ -124,6 +126,7 @@ impl Executor {
             replicator: Replicator::default(),
             members: Members::default(),
             proofs: Proofs::new(seed),
+            subports: trunks::Subports::default(),
             addresses: Addresses::default(),
             sightings: Sightings::default(),
             reach: Reach::default(),
@@ -192,10 +195,12 @@ impl Executor {
 
     /// Adds the ports that found no room in the rollback guard, as far as there is some now.
     fn admit_waiting(&mut self, sink: &mut dyn Sink) {
-        let mut is_full = false;
+        let (mut is_full, mut has_its_share) = (false, None);
         for (port, config) in mem::take(&mut self.waiting) {
             let version = self.config.tenant(port.tenant).map(|tenant| tenant.version);
-            let added = version.filter(|_| !is_full).and_then(|version| {
+            let is_subport = config.as_subport().is_some();
+            let may_fit = !(is_full || is_subport && has_its_share == Some(port.tenant));
+            let added = version.filter(|_| may_fit).and_then(|version| {
                 self.ports.find_or_add(
                     (port, version),
                     Some(&config),
@@ -205,7 +210,11 @@ impl Executor {
             });
             // Another host's pull may have added it meanwhile.
             let Some(index) = added.or_else(|| self.ports.index_of(port)) else {
-                is_full = true;
+                if is_subport {
+                    has_its_share = Some(port.tenant)
+                } else {
+                    is_full = true
+                }
                 self.waiting.insert(port, config);
                 continue;
             };
@@ -308,6 +317,9 @@ impl Executor {
                     let admission = &self.output.admission;
                     let waited = Millis::from(admission.now() - admission.came());
                     recovery::before(&self.view(), local, link, (came, waited), &mut effects);
+                    if !effects.is_empty() {
+                        self.share_sighting((port, link), (came, waited), &mut effects);
+                    }
                     self.apply_side_effects(&mut effects, sink);
                 }
                 let is_answer = !self.monitors.is_empty() && self.take_answer(port, &frame, sink);
@@ -455,6 +467,18 @@ impl Executor {
                 self.queues.discard_from_vm(port, Some(guest), &mut self.output.stats.drops);
             }
             self.port_event(index, Event::Attached(guest), sink);
+        }
+    }
+
+    /// The port's run has ended.
+    pub fn lose_guest(&mut self, port: ObjectRef, sink: &mut dyn Sink) {
+        self.queues.discard_from_vm(port, None, &mut self.output.stats.drops);
+        self.tell_port(port, Event::Detached, sink);
+    }
+
+    pub fn tell_port(&mut self, port: ObjectRef, event: Event, sink: &mut dyn Sink) {
+        if let Some(index) = self.ports.index_of(port) {
+            self.port_event(index, event, sink);
         }
     }
 

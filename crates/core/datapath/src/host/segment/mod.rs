@@ -118,13 +118,13 @@ pub fn audience_of(
     link: Ethernet,
     frame: &Frame,
 ) -> Result<Option<Audience>, DropReason> {
+    check_tag(view, link)?;
     let (is_secured, traffic) = (view.port.port_security, Traffic::of(link, frame)?);
     if !link.source.is_unicast()
         || is_secured && !view.tenant.ports.has_own_mac(view.id, link.source)
     {
         return Err(DropReason::Spoofed);
     }
-    check_tag(view, link)?;
     let port_with = |mac| view.tenant.ports.with_mac(view.port.network, mac).map(Audience::Port);
     Ok(Some(match traffic {
         Traffic::ForServers => Audience::Unsecured,
@@ -153,7 +153,9 @@ pub fn audience_of(
 
 /// Guests have VLANs of their own only where a tag stands for no other network.
 fn check_tag(view: &View, link: Ethernet) -> Result<(), DropReason> {
-    match vlan::is_tag(link.ether_type) && view.tenant.wire(view.port.network).is_some() {
+    match vlan::is_tag(link.ether_type)
+        && (view.port.is_trunk_parent() || view.tenant.wire(view.port.network).is_some())
+    {
         true => Err(DropReason::UnknownVlan),
         false => Ok(()),
     }

@@ -94,6 +94,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let given = fields.filled("vip_port_id").map(|it| PORTS.named_by(edit, it)).transpose()?;
     let port_id = given.map_or_else(|| create_port(edit, id, call, second), Ok)?;
     let mut port: Port = edit.copy(port_id)?;
+    crate::resources::trunks::require_unused(edit, port_id)?;
     if !port.device_id.is_empty()
         || port.has_any_binding()
         || !children(edit, port_id, Kind::Balancer).is_empty()

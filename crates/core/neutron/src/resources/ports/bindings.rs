@@ -5,7 +5,7 @@
 use meshgate_model::{Generation, Id};
 use serde_json::{Value, json};
 
-use super::{owned_by_router, placement, settle};
+use super::{owned_by_router, placement, settle, subports};
 use crate::{
     Edit, Error, Response, Tenant, Whereabouts,
     http::{Fields, Method, Result, excerpt},
@@ -48,6 +48,7 @@ const fn placing(
 
 /// The first binding of a port is active at once. A further one prepares a move.
 pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> {
+    subports::require_none(edit, id)?;
     let fields = fields.only(&["host", "host_id", "vnic_type", "profile", "project_id"])?;
     fields.optional("vnic_type", placement::check_vnic_type)?;
     let field = fields.given("host_id").map_or_else(|| fields.require("host"), Ok)?;
@@ -80,7 +81,7 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
 pub fn rebind(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let mut port: Port = edit.copy(id)?;
     let name = port.active.host.clone();
-    if let Some(host) = edit.cloud.host(&name) {
+    if let Some(host) = edit.cloud.host(&name).filter(|_| port.object.as_subport().is_none()) {
         placement::bind(edit, &mut port, name, host);
         placement::require_own_device_name(edit, id, &port)?;
         settle(edit, id, port);
@@ -96,7 +97,11 @@ pub fn end_move(edit: &mut Edit<'_>, id: Id, generation: Generation) -> Result<(
     if port.object.pending_move(edit.version()).is_none_or(|it| it.generation != generation) {
         return Ok(());
     }
-    match edit.cloud.whereabouts(edit.object_ref(id), &port) {
+    let whereabouts = edit.cloud.whereabouts(edit.object_ref(id), &port);
+    // A guest that has fallen back may speak only in a VLAN.
+    let id = port.object.as_subport().map_or(id, |it| it.parent);
+    port = edit.copy(id)?;
+    match whereabouts {
         Whereabouts::FellBack => placement::roll_back(edit, &mut port),
         Whereabouts::Moved => record_if_moved(edit, id, &mut port, ""),
         Whereabouts::Unknown | Whereabouts::Unheard => return Ok(()),
@@ -143,6 +148,7 @@ pub fn update(edit: &mut Edit<'_>, id: Id, host: &str, fields: Fields<'_>) -> Re
 }
 
 pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
+    subports::require_none(edit, id)?;
     let mut port: Port = edit.copy(id)?;
     if port.active.host == name && std::mem::take(&mut port.active.is_unclaimed) {
         edit.put(id, port);
@@ -164,6 +170,7 @@ pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
 }
 
 pub fn delete(edit: &mut Edit<'_>, id: Id, host: &str) -> Result<()> {
+    subports::require_none(edit, id)?;
     let mut port: Port = edit.copy(id)?;
     if port.active.host == host {
         record_if_moved(edit, id, &mut port, host);

@@ -7,6 +7,7 @@ mod external;
 mod guests;
 mod placement;
 pub mod security;
+pub mod subports;
 
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
@@ -55,6 +56,7 @@ pub static PORTS: Collection = Collection {
         "ip_allocation",
         "qos_network_policy_id",
         "status",
+        "trunk_details",
         "binding:vif_type",
         "binding:vif_details",
     ],
@@ -154,7 +156,6 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     if port.object.up && !was_up {
         port.place(edit.version());
     }
-    let former_device = port.device_id.clone();
     assign_device(&mut port, fields)?;
     guests::require_visible_subnets(edit, &port, call)?;
     addresses::assign(edit, id, &mut port, fields)?;
@@ -170,16 +171,21 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     dns::assign(edit, &mut port, fields)?;
     placement::assign(edit, id, &mut port, call)?;
     placement::require_own_device_name(edit, id, &port)?;
-    let was_bound = edit.get::<Port>(id).is_some_and(Port::has_any_binding);
-    if port.device_id != former_device && !(was_bound && port.has_any_binding()) {
+    subports::check(edit, id, &port)?;
+    if edit.get(id).is_some_and(|old| has_new_guest(old, &port)) {
         ranges::release(edit, &mut port);
     }
     settle(edit, id, port);
     lbaas::ports::follow(edit, id)
 }
 
-/// Stores a port, with the NAT ranges that it now needs.
+fn has_new_guest(old: &Port, new: &Port) -> bool {
+    old.device_id != new.device_id && !(old.has_any_binding() && new.has_any_binding())
+}
+
+/// Stores a port, with the NAT ranges that it now needs. Its subports go where it goes.
 pub fn settle(edit: &mut Edit<'_>, id: Id, mut port: Port) {
+    subports::follow(edit, id, &port);
     ranges::settle(edit, &mut port);
     edit.put(id, port);
 }
@@ -218,7 +224,8 @@ pub fn owned_by_router(edit: &Edit<'_>, id: Id) -> Error {
     Error::conflict("ServicePortInUse", message)
 }
 
-fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    super::trunks::release_port(edit, id, caller)?;
     floating_ips::release_port(edit, id)?;
     let mut port: Port = edit.copy(id)?;
     if port.object.router.is_some() {
@@ -267,6 +274,9 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
         "status": status(view, id, port),
     });
     dns::show(view.cloud, port, shown.as_object_mut()?);
+    if let Some(details) = super::trunks::show_details(view.tenant, port) {
+        shown["trunk_details"] = details;
+    }
     if view.caller.is_admin() {
         let names =
             ["binding:host_id", "binding:profile", "binding:vif_type", "binding:vif_details"];

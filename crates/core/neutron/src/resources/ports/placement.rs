@@ -42,7 +42,10 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
             require_fit_host(edit, port, &name, host)?;
             // Naming the host that it has calls off a move whose new host is gone.
             let is_same = port.object.binding.is_some_and(|binding| binding.host == host);
-            if is_same && edit.cloud.whereabouts(id, port) == Whereabouts::Unheard {
+            if is_same
+                && port.object.as_subport().is_none()
+                && edit.cloud.whereabouts(id, port) == Whereabouts::Unheard
+            {
                 roll_back(edit, port);
             }
             bind(edit, port, name, host);
@@ -80,6 +83,9 @@ pub fn require_fit_host(edit: &Edit<'_>, port: &Port, name: &str, host: HostRef)
         return Ok(());
     }
     crate::resources::provider::require_on_host(edit, port.object.network, name, host.id)?;
+    for subport in super::subports::of(edit, port).iter().filter_map(|&it| edit.get::<Port>(it)) {
+        crate::resources::provider::require_on_host(edit, subport.object.network, name, host.id)?;
+    }
     if !edit.cloud.lacks_hook(host.id) {
         return Ok(());
     }

@@ -87,6 +87,7 @@ fn unused_port(edit: &mut Edit<'_>, id: Id) -> Result<Port> {
     if public::is_external(edit, port.object.network) {
         return Err(Error::invalid("port_id", "It is external; set external_gateway_info instead"));
     }
+    crate::resources::trunks::require_unused(edit, id)?;
     let placed = port.has_any_binding();
     if placed || !port.device_id.is_empty() || floating_ips::any_names(edit, id) {
         let message = format!(

@@ -63,7 +63,7 @@ impl HostShell {
             return self.attach_emulated(port, guest, arrival.now, uplink);
         }
         let skip = bytes.len() - frame.len();
-        let frame = &mut bytes[skip..];
+        let (port, frame) = self.host.demultiplex(port, &mut bytes[skip..]);
         self.vms.captures.offer(port, frame, arrival.now);
         let mut out = Outputs { vms: &mut self.vms, uplink, now: arrival.now };
         match guest {

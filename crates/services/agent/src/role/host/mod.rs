@@ -36,7 +36,7 @@ use crate::{
     clock,
     folders::Folders,
     lab::{Rings, VmSocket},
-    net::{Exit, Losses, Source, Taps},
+    net::{Losses, Source, Taps},
     worker::Freshness,
 };
 
@@ -227,6 +227,7 @@ impl Role for HostShell {
             }
             Origin::Device(number) => {
                 if let Some(port) = out.vms.port_of(number).filter(|_| !bytes.is_empty()) {
+                    let (port, bytes) = self.host.demultiplex(port, bytes);
                     out.vms.captures.offer(port, bytes, arrival.now);
                     // A capture must see each segment of a burst.
                     let tail = Some(arrival.tail).filter(|_| !out.vms.captures.has(port));
@@ -419,15 +420,15 @@ impl Sink for Outputs<'_> {
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
         self.vms.captures.offer(port, frame, self.now);
         let sent = self.vms.write_to_device(port, frame, &mut self.uplink.outbound)
-            || self.vms.socket.as_mut().is_some_and(|socket| socket.send(port, frame));
+            || self.vms.write_to_socket(port, frame);
         self.vms.not_attached += u64::from(!sent);
     }
 
     fn deliver_burst(&mut self, port: ObjectRef, burst: Burst) -> bool {
         let taps = self.vms.taps.as_ref().filter(|_| !self.vms.captures.has(port));
-        let Some(file) = taps.and_then(|taps| taps.file(port)) else { return false };
-        self.uplink.outbound.burst = Some(Box::new((Exit::Device(file.clone()), burst)));
-        true
+        let (port, vlan) = self.vms.place_of(port);
+        taps.and_then(|taps| taps.file(port))
+            .is_some_and(|it| self.uplink.outbound.write_burst(it, burst, vlan))
     }
 
     fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
@@ -456,11 +457,8 @@ impl Sink for Outputs<'_> {
     }
 
     fn send_burst_to_wire(&mut self, wire: Wire, burst: Burst) -> bool {
-        let Some(file) = self.vms.physical.file(wire.network).filter(|_| wire.vlan == 0) else {
-            return false;
-        };
-        self.uplink.outbound.burst = Some(Box::new((Exit::Device(file.clone()), burst)));
-        true
+        let file = self.vms.physical.file(wire.network);
+        file.is_some_and(|it| self.uplink.outbound.write_burst(it, burst, wire.vlan))
     }
 
     fn want(&mut self, want: Want) {
@@ -473,7 +471,7 @@ impl Sink for Outputs<'_> {
 
     fn probe_guest(&mut self, port: ObjectRef, frame: &[u8]) {
         if !self.vms.write_to_device(port, frame, &mut self.uplink.outbound) {
-            self.vms.socket.iter_mut().for_each(|socket| _ = socket.send(port, frame));
+            self.vms.write_to_socket(port, frame);
         }
     }
 
@@ -494,6 +492,10 @@ impl Sink for Outputs<'_> {
 
     fn port_imported(&mut self, port: ObjectRef, id: uuid::Uuid) {
         self.vms.taps.iter_mut().for_each(|taps| taps.names.keep(port, id));
+    }
+
+    fn port_trunked(&mut self, port: ObjectRef, place: Option<(ObjectRef, u16)>) {
+        self.vms.set_trunk(port, place, self.now);
     }
 
     fn port_placed(&mut self, port: ObjectRef, placement: Option<Version>) {

@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use anyhow::{Context, ensure};
 use meshgate_datapath::{DropReason, PhysicalNetwork, Wire};
 use meshgate_sys::tun;
-use meshgate_wire::{offload::Framing, packet::vlan};
+use meshgate_wire::offload::Framing;
 use mio::Registry;
 
 use crate::net::{Device, DeviceFile, Outbound, Source};
@@ -23,7 +23,6 @@ pub struct PhysicalDevices {
     /// The first worker's, if there is anything for it to read.
     registry: Option<Registry>,
     pub retry_at: Option<Duration>,
-    tagged: Vec<u8>,
 }
 
 impl PhysicalDevices {
@@ -38,7 +37,6 @@ impl PhysicalDevices {
             devices: names.iter().map(|it| (PhysicalNetwork::named(&it.0), None)).collect(),
             registry: (!names.is_empty()).then(|| registry.try_clone()).transpose()?,
             retry_at: None,
-            tagged: Vec::new(),
         };
         all.attach(Duration::ZERO)
             .context("cannot open a device of --physical-network; that needs CAP_NET_RAW")?;
@@ -111,12 +109,8 @@ impl PhysicalDevices {
         frame: &[u8],
         outbound: &mut Outbound,
     ) -> Result<(), DropReason> {
-        self.tagged.clear();
-        if wire.vlan != 0 {
-            vlan::push(frame, vlan::tag(wire.vlan), &mut self.tagged);
-        }
         let file = self.file(wire.network).ok_or(DropReason::NoPhysicalNetwork)?;
-        outbound.write(file, if wire.vlan == 0 { frame } else { &self.tagged });
+        outbound.write_in_vlan(file, frame, wire.vlan);
         Ok(())
     }
 }
