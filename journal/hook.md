@@ -70,7 +70,10 @@ flows from the other host a second translation: at once through a gateway that w
 | Name the run only after the store has confirmed the config. | Right, but no namespace would get NAT, or keep it over a new device, while the store is down. |
 | Believe the config, and lose the table when a missed binding shows. | A gateway that has missed the same binding passes the second translation first. |
 | Ask all gateways, as after a loss of state. | One dead gateway would cost each new namespace 193 s of UDP. |
-| **Ask both, and take the first answer.** | Chosen. Either is a proof by itself, and both questions existed. TCP needs neither, since a segment without a flow is dropped. |
+| **Ask both, and take the first answer.** | Chosen. Either is a proof by itself, and both questions existed. |
+
+We took TCP to need neither, since a segment without a flow is dropped. Writing the rule into the model showed the hole: the old table may still have a flow for a socket
+that the guest has used again elsewhere, and its segments would then leave by the old port. So those flows wait too. New connections still do not.
 
 ## Being loud
 

@@ -8,15 +8,17 @@ use clap::{Args, ValueEnum, value_parser};
 pub const MOST_MOVES: u8 = 6;
 
 /// The searches of `make test`.
-pub const SMALL: [Setup; 4] = [
+pub const SMALL: [Setup; 6] = [
     udp(1, [2, 1, 1, 1, 1]),
     Setup { remembers: true, ..udp(1, [2, 1, 1, 1, 1]) },
     udp(2, [1, 1, 1, 1, 0]),
     tcp(2, [2, 1, 1, 0, 0]),
+    bare(udp(1, [2, 1, 1, 1, 0])),
+    bare(tcp(1, [3, 0, 1, 0, 0])),
 ];
 
 /// The searches of `make model`.
-pub const LARGE: [Setup; 7] = [
+pub const LARGE: [Setup; 10] = [
     tcp(2, [3, 2, 2, 0, 0]),
     tcp(1, [4, 2, 3, 0, 0]),
     udp(1, [2, 2, 3, 2, 1]),
@@ -24,6 +26,9 @@ pub const LARGE: [Setup; 7] = [
     Setup { remembers: true, ..udp(1, [3, 1, 2, 1, 1]) },
     udp(1, [4, 0, 2, 1, 0]),
     udp(1, [3, 2, 2, 1, 1]),
+    bare(tcp(1, [4, 1, 2, 0, 0])),
+    bare(udp(1, [3, 1, 2, 1, 0])),
+    bare(udp(2, [2, 1, 1, 1, 0])),
 ];
 
 /// A part of a rule, which a search can take away.
@@ -71,6 +76,12 @@ pub enum Clause {
     Fence,
     /// A rebooted gateway has the latest term from its config
     FenceInStore,
+    /// A presumed table passes no datagram, and no segment of an earlier run's flow
+    Presume,
+    /// It loses those flows if the config shows another host
+    Refute,
+    /// Gateways that have carried a later host's packet do not confirm it
+    LaterHost,
     /// Gateways file their record under the life. This only saves time
     Life,
     /// Gateways keep a record. This only saves time
@@ -93,6 +104,7 @@ impl Clause {
             NextTerm => udp(1, [3, 0, 2, 1, 0]),
             WaitFromTerm => udp(1, [2, 1, 2, 1, 0]),
             FreshFrame => udp(1, [2, 0, 2, 1, 1]),
+            Presume | Refute | LaterHost => SMALL[5],
             Life | Record => return None,
         };
         Some(Setup { without: Some(self), ..setup })
@@ -120,6 +132,9 @@ pub struct Setup {
     /// activated only once the source has ended, as with Nova
     #[arg(long)]
     pub remembers: bool,
+    /// The guest is a namespace, and may get a device without an alias on one host
+    #[arg(long)]
+    pub bare: bool,
     /// Take this clause away
     #[arg(long)]
     pub without: Option<Clause>,
@@ -150,11 +165,15 @@ pub struct Budget {
 
 const fn udp(sockets: u8, [moves, faults, grants, waits, lates]: [u8; 5]) -> Setup {
     let budget = Budget { moves, faults, grants, waits, lates };
-    Setup { protocol: Protocol::Udp, sockets, remembers: false, without: None, budget }
+    Setup { protocol: Protocol::Udp, sockets, remembers: false, bare: false, without: None, budget }
 }
 
 const fn tcp(sockets: u8, budget: [u8; 5]) -> Setup {
     Setup { protocol: Protocol::Tcp, ..udp(sockets, budget) }
+}
+
+const fn bare(setup: Setup) -> Setup {
+    Setup { bare: true, ..setup }
 }
 
 impl Setup {
@@ -178,6 +197,9 @@ impl fmt::Display for Setup {
         )?;
         if self.remembers {
             write!(f, " --remembers")?;
+        }
+        if self.bare {
+            write!(f, " --bare")?;
         }
         let without = self.without.and_then(|it| it.to_possible_value());
         without.map_or(Ok(()), |it| write!(f, " --without {}", it.get_name()))

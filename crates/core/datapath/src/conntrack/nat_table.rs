@@ -8,9 +8,10 @@ use std::num::NonZeroU32;
 use meshgate_model::{Epoch, HostTag, Id, Life, Run, Start, Term, Version};
 use meshgate_schema::Schema;
 
+use super::{Flow, RunTag};
 use crate::time::Time;
 
-/// One run's table, without its flows. Those are the ones that [belong to a run](super::Flow::belongs_to_run).
+/// One run's table, without its flows. Those are the ones that [belong to a run](Flow::belongs_to_run).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct NatTable {
@@ -165,6 +166,14 @@ impl NatTable {
     /// Whether its guest runs here, as far as this host can know. Only then is it used, or added to.
     pub fn is_serving(&self) -> bool {
         self.is_attached && self.has_met_guest && !self.is_frozen
+    }
+
+    /// Rule 8: whether a flow is from before a time in which the guest may have run elsewhere.
+    #[inline]
+    pub fn doubts(&self, flow: &Flow) -> bool {
+        self.past.datagrams == Coverage::Presumed
+            && flow.belongs_to_run()
+            && flow.run != RunTag::of(self.run)
     }
 
     /// Whether another table of its life has drawn a later term, and so may have had the guest.

@@ -35,8 +35,10 @@ impl LocalPort {
     /// Whether a packet may pass by this flow.
     #[inline]
     pub fn may_use(&self, flow: &Flow) -> bool {
-        let is_usable =
-            |table| flow.protocol() == protocol::TCP || self.datagrams(table) >= Coverage::Partial;
+        let is_usable = |table: &NatTable| {
+            flow.protocol() == protocol::TCP && !table.doubts(flow)
+                || self.datagrams(table) >= Coverage::Partial
+        };
         match flow.belongs_to_run() {
             true => self.serving().is_some_and(is_usable),
             // No later run would look here for it, and that might translate the guest's answers anew.

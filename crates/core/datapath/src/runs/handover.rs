@@ -40,6 +40,7 @@ pub fn keep_last_life(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
 
 /// Freezes a table for that child.
 pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context) -> Handover {
+    super::presumption::refute((index, table), cx);
     // A second child shows that the guest has fallen back from the first.
     if table.is_frozen && table.child != Some(child) {
         forget_datagrams(index, cx);

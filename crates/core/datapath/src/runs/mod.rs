@@ -14,6 +14,7 @@
 //! | 5 | Only a **term** from the store lets a table go on without its past. | [`term`] |
 //! | 6 | It then opens datagram flows once the gateways have reported, or after a wait. | [`crate::recovery`] |
 //! | 7 | Gateways refuse the datagrams of a lower term. | `gateway/recovery.rs` |
+//! | 8 | A run that nobody reports has a presumed table, until the store or all gateways confirm it. | [`presumption`] |
 //!
 //! [`NatTable`]: crate::conntrack::NatTable
 //! [`NatTable::of`]: crate::conntrack::NatTable::of

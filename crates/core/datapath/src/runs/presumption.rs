@@ -7,7 +7,7 @@ use meshgate_model::Version;
 
 use super::handover;
 use crate::{
-    conntrack::{Coverage, UNNAMED},
+    conntrack::{Coverage, NatTable, PortIndex, UNNAMED},
     effects::{Context, Effect},
     time::Time,
 };
@@ -29,31 +29,34 @@ pub fn is_first_run(cx: &Context) -> bool {
         && Version(record.port.id.0).epoch() >= record.known_at.epoch()
 }
 
-/// Whether the port's table is that of its latest run.
+/// Whether the port's table is that of its latest run, and has lacked nothing.
 pub fn has_last_table(cx: &Context) -> bool {
-    is_only_here(cx) && cx.ownership().table.is_some_and(|it| !it.is_frozen && it.run != UNNAMED)
+    let is_whole = |it: NatTable| matches!(it.past.datagrams, Coverage::Whole | Coverage::Presumed);
+    let table = cx.ownership().table;
+    is_only_here(cx) && table.is_some_and(|it| !it.is_frozen && it.run != UNNAMED && is_whole(it))
 }
 
 /// The port's table is about to serve such a run.
 pub fn begin(cx: &mut Context) {
-    match cx.ownership().table.map(|it| it.past.datagrams) {
-        Some(Coverage::Whole) => {
-            cx.update_table(cx.index, |it| it.past.datagrams = Coverage::Presumed);
-        }
-        // Its wait has counted time in which the guest may have been elsewhere.
-        Some(Coverage::Partial) => handover::forget_datagrams(cx.index, cx),
-        Some(Coverage::Barred | Coverage::Presumed) | None => {}
+    cx.update_table(cx.index, |it| it.past.datagrams = Coverage::Presumed);
+}
+
+/// The port has another host too, on which the guest may have used the sockets of a presumed table's older flows again.
+pub fn refute((index, table): (PortIndex, NatTable), cx: &mut Context) {
+    if table.past.datagrams == Coverage::Presumed {
+        cx.update_table(index, |it| it.past.is_complete = false);
+        cx.host.flows.retain(index, |it| !table.doubts(it));
+        handover::forget_datagrams(index, cx);
     }
 }
 
 /// For an active port, whose guest has been here `since`.
 pub fn poll(since: Time, cx: &mut Context) {
-    if cx.serving().is_none_or(|it| it.past.datagrams != Coverage::Presumed) {
+    let Some(table) = cx.serving().filter(|it| it.past.datagrams == Coverage::Presumed) else {
         return;
-    }
+    };
     if !is_only_here(cx) {
-        cx.update_table(cx.index, |it| it.past.is_complete = false);
-        handover::forget_datagrams(cx.index, cx);
+        refute((cx.index, table), cx);
     } else if cx.host.config_current_at > since {
         cx.update_table(cx.index, |it| it.past.datagrams = Coverage::Whole);
     } else {

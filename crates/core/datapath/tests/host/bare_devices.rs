@@ -121,3 +121,28 @@ fn a_port_counts_as_never_run_only_while_its_hosts_record_is_unbroken() {
         assert_eq!(calls_out(&mut world, vm), [true; 2], "{case}");
     }
 }
+
+#[test]
+fn a_host_that_has_missed_a_run_elsewhere_uses_no_tcp_flow_from_before_that() {
+    let (mut world, vm) = unused_port();
+    world.plug_bare_device(vm, 0);
+    let old = world.connect(vm, SERVER, TCP).unwrap();
+    world.plug_bare_device(vm, 0);
+    assert!(world.works(&old), "the gateways have confirmed its table");
+
+    world.cut(0, true);
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm);
+    world.hosts[0].hypervisor.lacks_hook = true;
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.hosts[0].hypervisor.lacks_hook = false;
+    world.plug_bare_device(vm, 0);
+    world.send_rarp(vm);
+    world.network = Box::new(|_| (1, false));
+    world.store_down = true;
+    world.cut(0, false);
+    world.wait(2_000);
+    // On the other host, that socket may have had a connection from another public port.
+    assert!(!world.client_speaks(&old));
+}

@@ -41,7 +41,12 @@ impl World {
         else {
             return;
         };
-        for (socket, port) in table.flows.into_iter().enumerate().filter(|it| it.1 < BARRED) {
+        for (socket, port) in table
+            .flows
+            .into_iter()
+            .enumerate()
+            .filter(|it| it.1 < BARRED && !table.is_doubted(it.0))
+        {
             if ![NONE, port].contains(&self.live[socket]) {
                 self.wrong = Some("a second translation");
             } else if self.live[1 - socket] == port {

@@ -5,11 +5,13 @@
 //! every partition and every outage of the store. Real config can only forbid some of these steps.
 
 mod judge;
+mod presumption;
 mod rules;
 mod steps;
 
 pub use steps::Step;
 
+use self::presumption::Home;
 use crate::setup::{Budget, Clause::*, MOST_MOVES, Setup};
 
 // Runs, ports and terms are bytes, since a search holds millions of worlds.
@@ -59,6 +61,8 @@ struct Table {
     whole: bool,
     /// The guest has written a frame since the table began, and since it got its term.
     seen: bool,
+    /// While it is presumed, the sockets whose flows are from before that.
+    presumed: Option<u8>,
 }
 
 /// One state of the guest, its tables, the store and the gateways.
@@ -88,6 +92,7 @@ pub struct World {
     late_frame: Option<(u8, u8)>,
     /// Its run, socket, port and term.
     late_packet: Option<(u8, u8, u8, u8)>,
+    home: Home,
     left: Budget,
     /// Something has happened after which a connection may need the store, the gateways or a wait.
     is_excused: bool,
@@ -111,6 +116,7 @@ impl World {
             fence: 0,
             late_frame: None,
             late_packet: None,
+            home: Home::default(),
             left: setup.budget,
             is_excused: false,
             wrong: None,
@@ -154,7 +160,10 @@ impl World {
     fn renumber(&mut self, setup: &Setup) {
         let reaches_any = [RunName, RunEnds, ParentName, ReportOnce, Freeze, FreshFrame];
         // Two moves can bring any name back: a boot without the hook, and a migration.
-        if self.left.moves >= 2 || setup.without.is_some_and(|it| reaches_any.contains(&it)) {
+        if self.left.moves >= 2
+            || setup.bare
+            || setup.without.is_some_and(|it| reaches_any.contains(&it))
+        {
             return;
         }
         let bit = |run: u8| 1u16.checked_shl(run.into()).unwrap_or(0);

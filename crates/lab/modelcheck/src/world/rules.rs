@@ -23,6 +23,7 @@ impl World {
             complete: booted,
             whole: booted,
             seen: false,
+            presumed: None,
         }))
     }
 
@@ -39,6 +40,7 @@ impl World {
     pub(super) fn freeze(&mut self, asker: u8, setup: &Setup) {
         let Some((parent, child)) = self.at(asker).lacks else { return };
         let Some(table) = self.table_of(parent, setup) else { return self.at(asker).lacks = None };
+        table.refute(setup);
         if table.given.replace(child).is_some_and(|first| first != child) && setup.has(OneTaker) {
             table.forget_datagrams(setup);
         }
@@ -91,6 +93,7 @@ impl World {
 
     /// Rules 6 and 7: the gateways refuse lower terms from now on, and report.
     pub(super) fn query(&mut self, id: u8, term: u8, setup: &Setup) {
+        self.gateways_hear(id, setup);
         self.fence = if setup.has(Fence) { term } else { 0 };
         if self.gap && setup.has(NoGap) {
             return;
@@ -112,6 +115,7 @@ impl World {
     pub(super) fn datagram_ports(&self, id: u8, socket: u8, setup: &Setup) -> Vec<u8> {
         let Some(table) = self.tables[id as usize] else { return vec![] };
         match table.flows[socket as usize] {
+            _ if table.presumed.is_some() => vec![],
             _ if table.term.is_none() || table.given.is_some() && setup.has(Freeze) => vec![],
             NONE if table.whole || !setup.has(Whole) => {
                 (0..2).filter(|&it| table.is_free(it)).collect()

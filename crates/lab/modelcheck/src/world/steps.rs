@@ -17,6 +17,10 @@ pub enum Step {
     MigrateTakenForRun(u8),
     MigrateWithGuessedParent(u8),
     MigrateWithoutHook,
+    PlugBareDevice { run: u8 },
+    PlugFirstBareDevice,
+    StoreAnswers,
+    GatewaysAnswer,
     SourceEnds,
     FallBack,
     GuestSpeaks,
@@ -38,7 +42,7 @@ pub enum Step {
 }
 
 /// Takes a step, and the change that it makes.
-trait Try: FnMut(Step, &dyn Fn(&mut World)) {}
+pub(super) trait Try: FnMut(Step, &dyn Fn(&mut World)) {}
 impl<F: FnMut(Step, &dyn Fn(&mut World))> Try for F {}
 
 impl World {
@@ -59,6 +63,9 @@ impl World {
         self.packet_steps(setup, &mut step);
         self.fault_steps(setup, &mut step);
         self.time_steps(setup, &mut step);
+        if setup.bare {
+            self.presumption_steps(setup, &mut step);
+        }
     }
 
     fn hypervisor_steps(&self, setup: &Setup, step: &mut impl Try) {
@@ -243,6 +250,7 @@ impl World {
                     step(Step::Connect { socket, port }, &|w| {
                         (w.live[at], w.at(id).flows[at]) = (NONE, port);
                         w.leave_by(socket, port);
+                        w.gateways_hear(id, setup);
                     });
                 }
                 continue;
