@@ -231,7 +231,9 @@ impl Socket {
         // A client's host needs to hear from nobody, unless the client has moved.
         let is_known = connection.client.is_some() && !has_moved
             || holder.first_at + FLIGHT <= sent.at && is_calm(scenario, holder.first_at..now);
-        if has_stayed && is_known && !connection.is_forgotten && now < holder.last_at + LEAST_IDLE {
+        let may_lack_room = scenario.fleet.is_cramped && has_moved;
+        let is_kept = !connection.is_forgotten && !may_lack_room;
+        if has_stayed && is_known && is_kept && now < holder.last_at + LEAST_IDLE {
             require!(
                 member == holder.member,
                 "mistranslated",
