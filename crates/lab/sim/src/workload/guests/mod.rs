@@ -91,7 +91,7 @@ impl Guests {
             self.stop(id, io);
         }
         for (id, port) in state.ports().map(|(id, port)| (ObjectRef { tenant, id }, port)) {
-            let term = port.term().number;
+            let term = (id.id, port.term());
             self.vms.entry(id).and_modify(|vm| vm.note_term(term, state.version, io.now));
             if !self.is_adrift(id, port, history, io) {
                 self.follow_port(id, port, pending(port, state.version), io);

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, num::NonZeroU32};
 
-use meshgate_model::{Binding, Id, ObjectRef, RunName, Version};
+use meshgate_model::{Binding, Id, ObjectRef, RunName, Term, Version};
 use meshgate_sync::timing::Now;
 
 use crate::{
@@ -29,6 +29,8 @@ pub struct SeenTerm {
     pub drawn_at: Now,
     /// When the guest next moved, or got another term.
     pub left_at: Option<Now>,
+    /// The store cannot rule out a term between the guest's last and this one.
+    pub may_skip: bool,
 }
 
 #[derive(Debug)]
@@ -102,10 +104,13 @@ impl Vm {
         }
     }
 
-    pub fn note_term(&mut self, term: Id, version: Version, now: Now) {
-        if std::mem::replace(&mut self.term, term) != term {
+    pub fn note_term(&mut self, (port, term): (Id, Term), version: Version, now: Now) {
+        if std::mem::replace(&mut self.term, term.number) != term.number {
             self.leave_term(now);
-            self.terms.push(SeenTerm { version, drawn_at: now, left_at: None });
+            let follows_unnamed_life = self.terms.is_empty() && term.follows != Id(0);
+            let follows_restore = Version(term.follows.max(port).0).epoch() != version.epoch();
+            let may_skip = follows_unnamed_life || follows_restore;
+            self.terms.push(SeenTerm { version, drawn_at: now, left_at: None, may_skip });
         }
     }
 
@@ -113,12 +118,13 @@ impl Vm {
         self.terms.last_mut().map(|it| it.left_at.get_or_insert(now));
     }
 
-    /// The version of the last term that another has followed, although it may never have got the table before it.
+    /// The version of the last term that may never have got the datagram flows of the table before it.
     pub fn skipped_term(&self, scenario: &Scenario) -> Option<Version> {
         let was_short = |it: &&SeenTerm| {
             !it.left_at.is_some_and(|left| scenario.has_time_for_handover(it.drawn_at..left))
         };
-        self.terms.split_last()?.1.iter().rfind(was_short).map(|it| it.version)
+        let short = self.terms.split_last()?.1.iter().rfind(was_short);
+        self.terms.iter().filter(|it| it.may_skip).chain(short).map(|it| it.version).max()
     }
 
     pub fn process_on(&self, host: usize) -> Option<Process> {
