@@ -381,13 +381,15 @@ fn a_master_whose_agent_was_down_gets_the_address_back_without_announcing_it() {
 
 #[test]
 fn a_master_whose_only_announcement_no_agent_heard_gets_the_address() {
-    let mut it = Cluster::new();
-    it.announce(0);
-    it.world.hosts[1].kill();
-    it.run(1_000, &[0]);
-    it.world.restart(1, Disk::Kept);
-    it.run(2_500, &[1]);
-    it.assert_holder(1);
+    for earlier in [Some(0), None] {
+        let mut it = Cluster::new();
+        earlier.into_iter().for_each(|master| it.announce(master));
+        it.world.hosts[1].kill();
+        it.run(2_000, earlier.as_slice());
+        it.world.restart(1, Disk::Kept);
+        it.run(2_500, &[1]);
+        it.assert_holder(1);
+    }
 }
 
 #[test]

@@ -58,6 +58,15 @@ fn has_precedence(tables: &Ports, port: Id, holder: Holder) -> bool {
     own.is_some_and(|it| it.announced > holder.claim.announced)
 }
 
+/// Whether another port has the address, by its claim or as the oldest with a pair.
+fn is_elsewhere(tables: &Ports, port: Id, (network, address): (Id, IpAddr)) -> bool {
+    let by_pair = || {
+        let (oldest, _) = tables.resolve_exactly(network, address)?;
+        tables.with_address(network, address).is_none().then(|| oldest.id())
+    };
+    tables.holder(network, address).map(|it| it.port).or_else(by_pair).is_some_and(|it| it != port)
+}
+
 impl Addresses {
     /// A local guest has said that it has a virtual IP.
     pub(super) fn hear_claimant(
@@ -177,7 +186,9 @@ impl Addresses {
         // The guest may have announced an address that no claim here shows.
         for pair in config.address_pairs.iter().filter(|_| has_arrived) {
             let address = pair.cidr.addr();
-            if pair.cidr == address.into() && tenant.ports.holder(network, address).is_some() {
+            if pair.cidr == address.into()
+                && is_elsewhere(&tenant.ports, port.id, (network, address))
+            {
                 state.candidacy(address, pair.mac, now).begin_contest(now);
             }
         }
@@ -224,15 +235,15 @@ impl Addresses {
         let (place, mut rounds) =
             (host.network_of_guest(port).zip(host.tables(port.tenant)), Vec::new());
         for (&address, candidacy) in &mut state.candidacies {
-            let holder = place.and_then(|(network, tables)| tables.holder(network, address));
-            let Some((holder, (_, tables))) = holder.filter(|it| it.port != port.id).zip(place)
-            else {
+            let place = place.filter(|it| is_elsewhere(it.1, port.id, (it.0, address)));
+            let Some((network, tables)) = place else {
                 candidacy.end_contest();
                 continue;
             };
-            let has_precedence = has_precedence(tables, port.id, holder);
+            let holder = tables.holder(network, address);
+            let has_precedence = holder.is_some_and(|it| has_precedence(tables, port.id, it));
             if candidacy.poll_contest(has_precedence, host.now) {
-                rounds.push((address, (!has_precedence).then_some(holder.port)));
+                rounds.push((address, holder.filter(|_| !has_precedence).map(|it| it.port)));
             }
         }
         for (address, holder) in rounds {

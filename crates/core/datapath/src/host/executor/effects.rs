@@ -163,6 +163,7 @@ impl Executor {
         let mut is_removed = false;
         let (review, has_claims) =
             (Review::from(&event), host.tenant.is_some_and(|it| it.ports.has_claims()));
+        let has_pairs = local.config.as_ref().is_some_and(|it| !it.address_pairs.is_empty());
         for effect in local.handle(event, host) {
             match effect {
                 Effect::Send(to, message) => {
@@ -190,7 +191,7 @@ impl Executor {
             self.address_event(port, AddressEvent::Removed, sink);
             self.remove_port(port, index);
             self.follow_trunk(port, sink);
-        } else if has_claims {
+        } else if has_claims || has_pairs {
             self.address_event(port, AddressEvent::Reviewed(review), sink);
         }
         self.follow_wire(port, sink);
