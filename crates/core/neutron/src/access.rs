@@ -54,6 +54,7 @@ pub fn authorize(
         Resource::Policy(_) | Resource::Trunk(_) => (has_it, has_it),
         Resource::Subnet(_) => (has_it || has_tenant, has_it || has_tenant),
         Resource::ServicePort(_) | Resource::Log(_) => (false, false),
+        _ if resource.kind().is_octavias() => (has_it, has_it),
         _ => (has_tenant, has_tenant),
     };
     match operation {
@@ -104,6 +105,7 @@ pub fn sees_all_of(caller: &Caller, owner: &Tenant, kind: Kind) -> bool {
     caller.is_admin()
         || kind == Kind::DefaultRule
         || !matches!(kind, Kind::Policy | Kind::Trunk | Kind::Log)
+            && (!kind.is_octavias() || owner.guests.is_empty())
             && owner.head().project == caller.project
 }
 

@@ -56,3 +56,41 @@ fn a_dual_stack_balancer_carries_and_checks_both_versions() {
     cloud.restart("host-0");
     assert_alive(&open, "after a gateway's death and a restart");
 }
+
+#[test]
+fn a_guest_projects_dual_stack_balancer_works_on_a_shared_network() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    ipv6::enable(&cloud);
+    let [owner, mut guest] = ["owner", "a"].map(|name| Tenant::new(&cloud, name));
+    let subnet = ipv6::add_subnet(&cloud, &owner, 0, "slaac", None);
+    crate::sharing::share(&cloud, &owner.networks[0]);
+    guest.networks[0] = owner.networks[0].clone();
+    [&owner, &guest].into_iter().for_each(|it| ipv6::open_firewall(&cloud, it));
+    let [server, client] = [(&guest, "host-0", 1), (&owner, "host-1", 2)]
+        .map(|(tenant, host, mac)| ipv6::boot(&cloud, tenant, 0, host, mac));
+    let [own, _] = [&server, &client].map(|it| IpAddr::from(ipv6::await_address(&cloud, it)));
+    let listeners = listeners(&[own, server.address().into()], [Some("HTTP"), None]);
+    let tree = json!({"project_id": server.port["project_id"], "listeners": listeners, "additional_vips": [{"subnet_id": subnet["id"]}]});
+    let member = Member::serve(server, "guest");
+    let balancer = Balancer::post(&cloud, &guest, &member.guest, tree);
+    balancer.await_statuses(&cloud, 0, ["ONLINE"; 2]);
+    let Balancer { vip, public, shown } = balancer;
+    let vip6 = shown["additional_vips"][0]["ip_address"].as_str().unwrap().parse().unwrap();
+    let call_all = |cloud: &Cloud| {
+        let ways = [
+            (&*client, vip, vip),
+            (&*client, vip6, vip6),
+            (&cloud.internet, public, vip),
+            (&cloud.internet, vip6, vip6),
+        ];
+        ways.map(|(from, to, seen)| {
+            let (mut streams, answers) = call(from, to);
+            assert_eq!(answers, [format!("guest {seen}")].into());
+            streams.remove(0)
+        })
+    };
+    let open = call_all(&cloud);
+    ["store-0", "host-0"].into_iter().for_each(|name| cloud.kill(name));
+    cloud.restart("host-0");
+    assert_alive(&open, "after a restart without the store");
+}

@@ -136,7 +136,7 @@ impl Collection {
 
     /// Whether it is a part of the Load Balancer API.
     pub fn is_octavias(&self) -> bool {
-        self.path.starts_with("lbaas/") || self.kind == Kind::Member
+        self.kind.is_octavias()
     }
 
     pub fn not_found(&self, id: &str) -> Error {

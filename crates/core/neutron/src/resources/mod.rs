@@ -54,5 +54,15 @@ pub static COLLECTIONS: &[&Collection] = &[
 ];
 
 /// What a project can have in another's tenant.
-pub const GUEST_KINDS: [Kind; 5] =
-    [Kind::Port, Kind::Subnet, Kind::Rule, Kind::Policy, Kind::Trunk];
+pub const GUEST_KINDS: [Kind; 10] = [
+    Kind::Port,
+    Kind::Subnet,
+    Kind::Rule,
+    Kind::Policy,
+    Kind::Trunk,
+    Kind::Balancer,
+    Kind::Listener,
+    Kind::Pool,
+    Kind::Member,
+    Kind::Monitor,
+];

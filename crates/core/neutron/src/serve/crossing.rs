@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{ObjectRef, TenantId};
+use meshgate_model::{Id, ObjectRef, TenantId};
 
 use super::{
     Request,
@@ -11,7 +11,7 @@ use super::{
     route::{Item, Route},
 };
 use crate::{
-    Cloud, Tenant,
+    Cloud, Resource, Tenant,
     access::{Operation, authorize},
     directory,
     http::{Fields, Method},
@@ -44,13 +44,15 @@ impl Request {
         self.named_holder().is_some() || self.resources().into_iter().any(crosses)
     }
 
-    /// The other tenant's resource that a member's write is to, or the parent of its new port or trunk.
+    /// The other tenant's resource that a member's write is to, or the parent of its new port, trunk or part of a load balancer.
     pub fn named_holder(&self) -> Option<ObjectRef> {
         let named = match (&self.route, self.route.owner()) {
             _ if self.caller.is_admin() => None,
             (_, Some(Item { collection, id })) if collection.may_be_guests() => self.locate(id),
-            (Route::Collection(of, None), _) if matches!(of.kind, Kind::Port | Kind::Trunk) => {
-                self.locate(uuids(*self.resources().first()?, of.parent?).next()?)
+            (Route::Collection(of, None), _)
+                if matches!(of.kind, Kind::Port | Kind::Trunk) || of.is_octavias() =>
+            {
+                self.locate(parent(of, *self.resources().first()?)?)
             }
             _ => None,
         };
@@ -61,9 +63,9 @@ impl Request {
     /// `was_answered` there. A stranger's stays in its own tenant to be refused, and costs the other nothing.
     pub fn route_in(&mut self, cloud: &dyn Cloud, was_answered: impl Fn(TenantId) -> bool) {
         let Some(ObjectRef { tenant, id }) = self.named_holder() else { return };
-        let may_write = |holder: Tenant| match self.route {
-            Route::Collection(of, _) if of.kind == Kind::Port => {
-                holder.grants(id, Access::Shared, &self.caller.project)
+        let may_write = |holder: Tenant| match (&self.route, network_of(&holder, id)) {
+            (Route::Collection(..), Some(network)) => {
+                holder.grants(network, Access::Shared, &self.caller.project)
             }
             _ => authorize(&self.caller, &holder, id, Operation::Change).is_ok(),
         };
@@ -144,9 +146,23 @@ impl Request {
 
 /// Whether what an admin makes without naming a project is its own project's. Otherwise it is its parent's.
 pub(super) fn is_admins_own(holder: &Tenant, of: &Collection, fields: Fields<'_>) -> bool {
-    let network = || directory::locate_in(holder, uuids(fields, "network_id").next()?);
+    let network = || network_of(holder, directory::locate_in(holder, parent(of, fields)?)?);
     of.kind == Kind::Policy
-        || of.kind == Kind::Port && network().is_some_and(|it| rbac::has_any(holder, it))
+        || matches!(of.kind, Kind::Port | Kind::Balancer)
+            && network().is_some_and(|it| rbac::has_any(holder, it))
+}
+
+fn parent<'a>(of: &Collection, fields: Fields<'a>) -> Option<&'a str> {
+    of.parents().find_map(|name| fields.filled(name)?.str().ok())
+}
+
+/// A network itself, or that of a subnet.
+fn network_of(tenant: &Tenant, id: Id) -> Option<Id> {
+    match tenant.resource(id)? {
+        Resource::Network(_) => Some(id),
+        Resource::Subnet(it) => Some(it.object.network),
+        _ => None,
+    }
 }
 
 /// The text of a field, or each text in it.

@@ -83,8 +83,15 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
         edit.grown().map(|id| edit.project_of(id)).filter(|&it| it != edit.head().project);
     for project in BTreeSet::from_iter(projects) {
         let home = directory::tenant(edit.cloud, project);
-        require_within(caller, edit.cloud, &home, |quota| {
-            (quota == Quota::StoreMib).then(|| store_mib(edit.cloud, &home, edit))
+        let made =
+            edit.written().filter(|&(id, old)| old.is_none() && edit.project_of(id) == project);
+        let kinds = BTreeSet::from_iter(made.filter_map(|(id, _)| Some(edit.resource(id)?.kind())));
+        require_within(caller, edit.cloud, &home, |quota| match quota {
+            Quota::Count(kind) => {
+                kinds.contains(&kind).then(|| count(edit.cloud, &home, edit, kind))
+            }
+            Quota::StoreMib => Some(store_mib(edit.cloud, &home, edit)),
+            Quota::PublicAddresses => None,
         })?;
     }
 
@@ -189,13 +196,15 @@ fn charged_bytes(totals: Totals) -> usize {
 
 impl Tenant {
     /// What the project of the tenant `home` has here of each quota that several tenants can use up, but for public addresses.
-    pub fn quota_use(&self, home: TenantId) -> [usize; 6] {
+    pub fn quota_use(&self, home: TenantId) -> [usize; GUEST_KINDS.len() + 1] {
         let totals =
             if home == self.id() { Some(self.totals()) } else { self.guests.get(&home).copied() };
         let totals = totals.unwrap_or(Totals::NONE);
-        let [ports, subnets, rules, policies, trunks] =
-            GUEST_KINDS.map(|it| totals.counts[it as usize] as usize);
-        [ports, subnets, rules, policies, trunks, charged_bytes(totals)]
+        std::array::from_fn(|at| {
+            GUEST_KINDS
+                .get(at)
+                .map_or(charged_bytes(totals), |&kind| totals.counts[kind as usize] as usize)
+        })
     }
 }
 

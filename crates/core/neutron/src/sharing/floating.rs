@@ -75,7 +75,7 @@ pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
         && require_no_translation(edit, public, of.to).is_ok();
     if let Some(mut port) = edit.get::<Port>(of.to.port).filter(|_| is_applied).cloned() {
         port.detail_mut().floating.push(translation(public, of.to));
-        edit.put(of.to.port, port);
+        put_port(edit, of.to.port, port);
     }
     let (id, address) = (edit.take_id(), public.address);
     edit.put(id, FloatingCopy { source, address, of, is_applied, unknown: Default::default() });
@@ -85,9 +85,15 @@ fn remove_copy(edit: &mut Edit<'_>, id: Id) {
     let Some(&FloatingCopy { address, of, .. }) = edit.get(id) else { return };
     if let Some(mut port) = edit.get::<Port>(of.to.port).cloned() {
         port.detail_mut().floating.retain(|via| via.public != address);
-        edit.put(of.to.port, port);
+        put_port(edit, of.to.port, port);
     }
     edit.remove(id);
+}
+
+fn put_port(edit: &mut Edit<'_>, id: Id, port: Port) {
+    edit.put(id, port);
+    // It refuses only changes to a port's binding, addresses and forwardings.
+    _ = crate::resources::lbaas::ports::follow_vip(edit, id);
 }
 
 /// For a port that is being deleted.

@@ -63,9 +63,9 @@ pub(crate) fn explain(edit: &Edit<'_>, caller: &Caller, error: Error) -> Error {
         |it: &&&crate::resources::Collection| Some(it.kind) == kind && it.missing == error.kind;
     let Some(of) = COLLECTIONS.iter().find(is_it) else { return error };
     let message = format!(
-        "{} {uuid} is a part of another project's networking, and cannot be used here. A router, a load \
-         balancer or a port forwarding works only on networks that its own project owns, and one \
-         request can make ports on the networks of only one project.",
+        "{} {uuid} is a part of another project's networking, and cannot be used here. A router or a \
+         port forwarding works only on networks that its own project owns. A load balancer's VIP and \
+         members, and the ports that one request makes, must be on the networks of one owner.",
         of.title
     );
     Error::new(400, "BadRequest", message)

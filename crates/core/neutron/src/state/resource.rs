@@ -192,6 +192,13 @@ resources! {
     #[schema(1090, must_understand)] ImportRecord(ImportRecord): hidden, unsent, None;
 }
 
+impl Kind {
+    /// Whether it is a load balancer, or a part of one.
+    pub fn is_octavias(self) -> bool {
+        matches!(self, Self::Balancer | Self::Listener | Self::Pool | Self::Member | Self::Monitor)
+    }
+}
+
 impl Resource {
     /// The stored form.
     pub fn to_record(&self) -> Record {

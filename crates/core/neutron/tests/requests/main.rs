@@ -12,6 +12,7 @@ mod consistency;
 mod floating_ips;
 mod generated;
 mod groups;
+mod guest_balancers;
 mod harness;
 mod isolation;
 mod like_neutron;

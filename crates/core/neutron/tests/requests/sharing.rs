@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use crate::harness::{Api, Routed, column, text};
 
 /// Alice's routed network, which she shares with bob and carol. Bob is signed in.
-fn shared() -> (Api, Routed, String) {
+pub fn shared() -> (Api, Routed, String) {
     let mut api = Api::new();
     let routed = api.routed("10.0.0.0/24");
     api.share("network", &routed.network, "carol");
@@ -186,7 +186,6 @@ fn what_cannot_cross_projects_is_refused_with_the_reason() {
         (format!("PUT routers/{own}/add_router_interface"), json!({"subnet_id": subnet})),
         (format!("PUT routers/{own}/add_router_interface"), json!({"port_id": port})),
         (format!("POST floatingips/{floating}/port_forwardings"), forwarding),
-        ("POST lbaas/loadbalancers".into(), json!({"loadbalancer": {"vip_network_id": network}})),
     ] {
         api.refused(&line, body, 400, "networks that its own project owns");
     }
@@ -301,21 +300,6 @@ fn nothing_is_shared_until_every_process_is_upgraded() {
         api.refused(&line, body, 409, "UpgradeInProgress");
     }
     assert!(before == api.cloud.tenants);
-}
-
-#[test]
-fn the_owners_balancer_gets_no_guests_port_as_a_member() {
-    let (mut api, Routed { network, subnet, .. }, _) = shared();
-    api.port(&network);
-    let pool = json!({"protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": [{"address": "10.0.0.2", "protocol_port": 22}]});
-    let balancer = json!({"vip_subnet_id": subnet, "listeners": [{"protocol": "TCP", "protocol_port": 22, "default_pool": pool}]});
-    api.sign_in("alice").ok("POST lbaas/loadbalancers", json!({"loadbalancer": balancer}));
-    let members = api
-        .cloud
-        .tenants
-        .values()
-        .flat_map(|it| it.all::<meshgate_neutron::state::lbaas::Member>());
-    assert_eq!(Vec::from_iter(members.map(|(_, it)| it.object.port)), [None]);
 }
 
 #[test]

@@ -4,8 +4,8 @@ use meshgate_model::{self as model, FixedIp, Format, Id};
 use serde_json::{Map, Value, json};
 
 use super::{
-    MAX_PARTS, assign_up, children, create_parts, listeners::LISTENERS, pools::POOLS, read_address,
-    references, require_unused, status, unsupported, word,
+    MAX_PARTS, assign_up, children, create_parts, guests, listeners::LISTENERS, pools::POOLS,
+    read_address, references, require_unused, status, unsupported, word,
 };
 use crate::{
     Caller, Edit, Error, Request, Response,
@@ -91,8 +91,12 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         fields.filled("provider").map_or(Ok(names[0].into()), |it| word(it, &names, (&[], "")))?;
     let keeps_source = PROVIDERS.iter().any(|it| it.0 == provider && it.2);
 
-    let given = fields.filled("vip_port_id").map(|it| PORTS.named_by(edit, it)).transpose()?;
-    let port_id = given.map_or_else(|| create_port(edit, id, call, second), Ok)?;
+    let given =
+        fields.filled("vip_port_id").map(|it| guests::find(edit, &PORTS, call, it)).transpose()?;
+    let (port_id, common) = match given {
+        Some(port) => (port, guests::inherit(edit, port, common, call)?),
+        None => (create_port(edit, (id, &common), call, second)?, common),
+    };
     let mut port: Port = edit.copy(port_id)?;
     crate::resources::trunks::require_unused(edit, port_id)?;
     if !port.device_id.is_empty()
@@ -155,7 +159,7 @@ fn read_additional(fields: Fields<'_>) -> Result<Option<Fields<'_>>> {
 
 fn create_port(
     edit: &mut Edit<'_>,
-    id: Id,
+    (id, common): (Id, &Common),
     call: Call<'_>,
     second: Option<Fields<'_>>,
 ) -> Result<Id> {
@@ -188,6 +192,12 @@ fn create_port(
     let mut body = Map::from_iter([
         ("network_id".into(), network),
         ("name".into(), name),
+        (
+            "project_id".into(),
+            json!(
+                Some(&common.project).filter(|it| !it.is_empty()).unwrap_or(&edit.head().project)
+            ),
+        ),
         ("security_groups".into(), json!([])),
     ]);
     body.extend((!wishes[0].is_empty()).then(|| ("fixed_ips".into(), json!(wishes))));
@@ -253,12 +263,14 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
 }
 
 fn delete_all(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<Response> {
+    delete_with_parts(edit, id, given.caller).map(|()| Response::empty(204))
+}
+
+pub(super) fn delete_with_parts(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     for of in [&LISTENERS, &POOLS] {
-        children(edit, id, of.kind)
-            .into_iter()
-            .try_for_each(|it| (of.delete)(edit, it, given.caller))?;
+        children(edit, id, of.kind).into_iter().try_for_each(|it| (of.delete)(edit, it, caller))?;
     }
-    delete(edit, id, given.caller).map(|()| Response::empty(204))
+    delete(edit, id, caller)
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {

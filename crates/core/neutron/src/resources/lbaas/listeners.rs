@@ -4,8 +4,8 @@ use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
-    NEEDS_PROXY, TCP, UDP, assign_or, assign_up, balancers::BALANCERS, parent, part, pools::POOLS,
-    references, require_unused, status, unsupported, word,
+    NEEDS_PROXY, TCP, UDP, assign_or, assign_up, balancers::BALANCERS, guests, parent, part,
+    pools::POOLS, references, require_unused, status, unsupported, word,
 };
 use crate::{
     Caller, Edit, Error, Request,
@@ -82,6 +82,7 @@ pub static LISTENERS: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let (fields, balancer) = (call.fields, parent(edit, &BALANCERS, call, "loadbalancer_id")?);
+    let common = guests::inherit(edit, balancer, common, call)?;
     require_unused(fields, &["l7policies"], NEEDS_PROXY)?;
     let others = (&["TERMINATED_HTTPS", "PROMETHEUS", "SCTP"][..], "Use TCP, UDP, HTTP or HTTPS");
     let protocol = word(fields.require("protocol")?, &["TCP", "UDP", "HTTP", "HTTPS"], others)?;
@@ -132,7 +133,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     })?;
     let mut pool = listener.object.pool;
     assign_or(fields, "default_pool_id", (&mut pool, None), |it| {
-        POOLS.named_by(edit, it).map(Some)
+        guests::find(edit, &POOLS, call, it).map(Some)
     })?;
     edit.put(id, listener);
     set_pool(edit, id, pool)

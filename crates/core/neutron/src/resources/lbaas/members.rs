@@ -6,15 +6,15 @@ use meshgate_model::{self as model, FixedIp, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
-    MAX_PARTS, assign_or, assign_up, children, parts, ports, read_address, require_unused, status,
-    unsupported,
+    MAX_PARTS, assign_or, assign_up, children, guests, parts, ports, read_address, require_unused,
+    status, unsupported,
 };
 use crate::{
     Caller, Edit, Error, Request, Response, Tenant,
     http::{Field, Fields, Result},
     resources::{Call, Collection, Nested, View, action::Arguments, subnets::SUBNETS},
     state::{
-        Common, Key, Kind, Port, Subnet,
+        Access, Common, Key, Kind, Port, Subnet,
         lbaas::{Balancer, Member, MemberPool},
     },
 };
@@ -74,8 +74,12 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         return Err(duplicate((address, protocol_port)));
     }
     let mut pool: MemberPool = edit.copy(pool_id)?;
-    let named_subnet =
-        call.fields.filled("subnet_id").map(|it| SUBNETS.named_by(edit, it)).transpose()?;
+    let common = guests::inherit(edit, pool_id, common, call)?;
+    let named_subnet = call
+        .fields
+        .filled("subnet_id")
+        .map(|it| guests::find(edit, &SUBNETS, call, it))
+        .transpose()?;
     let subnet = find_subnet(edit, &edit.copy(pool.object.balancer)?, named_subnet, address)?;
 
     let sizes = &mut pool.block_sizes;
@@ -117,7 +121,17 @@ fn find_subnet(
     let found = starts()
         .find(has_it)
         .or_else(|| routers.find_map(|it| Some(tenant.connected_subnet(it.0, address.into())?.0)));
-    let Some((id, subnet)) = found.and_then(|id| Some((id, &tenant.get::<Subnet>(id)?.object)))
+    let project = tenant.project_of(balancer.object.port);
+    let owner = found.and_then(|subnet| ports::owner(tenant, project, FixedIp { subnet, address }));
+    // A guest learns nothing of the owner's other subnets.
+    let is_known = |&(id, subnet): &(Id, &model::Subnet)| {
+        project == tenant.head().project
+            || owner.is_some()
+            || own().any(|it| it == id)
+            || tenant.grants(subnet.network, Access::Shared, project)
+    };
+    let Some((id, subnet)) =
+        found.and_then(|id| Some((id, &tenant.get::<Subnet>(id)?.object))).filter(is_known)
     else {
         let why = "A member must be a port's fixed IP, on its subnet_id, on the VIP's subnet, or on another subnet of their routers";
         return if is_for_documents(address) {
@@ -127,9 +141,11 @@ fn find_subnet(
         };
     };
     let vip = balancer.object.vip_like(address);
-    let owner = ports::owner(tenant, FixedIp { subnet: id, address });
     let why = match () {
         () if vip.is_none() => "The load balancer has no VIP of its IP version",
+        () if owner.is_none() && tenant.ids(Key::Address(id, address)).next().is_some() => {
+            "It is the address of another project's port"
+        }
         () if owner.is_some_and(|port| !children(tenant, port, Kind::Balancer).is_empty()) => {
             "It is a load balancer's VIP"
         }

@@ -1,6 +1,7 @@
 //! Load balancers, by Octavia's API. What needs a proxy is refused with 501, as Octavia does for a provider that lacks it.
 
 pub mod balancers;
+pub mod guests;
 pub mod listeners;
 pub mod members;
 pub mod monitors;
@@ -99,7 +100,7 @@ fn create_parts(edit: &mut Edit<'_>, of: &Collection, under: Id, call: Call<'_>)
 
 /// The parent that a new resource is nested in, or else names.
 fn parent(edit: &Edit<'_>, of: &Collection, call: Call<'_>, name: &str) -> Result<Id> {
-    call.under.map_or_else(|| of.named_by(edit, call.fields.require(name)?), Ok)
+    call.under.map_or_else(|| guests::find(edit, of, call, call.fields.require(name)?), Ok)
 }
 
 fn children(tenant: &Tenant, id: Id, kind: Kind) -> Vec<Id> {

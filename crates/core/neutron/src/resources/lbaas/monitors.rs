@@ -62,6 +62,7 @@ pub static MONITORS: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let (fields, pool) = (call.fields, parent(edit, &POOLS, call, "pool_id")?);
+    let common = super::guests::inherit(edit, pool, common, call)?;
     if !children(edit, pool, Kind::Monitor).is_empty() {
         return Err(Error::conflict(
             "DuplicateHealthMonitor",

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use super::{
     NEEDS_PROXY, assign_up,
     balancers::BALANCERS,
-    children, create_parts,
+    children, create_parts, guests,
     listeners::{self, LISTENERS},
     members::{self, MEMBERS},
     monitors::MONITORS,
@@ -77,8 +77,10 @@ pub static POOLS: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
-    let listener =
-        fields.filled("listener_id").map(|it| LISTENERS.named_by(edit, it)).transpose()?;
+    let listener = fields
+        .filled("listener_id")
+        .map(|it| guests::find(edit, &LISTENERS, call, it))
+        .transpose()?;
     let balancer = match listener.and_then(|it| edit.get::<Listener>(it)).map(|it| &it.object) {
         Some(listener) if listener.pool.is_some() => {
             return Err(Error::conflict(
@@ -91,6 +93,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         }
         _ => parent(edit, &BALANCERS, call, "loadbalancer_id")?,
     };
+    let common = guests::inherit(edit, balancer, common, call)?;
     let others = (
         &["PROXY", "PROXYV2", "SCTP"][..],
         "Use TCP, UDP, HTTP or HTTPS. With the provider ovn, members see the client's address",

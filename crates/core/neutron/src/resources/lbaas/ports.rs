@@ -52,18 +52,16 @@ pub fn follow_vip(edit: &mut Edit<'_>, port: Id) -> Result<()> {
 }
 
 /// Never another project's port, because health checks need not pass a member's security groups.
-pub(super) fn owner(tenant: &Tenant, ip: FixedIp) -> Option<Id> {
-    tenant
-        .ids(Key::Address(ip.subnet, ip.address))
-        .find(|&id| tenant.project_of(id) == tenant.head().project)
+pub(super) fn owner(tenant: &Tenant, project: &str, ip: FixedIp) -> Option<Id> {
+    tenant.ids(Key::Address(ip.subnet, ip.address)).find(|&id| tenant.project_of(id) == project)
 }
 
 /// Gives a member the port that has its address.
 pub(super) fn resolve(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let mut member: Member = edit.copy(id)?;
-    let port = member
-        .subnet
-        .and_then(|subnet| owner(edit, FixedIp { subnet, address: member.object.address }));
+    let port = member.subnet.and_then(|subnet| {
+        owner(edit, edit.project_of(id), FixedIp { subnet, address: member.object.address })
+    });
     let old = std::mem::replace(&mut member.object.port, port);
     if old != port {
         member.object.is_healthy = None;

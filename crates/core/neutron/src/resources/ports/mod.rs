@@ -226,6 +226,7 @@ pub fn owned_by_router(edit: &Edit<'_>, id: Id) -> Error {
 
 fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     super::trunks::release_port(edit, id, caller)?;
+    lbaas::guests::evict(edit, id, caller)?;
     floating_ips::release_port(edit, id)?;
     let mut port: Port = edit.copy(id)?;
     if port.object.router.is_some() {
