@@ -101,7 +101,11 @@ impl Listeners {
         // So the proxy has read a request before the kernel acknowledges it. See `stack/unanswered.rs`.
         metadata.set_tcp_quickack(false)?;
         let dns_udp = bind(Type::DGRAM, DNS_PORT)?;
-        rustix::net::sockopt::set_socket_recv_buffer_size_force(&dns_udp, UDP_BUFFER_BYTES)?;
+        rustix::net::sockopt::set_socket_recv_buffer_size_force(&dns_udp, UDP_BUFFER_BYTES)
+            // In an unprivileged container.
+            .or_else(|_| {
+                rustix::net::sockopt::set_socket_recv_buffer_size(&dns_udp, UDP_BUFFER_BYTES)
+            })?;
         Ok(Self { metadata, dns_tcp: dns_tcp?, dns_udp })
     }
 }
