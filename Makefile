@@ -168,15 +168,15 @@ openstack: programs ## Run real Nova, libvirt and QEMU around Meshgate; needs ro
 rehearse: product ## Go through docs/operating/install-by-hand.md in network namespaces; needs root and `openstack`
 	deploy/rehearse
 
-test-packages: guest bin/debian/disk .venv/ansible/installed ## Package a clone of the last commit, and install it on QEMU guests with systemd; needs root
+test-packages: guest bin/debian.tar .venv/ansible/installed ## Package a clone of the last commit, and install it in containers with systemd; needs root
 	rm -rf out/clone && git clone --quiet file://$(CURDIR) out/clone
 	CARGO_TARGET_DIR=$(abspath $(TARGET))/clone $(MAKE) -C out/clone package
 	for way in guide ansible; do \
-		PATH=$(CURDIR)/.venv/ansible/bin:$$PATH tests/packages/run $$way out/clone/bin/packages bin/debian || exit; \
+		PATH=$(CURDIR)/.venv/ansible/bin:$$PATH tests/packages/run $$way out/clone/bin/packages bin/debian.tar || exit; \
 	done
 
-bin/debian/disk: tests/packages/image
-	tests/packages/image $(@D)
+bin/debian.tar: tests/packages/image
+	tests/packages/image $@
 
 .venv/ansible/installed:
 	python3 -m venv $(@D) && $(@D)/bin/pip install --quiet 'ansible-core==2.19.*'
