@@ -87,6 +87,8 @@ def demo(cluster):
         network.delete_ip(ip)
     for router in network.routers():
         network.update_router(router, routes=[])
+    for trunk in network.trunks():
+        network.delete_trunk(network.update_trunk(trunk, is_admin_state_up=True))
     for port in network.ports():
         if port.device_owner != "network:router_interface":
             network.delete_port(port)

@@ -203,3 +203,20 @@ def test_qos_policies(run):
     run("port unset --qos-policy web")
     run("network set --no-qos-policy private")
     admin("policy delete small")
+
+
+def test_trunks(run):
+    run("network create web")
+    _, first, second = (
+        run(f"port create --network web {name}")["id"] for name in ("parent", "first", "second")
+    )
+    subport = "--subport segmentation-type=vlan,segmentation-id"
+    run(f"network trunk create --parent-port parent {subport}=5,port=first nic")
+    run(f"network trunk set {subport}=5,port=second nic", fails="already in use")
+    run(f"network trunk set {subport}=6,port=second nic")
+    assert column(run("network subport list --trunk nic"), "Port") == [first, second]
+    run("port delete first", fails="is currently a subport")
+    run("network trunk unset --subport first nic")
+    assert column(run("port show parent")["trunk_details"]["sub_ports"], "port_id") == [second]
+    assert column(run("network trunk list --long"), "Status") == ["DOWN"]
+    run("network trunk delete nic")
