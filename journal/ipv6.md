@@ -104,3 +104,12 @@ So the same rules judge both families, and a seed keeps its plan. The price is t
 
 A gateway's kernel thins a flood by its destination. An IPv6 flood can use a new address for each packet, which would fill the filter's 256 entries and match none again.
 So a /64 is one entry, and each family has 256. The flooded subnet's other VMs are thinned too. That was tested for what it drops, and not timed under a flood.
+
+## Single addresses on an external network
+
+Ports of many projects, and routers of many tenants, draw on one external subnet. At first a port got no pooled address on a public one, because the next project could have had it at once, and a router got none at all.
+
+Each such address is now a claim, a range of length 128 in its subnet's own space, so the rule for prefixes quarantines it with no new record. It is drawn at random, so that two API servers seldom race.
+After a restore a gateway keeps a prefix by its subnet, which says nothing of who had each address. It could have kept each port's address as for IPv4, at a lookup for every packet. It keeps nothing of such a subnet instead.
+
+An IPv6 underlay was then tried between namespaces joined by a bridge, with the control plane on IPv4: 5 MB each way between two hosts and through a gateway, before and after a move and a restart, with no fragment. That was one run, by a script that is not kept.

@@ -24,7 +24,6 @@ CAUSES = {
     r"|test_update_subnetpool_not_modifiable_shared",
     "deleting an external network with another project's floating IP": r"test_policy_allows_project_to_allocate_fl",
     "a gateway on a network without a subnet": r"test_external_update_policy_from_wildcard_to_specific_project",
-    "a router's IPv6 address on an external network": r"IpV6AdminTest.test_create_router_set_gateway_with_fixed_ip",
     "a member's own external network": r"Changing an external network is disallowed",
     "a binding to a host that is not enrolled": r"test_portbinding_bumps_revision",
 }

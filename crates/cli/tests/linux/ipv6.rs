@@ -109,7 +109,7 @@ pub fn await_address(cloud: &Cloud, guest: &Guest) -> Ipv6Addr {
 }
 
 /// What dhclient is told.
-fn dhclient(guest: &Guest, flags: &str) -> String {
+pub fn dhclient(guest: &Guest, flags: &str) -> String {
     eventually("it has a link-local address", || {
         guest.run("ip -6 address show dev eth0 -tentative").contains("fe80")
     });

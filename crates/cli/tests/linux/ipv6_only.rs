@@ -37,14 +37,15 @@ fn guests_without_ipv4_have_names_metadata_the_outside_and_the_operators_tools()
     let external = cloud.call(Request::post("/v2.0/networks", &external))["network"].take();
     let subnet =
         json!({"network_id": external["id"], "ip_version": 6, "cidr": "2001:db8:fffe::/64"});
-    cloud.call(Request::post("/v2.0/subnets", &json!({"subnet": subnet})));
+    let subnet = cloud.call(Request::post("/v2.0/subnets", &json!({"subnet": subnet})));
+    let address = json!({"subnet_id": subnet["subnet"]["id"], "ip_address": "2001:db8:fffe::5"});
     let router = format!("/v2.0/routers/{}", id(&tenant.router));
     let set_gateway = |it: &Value| {
         let request = Request::put(&router, &json!({"router": {"external_gateway_info": it}}));
         assert_eq!(cloud.call(request)["router"]["external_gateway_info"], *it);
     };
     set_gateway(
-        &json!({"network_id": external["id"], "enable_snat": true, "external_fixed_ips": []}),
+        &json!({"network_id": external["id"], "enable_snat": true, "external_fixed_ips": [address]}),
     );
 
     tenant.networks.push(tenant.create(cloud, "network", json!({}))["id"].take());

@@ -112,25 +112,43 @@ fn keepalived_moves_an_address_and_its_floating_ip_with_and_without_the_store() 
 
 #[test]
 fn keepalived_moves_a_public_ipv6_address() {
-    let Some(cloud) = Cloud::start_if_installed(&["keepalived"]) else { return };
-    let tenant = Tenant::new(&cloud, "a");
+    fail_over_ipv6(0);
+}
+
+#[test]
+fn keepalived_moves_an_address_on_a_network_without_ipv4() {
+    fail_over_ipv6(2);
+}
+
+/// The tenant's third network has no IPv4.
+fn fail_over_ipv6(network: usize) {
+    let Some(mut cloud) = Cloud::start_if_installed(&["keepalived"]) else { return };
+    let mut tenant = Tenant::new(&cloud, "a");
+    tenant.networks.push(tenant.create(&cloud, "network", json!({}))["id"].take());
     ipv6::enable(&cloud);
-    let subnet = ipv6::add_subnet(&cloud, &tenant, 0, "slaac", None);
+    let subnet = ipv6::add_subnet(&cloud, &tenant, network, "slaac", None);
     let vip = subnet["cidr"].as_str().unwrap().replace("/64", "100");
     let rule =
         json!({"security_group_id": tenant.group, "direction": "ingress", "ethertype": "IPv6"});
     tenant.create(&cloud, "security_group_rule", rule);
     let [first, second, client] = [0, 1, 2].map(|n| {
         let pairs = (n < 2).then(|| json!({"ip_address": vip}));
-        let port = tenant.port(&cloud, &format!("10.1.0.1{n}"), &format!("host-{n}"));
-        let guest = boot(&cloud, port, &json!({"allowed_address_pairs": pairs.as_slice()}));
+        let place = (&tenant.networks[network], &*format!("host-{n}"));
+        let guest = Guest::new(crate::sharing::port(
+            &cloud,
+            &tenant,
+            place,
+            json!({"allowed_address_pairs": pairs.as_slice()}),
+        ));
+        guest.plug_veth(&cloud);
+        guest.run(&format!("ip link set eth0 address {} up", guest.port["mac_address"]));
         eventually("the guest has a default route", || {
             guest.run("ip -6 route").contains("default")
         });
         guest
     });
     let settings = format!("virtual_ipaddress {{\n{vip}/128\n}}");
-    let reach = |holder: &Guest, other: &Guest| {
+    let reach = |cloud: &Cloud, holder: &Guest, other: &Guest| {
         eventually("one master has the address", || {
             has_address(holder, &vip) && !has_address(other, &vip)
         });
@@ -142,9 +160,12 @@ fn keepalived_moves_a_public_ipv6_address() {
     };
     let _backup = keepalived(&cloud, &first, 100, &settings);
     let master = keepalived(&cloud, &second, 101, &settings);
-    reach(&second, &first);
+    reach(&cloud, &second, &first);
     drop(master);
-    reach(&first, &second);
+    reach(&cloud, &first, &second);
+    cloud.kill("store-0");
+    let _master = keepalived(&cloud, &second, 101, &settings);
+    reach(&cloud, &second, &first);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::{
     cloud::{Cloud, SERVER},
     dns::resolve,
     guest::Guest,
+    ipv6,
     metadata::curl,
     migration::assert_alive,
     namespace::Namespace,
@@ -189,4 +190,24 @@ fn a_guest_on_a_shared_network_gets_its_own_projects_names_and_metadata() {
     let seen: Value = serde_json::from_str(&curl(&guest, "/openstack", "")).unwrap();
     assert_eq!(seen["headers"]["x-tenant-id"], guest.port["project_id"]);
     assert_ne!(guest.port["project_id"], owners.port["project_id"]);
+}
+
+#[test]
+fn a_port_on_a_stateful_public_ipv6_subnet_reaches_the_outside() {
+    let Some(cloud) = Cloud::start_if_installed(&["dhclient"]) else { return };
+    let (tenant, network) = (Tenant::new(&cloud, "a"), &cloud.manifest["public_network"]);
+    ipv6::enable(&cloud);
+    ipv6::open_firewall(&cloud, &tenant);
+    let subnet = json!({"network_id": network, "ip_version": 6, "use_default_subnetpool": true,
+        "ipv6_address_mode": "dhcpv6-stateful", "ipv6_ra_mode": "dhcpv6-stateful"});
+    cloud.call(Request::post("/v2.0/subnets", &json!({"subnet": subnet})));
+    let guest = Guest::new(port(&cloud, &tenant, (network, "host-0"), json!({})));
+    guest.plug_veth(&cloud);
+    guest.run(&format!("ip link set eth0 address {} up", guest.port["mac_address"]));
+    let address = ipv6::addresses(&cloud, &guest.port)[0];
+    assert!(ipv6::dhclient(&guest, "").contains(&address.to_string()));
+    guest.run(&format!("ip address replace {address} dev eth0"));
+    ipv6::await_address(&cloud, &guest);
+    assert_eq!(guest.exchange(ipv6::SERVER, &cloud.internet), address.to_string());
+    cloud.internet.exchange(address, &guest);
 }

@@ -1,6 +1,9 @@
 //! What a request needs from outside its own tenant.
 
-use std::{net::Ipv4Addr, time::Duration};
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    time::Duration,
+};
 
 use ipnet::IpNet;
 use meshgate_model::{Format, Formats, Host, HostId, HostRef, ObjectRef, TenantId, Version};
@@ -8,7 +11,7 @@ use uuid::Uuid;
 
 use crate::{
     ranges::RangeSizes,
-    state::{Ipv4Pool, Key, Port, Quotas, Tenant},
+    state::{Ipv4Pool, Key, Pool, Port, Quotas, Tenant},
 };
 
 /// The committed state of the whole cloud, the clock, and chance.
@@ -228,7 +231,13 @@ pub trait Claims {
         holder: ObjectRef,
     ) -> Result<IpNet, ClaimError>;
 
-    /// Gives up such a range.
+    /// Takes one address of an external IPv6 subnet.
+    fn claim_ipv6(&mut self, request: &Ipv6Request<'_>) -> Result<IpAddr, ClaimError>;
+
+    /// Gives up such an address. One that `was_reachable` from the outside goes into quarantine.
+    fn release_ipv6(&mut self, subnet: ObjectRef, address: IpAddr, was_reachable: bool);
+
+    /// Gives up a range of a shared subnet pool.
     fn release_prefix(&mut self, pool: ObjectRef, prefix: IpNet);
 
     /// Has this write saved only if no other has meanwhile done the same, or claimed a range.
@@ -266,6 +275,21 @@ pub struct PublicSubnet {
     pub pools: Vec<Ipv4Pool>,
     /// The pools of all the subnets of its network, of which a tenant's share is worked out.
     pub network_pools: Vec<Ipv4Pool>,
+}
+
+/// What a port or a router asks of an external IPv6 subnet.
+#[derive(Clone, Copy, Debug)]
+pub struct Ipv6Request<'a> {
+    /// Which subnet.
+    pub subnet: ObjectRef,
+    /// Its allocation pools.
+    pub pools: &'a [Pool],
+    /// An address that is known to lie in the subnet, or any of its pools.
+    pub wanted: Option<IpAddr>,
+    /// The port or the router.
+    pub holder: ObjectRef,
+    /// The tenant of its project.
+    pub project: TenantId,
 }
 
 /// What a new subnet asks of a subnet pool.

@@ -30,7 +30,8 @@ pub mod state;
 mod steps;
 
 pub use cloud::{
-    Agent, ClaimError, ClaimLimits, Claims, Cloud, PrefixRequest, PublicSubnet, Whereabouts,
+    Agent, ClaimError, ClaimLimits, Claims, Cloud, Ipv6Request, PrefixRequest, PublicSubnet,
+    Whereabouts,
 };
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};

@@ -1,6 +1,9 @@
 //! Which subnet each routed IPv6 prefix is.
 
-use std::{collections::BTreeMap, net::IpAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::IpAddr,
+};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -15,6 +18,8 @@ pub(super) struct RoutedPrefixes {
     by_subnet: BTreeMap<ObjectRef, IpNet>,
     /// A prefix has two subnets only while an update or a restore passes it on, in either order.
     by_prefix: HashMap<(u128, u8), SmallVec<[ObjectRef; 1]>, FixedState>,
+    /// The subnets whose addresses pass from project to project one by one.
+    pub pooled: BTreeSet<ObjectRef>,
     /// Every length that was ever in use.
     lengths: Lengths,
 }
@@ -24,6 +29,7 @@ impl RoutedPrefixes {
     pub fn write(&mut self, at: ObjectRef, object: Option<&Object>) {
         if let Some(old) = self.by_subnet.remove(&at).map(key) {
             let subnets = self.by_prefix.entry(old).or_default();
+            self.pooled.remove(&at);
             subnets.retain(|it| *it != at);
             if subnets.is_empty() {
                 self.by_prefix.remove(&old);
@@ -34,6 +40,8 @@ impl RoutedPrefixes {
         {
             self.by_subnet.insert(at, subnet.cidr.trunc());
             self.by_prefix.entry(key(subnet.cidr.trunc())).or_default().push(at);
+            self.pooled
+                .extend((subnet.public_pools.is_some() && !subnet.is_automatic()).then_some(at));
             self.lengths.insert(subnet.cidr.prefix_len());
         }
     }

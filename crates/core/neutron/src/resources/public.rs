@@ -1,17 +1,20 @@
 //! Taking an address on an external network, which another tenant owns.
 
-use std::{net::Ipv4Addr, time::Duration};
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    time::Duration,
+};
 
 use ipnet::IpNet;
 use meshgate_model::{FixedIp, Id, ObjectRef};
 
 use super::{Collection, networks::NETWORKS, subnets::SUBNETS};
 use crate::{
-    Caller, ClaimError, ClaimLimits, Edit, Error, PublicSubnet, Tenant,
+    Caller, ClaimError, ClaimLimits, Edit, Error, Ipv6Request, PublicSubnet, Tenant,
     access::Operation,
     directory,
     http::{Field, Result},
-    state::{Access, Network, Pool, PublicAddress, Resource, Subnet},
+    state::{Access, Key, Network, Pool, PublicAddress, Resource, Subnet},
 };
 
 /// Whether this is an external network, or a subnet of one.
@@ -69,6 +72,10 @@ impl External {
 
     pub fn id(&self) -> ObjectRef {
         self.owner.object_ref(self.network)
+    }
+
+    pub fn has_subnet(&self, subnet: ObjectRef) -> bool {
+        self.owner.naming::<Subnet>(self.network).any(|it| self.owner.object_ref(it.0) == subnet)
     }
 
     /// Whether it has subnets, and all are IPv6.
@@ -141,6 +148,47 @@ impl External {
         Ok(FixedIp { subnet: public.subnet.id, address: public.address.into() })
     }
 
+    /// The IPv6 subnet that a router asks for, by its id or by an address. With neither, the oldest.
+    /// `None` if the wish is not for IPv6.
+    pub fn ipv6_subnet(
+        &self,
+        caller: &Caller,
+        named: Option<Field<'_>>,
+        address: Option<IpAddr>,
+    ) -> Result<Option<ObjectRef>> {
+        let named = named.map(|it| directory::locate_in(&self.owner, it.value.as_str()?));
+        let fits = |&(id, subnet): &(Id, &Subnet)| {
+            named.is_none_or(|it| it == Some(id))
+                && address.is_none_or(|it| may_choose(caller, subnet, it))
+        };
+        match (self.owner.subnets_of(self.network, 6).find(fits), address) {
+            (None, Some(address @ IpAddr::V6(_))) => Err(outside_pools(address)),
+            (found, _) => Ok(found.map(|it| self.owner.object_ref(it.0))),
+        }
+    }
+
+    /// Claims an address of an IPv6 subnet for a port or a router of `project`.
+    pub fn claim_ipv6(
+        &self,
+        edit: &mut Edit<'_>,
+        (project, holder): (&str, Id),
+        subnet: Id,
+        wanted: Option<IpAddr>,
+    ) -> Result<IpAddr> {
+        // An automatic address has no claim.
+        if wanted.is_some_and(|it| self.owner.ids(Key::Address(subnet, it)).next().is_some()) {
+            return Err(self.explain(ClaimError::Taken, wanted));
+        }
+        let request = Ipv6Request {
+            subnet: self.owner.object_ref(subnet),
+            pools: self.owner.get::<Subnet>(subnet).map_or(&[], |it| &it.pools),
+            wanted,
+            holder: edit.object_ref(holder),
+            project: directory::tenant_id(project),
+        };
+        edit.claims.claim_ipv6(&request).map_err(|it| self.explain(it, wanted))
+    }
+
     fn claim_by(
         &self,
         caller: &Caller,
@@ -157,16 +205,16 @@ impl External {
                 Err(other) => refusal = other,
             }
         }
-        Err(self.explain(refusal, wish))
+        Err(self.explain(refusal, wish.address.map(IpAddr::from)))
     }
 
-    fn explain(&self, refusal: ClaimError, wish: Wish<'_>) -> Error {
+    fn explain(&self, refusal: ClaimError, wanted: Option<IpAddr>) -> Error {
         let network = self.owner.uuid(self.network);
         let retry = |wait: Duration| {
             let seconds = wait.as_secs() + 1;
             format!("Try again in {seconds} s; it takes longer if a gateway is down.")
         };
-        let refuse = |why: String| match wish.address {
+        let refuse = |why: String| match wanted {
             Some(address) => Error::conflict(
                 "IpAddressAlreadyAllocated",
                 format!("IP address {address} already allocated on network {network}.{why}"),
@@ -218,16 +266,21 @@ impl External {
             ids = vec![id.ok_or_else(|| SUBNETS.not_found(text))?];
         }
         if let Some(address) = wish.address {
-            ids.retain(|&id| self.owner.get(id).is_some_and(|s| may_choose(caller, s, address)));
+            ids.retain(|&id| {
+                self.owner.get(id).is_some_and(|s| may_choose(caller, s, address.into()))
+            });
             if ids.is_empty() {
-                let message = format!(
-                    "IP address {address} is not in an allocation pool of the specified network."
-                );
-                return Err(Error::new(400, "InvalidIpForNetwork", message));
+                return Err(outside_pools(address.into()));
             }
         }
         Ok(ids.into_iter().filter_map(|id| subnet(&self.owner, id)).collect())
     }
+}
+
+fn outside_pools(address: IpAddr) -> Error {
+    let message =
+        format!("IP address {address} is not in an allocation pool of the specified network.");
+    Error::new(400, "InvalidIpForNetwork", message)
 }
 
 fn limits_for(edit: &Edit<'_>, caller: &Caller) -> ClaimLimits {
@@ -238,7 +291,7 @@ fn limits_for(edit: &Edit<'_>, caller: &Caller) -> ClaimLimits {
 }
 
 /// What lies outside the pools is the operator's own.
-fn may_choose(caller: &Caller, subnet: &Subnet, address: Ipv4Addr) -> bool {
-    let usable = subnet.admits(address.into()) && subnet.object.gateway != Some(address.into());
-    usable && (caller.is_admin() || subnet.pools.iter().any(|pool| pool.contains(address.into())))
+fn may_choose(caller: &Caller, subnet: &Subnet, address: IpAddr) -> bool {
+    let usable = subnet.admits(address) && subnet.object.gateway != Some(address);
+    usable && (caller.is_admin() || subnet.pools.iter().any(|pool| pool.contains(address)))
 }

@@ -193,7 +193,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 pub fn save(edit: &mut Edit<'_>, id: Id, mut subnet: Subnet) {
     let is_external = edit.get(subnet.object.network).is_some_and(|n: &Network| n.external);
     let pools = subnet.pools.iter().map(|pool| (pool.start, pool.end));
-    // No router or floating IP takes an address on an external IPv6 subnet.
+    // Gateways route IPv6 by whole prefixes.
     let pools = pools.filter(|it| it.0.is_ipv4());
     subnet.object.public_pools =
         is_external.then(|| meshgate_model::PublicPools { ranges: pools.collect() });
@@ -303,10 +303,21 @@ fn check_pools(subnet: &Subnet) -> Result<()> {
 
 /// Whether this is an external subnet of which some tenant holds an address.
 pub fn is_claimed(edit: &Edit<'_>, id: Id) -> bool {
-    if public::is_external(edit, id) {
-        edit.claims.rely_on_external_users();
+    if !public::is_external(edit, id) {
+        return false;
     }
-    public::subnet(edit, id).is_some_and(|subnet| edit.claims.in_use(&subnet))
+    edit.claims.rely_on_external_users();
+    let routers = Key::PartOf(edit.object_ref(id));
+    match public::subnet(edit, id) {
+        Some(ipv4) => edit.claims.in_use(&ipv4),
+        None => edit
+            .cloud
+            .tenants()
+            .iter()
+            .filter(|it| it.id() != edit.id())
+            .chain([&**edit])
+            .any(|it| it.ids(routers).next().is_some()),
+    }
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {

@@ -36,7 +36,9 @@ pub(super) fn by(id: Id, resource: &Resource) -> Option<Resource> {
     let port =
         |of: &Common| ServicePort { common: Common::new(of.created_at), ..Default::default() };
     match resource {
-        Resource::Router(it) if it.gateway.is_some() => Some(port(&it.common).into()),
+        Resource::Router(it) if it.gateway.is_some() || it.ipv6_address.is_some() => {
+            Some(port(&it.common).into())
+        }
         Resource::FloatingIp(it) => Some(port(&it.common).into()),
         Resource::Network(it) if it.external && !it.has_stored_policies => {
             let (common, target) = (Common::new(it.common.created_at), EVERYONE.into());

@@ -154,6 +154,7 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             port_keys(port, &mut keys);
         }
         Resource::Router(router) => {
+            keys.extend(router.ipv6_address.map(|it| Key::PartOf(it.subnet)));
             keys.extend(router.ipv6_gateway.map(|it| Key::PartOf(it.network)))
         }
         Resource::QosPolicy(policy) if policy.is_default => keys.push(Key::DefaultQos),

@@ -386,12 +386,27 @@ pub struct Router {
     /// It keeps just so many public addresses. Without it, it takes and releases them as its VMs need.
     #[schema(1070, must_understand)]
     pub snat_address_count: Option<u16>,
+    /// Its IPv6 address on that network. It is only reserved, since routing needs none.
+    #[schema(1080, must_understand)]
+    pub ipv6_address: Option<ExternalIpv6>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
 }
 
-/// A router's gateway that carries only IPv6, for which it needs no address.
+/// A claimed address of an external IPv6 subnet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct ExternalIpv6 {
+    /// The subnet.
+    #[schema(1)]
+    pub subnet: ObjectRef,
+    /// The address.
+    #[schema(2)]
+    pub address: IpAddr,
+}
+
+/// A router's gateway that carries only IPv6.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 #[schema(closed)]
 pub struct Ipv6Gateway {

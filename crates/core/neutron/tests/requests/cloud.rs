@@ -113,6 +113,23 @@ impl Claims for Addresses {
         found.inspect(|&it| self.1.push(it)).ok_or(ClaimError::Taken)
     }
 
+    fn claim_ipv6(
+        &mut self,
+        request: &meshgate_neutron::Ipv6Request<'_>,
+    ) -> Result<std::net::IpAddr, ClaimError> {
+        use meshgate_neutron::state::numbers::{address_at, number_of};
+        let pools = request.pools.iter().take_while(|_| request.wanted.is_none());
+        let pooled = pools.flat_map(|it| {
+            (number_of(it.start)..=number_of(it.end)).filter_map(|n| address_at(n, it.start))
+        });
+        let found = pooled.chain(request.wanted).find(|&it| !self.1.contains(&it.into()));
+        found.inspect(|&it| self.1.push(it.into())).ok_or(ClaimError::Taken)
+    }
+
+    fn release_ipv6(&mut self, subnet: ObjectRef, address: std::net::IpAddr, _: bool) {
+        self.release_prefix(subnet, address.into());
+    }
+
     fn release_prefix(&mut self, _: ObjectRef, prefix: ipnet::IpNet) {
         self.1.retain(|&it| it != prefix);
     }

@@ -96,3 +96,23 @@ fn a_busy_router_shows_its_further_addresses_and_gives_them_back() {
     api.set("router", &router, json!({"external_gateway_info": null}));
     assert!(api.cloud.addresses.0.is_empty());
 }
+
+#[test]
+fn a_router_keeps_its_external_ipv6_address_until_a_list_leaves_it_out() {
+    let mut api = Api::new();
+    let public = api.public.clone();
+    let subnet = api
+        .sign_in("admin")
+        .create("subnet", json!({"network_id": public, "cidr": "fd00::/64", "ip_version": 6}));
+    let router = api.sign_in("alice").create("router", json!({}));
+    let mut set = |ips| {
+        let gateway =
+            json!({"external_gateway_info": {"network_id": public, "external_fixed_ips": ips}});
+        api.set("router", &router, gateway)["external_gateway_info"]["external_fixed_ips"].take()
+    };
+    let both = set(json!([{"ip_address": "fd00::7"}]));
+    assert_eq!(both[1], json!({"ip_address": "fd00::7", "subnet_id": subnet}));
+    assert_eq!([set(both.clone()), set(json!(null))], [both.clone(), both.clone()]);
+    assert_eq!(set(json!([both[0]])), json!([both[0]]));
+    api.sign_in("admin").delete(&format!("subnets/{subnet}"));
+}

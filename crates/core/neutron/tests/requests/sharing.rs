@@ -311,18 +311,3 @@ fn a_guests_ports_count_against_its_room_in_the_store() {
     api.sign_in("bob").ok("POST ports", ports.clone());
     api.refused("POST ports", ports, 409, "['store_mib']");
 }
-
-#[test]
-fn a_port_gets_no_public_ipv6_address_that_another_project_could_have_next() {
-    let mut api = Api::new();
-    let pool = api.sign_in("admin").create("subnetpool", json!({"name": "six", "prefixes": ["2001:db8:100::/48"], "default_prefixlen": 64, "shared": true}));
-    let network = api.create("network", json!({"router:external": true, "shared": true}));
-    let subnet = |mode| json!({"network_id": network, "ip_version": 6, "subnetpool_id": pool, "ipv6_address_mode": mode, "ipv6_ra_mode": mode});
-    let pooled = api.create("subnet", subnet("dhcpv6-stateful"));
-    api.refused("POST ports", json!({"port": {"network_id": network}}), 400, "slaac");
-    let automatic = api.create("subnet", subnet("slaac"));
-    let chosen = json!({"port": {"network_id": network, "fixed_ips": [{"subnet_id": pooled}]}});
-    api.sign_in("bob").refused("POST ports", chosen, 400, "slaac");
-    let port = api.port(&network);
-    assert_eq!(column(&api.show("port", &port)["fixed_ips"], "subnet_id"), json!([automatic]));
-}

@@ -13,7 +13,7 @@ use imbl::OrdMap;
 use ipnet::IpNet;
 use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
-    ClaimError, ClaimLimits, Claims, PrefixRequest, PublicSubnet, ranges::RangeSizes,
+    ClaimError, ClaimLimits, Claims, Ipv6Request, PrefixRequest, PublicSubnet, ranges::RangeSizes,
     state::Ipv4Pool,
 };
 
@@ -311,6 +311,15 @@ impl Claims for Addresses<'_> {
         holder: ObjectRef,
     ) -> Result<IpNet, ClaimError> {
         self.prefixes.claim(request, holder)
+    }
+
+    fn claim_ipv6(&mut self, request: &Ipv6Request<'_>) -> Result<IpAddr, ClaimError> {
+        self.facts.get_mut().use_external_network();
+        self.prefixes.claim_address(request)
+    }
+
+    fn release_ipv6(&mut self, subnet: ObjectRef, address: IpAddr, was_reachable: bool) {
+        self.prefixes.release_address(subnet, address, was_reachable);
     }
 
     fn release_prefix(&mut self, pool: ObjectRef, prefix: IpNet) {

@@ -5,15 +5,18 @@
 //! its server has seen every earlier claim, and a claim is saved only if its server has seen every exclusive one.
 //!
 //! Gateways route an IPv6 range, so that gets a new tenant by the same rule as a public address.
+//! So does a single address of an external IPv6 subnet, which is a range in that subnet's own space.
+
+use std::net::IpAddr;
 
 use imbl::{OrdMap, OrdSet};
 use ipnet::IpNet;
 use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
-    ClaimError, PrefixRequest,
+    ClaimError, Ipv6Request, PrefixRequest,
     state::{
-        Key, SubnetPool,
-        numbers::{free_ranges, size_of_range},
+        Key, Pool, SubnetPool,
+        numbers::{address_at, free_ranges, number_of, size_of_range},
     },
 };
 
@@ -26,6 +29,9 @@ use crate::{
 /// Claimants choose at random among the lowest free ranges, so that they seldom race for one: among one
 /// for every four that are taken, and no more than this many.
 const MAX_CANDIDATES: usize = 128;
+
+/// No project can tie up a larger allocation pool, so nobody searches it for addresses to take back.
+const SMALL_POOL: u128 = 1 << 24;
 
 /// The claims and releases of one change. A clone is a point to go back to.
 #[derive(Clone)]
@@ -104,6 +110,50 @@ impl<'a> Prefixes<'a> {
             }
         }
         Ok(())
+    }
+
+    pub fn claim_address(&mut self, request: &Ipv6Request<'_>) -> Result<IpAddr, ClaimError> {
+        let Ipv6Request { subnet, pools, wanted, holder, project } = *request;
+        let (view, key) =
+            (self.context.view, |address: IpAddr| (Some(subnet), IpNet::from(address)));
+        if let Some(wait) = view.rest_left_after_restore() {
+            return Err(ClaimError::Restored(wait));
+        }
+        let is_own = |claim: &Claim| claim.release().is_some_and(|(by, _)| by.tenant == project);
+        let wait = |claim: &Claim| claim.release().map(|(by, at)| view.rest_left(by.writer(), at));
+        let size = |pool: &Pool| (number_of(pool.end) - number_of(pool.start)).saturating_add(1);
+        let in_small_pools = || {
+            let small = pools.iter().filter(|it| size(it) < SMALL_POOL);
+            small.flat_map(|it| self.claims.range(key(it.start)..=key(it.end)))
+        };
+        let free = |pool: &Pool| {
+            let from = number_of(pool.start) + u128::from(self.context.random_u64()) % size(pool);
+            let numbers = (from..=number_of(pool.end)).chain(number_of(pool.start)..from);
+            numbers
+                .filter_map(|it| address_at(it, pool.start))
+                .find(|&it| !self.claims.contains_key(&key(it)))
+        };
+        let address = wanted
+            .or_else(|| in_small_pools().find(|it| is_own(it.1)).map(|it| it.0.1.addr()))
+            .or_else(|| pools.iter().find_map(free))
+            .ok_or_else(|| {
+                ClaimError::Exhausted(in_small_pools().filter_map(|it| wait(it.1)).min())
+            })?;
+        if let Some(other) = self.claims.get(&key(address)).filter(|it| !is_own(it)) {
+            return Err(wait(other).map_or(ClaimError::Taken, ClaimError::Resting));
+        }
+        self.set(key(address), Some(Claim::HeldByPort(holder, project)));
+        Ok(address)
+    }
+
+    pub fn release_address(&mut self, subnet: ObjectRef, address: IpAddr, was_reachable: bool) {
+        let key = (Some(subnet), address.into());
+        if let Some(&Claim::HeldByPort(_, project)) = self.claims.get(&key) {
+            self.set(
+                key,
+                was_reachable.then_some(Claim::ReleasedByPort(self.tenant, self.version, project)),
+            );
+        }
     }
 
     fn set(&mut self, key: PrefixKey, claim: Option<Claim>) {

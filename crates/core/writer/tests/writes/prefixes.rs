@@ -3,7 +3,7 @@
 use meshgate_writer::Write;
 use serde_json::{Value, json};
 
-use crate::rig::*;
+use crate::{rig::*, sharing::post};
 
 const FIRST: &str = "2001:db8::/64";
 
@@ -137,4 +137,52 @@ fn a_pools_usage_counts_held_and_quarantined_prefixes_in_64s() {
     rig.keep_up();
     let usage = rig.servers[0].cache.view().prefix_usage();
     assert_eq!([usage.size, usage.unavailable, usage.resting], [8, 3, 1]);
+}
+
+const ONLY: &str = "2001:db8::10";
+
+/// A shared external network whose public, stateful subnet has one address to give. Returns the ids of both.
+fn public_network(rig: &mut Rig) -> (String, String) {
+    let network = rig.create("admin", "network", json!({"router:external": true, "shared": true}));
+    let subnet = json!({"network_id": network, "ip_version": 6, "cidr": FIRST, "use_default_subnetpool": true,
+        "ipv6_address_mode": "dhcpv6-stateful", "allocation_pools": [{"start": ONLY, "end": ONLY}]});
+    (network, rig.create("admin", "subnet", subnet))
+}
+
+#[test]
+fn a_ports_public_ipv6_address_goes_to_another_project_only_after_its_quarantine() {
+    let (mut rig, ..) = start();
+    let (network, _) = public_network(&mut rig);
+    let (port, router) =
+        (json!({"network_id": network}), json!({"external_gateway_info": {"network_id": network}}));
+    let run = |rig: &mut Rig, write| {
+        let write = rig.prepare(0, write);
+        rig.run(0, write).response
+    };
+    let status = |rig: &mut Rig| run(rig, post("b", "port", port.clone())).status;
+    for (kind, fields) in [("port", &port), ("port", &port), ("router", &router), ("port", &port)] {
+        let made = member(&run(&mut rig, post("a", kind, fields.clone())).body);
+        assert_eq!(status(&mut rig), 409);
+        let path = format!("{kind}s/{}", made["id"].as_str().unwrap());
+        assert_eq!(run(&mut rig, write("a", "DELETE", &path, Value::Null, None)).status, 204);
+        assert_eq!(status(&mut rig), 409);
+    }
+    wait(&mut rig, &GATEWAYS[..1]);
+    assert_eq!(status(&mut rig), 409, "a gateway has yet to confirm the release");
+    wait(&mut rig, &GATEWAYS);
+    assert_eq!(status(&mut rig), 201);
+}
+
+#[test]
+fn a_routers_ipv6_address_is_its_own_and_keeps_its_subnet() {
+    for is_deletion in [false, true] {
+        let (mut rig, ..) = start();
+        let (network, subnet) = public_network(&mut rig);
+        rig.pass(50);
+        let gateway = json!({"network_id": network, "external_fixed_ips": [{"ip_address": ONLY}]});
+        let router = |project| post(project, "router", json!({"external_gateway_info": gateway}));
+        let deletion = write("admin", "DELETE", &format!("subnets/{subnet}"), Value::Null, None);
+        let rival = if is_deletion { deletion } else { router("b") };
+        assert_eq!(race(&mut rig, [router("a"), rival]), [201, 409]);
+    }
 }

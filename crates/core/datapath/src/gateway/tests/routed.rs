@@ -63,3 +63,19 @@ fn a_restore_holds_back_only_a_prefix_that_it_gives_to_another_tenant() {
         assert_eq!(call(&mut bench, SERVER), expected);
     }
 }
+
+#[test]
+fn a_restore_holds_back_a_prefix_whose_addresses_pass_between_projects() {
+    let mut bench = Bench::new();
+    let (cidr, public_pools) =
+        (IpNet::new(ipv6_for([10, 0, 0, 0]), 64).unwrap(), Some(Default::default()));
+    let pooled =
+        Subnet { network: Id(50), cidr, is_routed: true, public_pools, ..Subnet::default() };
+    for (version, expected) in
+        [(100, reaches(LOW, 1)), (Version::new(Epoch(1), 1).0, Err(DropReason::HoldDown))]
+    {
+        give(&mut bench, LOW, version);
+        bench.write(ObjectRef { id: SUBNET, ..LOW }, version, Some(Object::Subnet(pooled.clone())));
+        assert_eq!(call(&mut bench, SERVER), expected);
+    }
+}

@@ -6,7 +6,7 @@ use meshgate_model::{FixedIp, Floating, Format, Id, Mac};
 use serde_json::{Value, json};
 
 use crate::{
-    Edit, Error, Resource,
+    Edit, Resource,
     http::{Field, Result},
     resources::{
         Call, View,
@@ -14,10 +14,10 @@ use crate::{
         subnets::SUBNETS,
         uplink,
     },
-    state::{NatAddress, Port, PublicAddress, Subnet, implied},
+    state::{NatAddress, Port, Subnet, implied},
 };
 
-/// Claims the IPv4 addresses that a port is about to get, and releases those that it loses. Routers and floating
+/// Claims the addresses that a port is about to get, and releases those that it loses. Routers and floating
 /// IPs draw on the same pools, so an address that the client has not chosen is chosen again here.
 pub fn settle(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> Result<()> {
     let network = port.object.network;
@@ -30,19 +30,29 @@ pub fn settle(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
             .require_format(Format::THIRD, "a port on an external network", call.caller)
             .map(|()| Default::default())?,
     };
-    leave_out_pooled_ipv6(edit, port, &held, call)?;
     let router = uplink::ensure(edit, network)?;
     release(edit, held.iter().filter(|it| !port.object.fixed_ips.contains(it)));
     let project = super::project(edit, port).to_owned();
-    let mut new = Vec::from_iter(
-        (port.object.fixed_ips.iter_mut())
-            .filter(|ip| ip.address.is_ipv4() && !held.contains(ip))
-            .map(|ip| (wish_for(edit, *ip, call), ip)),
-    );
-    new.sort_by_key(|(wish, _)| wish.address.is_none());
-    for (wish, ip) in new {
-        *ip =
-            External::own(edit, network).claim_for_port(edit, call.caller, (&project, id), wish)?;
+    let new = port
+        .object
+        .fixed_ips
+        .iter_mut()
+        .filter(|ip| needs_claim(edit, ip.subnet) && !held.contains(ip));
+    let wanted = |ip: &FixedIp| {
+        given(call, "ip_address").filter_map(|it| it.address().ok()).find(|&it| it == ip.address)
+    };
+    let mut new = Vec::from_iter(new.map(|ip| (wanted(ip), ip)));
+    new.sort_by_key(|(wanted, _)| wanted.is_none());
+    for (wanted, ip) in new {
+        let external = External::own(edit, network);
+        if let IpAddr::V4(address) = ip.address {
+            let subnet =
+                given(call, "subnet_id").find(|&it| SUBNETS.named_by(edit, it) == Ok(ip.subnet));
+            let wish = Wish { subnet, address: wanted.map(|_| address) };
+            *ip = external.claim_for_port(edit, call.caller, (&project, id), wish)?;
+        } else {
+            ip.address = external.claim_ipv6(edit, (&project, id), ip.subnet, wanted)?;
+        }
     }
     let addresses = port.object.fixed_ips.iter().map(|ip| ip.address).filter(IpAddr::is_ipv4);
     port.detail_mut().floating =
@@ -50,65 +60,54 @@ pub fn settle(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
     Ok(())
 }
 
-/// An IPv6 address from an allocation pool would go to the next project with no quarantine. An automatic one follows a random MAC.
-fn leave_out_pooled_ipv6(
-    edit: &Edit<'_>,
-    port: &mut Port,
-    held: &[FixedIp],
-    call: Call<'_>,
-) -> Result<()> {
-    let is_pooled = |it: &Subnet| it.object.is_routed && !it.object.is_automatic();
-    let (count, ips) = (port.object.fixed_ips.len(), &mut port.object.fixed_ips);
-    ips.retain(|ip| held.contains(ip) || !edit.get(ip.subnet).is_some_and(is_pooled));
-    if ips.len() < count && (ips.is_empty() || call.fields.given("fixed_ips").is_some()) {
-        let reason = "On an external network, a port's public IPv6 address must be on a slaac or dhcpv6-stateless subnet";
-        return Err(Error::invalid("fixed_ips", reason));
-    }
-    Ok(())
-}
-
-/// How much of `ip` the request has asked for.
-fn wish_for<'a>(edit: &Edit<'_>, ip: FixedIp, call: Call<'a>) -> Wish<'a> {
-    let given = |name: &'static str| {
-        let entries = call.fields.given("fixed_ips").and_then(|it| it.value.as_array());
-        entries.into_iter().flatten().map(move |entry| Field { name, value: &entry[name] })
-    };
-    Wish {
-        subnet: given("subnet_id").find(|&it| SUBNETS.named_by(edit, it) == Ok(ip.subnet)),
-        address: given("ip_address").filter_map(|it| it.ipv4().ok()).find(|&it| it == ip.address),
-    }
+/// That attribute of each entry of the request's `fixed_ips`.
+fn given<'a>(call: Call<'a>, name: &'static str) -> impl Iterator<Item = Field<'a>> {
+    let entries = call.fields.given("fixed_ips").and_then(|it| it.value.as_array());
+    entries.into_iter().flatten().map(move |entry| Field { name, value: &entry[name] })
 }
 
 /// Releases those of a port's addresses that are public.
 pub fn release<'a>(edit: &mut Edit<'_>, ips: impl IntoIterator<Item = &'a FixedIp>) {
-    for ip in ips {
-        if let (IpAddr::V4(address), true) = (ip.address, public::is_external(edit, ip.subnet)) {
-            edit.claims.release(address);
+    for &FixedIp { subnet, address } in ips {
+        let is_routed = edit.get(subnet).is_some_and(|it: &Subnet| it.object.is_routed);
+        match address {
+            _ if !needs_claim(edit, subnet) => {}
+            IpAddr::V4(address) => edit.claims.release(address),
+            IpAddr::V6(_) => edit.claims.release_ipv6(edit.object_ref(subnet), address, is_routed),
         }
     }
+}
+
+/// An automatic address follows a random MAC, and so needs no quarantine.
+fn needs_claim(edit: &Edit<'_>, subnet: Id) -> bool {
+    public::is_external(edit, subnet)
+        && edit.get(subnet).is_some_and(|it: &Subnet| !it.object.is_automatic())
 }
 
 /// Shows a [`ServicePort`](implied::ServicePort).
 pub fn show_service_port(view: View<'_>, id: Id) -> Option<Value> {
     let (tenant, device) = (view.tenant, implied::counterpart(id));
     tenant.get::<implied::ServicePort>(id)?;
-    let (own, is_routers) = match tenant.resource(device)? {
-        Resource::Router(router) => (router.gateway?, true),
-        Resource::FloatingIp(floating) => (floating.public, false),
+    let (own, router) = match tenant.resource(device)? {
+        Resource::Router(router) => (router.gateway, Some(router)),
+        Resource::FloatingIp(floating) => (Some(floating.public), None),
         _ => return None,
     };
-    let further = tenant.naming::<NatAddress>(device).map(|(_, it)| it.public);
-    let all: Vec<PublicAddress> = std::iter::once(own).chain(further).collect();
+    let network = own.map(|it| it.network).or_else(|| Some(router?.ipv6_gateway?.network))?;
+    let ipv4 = own.into_iter().chain(tenant.naming::<NatAddress>(device).map(|(_, it)| it.public));
+    let ipv4 = ipv4.map(|it| FixedIp { subnet: it.subnet.id, address: it.address.into() });
+    let ipv6 = router
+        .and_then(|it| it.ipv6_address)
+        .map(|it| FixedIp { subnet: it.subnet.id, address: it.address });
 
-    let mut port = super::blank(Default::default(), own.network.id);
+    let (mut port, is_routers) = (super::blank(Default::default(), network.id), router.is_some());
     port.device_id = tenant.uuid(device).to_string();
     port.device_owner =
         if is_routers { "network:router_gateway" } else { "network:floatingip" }.into();
-    port.object.mac = Mac::of_gateway(own.network, own.address.into());
-    port.object.fixed_ips =
-        all.iter().map(|it| FixedIp { subnet: it.subnet.id, address: it.address.into() }).collect();
+    port.object.fixed_ips = ipv4.chain(ipv6).collect();
+    port.object.mac = Mac::of_gateway(network, port.object.fixed_ips.first()?.address);
     // Its network and subnets are another tenant's.
-    let owner = view.cloud.tenant(own.network.tenant)?;
+    let owner = view.cloud.tenant(network.tenant)?;
     let mut shown = super::show_port(View { tenant: &owner, ..view }, id, &port)?;
     shown["status"] = json!(if is_routers { "ACTIVE" } else { "N/A" });
     (shown["project_id"], shown["tenant_id"]) = (json!(""), json!(""));

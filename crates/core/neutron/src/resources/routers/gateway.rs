@@ -1,8 +1,8 @@
 //! A router's way to the outside.
 
-use std::net::Ipv4Addr;
+use std::{borrow::Cow, net::IpAddr};
 
-use meshgate_model::{Format, Id};
+use meshgate_model::{Format, Id, ObjectRef};
 use serde_json::{Value, json};
 
 use super::{settle_distant_ports, settle_subnets};
@@ -14,7 +14,7 @@ use crate::{
         View, floating_ips,
         public::{External, Wish},
     },
-    state::{Ipv6Gateway, NatAddress, PublicAddress, Router},
+    state::{ExternalIpv6, Ipv6Gateway, NatAddress, PublicAddress, Router, Subnet},
 };
 
 /// Applies `external_gateway_info`. Anything empty clears it.
@@ -24,12 +24,80 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
     }
     let fields = field.object(&["network_id", "enable_snat", "external_fixed_ips"])?;
     let snat = fields.optional("enable_snat", Field::boolean)?.unwrap_or(true);
-    let wish = fields.optional("external_fixed_ips", |list| read_wishes(edit, id, list))?;
-    let wish = wish.unwrap_or_default();
+    let wishes = fields.optional("external_fixed_ips", |it| it.list(usize::MAX, read_wish))?;
     let external = External::named_by(edit, caller, fields.require("network_id")?)?;
+    let (mut ipv4, mut ipv6) = (Vec::new(), Vec::new());
+    for (subnet, address) in wishes.unwrap_or_default() {
+        match (external.ipv6_subnet(caller, subnet, address)?, address) {
+            (Some(found), _) if subnet.is_some() || address.is_some() => {
+                ipv6.push((found, address))
+            }
+            // Clients send back what they were shown, which includes the addresses that the router took.
+            (_, Some(it)) if edit.nat_space.router_of(it) == Some(id) => {}
+            (_, Some(IpAddr::V4(it))) => ipv4.push(Wish { subnet, address: Some(it) }),
+            _ => ipv4.push(Wish { subnet, address: None }),
+        }
+    }
+    if ipv4.len().max(ipv6.len()) > 1 {
+        return Err(field.invalid(
+            "Choose one of external_fixed_ips for each IP version; a router takes more by itself",
+        ));
+    }
+    if ipv4.is_empty() && ipv6.is_empty() {
+        let held = edit
+            .copy::<Router>(id)?
+            .ipv6_address
+            .map(|it| it.subnet)
+            .filter(|&it| external.has_subnet(it));
+        let first = external.ipv6_subnet(caller, None, None)?.filter(|_| external.is_ipv6_only());
+        ipv6.extend(held.or(first).map(|it| (it, None)));
+    }
+    assign_ipv4(edit, (id, caller), &external, ipv4.pop().unwrap_or_default(), snat)?;
+    if !ipv6.is_empty() {
+        edit.require_format(Format::THIRD, "a router's external IPv6 address", caller)?;
+    }
+    assign_ipv6(edit, id, ipv6.pop().map(|(subnet, address)| (&external, subnet, address)))
+}
+
+/// Gives the router that address or any on a subnet of this network, or with `None` no IPv6 address.
+fn assign_ipv6(
+    edit: &mut Edit<'_>,
+    id: Id,
+    wish: Option<(&External, ObjectRef, Option<IpAddr>)>,
+) -> Result<()> {
+    let mut router: Router = edit.copy(id)?;
+    let is_wanted = |it: &ExternalIpv6| {
+        wish.is_some_and(|(_, subnet, address)| {
+            subnet == it.subnet && address.is_none_or(|own| own == it.address)
+        })
+    };
+    if let Some(held) = router.ipv6_address.take_if(|it| !is_wanted(it)) {
+        // The router may have taken it back from the quarantine of its project's port.
+        let is_routed = |it: Cow<'_, Tenant>| {
+            it.get(held.subnet.id).is_some_and(|it: &Subnet| it.object.is_routed)
+        };
+        let was_reachable = edit.tenant(held.subnet.tenant).is_some_and(is_routed);
+        edit.claims.release_ipv6(held.subnet, held.address, was_reachable);
+    }
+    if let (None, Some((external, subnet, wanted))) = (router.ipv6_address, wish) {
+        let project = edit.head().project.clone();
+        let address = external.claim_ipv6(edit, (&project, id), subnet.id, wanted)?;
+        router.ipv6_address = Some(ExternalIpv6 { subnet, address });
+    }
+    edit.put(id, router);
+    Ok(())
+}
+
+fn assign_ipv4(
+    edit: &mut Edit<'_>,
+    (id, caller): (Id, &Caller),
+    external: &External,
+    wish: Wish<'_>,
+    snat: bool,
+) -> Result<()> {
     if external.is_ipv6_only() && wish.address.is_none() {
         edit.require_format(Format::THIRD, "routers on IPv6-only external networks", caller)?;
-        clear(edit, id)?;
+        disconnect(edit, id)?;
         let mut router: Router = edit.copy(id)?;
         router.ipv6_gateway = Some(Ipv6Gateway { network: external.id(), enable_snat: snat });
         router.object.external = true;
@@ -40,32 +108,24 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
     let address = match held.filter(|&held| external.satisfies(held, wish)) {
         Some(held) => held,
         None => {
-            clear(edit, id)?;
+            disconnect(edit, id)?;
             external.claim_for_nat(edit, caller, id, wish)?
         }
     };
     set(edit, id, Some(address), snat)
 }
 
-/// Clients send back what they were shown, which includes the addresses that the router took.
-fn read_wishes<'a>(tenant: &Tenant, id: Id, field: Field<'a>) -> Result<Wish<'a>> {
-    let is_further = |address: Ipv4Addr| tenant.nat_space.router_of(address.into()) == Some(id);
-    let mut wishes = field.list(usize::MAX, read_wish)?;
-    wishes.retain(|wish| !wish.address.is_some_and(is_further));
-    match wishes[..] {
-        [] => Ok(Wish::default()),
-        [wish] => Ok(wish),
-        _ => Err(field.invalid("Choose one of external_fixed_ips; a router takes more by itself")),
-    }
-}
-
-fn read_wish(field: Field<'_>) -> Result<Wish<'_>> {
+/// A subnet and an address, of which either may be left out.
+fn read_wish(field: Field<'_>) -> Result<(Option<Field<'_>>, Option<IpAddr>)> {
     let fields = field.object(&["subnet_id", "ip_address"])?;
-    let address = fields.optional("ip_address", Field::ipv4)?;
-    Ok(Wish { subnet: fields.given("subnet_id"), address })
+    Ok((fields.given("subnet_id"), fields.optional("ip_address", Field::address)?))
 }
 
 pub fn clear(edit: &mut Edit<'_>, id: Id) -> Result<()> {
+    disconnect(edit, id).and_then(|()| assign_ipv6(edit, id, None))
+}
+
+fn disconnect(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let router: Router = edit.copy(id)?;
     if router.ipv6_gateway.is_some() {
         return set(edit, id, None, false);
@@ -113,9 +173,14 @@ fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) 
 
 /// Lists every address that outside servers can see the router's VMs come from.
 pub fn show(view: View<'_>, id: Id, router: &Router) -> Option<Value> {
+    let ipv6 = Vec::from_iter(
+        router
+            .ipv6_address
+            .map(|it| json!({"subnet_id": view.uuid(it.subnet), "ip_address": it.address})),
+    );
     if let Some(Ipv6Gateway { network, enable_snat }) = router.ipv6_gateway {
         return Some(
-            json!({"enable_snat": enable_snat, "external_fixed_ips": [], "network_id": view.uuid(network)}),
+            json!({"enable_snat": enable_snat, "external_fixed_ips": ipv6, "network_id": view.uuid(network)}),
         );
     }
     let own = router.gateway?;
@@ -124,7 +189,7 @@ pub fn show(view: View<'_>, id: Id, router: &Router) -> Option<Value> {
         |ip: PublicAddress| json!({"subnet_id": view.uuid(ip.subnet), "ip_address": ip.address});
     Some(json!({
         "enable_snat": router.object.snat,
-        "external_fixed_ips": std::iter::once(own).chain(further).map(show).collect::<Value>(),
+        "external_fixed_ips": std::iter::once(own).chain(further).map(show).chain(ipv6).collect::<Value>(),
         "network_id": view.uuid(own.network),
     }))
 }
