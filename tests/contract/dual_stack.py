@@ -7,7 +7,8 @@ import socket
 import threading
 import time
 
-from linux import open_socket, sh, wait_for
+from limits import APPLY_LIMIT
+from linux import now, open_socket, sh, wait_for
 from run import episode
 from segments import repeating
 
@@ -93,13 +94,17 @@ def wire_outside(cloud):
 
 
 def add_subnet(api, tenant, cidr):
-    modes = {"ipv6_ra_mode": "slaac", "ipv6_address_mode": "slaac"}
-    subnet = api.create(tenant.name, "subnet", network_id=tenant.networks[0], ip_version=6, cidr=cidr, use_default_subnetpool=cidr == PUBLIC, **modes)
+    """Returns its id, or None if the prefix is in quarantine."""
+    wish = {"network_id": tenant.networks[0], "ip_version": 6, "cidr": cidr, "use_default_subnetpool": cidr == PUBLIC}
+    reply = api.insist("POST", "/subnets", {"subnet": wish | {"ipv6_ra_mode": "slaac", "ipv6_address_mode": "slaac"}}, tenant.name)
+    if reply.status == 409:
+        return None
+    subnet = reply.body["subnet"]
     api.must("PUT", f"/routers/{tenant.router}/add_router_interface", {"subnet_id": subnet["id"]}, tenant.name)
     return subnet["id"]
 
 
-@episode(50)
+@episode(75, hold_down=8)
 def dual_stack(run):
     """Two tenants have the same IPv6 addresses through moves and faults, and a prefix changes tenants and is restored."""
     api, cloud, guests, tenants = run.api, run.cloud, run.guests, [run.red, run.green]
@@ -121,8 +126,8 @@ def dual_stack(run):
     connections = []
 
     def all_arrive(when):
-        run.fact([4], f"IPv6 passes in each tenant and with the outside within 4 s, {when}", mail.arrive(letters, 4), True)
-        run.fact([4], f"every IPv6 TCP connection carries on, {when}", all(carries(*it) for it in connections), True)
+        run.fact([160], f"IPv6 passes in each tenant and with the outside within 4 s, {when}", mail.arrive(letters, 4), True)
+        run.fact([160], f"every IPv6 TCP connection carries on, {when}", all(carries(*it) for it in connections), True)
 
     all_arrive("without a fault")
     connections.extend(connect(*letter) for letter in letters)
@@ -139,28 +144,41 @@ def dual_stack(run):
             fault.end()
     run.store_recovers([17], "After the outage")
 
-    cloud.backup()
-    stale = cloud.cut("h4", cloud.relays)
-    stale_gateway = cloud.cut(cloud.gateways[1], cloud.relays)
-    api.must("PUT", f"/routers/{run.red.router}/remove_router_interface", {"subnet_id": public}, "red")
-    api.must("DELETE", f"/subnets/{public}", who="red")
-    wish = {"subnet": {"network_id": run.green.networks[0], "ip_version": 6, "cidr": PUBLIC, "use_default_subnetpool": True}}
-    run.fact([49], "another tenant's request for a prefix that was just released", api.insist("POST", "/subnets", wish, "green").status, 409)
-    time.sleep(cloud.hold_down + 3)
-    run.fact([49], "the same later, while a stale gateway may still route it", api.insist("POST", "/subnets", wish, "green").status, 409)
-    stale_gateway.end()
-    wait_for(lambda: cloud.healthy(cloud.gateways[1]), 15)
-    time.sleep(cloud.hold_down + 3)
-    add_subnet(api, run.green, PUBLIC)
-    run.fact([25], "a stale host still sends from the prefix", mail.arrive([(red, OUTSIDE, None)], 1), False)
-    stale.end()
-    run.fact([25], "the prefix leads to its new tenant", mail.arrive([(run.outside, address, green)], 8), True)
+    def release(tenant, subnet):
+        api.must("PUT", f"/routers/{tenant.router}/remove_router_interface", {"subnet_id": subnet}, tenant.name)
+        began = now()
+        api.must("DELETE", f"/subnets/{subnet}", who=tenant.name)
+        return began
 
+    def one_quarantine(what, since):
+        """The gateways have 3 s to confirm what begins it."""
+        waited = round(now() - since, 1)
+        run.fact([161], f"{what} after one hold-down, and at most 3 s more", 0 <= waited - cloud.hold_down <= APPLY_LIMIT or waited, True)
+
+    def take_prefix(tenant, since, why):
+        made = []
+        wait_for(lambda: made.append(add_subnet(api, tenant, PUBLIC)) or made[-1], 3 * cloud.hold_down, 0.1)
+        one_quarantine(f"another tenant gets a prefix {why}", since)
+        return made[-1]
+
+    cloud.backup()
+    stale, stale_gateway = cloud.cut("h4", cloud.relays), cloud.cut(cloud.gateways[1], cloud.relays)
+    release(run.red, public)
+    is_granted = wait_for(lambda: add_subnet(api, run.blue, PUBLIC), cloud.hold_down + APPLY_LIMIT, 0.5)
+    run.fact([49, 161], "another tenant gets a prefix while a stale gateway may still route it", is_granted, False)
+    since = now()
+    stale_gateway.end()
+    public = take_prefix(run.blue, since, "once a stale gateway is back")
+    take_prefix(run.green, release(run.blue, public), "once it is released")
+    run.fact([25, 161], "a stale host still sends from the prefix", mail.arrive([(red, OUTSIDE, None)], 1), False)
+    stale.end()
+    run.fact([3, 161], "the prefix leads to its new tenant", mail.arrive([(run.outside, address, green)], 1 + APPLY_LIMIT), True)
+
+    since = now()
     cloud.restore(1000)
     # Each of these is a late answer for the tenant that had the prefix until the restore.
     with repeating(lambda: mail.send(run.outside, address, green), 0.02):
-        time.sleep(cloud.hold_down / 2)
-    time.sleep(cloud.hold_down)
-    run.applied()
-    run.fact([89], "the prefix is back with its tenant at the backup", mail.arrive([*inside, (run.outside, address, red)], 15), True)
-    run.fact([4, 25, 89], f"of {len(mail.meant)} IPv6 datagrams, those that reached the wrong guest, or one twice", mail.wrong(), [])
+        time.sleep(since + cloud.hold_down - 0.2 - now())
+    run.fact([89, 161], "the prefix is back with its tenant at the backup", mail.arrive([*inside, (run.outside, address, red)], 15), True)
+    one_quarantine("a restore gives a prefix back", since)
+    run.fact([4, 25, 89, 160], f"of {len(mail.meant)} IPv6 datagrams, those that reached the wrong guest, or one twice", mail.wrong(), [])
