@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: programs build product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability promises contract upgrade clients tempest terraform neutron openstack rehearse clean help
+.PHONY: programs build product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract upgrade clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -116,14 +116,7 @@ linearizability: programs ## Record API histories under faults, and check them w
 	done
 	cd tests/linearizability && go test . && go run . ../../out/histories/*/history.jsonl
 
-promises: programs ## Check the five promises from outside, under faults; needs root
-	rm -rf out/promises
-	for seed in $(SEEDS); do \
-		python3 tests/promises --seed $$seed out/promises/$$seed/episodes || exit; \
-		python3 tests/promises --seed $$seed out/promises/$$seed/scenarios --scenario all || exit; \
-	done
-
-contract: programs ## Check the 101 promises of tests/contract/PROMISES.md from outside, under faults; needs root
+contract: programs ## Check the promises of tests/contract/PROMISES.md from outside, under faults; needs root
 	rm -rf out/contract
 	status=0; for seed in $(SEEDS); do \
 		python3 tests/contract/check.py out/contract/$$seed --seed $$seed $(ARGS) || status=1; \
@@ -134,7 +127,8 @@ upgrade: programs ## Upgrade a loaded cluster from another build and roll back; 
 	rm -rf out/earlier out/upgrade && mkdir -p out/earlier
 	git archive $(FROM) | tar -xmC out/earlier
 	CARGO_TARGET_DIR=$(abspath $(TARGET))/earlier $(MAKE) -C out/earlier product
-	python3 tests/promises out/upgrade --scenario rolling_upgrade --earlier-bin out/earlier/bin/product
+	MG_PREVIOUS=$(abspath out/earlier/bin/product) python3 tests/contract/check.py out/upgrade \
+		$(addprefix --episode=,rolling_upgrade upgrade_without_gaps upgrade_after_restore faults_during_upgrade backup_of_previous_release)
 
 PYTEST := .venv/bin/pytest -q -s -p no:cacheprovider -W ignore --tb=short
 PROVIDER := github.com/terraform-provider-openstack/terraform-provider-openstack/v3@v3.4.0

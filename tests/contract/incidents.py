@@ -235,7 +235,7 @@ def moves_never_ended(run):
     guests.bind(evacuated, "h4")
     guests.boot(evacuated, "h4")
     crash.end()
-    judge([17, 79], "a move was never activated, its host died, and the guest was booted where it had been",
+    judge([17], "a move was never activated, its host died, and the guest was booted where it had been",
           traffic.select(lambda one: evacuated in (one.source, one.target)), within=15)
 
 

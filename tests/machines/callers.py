@@ -1,11 +1,11 @@
-"""The API callers that tests/promises lacks."""
+"""API callers that count, watch the cloud's health, and choose a healthy server."""
 
 import itertools
 import time
 from urllib.request import urlopen
 
-from entries import Health, Seen
 from live.client import Client
+from record import Health, Seen
 
 POLL = 0.2
 

@@ -4,8 +4,8 @@ import hashlib
 import socket
 from collections import namedtuple
 
-from live.cluster import HOSTS
-
+HOSTS = 8
+PUBLIC_POOL = "198.18.0.0/15"
 CONTROL = range(3)
 FEWEST_MACHINES = len(CONTROL) + 3
 FIRST_PORT, PORTS_EACH = 12000, 10
@@ -13,6 +13,11 @@ PULSE_PORT, FIRST_VM_PORT = 11000, 11100
 SERVICES = {"listen": 0, "tunnel": 0, "vm": 3, "outside": 3, "metrics": 4}
 
 Process = namedtuple("Process", "name role machine addresses")
+
+
+def endpoint(text):
+    address, port = text.rsplit(":", 1)
+    return address, int(port)
 
 
 class Layout:

@@ -1,43 +1,20 @@
 """The recorder: every caller, VM and outside peer, on one machine and so on one clock."""
 
 import os
-import socket
 import subprocess
 import time
 from contextlib import suppress
 
 import callers
 import pulse
-from entries import Placed
-from layout import FIRST_VM_PORT
+from layout import PUBLIC_POOL
 from live import tenants, writers
-from live.cluster import PUBLIC_POOL, endpoint
-from live.run import FORK, LAST_APPLIES, World, in_threads
 from live.traffic import Traffic
-from live.wires import Wires, open_wire
-from record import Recorder
+from live.wires import Wires
+from live.world import FORK, LAST_APPLIES, World, in_threads
+from record import Placed, Recorder
 
 START_LIMIT = 60
-WAY_TO_EVERYWHERE = bytes(8)
-
-
-class RemoteWires(Wires):
-    """Reaches the hosts' VM sockets and the gateways' outside sockets over the network."""
-
-    def _plug_in(self):
-        here, gateways = self._world.cluster.machines[-1], self._world.cluster.of("gateway")
-        ports = range(FIRST_VM_PORT, FIRST_VM_PORT + 1 + len(gateways))
-        inside, *outside = (open_wire(socket.AF_INET, (here, port)) for port in ports)
-        for wire, gateway in zip(outside, gateways):
-            wire.connect(endpoint(gateway.addresses["outside"]))
-        return inside, outside
-
-    def attach(self, vm):
-        with suppress(OSError):
-            super().attach(vm)
-        for wire in self._outside:
-            with suppress(OSError):
-                wire.send(WAY_TO_EVERYWHERE)
 
 
 def record(layout, out, seed, seconds):
@@ -111,7 +88,7 @@ def _talk(world):
     _outrank_callers()
     with Recorder(world.out, "packets") as recorder:
         random = world.random("traffic")
-        Traffic(world, recorder, random, RemoteWires(world, recorder, random)).run()
+        Traffic(world, recorder, random, Wires(world, recorder, random)).run()
 
 
 def _watch(world):

@@ -8,7 +8,7 @@ import time
 import uuid
 from contextlib import suppress
 
-from entries import Pulse, Tick
+from record import Pulse, Tick
 
 PERIOD = 0.05
 

@@ -1,4 +1,4 @@
-"""The checks that tests/promises lacks, or makes only for the ends of its short outages."""
+"""The checks that need to know which machine had which fault."""
 
 from bisect import bisect_left
 from collections import Counter
@@ -9,9 +9,8 @@ from checks.check import adding, check, replacing, without
 from checks.connections import LASTING, established, is_answered, state_may_be_gone
 from checks.history import TIME_TO_APPLY, group, is_acknowledged, overlaps
 from checks.outages import NOTICING, WINDOW
-from entries import Seen, Tick
 from layout import CONTROL
-from record import Call, Got, NoMajority, Sent
+from record import Call, Got, NoMajority, Seen, Sent, Tick
 from timeline import Timeline
 
 RESUME_AFTER_DEATH, RESUME_AFTER_CUT, RESUME_AFTER_OUTAGE = 2, 5, 10

@@ -4,11 +4,11 @@ from collections import namedtuple
 from itertools import combinations, pairwise
 
 from checks.history import group
-from entries import Health, Placed, Pulse
 from layout import CONTROL
-from live.faults import CALM, HEALING_LIMIT
-from record import Calm, Fault, NoMajority
+from record import Calm, Fault, Health, NoMajority, Placed, Pulse
 
+HEALING_LIMIT = 30
+CALM = 2
 SILENT = 0.5
 # Pulses show a fault's edges only this well. What must hold during one is judged inside them.
 EDGE = 0.2
@@ -101,7 +101,7 @@ class Timeline:
         return self._while(lambda linked: not all(linked(a, b) for a in edge for b in edge))
 
     def derived(self):
-        """The entries that the checks of tests/promises expect."""
+        """The entries that the checks expect."""
         outages = [NoMajority(*span) for span in self.outages()]
         return {NoMajority: outages, Fault: list(self._faults()), Calm: list(self._calms())}
 

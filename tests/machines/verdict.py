@@ -2,25 +2,20 @@
 
 import gc
 import math
+import re
+import struct
 from bisect import bisect_right
 
 import record
 import rules
-from checks import connections, outages, report
-from checks.check import CHECKS
+from checks import report
 from checks.history import History
-from entries import Health, Placed, Seen
-from live.agent_logs import APPLY_RECORD, MARKED
-from record import Applied, Calm, Hop, NoMajority
+from live.packets import MAGIC
+from record import Applied, Calm, Health, Hop, NoMajority, Placed, Seen
 from timeline import SILENT, Timeline
 
-# There are no Linux guests here, and `rules` has the others in a form for whole machines.
-LEFT_OUT = (
-    connections.linux_streams_arrive_whole,
-    outages.once_the_outage_is_known_calls_get_503,
-    outages.connections_go_on_without_a_majority,
-    outages.new_tcp_connections_open_without_a_majority,
-)
+APPLY_RECORD = struct.Struct("<4Q")
+MARKED = re.compile(re.escape(MAGIC) + b"(....)", re.DOTALL)
 
 
 def judge(folder):
@@ -35,7 +30,6 @@ def judge(folder):
             marks = MARKED.findall(_find(folder, f"{name}.pcap").read_bytes())
             entries[Hop] += [Hop(int.from_bytes(mark, "big"), name) for mark in marks]
     _describe(History(entries), timeline)
-    CHECKS[:] = [check for check in CHECKS if check.judge not in LEFT_OUT]
     return report.report(entries)
 
 
