@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-The checker in `tests/promises` was written from the documents alone. [Its README](../tests/promises/README.md) says what
+The checker in `tests/promises` was written from the documents alone. It has since been [merged](#one-checker) into `tests/contract`. [That README](../tests/contract/README.md) says what
 it checks now. This entry keeps what its earlier runs found, and the reviews of fault tests that were changed.
 
 ## The saved list of 101 promises
@@ -682,3 +682,20 @@ The old form stays unchanged, as the expected failure `hosts_that_have_all_lost_
 
 `so_do_hosts_that_were_switched_off_during_the_second_restore` **is stricter** than as an expected failure, by a review of someone else. Its input is the same.
 It demands eight dark tenths of a second instead of one, and service afterwards. It fails if the latest epoch is not noted or not taken back.
+
+## One checker
+
+Two checkers had a sandbox, guests and traffic each, and together took so long that neither was run whole. Two scenarios of `tests/promises`
+had come to fail unnoticed: an agent no longer moved its tables back into a run folder that had room again, and one claim about restores was out of date.
+
+| option | result |
+|---|---|
+| Move the scenarios as they are | It keeps two sandboxes, and their traffic escapes the contract's judge. |
+| Keep only those without a like episode | Most had one, but with a limit of 4 to 8 s where the scenario had 0.4 to 2 s. That would have loosened them. |
+| Rewrite them as episodes, at their own limits | Chosen. 55 scenarios and 18 paired faults became 40 episodes. |
+
+`tests/machines` took the emulated load and its checks, as their only other user. So only that now reads agents' apply logs and captures.
+
+We took the machine for the reason that an episode needed a core. It was a TCP probe that spun on a writable socket: the checker used 52 to 61% of a core
+in the episodes that met it, and 12% in the others. The checkers of all jobs also shared one session's part of the CPU, while each node had its own.
+With both mended, four cores play six episodes at a time.
