@@ -8,6 +8,7 @@
 
 #![cfg(test)]
 
+mod address_groups;
 mod addresses;
 mod balancers;
 mod bgp;

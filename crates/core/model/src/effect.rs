@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Network, Object, Port, Router, Subnet};
+use crate::{AddressGroup, Network, Object, Port, Router, Subnet};
 
 /// What one write of an object does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,7 +53,7 @@ impl Object {
         match self {
             Self::Port(port) => !port.is_public() && !port.has_ipv6(),
             Self::Subnet(subnet) => subnet.public_pools.is_none() && !subnet.is_routed,
-            Self::Rule(_) | Self::Network(_) | Self::Router(_) => true,
+            Self::Rule(_) | Self::Network(_) | Self::Router(_) | Self::AddressGroup(_) => true,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
             Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) | Self::Unknown(_) => false,
@@ -67,6 +67,7 @@ impl Object {
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
+            Self::AddressGroup(_) => false,
             // A newer release's kind may forbid something.
             Self::Unknown(_) => true,
         }
@@ -80,6 +81,8 @@ impl Object {
             // Both ends of a balanced connection check these, whatever the other holds.
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
+            // It goes only after its last rule.
+            Self::AddressGroup(_) => false,
             // The API removes these only after their last port.
             Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
             Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
@@ -158,6 +161,10 @@ impl Object {
                 is_routed: _,
                 unknown: _,
             }) => None,
+            Self::AddressGroup(AddressGroup { prefixes, unknown: _ }) => {
+                let Self::AddressGroup(new) = new else { return None };
+                Some(loses(prefixes, &new.prefixes))
+            }
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) => None,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => None,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => None,
@@ -217,7 +224,13 @@ mod tests {
         let network = |up| Some(Object::Network(Network { up, ..Network::default() }));
         let rule = Some(Object::Rule(Rule::default()));
         let unknown = Some(Object::Unknown(Unknown::default()));
+        let addresses = |numbers: &[u8]| {
+            let prefixes = numbers.iter().map(|&n| std::net::IpAddr::from([n; 4]).into()).collect();
+            Some(Object::AddressGroup(AddressGroup { prefixes, ..AddressGroup::default() }))
+        };
         let cases = [
+            (addresses(&[2]), addresses(&[1, 2]), (false, true)),
+            (addresses(&[1, 2]), addresses(&[2, 3]), (true, true)),
             (None, rule.clone(), (false, true)),
             (rule, None, (true, true)),
             (None, unknown.clone(), (true, true)),

@@ -42,6 +42,8 @@ pub enum Object {
     QosPolicy(crate::QosPolicy),
     #[schema(1070, must_understand)]
     Log(Log),
+    #[schema(1072, must_understand)]
+    AddressGroup(crate::AddressGroup),
     /// A kind from a newer release, which this one may pass on and otherwise ignore.
     #[schema(unknown)]
     Unknown(Unknown),
@@ -75,6 +77,7 @@ impl Object {
             Self::Keyring(_) => true,
             // A gateway applies rules and routes for a host that lacks a deletion.
             Self::Rule(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => true,
+            Self::AddressGroup(_) => true,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => true,
             Self::Member(_) | Self::Monitor(_) => true,
             Self::Host(_) | Self::QosPolicy(_) | Self::Log(_) => false,

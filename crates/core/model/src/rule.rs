@@ -76,12 +76,31 @@ pub enum Remote {
     /// Any address of a port in this group. A port that uses its own fixed IP goes by its id, because addresses are reused.
     #[schema(2)]
     Group(Id),
+    /// Any address in this [`AddressGroup`].
+    #[schema(1071, must_understand)]
+    Addresses(Id),
+}
+
+/// A set of prefixes that rules can name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct AddressGroup {
+    /// Of either family, sorted, each once and without host bits. They may overlap.
+    #[schema(1)]
+    pub prefixes: Vec<IpNet>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 impl Remote {
     /// The group, if it is one.
     pub fn group(self) -> Option<Id> {
         if let Self::Group(group) = self { Some(group) } else { None }
+    }
+
+    /// The address group, if it is one.
+    pub fn addresses(self) -> Option<Id> {
+        if let Self::Addresses(group) = self { Some(group) } else { None }
     }
 }
 
@@ -115,6 +134,9 @@ mod stored {
         /// The remote group of an IPv6 rule.
         #[schema(7)]
         pub ipv6_group: Option<Id>,
+        /// Set only with a remote address group.
+        #[schema(8)]
+        pub is_ipv6: bool,
         #[schema(unknown)]
         pub unknown: Unknown,
     }
@@ -128,6 +150,7 @@ impl<'a> Value<'a> for Rule {
             (Ethertype::Ipv6, Remote::Group(group)) => (ethertype.anyone(), Some(group)),
             _ => (remote, None),
         };
+        let is_ipv6 = ethertype == Ethertype::Ipv6 && remote.addresses().is_some();
         stored::Rule {
             group,
             direction,
@@ -136,6 +159,7 @@ impl<'a> Value<'a> for Rule {
             port_max,
             remote,
             ipv6_group,
+            is_ipv6,
             unknown,
         }
         .put(number, out);
@@ -150,11 +174,13 @@ impl<'a> Value<'a> for Rule {
             port_max,
             remote,
             ipv6_group,
+            is_ipv6,
             unknown,
         } = Value::take(raw)?;
         let ethertype = match remote {
             Remote::Cidr(prefix) => Ethertype::of(prefix.addr()),
-            Remote::Group(_) => Ethertype::Ipv4,
+            Remote::Addresses(_) if is_ipv6 => Ethertype::Ipv6,
+            Remote::Group(_) | Remote::Addresses(_) => Ethertype::Ipv4,
         };
         let remote = ipv6_group.map_or(remote, Remote::Group);
         Ok(Self { group, direction, ethertype, protocol, port_min, port_max, remote, unknown })

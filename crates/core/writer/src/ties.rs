@@ -49,9 +49,9 @@ impl Touched {
             self.concerned.extend(resource.concerns().map(|guest| (guest, own)));
             self.copies.extend(resource.source().map(|source| (source, own)));
             let needs_one = match resource {
-                Resource::Group(_) | Resource::QosPolicy(_) => None,
                 Resource::FloatingIp(it) => it.remote.map(|it| it.tenant),
                 Resource::DeletedFloatingIp(_) => Some(own),
+                _ if resource.may_be_copied() => None,
                 _ => continue,
             };
             let source = tenant.object_ref(id);

@@ -3,6 +3,7 @@
 //! Every lookup takes an address of either family. Inside, each table keeps IPv4 and IPv6 rows
 //! apart, so that an IPv4 address takes four bytes and a tenant without IPv6 allocates nothing for it.
 
+mod address_groups;
 #[cfg(test)]
 mod cost_tests;
 mod fleet;

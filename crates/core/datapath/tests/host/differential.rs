@@ -111,6 +111,7 @@ impl Run {
                 && match rule.remote {
                     Remote::Cidr(net) => net.contains(&IpAddr::V4(*other.ip())),
                     Remote::Group(group) => is_member(group),
+                    Remote::Addresses(_) => unreachable!("no edit makes one"),
                 }
         };
         let mut objects = self.world.cloud.tenants[&vm.tenant].1.values();

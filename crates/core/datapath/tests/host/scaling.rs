@@ -3,7 +3,9 @@
 //! Thousands of hosts get the same batch in the same moment, so such work stalls them all together. A feature
 //! adds a function to [`CASES`], and to [`grow`] whatever a large tenant has many of.
 
-use meshgate_model::{Direction, Id, Member, Object, ObjectRef, Rule};
+use std::net::IpAddr;
+
+use meshgate_model::{AddressGroup, Direction, Id, Member, Object, ObjectRef, Remote, Rule};
 use meshgate_testkit::{assert_work_is_flat, measure};
 
 use crate::{
@@ -52,6 +54,29 @@ fn grow(cloud: &mut Cloud, vms: usize) {
 
 fn call(world: &mut World, name: &str, from: impl Into<Party>, to: &str) -> Connection {
     measure(name, || world.connect(from, to, TCP)).expect(name)
+}
+
+#[test]
+fn a_packet_costs_the_same_with_an_address_group_of_10_or_10_000() {
+    assert_work_is_flat([10, 10_000], |size| {
+        let mut world = World::new();
+        let [client, stranger, _] = [(0, "10.0.0.5"), (0, "10.0.0.4"), (1, "10.0.0.6")]
+            .map(|(host, address)| world.vm(host, address));
+        let prefixes = (0..size as u32)
+            .map(|n| IpAddr::from((0x0a00_0005 + 7 * n).to_be_bytes()).into())
+            .collect();
+        world.edit(|cloud| {
+            let group = AddressGroup { prefixes, ..AddressGroup::default() };
+            let remote = Remote::Addresses(cloud.add(0, Object::AddressGroup(group)));
+            cloud.put(
+                0,
+                Cloud::INGRESS,
+                Object::Rule(Rule { group: GROUP, remote, ..Rule::default() }),
+            );
+        });
+        call(&mut world, "a listed caller", client, "10.0.0.6:80");
+        assert!(measure("another", || world.connect(stranger, "10.0.0.6:80", UDP)).is_none());
+    });
 }
 
 fn packets(world: &mut World, [client, ..]: [ObjectRef; 3]) {

@@ -1,6 +1,7 @@
 //! What each kind of resource means: its checks, its effects on others, and how it is shown.
 
 pub mod action;
+pub mod address_groups;
 pub mod address_scopes;
 mod collection;
 mod dns;
@@ -36,6 +37,7 @@ pub static COLLECTIONS: &[&Collection] = &[
     &trunks::TRUNKS,
     &routers::ROUTERS,
     &groups::GROUPS,
+    &address_groups::ADDRESS_GROUPS,
     &rules::RULES,
     &rules::defaults::DEFAULT_RULES,
     &floating_ips::FLOATING_IPS,

@@ -35,10 +35,16 @@ impl Request {
         let is_others =
             |uuid: &str| directory::locate(cloud, uuid).is_some_and(|it| it.tenant != target);
         let crosses = |fields: Fields<'_>| {
-            ["security_groups", "remote_group_id", "port_id", "qos_policy_id"]
-                .into_iter()
-                .flat_map(|name| uuids(fields, name))
-                .any(is_others)
+            [
+                "security_groups",
+                "remote_group_id",
+                "remote_address_group_id",
+                "port_id",
+                "qos_policy_id",
+            ]
+            .into_iter()
+            .flat_map(|name| uuids(fields, name))
+            .any(is_others)
                 || self.guest_of(cloud, target, fields).is_some()
         };
         self.named_holder().is_some() || self.resources().into_iter().any(crosses)
@@ -123,10 +129,7 @@ impl Request {
         };
         matches!(self.route, Route::Import(_))
             || of.is_some_and(|of| {
-                matches!(
-                    of.kind,
-                    Kind::Group | Kind::Rule | Kind::FloatingIp | Kind::QosPolicy | Kind::Log
-                )
+                of.kind.may_be_copied() || matches!(of.kind, Kind::Rule | Kind::Log)
             })
     }
 

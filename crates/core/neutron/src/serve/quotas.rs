@@ -95,11 +95,15 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
         })?;
     }
 
-    // A rule's copy is smaller than the rule.
-    let more = edit.totals().stored_bytes.saturating_sub(before.stored_bytes);
-    let rules = edit.grown().filter_map(|id| edit.get::<crate::state::Rule>(id));
-    let groups = BTreeSet::from_iter(rules.map(|it| it.object.group));
+    // A rule's copy is smaller than the rule, but brings its address group with it.
+    let rules = || edit.grown().filter_map(|id| edit.get::<crate::state::Rule>(id));
+    let named = BTreeSet::from_iter(rules().filter_map(|it| it.object.remote.addresses()));
+    let more = edit.totals().stored_bytes.saturating_sub(before.stored_bytes)
+        + named.into_iter().map(|it| edit.bytes_to_write(it)).sum::<usize>();
+    let groups = BTreeSet::from_iter(rules().map(|it| it.object.group));
+    let lists = edit.grown().filter(|&id| edit.get::<crate::state::AddressGroup>(id).is_some());
     let holders = groups.into_iter().flat_map(|it| sharing::groups::users(edit, it));
+    let holders = holders.chain(lists.flat_map(|id| edit.cloud.holders(edit.object_ref(id))));
     BTreeMap::from_iter(holders.map(|it| (it.id(), it)))
         .values()
         .try_for_each(|it| require_room(it, edit.id(), more))

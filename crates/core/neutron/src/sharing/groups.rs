@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{self as model, Format, Id, ObjectRef, Remote};
 
+use super::address_groups;
 use crate::{
     Caller, Edit, Error, Resource, Tenant,
     access::Operation,
@@ -133,6 +134,9 @@ fn set_rules(edit: &mut Edit<'_>, id: Id, source: ObjectRef, lender: Option<&Ten
     let revision = lender.and_then(|it| it.get::<Group>(source.id)).map(|it| it.common.revision);
     edit.put(id, GroupCopy { source, revision, ..GroupCopy::default() });
     unwanted.values().for_each(|&(rule, _)| edit.remove(rule));
+    for addresses in unwanted.values().filter_map(|(_, remote)| remote.addresses()) {
+        address_groups::remove_if_unused(edit, addresses);
+    }
     for group in unwanted.values().filter_map(|(_, remote)| remote.group()).chain([id]) {
         let keys = [Key::RemoteGroup(group), Key::Names(group, Kind::Log)];
         let is_named =
@@ -145,6 +149,9 @@ fn set_rules(edit: &mut Edit<'_>, id: Id, source: ObjectRef, lender: Option<&Ten
 
 /// `None` for a third tenant's group that has just been deleted. Its rule is about to go too.
 fn local_remote(edit: &mut Edit<'_>, lender: &Tenant, remote: Remote) -> Option<Remote> {
+    if let Some(id) = remote.addresses() {
+        return address_groups::local_id(edit, lender.original(id)).map(Remote::Addresses);
+    }
     let Some(source) = remote.group().map(|id| lender.original(id)) else { return Some(remote) };
     edit.tenant(source.tenant)?.get::<Group>(source.id)?;
     Some(Remote::Group(local_id(edit, source)))

@@ -1,10 +1,11 @@
-//! Keeps copies of one tenant's security groups, floating IPs and QoS policies in another.
+//! Keeps copies of one tenant's security groups, address groups, floating IPs and QoS policies in another.
 //!
 //! A host decides a packet from one tenant at one version. So a port is stored in the tenant of its network,
 //! the *holder*, with a copy of whatever it uses of another tenant, the *lender*. A write changes only the
 //! source. The copy is then [stale](is_stale), which any API server can see in the store and mend by a
 //! [`refresh`]. docs/internals/sharing.md has the whole protocol.
 
+pub(crate) mod address_groups;
 pub(crate) mod floating;
 pub(crate) mod groups;
 pub(crate) mod logs;
@@ -25,6 +26,7 @@ use crate::{
 pub fn is_stale(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> bool {
     groups::is_stale(holder, lender, source)
         || floating::is_stale(holder, lender, source)
+        || address_groups::is_stale(holder, lender, source)
         || qos::is_stale(holder, lender, source)
 }
 
@@ -36,6 +38,7 @@ pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
     } else if let Some(lender) = edit.cloud.tenant(source.tenant) {
         groups::refresh(edit, &lender, source);
         floating::refresh(edit, &lender, source);
+        address_groups::refresh(edit, &lender, source);
         qos::refresh(edit, &lender, source);
     }
 }

@@ -17,8 +17,9 @@ pub enum Key {
     /// Everything of a kind.
     Kind(Kind),
     /// Everything of a kind that names this id: a network's subnets, a group's ports, and so on.
+    /// With [`Kind::AddressGroup`], the rules of this security group that name one.
     Names(Id, Kind),
-    /// The rules whose other end is this group.
+    /// The rules whose other end is this security group or address group.
     RemoteGroup(Id),
     /// The port with this address on this subnet.
     Address(Id, IpAddr),
@@ -126,6 +127,7 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::RuleCopy(rule) => {
             keys.push(names(rule.object.group));
             keys.extend(rule.object.remote.group().map(Key::RemoteGroup));
+            keys.extend(rule.object.remote.addresses().map(Key::RemoteGroup));
         }
         Resource::FloatingCopy(copy) => {
             keys.push(names(copy.of.to.port));
@@ -161,7 +163,14 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Group(group) if group.is_default => keys.push(Key::DefaultGroup),
         Resource::Rule(rule) => {
             keys.extend([names(rule.object.group), Key::rule_like(&rule.object)]);
+            keys.extend(
+                rule.object
+                    .remote
+                    .addresses()
+                    .map(|_| Key::Names(rule.object.group, Kind::AddressGroup)),
+            );
             keys.extend(rule.object.remote.group().map(Key::RemoteGroup));
+            keys.extend(rule.object.remote.addresses().map(Key::RemoteGroup));
         }
         Resource::FloatingIp(floating) => {
             keys.extend(floating.association.iter().flat_map(|a| [names(a.port), names(a.router)]));
@@ -207,6 +216,8 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         | Resource::Lender(_)
         | Resource::ImportRecord(_)
         | Resource::GroupCopy(_)
+        | Resource::AddressGroup(_)
+        | Resource::AddressCopy(_)
         | Resource::QosPolicy(_)
         | Resource::QosCopy(_)
         | Resource::BandwidthRule(_)

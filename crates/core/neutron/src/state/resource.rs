@@ -34,6 +34,9 @@ macro_rules! column {
     (sent_as_log, $variant:ident, $($rest:tt)*) => {
         column!(sent, Log, $($rest)*)
     };
+    (sent_as_addresses, $variant:ident, $($rest:tt)*) => {
+        column!(sent, AddressGroup, $($rest)*)
+    };
     (sent_as_qos, $variant:ident, $($rest:tt)*) => {
         column!(sent, QosPolicy, $($rest)*)
     };
@@ -181,6 +184,8 @@ resources! {
     #[schema(64)] DscpRule(super::DscpRule): shown, unsent, None;
     #[schema(1070, must_understand)] Log(Log): shown, sent, Some(("log", 1_000));
     #[schema(1071, must_understand)] LogCopy(LogCopy): hidden, sent_as_log, None;
+    #[schema(1072, must_understand)] AddressGroup(AddressGroup): shown, sent, Some(("address_group", 100));
+    #[schema(1073, must_understand)] AddressCopy(AddressCopy): hidden, sent_as_addresses, None;
     #[schema(1050, must_understand)] Policy(Policy): shown, unsent, Some(("rbac_policy", 100));
     #[schema(50)] Lender(Lender): hidden, unsent, None;
     #[schema(1052, must_understand)] GroupCopy(GroupCopy): hidden, unsent, None;

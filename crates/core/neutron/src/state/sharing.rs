@@ -84,6 +84,23 @@ pub struct RuleCopy {
     pub unknown: Unknown,
 }
 
+/// Stands for another tenant's address group, for as long as a rule names it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct AddressCopy {
+    /// That group.
+    #[schema(1)]
+    pub source: ObjectRef,
+    /// The revision that it copies.
+    #[schema(2)]
+    pub revision: u64,
+    /// What hosts are sent.
+    #[schema(skip)]
+    pub object: model::AddressGroup,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
 /// A firewall log of a [`GroupCopy`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct LogCopy {
@@ -144,15 +161,27 @@ pub struct DeletedFloatingIp {
     pub unknown: Unknown,
 }
 
+impl Kind {
+    pub(crate) fn may_be_copied(self) -> bool {
+        matches!(self, Self::Group | Self::AddressGroup | Self::FloatingIp | Self::QosPolicy)
+    }
+}
+
 impl Resource {
     /// The group, floating IP or QoS policy that it is a copy of.
     pub fn source(&self) -> Option<ObjectRef> {
         match self {
             Self::GroupCopy(copy) => Some(copy.source),
+            Self::AddressCopy(copy) => Some(copy.source),
             Self::QosCopy(copy) => Some(copy.source),
             Self::FloatingCopy(copy) => Some(copy.source),
             _ => None,
         }
+    }
+
+    /// Whether other tenants may have copies of it.
+    pub fn may_be_copied(&self) -> bool {
+        self.kind().may_be_copied()
     }
 
     /// The other tenant whose share of this one it takes up.

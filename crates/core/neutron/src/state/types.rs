@@ -447,6 +447,20 @@ pub struct Group {
     pub unknown: Unknown,
 }
 
+/// An address group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct AddressGroup {
+    /// The standard attributes.
+    #[schema(1)]
+    pub common: Common,
+    /// What hosts are sent.
+    #[schema(skip)]
+    pub object: model::AddressGroup,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
 /// A firewall log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Log {

@@ -6,8 +6,8 @@ use meshgate_model::{Id, Remote};
 use meshgate_neutron::{
     Tenant,
     state::{
-        FloatingCopy, FloatingIp, Group, GroupCopy, Network, Policy, Port, PortForwarding, Router,
-        Rule, RuleCopy, Subnet, SubnetPool, Trunk,
+        AddressCopy, AddressGroup, FloatingCopy, FloatingIp, Group, GroupCopy, Network, Policy,
+        Port, PortForwarding, Router, Rule, RuleCopy, Subnet, SubnetPool, Trunk,
     },
 };
 
@@ -57,7 +57,12 @@ pub fn check_copies(cloud: &Memory) {
     let meaning = |tenant: &Tenant, group| -> BTreeSet<String> {
         let rules = sent(tenant).into_iter().filter(|it| it.group == group);
         let show = |it: meshgate_model::Rule| {
-            let remote = it.remote.group().map(|id| tenant.original(id)).ok_or(it.remote);
+            let remote = it
+                .remote
+                .group()
+                .or(it.remote.addresses())
+                .map(|id| tenant.original(id))
+                .ok_or(it.remote);
             format!(
                 "{remote:?} {:?}",
                 meshgate_model::Rule { group: Id(0), remote: Remote::default(), ..it }
@@ -78,6 +83,13 @@ pub fn check_copies(cloud: &Memory) {
                 );
             }
         }
+        for (id, AddressCopy { source, object, .. }) in holder.all() {
+            let lender = &cloud.tenants[&source.tenant];
+            assert_eq!(lender.get::<AddressGroup>(source.id).unwrap().object, *object);
+            assert!(sent(holder).iter().any(|it| it.remote == Remote::Addresses(id)));
+        }
+        let mut named = sent(holder).into_iter().filter_map(|it| it.remote.addresses());
+        assert!(named.all(|it| holder.resource(it).is_some()));
         for (_, RuleCopy { object, .. }) in holder.all() {
             assert!(
                 [object.group]

@@ -97,8 +97,13 @@ impl Api {
     /// Returns whether that changed anything.
     fn refresh_copies(&mut self) -> bool {
         let needs = |tenant: &Tenant| -> Vec<_> {
-            let kinds =
-                [Kind::QosCopy, Kind::GroupCopy, Kind::FloatingCopy, Kind::DeletedFloatingIp];
+            let kinds = [
+                Kind::AddressCopy,
+                Kind::QosCopy,
+                Kind::GroupCopy,
+                Kind::FloatingCopy,
+                Kind::DeletedFloatingIp,
+            ];
             let own = kinds
                 .into_iter()
                 .flat_map(|it| tenant.ids(Key::Kind(it)))

@@ -6,6 +6,7 @@
     reason = "the tests look into the tenants that requests wrote"
 )]
 
+mod address_groups;
 mod balancers;
 mod cloud;
 mod consistency;

@@ -53,6 +53,7 @@ impl Impact {
         self.policy = true;
         match (old, new) {
             (None | Some(Object::Rule(_)), None | Some(Object::Rule(_))) => {}
+            (None | Some(Object::AddressGroup(_)), None | Some(Object::AddressGroup(_))) => {}
             (Some(Object::Router(old)), Some(Object::Router(new)))
                 if let Some(routes) = few_changed_routes(old, new) =>
             {

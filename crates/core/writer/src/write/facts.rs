@@ -69,9 +69,7 @@ impl Facts {
                 {
                     self.change(Fact::ExternalNetworks);
                 }
-                Resource::Group(_) | Resource::FloatingIp(_) | Resource::QosPolicy(_)
-                    if after.is_lender() =>
-                {
+                _ if resource.may_be_copied() && after.is_lender() => {
                     self.change(Fact::Originals(own));
                 }
                 Resource::DefaultRule(_) => self.change(Fact::DefaultRules),

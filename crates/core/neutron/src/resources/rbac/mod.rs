@@ -1,4 +1,4 @@
-//! RBAC policies: which other projects may use a network, a security group, a subnet pool, an address scope or a QoS policy.
+//! RBAC policies: which other projects may use a network, a security or address group, a subnet pool, an address scope or a QoS policy.
 
 mod users;
 
@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use super::{
     Call, Collection, View,
+    address_groups::ADDRESS_GROUPS,
     address_scopes::ADDRESS_SCOPES,
     groups::GROUPS,
     networks::{self, NETWORKS},
@@ -47,8 +48,8 @@ pub static POLICIES: Collection = Collection {
     show,
 };
 
-static SHAREABLE: [&Collection; 5] =
-    [&NETWORKS, &GROUPS, &SUBNET_POOLS, &ADDRESS_SCOPES, &super::qos::POLICIES];
+static SHAREABLE: [&Collection; 6] =
+    [&NETWORKS, &GROUPS, &ADDRESS_GROUPS, &SUBNET_POOLS, &ADDRESS_SCOPES, &super::qos::POLICIES];
 const ACTIONS: [(&str, Access); 2] =
     [("access_as_shared", Access::Shared), ("access_as_external", Access::External)];
 
@@ -56,7 +57,9 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let (kind, action) = (call.fields.require("object_type")?, call.fields.require("action")?);
     let of = SHAREABLE.iter().find(|it| kind.value == object_type(it));
     let of = of.ok_or_else(|| {
-        kind.is_not("network, security_group, subnetpool, address_scope or qos_policy")
+        kind.is_not(
+            "network, security_group, address_group, subnetpool, address_scope or qos_policy",
+        )
     })?;
     let actions = &ACTIONS[..if of.kind == Kind::Network { 2 } else { 1 }];
     let &(_, access) = actions.iter().find(|it| action.value == it.0).ok_or_else(|| {

@@ -44,7 +44,7 @@ pub fn require_none(edit: &mut Edit<'_>, old: &Policy) -> Result<()> {
 /// Has the write saved only if no other tenant has begun to use the resource meanwhile.
 fn exclude_new_users(edit: &mut Edit<'_>, resource: Id) {
     match edit.resource(resource) {
-        Some(Resource::Group(_) | Resource::QosPolicy(_)) => edit.claims.rely_on_holders(),
+        Some(it) if it.may_be_copied() => edit.claims.rely_on_holders(),
         Some(Resource::Network(_)) => {
             edit.ids(Key::Names(resource, Kind::Subnet)).any(|it| subnets::is_claimed(edit, it));
         }
@@ -57,6 +57,9 @@ fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
     let at = edit.object_ref(policy.resource);
     let at_home = |uses: &dyn Fn(&Tenant) -> bool| {
         edit.cloud.tenant(guest).filter(|it| uses(it)).map(|it| it.head().project.clone())
+    };
+    let has_own_rule = |home: &Tenant| {
+        home.copy_of(at).is_some_and(|it| home.find::<Rule>(Key::RemoteGroup(it)).next().is_some())
     };
     match (edit.resource(at.id)?, policy.access) {
         (_, Access::External) => at_home(&|home| {
@@ -72,14 +75,11 @@ fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
                     .map(String::from)
             })
         }
+        (Resource::AddressGroup(_), _) => at_home(&has_own_rule),
         (Resource::Group(_), _) => {
             let has_own_port = |home: &Tenant| {
                 let mut ports = home.copy_of(at).into_iter().flat_map(|it| home.naming::<Port>(it));
                 ports.any(|(_, port)| port.common.project.is_empty())
-            };
-            let has_own_rule = |home: &Tenant| {
-                home.copy_of(at)
-                    .is_some_and(|it| home.find::<Rule>(Key::RemoteGroup(it)).next().is_some())
             };
             let others = edit.cloud.tenants_concerning(guest);
             let mut holders = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);

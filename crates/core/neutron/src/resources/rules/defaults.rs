@@ -2,7 +2,7 @@
 //!
 //! They belong to the whole cloud, and are stored as the resources of [`CLOUD_PROJECT`](crate::directory::CLOUD_PROJECT).
 
-use meshgate_model::{Format, Id};
+use meshgate_model::{Format, Id, Remote};
 use serde_json::{Value, json};
 
 use super::matching;
@@ -54,9 +54,14 @@ pub static DEFAULT_RULES: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     call.caller.require_admin("Adding a default security group rule")?;
-    let parent = |field: Field<'_>| match field.value == PARENT {
-        true => Ok(Id::default()),
-        false => Err(field.is_not("PARENT; a project's rule cannot name another's group")),
+    let parent = |_: &mut Edit<'_>, field: Field<'_>| match field.name {
+        "remote_group_id" if field.value == PARENT => Ok(Remote::Group(Id::default())),
+        "remote_group_id" => {
+            Err(field.is_not("PARENT; a project's rule cannot name another's group"))
+        }
+        _ => {
+            Err(field.invalid("A default rule cannot name an address group; use remote_ip_prefix"))
+        }
     };
     let rule = matching::read(edit, Id::default(), common, call, parent)?;
     let flag = |name| call.fields.optional(name, Field::boolean);

@@ -45,13 +45,13 @@ const PROTOCOLS: [(&str, u8); 24] = [
     ("vrrp", 112),
 ];
 
-/// Reads a rule of `group`. `find_group` says what its `remote_group_id` names.
+/// Reads a rule of `group`. `find_group` says what its `remote_group_id` or `remote_address_group_id` names.
 pub fn read(
-    edit: &Edit<'_>,
+    edit: &mut Edit<'_>,
     group: Id,
     common: Common,
     call: Call<'_>,
-    find_group: impl FnOnce(Field<'_>) -> Result<Id>,
+    find_group: impl FnOnce(&mut Edit<'_>, Field<'_>) -> Result<Remote>,
 ) -> Result<Rule> {
     let fields = call.fields;
     let direction = read_direction(fields.require("direction")?)?;
@@ -65,19 +65,16 @@ pub fn read(
         None => (None, None),
     };
     let (port_min, port_max) = read_ports(fields, protocol)?;
-    if let Some(field) = fields.filled("remote_address_group_id") {
-        return Err(field.invalid("Meshgate has no address groups; use remote_ip_prefix"));
-    }
-    let (remote, prefix) =
-        match (fields.filled("remote_ip_prefix"), fields.filled("remote_group_id")) {
-            (None, None) => (ethertype.anyone(), None),
-            (Some(prefix), None) => read_prefix(prefix, ethertype)?,
-            (None, Some(group)) => (Remote::Group(find_group(group)?), None),
-            (Some(_), Some(_)) => {
-                let message = "Only remote_ip_prefix or remote_group_id may be provided.";
-                return Err(Error::new(400, "SecurityGroupMultipleRemoteEntites", message));
-            }
-        };
+    let remotes = ["remote_ip_prefix", "remote_group_id", "remote_address_group_id"];
+    let (remote, prefix) = match remotes.map(|it| fields.filled(it)) {
+        [None, None, None] => (ethertype.anyone(), None),
+        [Some(prefix), None, None] => read_prefix(prefix, ethertype)?,
+        [None, Some(group), None] | [None, None, Some(group)] => (find_group(edit, group)?, None),
+        _ => {
+            let message = format!("Only one of {} may be provided.", remotes.join(", "));
+            return Err(Error::new(400, "SecurityGroupMultipleRemoteEntites", message));
+        }
+    };
     let unknown = Default::default();
     let object =
         model::Rule { group, direction, ethertype, protocol, port_min, port_max, remote, unknown };
@@ -209,20 +206,16 @@ pub fn are_twins(a: &Rule, b: &Rule) -> bool {
     a.object == b.object && spelling(a) == spelling(b)
 }
 
-pub fn show(rule: &Rule, show_group: impl FnOnce(Id) -> Value) -> Value {
+pub fn show(rule: &Rule, show_group: impl Fn(Id) -> Value) -> Value {
     let Rule { object, protocol, prefix, .. } = rule;
-    let remote_group = match object.remote {
-        Remote::Cidr(_) => Value::Null,
-        Remote::Group(group) => show_group(group),
-    };
     json!({
         "direction": if object.direction == Direction::Ingress { "ingress" } else { "egress" },
         "ethertype": show_ethertype(object.ethertype),
         "port_range_max": object.port_max,
         "port_range_min": object.port_min,
         "protocol": protocol,
-        "remote_address_group_id": null,
-        "remote_group_id": remote_group,
+        "remote_address_group_id": object.remote.addresses().map(&show_group),
+        "remote_group_id": object.remote.group().map(&show_group),
         "remote_ip_prefix": prefix,
     })
 }

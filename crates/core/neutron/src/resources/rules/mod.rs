@@ -10,7 +10,7 @@ use super::{Call, Collection, View, groups::GROUPS};
 use crate::{
     Caller, Edit, Error,
     access::Operation,
-    http::Result,
+    http::{Field, Result},
     sharing,
     state::{Common, Key, Kind, Rule},
 };
@@ -57,9 +57,14 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let group = call.fields.require("security_group_id")?.str()?;
     GROUPS.find_for(call.caller, &edit.owner_of(group), group, Operation::Change)?;
     let group = GROUPS.find(edit, group)?;
-    let remote = call.fields.filled("remote_group_id");
-    let remote = remote.map(|it| sharing::groups::find(edit, call.caller, &it.shown()));
-    let rule = matching::read(edit, group, common, call, |_| remote.unwrap_or(Ok(group)))?;
+    let find = |edit: &mut Edit<'_>, field: Field<'_>| {
+        if field.name == "remote_group_id" {
+            return sharing::groups::find(edit, call.caller, &field.shown()).map(Remote::Group);
+        }
+        super::address_groups::require_room(edit, group)?;
+        sharing::address_groups::find(edit, call.caller, &field.shown()).map(Remote::Addresses)
+    };
+    let rule = matching::read(edit, group, common, call, find)?;
     let is_twin = |(_, other): &(Id, &Rule)| matching::are_twins(other, &rule);
     if let Some((twin, _)) = edit.find(Key::rule_like(&rule.object)).find(is_twin) {
         let message =
