@@ -51,6 +51,7 @@ mod segments;
 mod sharing;
 mod spoofing;
 mod stalls;
+mod stateless;
 mod tcp;
 mod tenant;
 mod traffic;

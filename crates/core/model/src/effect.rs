@@ -97,6 +97,7 @@ impl Object {
                 let Port {
                     up,
                     port_security,
+                    is_stateless,
                     router,
                     fixed_ips,
                     groups,
@@ -116,6 +117,7 @@ impl Object {
                 Some(
                     (*up && !new.up)
                         || (!port_security && new.port_security)
+                        || *is_stateless != new.is_stateless
                         || (router.is_some() && *router != new.router)
                         || loses(fixed_ips, &new.fixed_ips)
                         || loses(groups, &new.groups)

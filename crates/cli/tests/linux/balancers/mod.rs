@@ -2,6 +2,7 @@
 
 mod dual_stack;
 mod figures;
+mod stateless;
 
 use std::{
     collections::BTreeSet,

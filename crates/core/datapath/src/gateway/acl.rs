@@ -43,6 +43,9 @@ pub(super) fn check(
     let Some(groups) = policy.groups else { return Ok(()) };
     let tuple = packet.key();
     let (called, answering) = match packet.transport() {
+        Transport::IcmpError { kind, code } if policy.is_stateless => {
+            (u16::from_be_bytes([kind, code]), 0)
+        }
         // The rules have judged the first fragment, or the packet that is quoted.
         Transport::LaterFragment | Transport::IcmpError { .. } => return Ok(()),
         Transport::Icmp { kind, code } => {
@@ -58,7 +61,7 @@ pub(super) fn check(
         claim.kind != ClaimKind::Range && header.marks == Marks::ToGateway(OpenedBy::Outside);
     let other = RemoteEndpoint { address: tuple.destination, groups: &[] };
     let allows = |way, port| rules.allow(groups, way, other, Service::new(tuple.protocol, port));
-    if is_inbound {
+    if is_inbound && !policy.is_stateless {
         let answering = config.forwarded_port(owner, claim, answering).unwrap_or(answering);
         allows(Direction::Ingress, answering).then_some(()).ok_or(DropReason::IngressDenied)
     } else {

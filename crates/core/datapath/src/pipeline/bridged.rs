@@ -5,7 +5,7 @@ use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
 use super::{
     CtState, Plan, Rejection, View, antispoof,
     conntrack::{Packet, Peer},
-    egress, ingress,
+    egress, ingress, stateless,
 };
 use crate::{
     DropReason,
@@ -28,6 +28,10 @@ impl<'a> View<'a> {
             return Ok(plan(CtState::Untracked));
         }
         let packet = Packet::new(Side::Vm, meta)?;
+        if self.port.is_stateless {
+            stateless::check(self, (Side::Vm, Peer::OUTSIDE.id), meta, &CtState::Untracked)?;
+            return Ok(plan(CtState::Untracked));
+        }
         let on_tuple = self.flows.find(self.port_index, &packet.key, self.now);
         egress::track(self, &packet, (Peer::OUTSIDE, NO_PORT), on_tuple.as_ref()).map(plan)
     }

@@ -77,9 +77,19 @@ impl Run {
     }
 
     fn rules_allow(&self, vm: ObjectRef, ends: Ends, peer: Option<ObjectRef>, out: bool) -> bool {
+        self.rules_allow_type(vm, (ends, 8), peer, out)
+    }
+
+    fn rules_allow_type(
+        &self,
+        vm: ObjectRef,
+        (ends, icmp_type): (Ends, u16),
+        peer: Option<ObjectRef>,
+        out: bool,
+    ) -> bool {
         let (port, (protocol, own, other)) = (self.port(vm), ends);
         let service = match protocol {
-            1 => 8,
+            1 => icmp_type,
             _ if out => other.port(),
             _ => own.port(),
         };
@@ -126,6 +136,15 @@ impl Run {
         peer: Option<ObjectRef>,
         out: bool,
     ) -> bool {
+        if self.port(vm).is_stateless {
+            let (protocol, icmp_type) = match packet.kind {
+                Kind::Error(kind, _) => (1, kind.into()),
+                _ => (protocol(packet), if packet.kind == Kind::Pong { 0 } else { 8 }),
+            };
+            let (own, other) =
+                if out { (packet.from, packet.to) } else { (packet.to, packet.from) };
+            return self.rules_allow_type(vm, ((protocol, own, other), icmp_type), peer, out);
+        }
         let (from, to) = ends(packet);
         let ends = if out { (protocol(packet), from, to) } else { (protocol(packet), to, from) };
         let is_new = can_open(packet) && self.rules_allow(vm, ends, peer, out);
@@ -509,7 +528,16 @@ impl Run {
 
 #[test]
 fn every_verdict_agrees_with_a_model_of_neutron() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..20".into());
+    compare("0..20", 0);
+}
+
+#[test]
+fn every_verdict_agrees_with_the_model_when_some_ports_are_stateless() {
+    compare("0..8", PRIVATE.len() / 2);
+}
+
+fn compare(seeds: &str, stateless: usize) {
+    let seeds = std::env::var("SEEDS").unwrap_or(seeds.into());
     let (first, last) = seeds.split_once("..").unwrap();
     let (mut totals, mut failures) = ([0; 3], Vec::new());
     for seed in first.parse().unwrap()..last.parse().unwrap() {
@@ -538,6 +566,10 @@ fn every_verdict_agrees_with_a_model_of_neutron() {
         for step in 0..1_500 {
             if step < 60 || run.random.random_bool(0.12) {
                 run.edit();
+                for &vm in &run.vms[..stateless] {
+                    run.world
+                        .edit(|cloud| cloud.port(vm).is_stateless = cloud.read(vm).port_security);
+                }
             } else if let Err(what) = run.send() {
                 println!("seed {seed}: {what}\n  {}", run.log[run.log.len() - 12..].join("\n  "));
                 failures.push(seed);

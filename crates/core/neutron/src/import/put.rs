@@ -147,7 +147,10 @@ fn replace_default_group(
             return Err(Error::conflict("SecurityGroupDefaultAlreadyExists", message));
         }
     }
-    edit.put(id, Group { common, is_default: true, unknown: Default::default() });
+    edit.put(
+        id,
+        Group { common, is_stateless: false, is_default: true, unknown: Default::default() },
+    );
     GROUPS.update.map_or(Ok(()), |check| check(edit, id, call))
 }
 

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use super::{Call, Collection, View, rbac, rules::RULES};
 use crate::{
     Caller, Edit, Error,
-    http::{Fields, Result},
+    http::{Field, Fields, Result},
     sharing,
     state::{
         Common, Group, Key, Kind, Rule,
@@ -29,7 +29,10 @@ pub static GROUPS: Collection = Collection {
     parent: None,
     embeds: &[Kind::Rule],
     actions: &[],
-    extensions: &[("security-group", "Security groups")],
+    extensions: &[
+        ("security-group", "Security groups"),
+        ("stateful-security-group", "Stateless security groups"),
+    ],
     since: Format::FIRST,
     nested: None,
     create,
@@ -49,9 +52,8 @@ pub fn ensure_default(edit: &mut Edit<'_>) -> Id {
 }
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    check(call.fields, false)?;
-    add(edit, id, Group { common, is_default: false, unknown: Default::default() });
-    Ok(())
+    add(edit, id, Group { common, ..Group::default() });
+    update(edit, id, call)
 }
 
 /// Stores a new group with the cloud's default rules.
@@ -64,11 +66,17 @@ fn add(edit: &mut Edit<'_>, id: Id, group: Group) {
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
-    check(call.fields, edit.copy::<Group>(id)?.is_default)
+    let group: Group = edit.copy(id)?;
+    check(call.fields, group.is_default)?;
+    if call.fields.optional("stateful", Field::boolean)? == Some(group.is_stateless) {
+        edit.require_format(Format::THIRD, "stateful", call.caller)?;
+        require_no_ports(edit, id)?;
+        edit.put(id, Group { is_stateless: !group.is_stateless, ..group });
+    }
+    Ok(())
 }
 
 fn check(fields: Fields<'_>, is_default: bool) -> Result<()> {
-    fields.optional("stateful", |f| f.fixed(true, "Meshgate's firewall is always stateful"))?;
     let name = fields.get("name").map(|name| name.text()).transpose()?;
     match name {
         Some(name) if is_default && name != DEFAULT_GROUP => Err(Error::conflict(
@@ -85,7 +93,7 @@ fn check(fields: Fields<'_>, is_default: bool) -> Result<()> {
     }
 }
 
-fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+fn require_no_ports(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     if edit.is_lender() {
         edit.claims.rely_on_holders();
     }
@@ -93,6 +101,11 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
         let message = format!("Security Group {} in use. Take its ports out first.", edit.uuid(id));
         return Err(Error::conflict("SecurityGroupInUse", message));
     }
+    Ok(())
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    require_no_ports(edit, id)?;
     if edit.copy::<Group>(id)?.is_default && !caller.is_admin() {
         let message = "Insufficient rights for removing default security group.";
         return Err(Error::conflict("SecurityGroupCannotRemoveDefault", message));
@@ -116,10 +129,10 @@ pub fn remove_rules_about(edit: &mut Edit<'_>, id: Id) {
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    view.tenant.get::<Group>(id)?;
+    let group = view.tenant.get::<Group>(id)?;
     let rules = view.tenant.ids(Key::Names(id, Kind::Rule));
     let rules: Value = rules.filter_map(|rule| RULES.render(view, rule)).collect();
-    let mut shown = json!({"shared": rbac::show_shared(view, id), "stateful": true});
+    let mut shown = json!({"shared": rbac::show_shared(view, id), "stateful": !group.is_stateless});
     shown.as_object_mut()?.insert("security_group_rules".into(), rules);
     Some(shown)
 }

@@ -39,7 +39,7 @@ pub fn default_group(now: u64) -> Group {
         description: "Default security group".to_owned(),
         ..Common::new(now)
     };
-    Group { common, is_default: true, unknown: Default::default() }
+    Group { common, is_stateless: false, is_default: true, unknown: Default::default() }
 }
 
 /// The rules that a new group gets, each with the id of its template.

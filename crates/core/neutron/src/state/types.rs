@@ -442,6 +442,9 @@ pub struct Group {
     /// Whether ports that name no group join it.
     #[schema(2)]
     pub is_default: bool,
+    /// See [`model::Port::is_stateless`]. It changes only while the group has no port.
+    #[schema(1071, must_understand)]
+    pub is_stateless: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

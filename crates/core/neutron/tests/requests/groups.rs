@@ -181,3 +181,32 @@ fn a_firewall_log_is_for_admins_and_goes_with_its_group() {
     api.delete(&format!("security-groups/{group}"));
     assert_eq!(api.sign_in("admin").get("log/logs")["logs"], json!([]));
 }
+
+#[test]
+fn a_port_is_never_in_both_stateful_and_stateless_groups() {
+    let mut api = Api::new();
+    let network = api.routed("10.0.0.0/24").network;
+    api.share("network", &network, "bob");
+    let groups = [false, true]
+        .map(|it| api.sign_in("bob").create("security_group", json!({"stateful": it})));
+    let port = api.create("port", json!({"network_id": network, "security_groups": groups[..1]}));
+    assert!(api.sent(&port).0.is_stateless);
+    api.refused(
+        &format!("PUT ports/{port}"),
+        json!({"port": {"security_groups": groups}}),
+        409,
+        "both",
+    );
+    let body = json!({"security_group": {"stateful": true}});
+    api.refused(&format!("PUT security-groups/{}", groups[0]), body, 409, "InUse");
+    api.set("port", &port, json!({"security_groups": groups[1..]}));
+    assert!(!api.sent(&port).0.is_stateless);
+    assert_eq!(api.set("security_group", &groups[0], json!({"stateful": true}))["stateful"], true);
+    api.cloud.old_format = Some(meshgate_model::Format::SECOND);
+    api.refused(
+        "POST security-groups",
+        json!({"security_group": {"stateful": false}}),
+        409,
+        "Upgrade",
+    );
+}

@@ -292,6 +292,18 @@ impl Gateway {
                     groups: self.config.groups(owner),
                 },
             };
+            if let Some(groups) = policy.groups.filter(|_| policy.is_stateless) {
+                // Only the member's host knows the VIP's port, so the first stands for all.
+                let called = if service.balancer.keeps_source {
+                    request.source_port
+                } else {
+                    crate::pipeline::BALANCER_PORTS.start
+                };
+                let called = tables::Service::new(request.protocol, called);
+                if !policy.rules.allow(groups, Direction::Egress, remote, called) {
+                    return Err(DropReason::EgressDenied);
+                }
+            }
             let admits = |groups, port| {
                 policy.rules.allow(
                     groups,

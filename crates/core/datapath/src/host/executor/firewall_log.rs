@@ -1,13 +1,13 @@
 //! Reports the firewall's verdicts that a tenant's logs select.
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::packet::FlowKey;
+use meshgate_wire::packet::{FlowKey, PacketMeta, Transport};
 
 use super::Executor;
 use crate::{
     Counter, DropReason, FirewallEvent, Sink,
     conntrack::{Flow, Side},
-    host::{queue::Entry, view::Frame},
+    host::{commit::FlowUpdate, queue::Entry, view::Frame},
     tables::RemoteEndpoint,
 };
 
@@ -39,9 +39,27 @@ impl Executor {
         self.config.tenants.get(&port.tenant).is_some_and(|it| it.logs.is_some())
     }
 
+    /// A stateless port logs each packet but the later segments of TCP.
+    #[cold]
+    pub(super) fn log_acceptance(
+        &mut self,
+        update: &FlowUpdate,
+        meta: &PacketMeta,
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let host = self.view();
+        let view = host.active_view(update.port).ok()?;
+        let flow = match meta.transport {
+            _ if !view.port.is_stateless => *update.ct_state.flow()?,
+            Transport::Tcp(tcp) if !tcp.flags.is_opening() => return None,
+            _ => view.lone_flow((update.side, update.peer), meta, &update.ct_state)?,
+        };
+        self.log_verdict((update.port, update.side), meta.key, Some(&flow), sink)
+    }
+
     /// A packet that has not `opened` a flow was dropped.
     #[cold]
-    pub(super) fn log_verdict(
+    fn log_verdict(
         &mut self,
         (port, sender): (ObjectRef, Side),
         packet: FlowKey,

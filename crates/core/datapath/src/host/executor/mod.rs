@@ -48,7 +48,7 @@ use crate::{
     effects::Nonces,
     migration::Message,
     overload::Offer,
-    pipeline::Fragments,
+    pipeline::{CtState, Fragments},
     ports::{Event, LocalPort, LocalPorts},
     recovery::Renewals,
     time::{Millis, Time},
@@ -521,11 +521,11 @@ impl Executor {
             update.remember_fragment((packet, number), &mut self.fragments, now);
             self.queues.retry_fragments(port);
         }
+        if matches!(update.ct_state, CtState::New(_) | CtState::Untracked) && self.has_logs(port) {
+            self.log_acceptance(update, &packet.meta(), sink);
+        }
         let Some(flow) = changed else { return Ok(()) };
         self.report_datagrams(update, &flow, sink);
-        if update.is_new() && self.has_logs(port) {
-            self.log_verdict((port, update.side), packet.key(), Some(&flow), sink);
-        }
         if update.is_new() && flow.nat == Some(NatKind::Source) {
             self.port_event(index, Event::SnatPortTaken(flow), sink);
         }

@@ -14,7 +14,7 @@ use crate::{
     pipeline::{
         CtState, FollowUp, Plan, Rejection, View, acl,
         conntrack::{self, Packet},
-        established,
+        established, stateless,
     },
 };
 
@@ -28,6 +28,7 @@ pub fn request<'a>(
 ) -> Result<Plan<'a>, Rejection> {
     let balancers = view.tenant.balancers.as_ref().ok_or(DropReason::NoListener)?;
     let service = balancers.service(balancer, &packet.key)?;
+    stateless::check(view, (Side::Vm, service.balancer.port), meta, &CtState::Untracked)?;
     let found = on_tuple
         .filter(|it| !packet.reopens(&it.flow) && !chooses_again(service, packet, &it.flow));
     let (member, ct_state) = match found {
@@ -86,7 +87,9 @@ impl<'a> View<'a> {
         let port = port.ok_or(DropReason::FlowCut)?;
         if is_stale {
             member::check_rules(self, (service, member, port), (self.id, key))?;
+            member::check_reply(self, (service.balancer, port), (self.id, key))?;
         }
+        stateless::check(self, (Side::Peer, service.balancer.port), meta, &CtState::Untracked)?;
         let check = |flow: &Flow| {
             member::check_route(self, self.port.network, service.balancer, key.destination)?;
             acl::check_with(self, flow, groups_of(self, service.balancer))

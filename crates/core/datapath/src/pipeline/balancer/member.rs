@@ -17,7 +17,7 @@ use crate::{
     pipeline::{
         CtState, Plan, Rejection, View,
         conntrack::{self, Packet, Peer},
-        established, route,
+        established, route, stateless,
     },
     tables::{self, Destination, PortEntry, RemoteEndpoint, RoutePath, Start, unspecified},
 };
@@ -64,6 +64,7 @@ impl<'a> View<'a> {
                 CtState::New(flow.with_nat(NatKind::Balanced, translated))
             }
         };
+        check_stateless(self, service.balancer, (Side::Peer, meta), &ct_state)?;
         let mut plan =
             to_vm(self, ct_state, Some(self.link_from(service.balancer, member.address)?))?;
         if source == OUTSIDE {
@@ -96,12 +97,16 @@ impl<'a> View<'a> {
         Some((service, service.pool.member_at(flow.reply.source, flow.reply.source_port)?))
     }
 
-    /// Whether this port's groups let a balancer's own address call it.
+    /// Whether this port's groups let a balancer's own address call it, and let it answer.
     pub fn admits(&self, (balancer, vip): (&Balancer, IpAddr), protocol: u8, port: u16) -> bool {
         let remote = RemoteEndpoint { address: vip, groups: groups_of(self, balancer) };
         let service = tables::Service::new(protocol, port);
+        let allows =
+            |way, service| self.tenant.rules.allow(&self.port.groups, way, remote, service);
+        let reply = tables::Service::new(protocol, SOURCE_PORTS.start);
         !self.port.port_security
-            || self.tenant.rules.allow(&self.port.groups, Direction::Ingress, remote, service)
+            || allows(Direction::Ingress, service)
+                && (!self.port.is_stateless || allows(Direction::Egress, reply))
     }
 
     /// The Ethernet header with which a balancer's packet comes to an address of this port.
@@ -140,6 +145,7 @@ pub fn reply<'a>(
         ct_state = CtState::Related(*flow);
     }
     let balancer = of_flow(view, flow)?.0.balancer;
+    check_stateless(view, balancer, (Side::Vm, meta), &ct_state)?;
     if flow.peer == OUTSIDE {
         let router = view.tenant.router_of_balancer(balancer, flow.original.destination);
         let router = router.ok_or(DropReason::FlowCut)?;
@@ -150,6 +156,16 @@ pub fn reply<'a>(
     let path =
         path_to(view, client, link_to_client(view, balancer, client, flow.original.source), meta)?;
     Ok(Plan { ct_state, path, marks: Some(BetweenHosts::FromMember) })
+}
+
+fn check_stateless(
+    view: &View,
+    balancer: &Balancer,
+    (side, meta): (Side, &PacketMeta),
+    ct_state: &CtState,
+) -> Result<(), DropReason> {
+    let client = ct_state.flow().filter(|it| it.reply.destination == it.original.source);
+    stateless::check(view, (side, client.map_or(balancer.port, |it| it.peer)), meta, ct_state)
 }
 
 fn link_to_client(
@@ -274,6 +290,23 @@ pub fn check_rules(
     let is_allowed = !port.has_port_security()
         || view.tenant.rules.allow(port.groups(), Direction::Ingress, remote, called);
     if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
+}
+
+/// The egress rules of a stateless member's port. Only its own host knows the VIP's port, so the first stands for all.
+pub fn check_reply(
+    view: &View,
+    (balancer, port): (&Balancer, PortEntry),
+    (client, key): (Id, &FlowKey),
+) -> Result<(), DropReason> {
+    let (peer, address, called) = match sees_client(view, balancer, port.id(), (client, key)) {
+        true => (client, key.source, key.source_port),
+        false => (balancer.port, vip_for(balancer, key)?, SOURCE_PORTS.start),
+    };
+    let remote = RemoteEndpoint { address, groups: &view.tenant.ports.groups_of(peer, address) };
+    let called = tables::Service::new(key.protocol, called);
+    let is_allowed = !port.is_stateless()
+        || view.tenant.rules.allow(port.groups(), Direction::Egress, remote, called);
+    if is_allowed { Ok(()) } else { Err(DropReason::EgressDenied) }
 }
 
 /// The VIP that a connection goes through, whichever address its client has called.

@@ -10,7 +10,7 @@ use crate::{
     http::{Field, Fields, Result},
     resources::{Call, Collection, groups},
     sharing,
-    state::{Key, Port, PortSecurity},
+    state::{Group, Key, Port, PortSecurity},
 };
 
 /// Every host of the tenant holds these lists.
@@ -28,6 +28,7 @@ pub fn join_default_group(edit: &mut Edit<'_>, port: &mut Port, fields: Fields<'
     if port.object.port_security && fields.get("security_groups").is_none() {
         let group = default_group(edit, &port.common.project)?;
         port.object.groups.push(group);
+        port.object.is_stateless = are_stateless(edit, &[group])?;
     }
     Ok(())
 }
@@ -50,12 +51,30 @@ fn read_group(edit: &mut Edit<'_>, port: &Port, call: Call<'_>, field: Field<'_>
     kept.map_or_else(|| sharing::groups::find(edit, call.caller, uuid), Ok)
 }
 
+/// Fails if only some of them are.
+fn are_stateless(edit: &Edit<'_>, groups: &[Id]) -> Result<bool> {
+    let is_stateless = |&id: &Id| {
+        let source = edit.original(id);
+        edit.tenant(source.tenant)
+            .is_some_and(|it| it.get(source.id).is_some_and(|it: &Group| it.is_stateless))
+    };
+    match groups.iter().filter(|it| is_stateless(it)).count() {
+        0 => Ok(false),
+        count if count == groups.len() => Ok(true),
+        _ => Err(Error::conflict(
+            "SecurityGroupConflict",
+            "Cannot apply both stateful and stateless security groups on the same port.",
+        )),
+    }
+}
+
 pub fn assign(edit: &mut Edit<'_>, port: &mut Port, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     fields.assign("port_security_enabled", &mut port.object.port_security, Field::boolean)?;
     if let Some(field) = fields.get("security_groups") {
         let mut groups = field.set(MAX_GROUPS, |group| read_group(edit, port, call, group))?;
         groups.sort_unstable();
+        port.object.is_stateless = are_stateless(edit, &groups)?;
         port.object.groups = groups.into();
     }
     if let Some(field) = fields.get("allowed_address_pairs") {
