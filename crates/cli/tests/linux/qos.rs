@@ -12,8 +12,12 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
+    sharing::{boot, share},
     tenant::{OPEN_PORT, Tenant, id},
 };
+
+/// A megabyte takes 1.05 s at 8 Mbit/s, less one burst.
+const LEAST_TIME: Duration = Duration::from_millis(950);
 
 /// One of the admin's project, with one rule. Returns its id and the rule's path.
 pub fn policy(cloud: &Cloud, kind: &str, rule: Value) -> (String, String) {
@@ -37,8 +41,6 @@ fn three_guests(cloud: &Cloud) -> [Guest; 3] {
 
 #[test]
 fn a_bandwidth_limit_holds_each_way_on_every_path_and_keeps_every_byte() {
-    // A megabyte takes 1.05 s at this rate, less one burst.
-    const LEAST_TIME: Duration = Duration::from_millis(950);
     let Some(mut cloud) = Cloud::start() else { return };
     let [guest, near, far] = &three_guests(&cloud);
     let (limit, rule) = policy(&cloud, "bandwidth_limit_rule", json!({"max_kbps": 8_000}));
@@ -65,6 +67,56 @@ fn a_bandwidth_limit_holds_each_way_on_every_path_and_keeps_every_byte() {
     cloud.restart("host-2");
     guest.ping(far.address(), "");
     is_limited("a move, and a restart without the store", &|| guest.exchange(far.address(), far));
+}
+
+#[test]
+fn a_routers_limit_holds_for_all_its_hosts_together_and_a_floating_ips_replaces_it() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let [owner, a] = ["owner", "a"].map(|name| Tenant::new(&cloud, name));
+    share(&cloud, &owner.networks[0]);
+    let guests = [(&owner, "host-0"), (&owner, "host-1"), (&a, "host-2")]
+        .map(|(tenant, host)| boot(&cloud, tenant, (&owner.networks[0], host), json!({})));
+    let floating = a.floating_ip(&cloud, &guests[2]);
+    let (limit, _) = policy(&cloud, "packet_rate_limit_rule", json!({"max_kpps": 1}));
+    let info = json!({"network_id": cloud.manifest["public_network"], "qos_policy_id": limit});
+    let path = format!("/v2.0/routers/{}", id(&owner.router));
+    cloud.call(Request::put(path, &json!({"router": {"external_gateway_info": info}})));
+    cloud.settle();
+
+    let senders = guests.each_ref().map(|it| it.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap()));
+    let receiver = cloud.internet.inside(|| UdpSocket::bind((SERVER, OPEN_PORT)).unwrap());
+    receiver.set_nonblocking(true).unwrap();
+    let (began, mut received) = (Instant::now(), 0);
+    while received < 2_500 {
+        senders.iter().cycle().take(9).for_each(|it| _ = it.send_to(&[0], (SERVER, OPEN_PORT)));
+        std::thread::sleep(Duration::from_millis(2));
+        received += std::iter::from_fn(|| receiver.recv(&mut [0]).ok()).count();
+        assert!(began.elapsed() < crate::PATIENCE, "only {received} have come");
+    }
+    // With the whole limit for each host it would take 0.8 s.
+    assert!(began.elapsed() > Duration::from_millis(1_500), "{:?}", began.elapsed());
+
+    let (limit, rule) = policy(&cloud, "bandwidth_limit_rule", json!({"max_kbps": 8_000}));
+    let found =
+        cloud.call(Request::get(format!("/v2.0/floatingips?floating_ip_address={floating}")));
+    apply(&cloud, ("floatingip", &found["floatingips"][0]["id"]), &limit);
+    let trace = cloud.operate(&format!("trace {} {SERVER}", id(&guests[2].port)));
+    assert!(
+        trace.contains("8000 kbit/s for the floating IP") && !trace.contains("kpps"),
+        "{trace}"
+    );
+    let is_limited = |cloud: &Cloud| {
+        let began = Instant::now();
+        cloud.internet.exchange(floating, &guests[2]);
+        assert!(began.elapsed() > LEAST_TIME, "{:?}", began.elapsed());
+    };
+    is_limited(&cloud);
+    cloud.call(Request::put(&rule, &json!({"bandwidth_limit_rule": {"direction": "ingress"}})));
+    cloud.settle();
+    ["store-0", "host-2"].into_iter().for_each(|it| cloud.kill(it));
+    cloud.restart("host-2");
+    cloud.internet.ping(floating, "-s 20000 -M dont");
+    is_limited(&cloud);
 }
 
 #[test]

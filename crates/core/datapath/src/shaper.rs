@@ -1,4 +1,4 @@
-//! When each packet of a port may pass, under the limits of its QoS policy.
+//! When each packet may pass, under the limits of a QoS policy.
 //!
 //! A packet over a limit waits, as on a link of that speed. Dropping it at once would leave TCP in its 200 ms
 //! timeout for most of the time. See journal/qos.md.
@@ -19,6 +19,13 @@ const QUEUE_TIME: (Duration, Duration) = (Duration::from_millis(10), Duration::f
 /// A packet that the agent has not given back this long after its turn is taken for lost.
 const MAX_LATENESS: Duration = Duration::from_millis(100);
 
+/// A part of a limit, in millionths.
+pub type Share = u32;
+pub const WHOLE: Share = 1_000_000;
+
+/// A host with less would take minutes to use enough to report again.
+const MIN_SHARE: Share = WHOLE / 10_000;
+
 /// What some packets count for.
 #[derive(Clone, Copy, Debug)]
 pub struct Size {
@@ -26,10 +33,14 @@ pub struct Size {
     pub packets: u64,
 }
 
-/// One direction of one port. It keeps no packets, only times.
+/// One direction of one port, floating IP or router. It keeps no packets, only times.
 #[derive(Debug, Default)]
 pub struct Shaper {
     limits: Limits,
+    /// The part of them that this host has, unless that is the whole.
+    share: Option<Share>,
+    /// How long the whole of each limit would take for what has passed.
+    used: [Duration; 2],
     /// When each bucket will be full again.
     full_at: [Duration; 2],
     /// How many of its packets and bursts the agent has, and the last one's turn. No other may pass them.
@@ -45,6 +56,21 @@ impl Shaper {
         }
     }
 
+    pub fn set_share(&mut self, share: Option<Share>) {
+        self.share = share.map(|it| it.clamp(MIN_SHARE, WHOLE));
+    }
+
+    pub fn share(&self) -> Share {
+        self.share.unwrap_or(WHOLE)
+    }
+
+    /// How long the whole limits would take for what has passed since the last call, if that is at least `least`.
+    pub fn take_used(&mut self, least: Duration) -> Option<Duration> {
+        let used = Some(self.used[0].max(self.used[1])).filter(|&it| it >= least)?;
+        self.used = Default::default();
+        Some(used)
+    }
+
     /// When the next packet may pass, or `None` if it may do so at once. An error means that the queue is full.
     pub fn turn(&mut self, now: Duration) -> Result<Option<Duration>, ()> {
         let has_token = |(limit, full_at): (Limit, Duration)| match limit.burst {
@@ -52,8 +78,8 @@ impl Shaper {
             burst => full_at.saturating_sub(time_for(u64::from(burst) * 1_000, limit)),
         };
         let at = self.each_limit().into_iter().zip(self.full_at).map(has_token).fold(now, Ord::max);
-        if at - now > time_for(8 * QUEUE_BYTES, self.limits.bits).clamp(QUEUE_TIME.0, QUEUE_TIME.1)
-        {
+        let queue = self.stretch(time_for(8 * QUEUE_BYTES, self.limits.bits));
+        if at - now > queue.clamp(QUEUE_TIME.0, QUEUE_TIME.1) {
             return Err(());
         }
         if now > self.last_turn + MAX_LATENESS {
@@ -64,10 +90,16 @@ impl Shaper {
 
     /// These pass at that time. A bucket may go into debt, so that a burst of any size passes whole.
     pub fn charge(&mut self, Size { bytes, packets }: Size, at: Duration) {
-        let amounts = self.each_limit().into_iter().zip([8 * bytes, packets]);
-        for (full_at, (limit, amount)) in self.full_at.iter_mut().zip(amounts) {
-            *full_at = at.max(*full_at) + time_for(amount, limit);
+        for (nth, amount) in [8 * bytes, packets].into_iter().enumerate() {
+            let time = time_for(amount, self.each_limit()[nth]);
+            self.used[nth] += time;
+            self.full_at[nth] = at.max(self.full_at[nth]) + self.stretch(time);
         }
+    }
+
+    /// How long this host's share takes for what the whole limit passes in `time`.
+    fn stretch(&self, time: Duration) -> Duration {
+        self.share.map_or(time, |share| time * WHOLE / share)
     }
 
     pub fn note_queued(&mut self, turn: Duration) {

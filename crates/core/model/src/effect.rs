@@ -56,6 +56,7 @@ impl Object {
             Self::Rule(_) | Self::Network(_) | Self::Router(_) | Self::AddressGroup(_) => true,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
+            Self::FloatingQos(_) => false,
             Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) | Self::Unknown(_) => false,
         }
     }
@@ -67,6 +68,7 @@ impl Object {
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
+            Self::FloatingQos(_) => false,
             Self::AddressGroup(_) => false,
             // A newer release's kind may forbid something.
             Self::Unknown(_) => true,
@@ -81,6 +83,7 @@ impl Object {
             // Both ends of a balanced connection check these, whatever the other holds.
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
+            Self::FloatingQos(_) => false,
             // It goes only after its last rule.
             Self::AddressGroup(_) => false,
             // The API removes these only after their last port.
@@ -144,6 +147,7 @@ impl Object {
                     routes,
                     public_address: _,
                     is_uplink: _,
+                    qos_policy: _,
                     unknown: _,
                 } = old;
                 let flags = [(up, new.up), (external, new.external), (snat, new.snat)];
@@ -170,6 +174,7 @@ impl Object {
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) => None,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => None,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => None,
+            Self::FloatingQos(_) => None,
             Self::RetiredName(_) | Self::Unknown(_) => None,
         }
     }

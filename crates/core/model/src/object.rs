@@ -42,6 +42,8 @@ pub enum Object {
     QosPolicy(crate::QosPolicy),
     #[schema(1070, must_understand)]
     Log(Log),
+    #[schema(1074, must_understand)]
+    FloatingQos(crate::FloatingQos),
     #[schema(1072, must_understand)]
     AddressGroup(crate::AddressGroup),
     /// A kind from a newer release, which this one may pass on and otherwise ignore.
@@ -81,6 +83,7 @@ impl Object {
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => true,
             Self::Member(_) | Self::Monitor(_) => true,
             Self::Host(_) | Self::QosPolicy(_) | Self::Log(_) => false,
+            Self::FloatingQos(_) => false,
             // A newer agent of either role may have a use for it.
             Self::Unknown(_) => true,
         };
@@ -194,6 +197,9 @@ pub struct Router {
     /// which no port has may be a router's or a floating IP, so it is on the outside.
     #[schema(1001, must_understand)]
     pub is_uplink: bool,
+    /// The policy of all its traffic with the outside together.
+    #[schema(1071, must_understand)]
+    pub qos_policy: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -1,8 +1,10 @@
-//! Quality of service: what a policy asks of each port that has it.
+//! Quality of service: what a policy asks of each port, floating IP or router that has it.
+
+use std::net::IpAddr;
 
 use meshgate_schema::{Schema, Unknown};
 
-use crate::Direction;
+use crate::{Direction, Id};
 
 /// The sum of a policy's rules. Directions are as the VM sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
@@ -29,6 +31,20 @@ impl QosPolicy {
             Direction::Ingress => &mut self.ingress,
         }
     }
+}
+
+/// A floating IP that has a policy. Its packets count against that, and not against their router's.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+pub struct FloatingQos {
+    /// The public address.
+    #[schema(1)]
+    pub address: IpAddr,
+    /// Its [`QosPolicy`].
+    #[schema(2)]
+    pub policy: Id,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// What holds in one direction.

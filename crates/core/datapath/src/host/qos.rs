@@ -1,40 +1,69 @@
-//! Applies each port's QoS policy: to what its VM sends before any verdict, and to what it receives after the firewall.
+//! Applies QoS policies: a port's to what its VM sends before any verdict, and to what it receives after the firewall.
+//! That of a floating IP or a router comes between the port's and the gateway, after the firewall too.
 //!
 //! The agent keeps a packet that must wait, since only it has a burst's data. The packet is decided when its turn comes.
 
 use std::num::NonZeroU32;
 
 use litemap::LiteMap;
-use meshgate_model::{Direction, Limit, ObjectRef, TenantId};
-use meshgate_wire::{offload::Tail, packet::ETHERNET_BYTES};
-
-use super::{Host, executor::Executor, queue::Entry, trace::TraceLog, view::Frame};
-use crate::{
-    Arrival, DropReason, Sink,
-    pipeline::View,
-    shaper::{Shaper, Size},
+use meshgate_model::{Direction, HostId, HostRef, Id, Limit, ObjectRef, QosPolicy, TenantId};
+use meshgate_wire::{
+    offload::Tail,
+    packet::{ETHERNET_BYTES, FlowKey},
+    tunnel::End,
 };
 
-/// The ports on this host that have a policy. None of it is saved: after a restart or a move the buckets are full.
+use super::{
+    Host,
+    commit::FlowUpdate,
+    executor::Executor,
+    queue::Entry,
+    trace::TraceLog,
+    verdict::{Action, Target},
+    view::Frame,
+};
+use crate::{
+    Arrival, DropReason, Sink,
+    conntrack::Side,
+    migration::Message,
+    pipeline::{CtState, FILTERED, View},
+    shaper::{Shaper, Share, Size},
+    shared_limit::{LimitId, Reporter},
+};
+
+/// None of it is saved: after a restart or a move the buckets are full.
 #[derive(Debug, Default)]
 pub struct Qos {
-    ports: LiteMap<ObjectRef, PortQos>,
-    /// The packet in hand has waited for its turn at its receiver.
-    has_waited: bool,
+    /// Each tenant that has a policy, with its local ports that have one, and the floating IPs and routers that they have used.
+    tenants: LiteMap<TenantId, LiteMap<Id, Box<User>>>,
+    /// The packet in hand has waited for its turn under this limit.
+    has_waited: Option<LimitId>,
 }
 
 #[derive(Debug, Default)]
-struct PortQos {
-    egress: Shaper,
-    ingress: Shaper,
+struct User {
+    /// By [`Direction`].
+    ways: [(Shaper, Reporter); 2],
     dscp: Option<u8>,
 }
+
+impl User {
+    fn follow(&mut self, policy: &QosPolicy) {
+        self.ways[Direction::Egress as usize].0.set_limits(policy.egress);
+        self.ways[Direction::Ingress as usize].0.set_limits(policy.ingress);
+        self.dscp = policy.dscp;
+    }
+}
+
+/// The limits that one packet of a port must pass, in order.
+pub type Limits = (ObjectRef, [Option<LimitId>; 2]);
 
 /// What the agent keeps with a frame that it [delays](Sink::delay).
 #[derive(Clone, Copy, Debug)]
 pub struct Delayed {
-    /// Whose limit it waits for.
+    /// The local port that sends or receives it.
     pub port: ObjectRef,
+    limit: LimitId,
     entry: Entry,
     /// That of the port's guest at the time.
     device: Option<NonZeroU32>,
@@ -42,19 +71,32 @@ pub struct Delayed {
 
 impl Qos {
     #[inline]
-    pub fn has(&self, port: ObjectRef) -> bool {
-        !self.ports.is_empty() && self.ports.contains_key(&port)
+    pub fn is_unused(&self) -> bool {
+        self.tenants.is_empty()
     }
 
-    /// Whether the packet in hand has yet to get its turn at this receiver.
     #[inline]
-    pub fn limits_delivery(&mut self, port: ObjectRef) -> bool {
-        self.has(port) && !std::mem::take(&mut self.has_waited)
+    pub fn has(&self, port: ObjectRef) -> bool {
+        !self.is_unused()
+            && self.tenants.get(&port.tenant).is_some_and(|it| it.contains_key(&port.id))
     }
 
-    fn shaper(&mut self, port: ObjectRef, entry: &Entry) -> Option<&mut Shaper> {
-        let port = self.ports.get_mut(&port)?;
-        Some(if matches!(entry, Entry::Vm { .. }) { &mut port.egress } else { &mut port.ingress })
+    pub fn hear_share(
+        &mut self,
+        tenant: TenantId,
+        limit: LimitId,
+        (gateway, share): (HostId, Share),
+    ) {
+        if let Some((shaper, reporter)) = self.way(tenant, limit) {
+            reporter.hear(gateway, share, shaper);
+        }
+    }
+
+    fn way(&mut self, tenant: TenantId, limit: LimitId) -> Option<&mut (Shaper, Reporter)> {
+        Some(
+            &mut self.tenants.get_mut(&tenant)?.get_mut(&limit.user)?.ways
+                [limit.direction as usize],
+        )
     }
 }
 
@@ -69,37 +111,38 @@ impl Host {
     ) {
         self.wake(arrival.now, sink);
         let executor = &mut self.executor;
-        executor
-            .qos
-            .shaper(delayed.port, &delayed.entry)
-            .into_iter()
-            .for_each(Shaper::note_resumed);
+        if let Some((shaper, _)) = executor.qos.way(delayed.port.tenant, delayed.limit) {
+            shaper.note_resumed();
+        }
         if executor.device_of(delayed.port) != delayed.device {
             return executor.output.stats.drops.count(DropReason::NotHere);
         }
         executor.output.admission.arrive(arrival);
-        executor.qos.has_waited = matches!(delayed.entry, Entry::Port { .. } | Entry::Wire { .. });
+        let before_verdict = LimitId { user: delayed.port.id, direction: Direction::Egress };
+        executor.qos.has_waited = Some(delayed.limit).filter(|&it| it != before_verdict);
         executor.run(delayed.entry, frame, sink);
-        executor.qos.has_waited = false;
+        executor.qos.has_waited = None;
     }
 }
 
 impl Executor {
     /// Call it after each update of the tenant.
-    pub(super) fn follow_policies(&mut self, id: TenantId) {
-        let Self { qos: Qos { ports: shaped, .. }, config, ports, .. } = self;
-        let Some(tables) = config.tenant(id).map(|it| &it.qos).filter(|it| !it.is_empty()) else {
-            return shaped.retain(|port, _| port.tenant != id);
+    pub(super) fn follow_policies(&mut self, tenant: TenantId) {
+        let Self { qos, config, ports, .. } = self;
+        let Some(tables) = config.tenant(tenant).map(|it| &it.qos).filter(|it| !it.is_empty())
+        else {
+            return drop(qos.tenants.remove(&tenant));
         };
-        let policy_of = |port| Some(tables.policy_of(ports.find(port)?.config.as_ref()?)?.1);
-        shaped.retain(|&port, _| port.tenant != id || policy_of(port).is_some());
-        for port in ports.of_tenant(id).filter_map(|index| Some(ports.get(index)?.id())) {
-            if let Some(policy) = policy_of(port) {
-                let it = shaped.entry(port).or_default();
-                it.egress.set_limits(policy.egress);
-                it.ingress.set_limits(policy.ingress);
-                it.dscp = policy.dscp;
-            }
+        let of_port = |id| tables.policy_of(ports.find(ObjectRef { tenant, id })?.config.as_ref()?);
+        let policy_of = |id| of_port(id).or_else(|| tables.policy_of_user(id));
+        let users = qos.tenants.entry(tenant).or_default();
+        users.retain(|&id, _| policy_of(id).is_some());
+        let local = ports.of_tenant(tenant).filter_map(|index| Some(ports.get(index)?.id().id));
+        for id in local.filter(|&id| of_port(id).is_some()) {
+            users.entry(id).or_default();
+        }
+        for (&id, user) in users.iter_mut() {
+            policy_of(id).into_iter().for_each(|(_, policy)| user.follow(policy));
         }
     }
 
@@ -111,60 +154,138 @@ impl Executor {
         frame: &mut [u8],
         sink: &mut dyn Sink,
     ) {
-        if let Some(dscp) = self.qos.ports.get(&port).and_then(|it| it.dscp) {
+        if let Some(dscp) = self.qos.tenants.get(&port.tenant).and_then(|it| it.get(&port.id)?.dscp)
+        {
             Frame::parse(frame).ip.iter_mut().for_each(|packet| packet.set_dscp(dscp));
         }
+        let limits = (port, [Some(LimitId { user: port.id, direction: Direction::Egress }), None]);
         let tail = self.output.admission.tail();
-        match self.has_turn((port, entry), frame, sink) {
+        match self.has_turns(limits, entry, frame, sink) {
             Ok(true) => {
                 self.run(entry, frame, sink);
-                self.charge_tail((port, entry), (frame.len(), tail));
+                self.charge_tail(limits, (frame.len(), tail));
             }
             Ok(false) => {}
             Err(reason) => self.output.stats.drops.count(reason),
         }
     }
 
-    /// Whether the frame may pass its port's limits now. Otherwise the agent has taken it, with its tail.
+    /// The limits that a packet with this verdict has yet to pass, if any.
     #[inline(never)]
-    pub(super) fn has_turn(
+    pub(super) fn limits_on(
         &mut self,
-        (port, entry): (ObjectRef, Entry),
+        action: &Action,
+        frame: &mut Frame,
+        sink: &mut dyn Sink,
+    ) -> Option<Limits> {
+        let waited = self.qos.has_waited.take();
+        let update = action.flow.as_ref().map(|it| &it.0);
+        let (port, own) = match action.target {
+            Target::Vm(port) if self.qos.has(port) => {
+                (port, Some(LimitId { user: port.id, direction: Direction::Ingress }))
+            }
+            _ => (update?.port, None),
+        };
+        let is_public = |it: &&FlowUpdate| match it.side {
+            Side::Vm => matches!(action.target, Target::Gateway(..)),
+            Side::Peer => [End::OUTSIDE.port, FILTERED].contains(&it.peer),
+        };
+        let update = update.filter(is_public).filter(|_| waited.is_none());
+        let limits = [
+            update.and_then(|it| self.meet_public_limit(it, frame, sink)),
+            own.filter(|_| own != waited),
+        ];
+        (limits != [None; 2]).then_some((port, limits))
+    }
+
+    /// Finds the limit of a packet's floating IP or router, marks the packet, and reports to the gateways if that is due.
+    fn meet_public_limit(
+        &mut self,
+        update: &FlowUpdate,
+        frame: &mut Frame,
+        sink: &mut dyn Sink,
+    ) -> Option<LimitId> {
+        let (port, packet) = (update.port, frame.ip.as_mut()?);
+        self.qos.tenants.get(&port.tenant)?;
+        let found = self.view().active_view(port).ok()?.public_limit(
+            update.side,
+            &packet.key(),
+            &update.ct_state,
+        )?;
+        let limit = LimitId { user: found.user, direction: direction_of(update.side) };
+        let user = self.qos.tenants.get_mut(&port.tenant)?.entry(limit.user).or_default();
+        user.follow(self.config.tenant(port.tenant)?.qos.policy_of_user(limit.user)?.1);
+        if let Some(dscp) = user.dscp.filter(|_| update.side == Side::Vm) {
+            packet.set_dscp(dscp);
+        }
+        let (shaper, reporter) = &mut user.ways[limit.direction as usize];
+        if !found.is_shared {
+            shaper.set_share(None);
+        } else if let Some(report) =
+            reporter.take_report(limit, shaper, self.output.admission.now())
+        {
+            let message = Message::LimitUse(report);
+            for (&id, &tunnel) in &self.config.fleet.gateways {
+                self.output.state_message(
+                    &self.config,
+                    HostRef { id, tunnel },
+                    port,
+                    &message,
+                    sink,
+                );
+            }
+        }
+        Some(limit)
+    }
+
+    /// Whether the frame may pass its limits now. Otherwise the agent has taken it, with its tail.
+    #[inline(never)]
+    pub(super) fn has_turns(
+        &mut self,
+        (port, limits): Limits,
+        entry: Entry,
         frame: &[u8],
         sink: &mut dyn Sink,
     ) -> Result<bool, DropReason> {
-        let device = self.device_of(port);
-        let Some(shaper) = self.qos.shaper(port, &entry) else { return Ok(true) };
-        let admission = &mut self.output.admission;
+        let (device, mut passed) = (self.device_of(port), None);
+        let (now, tail) = (self.output.admission.now(), self.output.admission.tail());
         let head = Size { bytes: frame.len().saturating_sub(ETHERNET_BYTES) as u64, packets: 1 };
-        let Some(turn) = shaper.turn(admission.now()).or(Err(DropReason::QosLimit))? else {
-            shaper.charge(head, admission.now());
-            return Ok(true);
-        };
-        sink.delay(Delayed { port, entry, device }, (frame, admission.tail()), turn)?;
-        shaper.note_queued(turn);
-        shaper.charge(head, turn);
-        shaper.charge(size_of_tail(frame.len(), admission.tail()), turn);
-        admission.send_tail();
-        Ok(false)
+        for limit in limits.into_iter().flatten() {
+            let Some((shaper, _)) = self.qos.way(port.tenant, limit) else { continue };
+            let Some(turn) = shaper.turn(now).or(Err(DropReason::QosLimit))? else {
+                shaper.charge(head, now);
+                passed = Some(limit);
+                continue;
+            };
+            sink.delay(Delayed { port, limit, entry, device }, (frame, tail), turn)?;
+            shaper.note_queued(turn);
+            shaper.charge(head, turn);
+            shaper.charge(size_of_tail(frame.len(), tail), turn);
+            self.output.admission.send_tail();
+            self.charge_tail((port, [passed, None]), (frame.len(), tail));
+            return Ok(false);
+        }
+        Ok(true)
     }
 
-    /// For a head that has had its turn at once. A tail that could not leave with it comes again, segment by segment.
+    /// For a head that has had its turns at once. A tail that could not leave with it comes again, segment by segment.
     #[inline(never)]
-    pub(super) fn charge_tail(
-        &mut self,
-        (port, entry): (ObjectRef, Entry),
-        (head_len, tail): (usize, Tail),
-    ) {
+    pub(super) fn charge_tail(&mut self, (port, limits): Limits, (head_len, tail): (usize, Tail)) {
         let admission = &self.output.admission;
-        if let Some(shaper) = self.qos.shaper(port, &entry).filter(|_| admission.has_sent_tail()) {
-            shaper.charge(size_of_tail(head_len, tail), admission.now());
+        for limit in limits.into_iter().flatten().filter(|_| admission.has_sent_tail()) {
+            if let Some((shaper, _)) = self.qos.way(port.tenant, limit) {
+                shaper.charge(size_of_tail(head_len, tail), admission.now());
+            }
         }
     }
 
     fn device_of(&self, port: ObjectRef) -> Option<NonZeroU32> {
         Some(self.ports.find(port)?.attachment().guest()?.device)
     }
+}
+
+fn direction_of(sender: Side) -> Direction {
+    if sender == Side::Vm { Direction::Egress } else { Direction::Ingress }
 }
 
 fn size_of_tail(head_len: usize, tail: Tail) -> Size {
@@ -174,14 +295,35 @@ fn size_of_tail(head_len: usize, tail: Tail) -> Size {
 
 impl TraceLog {
     pub(super) fn qos(&mut self, view: &View, direction: Direction) {
-        let Some((id, policy)) = view.tenant.qos.policy_of(view.port) else { return };
+        self.policy(view.tenant.qos.policy_of(view.port), direction, "the port");
+    }
+
+    /// For a packet to or from a gateway.
+    pub(super) fn public_qos(
+        &mut self,
+        view: &View,
+        side: Side,
+        key: &FlowKey,
+        ct_state: &CtState,
+    ) {
+        let Some(limit) = view.public_limit(side, key, ct_state) else { return };
+        let whose = view.tenant.outside_of(limit.user).map_or("the floating IP", |_| "the router");
+        self.policy(view.tenant.qos.policy_of_user(limit.user), direction_of(side), whose);
+    }
+
+    fn policy(&mut self, policy: Option<(Id, &QosPolicy)>, direction: Direction, whose: &str) {
+        let Some((id, policy)) = policy else { return };
         let (limits, dscp) = match direction {
             Direction::Egress => (policy.egress, policy.dscp),
             Direction::Ingress => (policy.ingress, None),
         };
         for (Limit { rate, .. }, unit) in [(limits.bits, "kbit/s"), (limits.packets, "kpps")] {
             if rate > 0 {
-                self.add("qos", format!("beyond {rate} {unit} it waits, or is dropped"), Some(id));
+                self.add(
+                    "qos",
+                    format!("beyond {rate} {unit} for {whose} it waits, or is dropped"),
+                    Some(id),
+                );
             }
         }
         if let Some(dscp) = dscp {

@@ -9,6 +9,7 @@ use super::{
     Call, Collection, View, forwardings, lbaas,
     ports::{self, PORTS},
     public::{External, Wish},
+    qos,
 };
 use crate::{
     Caller, Edit, Error, Tenant,
@@ -17,7 +18,7 @@ use crate::{
     ranges, sharing,
     state::{
         Association, Common, DeletedFloatingIp, FloatingIp, Key, Kind, Port, PortForwarding,
-        PublicAddress, Subnet,
+        PublicAddress, RemoteAssociation, Subnet,
     },
 };
 
@@ -29,7 +30,7 @@ pub static FLOATING_IPS: Collection = Collection {
     title: "Floating IP",
     missing: "FloatingIPNotFound",
     fixed: &["floating_network_id", "floating_ip_address", "subnet_id", "dns_name", "dns_domain"],
-    editable: &["port_id", "fixed_ip_address", "router_id"],
+    editable: &["port_id", "fixed_ip_address", "router_id", "qos_policy_id"],
     computed: &["status", "port_details", "port_forwardings"],
     parent: Some("port_id"),
     embeds: &[Kind::PortForwarding],
@@ -64,6 +65,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
             association: None,
             remote: None,
             was_remote: false,
+            qos_policy: None,
             unknown: Default::default(),
         },
     );
@@ -73,6 +75,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     fields.unset("router_id", "It follows from the port's subnet")?;
+    assign_qos(edit, id, call)?;
     match (
         fields.given("port_id").filter(|port| port.value != ""),
         fields.given("fixed_ip_address"),
@@ -85,6 +88,19 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
         }
         (None, None) => Ok(()),
     }
+}
+
+fn assign_qos(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    let floating: FloatingIp = edit.copy(id)?;
+    let qos_policy = qos::read(edit, floating.qos_policy, call)?;
+    if qos_policy != floating.qos_policy {
+        // The edit must not revive an association that has failed.
+        let remote = sharing::floating::association(edit.cloud, edit, id).and(floating.remote);
+        let source = qos_policy.map(|it| edit.original(it));
+        let remote = remote.map(|it| RemoteAssociation { qos_policy: source, ..it });
+        edit.put(id, FloatingIp { qos_policy, remote, ..floating });
+    }
+    Ok(())
 }
 
 fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<()> {
@@ -252,7 +268,7 @@ pub(crate) fn release(edit: &mut Edit<'_>, id: Id, address: Ipv4Addr) {
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let tenant = view.tenant;
-    let FloatingIp { public, association, .. } = tenant.get(id)?;
+    let FloatingIp { public, association, qos_policy, .. } = tenant.get(id)?;
     let remote = sharing::floating::association(view.cloud, tenant, id);
     let association = association.or(remote.as_ref().map(|it| it.1));
     let holder = remote.as_ref().map_or(tenant, |it| &it.0);
@@ -269,6 +285,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "port_details": association.and_then(|to| show_port(View { tenant: holder, ..view }, to.port)),
         "port_forwardings": forwardings.collect::<Value>(),
         "port_id": association.map(|to| holder.uuid(to.port)),
+        "qos_policy_id": qos::show_id(tenant, *qos_policy),
         "router_id": router.map(|router| holder.uuid(router)),
         "status": if router.is_some() { "ACTIVE" } else { "DOWN" },
         "subnet_id": view.uuid(public.subnet),

@@ -35,6 +35,7 @@ impl Request {
         let is_others =
             |uuid: &str| directory::locate(cloud, uuid).is_some_and(|it| it.tenant != target);
         let crosses = |fields: Fields<'_>| {
+            let gateway = fields.given("external_gateway_info");
             [
                 "security_groups",
                 "remote_group_id",
@@ -44,6 +45,7 @@ impl Request {
             ]
             .into_iter()
             .flat_map(|name| uuids(fields, name))
+            .chain(gateway.and_then(|it| it.value["qos_policy_id"].as_str()))
             .any(is_others)
                 || self.guest_of(cloud, target, fields).is_some()
         };

@@ -29,7 +29,9 @@ pub fn associate(
     if let Some((_, rival)) = edit.find(Key::PartOf(holder.object_ref(to.port))).find(is_rival) {
         return Err(already_associated(holder, floating.public, to, rival.public.address.into()));
     }
-    let remote = Some(RemoteAssociation { tenant: holder.id(), to, serial: edit.take_id() });
+    let qos_policy = floating.qos_policy.map(|it| edit.original(it));
+    let remote =
+        Some(RemoteAssociation { tenant: holder.id(), to, qos_policy, serial: edit.take_id() });
     edit.put(id, FloatingIp { remote, was_remote: true, ..floating });
     Ok(())
 }
@@ -78,7 +80,12 @@ pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
         put_port(edit, of.to.port, port);
     }
     let (id, address) = (edit.take_id(), public.address);
-    edit.put(id, FloatingCopy { source, address, of, is_applied, unknown: Default::default() });
+    let qos_policy =
+        of.qos_policy.filter(|_| is_applied).and_then(|it| super::qos::local_id(edit, it));
+    edit.put(
+        id,
+        FloatingCopy { source, address, of, is_applied, qos_policy, unknown: Default::default() },
+    );
 }
 
 fn remove_copy(edit: &mut Edit<'_>, id: Id) {

@@ -40,6 +40,7 @@ pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
         floating::refresh(edit, &lender, source);
         address_groups::refresh(edit, &lender, source);
         qos::refresh(edit, &lender, source);
+        qos::settle(edit);
     }
 }
 

@@ -1,4 +1,4 @@
-//! Copies of QoS policies. A copy exists while a port or a network has it.
+//! Copies of QoS policies. A copy exists while any resource has it.
 
 use meshgate_model::{Id, ObjectRef};
 
@@ -14,29 +14,40 @@ use crate::{
 pub fn find(edit: &mut Edit<'_>, caller: &Caller, uuid: &str) -> Result<Id> {
     let owner = edit.owner_of(uuid);
     let source = owner.object_ref(POLICIES.find_for(caller, &owner, uuid, Operation::See)?);
-    let Some(copy) = copy_of(&owner, source).filter(|_| source.tenant != edit.id()) else {
-        return Ok(source.id);
-    };
+    local_id(edit, source).ok_or_else(|| POLICIES.not_found(uuid))
+}
+
+/// Makes a copy, if the policy is another tenant's. `None` if it has been deleted.
+pub fn local_id(edit: &mut Edit<'_>, source: ObjectRef) -> Option<Id> {
+    let copy = copy_of(&*edit.tenant(source.tenant)?, source)?;
+    if source.tenant == edit.id() {
+        return Some(source.id);
+    }
     // A write that edits, unshares or deletes it meanwhile would not know of this use.
     edit.claims.rely_on(source.tenant);
     let id = edit.copy_of(source).unwrap_or_else(|| edit.take_id());
     edit.put(id, copy);
-    Ok(id)
+    Some(id)
 }
 
-/// The ports and networks that have been given a policy, or a copy.
+/// The resources that have been given a policy, or a copy.
 pub fn users(tenant: &Tenant, policy: Id) -> impl Iterator<Item = Id> {
-    [Kind::Network, Kind::Port].into_iter().flat_map(move |it| tenant.ids(Key::Names(policy, it)))
+    let kinds = [Kind::Network, Kind::Port, Kind::Router, Kind::FloatingIp, Kind::FloatingCopy];
+    kinds.into_iter().flat_map(move |it| tenant.ids(Key::Names(policy, it)))
 }
 
-/// The first result of `check` on a user of this tenant's policy, in any tenant.
+/// The first result of `check` on a user of this tenant's policy, in any tenant. A user's copy is left out.
 pub fn find_user<T>(
     edit: &Edit<'_>,
     policy: Id,
     check: impl Fn(&Tenant, Id) -> Option<T>,
 ) -> Option<T> {
     let source = edit.object_ref(policy);
-    let search = |tenant: &Tenant, id| users(tenant, id).find_map(|user| check(tenant, user));
+    let search = |tenant: &Tenant, id| {
+        users(tenant, id)
+            .filter(|&it| tenant.original(it).tenant == tenant.id())
+            .find_map(|user| check(tenant, user))
+    };
     search(edit, policy).or_else(|| {
         edit.cloud.holders(source).iter().find_map(|it| search(it, it.copy_of(source)?))
     })

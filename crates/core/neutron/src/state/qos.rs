@@ -1,5 +1,7 @@
 //! QoS policies, their rules, and their copies in other tenants.
 
+use std::net::Ipv4Addr;
+
 use meshgate_model::{self as model, Direction, Id, Limit, ObjectRef};
 use meshgate_schema::{Schema, Unknown};
 
@@ -22,7 +24,7 @@ pub struct QosPolicy {
     pub unknown: Unknown,
 }
 
-/// Stands for another tenant's policy, for as long as a port or a network has it.
+/// Stands for another tenant's policy, for as long as any resource has it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct QosCopy {
     /// That policy.
@@ -85,6 +87,18 @@ rules! {
     DscpRule,
 }
 
+impl super::FloatingIp {
+    pub(super) fn address(&self) -> Ipv4Addr {
+        self.public.address
+    }
+}
+
+impl super::FloatingCopy {
+    pub(super) fn address(&self) -> Ipv4Addr {
+        self.address
+    }
+}
+
 impl super::Resource {
     /// Those of any QoS rule.
     pub(crate) fn qos_terms(&self) -> Option<QosTerms> {
@@ -96,10 +110,13 @@ impl super::Resource {
         }
     }
 
-    /// The policy, or the copy, that a port or a network has been given.
+    /// The policy, or the copy, that it has been given.
     pub(crate) fn qos_policy(&self) -> Option<Id> {
         match self {
             Self::Network(it) => it.object.qos_policy,
+            Self::Router(it) => it.object.qos_policy,
+            Self::FloatingIp(it) => it.qos_policy,
+            Self::FloatingCopy(it) => it.qos_policy,
             Self::Port(it) => it.object.detail.as_ref()?.qos_policy,
             _ => None,
         }

@@ -40,6 +40,15 @@ macro_rules! column {
     (sent_as_qos, $variant:ident, $($rest:tt)*) => {
         column!(sent, QosPolicy, $($rest)*)
     };
+    (sent_if_limited, $variant:ident, get $it:ident) => {
+        $it.qos_policy.map(|policy| {
+            let (address, unknown) = ($it.address().into(), Unknown::NONE);
+            Object::FloatingQos(meshgate_model::FloatingQos { address, policy, unknown })
+        })
+    };
+    (sent_if_limited, $variant:ident, set $it:ident, $object:ident) => {
+        Ok(())
+    };
     (unsent, $variant:ident, get $it:ident) => {
         None
     };
@@ -163,7 +172,7 @@ resources! {
     #[schema(5)] Router(Router): shown, sent, Some(("router", 100));
     #[schema(6)] Group(Group): shown, unsent, Some(("security_group", 1_000));
     #[schema(7)] Rule(Rule): shown, sent, Some(("security_group_rule", 10_000));
-    #[schema(8)] FloatingIp(FloatingIp): shown, unsent, Some(("floatingip", 1_000));
+    #[schema(8)] FloatingIp(FloatingIp): shown, sent_if_limited, Some(("floatingip", 1_000));
     #[schema(9)] PortForwarding(PortForwarding): shown, unsent, Some(("port_forwarding", 10_000));
     #[schema(10)] Quota(QuotaOverrides): hidden, unsent, None;
     #[schema(11)] NatAddress(NatAddress): hidden, unsent, None;
@@ -190,7 +199,7 @@ resources! {
     #[schema(50)] Lender(Lender): hidden, unsent, None;
     #[schema(1052, must_understand)] GroupCopy(GroupCopy): hidden, unsent, None;
     #[schema(1053, must_understand)] RuleCopy(RuleCopy): hidden, sent_as_rule, None;
-    #[schema(1054, must_understand)] FloatingCopy(FloatingCopy): hidden, unsent, None;
+    #[schema(1054, must_understand)] FloatingCopy(FloatingCopy): hidden, sent_if_limited, None;
     #[schema(1055, must_understand)] DeletedFloatingIp(DeletedFloatingIp): hidden, unsent, None;
     #[schema(1056, must_understand)] ServicePort(ServicePort): shown, unsent, None;
     #[schema(1080, must_understand)] Trunk(super::Trunk): shown, unsent, Some(("trunk", -1));

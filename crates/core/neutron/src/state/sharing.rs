@@ -128,6 +128,9 @@ pub struct RemoteAssociation {
     /// Tells it from the floating IP's earlier associations.
     #[schema(3)]
     pub serial: Id,
+    /// The floating IP's policy.
+    #[schema(4)]
+    pub qos_policy: Option<ObjectRef>,
 }
 
 /// The other end of a [`RemoteAssociation`].
@@ -145,6 +148,9 @@ pub struct FloatingCopy {
     /// `false` if the port had lost its address or its router, or got another floating IP, before this was made.
     #[schema(4)]
     pub is_applied: bool,
+    /// This tenant's id for the policy in `of`.
+    #[schema(5)]
+    pub qos_policy: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

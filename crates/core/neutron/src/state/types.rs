@@ -554,7 +554,9 @@ pub struct FloatingIp {
     /// Where it leads instead, if that port is in another tenant.
     #[schema(1001, must_understand)]
     pub remote: Option<super::RemoteAssociation>,
-
+    /// Its policy, or the copy of that.
+    #[schema(1071, must_understand)]
+    pub qos_policy: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -125,3 +125,30 @@ fn a_rule_that_would_not_be_enforced_as_written_is_refused() {
         api.refused(&format!("POST {path}/{kind}s"), json!({kind: fields}), status, words);
     }
 }
+
+#[test]
+fn a_floating_ips_policy_follows_it_to_a_shared_network_and_a_routers_goes_with_its_gateway() {
+    let mut api = Api::new();
+    let routed = api.routed("10.0.0.0/24");
+    api.share("network", &routed.network, "bob");
+    let (id, path) = policy(&mut api, json!({"shared": true}));
+    let port = api.sign_in("bob").port(&routed.network);
+    let fields = json!({"floating_network_id": api.public, "port_id": port, "qos_policy_id": id});
+    let floating = api.create("floatingip", fields);
+    let copies =
+        |api: &Api| api.cloud.tenants.values().map(|it| it.count(Kind::QosCopy)).sum::<u32>();
+    assert_eq!(copies(&api), 2);
+    api.sign_in("admin").refused(&format!("DELETE {path}"), Value::Null, 409, &floating);
+    let shown = api.sign_in("bob").set("floatingip", &floating, json!({"qos_policy_id": null}));
+    assert_eq!((&shown["port_id"], copies(&api)), (&json!(port), 0));
+
+    let public = api.sign_in("alice").public.clone();
+    for info in [json!({"network_id": public, "qos_policy_id": id}), json!({"network_id": public})]
+    {
+        let shown = api.set("router", &routed.router, json!({"external_gateway_info": info}));
+        assert_eq!(shown["external_gateway_info"]["qos_policy_id"], id);
+    }
+    api.delete(&format!("ports/{port}"));
+    api.set("router", &routed.router, json!({"external_gateway_info": {}}));
+    api.sign_in("admin").delete(&path);
+}

@@ -65,6 +65,9 @@ impl Executor {
                 renewal::note_answer(&mut self.flows, index, answer, *now);
                 self.queues.retry_renewals(port, answer.0.key);
             }
+            SideEffect::LimitShare(tenant, limit, answer) => {
+                self.qos.hear_share(tenant, limit, answer)
+            }
             SideEffect::Crowded(tenant) => self.renewals.note_crowded(tenant),
             SideEffect::CutFlow(slot, side) => cut_flow(&mut self.flows, slot, side, *now),
             SideEffect::RemoveFlow(slot) => self.flows.remove(self.flows.at(slot)),

@@ -368,13 +368,14 @@ impl Executor {
         self.side_effects = effects;
 
         let mut shaped = None;
-        if let Verdict::Forward(Action { target: Target::Vm(port), .. }) = verdict
-            && self.qos.limits_delivery(port)
+        if !self.qos.is_unused()
+            && let Verdict::Forward(action) = &verdict
+            && let Some(limits) = self.limits_on(action, &mut frame, sink)
         {
-            if !self.has_turn((port, *entry), bytes, sink)? {
+            if !self.has_turns(limits, *entry, bytes, sink)? {
                 return Ok(Next::Done);
             }
-            (shaped, frame) = (Some((port, self.output.admission.tail())), self.parse(bytes));
+            (shaped, frame) = (Some((limits, self.output.admission.tail())), self.parse(bytes));
         }
         match verdict {
             Verdict::Forward(Action { ref flow, ref mut target }) => {
@@ -414,8 +415,8 @@ impl Executor {
                     }
                     _ => self.emit(target, piece, sink),
                 });
-                if let Some((port, tail)) = shaped {
-                    self.charge_tail((port, *entry), (length, tail));
+                if let Some((limits, tail)) = shaped {
+                    self.charge_tail(limits, (length, tail));
                 }
                 return Ok(next);
             }

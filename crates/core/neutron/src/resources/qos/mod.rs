@@ -1,4 +1,4 @@
-//! QoS policies, and the ports and networks that have them. As in Neutron, only an admin makes or edits one.
+//! QoS policies, and the resources that have them. As in Neutron, only an admin makes or edits one.
 
 pub mod rules;
 
@@ -39,6 +39,8 @@ pub static POLICIES: Collection = Collection {
     extensions: &[
         ("qos", "QoS policies for ports and networks"),
         ("qos-default", "A project's default QoS policy"),
+        ("qos-fip", "QoS policies for floating IPs"),
+        ("qos-gateway-ip", "QoS policies for routers' gateways"),
         ("qos-port-network-policy", "A port shows its network's QoS policy"),
     ],
     since: Format::THIRD,
@@ -79,8 +81,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     edit.claims.rely_on_holders();
     if let Some(user) = sharing::qos::find_user(edit, id, |tenant, user| Some(tenant.uuid(user))) {
-        let message =
-            format!("QoS policy {} is used by the port or network {user}.", edit.uuid(id));
+        let message = format!("QoS policy {} is used by {user}.", edit.uuid(id));
         return Err(Error::conflict("QosPolicyInUse", message));
     }
     for (_, rule) in Vec::from_iter(rules::of(edit, id)) {
@@ -111,7 +112,7 @@ pub fn default(tenant: &Tenant) -> Option<Id> {
     tenant.ids(Key::DefaultQos).next()
 }
 
-/// Applies the `qos_policy_id` of a port or a network that has the policy `old`, and returns the new one.
+/// Applies the `qos_policy_id` of a resource that has the policy `old`, and returns the new one.
 pub fn read(edit: &mut Edit<'_>, old: Option<Id>, call: Call<'_>) -> Result<Option<Id>> {
     let given = call.fields.get("qos_policy_id");
     if given.is_none_or(|it| *it.value == show_id(edit, old)) {

@@ -8,11 +8,12 @@ use serde_json::{Value, json};
 use super::{settle_distant_ports, settle_subnets};
 use crate::{
     Caller, Edit, Error, Tenant,
-    http::{Field, Result},
+    http::{Field, Fields, Result},
     ranges,
     resources::{
-        View, floating_ips,
+        Call, View, floating_ips,
         public::{External, Wish},
+        qos,
     },
     state::{ExternalIpv6, Ipv6Gateway, NatAddress, PublicAddress, Router, Subnet},
 };
@@ -22,7 +23,8 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
     if field.is_empty() {
         return clear(edit, id);
     }
-    let fields = field.object(&["network_id", "enable_snat", "external_fixed_ips"])?;
+    let fields =
+        field.object(&["network_id", "enable_snat", "external_fixed_ips", "qos_policy_id"])?;
     let snat = fields.optional("enable_snat", Field::boolean)?.unwrap_or(true);
     let wishes = fields.optional("external_fixed_ips", |it| it.list(usize::MAX, read_wish))?;
     let external = External::named_by(edit, caller, fields.require("network_id")?)?;
@@ -113,6 +115,19 @@ fn assign_ipv4(
         }
     };
     set(edit, id, Some(address), snat)
+}
+
+/// Applies its `qos_policy_id`. The policy stays if that is left out, and goes with the gateway.
+pub fn assign_qos(edit: &mut Edit<'_>, id: Id, call: Call<'_>, field: Field<'_>) -> Result<()> {
+    let mut router: Router = edit.copy(id)?;
+    router.object.qos_policy = match field.value.as_object().filter(|it| !it.is_empty()) {
+        Some(info) => {
+            qos::read(edit, router.object.qos_policy, Call { fields: Fields::new(info), ..call })?
+        }
+        None => None,
+    };
+    edit.put(id, router);
+    Ok(())
 }
 
 /// A subnet and an address, of which either may be left out.

@@ -92,6 +92,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     gateway::save(edit, id, router);
     if let Some(field) = call.fields.get("external_gateway_info") {
         gateway::assign(edit, id, call.caller, field)?;
+        gateway::assign_qos(edit, id, call, field)?;
     }
     ranges::match_count(edit, id)
 }
@@ -131,6 +132,9 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "routes": router.object.routes,
         "status": "ACTIVE",
     });
+    if let info @ Value::Object(_) = &mut shown["external_gateway_info"] {
+        info["qos_policy_id"] = super::qos::show_id(view.tenant, router.object.qos_policy);
+    }
     // Neutron has no such attribute, so other routers look as they do there.
     if let Some(count) = router.snat_address_count {
         shown["snat_address_count"] = count.into();
