@@ -38,6 +38,7 @@ mod nat;
 mod offloads;
 mod overload;
 mod pauses;
+mod private_vlans;
 mod provider;
 mod qemu;
 mod qos;

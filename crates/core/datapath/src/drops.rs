@@ -136,7 +136,9 @@ reasons! {
     Overdue = "overdue",
     /// It would open a connection, and this agent has fallen behind.
     Overloaded = "overloaded",
-    /// Its port is over a limit of its QoS policy, and its queue is full.
+    /// Its two ports are on one private VLAN, and neither is promiscuous or in the other's community.
+    Isolated = "isolated",
+    /// Its port, floating IP or router is over a limit of its QoS policy, and its queue is full.
     QosLimit = "qos_limit",
     /// Its path through the underlay is full.
     Congested = "congested",

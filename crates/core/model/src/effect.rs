@@ -101,6 +101,7 @@ impl Object {
                     up,
                     port_security,
                     is_stateless,
+                    community,
                     router,
                     fixed_ips,
                     groups,
@@ -121,6 +122,7 @@ impl Object {
                     (*up && !new.up)
                         || (!port_security && new.port_security)
                         || *is_stateless != new.is_stateless
+                        || (new.community.is_some() && *community != new.community)
                         || (router.is_some() && *router != new.router)
                         || loses(fixed_ips, &new.fixed_ips)
                         || loses(groups, &new.groups)

@@ -12,6 +12,7 @@ pub mod lbaas;
 pub mod logs;
 pub mod networks;
 pub mod ports;
+mod private_vlans;
 pub mod provider;
 pub mod public;
 pub mod qos;

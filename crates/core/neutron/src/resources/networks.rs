@@ -32,6 +32,7 @@ pub static NETWORKS: Collection = Collection {
         "is_default",
         "mtu",
         "port_security_enabled",
+        "pvlan",
         "qos_policy_id",
         "provider:network_type",
         "provider:physical_network",
@@ -48,6 +49,7 @@ pub static NETWORKS: Collection = Collection {
         ("net-mtu", "A network shows its MTU"),
         ("net-mtu-writable", "A network's MTU can be set"),
         ("provider", "The type of a network: an overlay, or a flat or VLAN one"),
+        ("pvlan", "Private VLANs"),
         ("tag", "Tags on networks, under the name that older clients know"),
     ],
     since: Format::FIRST,
@@ -94,6 +96,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
         return Err(Error::invalid("admin_state_up", "An external network cannot be taken down"));
     }
     provider::assign(edit, id, &mut network, call)?;
+    super::private_vlans::assign_network(edit, id, &mut network, call)?;
     let default = super::qos::default(edit).filter(|_| edit.resource(id).is_none());
     network.object.qos_policy =
         super::qos::read(edit, network.object.qos_policy, call)?.or(default);
@@ -179,6 +182,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "dns_domain": dns::show_domain(&network.object.dns_domain),
         "mtu": network.small_mtu.filter(|_| network.object.mtu == MIN_USED_MTU).unwrap_or(network.object.mtu),
         "port_security_enabled": network.port_security,
+        "pvlan": network.is_private_vlan,
         "qos_policy_id": super::qos::show_id(view.tenant, network.object.qos_policy),
         "router:external": network.external,
         "shared": rbac::show_shared(view, id),

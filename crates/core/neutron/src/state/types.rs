@@ -81,6 +81,9 @@ pub struct Network {
     /// While an external network has ports, the bare [`model::Router`] that joins it to the gateways.
     #[schema(1002, must_understand)]
     pub uplink: Option<Id>,
+    /// Its ports may have a [`community`](model::Port::community).
+    #[schema(1071, must_understand)]
+    pub is_private_vlan: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

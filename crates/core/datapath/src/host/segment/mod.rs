@@ -212,6 +212,7 @@ pub fn check_receiver(
         return Err(DropReason::AdminDown);
     }
     check_tag(view, link)?;
+    view.check_community(source)?;
     let (is_secured, is_from_secured) = (view.port.port_security, sender.has_port_security());
     match Traffic::of(link, frame)? {
         Traffic::ForServers | Traffic::NotIp if is_secured => Err(DropReason::IngressDenied),

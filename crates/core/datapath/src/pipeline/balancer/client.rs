@@ -29,6 +29,7 @@ pub fn request<'a>(
     let balancers = view.tenant.balancers.as_ref().ok_or(DropReason::NoListener)?;
     let service = balancers.service(balancer, &packet.key)?;
     stateless::check(view, (Side::Vm, service.balancer.port), meta, &CtState::Untracked)?;
+    view.check_community(service.balancer.port)?;
     let found = on_tuple
         .filter(|it| !packet.reopens(&it.flow) && !chooses_again(service, packet, &it.flow));
     let (member, ct_state) = match found {

@@ -46,6 +46,8 @@ pub static PORTS: Collection = Collection {
         "extra_dhcp_opts",
         "dns_name",
         "dns_domain",
+        "pvlan_type",
+        "pvlan_community",
         "qos_policy_id",
         "binding:host_id",
         "binding:profile",
@@ -162,6 +164,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     security::assign(edit, &mut port, call)?;
     guests::check(edit, edit.get(id), &port, call)?;
     security::check(&port, fields)?;
+    super::private_vlans::assign_port(edit, id, &mut port, fields)?;
     external::settle(edit, id, &mut port, call)?;
     if port.object.router.is_some() {
         security::set_aside(&mut port);
@@ -274,6 +277,7 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
         "security_groups": Vec::from_iter(object.groups.iter().map(|&it| view.uuid(view.tenant.original(it)))),
         "status": status(view, id, port),
     });
+    super::private_vlans::show_port(view.tenant, port, shown.as_object_mut()?);
     dns::show(view.cloud, port, shown.as_object_mut()?);
     if let Some(details) = super::trunks::show_details(view.tenant, port) {
         shown["trunk_details"] = details;

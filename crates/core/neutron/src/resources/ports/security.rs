@@ -113,6 +113,7 @@ pub fn save_claim(edit: &mut Edit<'_>, (host, id): (HostId, Id), claim: AddressC
 /// Keeps the settings of a router's interface from hosts. It is in no group, and has one address.
 pub fn set_aside(port: &mut Port) {
     let object = &mut port.object;
+    object.community = None;
     let settings = PortSecurity {
         is_enabled: take(&mut object.port_security),
         groups: take(&mut object.groups).to_vec(),
