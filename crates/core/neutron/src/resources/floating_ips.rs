@@ -55,7 +55,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     }
     let address = fields.optional("floating_ip_address", Field::ipv4)?;
     let external = External::named_by(edit, call.caller, fields.require("floating_network_id")?)?;
-    let wish = Wish { subnet: fields.given("subnet_id"), address };
+    let wish = Wish { subnet: fields.given("subnet_id"), address, owner: "network:floatingip" };
     let public = external.claim(edit, call.caller, id, wish)?;
     edit.put(
         id,

@@ -11,6 +11,7 @@ pub mod groups;
 pub mod lbaas;
 pub mod logs;
 pub mod networks;
+mod pool_prefixes;
 pub mod ports;
 mod private_vlans;
 pub mod provider;

@@ -48,6 +48,8 @@ pub struct External {
 pub struct Wish<'a> {
     pub subnet: Option<Field<'a>>,
     pub address: Option<Ipv4Addr>,
+    /// The `device_owner` of the port that Neutron would make for it.
+    pub owner: &'a str,
 }
 
 impl External {
@@ -100,6 +102,7 @@ impl External {
         router: Id,
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
+        let wish = Wish { owner: "network:router_gateway", ..wish };
         let (space, limits) = (edit.nat_space.clone(), limits_for(edit, caller));
         let has_room = |address: Ipv4Addr| space.of(address.into()).free > 0;
         let holder = edit.object_ref(router);
@@ -259,6 +262,11 @@ impl External {
                 self.owner.uuid(self.network)
             );
             return Err(Error::senseless("external network", reason));
+        }
+        if wish.subnet.is_none() && wish.address.is_none() {
+            let rank = |&id: &Id| self.owner.get::<Subnet>(id)?.rank_for(wish.owner);
+            ids.retain(|id| rank(id).is_some());
+            ids.sort_by_key(rank);
         }
         if let Some(field) = wish.subnet {
             let text = Collection::uuid_text(field)?;

@@ -20,7 +20,7 @@ use crate::{
 /// A pool, which may be another tenant's.
 pub type Origin = (ObjectRef, SubnetPool);
 
-const MAX_PREFIXES: usize = 64;
+pub(super) const MAX_PREFIXES: usize = 64;
 
 pub static SUBNET_POOLS: Collection = Collection {
     kind: Kind::SubnetPool,
@@ -43,9 +43,10 @@ pub static SUBNET_POOLS: Collection = Collection {
     computed: &["ip_version"],
     parent: None,
     embeds: &[],
-    actions: &[],
+    actions: super::pool_prefixes::ACTIONS,
     extensions: &[
         ("subnet_allocation", "Subnet pools"),
+        ("subnetpool-prefix-ops", "A pool's prefixes are added and removed one by one"),
         ("default-subnetpools", "A default subnet pool for each IP version"),
     ],
     since: Format::FIRST,
@@ -118,7 +119,12 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     save(edit, id, edit.copy(id)?, call)
 }
 
-fn save(edit: &mut Edit<'_>, id: Id, mut pool: SubnetPool, call: Call<'_>) -> Result<()> {
+pub(super) fn save(
+    edit: &mut Edit<'_>,
+    id: Id,
+    mut pool: SubnetPool,
+    call: Call<'_>,
+) -> Result<()> {
     let fields = call.fields;
     let was_default = pool.is_default;
     fields.assign("is_default", &mut pool.is_default, Field::boolean)?;

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Caller, Edit, Error,
     access::Operation,
-    http::{Field, Fields, Result},
+    http::{Field, Result},
     state::{
         Common, Key, Kind, Network, Pool, Port, Subnet,
         numbers::{address_at, ip_version, number_of, overlap},
@@ -27,6 +27,7 @@ use crate::{
 /// Neutron's defaults, which keep a DHCP reply within one packet.
 const MAX_NAME_SERVERS: usize = 5;
 const MAX_HOST_ROUTES: usize = 20;
+const MAX_SERVICE_TYPES: usize = 32;
 const MAX_POOLS: usize = 64;
 
 /// The fewest bits that leave room for a gateway and a VM.
@@ -73,10 +74,10 @@ pub static SUBNETS: Collection = Collection {
     parent: Some("network_id"),
     embeds: &[],
     actions: &[],
-    extensions: &[(
-        "subnet-external-network",
-        "The subnets of external networks are visible to all",
-    )],
+    extensions: &[
+        ("subnet-external-network", "The subnets of external networks are visible to all"),
+        ("subnet-service-types", "A subnet can be kept for some device owners"),
+    ],
     since: Format::FIRST,
     nested: None,
     create,
@@ -132,7 +133,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         ..Default::default()
     };
     let mut subnet = Subnet { common, object, origin, shared_origin, ..Subnet::default() };
-    assign(&mut subnet, fields)?;
+    assign(edit, &mut subnet, call)?;
     if subnet.pools.is_empty() {
         subnet.pools = default_pools(cidr, subnet.object.gateway);
     }
@@ -177,7 +178,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut subnet: Subnet = edit.copy(id)?;
     edit.touch(subnet.object.network);
     let old_gateway = subnet.object.gateway;
-    assign(&mut subnet, call.fields)?;
+    assign(edit, &mut subnet, call)?;
     check_pools(&subnet)?;
     if let Some(address) = old_gateway.filter(|&old| subnet.object.gateway != Some(old))
         && edit.find::<Port>(Key::Address(id, address)).any(|(_, p)| p.object.router.is_some())
@@ -222,7 +223,11 @@ pub(super) fn check_cidr(field: &str, cidr: IpNet) -> Result<()> {
     }
 }
 
-fn assign(subnet: &mut Subnet, fields: Fields<'_>) -> Result<()> {
+fn assign(edit: &Edit<'_>, subnet: &mut Subnet, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
+    if fields.filled("service_types").is_some() {
+        edit.require_format(Format::THIRD, "service_types", call.caller)?;
+    }
     if let Some(field) = fields.get("gateway_ip") {
         subnet.object.gateway = fields.optional("gateway_ip", Field::address)?;
         if subnet.object.gateway.is_some_and(|gateway| !subnet.admits(gateway)) {
@@ -243,14 +248,21 @@ fn assign(subnet: &mut Subnet, fields: Fields<'_>) -> Result<()> {
         .iter()
         .try_for_each(|it| require_version("host_routes", it.nexthop, version))?;
     check_modes(object)?;
-    if let Some(types) = fields.filled("service_types") {
-        return Err(types.invalid("Any port may use any subnet, so leave it empty"));
-    }
+    fields.assign("service_types", &mut subnet.service_types, |it| {
+        it.empty_as_null().set(MAX_SERVICE_TYPES, read_service_type)
+    })?;
     fields.assign("allocation_pools", &mut subnet.pools, |f| {
         f.empty_as_null().list(MAX_POOLS, read_pool)
     })?;
     subnet.pools.sort_unstable();
     Ok(())
+}
+
+fn read_service_type(field: Field<'_>) -> Result<String> {
+    let text = Some(field.text()?).filter(|it| it.contains(':'));
+    text.ok_or_else(|| {
+        field.is_not("a device owner, such as compute:nova").named("InvalidSubnetServiceType")
+    })
 }
 
 fn read_pool(field: Field<'_>) -> Result<Pool> {
@@ -362,7 +374,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "ipv6_ra_mode": object.ra_mode,
         "network_id": view.tenant.uuid(object.network),
         "router:external": view.tenant.get::<Network>(object.network)?.external,
-        "service_types": [],
+        "service_types": view.tenant.get::<Subnet>(id)?.service_types,
         "shared": rbac::show_shared(view, object.network),
         "subnetpool_id": origin.map(|pool| view.tenant.uuid(pool)).or(shared_origin.map(|it| view.uuid(it))),
     }))

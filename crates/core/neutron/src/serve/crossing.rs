@@ -28,7 +28,7 @@ impl Request {
         }
     }
 
-    /// Whether this write names resources of several tenants. It then needs [`route_in`](Self::route_in) and
+    /// Whether this write names resources of several tenants, or an unknown host. It then needs [`route_in`](Self::route_in) and
     /// [`first_writes`](Self::first_writes), with a cloud that has every write which was answered before it came.
     pub fn is_crossing(&self, cloud: &dyn Cloud) -> bool {
         let target = self.target().tenant;
@@ -47,6 +47,9 @@ impl Request {
             .flat_map(|name| uuids(fields, name))
             .chain(gateway.and_then(|it| it.value["qos_policy_id"].as_str()))
             .any(is_others)
+                || self.caller.is_admin()
+                    && uuids(fields, "binding:host_id")
+                        .any(|it| !it.is_empty() && cloud.host(it).is_none())
                 || self.guest_of(cloud, target, fields).is_some()
         };
         self.named_holder().is_some() || self.resources().into_iter().any(crosses)

@@ -81,13 +81,19 @@ impl Request {
         let own = |item| self.own(edit, item, Operation::Change);
         match (&self.route, self.method) {
             (Route::Collection(collection, parent), Method::Post) => {
+                if parent.as_ref().is_some_and(|it| it.collection.kind == Kind::QosPolicy) {
+                    self.caller.require_admin("Changing a QoS policy")?;
+                }
                 let under = parent.as_ref().map(own).transpose()?;
                 self.create_all(edit, collection, under)
             }
             (Route::Item(item, parent), Method::Put | Method::Delete) => {
                 let operation =
                     if self.is_delete() { Operation::Delete } else { Operation::Change };
-                let id = self.own(edit, item, operation)?;
+                // As in Neutron, a body that fits no resource is refused before any is looked for.
+                let id = self
+                    .own(edit, item, operation)
+                    .map_err(|it| self.fault_in_body(item.collection).unwrap_or(it))?;
                 let id = require_under(edit, item, id, parent.as_ref().map(own).transpose()?)?;
                 self.revise(edit, id, |edit| self.change(edit, item.collection, id))?;
                 Ok(self.reply(edit, item.collection, id))
@@ -167,6 +173,14 @@ impl Request {
         Ok((id, common))
     }
 
+    fn fault_in_body(&self, of: &Collection) -> Option<Error> {
+        let fields =
+            self.wrapped(of.singular).ok().filter(|_| !of.is_octavias() && of.update.is_some())?;
+        check_editable(of, fields)
+            .and_then(|()| assign_common(of, &mut Common::default(), fields))
+            .err()
+    }
+
     /// A PUT or a DELETE of a resource.
     fn change(&self, edit: &mut Edit<'_>, of: &Collection, id: Id) -> Result<()> {
         if self.method == Method::Delete {
@@ -184,7 +198,7 @@ impl Request {
         call: Call<'_>,
     ) -> Result<()> {
         let (update, fields) = (of.update.ok_or_else(Error::no_such_method)?, call.fields);
-        check_names(of, fields, &[], |name| format!("Cannot update read-only attribute {name}"))?;
+        check_editable(of, fields)?;
         update(edit, id, call)?;
         Self::set_common(edit, of, id, fields)
     }
@@ -290,6 +304,10 @@ fn other_project<'a>(edit: &Edit<'_>, of: &Collection, call: Call<'a>) -> Result
     }
     edit.require_format(Format::THIRD, "a resource in another project's", caller)?;
     edit.require_own_tenant(project).map(|()| Some(project))
+}
+
+fn check_editable(of: &Collection, fields: Fields<'_>) -> Result<()> {
+    check_names(of, fields, &[], |name| format!("Cannot update read-only attribute {name}"))
 }
 
 /// Refuses attributes that are neither editable nor in `also`.

@@ -2,6 +2,7 @@
 
 mod agents;
 mod auto_topology;
+mod floating_pools;
 mod ip_availability;
 mod lbaas;
 pub mod zones;
@@ -19,6 +20,7 @@ use crate::{
 pub static SERVICES: &[&Service] = &[
     &agents::AGENTS,
     &auto_topology::AUTO_TOPOLOGY,
+    &floating_pools::FLOATING_POOLS,
     &ip_availability::IP_AVAILABILITY,
     &lbaas::LBAAS,
     &crate::resources::qos::rules::RULE_TYPES,

@@ -33,6 +33,8 @@ pub enum Key {
     SubnetAt(Id, IpAddr),
     /// The subnets of this network and IP version that hand out addresses from a pool, and have one free.
     WithRoom(Id, u8),
+    /// The subnets of this network that have service types.
+    Reserved(Id),
     /// The ports with this digest of a `device_id`.
     Device(u64),
     /// The ports with this [`tap_number`](model::ObjectRef::tap_number).
@@ -141,6 +143,7 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Network(network) if network.object.segment.is_some() => keys.push(Key::CloudWide),
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;
+            keys.extend((!subnet.service_types.is_empty()).then_some(Key::Reserved(network)));
             keys.extend(subnet.shared_origin.map(Key::PartOf));
             for parent in std::iter::once(network).chain(subnet.origin) {
                 keys.extend([names(parent), Key::SubnetAt(parent, cidr.network())]);

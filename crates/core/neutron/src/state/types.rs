@@ -127,12 +127,21 @@ pub struct Subnet {
     /// The bare [`model::Port`] that its network's [`uplink`](Network::uplink) has on it.
     #[schema(1001, must_understand)]
     pub uplink_port: Option<Id>,
+    /// Unless they name it, only ports with one of these as `device_owner` get its addresses. Empty for all.
+    #[schema(1071, must_understand)]
+    pub service_types: Vec<String>,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
 }
 
 impl Subnet {
+    /// For a port that names no subnet, lower is better. `None` if it is for other device owners.
+    pub(crate) fn rank_for(&self, owner: &str) -> Option<u8> {
+        let is_named = self.service_types.iter().any(|it| it == owner);
+        (is_named || self.service_types.is_empty()).then_some(u8::from(!is_named))
+    }
+
     /// Whether a port can have `address`: it is inside, and is neither the first nor the last
     /// of an IPv4 subnet.
     pub fn admits(&self, address: IpAddr) -> bool {
@@ -289,6 +298,9 @@ pub struct Port {
     /// Its DHCPv6 options as they were given.
     #[schema(30)]
     pub dhcpv6_options: Vec<DhcpOption>,
+    /// Its `binding:host_id` while it is unbound, if no host had that name.
+    #[schema(65)]
+    pub failed_host: String,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

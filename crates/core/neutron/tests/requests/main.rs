@@ -7,6 +7,7 @@
 )]
 
 mod address_groups;
+mod allocation;
 mod balancers;
 mod cloud;
 mod consistency;

@@ -10,7 +10,7 @@ use crate::{
     resources::subnets::SUBNETS,
     state::{
         Key, Port, Subnet,
-        numbers::{address_at, number_of},
+        numbers::{address_at, ip_version, number_of},
     },
 };
 
@@ -142,14 +142,18 @@ pub fn free_mac(edit: &Edit<'_>, network: Id) -> Result<Mac> {
     })
 }
 
-/// For each IP version that the network hands out, an address on its oldest subnet that has one.
-pub fn default_addresses(tenant: &Tenant, network: Id) -> Result<Vec<FixedIp>> {
+/// For each IP version that the network hands out, an address on its oldest subnet that has one. One that is
+/// reserved for this device `owner` comes first.
+pub fn default_addresses(tenant: &Tenant, network: Id, owner: &str) -> Result<Vec<FixedIp>> {
     let mut ips = Vec::new();
     for version in [4, 6] {
         if tenant.subnets_of(network, version).any(|(_, it)| !it.object.is_automatic()) {
-            let found = tenant
-                .ids(Key::WithRoom(network, version))
-                .find_map(|it| lowest_free(tenant, it, &[]));
+            let reserved = tenant.find::<Subnet>(Key::Reserved(network)).filter(|(_, it)| {
+                ip_version(it.object.cidr.addr()) == version && !it.object.is_automatic()
+            });
+            let found = (reserved.chain(tenant.find(Key::WithRoom(network, version))))
+                .filter(|(_, it)| it.rank_for(owner).is_some())
+                .find_map(|(id, _)| lowest_free(tenant, id, &[]));
             ips.push(found.ok_or_else(|| exhausted(tenant, "on network", network))?);
         }
     }
@@ -159,10 +163,11 @@ pub fn default_addresses(tenant: &Tenant, network: Id) -> Result<Vec<FixedIp>> {
 /// A new port gets these besides, whatever it asks for.
 pub(super) fn automatic_addresses(
     tenant: &Tenant,
-    network: Id,
+    (network, owner): (Id, &str),
     mac: Mac,
 ) -> impl Iterator<Item = FixedIp> {
     tenant.subnets_of(network, 6).filter_map(move |(subnet, it)| {
+        it.rank_for(owner)?;
         Some(FixedIp { subnet, address: it.object.automatic_address(mac)? })
     })
 }

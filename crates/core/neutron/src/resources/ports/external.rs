@@ -48,7 +48,7 @@ pub fn settle(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
         if let IpAddr::V4(address) = ip.address {
             let subnet =
                 given(call, "subnet_id").find(|&it| SUBNETS.named_by(edit, it) == Ok(ip.subnet));
-            let wish = Wish { subnet, address: wanted.map(|_| address) };
+            let wish = Wish { subnet, address: wanted.map(|_| address), owner: &port.device_owner };
             *ip = external.claim_for_port(edit, call.caller, (&project, id), wish)?;
         } else {
             ip.address = external.claim_ipv6(edit, (&project, id), ip.subnet, wanted)?;

@@ -109,10 +109,15 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     if fields.get("mac_address").is_none() {
         port.object.mac = addresses::free_mac(edit, network)?;
     }
+    let owner = fields.optional("device_owner", Field::str)?.unwrap_or_default();
     if fields.given("fixed_ips").is_none() {
-        port.object.fixed_ips.extend(addresses::default_addresses(edit, network)?);
+        port.object.fixed_ips.extend(addresses::default_addresses(edit, network, owner)?);
     }
-    port.object.fixed_ips.extend(addresses::automatic_addresses(edit, network, port.object.mac));
+    port.object.fixed_ips.extend(addresses::automatic_addresses(
+        edit,
+        (network, owner),
+        port.object.mac,
+    ));
     port.is_unaddressed = fields.given("fixed_ips").is_some_and(|ips| *ips.value == json!([]));
     security::join_default_group(edit, &mut port, fields)?;
     save(edit, id, port, call)
@@ -285,7 +290,7 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
     if view.caller.is_admin() {
         let names =
             ["binding:host_id", "binding:profile", "binding:vif_type", "binding:vif_details"];
-        let values = placement::show(&port.active);
+        let values = placement::show_active(port);
         shown.as_object_mut()?.extend(names.map(String::from).into_iter().zip(values));
     }
     Some(shown)

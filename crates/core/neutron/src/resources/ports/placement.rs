@@ -32,11 +32,18 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
     }
     if let Some(field) = call.fields.get("binding:host_id") {
         let name = field.text()?;
-        if !(name.is_empty() && port.active.host.is_empty()) {
+        if !(name.is_empty() && port.active.host.is_empty() && port.failed_host.is_empty()) {
             call.caller.require_admin("Setting binding:host_id")?;
         }
         if name.is_empty() {
             unbind(edit, port);
+        } else if !port.has_any_binding()
+            && !port.is_novas()
+            && !edit.is_import
+            && port.object.router.is_none()
+            && edit.cloud.host(&name).is_none()
+        {
+            port.failed_host = name;
         } else {
             let host = read_host(edit, field)?;
             require_fit_host(edit, port, &name, host)?;
@@ -132,6 +139,7 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
 /// Makes `host` the place where the VM runs. The caller then settles the port.
 pub fn bind(edit: &mut Edit<'_>, port: &mut Port, name: String, host: HostRef) {
     take_inactive(port, &name);
+    port.failed_host.clear();
     (port.active.host, port.active.is_unclaimed) = (name, false);
     if port.object.binding.is_some_and(|binding| binding.host == host) {
         return;
@@ -195,6 +203,7 @@ fn end_binding(port: &mut Port) {
 /// have completed a prepared move, too.
 pub fn unbind(edit: &Edit<'_>, port: &mut Port) {
     port.active.host.clear();
+    port.failed_host.clear();
     roll_back(edit, port);
     end_binding(port);
 }
@@ -208,6 +217,15 @@ pub fn is_prepared_for(port: &Port, host: &str) -> bool {
 pub fn take_inactive(port: &mut Port, host: &str) -> Option<HostBinding> {
     let at = port.inactive.iter().position(|binding| binding.host == host)?;
     Some(port.inactive.remove(at))
+}
+
+/// [`show`] for the port's own attributes.
+pub fn show_active(port: &Port) -> [Value; 4] {
+    let mut shown = show(&port.active);
+    if port.active.host.is_empty() && !port.failed_host.is_empty() {
+        (shown[0], shown[2]) = (json!(port.failed_host), json!("binding_failed"));
+    }
+    shown
 }
 
 /// The host, the profile, the VIF type and the VIF details.

@@ -36,8 +36,10 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
             }
             // Clients send back what they were shown, which includes the addresses that the router took.
             (_, Some(it)) if edit.nat_space.router_of(it) == Some(id) => {}
-            (_, Some(IpAddr::V4(it))) => ipv4.push(Wish { subnet, address: Some(it) }),
-            _ => ipv4.push(Wish { subnet, address: None }),
+            (_, Some(IpAddr::V4(it))) => {
+                ipv4.push(Wish { subnet, address: Some(it), ..Wish::default() })
+            }
+            _ => ipv4.push(Wish { subnet, ..Wish::default() }),
         }
     }
     if ipv4.len().max(ipv6.len()) > 1 {

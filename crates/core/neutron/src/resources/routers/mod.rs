@@ -29,12 +29,22 @@ pub static ROUTERS: Collection = Collection {
     title: "Router",
     missing: "RouterNotFound",
     fixed: &["availability_zone_hints"],
-    editable: &["name", "admin_state_up", "external_gateway_info", "routes", "snat_address_count"],
+    editable: &[
+        "name",
+        "admin_state_up",
+        "external_gateway_info",
+        "routes",
+        "snat_address_count",
+        "distributed",
+        "ha",
+    ],
     computed: &["availability_zones", "status"],
     parent: None,
     embeds: &[],
     actions: ACTIONS,
     extensions: &[
+        ("dvr", "Every router is distributed"),
+        ("l3-ha", "Every router is highly available"),
         ("ext-gw-mode", "Source NAT can be turned off"),
         ("extraroute", "Static routes"),
         ("extraroute-atomic", "Static routes added and removed one by one"),
@@ -75,6 +85,10 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut router: Router = edit.copy(id)?;
+    for field in ["distributed", "ha"].into_iter().filter_map(|it| call.fields.given(it)) {
+        call.caller.require_admin("Setting distributed or ha")?;
+        field.fixed(true, "Every router is distributed and highly available")?;
+    }
     call.fields.assign("admin_state_up", &mut router.object.up, Field::boolean)?;
     call.fields.assign("routes", &mut router.object.routes, |f| {
         routes::replace(edit, id, call.caller, f)
@@ -134,6 +148,9 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     });
     if let info @ Value::Object(_) = &mut shown["external_gateway_info"] {
         info["qos_policy_id"] = super::qos::show_id(view.tenant, router.object.qos_policy);
+    }
+    if view.caller.is_admin() {
+        (shown["distributed"], shown["ha"]) = (true.into(), true.into());
     }
     // Neutron has no such attribute, so other routers look as they do there.
     if let Some(count) = router.snat_address_count {
