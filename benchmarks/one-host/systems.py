@@ -190,7 +190,8 @@ def wire(site: Site) -> list[Agent]:
 def start_agent(site: Site, machine: str, shard: int = 0) -> Agent:
     rig, home = site.rig, site.state / f"{machine}-{shard}"
     tunnel = f"{UNDERLAY}.{MACHINES[machine]}:{6081 + 100 * shard}"
-    role, edge = ("gateway", "--outside-tun outside") if machine == "gw" else ("host", f"--taps --runs {home}/runs")
+    tun = f"--outside-tun outside{shard or ''}"
+    role, edge = ("gateway", tun) if machine == "gw" else ("host", f"--taps --runs {home}/runs")
     identity = f"{machine}-{shard} --role {role} --tunnel {tunnel}"
     rig.shell(f"{rig.programs}/meshgate enrol {identity} --dir {rig.folder} --out {home}")
     flags = " ".join(f"{name}={value}" for name, value in site.options.items() if name.startswith("--"))
@@ -220,17 +221,18 @@ def meshgate(site: Site) -> list[Agent]:
             agents[name] = start_agent(site, guest.host, shard)
         plug_port(site, tenant, guest, agents[name])
     if "limit" in site.options:
-        limit_network(site.rig, tenant.networks[0], int(site.options["limit"]))
+        policy = new_policy(site.rig, int(site.options["limit"]))
+        site.rig.api("PUT", f"/v2.0/networks/{tenant.networks[0]}", {"network": {"qos_policy_id": policy}})
     site.rig.settle()
     return list(agents.values())
 
 
-def limit_network(rig: Rig, network: str, mbit_s: int) -> None:
-    policy = rig.api("POST", "/v2.0/qos/policies", {"policy": {}})["policy"]["id"]
+def new_policy(rig: Rig, mbit_s: int) -> str:
+    policy: str = rig.api("POST", "/v2.0/qos/policies", {"policy": {}})["policy"]["id"]
     for direction in ("egress", "ingress"):
         rule = {"bandwidth_limit_rule": {"max_kbps": 1000 * mbit_s, "direction": direction}}
         rig.api("POST", f"/v2.0/qos/policies/{policy}/bandwidth_limit_rules", rule)
-    rig.api("PUT", f"/v2.0/networks/{network}", {"network": {"qos_policy_id": policy}})
+    return policy
 
 
 def plug_port(site: Site, tenant: Tenant, guest: Guest, agent: Agent) -> None:

@@ -10,9 +10,7 @@ import testtools
 import yaml
 
 # Every other test must pass, and each of these must still be one that does not.
-NOT_PASSED = {
-    "test_router_create_tenant_distributed_returns_forbidden": "no dvr option: all routers are so",
-}
+NOT_PASSED = {}
 
 CONFIG = """
 [auth]

@@ -72,17 +72,18 @@ MEANT = {
         r"^POST subnetpool .* -> (400 |\")IllegalSubnetPoolAssociationToAddressScope"
     ],
     "What the datapath would not enforce": [
-        refused(r'"240.0.0.0/24"|"gateway_ip": "(10.9.0.1|0.0.0.0)"|"service_types": \["|"stateful": false|"direct"'),
+        refused(r'"240.0.0.0/24"|"gateway_ip": "(10.9.0.1|0.0.0.0)"|"direct"'),
         refused(r'"network:router_interface"}|"MTU"|port_forwarding {"protocol": "(icmp|sctp)"'),
         refused(r'"protocol": "(sctp|udplite)", "port|^PUT floatingips/<second> '),
     ],
     "No name is published outside": [refused(r'floatingip {"dns_')],
     "Attributes of extensions that Meshgate lacks": [
-        r"\.(ipv[46]_address_scope|qinq|vlan_transparent|flavor_id|standard_attr_id|distributed|ha|ha_vr_id|gw_port_id"
+        r"\.(ipv[46]_address_scope|qinq|vlan_transparent|flavor_id|standard_attr_id|ha_vr_id|gw_port_id"
         r'|enable_default_route_\w+|router_route): .* -> "absent"',
     ],
     "This Neutron runs without its QoS plugin": [r'qos_(network_)?policy_id: "absent" -> null'],
     "Subnet pools and policies have another quota": [r"quota.(subnetpool|rbac_policy)(.limit)?: (-1|10) -> 100"],
+    "Every router is distributed and highly available": [r"\.(distributed|ha): false -> true"],
     "An overlay has no segmentation_id": [r"provider:segmentation_id: \d+ -> null"],
     # Both refuse, or both accept.
     "A refusal has another name": [

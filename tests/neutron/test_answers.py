@@ -2,6 +2,7 @@
 
 import collections
 
+import extensions  # noqa: F401 (it adds to SCENARIOS)
 import ipv6  # noqa: F401 (it adds to SCENARIOS)
 import pytest
 import queries  # noqa: F401 (it adds to SCENARIOS)

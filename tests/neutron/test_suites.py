@@ -11,10 +11,11 @@ import subunit
 import testtools
 
 SUITES = r"^(tempest\.api\.network|neutron_tempest_plugin\.api)\."
+NEEDS_POOL = "test_auto_allocated_topology"
 
 # Why a test may fail: a pattern for its name and its traceback. The first that fits counts.
 CAUSES = {
-    "a QoS policy that the member does not see gives 404": r"QoS policy \S+ could not be found",
+    "a marker that the member does not see": r"QosSearchCriteriaTest.test_list_pagination_with_href",
     "a QoS policy that only its owner uses can be unshared": r"test_policy_sharing_with_wildcard\[",
     "a share can be narrowed to its only user": r"test_network_presence_prevents_policy_rbac_policy_deletion",
     "minimum bandwidth": r"guarantees none",
@@ -25,7 +26,7 @@ CAUSES = {
     "deleting an external network with another project's floating IP": r"test_policy_allows_project_to_allocate_fl",
     "a gateway on a network without a subnet": r"test_external_update_policy_from_wildcard_to_specific_project",
     "a member's own external network": r"Changing an external network is disallowed",
-    "a binding to a host that is not enrolled": r"test_portbinding_bumps_revision",
+    "a router that is not distributed, or not highly available": r"Every router is distributed",
 }
 
 
@@ -64,7 +65,12 @@ def outcomes(results):
 
 
 def test_every_failure_has_a_known_cause(keystone, meshgate, tmp_path):
-    judge(run(keystone, meshgate, tmp_path), CAUSES)
+    # One class needs a default subnet pool, and others need there to be none.
+    results = run(keystone, meshgate, tmp_path, f"{SUITES}(?!{NEEDS_POOL})")
+    pool = {"name": "default", "prefixes": ["10.128.0.0/12"], "default_prefixlen": 24}
+    services.create(meshgate, keystone.admin, "subnetpool", pool | {"shared": True, "is_default": True})
+    (tmp_path / "pool").mkdir()
+    judge(results + run(keystone, meshgate, tmp_path / "pool", SUITES + NEEDS_POOL), CAUSES)
 
 
 def judge(results, causes):
