@@ -51,7 +51,7 @@ fn a_stateless_port_has_flows_only_for_nat_and_its_replies_need_a_rule() {
     peer.ping(vm.address(), "-s 4000 -M dont");
     assert_silent(&peer, vm.address(), OPEN_PORT + 1);
     assert_eq!(cloud.flows("host-0", &vm.port), [] as [Value; 0]);
-    let trace = cloud.operate(&format!("trace {} {} --tcp 40000", id(&peer.port), id(&vm.port)));
+    let trace = cloud.operate(&format!("trace {} {} --tcp 40000", id(&peer.port), vm.address()));
     assert!(trace.contains("a stateless rule allows it"), "{trace}");
 
     let open = [vm.call(peer.address(), &peer).0, vm.call(SERVER, &cloud.internet).0];

@@ -7,7 +7,7 @@ use crate::world::*;
 const INNER: Id = Id(20);
 
 /// Host 0 misses this edit, which the others know to take something away.
-fn behind_its_back(world: &mut World, edit: impl FnOnce(&mut Cloud)) {
+pub fn behind_its_back(world: &mut World, edit: impl FnOnce(&mut Cloud)) {
     world.cut(0, true);
     world.edit(edit);
     let revoked = vec![(TenantId(1), world.cloud.tenants[&TenantId(1)].0)];

@@ -2,7 +2,7 @@
 
 use meshgate_model::{AddressGroup, Direction, Id, Object, ObjectRef, Remote, Rule};
 
-use crate::world::*;
+use crate::{stale_routes::behind_its_back, world::*};
 
 const OWN: Id = Id(60);
 
@@ -32,7 +32,9 @@ fn receivers_and_gateways_refuse_the_replies_of_a_host_that_lacks_a_removal() {
     let (mut world, _, addresses, open) = served();
     world.cut(0, true);
     assert!(open.iter().all(|it| world.works(it)));
-    world.edit(|cloud| cloud.put(0, addresses, Object::AddressGroup(AddressGroup::default())));
+    behind_its_back(&mut world, |cloud| {
+        cloud.put(0, addresses, Object::AddressGroup(AddressGroup::default()))
+    });
     assert!(open.iter().all(|it| world.client_speaks(it) && !world.works(it)));
 }
 

@@ -153,8 +153,10 @@ fn run(seed: u64, templates: &[&'static str], shares: bool) -> BTreeSet<&'static
         assert!(status < 500, "seed {seed}: {line} {body} gave {reply}");
         if let Some(change) = api.change.as_ref().filter(|_| caller == "admin") {
             let groups = ids_in(&format!(
-                "{} {}",
-                body["security_group_rule"]["remote_group_id"], body["port"]["security_groups"]
+                "{} {} {}",
+                body["security_group_rule"]["remote_address_group_id"],
+                body["security_group_rule"]["remote_group_id"],
+                body["port"]["security_groups"]
             ));
             told.extend(groups.into_iter().map(|id| (change.tenant, id)));
         }

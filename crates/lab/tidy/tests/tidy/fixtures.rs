@@ -60,9 +60,11 @@ fn each_release_has_its_fixtures_and_the_last_ones_format_is_spoken() {
 
 /// Encodings of a message that together have every field and variant, at any depth.
 fn samples(schema: &Schema, name: &str) -> Vec<Vec<u8>> {
-    // A rule's `ipv6_group` goes only with the prefix `::/0`. Every release's backup has one.
-    let members =
-        schema[name].members.iter().filter(|(number, _)| (name, **number) != ("ModelRule", 7));
+    // A rule's `ipv6_group` goes only with the prefix `::/0`, and its `is_ipv6` with an address group. The backups have both.
+    let members = schema[name]
+        .members
+        .iter()
+        .filter(|(number, _)| !matches!((name, **number), ("ModelRule", 7 | 8)));
     let members: Vec<_> = members.map(|(&number, it)| fields(schema, it.kind(), number)).collect();
     if schema[name].is_oneof {
         return members.concat();
