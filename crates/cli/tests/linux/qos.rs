@@ -100,7 +100,7 @@ fn a_routers_limit_holds_for_all_its_hosts_together_and_a_floating_ips_replaces_
     let found =
         cloud.call(Request::get(format!("/v2.0/floatingips?floating_ip_address={floating}")));
     apply(&cloud, ("floatingip", &found["floatingips"][0]["id"]), &limit);
-    let trace = cloud.operate(&format!("trace {} {SERVER}", id(&guests[2].port)));
+    let trace = cloud.operate(&format!("trace {} {SERVER} --icmp", id(&guests[2].port)));
     assert!(
         trace.contains("8000 kbit/s for the floating IP") && !trace.contains("kpps"),
         "{trace}"

@@ -146,8 +146,8 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "routes": router.object.routes,
         "status": "ACTIVE",
     });
-    if let info @ Value::Object(_) = &mut shown["external_gateway_info"] {
-        info["qos_policy_id"] = super::qos::show_id(view.tenant, router.object.qos_policy);
+    if let policy @ Some(_) = router.object.qos_policy {
+        shown["external_gateway_info"]["qos_policy_id"] = super::qos::show_id(view.tenant, policy);
     }
     if view.caller.is_admin() {
         (shown["distributed"], shown["ha"]) = (true.into(), true.into());
