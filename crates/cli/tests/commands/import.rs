@@ -335,8 +335,7 @@ fn a_dry_run_lists_every_loss_and_a_project_with_one_is_held_back_whole() {
     let both = Move::new();
     both.set("networks", "red", json!({"mtu": 1442}));
     both.set("ports", "red-1", json!({"binding:host_id": "host-9", "qos_policy_id": new_id()}));
-    both.set("security-group-rules", "https", json!({"remote_address_group_id": new_id()}));
-    both.set("security-groups", "web", json!({"stateful": false}));
+    both.set("security-group-rules", "https", json!({"protocol": "sctp"}));
     let trunk = json!({"id": new_id(), "project_id": both.project("red")});
     both.neutron.edit("trunks", |rows| rows.push(trunk));
     let router = both.neutron.named("routers", "red");
@@ -349,7 +348,7 @@ fn a_dry_run_lists_every_loss_and_a_project_with_one_is_held_back_whole() {
             false.into();
     });
     let words = "binding:host_id,disabled_gateway_ports,gateway_qos_policy_id,\
-                 mtu,qos_policy_id,security_group_rules,stateful,trunks";
+                 mtu,qos_policy_id,security_group_rules,trunks";
     let summary = format!("--accept: {} (1).", words.replace(',', " (1), "));
     both.import("--dry-run").expect(1, &[&summary, "--underlay-mtu", "host-9"]);
 
