@@ -76,7 +76,13 @@ while the last host was silent, a member's flow from its earlier visit would car
 | Rendezvous hashing | Its cost grows with the pool. |
 | **The same in blocks of 64** | Beyond 64 members, a change moves up to twice the least possible. |
 
-`LEAST_CONNECTIONS` needs every member's count for every choice, so it is refused.
+`LEAST_CONNECTIONS` was refused at first, and that failed 100 of octavia-tempest-plugin's tests.
+
+| option | what speaks against it |
+|---|---|
+| Ask every member | Each choice costs in proportion to the pool, and so does a gateway's search. |
+| Each chooser counts its own connections | A gateway does not see them close, since replies take any gateway. A thousand clients with one connection each would all count zero. |
+| **The lesser of two that the hash draws, by counts that come with leases** | It is not the least of all. A quiet chooser's connection waits one round trip. |
 
 ## Connection limits
 

@@ -25,8 +25,7 @@ lb_build_timeout = 5
 """
 
 CAUSES = {
-    "LEAST_CONNECTIONS": r"does not support the lb_algorithm",
-    "another feature that gets 501": r"This provider does not support",
+    "a feature that gets 501": r"This provider does not support",
     "it wants an appliance": r"AmphoraAPITest|CapabilitiesAPITest",
 }
 

@@ -113,6 +113,9 @@ pub struct Pool {
     /// Whether all connections from one address go to one member.
     #[schema(3)]
     pub by_source: bool,
+    /// Whether a connection goes to the less loaded of two members.
+    #[schema(4)]
+    pub by_load: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

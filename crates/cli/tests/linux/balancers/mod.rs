@@ -262,3 +262,20 @@ fn a_listener_admits_only_its_limit_and_its_statistics_show_that() {
     eventually("half have closed", || figure("active_connections") == 40);
     call(&client, vip);
 }
+
+#[test]
+fn least_connections_fills_up_a_member_that_was_added_later() {
+    let Some(cloud) = Cloud::start() else { return };
+    let (tenant, members, client) = site(&cloud);
+    let member =
+        |at: usize| json!({"address": members[at].guest.address(), "protocol_port": OPEN_PORT});
+    let pool =
+        json!({"protocol": "TCP", "lb_algorithm": "LEAST_CONNECTIONS", "members": [member(0)]});
+    let listener = json!({"protocol": "TCP", "protocol_port": LISTENER_PORT, "default_pool": pool});
+    let Balancer { shown, vip, public } =
+        Balancer::post(&cloud, &tenant, &members[0].guest, json!({"listeners": [listener]}));
+    let open = [(); 2].map(|()| call(&cloud.internet, public));
+    let path = format!("/load-balancer/v2/lbaas/pools/{}/members", id(&shown["pools"][0]));
+    cloud.call(Request::post(path, &json!({"member": member(1)})));
+    eventually("only the new member answers", || call(&client, vip).1.is_disjoint(&open[0].1));
+}

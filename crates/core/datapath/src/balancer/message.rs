@@ -36,6 +36,9 @@ pub struct Health {
     /// How long a chooser may go by it.
     #[schema(3)]
     pub lasts: Millis,
+    /// How many of its pool's connections the member has, if the pool goes by that.
+    #[schema(4)]
+    pub open: u32,
 }
 
 /// The tuple of a client's packets.

@@ -2,7 +2,7 @@
 //!
 //! A member's host answers with a *lease*: its monitor's verdict, and how long that cannot change. A monitored
 //! member gets a new connection only under a lease. New connections drive all asking, so an idle pool costs nothing,
-//! and a dead host needs nobody to report it.
+//! and a dead host needs nobody to report it. A pool that goes by load has leases too, for its members' counts of connections.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -32,6 +32,9 @@ const SILENT_GAP: Millis = Millis(1_000);
 /// How many members besides its own one new connection asks about.
 const MAX_FURTHER_ASKED: usize = 8;
 
+/// How long a chooser goes by a member's count of connections.
+const COUNT_LASTS: Millis = Millis(100);
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Lease {
     /// `None` until its host has answered, or has failed to.
@@ -39,6 +42,9 @@ struct Lease {
     until: Time,
     ask_at: Time,
     unanswered: u8,
+    /// Its host's count, and the connections that this chooser has given it since it asked for that.
+    open: u32,
+    given_since_asked: u32,
 }
 
 /// A pool's parts come in any order, so this exists while any of them does.
@@ -59,6 +65,15 @@ pub struct PoolTable {
 impl PoolTable {
     pub fn monitor(&self) -> Option<&Monitor> {
         self.monitor.as_ref().map(|it| &it.1).filter(|it| it.up)
+    }
+
+    /// Whether a connection goes to the less loaded of two members.
+    pub fn goes_by_load(&self) -> bool {
+        self.config.as_ref().is_some_and(|it| it.by_load)
+    }
+
+    pub fn needs_leases(&self) -> bool {
+        self.monitor().is_some() || self.goes_by_load()
     }
 
     pub fn member(&self, id: Id) -> Option<&Member> {
@@ -87,14 +102,15 @@ impl PoolTable {
         self.listing.poll(|id| after(id).map(|it| *it.0), now)
     }
 
-    /// Whether a member's monitor has taken it out, or its host is silent.
+    /// Whether a monitored member fails its checks, or its host is silent.
     pub fn is_out(&self, id: Id) -> bool {
-        self.members.get(&id).is_some_and(|it| it.1.is_healthy == Some(false))
+        self.monitor().is_some()
+            && self.members.get(&id).is_some_and(|it| it.1.is_healthy == Some(false))
     }
 
     /// Whether [`poll`](Self::poll) has anyone to ask, for a connection that has this member.
     pub fn needs_poll(&self, id: Id, now: Time) -> bool {
-        self.monitor().is_some()
+        self.needs_leases()
             && (self.is_due(id, now) || self.doubtful.first().is_some_and(|it| it.0 <= now))
     }
 
@@ -102,19 +118,46 @@ impl PoolTable {
         self.members.get(&id).is_some_and(|it| it.1.ask_at <= now)
     }
 
-    /// Whether a member that has been picked may get the connection now. If not, [`poll`](Self::poll) and pick again.
-    pub fn has_lease(&self, id: Id, now: Time) -> bool {
-        self.monitor().is_none() || self.members.get(&id).is_some_and(|it| now < it.1.until)
+    /// Whether a new connection may go by [`pick`](Self::pick) now. If not, [`poll`](Self::poll) and pick again.
+    pub fn has_leases(&self, key: &FlowKey, picked: Id, now: Time) -> bool {
+        let has_lease = |id| self.members.get(&id).is_some_and(|it| now < it.1.until);
+        match self.goes_by_load() {
+            true => self.candidates(key).into_iter().flatten().all(has_lease),
+            false => self.monitor().is_none() || has_lease(picked),
+        }
     }
 
-    /// The member for a new connection, among those of its IP version.
+    /// The one or two members that may get a new connection, among those of its IP version.
+    pub fn candidates(&self, key: &FlowKey) -> [Option<Id>; 2] {
+        let draw = |spread: &Spread| match self.goes_by_load() {
+            true => spread.pick_two(self.hash(key)),
+            false => Some((spread.pick(self.hash(key))?, None)),
+        };
+        let drawn = self.spreads[usize::from(key.source.is_ipv6())].iter().find_map(draw);
+        drawn.map_or([None; 2], |(first, second)| [Some(first), second])
+    }
+
+    /// Of those, the one with fewer connections for its weight.
     pub fn pick(&self, key: &FlowKey) -> Option<Id> {
-        self.spreads[usize::from(key.source.is_ipv6())]
-            .iter()
-            .find_map(|it| it.pick(self.hash(key)))
+        let [first, second] = self.candidates(key);
+        let load = |of: Option<Id>, beside: Option<Id>| {
+            let weight = self.member(beside?)?.weight;
+            Some(u64::from(self.members.get(&of?)?.1.open) * u64::from(weight))
+        };
+        second.filter(|_| load(second, first) < load(first, second)).or(first)
     }
 
-    /// What that gave before the member `first_new` was made.
+    /// This chooser has given a member a connection.
+    pub fn note_pick(&mut self, id: Id) {
+        if self.goes_by_load()
+            && let Some((_, lease)) = self.members.get_mut(&id)
+        {
+            lease.open = lease.open.saturating_add(1);
+            lease.given_since_asked = lease.given_since_asked.saturating_add(1);
+        }
+    }
+
+    /// The first candidate before the member `first_new` was made.
     pub fn pick_before(&self, key: &FlowKey, first_new: Id) -> Option<Id> {
         self.spreads[usize::from(key.source.is_ipv6())]
             .iter()
@@ -124,14 +167,16 @@ impl PoolTable {
     /// The members to ask about for the sake of a connection, which has a `member` or waits for one. Each comes
     /// with its port.
     pub fn poll(&mut self, key: &FlowKey, member: Option<Id>, now: Time) -> Vec<(Id, Id)> {
-        if self.monitor().is_none() {
+        if !self.needs_leases() {
             return Vec::new();
         }
         let mut asked = Vec::new();
         // Twice, because the first may find its member silent, and the connection then waits for another.
         for _ in 0..2 {
-            let own = member.or_else(|| self.pick(key)).filter(|&id| self.is_due(id, now));
-            asked.extend(own.inspect(|&id| self.note_question(id, now)));
+            for own in member.map_or_else(|| self.candidates(key), |it| [Some(it), None]) {
+                let own = own.filter(|&id| self.is_due(id, now));
+                asked.extend(own.inspect(|&id| self.note_question(id, now)));
+            }
         }
         for _ in 0..MAX_FURTHER_ASKED {
             let Some(&(_, id)) = self.doubtful.first().filter(|it| it.0 <= now) else { break };
@@ -146,19 +191,30 @@ impl PoolTable {
             let is_silent = lease.unanswered >= MAX_UNANSWERED && now >= lease.until;
             lease.is_healthy = if is_silent { Some(false) } else { lease.is_healthy };
             lease.ask_at = now + if is_silent { SILENT_GAP } else { ASK_GAP };
+            lease.given_since_asked = 0;
             lease.unanswered = lease.unanswered.saturating_add(1);
         });
     }
 
     /// Takes an answer. Returns whether a connection may have waited for it.
-    pub fn hear(&mut self, Health { member, is_healthy, lasts }: Health, now: Time) -> bool {
+    pub fn hear(&mut self, Health { member, is_healthy, lasts, open }: Health, now: Time) -> bool {
         let mut is_news = false;
-        if self.monitor().is_some() {
+        if self.needs_leases() {
+            let lasts =
+                if self.goes_by_load() && is_healthy { lasts.min(COUNT_LASTS) } else { lasts };
             self.edit_lease(member, |lease| {
                 is_news = lease.is_healthy != Some(is_healthy) || is_healthy && now >= lease.until;
                 let ask_at = now.saturating_add(if is_healthy { lasts / 2 } else { lasts });
                 let until = now.saturating_add(lasts);
-                *lease = Lease { is_healthy: Some(is_healthy), until, ask_at, unanswered: 0 };
+                let open = open.saturating_add(lease.given_since_asked);
+                *lease = Lease {
+                    is_healthy: Some(is_healthy),
+                    until,
+                    ask_at,
+                    unanswered: 0,
+                    open,
+                    ..*lease
+                };
             });
         }
         is_news
@@ -180,9 +236,20 @@ impl PoolTable {
         // One update may bring a monitor before it deletes the last.
         if monitor.is_some() || self.monitor.as_ref().is_some_and(|it| it.0 == id) {
             self.monitor = monitor.map(|it| (id, it));
-            for member in Vec::from_iter(self.members_after(Id(0))) {
-                self.edit_lease(member, |lease| *lease = Lease::default());
-            }
+            self.end_leases();
+        }
+    }
+
+    pub(super) fn set_config(&mut self, pool: Pool) {
+        if pool.by_load != self.goes_by_load() {
+            self.end_leases();
+        }
+        self.config = Some(pool);
+    }
+
+    fn end_leases(&mut self) {
+        for member in Vec::from_iter(self.members_after(Id(0))) {
+            self.edit_lease(member, |lease| *lease = Lease::default());
         }
     }
 

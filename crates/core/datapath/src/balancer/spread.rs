@@ -22,12 +22,20 @@ impl Race {
         self.0.iter().map(|it| it.0).sum()
     }
 
+    fn winner(&self, hash: u64) -> Option<u64> {
+        self.winner_but(hash, None)
+    }
+
     /// Each draws an exponential time, at the rate of its weight, and the first wins. Among equal weights
     /// that is the highest draw, which needs no logarithm.
-    fn winner(&self, hash: u64) -> Option<u64> {
+    fn winner_but(&self, hash: u64, excluded: Option<u64>) -> Option<u64> {
         let draw = |&(_, name): &(u32, u64)| (mix(hash ^ name.wrapping_mul(ODD)), name);
         let firsts = self.0.chunk_by(|a, b| a.0 == b.0).filter_map(|equals| {
-            let (draw, name) = equals.iter().map(draw).max_by_key(|it| it.0)?;
+            let (draw, name) = equals
+                .iter()
+                .filter(|it| Some(it.1) != excluded)
+                .map(draw)
+                .max_by_key(|it| it.0)?;
             Some((-(draw as f64 / u64::MAX as f64).ln() / f64::from(equals[0].0), name))
         });
         firsts.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
@@ -63,6 +71,16 @@ impl Spread {
 
     pub fn pick(&self, hash: u64) -> Option<Id> {
         self.members[self.blocks.winner(mix(hash))? as usize].winner(hash).map(Id)
+    }
+
+    /// That member, and another if there is one.
+    pub fn pick_two(&self, hash: u64) -> Option<(Id, Option<Id>)> {
+        let block = self.blocks.winner(mix(hash))?;
+        let members = &self.members[block as usize];
+        let (first, emptied) = (members.winner(hash)?, (members.0.len() == 1).then_some(block));
+        let block = self.blocks.winner_but(mix(!hash), emptied);
+        let second = block.and_then(|it| self.members[it as usize].winner_but(!hash, Some(first)));
+        Some((Id(first), second.map(Id)))
     }
 
     /// What [`pick`](Self::pick) gave before the member `first_new` was made. It reads every member.

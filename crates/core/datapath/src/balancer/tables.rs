@@ -43,6 +43,8 @@ pub struct Balancers {
     by_address: Ids<IpAddr>,
     /// Listeners, by balancer, protocol and port.
     by_service: Ids<(Id, u8, u16)>,
+    /// Listeners, by their pool.
+    by_pool: Ids<Id>,
     /// Members, by their port and their pool.
     by_port: Ids<(Id, Id)>,
 }
@@ -95,6 +97,11 @@ impl Balancers {
     /// The same by its listener, for any client.
     pub fn listener(&self, id: Id) -> Option<Service<'_>> {
         self.service_of(id, None).ok()
+    }
+
+    /// Those that use this pool.
+    pub fn listeners_of(&self, pool: Id) -> impl Iterator<Item = Service<'_>> {
+        self.by_pool.get(pool).filter_map(|id| self.listener(id))
     }
 
     fn service_of(
@@ -159,7 +166,7 @@ impl Balancers {
         match object {
             Object::Balancer(balancer) => self.set_balancer(id, Some(balancer)),
             Object::Listener(listener) => self.set_listener(id, Some(listener)),
-            Object::Pool(pool) => self.pools.entry(id).or_default().config = Some(pool),
+            Object::Pool(pool) => self.pools.entry(id).or_default().set_config(pool),
             Object::Member(member) => {
                 self.pool_ids.insert(id, member.pool);
                 self.set_member(member.pool, id, Some(member));
@@ -196,6 +203,7 @@ impl Balancers {
         let service = |it: &Listener| (it.balancer, it.protocol, it.protocol_port);
         let old = self.listeners.remove(&id);
         self.by_service.replace(id, [&old, &new].map(|it| it.as_ref().map(service)));
+        self.by_pool.replace(id, [&old, &new].map(|it| it.as_ref().and_then(|it| it.pool)));
         self.listeners.extend(new.map(|it| (id, it)));
     }
 

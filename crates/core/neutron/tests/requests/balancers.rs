@@ -82,7 +82,11 @@ fn what_the_datapath_would_not_do_is_refused() {
             "insert_headers",
         ),
         (&listener, json!({"listener": {"timeout_client_data": 86_400_000}}), "keepalives"),
-        (&pool, json!({"pool": {"lb_algorithm": "LEAST_CONNECTIONS"}}), "LEAST_CONNECTIONS"),
+        (
+            &pool,
+            json!({"pool": {"lb_algorithm": "LEAST_CONNECTIONS", "session_persistence": {"type": "SOURCE_IP"}}}),
+            "LEAST_CONNECTIONS",
+        ),
         (&pool, json!({"pool": {"session_persistence": {"type": "HTTP_COOKIE"}}}), "HTTP_COOKIE"),
         (&pool, json!({"pool": {"tls_enabled": true}}), "tls_enabled"),
         (&add, json!({"member": {"address": "172.16.0.1", "protocol_port": 80}}), "fixed IP"),

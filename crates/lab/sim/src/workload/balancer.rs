@@ -24,16 +24,17 @@ pub fn admits_anyone(member: &Member) -> bool {
     member.protocol_port == OPEN_PORT
 }
 
-/// With no members yet. Half of the pools for TCP have a monitor.
-fn tree(port: &str, random: &mut SmallRng) -> Value {
+/// With no members yet. Half of the pools for TCP have a monitor, and a third of all go by load.
+fn tree(port: ObjectRef, random: &mut SmallRng) -> Value {
     let monitor = random.random::<bool>().then(|| json!({"type": "TCP", "delay": 1, "timeout": 1, "max_retries": 1, "max_retries_down": 1}));
+    let algorithm = if port.id.0.is_multiple_of(3) { "LEAST_CONNECTIONS" } else { "ROUND_ROBIN" };
     let listener = |(protocol, monitor): (&str, Option<Value>)| {
         let pool =
-            json!({"protocol": protocol, "lb_algorithm": "ROUND_ROBIN", "healthmonitor": monitor});
+            json!({"protocol": protocol, "lb_algorithm": algorithm, "healthmonitor": monitor});
         json!({"protocol": protocol, "protocol_port": VIP.port(), "default_pool": pool})
     };
     let listeners = [("TCP", monitor), ("UDP", None)].map(listener);
-    json!({"loadbalancer": {"vip_port_id": port, "provider": random.among(["amphora", "ovn"]), "listeners": listeners}})
+    json!({"loadbalancer": {"vip_port_id": port.uuid().to_string(), "provider": random.among(["amphora", "ovn"]), "listeners": listeners}})
 }
 
 /// The request that makes a tenant's balancer, or else gives a pool most of its VMs, with new weights. Now and then a
@@ -50,7 +51,7 @@ pub fn edit(
         return Some((
             "POST",
             "lbaas/loadbalancers".into(),
-            tree(&ObjectRef { tenant, id }.uuid().to_string(), random),
+            tree(ObjectRef { tenant, id }, random),
         ));
     }
     let (&listener_id, listener) =

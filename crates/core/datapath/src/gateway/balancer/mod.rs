@@ -101,7 +101,7 @@ impl Gateway {
         let known = match self.connections.get(tenant, tuple) {
             // A SYN may begin another connection with the same tuple, which a draining member must not get.
             Some(Entry::Known(id, _))
-                if is_opening(packet) && service.pool.pick(&tuple) != Some(id) =>
+                if is_opening(packet) && !service.pool.candidates(&tuple).contains(&Some(id)) =>
             {
                 None
             }
@@ -117,17 +117,19 @@ impl Gateway {
         };
         let chosen = match known.filter(|_| !is_opening(packet)) {
             Some(id) => Some(id),
-            None => service.pool.pick(&tuple).filter(|&id| service.pool.has_lease(id, millis(now))),
+            None => known
+                .or_else(|| service.pool.pick(&tuple))
+                .filter(|&id| service.pool.has_leases(&tuple, id, millis(now))),
         };
         let pool = ObjectRef { tenant, id: service.pool_id };
-        let is_monitored = service.pool.monitor().is_some();
+        let needs_leases = service.pool.needs_leases();
         let may_be_old = known.is_none() && !is_opening(packet) && !service.pool.listing.is_over();
         if can_open && chosen.is_none_or(|id| service.pool.needs_poll(id, millis(now))) {
             self.poll_pool(pool, &tuple, chosen, millis(now), sink);
         }
         let awaits_list = may_be_old && !self.list_flows(pool, millis(now), sink);
         let Some(id) = chosen.filter(|_| !awaits_list) else {
-            if !is_monitored && !awaits_list {
+            if !needs_leases && !awaits_list {
                 return Err(DropReason::NoMember);
             }
             self.queues.members_due.get_or_insert(millis(now) + ASK_GAP);
@@ -143,6 +145,7 @@ impl Gateway {
         self.send_to_member(ObjectRef { tenant, id }, packet, now, sink)?;
         if known.is_none() {
             self.connections.set(tenant, tuple, Entry::Known(id, Version::ZERO), millis(now));
+            self.config.pool_mut(pool).into_iter().for_each(|it| it.note_pick(id));
             self.stats.count(Counter::Balanced);
         }
         Ok(())

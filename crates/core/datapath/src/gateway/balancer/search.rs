@@ -40,7 +40,7 @@ impl Gateway {
     ) -> Result<(), DropReason> {
         let tuple = flow_of(packet);
         let pool = self.config.service(tenant, tuple)?.pool;
-        let picked = pool.pick(&tuple);
+        let [picked, second] = pool.candidates(&tuple);
         let tcp = if let Transport::Tcp(tcp) = packet.transport() { Some(tcp) } else { None };
         let sequence = tcp.map(|it| it.sequence);
         let acknowledgement =
@@ -60,6 +60,7 @@ impl Gateway {
         self.connections.set(tenant, tuple, Entry::Sought(search), millis(now));
         let has_asked =
             picked.is_some_and(|member| self.seek((tenant, tuple), member, search, sink));
+        second.into_iter().for_each(|member| _ = self.seek((tenant, tuple), member, search, sink));
         if goes_on || !has_asked {
             self.widen((tenant, tuple), search, now, sink);
         }

@@ -40,6 +40,8 @@ use crate::{
 pub enum Event {
     /// A connection to this pool has that member, or waits for one.
     Poll(ObjectRef, Box<FlowKey>, Option<Id>),
+    /// That member of this pool gets a new connection.
+    Picked(ObjectRef, Id),
     /// A chooser asks about a member on this host.
     Asked(HostRef, ObjectRef),
     /// The answer.
@@ -68,7 +70,8 @@ pub fn check_lease(
     let balancers = tenant.balancers.as_ref()?;
     let id = balancers.member(flow.peer)?.pool;
     let pool = balancers.pool(id)?;
-    let must_wait = matches!(ct_state, CtState::New(_)) && !pool.has_lease(flow.peer, host.now);
+    let is_new = matches!(ct_state, CtState::New(_));
+    let must_wait = is_new && !pool.has_leases(&flow.original, flow.peer, host.now);
     if must_wait || pool.needs_poll(flow.peer, host.now) {
         let poll = Event::Poll(
             ObjectRef { id, ..port },
@@ -76,6 +79,9 @@ pub fn check_lease(
             (!must_wait).then_some(flow.peer),
         );
         effects.push(SideEffect::Balancer(poll));
+    }
+    if is_new && !must_wait && pool.goes_by_load() {
+        effects.push(SideEffect::Balancer(Event::Picked(ObjectRef { id, ..port }, flow.peer)));
     }
     must_wait.then_some(Verdict::Defer(Wait::Member(port.tenant), port, DropReason::NoMember))
 }
@@ -168,6 +174,13 @@ impl Executor {
     pub fn balancer_event(&mut self, event: Event, sink: &mut dyn Sink) {
         match event {
             Event::Poll(pool, key, member) => self.poll_pool(pool, &key, member, sink),
+            Event::Picked(pool, member) => {
+                let balancers =
+                    self.config.tenants.get_mut(&pool.tenant).and_then(|it| it.balancers.as_mut());
+                if let Some(pool) = balancers.and_then(|it| it.pool_mut(pool.id)) {
+                    pool.note_pick(member);
+                }
+            }
             Event::Asked(asker, member) => self.answer_health(asker, member, sink),
             Event::Count(holder) => self.count(holder, sink),
             Event::AskedShare(port, ask) => {
@@ -198,7 +211,7 @@ impl Executor {
         sink: &mut dyn Sink,
     ) {
         let balancers = self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());
-        let pool = balancers.and_then(|it| it.pool_mut(id)).filter(|it| it.monitor().is_some());
+        let pool = balancers.and_then(|it| it.pool_mut(id)).filter(|it| it.needs_leases());
         let Some((pool, asker)) = pool.zip(self.config.fleet.me) else { return };
         if member.is_none() {
             self.monitors.retry_at(tenant, self.now + ASK_GAP);

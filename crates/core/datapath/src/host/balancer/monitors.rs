@@ -80,7 +80,7 @@ impl Check {
         let starts = needed.saturating_sub(self.running.is_some().into());
         let sure =
             starts.checked_sub(1).map(|more| self.next_at.since(now) + self.delay() * more.into());
-        Some(Health { member, is_healthy, lasts: sure.unwrap_or_default() + LEASE_SLACK })
+        Some(Health { member, is_healthy, lasts: sure.unwrap_or_default() + LEASE_SLACK, open: 0 })
     }
 }
 
@@ -272,12 +272,17 @@ impl Executor {
             None => {
                 let Some(port) = self.active_port_of(member) else { return };
                 (
-                    Some(Health { member: member.id, is_healthy: true, lasts: UNMONITORED_LEASE }),
+                    Some(Health {
+                        member: member.id,
+                        is_healthy: true,
+                        lasts: UNMONITORED_LEASE,
+                        open: 0,
+                    }),
                     port,
                 )
             }
         };
-        match lease {
+        match lease.map(|it| Health { open: self.view().load_of(member).unwrap_or(0), ..it }) {
             Some(health) if Some(asker.id) == self.config.id() => {
                 self.balancer_event(Event::Heard(member.tenant, health), sink)
             }

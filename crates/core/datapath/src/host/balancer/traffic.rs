@@ -38,6 +38,14 @@ impl<'a> HostView<'a> {
         self.config.tenant(tenant)?.balancers.as_ref()?.listener(id)
     }
 
+    /// How many connections a member has here, if its pool goes by that.
+    pub(super) fn load_of(&self, ObjectRef { tenant, id }: ObjectRef) -> Option<u32> {
+        let balancers = self.config.tenant(tenant)?.balancers.as_ref()?;
+        let services = balancers.listeners_of(balancers.member(id)?.pool);
+        let counted = services.take_while(|it| it.pool.goes_by_load());
+        Some(counted.map(|it| self.open_connections(tenant, it, id)).sum())
+    }
+
     /// How many of a listener's connections a member has on this host.
     pub(super) fn open_connections(&self, tenant: TenantId, service: Service, member: Id) -> u32 {
         let Some((member, id)) = service.member(member) else { return 0 };

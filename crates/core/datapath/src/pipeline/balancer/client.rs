@@ -58,8 +58,11 @@ fn chooses_again(service: Service, packet: &Packet, flow: &Flow) -> bool {
 fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejection> {
     let flow = conntrack::new_flow(view, packet, Id::default())?;
     acl::check_with(view, &flow, groups_of(view, service.balancer))?;
-    let follow_up =
-        service.pool.monitor().map_or(FollowUp::None, |_| FollowUp::AskPool(service.pool_id));
+    let follow_up = if service.pool.needs_leases() {
+        FollowUp::AskPool(service.pool_id)
+    } else {
+        FollowUp::None
+    };
     let peer = service
         .pool
         .pick(&packet.key)

@@ -3,6 +3,7 @@
 mod chaos;
 mod datagrams;
 mod late_flows;
+mod least_connections;
 mod limits;
 mod monitors;
 

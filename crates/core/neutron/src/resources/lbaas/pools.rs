@@ -10,7 +10,7 @@ use super::{
     listeners::{self, LISTENERS},
     members::{self, MEMBERS},
     monitors::MONITORS,
-    parent, part, references, require_unused, status, word,
+    parent, part, references, require_unused, status, unsupported, word,
 };
 use crate::{
     Caller, Edit, Error, Request,
@@ -116,17 +116,19 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut pool: MemberPool = edit.copy(id)?;
     assign_up(fields, &mut pool.object.up)?;
     if let Some(algorithm) = fields.given("lb_algorithm") {
-        let others = (
-            &["LEAST_CONNECTIONS"][..],
-            "No one machine sees all of a pool's connections. Use ROUND_ROBIN",
-        );
-        pool.algorithm = word(algorithm, &["ROUND_ROBIN", "SOURCE_IP", "SOURCE_IP_PORT"], others)?;
+        let all = ["ROUND_ROBIN", "LEAST_CONNECTIONS", "SOURCE_IP", "SOURCE_IP_PORT"];
+        pool.algorithm = word(algorithm, &all, (&[], ""))?;
     }
     if let Some(field) = fields.get("session_persistence") {
         pool.is_persistent = !field.is_empty();
         pool.persistence_timeout = if pool.is_persistent { read_persistence(field)? } else { None };
     }
     pool.object.by_source = pool.is_persistent || pool.algorithm == "SOURCE_IP";
+    pool.object.by_load = pool.algorithm == "LEAST_CONNECTIONS";
+    if pool.object.by_load && pool.is_persistent {
+        let why = "Persistence hashes the client's address. Use ROUND_ROBIN";
+        return Err(unsupported("session_persistence with LEAST_CONNECTIONS", why));
+    }
     edit.put(id, pool);
     Ok(())
 }

@@ -163,7 +163,9 @@ impl Choices {
         };
         let has_moved = socket.may_have_moved(connection);
         let is_monitored = config::is_monitored(state, member);
-        let may_take = |state: &State| match is_monitored {
+        // Under leases a chooser passes over the members of a silent host, and may come to a backup.
+        let is_leased = is_monitored || config::goes_by_load(state, member);
+        let may_take = |state: &State| match is_leased {
             true => config::serving(state, id, connection).is_some_and(|it| it.weight > 0),
             false => config::takers(state, protocol).iter().any(|it| it.0 == id),
         };
@@ -186,7 +188,7 @@ impl Choices {
             );
             coverage.count("balancer: a pick is healthy");
         }
-        if is_first && !is_monitored {
+        if is_first && !is_leased {
             count_heavy_picks(member, &config::takers(state, protocol), sent.connection, coverage);
         }
         Ok(())

@@ -33,6 +33,13 @@ pub fn is_monitored(state: &State, member: &Member) -> bool {
     state.objects.values().any(|it| matches!(&**it, Object::Monitor(it) if it.pool == member.pool))
 }
 
+pub fn goes_by_load(state: &State, member: &Member) -> bool {
+    state
+        .objects
+        .get(&member.pool)
+        .is_some_and(|it| matches!(&**it, Object::Pool(it) if it.by_load))
+}
+
 /// Those that share new connections while all are healthy.
 pub fn takers(state: &State, protocol: Protocol) -> Vec<(Id, &Member)> {
     let mut all = Vec::from_iter(
