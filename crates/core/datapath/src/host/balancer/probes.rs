@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::{Id, Monitor, ObjectRef};
+use meshgate_model::{Generation, Id, Monitor, ObjectRef};
 use meshgate_wire::packet::{
     Ethernet, FlowKey, IpHeader, PacketMeta, TCP_BYTES, TcpFlags, Transport, protocol,
 };
@@ -45,6 +45,8 @@ pub struct Target {
     pub called: SocketAddr,
     pub vip: IpAddr,
     balancer: Id,
+    /// No verdict outlasts a move, even if the port comes back before the next check.
+    binding: Generation,
     /// That of the packets from the VIP.
     link: Ethernet,
 }
@@ -55,7 +57,8 @@ impl Target {
         let tenant = host.config.tenant(id.tenant)?;
         let balancers = tenant.balancers.as_ref()?;
         let member = balancers.member(id.id).filter(|it| it.up)?;
-        let port = host.ports.find(ObjectRef { id: member.port?, ..id })?.id();
+        let local = host.ports.find(ObjectRef { id: member.port?, ..id })?;
+        let (port, binding) = (local.id(), local.ownership().holds);
         let pool = balancers.pool(member.pool)?;
         let called = (
             member.monitor_address.unwrap_or(member.address),
@@ -66,7 +69,7 @@ impl Target {
         let (own, vip) = (config.port, config.vip_like(called.0)?);
         let link =
             Ethernet::ip(tenant.ports.get(own)?.mac(), tenant.ports.get(port.id)?.mac(), vip);
-        Some((Self { port, called: called.into(), vip, balancer, link }, pool.monitor()?))
+        Some((Self { port, called: called.into(), vip, balancer, binding, link }, pool.monitor()?))
     }
 }
 

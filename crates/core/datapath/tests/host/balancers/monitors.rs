@@ -158,3 +158,14 @@ fn a_gateway_that_has_missed_a_members_recovery_leaves_it_its_datagrams() {
         assert_eq!(world.arrival().unwrap(), world.send(Party::Outside, &datagram).unwrap());
     }
 }
+
+#[test]
+fn a_member_that_comes_back_to_its_host_at_once_is_checked_anew() {
+    let mut monitored = Monitored::new(1, []);
+    monitored.closed.insert(0);
+    for host in [1, 0] {
+        monitored.site.world.move_to(monitored.site.members[0].1, host);
+        monitored.wait(50);
+    }
+    assert!(monitored.site.world.connect(Party::Outside, PUBLIC, TCP).is_none());
+}
