@@ -65,6 +65,7 @@ because that host's clock had stood still.
 
 The first four options all guess the order of the guest's hosts, which the hypervisor had been reporting all along. The name also showed a leak that no order mends:
 while the last host was silent, a member's flow from its earlier visit would carry its data to a client that no longer had that port of the VIP.
+Refusing all data through another run's flow lost a connection in 1 seed of 70, since a SYN can come before the run's report, and still in 3 of 1,000 with that mended. So the segment's numbers decide, as they do for the client's.
 
 ## Picking
 

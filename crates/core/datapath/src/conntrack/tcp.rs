@@ -35,6 +35,10 @@ const RESET_LAG: u32 = 1 << 16;
 
 const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
 
+fn apart(a: u32, b: u32) -> u32 {
+    a.wrapping_sub(b).cast_signed().unsigned_abs()
+}
+
 impl ProtoState {
     pub(super) fn vm_segment(&mut self, tcp: Tcp) {
         let (is_syn, end) = (tcp.flags.has(TcpFlags::SYN), end_of(tcp));
@@ -200,7 +204,6 @@ impl ProtoState {
     /// Whether the peer's segment acknowledges exactly what the VM has sent, or has one number that is near
     /// and one that could be in flight.
     pub(super) fn fits(self, tcp: Tcp) -> bool {
-        let apart = |a: u32, b: u32| a.wrapping_sub(b).cast_signed().unsigned_abs();
         let (distance, lag) =
             (apart(tcp.sequence, self.expected), self.awaited.wrapping_sub(tcp.acknowledgement));
         let may_acknowledge = !tcp.flags.has(TcpFlags::ACK)
@@ -209,6 +212,12 @@ impl ProtoState {
         lag == 0
             || distance <= MAX_DISTANCE && may_acknowledge
             || self.has(MATURE) && lag <= MAX_LAG && distance <= MAX_IN_FLIGHT
+    }
+
+    /// Whether both numbers of the VM's segment are near this connection's. Another's are once in 16,000 times.
+    pub fn fits_from_vm(self, tcp: Tcp) -> bool {
+        apart(tcp.acknowledgement, self.expected) <= MAX_LAG
+            && (self.has(PENDING_FIN) || apart(tcp.sequence, self.awaited) <= MAX_LAG)
     }
 
     /// Looks for a sign that the VM has ended the handshake, in a segment that has led here from `before`. A bare

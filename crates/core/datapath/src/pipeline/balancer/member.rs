@@ -132,11 +132,13 @@ pub fn reply<'a>(
 ) -> Result<Plan<'a>, Rejection> {
     let flow = &found.flow;
     let mut ct_state = established::follow(view, packet, found, |it| check(view, it))?;
-    let is_left_over = ct_state.flow().is_some_and(|it| view.lineage.origin(it) == Origin::Other);
+    let is_left_over =
+        |tcp| view.lineage.origin(flow) == Origin::Other && !flow.proto.fits_from_vm(tcp);
     // The guest may still have another client's connection on this tuple, whose flow is gone or has yet to come.
     // None of its data may reach this client. A bare ACK must: the client answers that with a reset, which frees the tuple.
     if let Transport::Tcp(tcp) = packet.transport
-        && (!flow.proto.has_answered(Side::Vm) || is_left_over)
+        && (!flow.proto.has_answered(Side::Vm)
+            || !tcp.flags.has(TcpFlags::SYN) && is_left_over(tcp))
         && !flow.is_answered_by(tcp)
     {
         if tcp.payload_len > 0 || tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN) {

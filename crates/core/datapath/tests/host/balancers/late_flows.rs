@@ -102,16 +102,18 @@ fn a_binding_that_a_client_never_used_brings_back_no_flow_of_its_earlier_visit()
 }
 
 #[test]
-fn a_flow_from_a_members_earlier_visit_carries_none_of_its_data() {
+fn a_flow_from_a_members_earlier_visit_carries_no_other_connections_data() {
     let mut site = Site::new(false, 1);
-    let (vm, old) = (site.members[0].1, site.world.connect(Party::Outside, PUBLIC, TCP).unwrap());
+    let (vm, mut old) =
+        (site.members[0].1, site.world.connect(Party::Outside, PUBLIC, TCP).unwrap());
     let home = leave_for_a_while(&mut site.world, vm, 2);
     site.world.close(&old);
     site.world.wait(200_000);
     site.world.hosts[2].kill();
     site.world.move_to(vm, home);
     site.world.wait(1_000);
-    // The dead host may have given that port of the VIP to another client.
+    // The dead host has given that port of the VIP to another client.
+    old.response.kind = Kind::tcp("A", 1 << 30, 1 << 29);
     assert!(!site.world.server_speaks(&old));
 }
 
