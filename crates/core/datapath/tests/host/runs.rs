@@ -92,6 +92,22 @@ fn a_host_that_releases_the_tables_it_took_keeps_one_that_no_child_has_taken() {
     assert!(all.iter().all(|it| world.works(it)));
 }
 
+#[test]
+fn a_guest_that_falls_back_finds_the_earlier_table_that_its_other_copy_has_taken() {
+    let (mut world, vm, all) = talking();
+    isolate(&mut world, 1);
+    world.move_to(vm, 1);
+    world.migrate(vm, 2);
+    world.move_to(vm, 2);
+    heal(&mut world);
+    world.fall_back(vm);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(1_200);
+    world.send_rarp(vm);
+    world.wait(1_200);
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
 /// Host 0 is never frozen, and gets its binding back.
 #[test]
 fn a_table_whose_term_is_overtaken_forgets_its_datagrams_and_asks_again() {
