@@ -6,7 +6,7 @@
 use meshgate_model::Port;
 use meshgate_wire::{
     packet::{EtherType, Ethernet, Ip, Transport, protocol},
-    tunnel::{End, Header},
+    tunnel::{BetweenHosts, End, Header},
 };
 
 use super::{
@@ -91,6 +91,12 @@ pub fn after(
                 && may_open_translation(host, local, plan, packet) =>
         {
             return Some(DropReason::NoFlow.into());
+        }
+        // The guest's last host may have picked a member for it.
+        Ok(Plan { ct_state: CtState::New(_), marks: Some(BetweenHosts::ToMember), .. })
+            if local.expects_flows(host.now) =>
+        {
+            return Some(Verdict::Defer(Wait::Table, local.id(), DropReason::NoMember));
         }
         Ok(plan) => &plan.ct_state,
         Err(Rejection { reason, follow_up: FollowUp::None }) => {

@@ -132,3 +132,17 @@ fn a_member_keeps_a_connection_whose_syn_came_to_its_new_host_before_it_did() {
     let open = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap();
     assert!(site.world.works(&open));
 }
+
+#[test]
+fn a_clients_first_datagram_after_two_quick_moves_keeps_its_member() {
+    let mut site = Site::new(false, 2);
+    site.edit_member(1, |it| it.weight = 0);
+    let open = site.world.connect(site.client, VIP, UDP).unwrap();
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    site.world.edit(|cloud| {
+        cloud.bind(site.client, 1);
+        cloud.commit();
+        cloud.bind(site.client, 2);
+    });
+    assert!(site.world.client_speaks(&open));
+}
