@@ -31,7 +31,7 @@ pub fn request<'a>(
     stateless::check(view, (Side::Vm, service.balancer.port), meta, &CtState::Untracked)?;
     view.check_community(service.balancer.port)?;
     let found = on_tuple
-        .filter(|it| !packet.reopens(&it.flow) && !chooses_again(service, packet, &it.flow));
+        .filter(|it| !packet.reopens(&it.flow) && !chooses_again(view, service, packet, &it.flow));
     let (member, ct_state) = match found {
         Some(found) => {
             let check =
@@ -47,12 +47,15 @@ pub fn request<'a>(
     Ok(Plan { ct_state, path, marks: Some(BetweenHosts::ToMember) })
 }
 
-/// Datagrams leave a member that has failed or gone, and so does a SYN that nobody has answered.
-fn chooses_again(service: Service, packet: &Packet, flow: &Flow) -> bool {
-    let is_bound = flow.protocol() == protocol::TCP && flow.proto.has_answered(Side::Peer);
+/// Datagrams leave a member that has failed or gone. A SYN that nobody has answered needs a lease too, as the first did.
+fn chooses_again(view: &View, service: Service, packet: &Packet, flow: &Flow) -> bool {
+    let is_gone = || service.member(flow.peer).is_none() || service.pool.is_out(flow.peer);
+    let has_lease = || service.pool.has_leases(&packet.key, flow.peer, view.now);
     packet.can_open()
-        && !is_bound
-        && (service.member(flow.peer).is_none() || service.pool.is_out(flow.peer))
+        && match flow.protocol() {
+            protocol::TCP => !flow.proto.has_answered(Side::Peer) && (is_gone() || !has_lease()),
+            _ => is_gone(),
+        }
 }
 
 fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejection> {

@@ -169,3 +169,14 @@ fn a_member_that_comes_back_to_its_host_at_once_is_checked_anew() {
     }
     assert!(monitored.site.world.connect(Party::Outside, PUBLIC, TCP).is_none());
 }
+
+#[test]
+fn a_repeated_syn_goes_to_no_member_that_has_failed_since_the_first() {
+    let mut monitored = Monitored::new(1, []);
+    let Site { world, client, .. } = &mut monitored.site;
+    let (client, syn) = (*client, world.packet(*client, VIP, Kind::tcp("S", 1, 0)));
+    assert!(world.send(client, &syn).is_some());
+    monitored.closed.insert(0);
+    monitored.wait(3_000);
+    assert_eq!(monitored.site.world.send(client, &syn), None);
+}
