@@ -138,9 +138,11 @@ impl Balancers {
         self.by_port.get((port, pool))
     }
 
-    /// See [`PoolTable::hear`].
-    pub fn hear(&mut self, health: Health, now: Time) -> bool {
+    /// See [`PoolTable::hear`]. Another port may have got the member's address since the question.
+    pub fn hear(&mut self, port: Id, health: Health, now: Time) -> bool {
         let pool = self.pool_ids.get(&health.member).and_then(|id| self.pools.get_mut(id));
+        let pool =
+            pool.filter(|it| it.member(health.member).is_some_and(|it| it.port == Some(port)));
         pool.is_some_and(|it| it.hear(health, now))
     }
 

@@ -209,14 +209,14 @@ impl Gateway {
 
     pub(super) fn hear_health(
         &mut self,
-        tenant: TenantId,
+        ObjectRef { tenant, id: port }: ObjectRef,
         health: Health,
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {
         let Some(balancers) = self.config.balancers_mut(tenant) else { return };
         let pool = balancers.member(health.member).map(|it| ObjectRef { tenant, id: it.pool });
-        if let Some(pool) = pool.filter(|_| balancers.hear(health, millis(now))) {
+        if let Some(pool) = pool.filter(|_| balancers.hear(port, health, millis(now))) {
             let waiting = self.queues.for_member.take_key(pool);
             self.balance_again(waiting, now, sink);
         }

@@ -44,8 +44,8 @@ pub enum Event {
     Picked(ObjectRef, Id),
     /// A chooser asks about a member on this host.
     Asked(HostRef, ObjectRef),
-    /// The answer.
-    Heard(TenantId, Health),
+    /// The answer, about the member on that port.
+    Heard(ObjectRef, Health),
     /// A member needs to count its listener's connections.
     Count(limits::Holder),
     /// Another does, and asks about the one on this port.
@@ -193,10 +193,10 @@ impl Executor {
             Event::Refused(listener) => {
                 self.count_listener(listener, super::meters::ListenerEvent::Refused)
             }
-            Event::Heard(tenant, health) => {
+            Event::Heard(ObjectRef { tenant, id: port }, health) => {
                 let balancers =
                     self.config.tenants.get_mut(&tenant).and_then(|it| it.balancers.as_mut());
-                if balancers.is_some_and(|it| it.hear(health, self.now)) {
+                if balancers.is_some_and(|it| it.hear(port, health, self.now)) {
                     self.queues.retry_waiting_for(Wait::Member(tenant));
                 }
             }

@@ -284,7 +284,7 @@ impl Executor {
         };
         match lease.map(|it| Health { open: self.view().load_of(member).unwrap_or(0), ..it }) {
             Some(health) if Some(asker.id) == self.config.id() => {
-                self.balancer_event(Event::Heard(member.tenant, health), sink)
+                self.balancer_event(Event::Heard(port, health), sink)
             }
             Some(health) => {
                 self.output.state_message(&self.config, asker, port, &Message::Health(health), sink)

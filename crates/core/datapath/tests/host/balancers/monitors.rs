@@ -180,3 +180,21 @@ fn a_repeated_syn_goes_to_no_member_that_has_failed_since_the_first() {
     monitored.wait(3_000);
     assert_eq!(monitored.site.world.send(client, &syn), None);
 }
+
+#[test]
+fn a_late_verdict_on_a_members_last_port_gives_its_next_no_lease() {
+    let mut monitored = Monitored::new(2, [1]);
+    let site = &mut monitored.site;
+    site.edit_member(1, |it| it.weight = 0);
+    site.world.network = Box::new(|it| (usize::from(it.from != 0), false));
+    let syn = site.world.packet(Party::Outside, PUBLIC, Kind::tcp("S", 1, 0));
+    assert_eq!(site.world.send(Party::Outside, &syn), None);
+    let at = site.world.capture.iter().rposition(|it| it.from == 0).unwrap();
+    let (verdict, next) = (site.world.capture.remove(at), site.members[1].1);
+    let address = site.world.cloud.address(next).into();
+    site.edit_member(0, |it| {
+        (it.port, it.address, it.protocol_port) = (Some(next.id), address, 81)
+    });
+    site.world.receive(verdict);
+    assert_eq!(site.world.arrival(), None);
+}
