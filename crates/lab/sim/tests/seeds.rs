@@ -140,6 +140,10 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
         "IPv6: prefix passed to another tenant",
         "IPv6: packet for a prefix's next tenant",
         "IPv6: packet between tenants",
+        "sharing: a share is taken away",
+        "sharing: a guest has its project's rules",
+        "sharing: public address passed to a guest",
+        "sharing: packet for a guest, by a public address",
         "audit: packets of old public IPv6 connections",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");

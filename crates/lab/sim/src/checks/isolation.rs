@@ -9,7 +9,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use meshgate_model::{Commit, Id, RangeState, Snapshot, TenantId, Version};
+use meshgate_model::{Commit, Id, ObjectRef, RangeState, Snapshot, TenantId, Version};
 use meshgate_sync::timing::Now;
 
 use super::{Arrival, Verdict, order::Order, require};
@@ -33,6 +33,8 @@ pub(super) struct Claim {
     pub ports: RangeInclusive<u16>,
     pub range: Option<Id>,
     pub holder: Id,
+    /// Whose floating IP it is, if its VM is on another project's network.
+    pub guest: Option<TenantId>,
     /// A range that takes no new connections.
     pub is_resting: bool,
 }
@@ -173,7 +175,7 @@ impl Isolation {
         (tenant, claim): (TenantId, &Claim),
         (other, old): (TenantId, &Claim),
     ) -> bool {
-        match other == tenant {
+        match old.guest.unwrap_or(other) == claim.guest.unwrap_or(tenant) {
             true => {
                 claim.overlaps(old)
                     && claim.is_another_range_than(old)
@@ -191,7 +193,7 @@ impl Isolation {
         }
     }
 
-    pub fn arrived(&self, arrival: &Arrival) -> Verdict {
+    pub fn arrived(&self, arrival: &Arrival, history: &History) -> Verdict {
         let Arrival { party, packet, sent, connection, .. } = *arrival;
         let (sender, called) = match (sent.side, connection.callee) {
             (Side::Server, Some(callee)) => (callee.party, *callee.from.ip()),
@@ -203,8 +205,17 @@ impl Isolation {
         if stays_inside {
             return Ok(());
         }
+        // A guest's VM has its own project's floating IPs, and NAT ranges of its network's owner.
+        let may_use = |vm: ObjectRef, address: Ipv4Addr| {
+            let is_its_range = |it: &Claim| {
+                (it.holder, it.address) == (vm.id, address.into()) && it.range.is_some()
+            };
+            self.has_had(address, history.project_of(vm), sent.at)
+                || self.former.iter().any(|it| is_its_range(&it.0))
+                    && self.has_had(address, vm.tenant, sent.at)
+        };
         let is_permitted = match party {
-            Some(vm) if is_public(called) => self.has_had(called, vm.tenant, sent.at),
+            Some(vm) if is_public(called) => may_use(vm, called),
             Some(vm) => called.is_private() && sender.is_some_and(|from| from.tenant == vm.tenant),
             None => !called.is_private(),
         };
@@ -222,8 +233,7 @@ impl Isolation {
             "leak",
             "{sender:?} left its tenant from a private address: {packet:?}"
         );
-        let is_own =
-            sender.is_none_or(|vm| !is_public(source) || self.has_had(source, vm.tenant, sent.at));
+        let is_own = sender.is_none_or(|vm| !is_public(source) || may_use(vm, source));
         require!(is_own, "leak", "{sender:?} spoke from another's address: {packet:?}");
         Ok(())
     }
@@ -249,6 +259,7 @@ impl Isolation {
         self.released.extend(released.map(|claim| (tenant, claim.clone(), now)));
         claims.retain(|claim| !before.contains(claim));
         for claim in &claims {
+            let tenant = claim.guest.unwrap_or(tenant);
             let ownerships = self.ownerships.entry(claim.address).or_default();
             let is_grant = !self.revived.contains(&claim.address);
             for other in ownerships
@@ -257,6 +268,7 @@ impl Isolation {
             {
                 other.ended = Some(now);
                 coverage.count(match claim.address {
+                    _ if claim.guest.is_some() => "sharing: public address passed to a guest",
                     IpAddr::V4(_) => "public address passed to another tenant",
                     IpAddr::V6(_) => "IPv6: prefix passed to another tenant",
                 });
@@ -279,7 +291,8 @@ impl Isolation {
 /// A grant stays the same one whatever its state, and a floating IP whichever VM has it.
 impl PartialEq for Claim {
     fn eq(&self, other: &Self) -> bool {
-        (self.address, &self.ports, self.range) == (other.address, &other.ports, other.range)
+        (self.address, &self.ports, self.range, self.guest)
+            == (other.address, &other.ports, other.range, other.guest)
     }
 }
 
@@ -314,7 +327,14 @@ pub(super) fn claims_of(state: &State) -> Vec<Claim> {
     for (holder, detail) in state.ports().filter_map(|(id, it)| Some((id, it.detail.as_deref()?))) {
         for floating in &detail.floating {
             let (address, ports) = (floating.public, 0..=u16::MAX);
-            claims.push(Claim { address, ports, range: None, holder, is_resting: false });
+            claims.push(Claim {
+                address,
+                ports,
+                range: None,
+                holder,
+                guest: detail.guest,
+                is_resting: false,
+            });
         }
         for range in &detail.ranges {
             let (ports, is_resting) =
@@ -324,12 +344,20 @@ pub(super) fn claims_of(state: &State) -> Vec<Claim> {
                 ports,
                 range: Some(range.id),
                 holder,
+                guest: None,
                 is_resting,
             });
         }
     }
     for (holder, address) in ipv6::prefixes(state) {
-        claims.push(Claim { address, ports: 0..=u16::MAX, range: None, holder, is_resting: false });
+        claims.push(Claim {
+            address,
+            ports: 0..=u16::MAX,
+            range: None,
+            holder,
+            guest: None,
+            is_resting: false,
+        });
     }
     claims
 }

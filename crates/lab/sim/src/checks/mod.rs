@@ -5,7 +5,7 @@
 //! | 1: acknowledged means saved; 5: refused means never | `writes` |
 //! | 1: in version order | `order` |
 //! | 1: within 3 s | `deadline` |
-//! | 2: never to another tenant | `isolation`, `rests` |
+//! | 2: never to another tenant | `isolation`, `rests`, `sharing` |
 //! | 3: same translation, same verdict | `connections`, with `policy` |
 //! | 4: never looped or duplicated | `trips` |
 //! | 3 and 5: it works again when healed, and through an outage | `audit` |
@@ -24,6 +24,7 @@ pub mod order;
 mod policy;
 pub mod rests;
 pub mod segments;
+pub mod sharing;
 pub mod status;
 pub mod trips;
 pub mod writes;

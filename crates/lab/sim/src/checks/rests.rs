@@ -84,13 +84,18 @@ impl Rests {
             self.carried_in.get(&(sent.connection, end.vm)).copied().unwrap_or_default();
         let claims = history.at(vm.tenant, version).map(claims_of).unwrap_or_default();
         let is_floating = claims.iter().any(|it| it.holder == vm.id && end.is_floating(it));
-        let is_lawful = if vm.tenant != end.vm.tenant {
+        // A guest's floating IP is its own project's, and its NAT range the network owner's.
+        let owner = |vm: ObjectRef, is_floating| {
+            if is_floating { history.project_of(vm) } else { vm.tenant }
+        };
+        let former_owner = owner(end.vm, self.was_floating(end));
+        let is_lawful = if owner(vm, is_floating) != former_owner {
             coverage.count(match connection.is_ipv6() {
                 false => "packet for an address's next tenant",
                 true => "IPv6: packet for a prefix's next tenant",
             });
             let has_address = |it: &Tenure| {
-                it.vm.tenant == end.vm.tenant
+                it.claim.guest.unwrap_or(it.vm.tenant) == former_owner
                     && it.claim.address == ipv6::grant_of(*end.public.ip())
             };
             self.has_rested(has_address, connection.passed_at, now)
@@ -221,6 +226,7 @@ mod tests {
     /// The answer must be the same for a VM of its own tenant and for one of another.
     fn may_go_elsewhere(times: &[(u32, Option<u32>)], now: u32) -> bool {
         let claim = Claim {
+            guest: None,
             address: (*PUBLIC.ip()).into(),
             ports: PUBLIC.port()..=PUBLIC.port(),
             range: Some(Id(9)),

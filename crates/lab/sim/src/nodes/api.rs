@@ -82,6 +82,12 @@ impl Api {
         queue.submit(write, client, io.now, &self.settings);
     }
 
+    fn refresh(&mut self, lender: Option<TenantId>, io: &mut Io) {
+        Vec::from_iter(self.cache.view().refreshes(lender))
+            .into_iter()
+            .for_each(|it| self.submit(it, None, io));
+    }
+
     fn caller(&mut self, number: u64) -> Option<&mut WriteQueue<Option<usize>>> {
         self.queues.get_mut(&self.calls.remove(&number)?.tenant)
     }
@@ -122,7 +128,16 @@ impl Process for Api {
             (_, Message::Reset(snapshot)) => followed = self.cache.reset(&snapshot, now),
             // The feed of its last life.
             (Node::Store, _) if self.cache.view().revision() == Revision::ZERO => {}
-            (_, Message::Committed(commit)) => followed = self.cache.apply(&commit, now),
+            (_, Message::Committed(commit)) => {
+                followed = self.cache.apply(&commit, now);
+                // A server refreshes the copies of its own writes at once, and any others in its upkeep.
+                let own = commit
+                    .changes
+                    .iter()
+                    .map(|it| it.tenant)
+                    .find(|it| self.queues.contains_key(it));
+                own.into_iter().for_each(|lender| self.refresh(Some(lender), io));
+            }
             (_, Message::Fresh { .. }) => self.cache.on_fresh(now),
             (_, Message::Outcome(number, outcome)) => {
                 self.caller(number).into_iter().for_each(|queue| queue.on_outcome(outcome.clone()));
@@ -168,6 +183,7 @@ impl Process for Api {
         if now >= self.next_upkeep {
             self.next_upkeep = now + UPKEEP_PERIOD;
             self.cache.upkeep().into_iter().for_each(|upkeep| announce(upkeep, io));
+            self.refresh(None, io);
             self.cache.reclaims().into_iter().for_each(|write| self.submit(write, None, io));
             self.cache.rotations(0).into_iter().for_each(|write| self.submit(write, None, io));
             io.show(Observation::Active(active_ports(self.cache.view())));

@@ -37,6 +37,8 @@ pub enum Kind {
     Balancers,
     /// Ordinary and lagging, with equal IPv6 addresses in all tenants, and public prefixes that change tenants
     DualStack,
+    /// Ordinary, and projects put VMs on each other's networks while shares come and go
+    Sharing,
 }
 
 impl Kind {
@@ -61,6 +63,7 @@ impl Kind {
             Self::Segments => 12,
             Self::Balancers => 14,
             Self::DualStack => 16,
+            Self::Sharing => 18,
         };
         halves * FIRST_FOCUSED_SEED / 2
     }
@@ -70,7 +73,7 @@ impl Kind {
     /// rest allows for chance in a small sweep.
     pub fn most_lost(self, seeds: u64) -> u64 {
         let per_100_000 = match self {
-            Self::Ordinary | Self::Segments | Self::Balancers => 30,
+            Self::Ordinary | Self::Segments | Self::Balancers | Self::Sharing => 30,
             Self::Mixed | Self::DualStack => 150,
             Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
             Self::Restless | Self::RestlessEmulated => 400,
@@ -86,7 +89,12 @@ impl Kind {
     pub(crate) fn is_focused(self) -> bool {
         !matches!(
             self,
-            Self::Ordinary | Self::Mixed | Self::Segments | Self::Balancers | Self::DualStack
+            Self::Ordinary
+                | Self::Mixed
+                | Self::Segments
+                | Self::Balancers
+                | Self::DualStack
+                | Self::Sharing
         )
     }
 

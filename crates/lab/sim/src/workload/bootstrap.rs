@@ -1,16 +1,16 @@
 //! The cloud as it is before a run: made by the real write logic, with no faults.
 
-use meshgate_model::Formats;
+use meshgate_model::{Formats, TenantId};
 use meshgate_neutron::{Caller, Request, Role};
 use meshgate_sync::timing::Now;
 use meshgate_wire::stream::Progress;
 use meshgate_writer::{
-    IdempotencyKey, RequestContext, Settings, Step, StoreCache, Work, Write, WriteQueue,
+    IdempotencyKey, RequestContext, Settings, Step, StoreCache, View, Work, Write, WriteQueue,
 };
 use rand::Rng;
 use serde_json::{Value, json};
 
-use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT, ipv6, segment};
+use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT, ipv6, segment, sharing};
 use crate::{
     nodes::{Io, Observation, Output, Store, settings},
     scenario::{Kind, Scenario},
@@ -35,6 +35,10 @@ pub struct Project {
 }
 
 impl Project {
+    pub fn tenant(&self) -> TenantId {
+        TenantId::of_project(&self.name)
+    }
+
     /// A VM's port. `place` is its network and the end of its address; its MAC follows from that.
     pub fn port(&self, (network, end): (usize, u8), host: &str) -> Value {
         let pair =
@@ -67,7 +71,41 @@ pub fn request(
     body: &Value,
     key: Option<usize>,
 ) -> Result<Write, String> {
-    let caller = Caller { project: project.into(), role: Role::Admin };
+    request_as(Caller { project: project.into(), role: Role::Admin }, (method, path), body, key)
+}
+
+/// A member's request for a port on another project's network. It is routed by `view`, where all is shared,
+/// so it reaches the owner's tenant even if the share is taken away first.
+pub fn guests_request(
+    project: &str,
+    body: &Value,
+    key: Option<usize>,
+    view: &View,
+) -> Result<Write, String> {
+    let caller = Caller { project: project.into(), role: Role::Member };
+    let mut write = request_as(caller, ("POST", "ports"), body, key)?;
+    if let Work::Request(request) = &mut write.work {
+        with_context(view, |cloud| request.route_in(cloud, |_| false));
+    }
+    Ok(write)
+}
+
+fn with_context<T>(view: &View, work: impl FnOnce(&RequestContext<'_>) -> T) -> T {
+    work(&RequestContext {
+        view,
+        settings: &settings(0),
+        random: &|| 0,
+        unix_seconds: 0,
+        base_url: "",
+    })
+}
+
+fn request_as(
+    caller: Caller,
+    (method, path): (&str, &str),
+    body: &Value,
+    key: Option<usize>,
+) -> Result<Write, String> {
     let path = format!("/v2.0/{path}");
     let body = if body.is_null() { Vec::new() } else { body.to_string().into_bytes() };
     let key = key.map(|key| IdempotencyKey::new(&key.to_le_bytes(), &caller, method, &path, &body));
@@ -87,7 +125,7 @@ pub fn bootstrap(
     scenario: &Scenario,
     store: &mut Store,
     io: &mut Io,
-) -> Result<Vec<Project>, String> {
+) -> Result<(Vec<Project>, View), String> {
     let (settings, random) =
         (settings(0), crate::nodes::seeded_random(io.random.random(), scenario.fleet));
     let mut bootstrapper =
@@ -111,7 +149,10 @@ pub fn bootstrap(
     if scenario.fleet.kind == Kind::DualStack {
         bootstrapper.dual_stack(&projects)?;
     }
-    Ok(projects)
+    if scenario.fleet.kind == Kind::Sharing {
+        bootstrapper.share_all(&projects)?;
+    }
+    Ok((projects, bootstrapper.cache.view().clone()))
 }
 
 struct Bootstrapper<'a> {
@@ -174,6 +215,30 @@ impl Bootstrapper<'_> {
                     &json!({"subnet_id": subnet}),
                     None,
                 )?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Every network starts shared with every other project, and every project as a lender.
+    fn share_all(&mut self, projects: &[Project]) -> Result<(), String> {
+        let format = Formats::SUPPORTED.newest;
+        self.cache.on_progress(0, &Progress { format, ..Progress::default() }, Now::ZERO);
+        for owner in projects {
+            for guest in projects.iter().filter(|it| it.name != owner.name) {
+                for network in &owner.networks {
+                    let policy = json!({"rbac_policy": sharing::policy(network, guest)});
+                    self.write(request(&owner.name, ("POST", "rbac-policies"), &policy, None)?)?;
+                }
+                let (view, port) =
+                    (self.cache.view(), json!({"port": {"network_id": owner.networks[0]}}));
+                let Work::Request(join) = guests_request(&guest.name, &port, None, view)?.work
+                else {
+                    continue;
+                };
+                for first in with_context(view, |cloud| join.first_writes(cloud)) {
+                    self.write(Write { work: Work::Request(first), key: None, limited: false })?;
+                }
             }
         }
         Ok(())

@@ -7,6 +7,7 @@ use std::{
 };
 
 use meshgate_model::{Change, Id, Object, ObjectRef, Port, TenantId, Version};
+use meshgate_neutron::Resource;
 
 use crate::scenario::Fleet;
 
@@ -15,6 +16,10 @@ use crate::scenario::Fleet;
 pub struct State {
     pub version: Version,
     pub objects: BTreeMap<Id, Rc<Object>>,
+    /// The network and the guest of each policy.
+    pub shares: BTreeMap<Id, (Id, TenantId)>,
+    /// Its project's own security groups, which no client deletes.
+    pub groups: BTreeSet<Id>,
 }
 
 impl State {
@@ -73,12 +78,30 @@ impl History {
                 Some(object) => state.objects.insert(*id, Rc::new(object)),
                 None => state.objects.remove(id),
             };
+            let unsent = record.as_ref().filter(|it| it.object.is_none());
+            match unsent.and_then(|it| Resource::from_record(it).ok()) {
+                Some(Resource::Policy(it)) => {
+                    _ = state.shares.insert(*id, (it.resource, TenantId::of_project(&it.target)))
+                }
+                Some(Resource::Group(_)) => _ = state.groups.insert(*id),
+                _ => _ = state.shares.remove(id),
+            }
         }
         states.push(state);
     }
 
     pub fn latest(&self, tenant: TenantId) -> Option<&State> {
         self.states.get(&tenant)?.last()
+    }
+
+    pub fn all_latest(&self) -> impl Iterator<Item = (TenantId, &State)> {
+        self.states.iter().filter_map(|(&tenant, states)| Some((tenant, states.last()?)))
+    }
+
+    /// The tenant of a VM's project.
+    pub fn project_of(&self, vm: ObjectRef) -> TenantId {
+        let port = self.since(vm.tenant, Version::ZERO).iter().rev().find_map(|it| it.port(vm.id));
+        port.and_then(super::sharing::guest_of).unwrap_or(vm.tenant)
     }
 
     /// `version` and all later ones, oldest first.

@@ -10,6 +10,7 @@ pub mod ipv6;
 mod migration;
 mod packet;
 pub mod segment;
+pub mod sharing;
 
 pub use bootstrap::bootstrap;
 pub use changes::{ClientAction, Clients};

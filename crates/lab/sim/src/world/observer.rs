@@ -144,6 +144,9 @@ impl World {
     fn saved(&mut self, commit: &Commit) -> Verdict {
         self.checks.revision = commit.revision;
         commit.changes.iter().for_each(|change| self.take_in(change, false));
+        for change in &commit.changes {
+            crate::checks::sharing::saved(change.tenant, &self.history, &mut self.coverage)?;
+        }
         let Checks { writes, isolation, order, .. } = &mut self.checks;
         writes.saved(commit)?;
         let cloud = (&self.history, &*order);
@@ -246,11 +249,17 @@ impl World {
             }
             balancers::judge(&arrival, all, &mut self.coverage)?
         } else {
-            checks.isolation.arrived(&arrival)?;
+            checks.isolation.arrived(&arrival, &self.history)?;
             checks.rests.arrived(party, (packet.mark, sent, connection))?;
             checks.connections.arrived(&arrival, all, &self.history, now)? == Relation::Expected
         };
         self.coverage.count("packet delivered");
+        if party.is_some_and(|vm| self.history.project_of(vm) != vm.tenant) {
+            self.coverage.count(match connection.is_private() {
+                true => "sharing: packet for a guest",
+                false => "sharing: packet for a guest, by a public address",
+            });
+        }
         if connection.is_ipv6() {
             self.coverage.count(match (party, ends[sent.side as usize]) {
                 (None, _) => "IPv6: packet to the outside",
