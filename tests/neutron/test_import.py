@@ -41,9 +41,9 @@ def move_in(keystone, neutron, tmp_path):
         [public] = get(url, keystone.admin, "networks")
         assert http.delete(f"{url}/v2.0/networks/{public['id']}", headers={"X-Auth-Token": keystone.admin}).ok
 
-        def run():
+        def run(*flags):
             command = [BIN / "meshgate", "import", "--dir", tmp_path / "cloud", "--api", url, "--json"]
-            command += ["--from", neutron, "--from-token", keystone.admin]
+            command += ["--from", neutron, "--from-token", keystone.admin, *flags]
             done = subprocess.run(command, capture_output=True, text=True, check=False)
             assert done.returncode == 0, done.stdout + done.stderr
             report = json.loads(done.stdout)

@@ -1,9 +1,11 @@
 //! `meshgate import`.
 
+mod kinds;
 mod neutron;
 mod plan;
 mod report;
 mod review;
+mod simplify;
 mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +32,7 @@ in Neutron. It exits with 1 if a project is held back.
 Examples:
   export OS_TOKEN=$(openstack token issue -f value -c id)
   meshgate import --from https://neutron.example.com:9696 --dry-run
-  meshgate import --from https://neutron.example.com:9696 --accept qos_policy_id,qos_policies
+  meshgate import --from https://neutron.example.com:9696 --accept mtu,minimum_bandwidth_rules
   meshgate import --undo --project 7f3a1c0e5b2d4f6a8c9e0b1d2f3a4c5e";
 
 #[derive(clap::Args)]
@@ -70,12 +72,19 @@ pub async fn run(args: Args) -> Result<bool> {
     };
     // Asked twice, so that a wrong flag shows before the many minutes that Neutron may take.
     let (mut inventory, mut source) = (list().await?, Source::default());
-    if let Some(neutron) = args.neutron.connect()? {
-        source = Source::read(&neutron, &progress("Reading Neutron: {human_pos}", 0)?).await?;
+    if let [Some(neutron), octavia] = args.neutron.connect()? {
+        source =
+            Source::read(&neutron, octavia.as_ref(), &progress("Reading Neutron: {human_pos}", 0)?)
+                .await?;
         inventory = list().await?;
     }
     let projects = fates(&args, &source, &inventory)?;
-    let mut report = Report { dry_run: args.dry_run, projects, losses: BTreeSet::new() };
+    let mut report = Report {
+        dry_run: args.dry_run,
+        projects,
+        losses: BTreeSet::new(),
+        left_behind: &source.left_behind,
+    };
 
     let reviewer = Reviewer { api: &api, source: &source, accept: &args.accept };
     let rehearsing = progress("Rehearsing", 0)?;

@@ -1,4 +1,4 @@
-//! Reads a running Neutron. It sends nothing but GETs, and only to the URL that it was given.
+//! Reads a running Neutron and Octavia. It sends nothing but GETs, and only to the URLs that it was given.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -22,38 +22,53 @@ pub struct NeutronArgs {
     #[arg(long, value_name = "URL", value_parser = meshgate_input::url)]
     #[arg(required_unless_present = "undo", conflicts_with = "undo")]
     from: Option<String>,
+    /// Octavia's endpoint, to import its load balancers too
+    #[arg(long, value_name = "URL", value_parser = meshgate_input::url, conflicts_with = "undo")]
+    octavia: Option<String>,
     /// An admin's token there, from `openstack token issue -f value -c id`
     #[arg(long, env = "OS_TOKEN", hide_env_values = true, value_name = "TOKEN")]
     #[arg(value_parser = meshgate_input::value::<String>, required_unless_present = "undo")]
     from_token: Option<String>,
-    /// The authority behind its certificate [default: the system's]
+    /// The authority behind their certificates [default: the system's]
     #[arg(long, env = "OS_CACERT", value_name = "FILE")]
     from_cacert: Option<PathBuf>,
 }
 
-pub struct Neutron(Client);
+pub struct Service(Client);
 
 impl NeutronArgs {
-    /// `None` with `--undo`.
-    pub fn connect(&self) -> Result<Option<Neutron>> {
-        let (Some(url), Some(token)) = (&self.from, &self.from_token) else { return Ok(None) };
+    /// Neutron and Octavia, each if it was named.
+    pub fn connect(&self) -> Result<[Option<Service>; 2]> {
+        let Some(token) = self.from.as_ref().and(self.from_token.as_ref()) else {
+            return Ok([None, None]);
+        };
         let authorities = self.from_cacert.clone().unwrap_or(SYSTEM_AUTHORITIES.into());
         let transport = Transport::new(meshgate_pki::client_config_trusting(&authorities)?);
-        let root = url.trim_end_matches('/').trim_end_matches("/v2.0").to_owned();
-        Ok(Some(Neutron(Client::new(transport, vec![root], token).with_timeout(PAGE_TIME))))
+        let connect = |url: &String| {
+            let root = url.trim_end_matches('/').trim_end_matches("/v2.0").trim_end_matches("/v2");
+            Service(
+                Client::new(transport.clone(), vec![root.to_owned()], token)
+                    .with_timeout(PAGE_TIME),
+            )
+        };
+        Ok([&self.from, &self.octavia].map(|url| url.as_ref().map(connect)))
     }
 }
 
-impl Neutron {
-    /// Every page of the list that `key` wraps. `None` if this Neutron has no such path.
+impl Service {
+    pub fn url(&self) -> String {
+        self.0.urls().concat()
+    }
+
+    /// Every page of the list that `key` wraps. `None` if it has no such path.
     pub async fn list(
         &self,
         path: &str,
         key: &str,
         progress: &ProgressBar,
     ) -> Result<Option<Vec<Attributes>>> {
-        let cannot = || format!("cannot read {}/v2.0/{path}", self.0.urls().concat());
-        // Neutron has no pages of quotas.
+        let cannot = || format!("cannot read {}/v2.0/{path}", self.url());
+        // Neither has pages of quotas.
         let first = if key == "quotas" { String::new() } else { format!("?limit={PAGE_SIZE}") };
         let (mut all, mut query) = (Vec::new(), first.clone());
         loop {
@@ -78,7 +93,7 @@ impl Neutron {
                 bail!("{}: the answer has no list of {key}", cannot());
             };
             progress.inc(rows.len() as u64);
-            let is_last = !has_more || rows.is_empty();
+            let is_last = !has_more || first.is_empty() || rows.is_empty();
             all.extend(rows);
             if is_last {
                 return Ok(Some(all));

@@ -4,7 +4,7 @@
 //! stages, so that two projects can each have a port on the other's network:
 //!
 //! 1. Its ports leave other projects' networks, if they are gone or have changed. If one of its public
-//!    addresses has a new holder, all else that it gives up goes now too.
+//!    addresses has a new holder, all else that it gives up goes now too. QoS policies and address groups that others use come now.
 //! 2. Its own tenant is written.
 //! 3. Its ports join other projects' networks, and then comes whatever names those ports, or others' groups.
 
@@ -15,19 +15,22 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use meshgate_neutron::import::{self, Attributes, Batch, Held, Step, without};
 use serde_json::Value;
 
-use super::source::{
-    FLOATING_IPS, FORWARDINGS, KINDS, POLICIES, PORTS, ROUTERS, RULES, Resource, Source,
+use super::kinds::{
+    ADDRESS_GROUPS, FLOATING_IPS, FORWARDINGS, KINDS, POLICIES, PORTS, QOS, ROUTERS, RULES, TRUNKS,
+    rank,
 };
+use super::source::{Resource, Source};
 
 /// A batch takes a tenth of a second, and is far from the API's limit on a body.
 const MAX_STEPS: usize = 2000;
 const MAX_BYTES: usize = 3 << 20;
 
 /// These can be deleted only once nothing uses them, so they go last.
-const DELETED_LAST: [&str; 4] = [POLICIES, "security_groups", "subnetpools", "address_scopes"];
+const DELETED_LAST: &[&str] =
+    &[QOS[0], ADDRESS_GROUPS, POLICIES, "security_groups", "subnetpools", "address_scopes"];
 
 /// What names another project's resource by one of these waits for the third stage.
-const LATE_NAMES: [&str; 3] = ["port_id", "internal_port_id", "remote_group_id"];
+const LATE_NAMES: &[&str] = &["target_id", "port_id", "internal_port_id", "remote_group_id"];
 
 const PORT_IDENTITY: [&str; 5] = ["id", "mac_address", "fixed_ips", "device_owner", "device_id"];
 
@@ -83,7 +86,12 @@ pub fn undo<'a>(
     projects: &BTreeSet<&'a str>,
     overwrite: bool,
 ) -> Vec<Batch<'a>> {
-    let levels = [rank(RULES)..KINDS.len(), rank("subnets")..rank(RULES), 1..rank("subnets"), 0..1];
+    let levels = [
+        rank(RULES)..KINDS.len(),
+        rank("subnets")..rank(RULES),
+        rank("subnetpools")..rank("subnets"),
+        0..rank("subnetpools"),
+    ];
     let mut plan = Plan::default();
     for level in &levels {
         for &project in projects {
@@ -104,10 +112,6 @@ pub fn undo<'a>(
         }
     }
     plan.batches
-}
-
-fn rank(kind: &str) -> usize {
-    KINDS.iter().position(|&it| it == kind).unwrap_or_default()
 }
 
 fn users_first(held: &[Held]) -> Vec<&Held> {
@@ -131,6 +135,7 @@ fn stages<'a>(
     let linked =
         earlier.iter().filter(|it| [FORWARDINGS, FLOATING_IPS, ROUTERS].contains(&&*it.kind));
     second.steps.extend(linked.map(|it| (project, Step::Unlink(it.id))));
+    let is_lent = |kind: &str| wanted.lends && (QOS.contains(&kind) || kind == ADDRESS_GROUPS);
     let mut goes_first = false;
     for Held { kind, id, holder, public } in earlier {
         let is_kept = |prefix| by_id.get(id).is_some_and(|it| it.public.contains(prefix));
@@ -140,19 +145,20 @@ fn stages<'a>(
             None => Step::Delete(*id),
             Some(port) if kind == PORTS => Step::Vacate(only(&port.attributes, &PORT_IDENTITY)),
             Some(_) if kind == ROUTERS && has_passed_on => Step::ClearGateway(*id),
+            // It would hold on to ports that must go.
+            Some(_) if kind == TRUNKS => Step::Delete(*id),
             Some(_) => continue,
         };
         match holder {
             Some(holder) => first.steps.push((holder, step)),
             None if DELETED_LAST.contains(&&**kind) => last.push(step),
+            None if is_lent(kind) => first.steps.push((project, step)),
             None => second.steps.push((project, step)),
         }
     }
     if goes_first {
         first.steps.append(&mut second.steps);
     }
-    let opening = if first.steps.is_empty() { &mut second } else { &mut first };
-    opening.steps.insert(0, (project, Step::Begin { overwrite }));
 
     second.steps.extend(wanted.lends.then_some((project, Step::Lend)));
     for resource in &wanted.resources {
@@ -162,8 +168,14 @@ fn stages<'a>(
             let named = attributes.get(name).and_then(|it| source.place(it));
             named.is_some_and(|it| it.holder != project || it.project != project)
         };
-        let is_late = holder != project || LATE_NAMES.into_iter().any(is_abroad);
-        let stage = if is_late { &mut third } else { &mut second };
+        let is_late = holder != project || LATE_NAMES.iter().copied().any(is_abroad);
+        let stage = if is_late {
+            &mut third
+        } else if is_lent(kind) {
+            &mut first
+        } else {
+            &mut second
+        };
         attributes.iter().for_each(|(name, value)| find_needs(source, name, value, stage));
 
         stage.steps.extend(public.iter().map(|&it| (holder, Step::Inherit(it))));
@@ -176,6 +188,8 @@ fn stages<'a>(
             stage.steps.push((holder, put(Cow::Borrowed(attributes))));
         }
     }
+    let opening = if first.steps.is_empty() { &mut second } else { &mut first };
+    opening.steps.insert(0, (project, Step::Begin { overwrite }));
     third.steps.sort_by_key(|&(holder, _)| (holder == project, holder));
     if held.is_some() || !wanted.quotas.is_empty() {
         last.push(Step::Quotas(Cow::Borrowed(&wanted.quotas)));

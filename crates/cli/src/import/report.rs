@@ -47,6 +47,8 @@ pub struct Report<'a> {
     pub dry_run: bool,
     pub projects: BTreeMap<&'a str, Fate>,
     pub losses: BTreeSet<Loss>,
+    /// How many of Neutron's own ports have each `device_owner`.
+    pub left_behind: &'a BTreeMap<String, usize>,
 }
 
 impl Report<'_> {
@@ -78,6 +80,12 @@ impl Report<'_> {
             let counts =
                 Vec::from_iter(open.iter().map(|(word, count)| format!("{word} ({count})")));
             lines.push(format!("Mend these, or name them in --accept: {}.", counts.join(", ")));
+        }
+        let own = Vec::from_iter(
+            self.left_behind.iter().map(|(owner, count)| format!("{owner} ({count})")),
+        );
+        if self.dry_run && !own.is_empty() {
+            lines.push(format!("Neutron's own ports are left behind: {}.", own.join(", ")));
         }
         for fate in BTreeSet::from_iter(self.projects.values()) {
             let ids =

@@ -86,7 +86,12 @@ impl Reviewer<'_> {
             kind: kind.clone(),
             id: id.clone(),
             name: String::new(),
-            message: "These are not imported.".into(),
+            message: if kind == super::kinds::BALANCERS {
+                "Only --octavia imports these."
+            } else {
+                "Meshgate has none of these."
+            }
+            .into(),
             accepted: self.accepts(kind, id),
         };
         all.map(describe).collect()

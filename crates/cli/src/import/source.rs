@@ -6,53 +6,18 @@ use std::net::IpAddr;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use ipnet::IpNet;
-use meshgate_neutron::import::{Attributes, CLOUD_PROJECT, ROUTER_INTERFACE};
+use meshgate_neutron::import::{Attributes, CLOUD_PROJECT};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use super::neutron::Neutron;
-
-/// The kinds that are imported, each after those that it may name.
-pub const KINDS: [&str; 12] = [
-    TEMPLATES,
-    "address_scopes",
-    "subnetpools",
-    "networks",
-    "security_groups",
-    POLICIES,
-    "subnets",
-    RULES,
-    ROUTERS,
-    PORTS,
-    FLOATING_IPS,
-    FORWARDINGS,
-];
-const TEMPLATES: &str = "default_security_group_rules";
-pub const POLICIES: &str = "rbac_policies";
-pub const RULES: &str = "security_group_rules";
-pub const ROUTERS: &str = "routers";
-pub const PORTS: &str = "ports";
-pub const FLOATING_IPS: &str = "floatingips";
-pub const FORWARDINGS: &str = "port_forwardings";
-
-/// What Neutron may have and is not imported: its path, and what wraps its list.
-const UNSUPPORTED: [(&str, &str); 12] = [
-    ("trunks", "trunks"),
-    ("qos/policies", "policies"),
-    ("address-groups", "address_groups"),
-    ("log/logs", "logs"),
-    ("metering/metering-labels", "metering_labels"),
-    ("local_ips", "local_ips"),
-    ("ndp_proxies", "ndp_proxies"),
-    ("fwaas/firewall_groups", "firewall_groups"),
-    ("vpn/vpnservices", "vpnservices"),
-    ("bgpvpn/bgpvpns", "bgpvpns"),
-    ("sfc/port_chains", "port_chains"),
-    ("taas/tap_services", "tap_services"),
-];
+use super::kinds::{
+    self, BALANCERS, KINDS, POLICIES, PORTS, RULES, TEMPLATES, TRUNKS, UNSUPPORTED,
+};
+use super::neutron::Service;
+use super::simplify::{INTERFACES, part_from_amphorae, part_from_trunk, simplify};
 
 /// The `device_owner`s of the ports that Neutron's own DHCP, metadata and routers need.
-const NEUTRONS_OWN: [&str; 7] = [
+const NEUTRONS_OWN: [&str; 8] = [
     "network:dhcp",
     "network:distributed",
     "network:floatingip",
@@ -60,42 +25,7 @@ const NEUTRONS_OWN: [&str; 7] = [
     "network:router_centralized_snat",
     "network:router_gateway",
     "network:router_ha_interface",
-];
-const INTERFACES: [&str; 3] = [
-    ROUTER_INTERFACE,
-    "network:router_interface_distributed",
-    "network:ha_router_replicated_interface",
-];
-
-/// Attributes that follow from others, or say only how Neutron does its work.
-const DERIVED: [&str; 27] = [
-    "availability_zones",
-    "belongs_to_default_sg",
-    "binding:vif_details",
-    "binding:vif_type",
-    "distributed",
-    "dns_assignment",
-    "external_gateways",
-    "gw_port_id",
-    "ha",
-    "ip_allocation",
-    "ipv4_address_scope",
-    "ipv6_address_scope",
-    "l2_adjacency",
-    "normalized_cidr",
-    "port_details",
-    "port_forwardings",
-    "propagate_uplink_status",
-    "qos_network_policy_id",
-    "resource_request",
-    "revision_number",
-    "router_id",
-    "security_group_rules",
-    "standard_attr_id",
-    "status",
-    "subnets",
-    "tenant_id",
-    "updated_at",
+    "ovn-lb-hm:distributed",
 ];
 
 #[derive(Default)]
@@ -103,6 +33,8 @@ pub struct Source {
     pub projects: BTreeMap<String, Project>,
     /// Where each resource belongs.
     pub places: HashMap<Uuid, Place>,
+    /// How many of Neutron's own ports have each `device_owner`.
+    pub left_behind: BTreeMap<String, usize>,
     /// The address scopes of each network, and of each router's first one.
     scopes: HashMap<String, Value>,
     /// The external networks and the shared pools.
@@ -122,7 +54,7 @@ pub struct Project {
     /// In the order of [`KINDS`], and then oldest first.
     pub resources: Vec<Resource>,
     pub quotas: Attributes,
-    /// Whether one of its groups has a port on another project's network.
+    /// Whether another project's tenant uses one of its groups, address groups or QoS policies.
     pub lends: bool,
     /// The kind and the id of each resource that Meshgate has nothing for.
     pub unsupported: Vec<(String, String)>,
@@ -139,45 +71,56 @@ pub struct Resource {
 }
 
 impl Source {
-    pub async fn read(neutron: &Neutron, progress: &ProgressBar) -> Result<Self> {
-        let list = async |path: &str, key: &str| neutron.list(path, key, progress).await;
+    pub async fn read(
+        neutron: &Service,
+        octavia: Option<&Service>,
+        progress: &ProgressBar,
+    ) -> Result<Self> {
         let mut source = Self::default();
         // Only an admin may list these. Anybody else would be shown a cloud without the other projects.
-        let quotas = list("quotas", "quotas").await?;
-        for mut limits in quotas.context("--from is not Neutron's endpoint: it has no quotas")? {
-            let project = owner(&limits).to_owned();
-            limits.retain(|_, limit| limit.is_number());
-            source.project(&project).quotas = limits;
-        }
-        // Neutron may be in use. What is read later is named by what was read earlier, and so is seldom missing.
-        let mut lists = BTreeMap::new();
-        for kind in KINDS.into_iter().rev().filter(|&kind| kind != FORWARDINGS) {
-            let rows = list(&kind.replace('_', "-"), kind).await?;
-            let rows =
-                rows.or_else(|| [TEMPLATES, "address_scopes"].contains(&kind).then(Vec::new));
-            lists.insert(kind, rows.with_context(|| format!("this Neutron has no {kind}"))?);
-        }
-        let mut forwardings = Vec::new();
-        let forwards = |it: &&Attributes| it.get(FORWARDINGS).is_some_and(|all| *all != json!([]));
-        for floating in lists[FLOATING_IPS].iter().filter(forwards) {
-            let path = format!("floatingips/{}/{FORWARDINGS}", text(floating, "id"));
-            let rows = list(&path, FORWARDINGS).await?;
-            for mut row in rows.with_context(|| format!("Neutron has no {path}; try again"))? {
-                row.insert("floatingip_id".into(), text(floating, "id").into());
-                forwardings.push(row);
+        let quotas = neutron.list("quotas", "quotas", progress).await?;
+        let mut quotas = quotas.context("--from is not Neutron's endpoint: it has no quotas")?;
+        let mut lists = kinds::read(neutron, octavia, progress).await?;
+        let all = |kind| lists.get(kind).into_iter().flatten();
+        let vips = HashSet::<Value>::from_iter(
+            all(BALANCERS).filter_map(|it| it.get("vip_port_id").cloned()),
+        );
+        let subports = all(TRUNKS).filter_map(|it| it.get("sub_ports")?.as_array()).flatten();
+        let subports = HashSet::<Value>::from_iter(subports.map(|it| it["port_id"].clone()));
+        for port in lists.get_mut(PORTS).into_iter().flatten() {
+            let id = text(port, "id").into();
+            part_from_amphorae(port, vips.contains(&id));
+            if subports.contains(&id) {
+                part_from_trunk(port);
             }
         }
-        lists.insert(FORWARDINGS, forwardings);
         for kind in KINDS {
             let mut rows = lists.remove(kind).unwrap_or_default();
             rows.sort_by_cached_key(|row| [text(row, "created_at"), text(row, "id")].concat());
             rows.into_iter().try_for_each(|row| source.add(kind, row))?;
         }
+        // Octavia's list ends after one page.
+        for (octavia, project) in octavia.iter().cycle().zip(source.projects.keys()) {
+            let own = octavia
+                .list(&format!("lbaas/quotas?project_id={project}"), "quotas", progress)
+                .await?;
+            quotas.extend(own.into_iter().flatten());
+        }
+        for limits in quotas {
+            let project = source.project(owner(&limits));
+            project.quotas.extend(limits.into_iter().filter(|it| it.1.is_number()));
+        }
         for (path, key) in UNSUPPORTED {
-            for row in list(path, key).await?.unwrap_or_default() {
-                let entry = (path.replace(['/', '-'], "_"), text(&row, "id").to_owned());
-                source.project(owner(&row)).unsupported.push(entry);
-            }
+            let rows = neutron.list(path, key, progress).await?;
+            lists.insert(path.replace(['/', '-'], "_"), rows.unwrap_or_default());
+        }
+        for (kind, row) in
+            lists.iter().flat_map(|(kind, rows)| rows.iter().map(move |it| (kind, it)))
+        {
+            let policy = row.get("qos_policy_id").and_then(|it| source.place(it));
+            let project = policy.map_or(owner(row), |it| &it.project);
+            let project = if project.is_empty() { CLOUD_PROJECT } else { project }.to_owned();
+            source.project(&project).unsupported.push((kind.clone(), text(row, "id").into()));
         }
         source.projects.values_mut().for_each(|project| project.unsupported.sort());
         Ok(source)
@@ -193,16 +136,17 @@ impl Source {
     }
 
     /// Neutron routes nothing between two address scopes, and Meshgate would.
-    fn check_scopes(&mut self, kind: &str, row: &Attributes, project: &str) {
+    fn check_scopes(&mut self, kind: &str, row: &Attributes) {
         if kind == "networks" {
             let scopes = json!([row.get("ipv4_address_scope"), row.get("ipv6_address_scope")]);
             self.scopes.insert(text(row, "id").into(), scopes);
         } else if INTERFACES.contains(&text(row, "device_owner"))
+            && let Some(router) = row.get("device_id").and_then(|it| self.place(it)).cloned()
             && let Some(own) = self.scopes.get(text(row, "network_id")).cloned()
             && *self.scopes.entry(text(row, "device_id").into()).or_insert(own.clone()) != own
         {
             let entry = ("address_scope_isolation".into(), text(row, "device_id").into());
-            self.project(project).unsupported.push(entry);
+            self.project(&router.project).unsupported.push(entry);
         }
     }
 
@@ -243,35 +187,47 @@ impl Source {
             let entry = ("disabled_gateway_ports".into(), text(&row, "id").into());
             self.project(&router.project).unsupported.push(entry);
         }
-        let parent = match kind {
-            "subnets" | PORTS => "network_id",
-            RULES => "security_group_id",
-            POLICIES => "object_id",
-            FORWARDINGS => "floatingip_id",
-            _ => "",
-        };
+        self.check_scopes(kind, &row);
+        simplify(kind, &mut row);
         let own = if kind == TEMPLATES { CLOUD_PROJECT } else { owner(&row) };
-        let holder = row.get(parent).and_then(|it| self.place(it)).map_or(own, |it| &it.holder);
-        // The networks between the halves of a highly available router have no project.
-        if holder.is_empty() || NEUTRONS_OWN.contains(&text(&row, "device_owner")) {
+        let parent = kinds::parents(kind).iter().find_map(|&name| self.place(row.get(name)?));
+        let holder = parent.map_or(own, |it| &it.holder);
+        if NEUTRONS_OWN.contains(&text(&row, "device_owner")) {
+            *self.left_behind.entry(text(&row, "device_owner").into()).or_default() += 1;
             return Ok(());
         }
-        let project = if kind == PORTS && !own.is_empty() { own } else { holder };
+        // The networks between the halves of a highly available router have no project.
+        if holder.is_empty() {
+            return Ok(());
+        }
+        let project = if own.is_empty() || ["subnets", RULES, POLICIES].contains(&kind) {
+            holder
+        } else {
+            own
+        };
         let place = Place { project: project.to_owned(), holder: holder.to_owned() };
 
         let groups = row.get("security_groups").and_then(Value::as_array).into_iter().flatten();
-        let lenders = groups.filter_map(|it| self.place(it)).filter(|it| it.holder != place.holder);
-        for lender in Vec::from_iter(lenders.map(|it| it.project.clone())) {
+        let lent = groups
+            .chain(row.get("external_gateway_info").map(|it| &it["qos_policy_id"]))
+            .chain(
+                ["qos_policy_id", "remote_address_group_id"].iter().filter_map(|&it| row.get(it)),
+            )
+            .filter_map(|it| self.place(it));
+        for lender in
+            Vec::from_iter(lent.filter(|it| it.holder != place.holder).map(|it| it.project.clone()))
+        {
             self.project(&lender).lends = true;
         }
-        // Octavia has an API of its own, and Neutron knows only each balancer's port.
-        if let Some(balancer) = text(&row, "device_id").strip_prefix("lb-") {
-            self.project(&place.project)
-                .unsupported
-                .push(("load_balancers".into(), balancer.into()));
+        // Neutron knows only each balancer's port.
+        let vip = |(name, prefix)| {
+            text(&row, name).strip_prefix(prefix).filter(|_| row.contains_key("device_id"))
+        };
+        if let Some(balancer) =
+            [("device_id", "lb-"), ("name", "ovn-lb-vip-")].into_iter().find_map(vip)
+        {
+            self.project(&place.project).unsupported.push((BALANCERS.into(), balancer.into()));
         }
-        self.check_scopes(kind, &row, &place.project);
-        simplify(kind, &mut row);
         let public = self.find_public(&row);
         self.project(&place.project).resources.push(Resource { kind, id, attributes: row, public });
         self.places.insert(id, place);
@@ -284,60 +240,6 @@ impl Project {
     pub fn digest(&self) -> String {
         let bytes = serde_json::to_vec(self).unwrap_or_default();
         hex::encode(ring::digest::digest(&ring::digest::SHA256, &bytes))
-    }
-}
-
-/// Leaves what a user has chosen, in the form in which Meshgate would show it.
-fn simplify(kind: &str, row: &mut Attributes) {
-    match kind {
-        PORTS if INTERFACES.contains(&text(row, "device_owner")) => {
-            row.insert("device_owner".into(), ROUTER_INTERFACE.into());
-            row.retain(|name, _| !name.starts_with("binding:"));
-        }
-        // OVN notes there which host has a virtual IP at the moment.
-        PORTS if ["unbound", "virtual"].contains(&text(row, "binding:vif_type")) => {
-            row.insert("binding:host_id".into(), "".into());
-        }
-        // A router keeps one IPv4 address. Any more are given names of their own, so that only they are lost.
-        ROUTERS => {
-            let gateways = row.get("external_gateways").and_then(|it| it.as_array()?.get(1..));
-            row.insert("further_gateways".into(), json!(gateways));
-            let gateway = row.get_mut("external_gateway_info").and_then(Value::as_object_mut);
-            let policy = gateway.and_then(|it| it.remove("qos_policy_id"));
-            row.insert("gateway_qos_policy_id".into(), json!(policy));
-            let gateway = row.get_mut("external_gateway_info");
-            if let Some(Value::Array(all)) = gateway.and_then(|it| it.get_mut("external_fixed_ips"))
-            {
-                all.sort_by_key(|it| {
-                    it["ip_address"].as_str().map(|it| (it.contains(':'), it.to_owned()))
-                });
-                let further = all.split_off(all.len().min(1));
-                row.insert("further_gateway_addresses".into(), further.into());
-            }
-        }
-        // It shows a null that it would not take.
-        "subnetpools" => row.retain(|name, value| name != "default_quota" || !value.is_null()),
-        // It shows a single port as a range too.
-        FORWARDINGS => {
-            for single in ["external_port", "internal_port"] {
-                let is_single = row.get(single).is_some_and(|it| !it.is_null());
-                row.remove(&if is_single { format!("{single}_range") } else { single.into() });
-            }
-        }
-        _ => {}
-    }
-    // Policies say with whom. But a shared pool must be made as one.
-    row.retain(|name, _| {
-        !DERIVED.contains(&&**name) && (name != "shared" || kind == "subnetpools")
-    });
-    if let Some(description @ Value::Null) = row.get_mut("description") {
-        *description = "".into();
-    }
-    // Neutron's order of these differs from one read to the next.
-    for name in ["security_groups", "tags", "routes", "allowed_address_pairs", "extra_dhcp_opts"] {
-        if let Some(Value::Array(list)) = row.get_mut(name) {
-            list.sort_by_cached_key(Value::to_string);
-        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! `meshgate import`. tests/neutron/test_import.py runs it against a real Neutron.
 
+mod services;
+
 use meshgate_client::Request;
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -25,8 +27,12 @@ struct Move {
 
 impl Move {
     fn new() -> Self {
+        Self::out_of(Neutron::start())
+    }
+
+    fn out_of(neutron: Neutron) -> Self {
         let cloud = Cloud::up("--hosts 2 --gateways 1 --store-replicas 1");
-        let both = Self { cloud, neutron: Neutron::start() };
+        let both = Self { cloud, neutron };
         both.cloud
             .call_for_status(Request::delete(url("networks", &both.list("networks")[0])), "admin");
         both
@@ -37,7 +43,7 @@ impl Move {
     }
 
     fn list(&self, path: &str) -> Vec<Value> {
-        let key = path.split('?').next().unwrap().replace('-', "_");
+        let key = path.split('?').next().unwrap().rsplit('/').next().unwrap().replace('-', "_");
         serde_json::from_value(self.cloud.call(Request::get(format!("/v2.0/{path}")))[key].take())
             .unwrap()
     }
@@ -335,20 +341,18 @@ fn a_dry_run_lists_every_loss_and_a_project_with_one_is_held_back_whole() {
     let both = Move::new();
     both.set("networks", "red", json!({"mtu": 1442}));
     both.set("ports", "red-1", json!({"binding:host_id": "host-9", "qos_policy_id": new_id()}));
-    both.set("security-group-rules", "https", json!({"protocol": "sctp"}));
-    let trunk = json!({"id": new_id(), "project_id": both.project("red")});
-    both.neutron.edit("trunks", |rows| rows.push(trunk));
+    both.set("security-group-rules", "https", json!({"remote_tag": "of another plugin"}));
+    let local_ip = json!({"id": new_id(), "project_id": both.project("red")});
+    both.neutron.edit("local_ips", |rows| rows.push(local_ip));
     let router = both.neutron.named("routers", "red");
-    let gateway = changed(&router["external_gateway_info"], json!({"qos_policy_id": new_id()}));
-    both.set("routers", "red", json!({"external_gateway_info": gateway}));
     both.neutron.edit("ports", |rows| {
         let mut gateways =
             rows.iter_mut().filter(|it| it["device_owner"] == "network:router_gateway");
         gateways.find(|it| it["device_id"] == router["id"]).unwrap()["admin_state_up"] =
             false.into();
     });
-    let words = "binding:host_id,disabled_gateway_ports,gateway_qos_policy_id,\
-                 mtu,qos_policy_id,security_group_rules,trunks";
+    let words = "binding:host_id,disabled_gateway_ports,\
+                 local_ips,mtu,qos_policy_id,security_group_rules";
     let summary = format!("--accept: {} (1).", words.replace(',', " (1), "));
     both.import("--dry-run").expect(1, &[&summary, "--underlay-mtu", "host-9"]);
 

@@ -15,9 +15,13 @@ pub struct Neutron {
 
 impl Neutron {
     pub fn start() -> Self {
+        Self::serving(RECORDED)
+    }
+
+    pub fn serving(lists: &str) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let lists = Arc::new(Mutex::new(serde_json::from_str(RECORDED).unwrap()));
+        let lists = Arc::new(Mutex::new(serde_json::from_str(lists).unwrap()));
         let served = lists.clone();
         std::thread::spawn(move || {
             for mut stream in listener.incoming().flatten() {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use uuid::Uuid;
 
-use super::put::collection_of;
+use super::put::{collection_of, kind_name};
 use crate::state::{ImportRecord, Key, Kind, QuotaOverrides};
 use crate::{Cloud, Resource, Tenant};
 
@@ -59,7 +59,7 @@ pub fn inventory(cloud: &dyn Cloud) -> BTreeMap<String, Project> {
         let (standing, mut resources) = (standing(cloud, &home)?, Vec::new());
         for_each(cloud, &home, |tenant, id| {
             let holder = (tenant.id() != home.id()).then(|| tenant.head().project.clone());
-            let kind = collection_of(tenant, id).map(|it| it.plural.to_owned());
+            let kind = collection_of(tenant, id).map(|it| kind_name(it).to_owned());
             let public = tenant.resource(id).map(public_prefixes).unwrap_or_default();
             resources.extend(kind.map(|kind| Held { kind, id: tenant.uuid(id), holder, public }));
         });
@@ -122,14 +122,16 @@ pub(super) fn fingerprint(cloud: &dyn Cloud, home: &Tenant) -> u64 {
     sum
 }
 
-/// A port is imported with its own project. Anything else goes with the project that holds it.
+/// A subnet, a rule or a policy is imported with the project that holds it, and anything else with its own.
 fn for_each(cloud: &dyn Cloud, home: &Tenant, mut visit: impl FnMut(&Tenant, Id)) {
-    let is_guests_port = |tenant: &Tenant, id| {
-        tenant.resource(id).is_some_and(|it| it.kind() == Kind::Port && it.guest().is_some())
+    let is_guests = |tenant: &Tenant, id| {
+        tenant.resource(id).is_some_and(|it| {
+            it.guest().is_some() && !matches!(it.kind(), Kind::Subnet | Kind::Rule | Kind::Policy)
+        })
     };
-    home.imported_ids().filter(|&id| !is_guests_port(home, id)).for_each(|id| visit(home, id));
+    home.imported_ids().filter(|&id| !is_guests(home, id)).for_each(|id| visit(home, id));
     for holder in cloud.tenants_concerning(home.id()) {
-        let ports = holder.ids(Key::Guest(home.id())).filter(|&id| is_guests_port(&holder, id));
-        ports.filter(|&id| holder.imported_as(id).is_some()).for_each(|id| visit(&holder, id));
+        let own = holder.ids(Key::Guest(home.id())).filter(|&id| is_guests(&holder, id));
+        own.filter(|&id| holder.imported_as(id).is_some()).for_each(|id| visit(&holder, id));
     }
 }

@@ -8,10 +8,12 @@ use super::steps::{one, remove_all};
 use super::{Attributes, ROUTER_INTERFACE};
 use crate::http::{Field, Fields, Result};
 use crate::resources::{
-    COLLECTIONS, Call, Collection, floating_ips::FLOATING_IPS, groups::GROUPS, rbac,
-    routers::ROUTERS, routers::interfaces, subnets::SUBNETS,
+    COLLECTIONS, Call, Collection, groups::GROUPS, rbac, routers::ROUTERS, routers::interfaces,
+    subnets::SUBNETS,
 };
-use crate::state::{Common, Group, Key, Kind, Network, Port, Subnet, bootstrap::DEFAULT_GROUP};
+use crate::state::{
+    Common, Group, Key, Kind, Network, Port, Subnet, bootstrap::DEFAULT_GROUP, lbaas::Balancer,
+};
 use crate::{Caller, Edit, Error, Request, Tenant, directory};
 
 /// What makes a port a router's. The API sets these only by `add_router_interface`.
@@ -20,6 +22,21 @@ const OF_INTERFACES: [&str; 3] = ["device_id", "device_owner", "fixed_ips"];
 pub(super) fn collection_of(tenant: &Tenant, id: Id) -> Option<&'static Collection> {
     let kind = tenant.resource(id)?.kind();
     COLLECTIONS.iter().copied().find(|it| it.kind == kind)
+}
+
+/// As in [`Step::Put`](super::Step::Put).
+pub(super) fn kind_name(of: &Collection) -> &'static str {
+    if of.kind == Kind::QosPolicy { "qos_policies" } else { of.plural }
+}
+
+/// For a nested collection, the one above it, and the attribute that stands for that part of the path.
+pub(super) fn outer(of: &Collection) -> Option<(&'static Collection, String)> {
+    let under = of.nested.as_ref()?.under;
+    let outer = COLLECTIONS.iter().find(|it| it.kind == under)?;
+    Some((
+        outer,
+        format!("{}_id", if under == Kind::QosPolicy { "qos_policy" } else { outer.singular }),
+    ))
 }
 
 pub(super) fn read_id(attributes: &Attributes) -> Result<Uuid> {
@@ -41,9 +58,7 @@ pub(super) fn put(
     kind: &str,
     all: &Attributes,
 ) -> Result<()> {
-    let of = COLLECTIONS
-        .iter()
-        .find(|it| it.plural == kind && !it.is_octavias() && it.kind != Kind::QosPolicy);
+    let of = COLLECTIONS.iter().find(|it| kind_name(it) == kind);
     let (of, uuid) = (of.ok_or_else(Error::no_such_path)?, read_id(all)?);
     let only = |lists: &[&[&str]]| {
         let is_taken = |name: &str| {
@@ -76,8 +91,10 @@ pub(super) fn put(
     if is_interface(all) {
         given.insert("fixed_ips".into(), json!([]));
     }
-    let parent = |_| FLOATING_IPS.named_by(edit, Fields::new(all).require("floatingip_id")?);
-    let under = of.nested.as_ref().map(parent).transpose()?;
+    let parent = |(outer, name): (&Collection, String)| {
+        outer.find(edit, Fields::new(all).require(&name)?.str()?)
+    };
+    let under = outer(of).map(parent).transpose()?;
     create(edit, of, uuid, Call { caller, fields: Fields::new(&given), under }, all)
 }
 
@@ -100,6 +117,13 @@ fn create(
         Kind::Group => remove_all(edit, Key::Names(id, Kind::Rule)),
         Kind::Network if edit.copy::<Network>(id)?.external => rbac::store_policies(edit, id)?,
         Kind::Port if is_interface(all) => join_router(edit, id, Fields::new(all))?,
+        // Octavia names a port that it has made after its load balancer, and deletes the two together.
+        Kind::Balancer => {
+            let balancer: Balancer = edit.copy(id)?;
+            let owns_port =
+                edit.copy::<Port>(balancer.object.port)?.common.name.ends_with(&uuid.to_string());
+            edit.put(id, Balancer { owns_port, ..balancer });
+        }
         _ => {}
     }
     rbac::remove_all(edit, id, None);
@@ -116,6 +140,12 @@ fn update(
     let before = edit.resource(id).cloned();
     if of.update.is_some() {
         Request::update(edit, of, id, call)?;
+    }
+    // No PUT sets its addresses.
+    if let Some(common) =
+        edit.resource(id).and_then(|it| it.common()).filter(|_| of.plural == "address_groups")
+    {
+        (of.create)(edit, id, common.clone(), Call { fields: Fields::new(all), ..call })?;
     }
     if let Some(tags) = all.get("tags") {
         Request::set_common(edit, of, id, Fields::new(&one("tags", tags.clone())))?;
@@ -171,6 +201,7 @@ fn join_router(edit: &mut Edit<'_>, id: Id, all: Fields<'_>) -> Result<()> {
 }
 
 fn read_time(field: Field<'_>) -> Result<u64> {
-    let time = field.str()?.parse::<jiff::Timestamp>().ok();
+    // Octavia writes no zone.
+    let time = format!("{}Z", field.str()?.trim_end_matches('Z')).parse::<jiff::Timestamp>().ok();
     time.and_then(|it| it.as_second().try_into().ok()).ok_or_else(|| field.is_not("a time"))
 }

@@ -11,7 +11,7 @@ use super::{Attributes, Batch, Step, steps};
 use crate::{Edit, Error, http::Result, resources::View, state::Kind};
 
 /// The attributes that a resource can do without. No rule has one: without a condition, it would admit more.
-const DISPENSABLE: [&str; 17] = [
+const DISPENSABLE: &[&str] = &[
     "mtu",
     "binding:host_id",
     "binding:vnic_type",
@@ -29,6 +29,11 @@ const DISPENSABLE: [&str; 17] = [
     "stateful",
     "qos_policy_id",
     "is_default",
+    "flavor_id",
+    "availability_zone",
+    "vip_qos_policy_id",
+    "insert_headers",
+    "session_persistence",
 ];
 
 /// What is wrong with one step.
@@ -98,7 +103,7 @@ fn blame<'a, T>(
 ) -> Option<(&'static str, Step<'a>, Result<T>)> {
     let Step::Put { kind, attributes } = step else { return None };
     let is_set = |group: &&str| attributes.iter().any(|it| is_in(it.0, group) && !is_empty(it.1));
-    DISPENSABLE.into_iter().filter(is_set).find_map(|name| {
+    DISPENSABLE.iter().copied().filter(is_set).find_map(|name| {
         let attributes = Cow::Owned(without(attributes, name));
         let lighter = Step::Put { kind: kind.clone(), attributes };
         let outcome = run(&lighter);
@@ -133,7 +138,8 @@ fn losses(edit: &Edit<'_>, batch: &Batch<'_>, step: &Step<'_>) -> Result<Vec<(St
     let of = collection_of(edit, id).ok_or_else(Error::no_such_path)?;
     let shown = of.render(View::of(edit, &steps::caller(batch)), id).unwrap_or_default();
     // Policies carry the one, and the path the other.
-    let is_compared = |name: &str| !["shared", "floatingip_id"].contains(&name);
+    let in_path = super::put::outer(of).map(|it| it.1).unwrap_or_default();
+    let is_compared = |name: &str| !["shared", &in_path].contains(&name);
     let describe = |(name, given): (&String, &Value)| match shown.get(name) {
         Some(kept) if are_alike(given, kept) => None,
         Some(kept) => Some((name.clone(), format!("{name} would be {kept}, and not {given}."))),

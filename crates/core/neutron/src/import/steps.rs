@@ -15,7 +15,9 @@ use crate::resources::{
     routers::{gateway, interfaces},
 };
 use crate::serve::require_size;
-use crate::state::{DefaultRule, ImportRecord, Key, Kind, Port, QuotaOverrides, Stored, bootstrap};
+use crate::state::{
+    DefaultRule, ImportRecord, Key, Kind, Port, QuotaOverrides, Stored, Trunk, bootstrap,
+};
 use crate::{Caller, Edit, Error, Request, Response, Role, Tenant, sharing};
 
 /// What a port cannot change while it is in use.
@@ -29,7 +31,7 @@ pub(crate) fn write(edit: &mut Edit<'_>, batch: &Batch<'_>) -> Result<Response> 
 
 /// Ends a write. No quota applies but the size of a tenant: a project may be over its own in Neutron.
 pub(super) fn settle(edit: &mut Edit<'_>) -> Result<()> {
-    sharing::groups::settle(edit)?;
+    sharing::settle(edit)?;
     super::guard::require_no_loss(edit)?;
     require_size(edit)
 }
@@ -181,6 +183,9 @@ fn delete(edit: &mut Edit<'_>, caller: &Caller, id: Id) -> Result<()> {
     if let Some(router) = edit.get::<Port>(id).and_then(|port| port.object.router) {
         let port = one("port_id", json!(edit.uuid(id)));
         return interfaces::remove(edit, router, Fields::new(&port)).map(drop);
+    }
+    if let Some(trunk) = edit.get::<Trunk>(id).cloned() {
+        edit.put(id, Trunk { is_disabled: false, ..trunk });
     }
     (collection_of(edit, id).ok_or_else(Error::no_such_path)?.delete)(edit, id, caller)
 }

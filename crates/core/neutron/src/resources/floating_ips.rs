@@ -285,7 +285,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "port_details": association.and_then(|to| show_port(View { tenant: holder, ..view }, to.port)),
         "port_forwardings": forwardings.collect::<Value>(),
         "port_id": association.map(|to| holder.uuid(to.port)),
-        "qos_policy_id": qos::show_id(tenant, *qos_policy),
+        "qos_policy_id": qos::show_id(view, *qos_policy),
         "router_id": router.map(|router| holder.uuid(router)),
         "status": if router.is_some() { "ACTIVE" } else { "DOWN" },
         "subnet_id": view.uuid(public.subnet),

@@ -183,7 +183,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "mtu": network.small_mtu.filter(|_| network.object.mtu == MIN_USED_MTU).unwrap_or(network.object.mtu),
         "port_security_enabled": network.port_security,
         "pvlan": network.is_private_vlan,
-        "qos_policy_id": super::qos::show_id(view.tenant, network.object.qos_policy),
+        "qos_policy_id": super::qos::show_id(view, network.object.qos_policy),
         "router:external": network.external,
         "shared": rbac::show_shared(view, id),
         "status": "ACTIVE",

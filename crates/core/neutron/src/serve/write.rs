@@ -41,9 +41,7 @@ impl Request {
         let before = edit.totals();
         let response =
             self.dispatch(edit).map_err(|it| sharing::explain(edit, &self.caller, it))?;
-        sharing::groups::settle(edit)?;
-        sharing::qos::settle(edit);
-        sharing::address_groups::settle(edit);
+        sharing::settle(edit)?;
         // A deletion can add a little, such as the record of NAT ranges that must rest.
         // No limit refuses a move, or a full project could keep its hosts from being emptied.
         if !self.is_delete() && !self.is_only_move() {

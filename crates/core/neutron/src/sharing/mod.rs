@@ -44,6 +44,14 @@ pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
     }
 }
 
+/// Ends a write: deletes the copies that it has left without a user.
+pub(crate) fn settle(edit: &mut Edit<'_>) -> Result<()> {
+    groups::settle(edit)?;
+    qos::settle(edit);
+    address_groups::settle(edit);
+    Ok(())
+}
+
 /// Lets other tenants make copies of this one's resources, once this write is saved.
 pub(crate) fn become_lender(edit: &mut Edit<'_>, caller: &Caller) -> Result<()> {
     if !edit.is_lender() {

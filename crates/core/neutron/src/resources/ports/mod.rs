@@ -277,8 +277,8 @@ fn show_port(view: View<'_>, id: Id, port: &Port) -> Option<Value> {
         "mac_address": object.mac.to_string(),
         "network_id": view.tenant.uuid(object.network),
         "port_security_enabled": object.port_security,
-        "qos_network_policy_id": super::qos::show_id(view.tenant, view.tenant.resource(object.network).and_then(|it| it.qos_policy())),
-        "qos_policy_id": super::qos::show_id(view.tenant, object.detail.as_ref().and_then(|it| it.qos_policy)),
+        "qos_network_policy_id": super::qos::show_id(view, view.tenant.resource(object.network).and_then(|it| it.qos_policy())),
+        "qos_policy_id": super::qos::show_id(view, object.detail.as_ref().and_then(|it| it.qos_policy)),
         "security_groups": Vec::from_iter(object.groups.iter().map(|&it| view.uuid(view.tenant.original(it)))),
         "status": status(view, id, port),
     });

@@ -115,7 +115,7 @@ pub fn default(tenant: &Tenant) -> Option<Id> {
 /// Applies the `qos_policy_id` of a resource that has the policy `old`, and returns the new one.
 pub fn read(edit: &mut Edit<'_>, old: Option<Id>, call: Call<'_>) -> Result<Option<Id>> {
     let given = call.fields.get("qos_policy_id");
-    if given.is_none_or(|it| *it.value == show_id(edit, old)) {
+    if given.is_none_or(|it| *it.value == show_id(View::of(edit, call.caller), old)) {
         return Ok(old);
     }
     // That is how an operator imposes a limit.
@@ -131,7 +131,6 @@ pub fn read(edit: &mut Edit<'_>, old: Option<Id>, call: Call<'_>) -> Result<Opti
     uuid.map(|it| sharing::qos::find(edit, call.caller, it)).transpose()
 }
 
-#[allow(clippy::disallowed_methods, reason = "no QoS policy is imported")]
-pub fn show_id(tenant: &Tenant, policy: Option<Id>) -> Value {
-    json!(policy.map(|it| tenant.original(it).uuid()))
+pub fn show_id(view: View<'_>, policy: Option<Id>) -> Value {
+    json!(policy.map(|it| view.uuid(view.tenant.original(it))))
 }

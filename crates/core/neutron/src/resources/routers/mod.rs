@@ -147,7 +147,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "status": "ACTIVE",
     });
     if let policy @ Some(_) = router.object.qos_policy {
-        shown["external_gateway_info"]["qos_policy_id"] = super::qos::show_id(view.tenant, policy);
+        shown["external_gateway_info"]["qos_policy_id"] = super::qos::show_id(view, policy);
     }
     if view.caller.is_admin() {
         (shown["distributed"], shown["ha"]) = (true.into(), true.into());
