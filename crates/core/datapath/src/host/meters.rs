@@ -85,6 +85,18 @@ pub fn outside(address: IpAddr) -> Scope {
     }
 }
 
+/// The meters in a copy of a table, with their ages when the last of them counted.
+pub fn meters_in_copy(bytes: &[u8]) -> Vec<Meter> {
+    let words = FlowMemory::heap_words(METER_BYTES);
+    words
+        .iter()
+        .zip(bytes.as_chunks().0)
+        .for_each(|(word, &it)| word.store(u64::from_ne_bytes(it), Relaxed));
+    let meters = Meters::open(PersistentMemory::Heap(words), 0);
+    let last = meters.in_use().map(|(_, line)| line[SCOPE].load(Relaxed) & SECONDS).max();
+    meters.read(None, Duration::from_secs(last.unwrap_or_default()))
+}
+
 impl Meters {
     pub fn on_heap(seed: u64) -> Self {
         Self::open(PersistentMemory::Heap(FlowMemory::heap_words(HEAP_BYTES)), seed)

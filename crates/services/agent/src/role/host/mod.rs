@@ -4,6 +4,7 @@ mod guests;
 mod name_watches;
 mod physical;
 mod proxy;
+mod saved_meters;
 
 use std::{
     io,
@@ -45,6 +46,7 @@ pub struct HostShell {
     tag: HostTag,
     vms: Vms,
     read_losses: Losses,
+    saved_meters: saved_meters::SavedMeters,
 }
 
 struct Outputs<'a> {
@@ -76,7 +78,13 @@ impl HostShell {
         let host = Host::new(settings, memory, folders.peers()?, clock::now())
             .with_claims(folders.claims()?)
             .with_meters(folders.meters()?);
-        Ok(Self { host, tag: HostTag::of(&args.name), vms, read_losses: Losses::default() })
+        Ok(Self {
+            host,
+            tag: HostTag::of(&args.name),
+            vms,
+            read_losses: Losses::default(),
+            saved_meters: saved_meters::SavedMeters::read(&folders.disk),
+        })
     }
 }
 
@@ -404,7 +412,9 @@ impl Inspect for HostShell {
     }
 
     fn meters(&self, idle_s: Option<u64>, now: Duration) -> Option<Vec<Meter>> {
-        Some(self.host.meters(idle_s, now))
+        let mut meters = self.host.meters(idle_s, now);
+        self.saved_meters.add_to(&mut meters, idle_s);
+        Some(meters)
     }
 
     fn capture(&mut self, port: ObjectRef, from: u64, now: Duration) -> Option<Capture> {
