@@ -15,7 +15,7 @@ on() { ssh -F "$work/ssh_config" "$@"; }
 
 eventually() {
   local end=$((SECONDS + 300))
-  while ((SECONDS < end)); do "$@" >/dev/null 2>&1 && return; sleep 0.5; done
+  while ((SECONDS < end)); do "$@" >/dev/null 2>&1 && return 0; sleep 0.5; done
   "$@"
 }
 
