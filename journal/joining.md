@@ -57,6 +57,7 @@ at `/dev/net/tun`, and it set a unit's `Environment` only after its command.
 The test machine's KVM boots no stock kernel, so the guests are emulated. With a quarter of a core each, three control machines did nothing but serve their
 timers, and elected no leader. With `-icount` a guest's clock goes by its instructions, and they did.
 
-The guide's ten commands with one control machine took 20 minutes that way. The VM under libvirt then had its lease, reached a neighbour and the outside by name,
-and fetched its metadata. The Ansible role founded a cloud of three control machines, and joined a host later with `--limit`. **The test has not yet been run to its end:**
-the reboots, the loss of the founder, the new secret and the removal of the packages have never run under systemd.
+The guide's ten commands with one control machine took 20 minutes that way, and the test never reached its end. It now uses `systemd-nspawn` with user namespaces,
+and the same ten commands with three control machines take 20 s. The price is that every machine has the test machine's kernel, and not Debian's.
+
+The containers showed that the proxy stopped, without a reason, where Linux lets only the machine's root lengthen a queue or force a buffer's size. It now does without both.

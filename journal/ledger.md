@@ -50,6 +50,14 @@ The walk from agent to agent moved from the command into the API server, which c
 - an error from another project's host, so the walk stops before it;
 - on a shared network, the copy of a guest's rule, which is stored in the owner's tenant and so passed for the owner's.
 
+## Provider networks and reboots
+
+We first counted all traffic of a provider network as inside, because it passes no gateway. But such a network is often the internet's. Unicast between two ports takes the tunnel,
+so whatever unicast takes the wire is now outside. It counts under a fixed IP, since a port without port security could otherwise fill the table with meters.
+
+A planned reboot lost up to five minutes of counts unless the operator asked for usage first. The agent has no shutdown, so its unit copies the table when it stops.
+Counting on in that copy would be wrong after a crash, when it is old: the ledger would miss all traffic until the totals had passed those it has seen. So the next agent only reports it.
+
 ## Firewall logs
 
 They are lines in the agent's own log, as with OVN, so they need no path of their own, and a stalled reader holds up nothing. A log is an object of its tenant,

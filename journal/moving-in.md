@@ -45,6 +45,28 @@ An import binds ports to hosts whose VMs are still on Neutron's network. Two thi
 - **A router with over 50 VMs would take further public addresses,** perhaps one that a project yet to be imported has. So the import grants no NAT ranges. We first
   thought that enough, but a host asks for a range as soon as it has a port without one. For an imported port it now waits until it has the guest.
 
+## What was made here
+
+An outsider's `--undo` deleted a rule that had been made in Meshgate. Reading on, we found five more of the kind: a network takes its subnets and policies along, a group the
+rules that name it, and a port its logs and its floating IP's association. A check in each would miss the next feature's, so one check reads the write's undo log.
+It refuses if a resource without a kept id is gone, or has lost an index key that names another. `--overwrite` does not lift that, because operators add it to get past any edit.
+
+## Addresses that change projects
+
+We had noted that such an address holds its new project back for the 20 minutes of its quarantine. It was worse: two projects that had swapped addresses held each other back
+for ever, since a project that is held back releases nothing. A project that gives up such an address now does all its deletions first.
+
+| the quarantine | |
+|---|---|
+| wait it out | It adds 20 minutes to the last import, while the APIs are closed. |
+| skip it for every import | A project that already runs here would have its replies sent to the next. |
+| **skip it if the former project is imported and has no active port** | Chosen. Such a project has no connections here. Every gateway must still confirm the release. |
+
+## Load balancers
+
+Neutron knows only a VIP's port, so the importer reads Octavia too. A real Octavia differed from its reference in ways that the comparison would have called losses:
+times with microseconds, and a `port_id` in each additional VIP. Its list of quotas pages by an id that quotas lack, so the importer asks for each project's.
+
 ## Timing
 
 `tests/neutron/time_import.py` fills a real Neutron 29 (one worker, SQLite) with 3,000 projects, each with a router, a public address and 30 VMs on 4,000 hosts.

@@ -46,6 +46,14 @@ Three answers were as Neutron's, but not as our pages promise, so they now diffe
 that the peer's port is in; before, the owner could borrow a member's address. A rule that names a shared group keeps its policy.
 A port on an external network gets no pooled public IPv6 address, since nothing quarantines one. A claim for each would lift that limit.
 
+## A guest's load balancers and routers
+
+A load balancer whose VIP and members are all on one owner's networks fits in that owner's tenant, as a port does. It took no change to hosts or gateways.
+Its members must be its own project's ports: health checks need not pass a member's security groups, and a member is billed for the balancer's traffic.
+
+A guest's router, or a balancer with members on two owners' networks, would take a packet from one tenant to another. The sender's host would need both tenants'
+config and keys, and the receiver a rule for two versions. We did not build that, and the API refuses both.
+
 ## Facts outside the tenant
 
 A write's version guards only its own tenant. Racing requests took a project 10 public addresses over its quota, and the same gap allowed two default
