@@ -79,7 +79,7 @@ impl Issuer {
         let machine = self.secret.token(&format!("machine/{}", json!([name, turn, address, keys])));
         let settings = if grant.kind == Kind::Control {
             self.take_control_name(name, turn, &machine)?;
-            settings.only(|name| !["NAME", "ADDRESS"].contains(&name))
+            settings.only(|name| !["NAME", "ADDRESS"].contains(&name)).moved(self.address, *address)
         } else {
             let port = tunnel_port.or(settings.list("TUNNEL_PORT")?.pop());
             let tunnel = SocketAddr::new(*address, port.unwrap_or(roles[0].port()));

@@ -150,6 +150,16 @@ impl Settings {
         Self(wanted.map(|(name, value)| format!("{name}={value}")).collect())
     }
 
+    /// For the machine at `to`: flags such as `--metadata-listen` get its address in the place of `from`.
+    pub(crate) fn moved(mut self, from: IpAddr, to: IpAddr) -> Self {
+        for flag in ["-listen ", "-listen="] {
+            let [old, new] = [from, to].map(|ip| format!("{flag}{}", SocketAddr::new(ip, 0)));
+            let [old, new] = [&old, &new].map(|it| it.trim_end_matches('0'));
+            self.0.iter_mut().for_each(|entry| *entry = entry.replace(old, new));
+        }
+        self
+    }
+
     /// Every control machine.
     pub fn control(&self) -> Result<Vec<ControlMachine>> {
         let machines = self.list("CONTROL")?;
@@ -218,6 +228,16 @@ impl fmt::Display for Settings {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn another_machines_flags_listen_on_its_own_address() {
+        let flags = |ip| {
+            format!("A=--a-listen {ip}:9 --b-listen={ip}:8 --c-listen 10.0.0.10:7 --url 10.0.0.1:6")
+        };
+        let settings: Settings = flags("10.0.0.1").parse().unwrap();
+        let moved = settings.moved([10, 0, 0, 1].into(), [10, 0, 0, 20].into());
+        assert_eq!(moved, flags("10.0.0.20").parse().unwrap());
+    }
 
     #[test]
     fn a_file_is_read_as_systemd_reads_it_and_written_back_unchanged() {
