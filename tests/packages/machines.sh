@@ -75,7 +75,7 @@ remove_all() {
 show_logs() {
   for machine in "${!addresses[@]}"; do
     echo "-- $machine"
-    on "$machine" "systemctl --failed --no-legend; journalctl -q -o cat -n 12 -u 'meshgate-*'; true" ||
+    on "$machine" "systemctl list-units --failed --no-legend; journalctl -q -o cat -n 12 -u 'meshgate-*'; true" ||
       tail "$machine.console"
   done
 }
