@@ -126,13 +126,9 @@ pub fn answer(
             Some(SideEffect::Send(asker, port, Message::Sought { member, connection, is_here }))
         }
         // A port whose flows are on their way here cannot say yet.
-        (Message::List { .. }, _)
-            if host.ports.find(port).is_some_and(|it| it.phase() == Phase::Importing) =>
-        {
-            None
-        }
         (Message::List { member, first, .. }, _) => {
-            let listed = datagrams::list(local.and_then(|it| host.of_port(it).ok()), member, first);
+            let local = local.filter(|it| !it.expects_flows(host.now))?;
+            let listed = datagrams::list(host.of_port(local).ok(), member, first);
             Some(SideEffect::Send(asker, port, Message::Listed(listed)))
         }
         (Message::AskShare(ask), _) => Some(SideEffect::Balancer(Event::AskedShare(port, ask))),

@@ -90,3 +90,18 @@ fn a_dead_host_delays_only_a_gateways_first_datagrams_for_the_pool() {
     assert_eq!(site.world.arrival().unwrap().0, site.members[1].1.into());
     assert!(site.world.connect(Party::Outside, PUBLIC, UDP).is_some());
 }
+
+#[test]
+fn a_host_that_has_yet_to_hear_of_its_new_member_gives_a_gateway_no_empty_list() {
+    let (mut site, open) = displaced(10);
+    let vm = site.members[0].1;
+    let flow = open.iter().find(|it| it.server == vm.into()).unwrap();
+    site.world.gateways[1].is_dead = true;
+    site.world.gateways[0].restart_with_record(site.world.now);
+    site.world.cut(2, true);
+    site.world.move_to(vm, 2);
+    assert!(!site.world.client_speaks(flow));
+    site.world.cut(2, false);
+    site.wait(100);
+    assert_eq!(site.world.arrival().unwrap().0, flow.server);
+}
