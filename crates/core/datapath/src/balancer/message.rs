@@ -11,8 +11,8 @@ use crate::{slab::Slot, time::Millis};
 /// No guest's unicast frame is for a MAC that begins like this.
 const MEMBER_PREFIX: [u8; 4] = [0xff, 0, 0, 0];
 
-/// The Ethernet header of a client's packet on its way to a member. It has the member's id in place of the
-/// MAC addresses, which the member's host fills in.
+/// The Ethernet header of a client's packet on its way to a member, or of a reply on its way to a gateway.
+/// It has the member's id in place of the MAC addresses.
 pub fn link_to(member: Id, key: &FlowKey) -> Ethernet {
     let ([a, b, c, d], [e, f, low @ ..]) = (MEMBER_PREFIX, member.0.to_be_bytes());
     Ethernet::ip(Mac(low), Mac([a, b, c, d, e, f]), key.destination)

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::{HostId, ObjectRef, TenantId};
+use meshgate_model::{HostId, Id, ObjectRef, TenantId};
 use meshgate_wire::{packet::FlowKey, tunnel::Header};
 
 use super::claims::Endpoint;
@@ -33,6 +33,8 @@ pub(super) struct Outbound {
     pub header: Header,
     pub from: SocketAddr,
     pub stamp: Option<meshgate_wire::tunnel::Stamp>,
+    /// That of a load balancer, if the packet is its reply.
+    pub member: Option<Id>,
 }
 
 #[derive(Default)]

@@ -53,11 +53,10 @@ impl World {
     pub(super) fn sent_to_member(&mut self, datagram: &[u8], clear: &[u8]) -> Option<Verdict> {
         let member = Id(u64::from_be_bytes(*clear.strip_prefix(&[0xff, 0, 0, 0])?.first_chunk()?));
         let packet = workload::Packet::parse(clear.get(ETHERNET_BYTES..)?).ok()??;
-        let sent = *self
-            .guests
-            .sent
-            .get(packet.mark)
-            .filter(|_| !self.checks.trips.has_begun(packet.mark))?;
+        let sent =
+            *self.guests.sent.get(packet.mark).filter(|it| {
+                it.side == Side::Client && !self.checks.trips.has_begun(packet.mark)
+            })?;
         let version = Sealed::parse(datagram).ok()?.claimed().version;
         let all = &self.guests.connections;
         let choice = Choice { member, version, sent, connection: &all[sent.connection], all };

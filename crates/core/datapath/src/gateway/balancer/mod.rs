@@ -19,7 +19,7 @@ use super::{
     claims::Claim,
     config::Config,
     forward::{flow_of, is_opening},
-    queues::{defer_until, millis},
+    queues::{Outbound, defer_until, millis},
 };
 use crate::{
     Counter, DropReason,
@@ -256,7 +256,7 @@ impl Gateway {
     /// The verdict on a host's packet, if its source is the public address of one of that tenant's balancers.
     pub(super) fn check_reply(
         &self,
-        header: &Header,
+        Outbound { header, member, .. }: &Outbound,
         packet: Ip<&[u8]>,
     ) -> Option<Result<(Claim, ObjectRef), DropReason>> {
         let balancers = self.config.balancers(header.tenant)?;
@@ -276,11 +276,8 @@ impl Gateway {
             }
             let service = balancers.service(balancer.id, &request)?;
             let owner = ObjectRef { id: service.balancer.port, ..owner };
-            let mut members = balancers
-                .members_on(port.id, service.pool_id)
-                .filter_map(|id| service.member(id))
-                .peekable();
-            members.peek().ok_or(DropReason::NotOwner)?;
+            let member = member.and_then(|id| service.member(id)).filter(|it| it.1 == port.id);
+            let (member, _) = member.ok_or(DropReason::NotOwner)?;
             // The member's rules, for a host that lacks a change which took a permission away.
             let Some(policy) = self.config.policy_for_stale(port, owner.id, header.version) else {
                 return Ok(());
@@ -307,16 +304,10 @@ impl Gateway {
                     return Err(DropReason::EgressDenied);
                 }
             }
-            let admits = |groups, port| {
-                policy.rules.allow(
-                    groups,
-                    Direction::Ingress,
-                    remote,
-                    tables::Service::new(request.protocol, port),
-                )
-            };
-            let is_allowed = members
-                .any(|(it, _)| policy.groups.is_none_or(|groups| admits(groups, it.protocol_port)));
+            let called = tables::Service::new(request.protocol, member.protocol_port);
+            let is_allowed = policy.groups.is_none_or(|groups| {
+                policy.rules.allow(groups, Direction::Ingress, remote, called)
+            });
             if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
         };
         Some(check().map(|()| (claim, owner)))

@@ -12,7 +12,7 @@ use meshgate_wire::{
 use super::{groups_of, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
-    balancer::Service,
+    balancer::{Service, link_to},
     conntrack::{Flow, Found, NatKind, Origin, Side, State},
     pipeline::{
         CtState, Plan, Rejection, View,
@@ -146,12 +146,15 @@ pub fn reply<'a>(
         }
         ct_state = CtState::Related(*flow);
     }
-    let balancer = of_flow(view, flow)?.0.balancer;
+    let Service { balancer, pool, .. } = of_flow(view, flow)?.0;
     check_stateless(view, balancer, (Side::Vm, meta), &ct_state)?;
     if flow.peer == OUTSIDE {
         let router = view.tenant.router_of_balancer(balancer, flow.original.destination);
         let router = router.ok_or(DropReason::FlowCut)?;
-        let path = RoutePath::direct(Destination::Outside { router, snat: false });
+        let member = pool.member_at(flow.reply.source, flow.reply.source_port);
+        let link = member.map(|id| link_to(id, &flow.original));
+        let path =
+            RoutePath { link, ..RoutePath::direct(Destination::Outside { router, snat: false }) };
         return Ok(Plan { ct_state, path, marks: None });
     }
     let client = view.tenant.ports.get(flow.peer).ok_or(DropReason::NoSuchAddress)?;

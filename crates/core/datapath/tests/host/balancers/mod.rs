@@ -251,6 +251,12 @@ fn what_a_tenant_forbids_ends_open_connections_while_either_end_is_current() {
     let changes: BTreeMap<&str, Change> = BTreeMap::from([
         ("the member's rule", (|site| delete(site, Cloud::INGRESS)) as Change),
         ("the member", |site| delete(site, site.members[0].0)),
+        ("the member, for another on its VM", |site| {
+            let (id, cloud) = (site.members[0].0, &mut site.world.cloud);
+            let Object::Member(old) = cloud.objects(TenantId(1))[&id].clone() else { panic!() };
+            cloud.add(0, Object::Member(Member { protocol_port: 8081, ..old }));
+            delete(site, id)
+        }),
         ("the balancer", |site| delete(site, site.balancer)),
         ("the member's state", |site| site.edit_member(0, |it| it.up = false)),
         ("allowed_cidrs", |site| {
