@@ -92,6 +92,12 @@ pub fn after(
         {
             return Some(DropReason::NoFlow.into());
         }
+        // The guest may have fallen back to its old host, which would pick again.
+        Ok(Plan { ct_state: CtState::New(_), marks: Some(BetweenHosts::ToMember), .. })
+            if matches!(source, Source::OldHost(_)) =>
+        {
+            return Some(DropReason::NoFlow.into());
+        }
         // The guest's last host may have picked a member for it.
         Ok(Plan { ct_state: CtState::New(_), marks: Some(BetweenHosts::ToMember), .. })
             if local.expects_flows(host.now) =>

@@ -146,3 +146,15 @@ fn a_clients_first_datagram_after_two_quick_moves_keeps_its_member() {
     });
     assert!(site.world.client_speaks(&open));
 }
+
+#[test]
+fn a_datagram_of_a_client_that_has_fallen_back_gets_no_member_on_the_other_host() {
+    let mut site = Site::new(false, 1);
+    site.world.edit(|cloud| cloud.prepare(site.client, 2));
+    site.world.migrate(site.client, 2);
+    site.world.send_rarp(site.client);
+    site.world.fall_back(site.client);
+    let datagram = site.world.packet(site.client, VIP, Kind::Udp);
+    assert_eq!(site.world.send(site.client, &datagram), None);
+    assert_eq!(site.world.drops(DropReason::NoFlow), 1);
+}
