@@ -199,10 +199,37 @@ def test_qos_policies(run):
     run("network set --qos-policy small private")
     shown = run("port show web")
     assert (shown["qos_policy_id"], shown["qos_network_policy_id"]) == (policy, policy)
+    run("router create edge")
+    run("router set --external-gateway public --qos-policy small edge")
+    assert run("router show edge")["external_gateway_info"]["qos_policy_id"] == policy
+    address = run("floating ip create public")["floating_ip_address"]
+    run(f"floating ip set --qos-policy small {address}")
+    assert run(f"floating ip show {address}")["qos_policy_id"] == policy
     admin("policy delete small", fails="409")
+    run("router unset --qos-policy edge")
+    run(f"floating ip unset --qos-policy {address}")
     run("port unset --qos-policy web")
     run("network set --no-qos-policy private")
     admin("policy delete small")
+
+
+def test_address_groups_stateless_groups_and_private_vlans(run):
+    run("security group create dns --stateless")
+    assert run("security group show dns")["stateful"] is False
+    run("address group create offices --address 192.0.2.0/24 --address 2001:db8::/48")
+    run("security group rule create dns --protocol tcp --remote-address-group offices")
+    run("address group unset offices --address 192.0.2.0/24")
+    run("address group set offices --address 192.0.2.7")
+    assert run("address group show offices")["addresses"] == ["192.0.2.7/32", "2001:db8::/48"]
+    run("address group delete offices", fails="409")
+    run("security group delete dns")
+    run("address group delete offices")
+
+    run("network create web")
+    run("network set web --pvlan")
+    run("port create vm --network web")
+    run("port set vm --pvlan-type isolated")
+    assert run("port show vm")["pvlan_type"] == "isolated"
 
 
 def test_trunks(run):

@@ -18,6 +18,7 @@ OVERRIDE = """provider_installation {
     ("file", "count", "edits"),
     [
         ("main.tf", 15, "1 added, 8 changed, 1 destroyed"),
+        ("firewall.tf", 3, "0 added, 2 changed, 0 destroyed"),
         ("trunk.tf", 5, "0 added, 1 changed, 0 destroyed"),
         ("balancer.tf", 9, "0 added, 6 changed, 0 destroyed"),
     ],

@@ -12,6 +12,7 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
+    ipv6,
     sharing::{boot, share},
     tenant::{OPEN_PORT, Tenant, id},
 };
@@ -30,6 +31,13 @@ pub fn policy(cloud: &Cloud, kind: &str, rule: Value) -> (String, String) {
 pub fn apply(cloud: &Cloud, (kind, id): (&str, &Value), policy: &str) {
     let path = format!("/v2.0/{kind}s/{}", id.as_str().unwrap());
     cloud.call(Request::put(path, &json!({kind: {"qos_policy_id": policy}})));
+    cloud.settle();
+}
+
+fn apply_to_router(cloud: &Cloud, tenant: &Tenant, policy: &str) {
+    let info = json!({"network_id": cloud.manifest["public_network"], "qos_policy_id": policy});
+    let path = format!("/v2.0/routers/{}", id(&tenant.router));
+    cloud.call(Request::put(path, &json!({"router": {"external_gateway_info": info}})));
     cloud.settle();
 }
 
@@ -78,10 +86,7 @@ fn a_routers_limit_holds_for_all_its_hosts_together_and_a_floating_ips_replaces_
         .map(|(tenant, host)| boot(&cloud, tenant, (&owner.networks[0], host), json!({})));
     let floating = a.floating_ip(&cloud, &guests[2]);
     let (limit, _) = policy(&cloud, "packet_rate_limit_rule", json!({"max_kpps": 1}));
-    let info = json!({"network_id": cloud.manifest["public_network"], "qos_policy_id": limit});
-    let path = format!("/v2.0/routers/{}", id(&owner.router));
-    cloud.call(Request::put(path, &json!({"router": {"external_gateway_info": info}})));
-    cloud.settle();
+    apply_to_router(&cloud, &owner, &limit);
 
     let senders = guests.each_ref().map(|it| it.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap()));
     let receiver = cloud.internet.inside(|| UdpSocket::bind((SERVER, OPEN_PORT)).unwrap());
@@ -99,12 +104,15 @@ fn a_routers_limit_holds_for_all_its_hosts_together_and_a_floating_ips_replaces_
     let (limit, rule) = policy(&cloud, "bandwidth_limit_rule", json!({"max_kbps": 8_000}));
     let found =
         cloud.call(Request::get(format!("/v2.0/floatingips?floating_ip_address={floating}")));
-    apply(&cloud, ("floatingip", &found["floatingips"][0]["id"]), &limit);
-    let trace = cloud.operate(&format!("trace {} {SERVER} --icmp", id(&guests[2].port)));
-    assert!(
-        trace.contains("8000 kbit/s for the floating IP") && !trace.contains("kpps"),
-        "{trace}"
-    );
+    let path = format!("/v2.0/floatingips/{}", id(&found["floatingips"][0]));
+    for (policy, whose) in
+        [(Some(&limit), "floating IP"), (None, "router"), (Some(&limit), "floating IP")]
+    {
+        cloud.call(Request::put(&path, &json!({"floatingip": {"qos_policy_id": policy}})));
+        cloud.settle();
+        let trace = cloud.operate(&format!("trace {} {SERVER} --icmp", id(&guests[2].port)));
+        assert!(trace.contains(&format!("for the {whose} it waits")), "{trace}");
+    }
     let is_limited = |cloud: &Cloud| {
         let began = Instant::now();
         cloud.internet.exchange(floating, &guests[2]);
@@ -117,6 +125,29 @@ fn a_routers_limit_holds_for_all_its_hosts_together_and_a_floating_ips_replaces_
     cloud.restart("host-2");
     cloud.internet.ping(floating, "-s 20000 -M dont");
     is_limited(&cloud);
+}
+
+#[test]
+fn a_routers_limit_holds_for_the_ipv6_of_a_port_without_flows() {
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    ipv6::enable(&cloud);
+    ipv6::add_subnet(&cloud, &tenant, 0, "slaac", None);
+    let path = format!("/v2.0/security-groups/{}", tenant.group.as_str().unwrap());
+    cloud.call(Request::put(path, &json!({"security_group": {"stateful": false}})));
+    let rule =
+        json!({"security_group_id": tenant.group, "direction": "ingress", "ethertype": "IPv6"});
+    tenant.create(&cloud, "security_group_rule", rule);
+    let guest = ipv6::boot(&cloud, &tenant, 0, "host-0", 1);
+    let address = ipv6::await_address(&cloud, &guest);
+    for direction in ["egress", "ingress"] {
+        let rule = json!({"max_kbps": 8_000, "direction": direction});
+        apply_to_router(&cloud, &tenant, &policy(&cloud, "bandwidth_limit_rule", rule).0);
+        let began = Instant::now();
+        cloud.internet.exchange(address, &guest);
+        assert!(began.elapsed() > LEAST_TIME, "{direction}: {:?}", began.elapsed());
+    }
+    assert_eq!(cloud.flows("host-0", &guest.port).len(), 0);
 }
 
 #[test]

@@ -25,6 +25,9 @@ const MAX_REPORT_AGE: Duration = Duration::from_secs(30);
 /// What hosts use beyond the limit, while their shares are out of date, they pay back over about this time.
 const REPAYMENT: Duration = Duration::from_secs(2);
 
+/// But not this much of it. Reports are about the past, and every start of a second host causes some.
+const FORGIVEN: Duration = Duration::from_millis(500);
+
 /// Of one tenant. Further limits get no answer, so each host has the whole of those.
 const MAX_LIMITS: usize = 4_096;
 
@@ -124,8 +127,7 @@ impl Account {
         let [used, elapsed] =
             [report.used_us, report.elapsed_us].map(|it| Duration::from_micros(it.into()));
         let part = |time: Duration, of| (time.div_duration_f64(of) * f64::from(WHOLE)) as Share;
-        // Reports are about the past, so they are due that much later.
-        let unpaid = self.paid_at.max(now.saturating_sub(2 * REPORT_GAP)) + used;
+        let unpaid = self.paid_at.max(now.saturating_sub(FORGIVEN)) + used;
         self.paid_at = unpaid.min(now + REPAYMENT * 3 / 4);
         let mut left = WHOLE - part(self.paid_at.saturating_sub(now), REPAYMENT);
 

@@ -4,14 +4,20 @@ use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use etherparse::PacketBuilder;
 use meshgate_datapath::{Arrival, Delayed, DropReason, Sink};
-use meshgate_model::{Direction, Object, ObjectRef, QosPolicy, RangeRequest, Version};
+use meshgate_model::{
+    Direction, Floating, FloatingQos, Forward, Member, Object, ObjectRef, QosPolicy, RangeRequest,
+    Version,
+};
 use meshgate_wire::{
     offload::{Burst, Framing, Tail},
     stream::Want,
     tunnel::Outgoing,
 };
 
-use crate::world::{Kind, World};
+use crate::{
+    balancers::add_balancer,
+    world::{Kind, Party, ROUTER, TCP, World, ip},
+};
 
 /// An agent that takes whole bursts, and counts their segments.
 #[derive(Default)]
@@ -128,4 +134,43 @@ fn a_mark_replaces_the_guests_and_keeps_ecn_and_the_flow_label() {
     };
     world.hosts[0].host.as_mut().unwrap().from_vm(vm, &mut with_class(0xff), world.now, &mut agent);
     assert_eq!(agent.last_frame, with_class(46 << 2 | 3));
+}
+
+#[test]
+fn a_floating_ips_limit_or_else_its_routers_holds_wherever_it_leads() {
+    let [own, forwarded, balanced] = ["198.19.0.1", "198.19.0.2", "198.19.0.3"];
+    let cases = [own, forwarded, balanced].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for (public, has_policy) in cases {
+        let mut world = World::new();
+        let [first, second] = ["10.0.0.5", "10.0.0.6"].map(|it| world.vm(0, it));
+        world.edit(|cloud| {
+            cloud.float(first, own);
+            let address = cloud.address(second).into();
+            let via = Floating { router: ROUTER, public: ip(forwarded).into(), private: address };
+            let forward =
+                Forward { via, protocol: 6, public_ports: (80, 80), private_ports: (81, 81) };
+            cloud.detail(second).forwards.push(forward);
+            cloud.detail(second).is_member = true;
+            let (pool, port) = (add_balancer(cloud, balanced, false).2, Some(second.id));
+            let member =
+                Member { pool, address, protocol_port: 80, port, weight: 1, ..Member::default() };
+            cloud.add(0, Object::Member(member));
+        });
+        let open = world.connect(Party::Outside, &format!("{public}:80"), TCP).unwrap();
+        world.edit(|cloud| {
+            let [of_router, policy] = [1, 2].map(|kpps| {
+                let mut policy = QosPolicy::default();
+                (policy.egress.packets.rate, policy.ingress.packets.rate) = (kpps, 3 * kpps);
+                cloud.add(0, Object::QosPolicy(policy))
+            });
+            cloud.router(ROUTER).qos_policy = Some(of_router);
+            let floating =
+                FloatingQos { address: ip(public).into(), policy, unknown: <_>::default() };
+            has_policy.then(|| cloud.add(0, Object::FloatingQos(floating)));
+        });
+        // No time passes, so a full bucket gets through, and one packet on credit.
+        let sent = (0..100).filter(|_| world.server_speaks(&open)).count();
+        let received = (0..100).filter(|_| world.client_speaks(&open)).count();
+        assert_eq!((sent, received), if has_policy { (21, 61) } else { (11, 31) }, "{public}");
+    }
 }
