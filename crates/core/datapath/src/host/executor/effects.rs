@@ -90,13 +90,15 @@ impl Executor {
                     self.output.stats.drops.count(reason);
                 }
             }
-            SideEffect::CheckGateway => {
-                for gateway in self.gateways.start_check(*now) {
-                    output.probe(config, gateway, sink);
-                }
-            }
+            SideEffect::CheckGateway => self.check_gateway(sink),
             SideEffect::Balancer(event) => self.balancer_event(event, sink),
             SideEffect::Count(counter) => output.stats.count(counter),
+        }
+    }
+
+    fn check_gateway(&mut self, sink: &mut dyn Sink) {
+        for gateway in self.gateways.start_check(self.now) {
+            self.output.probe(&self.config, gateway, sink);
         }
     }
 
@@ -152,6 +154,8 @@ impl Executor {
         let uptime = self.uptime(self.now);
         let Some(local) = self.ports.get_mut(index) else { return };
         let port = local.id();
+        let may_call_out = matches!(event, Event::GuestArrived(_))
+            && local.config.as_ref().is_some_and(|it| it.is_public());
         let host = HostParts {
             me: self.config.fleet.me,
             tenant: self.config.tenant(port.tenant),
@@ -188,6 +192,10 @@ impl Executor {
                 Effect::Count(counter) => self.output.stats.count(counter),
                 Effect::CountDrop(reason) => self.output.stats.drops.count(reason),
             }
+        }
+        // Its packets wait a round trip for its flows, and need not wait another for this.
+        if may_call_out && self.gateways.needs_check(self.now) {
+            self.check_gateway(sink);
         }
         self.look_for_guest(port, (!is_removed).then_some(index), sink);
         if is_removed {
