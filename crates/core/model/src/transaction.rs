@@ -2,7 +2,7 @@
 
 use meshgate_schema::Schema;
 
-use crate::{Change, Revision, TenantId, Version};
+use crate::{Change, Head, Revision, TenantId, Version};
 
 /// The most that one transaction may hold, if a record, a head or a guard counts as one, and a global key as two.
 pub const MAX_TRANSACTION_KEYS: usize = 65_000;
@@ -25,14 +25,28 @@ pub struct Transaction {
     /// A revision that the writer has seen. The store must be in its epoch, and not behind it.
     pub basis: Revision,
     /// At most one for each tenant. Each is guarded by the version before its head's, so wait for
-    /// a tenant's outcome before sending its next change. A first change has number 1.
+    /// a tenant's outcome before sending its next change, or [link](Self::links) the two. A first change has number 1.
     pub changes: Vec<Change>,
+    /// For those of them that follow a change in flight, or may be followed so.
+    pub links: Vec<Link>,
     /// Tenants that were only read, and the versions that they must still have.
     pub unchanged: Vec<(TenantId, Version)>,
     /// What global keys must hold.
     pub global_guards: Vec<GlobalGuard>,
     /// What to write to global keys, each at most once.
     pub globals: Vec<GlobalWrite>,
+}
+
+/// Lets a tenant's next change be sent before this one's outcome is known. A version cannot guard that change,
+/// because another server may have written the same one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Link {
+    /// Whose change it is.
+    pub tenant: TenantId,
+    /// A random number that is stored with its head.
+    pub mark: u64,
+    /// The head and the mark that the tenant must have.
+    pub follows: Option<(Head, u64)>,
 }
 
 /// How a transaction ended.

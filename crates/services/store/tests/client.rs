@@ -45,6 +45,21 @@ async fn next_commits(feed: &mut Receiver<Feed>) -> Vec<Commit> {
 }
 
 #[tokio::test]
+async fn a_linked_change_is_saved_only_after_the_very_change_that_it_follows() {
+    let etcd = Etcd::start().await.unwrap();
+    let store = Store::connect(&etcd.args()).await.unwrap();
+    let linked = |version, mark, follows: Option<u64>| {
+        let follows = follows.map(|mark| (change(1, 1, 0..1).head, mark));
+        let links = vec![meshgate_model::Link { tenant: TenantId(1), mark, follows }];
+        Transaction { links, ..only(change(1, version, 0..1)) }
+    };
+    assert_eq!(store.commit(&linked(2, 9, Some(7))).await, Outcome::Conflict);
+    save(&store, &linked(1, 7, None)).await;
+    assert_eq!(store.commit(&linked(2, 9, Some(8))).await, Outcome::Conflict);
+    save(&store, &linked(2, 9, Some(7))).await;
+}
+
+#[tokio::test]
 async fn every_guard_can_fail_and_then_nothing_is_written() {
     let etcd = Etcd::start().await.unwrap();
     let store = Store::connect(&etcd.args()).await.unwrap();

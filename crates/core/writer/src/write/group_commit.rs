@@ -40,6 +40,7 @@ impl GroupCommit {
         self.globals.extend(next.globals.iter().cloned());
         self.merged.basis = self.merged.basis.max(next.basis);
         self.merged.changes.extend_from_slice(&next.changes);
+        self.merged.links.extend_from_slice(&next.links);
         self.merged.unchanged.extend_from_slice(&next.unchanged);
         self.merged.global_guards.extend_from_slice(&next.global_guards);
         true

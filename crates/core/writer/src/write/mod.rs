@@ -17,6 +17,7 @@ pub(crate) mod receipts;
 mod rehearsal;
 mod saved_replies;
 mod scheduler;
+mod unobserved;
 mod window;
 
 use std::time::Duration;

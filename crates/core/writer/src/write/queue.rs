@@ -1,8 +1,8 @@
-//! One tenant's writes on one server: one transaction in flight, and a queue for the next.
+//! One tenant's writes on one server: the transactions in flight, and a queue for the next.
 
-use std::{net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use meshgate_model::{Outcome, Refusal, Revision, TenantId, Transaction, Version};
+use meshgate_model::{Link, Outcome, Refusal, Revision, TenantId, Transaction, Version};
 use meshgate_neutron::{Error, Response, Steps, Tenant};
 
 use super::{
@@ -12,10 +12,11 @@ use super::{
     jobs::{Job, Jobs},
     pace::Pace,
     rates::Payers,
+    unobserved::Unobserved,
 };
 use crate::{
     RequestContext, Settings, View,
-    global::{Claim, Fact, GlobalKey, SavedReply, Ticket},
+    global::{GlobalKey, SavedReply, Ticket},
     tap_names::Doubts,
 };
 
@@ -23,6 +24,8 @@ use crate::{
 const QUEUE_TIME: Duration = Duration::from_millis(4000);
 /// After this many conflicts in a row, the server takes a ticket and waits for its turn.
 const LOSSES_BEFORE_TICKET: u32 = 2;
+/// A [pipelined](WriteQueue::pipelined) queue has at most this many transactions in flight.
+const MAX_IN_FLIGHT: usize = 3;
 
 /// What a write queue needs from the store.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,7 +51,11 @@ pub struct WriteQueue<T> {
     /// The latest time that it was told.
     now: Duration,
     queue: Jobs<T>,
-    in_flight: Option<InFlight<T>>,
+    /// Oldest first. Each builds on the one before.
+    in_flight: VecDeque<InFlight<T>>,
+    is_pipelined: bool,
+    /// No further transaction may follow those in flight.
+    must_drain: bool,
     /// Jobs that would write nothing. Each waits until a read shows that the view has every write
     /// which was acknowledged before the job came.
     awaiting_read: Vec<(Check, Job<T>)>,
@@ -76,16 +83,9 @@ struct InFlight<T> {
     saved_replies: Vec<SavedReply>,
     written: Written,
     cost: usize,
-}
-
-struct Unobserved {
-    revision: Revision,
-    tenant: Tenant,
-    saved_replies: Vec<(Position, SavedReply)>,
-    /// Oldest first. Without them the tenant's quota of public addresses would be counted short.
-    claims: Vec<(Revision, Ipv4Addr, Claim)>,
-    /// Oldest first. Without them each change would lose a race with the one before.
-    facts: Vec<(Revision, Fact, u64)>,
+    mark: u64,
+    /// One before it may not have been saved.
+    is_orphan: bool,
 }
 
 /// How far a wait for a current view has got.
@@ -112,7 +112,9 @@ impl<T> WriteQueue<T> {
             pace: Pace::default(),
             now: Duration::ZERO,
             queue: Jobs::new(),
-            in_flight: None,
+            in_flight: VecDeque::new(),
+            is_pipelined: false,
+            must_drain: false,
             awaiting_read: Vec::new(),
             postponed: Vec::new(),
             doubts: Doubts::default(),
@@ -124,6 +126,11 @@ impl<T> WriteQueue<T> {
             has_ticket: false,
             answers: Vec::new(),
         }
+    }
+
+    /// One that also takes [`poll_ahead`](Self::poll_ahead).
+    pub fn pipelined(tenant: TenantId) -> Self {
+        Self { is_pipelined: true, ..Self::new(tenant) }
     }
 
     /// Takes a write that reached the server at `came`. It gets exactly one answer.
@@ -157,9 +164,9 @@ impl<T> WriteQueue<T> {
         self.queue.has_moves() || self.awaiting_read.iter().any(|(_, job)| job.write.work.is_move())
     }
 
-    /// What the transaction in flight costs the store: its keys and its KiB, added up.
+    /// What the transactions in flight cost the store: their keys and their KiB, added up.
     pub fn cost_in_flight(&self) -> Option<usize> {
-        self.in_flight.as_ref().map(|in_flight| in_flight.cost)
+        self.in_flight.iter().map(|it| it.cost).reduce(|sum, cost| sum + cost)
     }
 
     /// For how long an idle queue must be kept, because it remembers what its tenant has used.
@@ -174,12 +181,12 @@ impl<T> WriteQueue<T> {
 
     /// Whether the last poll stopped only to let others run. If so, poll again soon.
     pub fn has_paused(&self) -> bool {
-        self.pace.is_cut_short && self.in_flight.is_none() && !self.queue.is_empty()
+        self.pace.is_cut_short && self.in_flight.is_empty() && !self.queue.is_empty()
     }
 
     /// Whether it has nothing to do or to wait for.
     pub fn is_idle(&self) -> bool {
-        self.in_flight.is_none()
+        self.in_flight.is_empty()
             && !self.confirming
             && !self.awaits_view()
             && self.postponed.is_empty()
@@ -187,12 +194,12 @@ impl<T> WriteQueue<T> {
 
     /// Whether a newer view may let it go on.
     pub fn awaits_view(&self) -> bool {
-        self.in_flight.is_none() && !(self.queue.is_empty() && self.awaiting_read.is_empty())
+        self.in_flight.is_empty() && !(self.queue.is_empty() && self.awaiting_read.is_empty())
     }
 
     /// Whether it holds a copy of its tenant, which a poll frees once the view has caught up.
     pub fn is_ahead_of_view(&self) -> bool {
-        self.in_flight.is_none() && self.unobserved.is_some()
+        self.in_flight.is_empty() && self.unobserved.is_some()
     }
 
     /// The next thing to ask of the store.
@@ -203,13 +210,28 @@ impl<T> WriteQueue<T> {
     /// The same, for a turn that a [`Scheduler`](super::Scheduler) has given.
     pub fn poll_within(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
         self.doubts = context.view.tap_names.doubts();
-        let step = self.in_flight.is_none().then(|| self.next_batch(scope, context)).flatten();
+        let step = self.in_flight.is_empty().then(|| self.next_batch(scope, context)).flatten();
         step.or_else(|| self.ask_to_confirm())
+    }
+
+    /// Whether [`poll_ahead`](Self::poll_ahead) may give anything.
+    pub fn can_go_ahead(&self) -> bool {
+        self.is_pipelined
+            && (1..MAX_IN_FLIGHT).contains(&self.in_flight.len())
+            && !(self.must_drain || self.losses > 0 || self.queue.is_empty())
+    }
+
+    /// A transaction to commit beside those in flight. It is saved only if they are. Give their outcomes
+    /// to [`on_outcome`](Self::on_outcome) in the order in which they were made.
+    pub fn poll_ahead(&mut self, context: RequestContext<'_>) -> Option<Transaction> {
+        self.catch_up(context.view);
+        self.must_drain |= !self.is_my_turn(context);
+        self.can_go_ahead().then(|| self.decide_on_own_changes(Scope::All, context))?
     }
 
     fn next_batch(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
         let view = context.view;
-        self.pace.is_cut_short = false;
+        (self.pace.is_cut_short, self.must_drain) = (false, false);
         self.catch_up(view);
         if self.queue.is_empty() || self.conflict.is_some() {
             return None;
@@ -221,28 +243,27 @@ impl<T> WriteQueue<T> {
         if !my_turn {
             return None;
         }
-        // The write queue's own last change need not wait for the feed.
-        let Some(unobserved) = &self.unobserved else { return self.decide(scope, context) };
-        let tenants = view.tenants.update(self.tenant, Arc::new(unobserved.tenant.clone()));
-        let mut pool = view.pool.clone();
-        unobserved.claims.iter().for_each(|&(_, address, claim)| pool.set(address, Some(claim)));
-        let mut facts = view.facts.clone();
-        facts.extend(unobserved.facts.iter().map(|&(_, fact, value)| (fact, value)));
-        self.decide(
-            scope,
-            RequestContext { view: &View { tenants, pool, facts, ..view.clone() }, ..context },
-        )
+        self.decide_on_own_changes(scope, context).map(Step::Commit)
+    }
+
+    fn decide_on_own_changes(
+        &mut self,
+        scope: Scope,
+        context: RequestContext<'_>,
+    ) -> Option<Transaction> {
+        if self.unobserved.is_none() && self.in_flight.is_empty() {
+            return self.decide(scope, context);
+        }
+        let mut view = context.view.clone();
+        self.unobserved.iter().for_each(|it| it.add_to(&mut view));
+        self.in_flight.iter().for_each(|it| it.written.add_to(&it.tenant, &mut view));
+        self.decide(scope, RequestContext { view: &view, ..context })
     }
 
     /// Ends the waits that this view meets.
     fn catch_up(&mut self, view: &View) {
         self.unobserved.take_if(|unobserved| unobserved.revision <= view.revision);
-        if let Some(unobserved) = &mut self.unobserved {
-            // A busy write queue may stay ahead of the feed for ever.
-            unobserved.saved_replies.retain(|(saved, _)| saved.revision > view.revision);
-            unobserved.claims.retain(|&(saved, ..)| saved > view.revision);
-            unobserved.facts.retain(|&(saved, ..)| saved > view.revision);
-        }
+        self.unobserved.iter_mut().for_each(|it| it.forget_up_to(view.revision));
         let ended = self
             .conflict
             .take_if(|(check, lost)| check.is_met(view) || view.version(self.tenant) > *lost);
@@ -281,8 +302,9 @@ impl<T> WriteQueue<T> {
     }
 
     /// Decides queued jobs until they make a transaction, run out, or have taken a turn's work.
-    fn decide(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
-        debug_assert!(self.in_flight.is_none() && self.conflict.is_none());
+    fn decide(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Transaction> {
+        debug_assert!(self.conflict.is_none());
+        let is_ahead = !self.in_flight.is_empty();
         let tenant = context.view.tenant(self.tenant).cloned();
         let base = context.view.version(self.tenant);
         let revision = self
@@ -296,6 +318,10 @@ impl<T> WriteQueue<T> {
         while self.pace.allows(turn.taken(), self.now)
             && let Some(job) = self.queue.pop_front_if(scope, |job| fits(job, &batch, &jobs))
         {
+            if is_ahead && (job.confirmed || self.has_key_in_flight(&job.write)) {
+                self.drain_before(job);
+                break;
+            }
             let steps = Steps::from_now();
             // Again, because the writes ahead of it may have run up a debt.
             if let Err(refusal) = self.check_debt(&job.write) {
@@ -324,6 +350,16 @@ impl<T> WriteQueue<T> {
                         | Work::TakeBack(..)
                 );
             let decision = batch.decide(&job.write, job.confirmed || seen);
+            // No answer may rest on a change in flight, unless it waits for one that follows that.
+            let waits = match decision {
+                Decision::Made(_) => batch.is_dirty(),
+                Decision::Unconfirmed(_) => true,
+                Decision::NoRoom(_) | Decision::NotYet(_) => false,
+            };
+            if is_ahead && !waits {
+                self.drain_before(job);
+                break;
+            }
             let with_value = |fact| (fact, context.view.facts.get(&fact).copied());
             let relied_on = batch.take_relied_on().into_iter().map(with_value).collect();
             let job = Job { relied_on, ..job };
@@ -348,13 +384,33 @@ impl<T> WriteQueue<T> {
         if jobs.is_empty() {
             return None;
         }
-        let Finished { transaction, tenant, saved_replies, written, usage, cost } = batch.finish();
+        let Finished { mut transaction, tenant, saved_replies, written, usage, cost } =
+            batch.finish();
         debug_assert!(tenant.head().version > base, "a change must raise its tenant's version");
         for (payer, usage) in usage {
             self.rates.with(payer, self.now, |it| it.charge(usage, context.settings, self.now));
         }
-        self.in_flight = Some(InFlight { jobs, base, tenant, saved_replies, written, cost });
-        Some(Step::Commit(transaction))
+        let mark = if self.is_pipelined { context.random_u64() } else { 0 };
+        let follows = self.in_flight.back().map(|it| (it.tenant.head().clone(), it.mark));
+        transaction.links.extend(self.is_pipelined.then_some(Link {
+            tenant: self.tenant,
+            mark,
+            follows,
+        }));
+        let is_orphan = false;
+        let sent = InFlight { jobs, base, tenant, saved_replies, written, cost, mark, is_orphan };
+        self.in_flight.push_back(sent);
+        Some(transaction)
+    }
+
+    fn has_key_in_flight(&self, write: &Write) -> bool {
+        let mut replies = self.in_flight.iter().flat_map(|it| &it.saved_replies);
+        write.key.as_ref().is_some_and(|key| replies.any(|it| it.key == key.digest))
+    }
+
+    fn drain_before(&mut self, job: Job<T>) {
+        self.must_drain = true;
+        self.queue.push_front(job);
     }
 
     fn check_debt(&mut self, write: &Write) -> Result<(), Answer> {
@@ -388,7 +444,19 @@ impl<T> WriteQueue<T> {
 
     /// The store's answer to [`Step::Commit`].
     pub fn on_outcome(&mut self, outcome: Outcome) {
-        let Some(in_flight) = self.in_flight.take() else { return };
+        let Some(in_flight) = self.in_flight.pop_front() else { return };
+        if in_flight.jobs.is_empty() {
+            return;
+        }
+        if !matches!(outcome, Outcome::Saved(_)) {
+            self.must_drain = true;
+            self.in_flight.iter_mut().for_each(|it| it.is_orphan = true);
+        }
+        if matches!(outcome, Outcome::Conflict | Outcome::Refused(_)) {
+            // Those that follow it can never be saved, whatever their outcomes say.
+            let later = Vec::from_iter(self.in_flight.iter_mut().flat_map(|it| it.jobs.drain(..)));
+            self.requeue(later.into_iter().map(|(job, _)| job));
+        }
         self.has_ticket = false;
         self.losses = if outcome == Outcome::Conflict { self.losses + 1 } else { 0 };
         let (base, shared) = (in_flight.base, in_flight.jobs.len() > 1);
@@ -419,16 +487,13 @@ impl<T> WriteQueue<T> {
         for (job, response) in in_flight.jobs {
             self.answer(job, Answer::at(response, position));
         }
-        let earlier = self.unobserved.take().map(|it| (it.saved_replies, it.claims, it.facts));
-        let (mut saved_replies, mut claims, mut facts) = earlier.unwrap_or_default();
-        let written = in_flight.written;
-        claims
-            .extend(written.claims.into_iter().map(|(address, claim)| (revision, address, claim)));
-        facts.extend(written.facts.into_iter().map(|(fact, value)| (revision, fact, value)));
-        saved_replies
-            .extend(in_flight.saved_replies.into_iter().map(|saved_reply| (position, saved_reply)));
-        self.unobserved =
-            Some(Unobserved { revision, tenant: in_flight.tenant, saved_replies, claims, facts });
+        // Without the saved replies of the change before, a key could be decided twice. So it waits for the feed.
+        if !in_flight.is_orphan {
+            let InFlight { tenant, saved_replies, written, .. } = in_flight;
+            let earlier = self.unobserved.take();
+            self.unobserved =
+                Some(Unobserved::new(earlier, position, tenant, saved_replies, written));
+        }
     }
 
     fn checks(&mut self) -> impl Iterator<Item = &mut Check> {

@@ -195,6 +195,19 @@ impl Scheduler {
         self.hold(tenant, cost, scope);
     }
 
+    /// Whether a tenant that has its turn may send more in it, because that delays nobody.
+    pub fn may_go_ahead(&self, tenant: TenantId) -> bool {
+        let turn = self.tenants.get(&tenant).map(|it| it.turn);
+        matches!(turn, Some(Turn::Held(_, Scope::All)))
+            && self.waiting.is_empty()
+            && self.in_flight < self.window.size()
+    }
+
+    /// The tenant's turn goes on, with transactions of this cost in flight.
+    pub fn keep_turn(&mut self, tenant: TenantId, cost: usize) {
+        self.hold(tenant, TRANSACTION_COST + cost, Scope::All);
+    }
+
     fn hold(&mut self, tenant: TenantId, cost: usize, scope: Scope) {
         self.end_turn(tenant);
         // So that one large transaction never closes the window.

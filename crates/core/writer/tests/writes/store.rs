@@ -10,6 +10,7 @@ pub struct Store {
     pub log: Vec<Commit>,
     pub globals: BTreeMap<String, Vec<u8>>,
     pub tenants: BTreeMap<TenantId, (Head, BTreeMap<Id, Record>)>,
+    marks: BTreeMap<TenantId, u64>,
 }
 
 impl Store {
@@ -28,12 +29,18 @@ impl Store {
                 .global_guards
                 .iter()
                 .all(|(k, value)| self.globals.get(k) == value.as_ref());
-        if !holds {
+        let has = |id, (head, mark): &(Head, u64)| {
+            self.marks.get(&id) == Some(mark) && self.tenants[&id].0 == *head
+        };
+        let is_linked = |it: &Link| it.follows.as_ref().is_none_or(|to| has(it.tenant, to));
+        if !holds || !transaction.links.iter().all(is_linked) {
             return Outcome::Conflict;
         }
         for change in &transaction.changes {
             let (head, records) = self.tenants.entry(change.tenant).or_default();
             *head = change.head.clone();
+            let link = transaction.links.iter().find(|it| it.tenant == change.tenant);
+            set(&mut self.marks, &change.tenant, &link.map(|it| it.mark));
             change.records.iter().for_each(|(id, record)| set(records, id, record));
         }
         transaction.globals.iter().for_each(|(key, value)| set(&mut self.globals, key, value));

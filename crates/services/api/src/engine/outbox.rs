@@ -31,7 +31,29 @@ impl Default for Outbox {
     }
 }
 
+impl Outbox {
+    /// Whether a small transaction would leave at once.
+    pub fn keeps_up(&self) -> bool {
+        self.slots.available_permits() > 0 && self.gathered.lock().is_empty()
+    }
+}
+
 impl Engine {
+    /// Sends a transaction that follows an `earlier` one.
+    pub(super) async fn commit_after(
+        self: Arc<Self>,
+        transaction: Transaction,
+        earlier: impl Future<Output = Outcome> + Clone,
+    ) -> Outcome {
+        let (_slot, sent) = (self.outbox.slots.try_acquire(), self.now());
+        let outcome = self.store.commit_after(&transaction, earlier.clone()).await;
+        // etcd may have taken the two in the wrong order.
+        if outcome == Outcome::Conflict && matches!(earlier.await, Outcome::Saved(_)) {
+            return self.send(&transaction).await;
+        }
+        self.count(outcome, sent)
+    }
+
     pub(super) async fn commit(self: Arc<Self>, transaction: Transaction) -> Outcome {
         if !GroupCommit::suits(&transaction) {
             return self.send(&transaction).await;
@@ -78,7 +100,10 @@ impl Engine {
     /// Sends one transaction now.
     pub async fn send(&self, transaction: &Transaction) -> Outcome {
         let sent = self.now();
-        let outcome = self.store.commit(transaction).await;
+        self.count(self.store.commit(transaction).await, sent)
+    }
+
+    fn count(&self, outcome: Outcome, sent: Duration) -> Outcome {
         let name = match outcome {
             Outcome::Saved(_) => "saved",
             Outcome::Conflict => "conflict",

@@ -32,7 +32,9 @@ enum Author {
 
 impl Client {
     /// A head's guard holds only once, so a change can be sent again without being applied twice.
-    pub async fn commit(&self, transaction: &Transaction) -> Outcome {
+    /// It is sent again only once the change that it follows has its outcome, which is when `earlier` ends.
+    pub async fn commit(&self, transaction: &Transaction, earlier: impl Future) -> Outcome {
+        let mut earlier = Some(earlier);
         let deadline = Instant::now() + TIMEOUT;
         let token = rand::random();
         let txn = match encode(&self.keys, transaction, token) {
@@ -47,7 +49,10 @@ impl Client {
         if !lately && !matches!(timeout(READ_FIRST_TIMEOUT, self.epoch_key()).await, Ok(Ok(_))) {
             return Outcome::Refused(Refusal::NoMajority);
         }
-        let author = async || self.author(transaction.changes.first()?, token, deadline).await;
+        let author = async || {
+            let change = transaction.changes.first()?;
+            self.author(change, token_of(transaction, change, token), deadline).await
+        };
         // Whether an earlier attempt may have been applied, or may yet be.
         let mut may_be_applied = false;
         let refusal = loop {
@@ -85,6 +90,9 @@ impl Client {
                 Err(CallError::Uncertain(_) | CallError::Compacted) => may_be_applied = true,
             }
             self.router.pause().await;
+            if let Some(earlier) = earlier.take() {
+                let _ = timeout_at(deadline, earlier).await;
+            }
         };
         if may_be_applied { Outcome::Unknown } else { Outcome::Refused(refusal) }
     }
@@ -161,6 +169,11 @@ fn is_misjudged(done: &TxnResult, keys: &EpochKeys) -> bool {
     })
 }
 
+fn token_of(transaction: &Transaction, change: &Change, unlinked: Token) -> Token {
+    let link = transaction.links.iter().find(|it| it.tenant == change.tenant);
+    link.map_or(unlinked, |it| it.mark.to_le_bytes())
+}
+
 fn settle(author: Option<Author>, if_unwritten: Outcome) -> Outcome {
     match author {
         Some(Author::Ours(revision)) => Outcome::Saved(revision),
@@ -182,17 +195,26 @@ fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Tx
     let mut reads = vec![Op::read(read_both(all_keys.epoch_key()))];
     let mut writes =
         Vec::from(write_both(all_keys.epoch_key(), Some(&EpochKey::value(basis.epoch()))));
-    for Change { tenant, head, records } in &transaction.changes {
+    for change @ Change { tenant, head, records } in &transaction.changes {
         let in_epoch = head.version.epoch() == basis.epoch();
         let before = head.version.number().checked_sub(1).filter(|_| in_epoch);
         let key = keys.head(*tenant);
         guards.push(Compare::put_times(key.clone(), before.ok_or(Outcome::Conflict)?));
         reads.push(Op::read(Range::key(key.clone())));
-        writes.push(Op::put(key.clone(), encode_head(&key, head, token)));
+        writes.push(Op::put(
+            key.clone(),
+            encode_head(&key, head, token_of(transaction, change, token)),
+        ));
         writes.extend(records.iter().map(|(id, record)| {
             let key = keys.record(*tenant, *id);
             Op::write(key.clone(), record.as_ref().map(|record| encode_record(&key, record)))
         }));
+    }
+    for link in &transaction.links {
+        if let Some((head, mark)) = &link.follows {
+            let key = keys.head(link.tenant);
+            guards.push(Compare::holds(key.clone(), encode_head(&key, head, mark.to_le_bytes())));
+        }
     }
     for &(tenant, version) in &transaction.unchanged {
         if version.number() > 0 && version.epoch() != basis.epoch() {
