@@ -22,7 +22,7 @@ def admit(api, project, group):
 
 
 class Balancer:
-    """A TCP and a UDP listener on one port."""
+    """A TCP and a UDP listener on one port. The seed draws their algorithms."""
 
     def __init__(self, run, project, network, provider, vip=VIP, **more):
         self.api, self.project, self.listeners, self.pools = run.api, project, {}, {}
@@ -31,9 +31,11 @@ class Balancer:
         floating = self.api.create(project, "floatingip", floating_network_id=run.guests.public, port_id=self.made["vip_port_id"])
         self.vip, self.public = self.made["vip_address"], floating["floating_ip_address"]
         for protocol in ("TCP", "UDP"):
+            algorithm = run.random.choice(("ROUND_ROBIN", "LEAST_CONNECTIONS"))
+            print(project, provider, protocol, algorithm, flush=True)
             listener = self.create("listener", loadbalancer_id=self.made["id"], protocol=protocol, protocol_port=PORT)["id"]
             self.listeners[protocol] = listener
-            self.pools[protocol] = self.create("pool", listener_id=listener, protocol=protocol, lb_algorithm="ROUND_ROBIN")["id"]
+            self.pools[protocol] = self.create("pool", listener_id=listener, protocol=protocol, lb_algorithm=algorithm)["id"]
 
     def create(self, kind, **attributes):
         return self.api.must("POST", f"{LBAAS}/{kind}s", {kind: attributes}, self.project)[kind]
