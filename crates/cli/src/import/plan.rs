@@ -1,12 +1,13 @@
 //! The writes that make Meshgate's projects like Neutron's.
 //!
-//! A project that names nothing of another's but its public network is one write. Otherwise it has three
+//! A project that names nothing of another's but its public network is one write. Otherwise it has four
 //! stages, so that two projects can each have a port on the other's network:
 //!
 //! 1. Its ports leave other projects' networks, if they are gone or have changed. If one of its public
 //!    addresses has a new holder, all else that it gives up goes now too. QoS policies and address groups that others use come now.
 //! 2. Its own tenant is written.
 //! 3. Its ports join other projects' networks, and then comes whatever names those ports, or others' groups.
+//! 4. What it no longer has to share is deleted, once every project has let go of it.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -63,12 +64,13 @@ pub fn import<'a>(
     projects: &BTreeSet<&'a str>,
     overwrite: bool,
 ) -> Vec<Batch<'a>> {
-    let mut plan = Plan::default();
+    let (mut plan, mut fourths) = (Plan::default(), Vec::new());
     for &project in projects {
         let held = inventory.get(project).map(|it| &it.resources[..]);
-        let [first, second, third] = stages(source, project, held, overwrite);
+        let [first, second, third, fourth] = stages(source, project, held, overwrite);
         plan.add(project, first.steps);
         plan.waiting.insert(project, [second, third]);
+        fourths.push((project, fourth));
     }
     for &project in projects {
         plan.begin(project);
@@ -77,6 +79,7 @@ pub fn import<'a>(
             plan.add(project, third.steps);
         }
     }
+    fourths.into_iter().for_each(|(project, fourth)| plan.add(project, fourth.steps));
     plan.batches
 }
 
@@ -87,7 +90,8 @@ pub fn undo<'a>(
     overwrite: bool,
 ) -> Vec<Batch<'a>> {
     let levels = [
-        rank(RULES)..KINDS.len(),
+        rank(FLOATING_IPS)..KINDS.len(),
+        rank(RULES)..rank(FLOATING_IPS),
         rank("subnets")..rank(RULES),
         rank("subnetpools")..rank("subnets"),
         0..rank("subnetpools"),
@@ -126,7 +130,7 @@ fn stages<'a>(
     project: &'a str,
     held: Option<&'a [Held]>,
     overwrite: bool,
-) -> [Stage<'a>; 3] {
+) -> [Stage<'a>; 4] {
     let wanted = &source.projects[project];
     let by_id: HashMap<_, _> = wanted.resources.iter().map(|it| (it.id, it)).collect();
     let ([mut first, mut second, mut third], mut last) = (<[Stage<'_>; 3]>::default(), Vec::new());
@@ -195,8 +199,13 @@ fn stages<'a>(
         last.push(Step::Quotas(Cow::Borrowed(&wanted.quotas)));
     }
     last.push(Step::Finish { digest: wanted.digest(), is_whole: true });
-    third.steps.extend(last.into_iter().map(|step| (project, step)));
-    [first, second, third]
+    let may_have_lent =
+        held.unwrap_or_default().iter().any(|it| [POLICIES, QOS[0]].contains(&&*it.kind));
+    let waits = may_have_lent && last.iter().any(|it| matches!(it, Step::Delete(_)));
+    let mut fourth = Stage::default();
+    let closing = if waits { &mut fourth } else { &mut third };
+    closing.steps.extend(last.into_iter().map(|step| (project, step)));
+    [first, second, third, fourth]
 }
 
 fn find_needs<'a>(source: &'a Source, name: &str, value: &Value, stage: &mut Stage<'a>) {

@@ -82,3 +82,18 @@ fn a_dry_run_names_the_parts_of_qos_and_balancers_that_meshgate_lacks() {
         [2, 1, 0]
     );
 }
+
+#[test]
+fn what_one_project_lends_is_deleted_only_after_the_others_have_let_go() {
+    let (both, octavia) = start();
+    both.import(&octavia).expect(0, &[]);
+    let (gold, silver) = (both.neutron.named("qos/policies", "gold")["id"].take(), json!(new_id()));
+    both.set("qos/policies", "gold", json!({"id": silver, "rules": []}));
+    both.neutron.edit("rbac-policies", |rows| rows.retain(|it| it["object_id"] != gold));
+    for (path, name) in [("networks", "red"), ("ports", "red"), ("ports", "blue")] {
+        both.set(path, name, json!({"qos_policy_id": silver}));
+    }
+    both.import(&octavia).expect(0, &["3 projects updated"]);
+    // Blue's floating IP needs red's router.
+    both.cloud.run("import --undo").expect(0, &["4 projects removed"]);
+}
