@@ -14,6 +14,7 @@ import requests
 
 HYPERVISORS = os.environ["HYPERVISORS"].split()
 OUTSIDE = os.environ["OUTSIDE"]
+PHYSICAL = os.environ["PHYSICAL"]
 LOGS = pathlib.Path(os.environ["LOGS"])
 
 # Longer than Nova's vif_plugging_timeout, so that a lost event shows as Nova's own error.
@@ -129,6 +130,12 @@ class Server:
             f"/servers/{self.id}/action", json={action: arguments or None}, microversion="2.95"
         )
         assert reply.ok, reply.text
+
+    def migrate(self):
+        destination = self.other_host
+        self.act("os-migrateLive", host=destination, block_migration="auto")
+        eventually("it has moved", lambda: self.host == destination)
+        self.settles_as("ACTIVE")
 
     def virsh(self, command, *arguments):
         return run("on", self.host, "virsh", command, self.id, *arguments)

@@ -21,7 +21,7 @@ def assert_sealed():
         return [(link["ifindex"], link.get("link_index")) for link in links if "link_netnsid" in link]
 
     far_ends = [pair[::-1] for name in [*HYPERVISORS, "gateway-0"] for pair in veths("on", name)]
-    assert sorted(veths()) == sorted(far_ends) and len(far_ends) == len(HYPERVISORS) + 1
+    assert sorted(veths()) == sorted(far_ends) and len(far_ends) == 2 * len(HYPERVISORS) + 1
 
 
 def test_cloud_init_gets_its_key_and_a_resolver_also_after_a_migration(cloud, peer, tmp_path, report):
@@ -66,10 +66,7 @@ def test_cloud_init_gets_its_key_and_a_resolver_also_after_a_migration(cloud, pe
     report(f"cloud-init: done {time.monotonic() - began:.0f} s after the request, without KVM")
     is_served()
 
-    destination = server.other_host
-    server.act("os-migrateLive", host=destination, block_migration="auto")
-    eventually("it has moved", lambda: server.host == destination)
-    server.settles_as("ACTIVE")
+    server.migrate()
     is_served()
 
     ssh("rm .ssh/authorized_keys && sudo cloud-init clean && sync")

@@ -243,7 +243,7 @@ def test_connections_outlive_the_upgrade_of_hosts_that_had_no_hook(cloud, peer):
         with broken_hook(cloud, hosts[0]), broken_hook(cloud, hosts[1]):
             for host, command in current.items():
                 earlier = f" {os.environ['MESHGATE_EARLIER_BIN']}/meshgate-agent "
-                run_agent(host, re.sub(r"--(runs|proxy-socket) \S+", "", command).replace(" meshgate-agent ", earlier))
+                run_agent(host, re.sub(r"--(runs|proxy-socket|physical-network) \S+", "", command).replace(" meshgate-agent ", earlier))
             guests = [Guest(cloud, peer)]
         guests.append(Guest(cloud, peer))
         assert guests[0].server.virsh("dumpxml").count("<meshgate:run ") == 1

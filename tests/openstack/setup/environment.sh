@@ -3,8 +3,9 @@ unset http_proxy https_proxy HTTP_PROXY HTTPS_PROXY "${!OS_@}" MESHGATE_DIR
 export STATE=$MESHGATE_LAB/state LOGS=$MESHGATE_LAB/logs VENV=$MESHGATE_LAB/venv
 export PATH=$HERE/bin:$MESHGATE_BIN:$VENV/bin:$PATH:/usr/sbin PYTHONDONTWRITEBYTECODE=1
 
-# The underlay is 10.0.0.0/16. The controller also plays the Internet, as OUTSIDE.
-export CONTROLLER=10.0.0.254 OUTSIDE=203.0.113.10 PUBLIC_RANGE=198.18.0.0/24
+# The underlay is 10.0.0.0/16. The controller also plays the Internet, as OUTSIDE,
+# and a machine on the hypervisors' physical network, as PHYSICAL.
+export CONTROLLER=10.0.0.254 OUTSIDE=203.0.113.10 PHYSICAL=192.0.2.1 PUBLIC_RANGE=198.18.0.0/24
 export HYPERVISORS="host-0 host-1" PASSWORD=lab
 
 export MESHGATE_API=http://$CONTROLLER:9696 MESHGATE_SECRET=$STATE/meshgate/secret

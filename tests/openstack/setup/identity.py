@@ -9,7 +9,14 @@ USERS = {  # name: project, roles
     "meshgate": ("service", ["admin", "service"]),
     "demo": ("demo", ["member"]),
 }
-ENDPOINTS = {"compute": "8774/v2.1", "image": "9292", "network": "9696", "placement": "8778"}
+ENDPOINTS = {
+    "compute": "8774/v2.1",
+    "image": "9292",
+    "load-balancer": "9696/load-balancer",
+    "network": "9696",
+    "orchestration": "8004/v1/%(project_id)s",
+    "placement": "8778",
+}
 
 identity = openstack.connect().identity
 for name, (project, roles) in USERS.items():

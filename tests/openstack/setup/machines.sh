@@ -24,5 +24,12 @@ route add default via $CONTROLLER
 END
 done
 
+ip link add physical up type bridge
+ip address add "$PHYSICAL/24" dev physical
+for host in $HYPERVISORS; do
+  ip link add "$host-eth1" up master physical type veth peer eth1 netns "$(<"/run/lab/$host.machine.pid")"
+  on "$host" ip link set eth1 addrgenmode none up
+done
+
 ip address add "$OUTSIDE/32" dev lo
 ip route add "$PUBLIC_RANGE" via "$(address_of gateway-0)" src "$OUTSIDE"

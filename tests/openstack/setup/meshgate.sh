@@ -37,7 +37,8 @@ daemon start dnsmasq dnsmasq --no-daemon --conf-file=/dev/null --no-resolv --no-
 
 for host in $HYPERVISORS; do
   on "$host" nft --file "$HERE/../../deploy/taps.nft"
-  agent "$host" host --taps=link --runs "/run/$host/runs" --proxy-socket "/run/$host/proxy.sock"
+  agent "$host" host --taps=link --runs "/run/$host/runs" --proxy-socket "/run/$host/proxy.sock" \
+    --physical-network physnet1=eth1
   daemon start "$host.proxy" on "$host" meshgate proxy --agent-socket "/run/$host/proxy.sock" \
     --credentials "$host/credentials" --metadata-servers "$CONTROLLER:9698" --dns-forwarders "$CONTROLLER"
 done

@@ -19,6 +19,7 @@ render placement.conf placement
 render glance-api.conf glance
 render nova.conf nova
 cp "$VENV/etc/nova/api-paste.ini" nova/
+render heat.conf heat
 
 daemon start memcached memcached --user nobody --listen "127.0.0.1,$CONTROLLER"
 queue=$STATE/rabbitmq
@@ -31,7 +32,7 @@ mariadb-install-db "${database[@]}" --skip-test-db
 daemon start mariadb mariadbd "${database[@]}" --socket=/run/lab/mariadb --skip-grant-tables \
   --character-set-server=utf8 --max-connections=500 \
   --innodb-flush-method=nosync --innodb-flush-log-at-trx-commit=0
-for name in keystone glance placement nova nova_api nova_cell0; do
+for name in keystone glance placement nova nova_api nova_cell0 heat; do
   eventually mariadb --socket /run/lab/mariadb --execute "create database $name"
 done
 
@@ -70,8 +71,10 @@ prepare_nova() {
   "${manage[@]}" db sync
 }
 
+prepare_heat() { heat-manage --config-file heat/heat.conf db_sync; }
+
 jobs=()
-for job in start_keystone start_glance_and_placement prepare_nova; do
+for job in start_keystone start_glance_and_placement prepare_nova prepare_heat; do
   $job &
   jobs+=($!)
 done
@@ -82,3 +85,5 @@ OS_NOVA_CONFIG_DIR=$STATE/nova serve metadata 8775 nova.wsgi.metadata
 for name in nova-conductor nova-scheduler; do
   daemon start $name $name --config-file nova/nova.conf
 done
+serve heat 8004 heat.wsgi.api --pyargv "--config-file $STATE/heat/heat.conf"
+daemon start heat-engine heat-engine --config-file heat/heat.conf
