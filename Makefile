@@ -122,8 +122,8 @@ contract: programs ## Check the promises of tests/contract/PROMISES.md from outs
 		python3 tests/contract/check.py out/contract/$$seed --seed $$seed $(ARGS) || status=1; \
 	done; exit $$status
 
-FROM ?= $(lastword $(file < $(RELEASES)))
-upgrade: programs ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the last release; needs root
+FROM ?= $(lastword $(shell grep -v '^$(VERSION) ' $(RELEASES)))
+upgrade: programs ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the release before this version; needs root
 	rm -rf out/earlier out/upgrade && mkdir -p out/earlier
 	git archive $(FROM) | tar -xmC out/earlier
 	CARGO_TARGET_DIR=$(abspath $(TARGET))/earlier $(MAKE) -C out/earlier product

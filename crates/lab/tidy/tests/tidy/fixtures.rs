@@ -44,9 +44,10 @@ fn released() -> Vec<(String, u16)> {
     rows.map(|row| (row[0].to_owned(), row[1].parse().unwrap())).collect()
 }
 
-/// The folder of the release that this version must run beside.
-pub fn last_release() -> PathBuf {
-    root().join("tests/formats").join(released().pop().unwrap().0)
+/// The folders of the releases that this version runs beside.
+pub fn running_releases() -> Vec<PathBuf> {
+    let spoken = released().into_iter().filter(|it| Format(it.1) >= Formats::SUPPORTED.oldest);
+    spoken.map(|it| root().join("tests/formats").join(it.0)).collect()
 }
 
 #[test]
@@ -146,7 +147,8 @@ fn the_messages_of_every_release_are_read() {
     for release in releases() {
         let lines = fs::read_to_string(release.join("messages.txt")).unwrap();
         // No earlier release runs beside this one, so only what it stored must be read.
-        let is_running = release == last_release() || release.ends_with(env!("CARGO_PKG_VERSION"));
+        let is_running =
+            running_releases().contains(&release) || release.ends_with(env!("CARGO_PKG_VERSION"));
         let is_stored = |line: &str| stored.roots().contains_key(line.split(' ').next().unwrap());
         let lines = Vec::from_iter(lines.lines().filter(|line| is_running || is_stored(line)));
         let wrong = misread(&lines.join("\n"), false);

@@ -17,7 +17,7 @@ use meshgate_wire::stream::{
 };
 
 use crate::{
-    fixtures::last_release,
+    fixtures::running_releases,
     proto::{parse, parts},
     tree::root,
 };
@@ -92,9 +92,10 @@ fn breaks(old: &str, new: &str) -> Vec<String> {
 #[test]
 fn the_schema_only_grows() {
     let (path, new) = (root().join(FILE), format!("{HEADING}{}", described()));
-    let released = last_release().join("schema.proto");
-    let breaks = breaks(&std::fs::read_to_string(&released).unwrap(), &new);
-    assert!(breaks.is_empty(), "against {}:\n{}", released.display(), breaks.join("\n"));
+    for released in running_releases().iter().map(|it| it.join("schema.proto")) {
+        let breaks = breaks(&std::fs::read_to_string(&released).unwrap(), &new);
+        assert!(breaks.is_empty(), "against {}:\n{}", released.display(), breaks.join("\n"));
+    }
     if std::env::var_os("MESHGATE_WRITE_SCHEMA").is_some() {
         return std::fs::write(path, new).unwrap();
     }
