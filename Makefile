@@ -156,7 +156,7 @@ neutron: programs .venv/neutron/installed bin/terraform-provider-openstack ## Co
 bin/terraform-provider-openstack:
 	GOBIN=$(CURDIR)/bin go install $(PROVIDER)
 
-openstack: programs ## Run real Nova, libvirt and QEMU around Meshgate; needs root, and installs packages
+openstack: programs ## Run real Nova, Heat, libvirt and QEMU around Meshgate; needs root, and installs packages
 	tests/openstack/lab run $(ARGS)
 
 rehearse: product ## Go through docs/operating/install-by-hand.md in network namespaces; needs root and `openstack`

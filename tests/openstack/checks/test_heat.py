@@ -1,6 +1,5 @@
 """Heat creates, updates and deletes stacks."""
 
-import pytest
 from cloud import OUTSIDE, PHYSICAL, Server, eventually
 
 
