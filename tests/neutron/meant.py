@@ -34,8 +34,9 @@ MEANT = {
     "Neutron's reply to a write is not what it shows later": [
         r"^PUT subnetpool.*_prefixlen: \d+ -> \"\d+\"",
         r'^POST .*network.is_default: false -> "absent"|^POST networks .*networks.is_default',
+        r'_addresses .* => address_group.shared: false -> "absent"',
         r"^POST networks/<network>/tags .* => tags",
-        r'extraroutes .* => router.enable_snat: \w+ -> "absent"',
+        r'extraroutes .* => router.(enable_snat|distributed|ha): \w+ -> "absent"',
     ],
     "It has no agents here": [
         r'(floatingip|ports?).status: "DOWN" -> "ACTIVE"',

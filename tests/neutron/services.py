@@ -197,7 +197,7 @@ def meshgate(folder: pathlib.Path, identity: Keystone) -> Iterator[str]:
         account = {"auth_url": identity.url, "name": "admin", "password": PASSWORD, "project": "admin"}
         (folder / "account.toml").write_text("".join(f'{key} = "{value}"\n' for key, value in account.items()))
         command += ["--keystone-url", identity.url, "--keystone-auth", folder / "account.toml"]
-        command += ["--dns-domain", "cloud.example."]
+        command += ["--dns-domain", "cloud.example.", "--vlan-ranges", "physnet1:100:199"]
         with serving(url, folder / "api.log", command):
             yield url
     finally:

@@ -34,7 +34,7 @@ fn removing_one_of_10_000_addresses_cuts_its_connections_and_no_others() {
         let server = boot(&cloud, &a, (network, "host-0"), json!({"security_groups": [group]}));
         (boot(&cloud, &a, (network, "host-1"), json!({})), server)
     });
-    let others = (0..9_997).map(|n| format!("100.64.{}.{}", n / 100, n % 100 * 2));
+    let others = (0..9_997).map(|n| format!("100.64.{}.{}/32", n / 100, n % 100 * 2));
     let listed = Vec::from_iter(others.chain([format!("{SERVER}/30")]));
     let addresses = a.create(&cloud, "address_group", json!({"addresses": listed}));
     let rule = json!({"security_group_id": group, "direction": "ingress", "remote_address_group_id": addresses["id"]});

@@ -122,6 +122,10 @@ impl Collection {
         authorize(caller, owner, id, operation).map(|()| id).map_err(|refusal| match refusal {
             Refusal::Hidden => self.not_found(uuid),
             Refusal::NeedsAdmin(what) => Error::forbidden(what, "an admin"),
+            // As in Neutron.
+            Refusal::NeedsOwner if self.kind == Kind::AddressGroup => {
+                Error { missing: None, ..self.not_found(uuid) }
+            }
             Refusal::NeedsOwner => Error::forbidden(
                 &format!("Changing another project's {}", self.singular),
                 "its owner",

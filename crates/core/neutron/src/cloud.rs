@@ -126,6 +126,11 @@ pub trait Cloud {
         1370
     }
 
+    /// The VLANs for provider networks that name none.
+    fn vlan_ranges(&self) -> &[crate::VlanRange] {
+        &[]
+    }
+
     /// The domain that every port has a name in, without the final dot.
     fn dns_domain(&self) -> &str {
         meshgate_model::dns::DEFAULT_DOMAIN

@@ -28,6 +28,7 @@ mod services;
 pub mod sharing;
 pub mod state;
 mod steps;
+mod vlan_range;
 
 pub use cloud::{
     Agent, ClaimError, ClaimLimits, Claims, Cloud, Ipv6Request, PrefixRequest, PublicSubnet,
@@ -39,3 +40,4 @@ pub use resources::ports::bindings::{end_move, rebind};
 pub use serve::{Request, Target, is_costly, read};
 pub use state::{Quotas, Resource, Tenant};
 pub use steps::Steps;
+pub use vlan_range::VlanRange;

@@ -32,6 +32,8 @@ pub struct Settings {
     pub underlay_mtu: u16,
     /// The domain that every port has a name in, without the final dot.
     pub dns_domain: String,
+    /// The VLANs for provider networks that name none.
+    pub vlan_ranges: Vec<meshgate_neutron::VlanRange>,
     /// How many NAT ports a VM gets.
     pub ranges: RangeSizes,
 }
@@ -52,6 +54,7 @@ impl Default for Settings {
             quotas: Quotas::default(),
             underlay_mtu: 1500,
             dns_domain: meshgate_model::dns::DEFAULT_DOMAIN.into(),
+            vlan_ranges: Vec::new(),
             ranges: RangeSizes::default(),
         }
     }

@@ -141,6 +141,15 @@ pub struct Limits {
     #[arg(long, value_name = "DOMAIN", env = "MESHGATE_DNS_DOMAIN")]
     #[arg(default_value = dns::DEFAULT_DOMAIN, value_parser = |it: &str| dns::parse_name(it.trim()))]
     pub dns_domain: String,
+    /// VLANs for provider networks that name none; give every API server the same
+    #[arg(
+        long,
+        value_name = "NAME:FIRST:LAST,...",
+        value_delimiter = ',',
+        env = "MESHGATE_VLAN_RANGES"
+    )]
+    #[arg(value_parser = meshgate_input::value::<meshgate_neutron::VlanRange>)]
+    pub vlan_ranges: Vec<meshgate_neutron::VlanRange>,
     /// NAT ports that a VM starts with
     #[arg(long, value_name = "N", default_value_t = RangeSizes::default().active)]
     pub nat_ports: u32,
@@ -179,6 +188,7 @@ impl Limits {
             quotas: self.default_quotas.unwrap_or_default(),
             underlay_mtu: self.underlay_mtu,
             dns_domain: self.dns_domain.clone(),
+            vlan_ranges: self.vlan_ranges.clone(),
             ranges: RangeSizes {
                 active: self.nat_ports,
                 spare: self.nat_spare_ports.unwrap_or(RangeSizes::default().spare),

@@ -55,16 +55,18 @@ pub static ADDRESS_GROUPS: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     sharing::become_lender(edit, call.caller)?;
-    let prefixes = call.fields.optional("addresses", read)?.unwrap_or_default();
+    let prefixes =
+        call.fields.optional("addresses", |it| read(it, Field::cidr))?.unwrap_or_default();
     put(edit, id, AddressGroup { common, ..AddressGroup::default() }, prefixes)
 }
 
-fn read(field: Field<'_>) -> Result<BTreeSet<IpNet>> {
-    Ok(field.list(MAX_PREFIXES, Field::any_prefix)?.iter().map(IpNet::trunc).collect())
+fn read<'a>(field: Field<'a>, item: fn(Field<'a>) -> Result<IpNet>) -> Result<BTreeSet<IpNet>> {
+    Ok(field.list(MAX_PREFIXES, item)?.iter().map(IpNet::trunc).collect())
 }
 
+/// As in Neutron, an edit may give a bare address, and a new group may not.
 fn read_edit(given: Arguments<'_>) -> Result<BTreeSet<IpNet>> {
-    read(given.body.only(&["addresses"])?.require("addresses")?)
+    read(given.body.only(&["addresses"])?.require("addresses")?, Field::any_prefix)
 }
 
 /// Stores a group with `more` prefixes, none of which it has.

@@ -3,6 +3,8 @@
 //! A network is an overlay, or hosts bridge it to a physical network, or it is external. Gateways route an
 //! external one untagged, so its type is only a label.
 
+use std::collections::BTreeSet;
+
 use meshgate_model::{Format, HostId, Id, Segment};
 use serde_json::{Value, json};
 
@@ -34,7 +36,7 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, network: &mut Network, call: Call<'_>
         call.caller.require_admin("Setting a provider attribute")?;
         let (kind, physical, segment) = (given(TYPE), given(PHYSICAL), given(SEGMENT));
         if edit.resource(id).is_none() {
-            network.provider = Some(read(kind, physical, segment)?);
+            network.provider = Some(read(edit, kind, physical, segment)?);
         } else {
             let shown = show(network);
             let differs =
@@ -46,6 +48,27 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, network: &mut Network, call: Call<'_>
     }
     place(edit, id, network, call.caller)?;
     assign_default(edit, id, network, call)
+}
+
+/// One at random, so that machines on the wire seldom find their VLAN in another project.
+fn free_vlan(edit: &Edit<'_>, name: &str) -> Result<u16> {
+    let ranges = edit.cloud.vlan_ranges().iter().filter(|it| it.physical_network == name);
+    let mut free = BTreeSet::from_iter(ranges.flat_map(|it| it.vlans.clone()));
+    if free.is_empty() {
+        let reason = "Give the number of a VLAN that the switches carry, or start the API servers with --vlan-ranges";
+        return Err(Error::invalid(SEGMENT, reason));
+    }
+    let others = edit.cloud.external_tenants();
+    let tenants = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
+    let taken = tenants.flat_map(|it| it.find(Key::CloudWide)).filter_map(|it| segment_of(it.1));
+    taken.filter(|it| it.physical_network == name).for_each(|it| _ = free.remove(&it.vlan));
+    let nth = u128::from_le_bytes(edit.cloud.random()) as usize % free.len().max(1);
+    free.into_iter().nth(nth).ok_or_else(|| {
+        Error::conflict(
+            "NoNetworkAvailable",
+            format!("Every VLAN in the ranges of {name} is in use."),
+        )
+    })
 }
 
 fn segment_of(network: &Network) -> Option<Segment> {
@@ -123,6 +146,7 @@ pub fn require_overlay(tenant: &Tenant, network: Id, what: &str) -> Result<()> {
 }
 
 fn read(
+    edit: &Edit<'_>,
     kind: Option<Field<'_>>,
     physical: Option<Field<'_>>,
     segment: Option<Field<'_>>,
@@ -151,14 +175,15 @@ fn read(
         return Err(Error::invalid(PHYSICAL, reason));
     }
     let is_vlan = kind.value == VLAN;
-    if is_vlan && segment.is_none() {
-        return Err(Error::invalid(SEGMENT, "Give the number of a VLAN that the switches carry"));
-    }
     let most = if is_vlan { MAX_VLAN } else { MAX_SEGMENT };
+    let segmentation_id = match (segment, &physical_network) {
+        (None, Some(name)) if is_vlan => Some(free_vlan(edit, name)?.into()),
+        _ => segment.map(|it| it.integer_in(1..=most)).transpose()?,
+    };
     Ok(Provider {
         network_type: kind.text()?,
         physical_network,
-        segmentation_id: segment.map(|it| it.integer_in(1..=most)).transpose()?,
+        segmentation_id,
         unknown: Default::default(),
     })
 }

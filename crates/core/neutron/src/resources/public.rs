@@ -263,7 +263,7 @@ impl External {
             );
             return Err(Error::senseless("external network", reason));
         }
-        if wish.subnet.is_none() && wish.address.is_none() {
+        if wish.subnet.is_none() && wish.address.is_none() || !caller.is_admin() {
             let rank = |&id: &Id| self.owner.get::<Subnet>(id)?.rank_for(wish.owner);
             ids.retain(|id| rank(id).is_some());
             ids.sort_by_key(rank);

@@ -131,6 +131,7 @@ fn sources(reader: Reader<'_>, of: &Collection) -> Option<Vec<Tenant>> {
                 | Kind::SubnetPool
                 | Kind::AddressScope
                 | Kind::Group
+                | Kind::AddressGroup
                 | Kind::QosPolicy
         );
         let others = if is_shareable { reader.cloud.external_tenants() } else { Vec::new() };

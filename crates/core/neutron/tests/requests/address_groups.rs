@@ -49,20 +49,27 @@ fn a_shared_address_group_follows_a_rule_onto_a_third_projects_network() {
     assert_eq!(api.show("security_group_rule", &id)["remote_address_group_id"], json!(addresses));
 
     let path = format!("address-groups/{addresses}");
-    api.refused(&format!("PUT {path}/add_addresses"), json!({"addresses": ["::/0"]}), 403, "owner");
+    api.refused(
+        &format!("PUT {path}/add_addresses"),
+        json!({"addresses": ["::/0"]}),
+        404,
+        "NotFound",
+    );
     api.sign_in("dave").ok(&format!("PUT {path}/add_addresses"), json!({"addresses": ["fd00::1"]}));
     api.sign_in("alice").refused(&format!("GET {path}"), Value::Null, 404, "NotFound");
     api.delete(&format!("ports/{port}"));
     api.sign_in("dave").refused(&format!("DELETE {path}"), Value::Null, 409, "AddressGroupInUse");
     api.refused(&format!("DELETE rbac-policies/{policy}"), Value::Null, 409, "bob");
     api.sign_in("bob").delete(&format!("security-groups/{group}"));
+    api.sign_in("admin").share("address_group", &addresses, "*");
+    assert_eq!(api.sign_in("carol").get("address-groups")["address_groups"][0]["id"], addresses);
     api.sign_in("dave").delete(&path);
 }
 
 #[test]
 fn the_largest_first_copy_of_a_groups_addresses_fits_in_one_transaction() {
     let mut api = Api::new();
-    let many = Vec::from_iter((0..10_000).map(|it| format!("fd01:1:2:3:4:5:6:{it}")));
+    let many = Vec::from_iter((0..10_000).map(|it| format!("fd01:1:2:3:4:5:6:{it}/128")));
     api.create("address_group", json!({"addresses": many}));
     let records = api.change.take().unwrap().records.into_iter().filter_map(|it| it.1);
     let bytes: usize = records.map(|it| encode_stored(&it).len()).sum();

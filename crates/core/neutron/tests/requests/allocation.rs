@@ -1,11 +1,11 @@
-//! Which subnet an address comes from, and which prefixes a pool has.
+//! Which subnet an address comes from, which prefixes a pool has, and which VLAN or host is taken.
 
 use serde_json::json;
 
 use crate::harness::{Api, column};
 
 #[test]
-fn a_subnet_with_service_types_serves_those_owners_first_and_others_only_by_name() {
+fn a_subnet_with_service_types_serves_those_owners_first_and_no_others() {
     let mut api = Api::new();
     let external = api.sign_in("admin").create("network", json!({"router:external": true}));
     let private = api.create("network", json!({}));
@@ -16,7 +16,6 @@ fn a_subnet_with_service_types_serves_those_owners_first_and_others_only_by_name
     for (mut port, expected) in [
         (json!({"device_owner": "compute:nova"}), own),
         (json!({"device_owner": "compute:other"}), any),
-        (json!({"fixed_ips": [{"subnet_id": kept}]}), kept.clone()),
     ] {
         port["network_id"] = json!(private);
         assert_eq!(
@@ -24,6 +23,8 @@ fn a_subnet_with_service_types_serves_those_owners_first_and_others_only_by_name
             expected
         );
     }
+    let named = json!({"port": {"network_id": private, "fixed_ips": [{"subnet_id": kept}]}});
+    api.refused("POST ports", named, 409, "NoMatchingSubnet");
     let all = subnets(
         &mut api,
         &external,
@@ -64,5 +65,40 @@ fn a_pool_loses_only_prefixes_that_no_project_uses() {
         api.refused(&add, list(&["fd00::/48"]), 400, "one IP version");
         api.refused(&remove, list(&["10.0.0.128/25"]), 400, "in use");
         assert_eq!(api.ok(&remove, list(&["10.0.1.0/24"])), list(&["10.0.0.0/24", "10.0.2.0/23"]));
+    }
+}
+
+#[test]
+fn a_vlan_network_without_a_number_gets_a_free_one_of_its_ranges() {
+    let mut api = Api::new();
+    api.cloud.vlan_ranges = ["a:7:9", " b : 1:4094"].map(|it| it.parse().unwrap()).into();
+    let on = |name, vlan: Option<u16>| json!({"network": {"provider:network_type": "vlan", "provider:physical_network": name, "provider:segmentation_id": vlan}});
+    let mut vlans = [Some(8), None, None].map(|it| api.sign_in("admin").ok("POST networks", on("a", it))["network"]["provider:segmentation_id"].as_u64());
+    vlans.sort_unstable();
+    assert_eq!(vlans, [7, 8, 9].map(Some));
+    api.refused("POST networks", on("a", None), 409, "in use");
+    api.refused("POST networks", on("c", None), 400, "--vlan-ranges");
+    for bad in ["a", "a:0:5", "a:9:7", "a:1:4095", ":1:2"] {
+        assert!(bad.parse::<meshgate_neutron::VlanRange>().is_err(), "{bad}");
+    }
+}
+
+#[test]
+fn an_unknown_host_fails_the_binding_of_an_unused_port_and_is_refused_for_any_other() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let [port, servers] = ["", "compute:nova"]
+        .map(|it| api.create("port", json!({"network_id": network, "device_owner": it})));
+    for (host, kind) in [("nowhere", "binding_failed"), ("", "unbound"), ("host-1", "tap")] {
+        let shown = api.sign_in("admin").set("port", &port, json!({"binding:host_id": host}));
+        assert_eq!([&shown["binding:host_id"], &shown["binding:vif_type"]], [host, kind]);
+    }
+    for id in [port, servers] {
+        api.refused(
+            &format!("PUT ports/{id}"),
+            json!({"port": {"binding:host_id": "nowhere"}}),
+            400,
+            "enrol",
+        );
     }
 }

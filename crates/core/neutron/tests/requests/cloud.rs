@@ -11,6 +11,7 @@ use meshgate_neutron::{
 pub struct Memory {
     pub tenants: BTreeMap<TenantId, Tenant>,
     /// Set while some process is too old for this release's features.
+    pub vlan_ranges: Vec<meshgate_neutron::VlanRange>,
     pub old_format: Option<Format>,
     pub agents: Vec<Agent>,
     /// Those of `host-1`. Only that and `host-2` are connected.
@@ -38,6 +39,10 @@ impl Cloud for Memory {
 
     fn external_tenants(&self) -> Vec<Tenant> {
         self.tenants.values().filter(|tenant| tenant.concerns_all()).cloned().collect()
+    }
+
+    fn vlan_ranges(&self) -> &[meshgate_neutron::VlanRange] {
+        &self.vlan_ranges
     }
 
     /// Every `host-N` is enrolled, with id N.

@@ -36,6 +36,14 @@ pub(super) fn assign(edit: &Edit<'_>, id: Id, port: &mut Port, fields: Fields<'_
             wishes.iter_mut().try_for_each(|wish| check_wish(edit, port, wish))?;
         }
         let mut ips = fulfil(edit, id, &port.object.fixed_ips, &wishes)?;
+        let is_barred = |ip: &FixedIp| {
+            edit.get(ip.subnet).is_some_and(|it: &Subnet| it.rank_for(&port.device_owner).is_none())
+                && !port.object.fixed_ips.contains(ip)
+        };
+        // Neutron may have had the port before the subnet got its types.
+        if !edit.is_import && ips.iter().any(is_barred) {
+            return Err(no_matching_subnet(edit, port.object.network, &port.device_owner));
+        }
         // As in Neutron, a list that leaves out an automatic address does not take it away.
         let held = port.object.fixed_ips.iter().filter(|ip| is_automatic(edit, ip.subnet));
         let kept =
@@ -154,10 +162,27 @@ pub fn default_addresses(tenant: &Tenant, network: Id, owner: &str) -> Result<Ve
             let found = (reserved.chain(tenant.find(Key::WithRoom(network, version))))
                 .filter(|(_, it)| it.rank_for(owner).is_some())
                 .find_map(|(id, _)| lowest_free(tenant, id, &[]));
+            if found.is_none()
+                && tenant.subnets_of(network, version).all(|it| it.1.rank_for(owner).is_none())
+            {
+                continue;
+            }
             ips.push(found.ok_or_else(|| exhausted(tenant, "on network", network))?);
         }
     }
+    let subnets = tenant.naming::<Subnet>(network).take_while(|_| ips.is_empty());
+    if subnets.map(|it| it.1.rank_for(owner).is_none()).min() == Some(true) {
+        return Err(no_matching_subnet(tenant, network, owner));
+    }
     Ok(ips)
+}
+
+fn no_matching_subnet(tenant: &Tenant, network: Id, owner: &str) -> Error {
+    let message = format!(
+        "No valid service subnet for the device owner '{owner}' on network {}.",
+        tenant.uuid(network)
+    );
+    Error::conflict("IpAddressGenerationFailureNoMatchingSubnet", message)
 }
 
 /// A new port gets these besides, whatever it asks for.

@@ -144,6 +144,10 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
         return Ok(());
     }
     let old = take(edit, id, call.caller)?;
+    // Neutron does not let a QoS policy's new target stand in for its old one.
+    if edit.get::<crate::state::QosPolicy>(old.resource).is_some() && target != EVERYONE {
+        users::require_none(edit, &old)?;
+    }
     put(edit, id, Policy { target, ..old.clone() })?;
     users::require_none(edit, &old)
 }

@@ -6,7 +6,9 @@ use crate::{
     Edit, Error, Resource, Tenant, directory,
     http::Result,
     resources::{ports::security, subnets},
-    state::{Access, EVERYONE, FloatingIp, Key, Kind, Network, Policy, Port, Router, Rule},
+    state::{
+        Access, EVERYONE, FloatingIp, Key, Kind, Network, Policy, Port, QosPolicy, Router, Rule,
+    },
 };
 
 /// Fails if some project needs the policy `old`, which this write has deleted or given another target.
@@ -29,8 +31,10 @@ pub fn require_none(edit: &mut Edit<'_>, old: &Policy) -> Result<()> {
     exclude_new_users(edit, resource);
 
     let edit = &*edit;
+    // As in Neutron, a QoS policy's own project counts as a user of its share with everyone.
+    let counts_owner = target == EVERYONE && edit.get::<QosPolicy>(resource).is_some();
     let loser = |guest: TenantId| {
-        let project = user(edit, guest, old).filter(|_| guest != edit.id())?;
+        let project = user(edit, guest, old).filter(|_| guest != edit.id() || counts_owner)?;
         (!edit.grants(resource, access, &project)).then_some(project)
     };
     let found = match target == EVERYONE {
