@@ -101,6 +101,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.
 - [one-host](one-host.md): throughput and new connections beside OVN.
 - [qos](qos.md): why a packet over a rate limit waits, and who keeps it meanwhile.
+- [shared-limits](shared-limits.md): one rate limit for a router whose packets no machine sees all of.
+- [stateless-groups](stateless-groups.md): where a stateless port still has flows, and how an address group is stored.
 - [the-lock](the-lock.md): what sockets allow at best, and how near workers around one lock come to that.
 - [workers](workers.md): one verdict for 64 KiB, and several threads around one datapath.
 

@@ -20,8 +20,6 @@ CAUSES = {
     "minimum bandwidth": r"guarantees none",
     "a member's access_as_external policy": r"Making a network external is disallowed",
     "an admin is not stopped by a default quota": r"test_rbac_policy_quota",
-    "another project's subnet pool that is not shared": r"test_create_subnet_different_pools_same_network"
-    r"|test_update_subnetpool_not_modifiable_shared",
     "deleting an external network with another project's floating IP": r"test_policy_allows_project_to_allocate_fl",
     "a gateway on a network without a subnet": r"test_external_update_policy_from_wildcard_to_specific_project",
     "a member's own external network": r"Changing an external network is disallowed",
