@@ -131,11 +131,10 @@ impl Process for Api {
             (_, Message::Committed(commit)) => {
                 followed = self.cache.apply(&commit, now);
                 // A server refreshes the copies of its own writes at once, and any others in its upkeep.
-                let own = commit
-                    .changes
-                    .iter()
-                    .map(|it| it.tenant)
-                    .find(|it| self.queues.contains_key(it));
+                // Half of the servers are as if they had died in between, so that copies stay stale for longer.
+                let own = commit.changes.iter().map(|it| it.tenant).find(|it| {
+                    self.queues.contains_key(it) && self.settings.server.is_multiple_of(2)
+                });
                 own.into_iter().for_each(|lender| self.refresh(Some(lender), io));
             }
             (_, Message::Fresh { .. }) => self.cache.on_fresh(now),
