@@ -54,6 +54,12 @@ Its members must be its own project's ports: health checks need not pass a membe
 A guest's router, or a balancer with members on two owners' networks, would take a packet from one tenant to another. The sender's host would need both tenants'
 config and keys, and the receiver a rule for two versions. We did not build that, and the API refuses both.
 
+## In the simulator
+
+The kind `sharing` found no bug of its own, so we planted three. A share that is taken from its user failed 33 of 40 seeds, and a group's copy that is never refreshed 16 of 40.
+A floating IP that is released before its copy has gone failed none of 600, because every simulated server refreshed copies within milliseconds.
+Half of them now leave that to their upkeep, and it fails 9 of 800.
+
 ## Facts outside the tenant
 
 A write's version guards only its own tenant. Racing requests took a project 10 public addresses over its quota, and the same gap allowed two default
