@@ -88,6 +88,22 @@ They are medians of three rounds on 16 cores of a busy machine, and single round
 | to another host | 1.03 | 0.96 | 1.14 |
 | through a gateway | 0.97 out, 0.94 in | 0.99 | 1.11 |
 
+### The rest of the sender's cost
+
+Further features took a sender to 14% above the first row. A profile by line showed no costly one. It showed many small functions that were no longer inlined, and a flow that is copied four times, field by field.
+Each row has those above it. Times are medians of 15 alternating runs on a busy machine; a later UDP packet took 589 to 639 ns in the first row, and 522 to 584 in the last.
+
+| IPv4 | a later UDP packet, out | a full TCP segment, out | in |
+|---|---|---|---|
+| before | 5,314 instructions, 593 ns | 7,140, 969 ns | 6,994, 756 ns |
+| ten functions inlined; side effects out of line; no 128-bit time | 5,167, 589 ns | 7,012, 968 ns | 6,931, 749 ns |
+| a tag of their own for `CtState`, `Target` and `Verdict`; seven more inlined | 5,010, 563 ns | 6,850, 921 ns | 6,869, 733 ns |
+| the verdict built in each arm; eleven more inlined | 4,879, 544 ns | 6,741, 915 ns | 6,877, 726 ns |
+| two of those undone, and four lookups and parsers inlined | 4,781, 528 ns | 6,651, 876 ns | 6,772, 716 ns |
+
+That is 2.6% and 3.1% above the counts from before IPv6, and the benchmark's code grew by 33 KB. Inlining `Executor::pass` was a wrong guess: the loop around it then began with 86 instructions of set-up.
+Cold caches were not timed. The copies of the flow remain, at about 170 instructions.
+
 ## Judges for two families
 
 The benchmark's oracle and the simulator's checks used IPv4's types throughout. Making them generic would have enlarged every segment and connection

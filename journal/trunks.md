@@ -39,3 +39,9 @@ Ports without port security may pass VLANs to each other. A neighbour's frame wi
 ## Offloads
 
 Tagged TCP was cut into segments before the datapath saw it, because a tenant's own VLAN has no flow. A burst may now have one tag, and is cut only if that tag stays on. VLAN provider networks gained the same.
+
+## At the limit
+
+One run with a development build, on a busy machine: a trunk of 256 subports was created in 31 ms and `ACTIVE` after 56 ms, and preparing its move took 44 ms.
+Each subport had a UDP flow through NAT, and all kept their public ports through five moves, one that was called off, and a restart. The last move and the restart were without the store.
+The sixth such trunk on one host stayed incomplete, and another tenant's VM still booted there.

@@ -58,7 +58,7 @@ impl Millis {
 
 impl From<Duration> for Millis {
     fn from(span: Duration) -> Self {
-        Self(span.as_millis() as u64)
+        Self(span.as_secs().wrapping_mul(1_000).wrapping_add(span.subsec_millis().into()))
     }
 }
 

@@ -118,7 +118,7 @@ impl Meters {
     }
 
     /// Counts a packet that this side has sent. Call [`end_burst`](Self::end_burst) once it has left.
-    #[inline]
+    #[inline(always)]
     pub fn count(
         &mut self,
         (port, index): (ObjectRef, PortIndex),

@@ -38,7 +38,7 @@ pub enum Source<'a> {
 
 /// What a frame from a port's own device shows about its guest. The port must hear that before the frame
 /// is decided. It first `came` here at that time, and has `waited` in the agent's queues.
-#[inline]
+#[inline(always)]
 pub fn before(
     host: &HostView,
     local: &LocalPort,
@@ -77,7 +77,7 @@ fn is_from_guest(port: &Port, link: Ethernet) -> bool {
 }
 
 /// The verdict that takes the place of the pipeline's `decision`, if the packet must wait or be dropped.
-#[inline]
+#[inline(always)]
 pub fn after(
     host: &HostView,
     local: &LocalPort,

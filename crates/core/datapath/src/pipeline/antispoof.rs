@@ -28,6 +28,7 @@ pub fn check_egress(port: &Port, link: Ethernet, meta: &PacketMeta) -> Result<()
 }
 
 /// Whether the port may use these source addresses together.
+#[inline(always)]
 pub fn may_send_as(port: &Port, mac: Mac, address: IpAddr) -> bool {
     !port.port_security
         || mac == port.mac && port.fixed_ips.iter().any(|ip| ip.address == address)

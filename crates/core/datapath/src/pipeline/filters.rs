@@ -60,7 +60,7 @@ pub fn has_filter(view: &View, router: Id, address: IpAddr) -> bool {
 
 /// Refuses a datagram of a flow that has gone by way of a filter, once the route for that is gone. The VM's host
 /// would forget its translation, and the filter's would choose another.
-#[inline]
+#[inline(always)]
 pub fn check_route(view: &View, flow: &Flow, to: Destination) -> Result<(), DropReason> {
     let source = flow.sent_by(Side::Vm).source;
     let is_cut = match to {

@@ -130,6 +130,7 @@ pub fn may_be_pinned(meta: &PacketMeta) -> bool {
 }
 
 /// Refuses a packet from the VM that is too long for its path and may not be fragmented.
+#[inline(always)]
 pub fn check_mtu(
     view: &View,
     link: Ethernet,

@@ -67,7 +67,7 @@ impl Index {
         self.probe(home).map(|(_, entry)| entry).filter(fits).map(|entry| entry & SLOT_MASK)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, key: impl Hash, mut matches: impl FnMut(Slot) -> bool) -> Option<Slot> {
         self.candidates(key).find(|&slot| matches(slot))
     }

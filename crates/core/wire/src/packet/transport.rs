@@ -61,7 +61,7 @@ pub(super) struct Layout {
 
 impl Layout {
     /// Where the source and destination ports are. TCP, UDP and ICMP need eight bytes after the IP headers.
-    #[inline]
+    #[inline(always)]
     pub fn ports(self, packet: &[u8]) -> [Option<usize>; 2] {
         let Self { at, icmp, .. } = self;
         match self.protocol {
@@ -171,7 +171,7 @@ impl Transport {
     }
 
     /// Checks what follows the headers of a checked IP packet.
-    #[inline]
+    #[inline(always)]
     pub(super) fn parse(packet: &[u8], layout: Layout) -> Result<Self, BadPacket> {
         let (body, Fragment { offset, more }) = (&packet[layout.at..], layout.fragment);
         match layout.protocol {

@@ -52,7 +52,7 @@ impl Endpoint {
     }
 
     /// Gives the packet its nonce, and encrypts it.
-    #[inline]
+    #[inline(always)]
     pub fn seal<'a>(
         &'a mut self,
         to: Recipient,

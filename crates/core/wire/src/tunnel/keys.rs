@@ -134,6 +134,7 @@ impl PairKeys {
         self.key(peer, tenant, id, peer > me)
     }
 
+    #[inline(always)]
     fn key(
         &mut self,
         peer: HostId,

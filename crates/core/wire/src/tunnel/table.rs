@@ -64,7 +64,7 @@ impl Table {
 
     /// `None` only if the memory is too small for one slot. A new one gets the session that `new` makes, which
     /// is told whether that displaces another peer. Host ids count up, so a fleet fills the table densely.
-    #[inline]
+    #[inline(always)]
     pub fn slot(&mut self, peer: HostId, new: impl FnOnce(bool) -> Sending) -> Option<&mut Slot> {
         let (head, slots) = self.bytes().split_at_mut_checked(SLOT_BYTES)?;
         let (slots, _) = <[Slot]>::mut_from_prefix(slots).ok()?;

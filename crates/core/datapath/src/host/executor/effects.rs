@@ -26,9 +26,13 @@ impl Executor {
         effects: &mut Vec<SideEffect>,
         sink: &mut dyn Sink,
     ) {
-        if effects.is_empty() {
-            return;
+        if !effects.is_empty() {
+            self.apply_each(effects, sink);
         }
+    }
+
+    #[inline(never)]
+    fn apply_each(&mut self, effects: &mut Vec<SideEffect>, sink: &mut dyn Sink) {
         for effect in effects.drain(..) {
             self.apply_side_effect(effect, sink);
         }

@@ -236,7 +236,7 @@ impl Executor {
     }
 
     /// Processes a packet that has just come, and then all the work that it causes.
-    #[inline]
+    #[inline(always)]
     pub fn run(&mut self, entry: Entry, bytes: &mut [u8], sink: &mut dyn Sink) {
         self.process(entry, bytes, self.now, sink);
         self.meters.end_burst(self.output.admission.tail().is_empty());
@@ -392,11 +392,12 @@ impl Executor {
                 if pieces > 0 && self.fragments_made >= MAX_FRAGMENTS_PER_EVENT {
                     return Err(DropReason::Overloaded);
                 }
-                self.admit(update, target, &packet.view())?;
+                let view = &packet.view();
+                self.admit(update, target, view)?;
                 self.fragments_made += pieces;
                 self.choose_gateway(target)?;
-                let number = update.number(&packet.view(), &mut self.fragments, self.now);
-                self.commit(update, (&packet.view(), number), sink)?;
+                let number = update.number(view, &mut self.fragments, self.now);
+                self.commit(update, (view, number), sink)?;
                 number.into_iter().for_each(|number| packet.set_identification(number));
                 let scope = self.scope_on_arrival(update.port, entry, packet);
                 rewrite.translate(packet, update.side, &update.ct_state);
@@ -508,7 +509,7 @@ impl Executor {
     }
 
     /// Stores a packet's flow, and tells those who must know of a change to it.
-    #[inline]
+    #[inline(always)]
     fn commit(
         &mut self,
         update: &FlowUpdate,

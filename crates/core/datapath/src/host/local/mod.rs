@@ -35,7 +35,7 @@ pub struct Service {
 }
 
 /// The service that a frame is for, if any.
-#[inline]
+#[inline(always)]
 pub fn classify(request: &Request) -> Option<&'static Service> {
     match (request.link.ether_type, &request.frame.ip) {
         (EtherType::ARP, _) => Some(&arp::SERVICE),

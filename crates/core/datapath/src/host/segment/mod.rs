@@ -93,7 +93,7 @@ pub fn flood(request: &Request) -> Option<Verdict> {
 }
 
 /// Notes which port a frame's source MAC is behind, if that is news.
-#[inline]
+#[inline(always)]
 pub fn learn_source(
     tenant: &Tenant,
     sender: ObjectRef,

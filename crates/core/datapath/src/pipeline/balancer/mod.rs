@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// The decision on a VM's packet, if a balancer has a part in it. `on_tuple` is the flow that has its tuple.
-#[inline]
+#[inline(always)]
 pub fn from_vm<'a>(
     view: &View<'a>,
     (link, meta): (Ethernet, &PacketMeta),
