@@ -392,6 +392,29 @@ fn a_mac_behind_a_port_without_port_security_is_reached_from_the_wire_and_from_o
 }
 
 #[test]
+fn large_tcp_segments_cross_a_vlan_whole() {
+    let Some(site) = Site::start() else { return };
+    let (network, nested) = (site.network(Some(100)), Namespace::new());
+    let free = site.boot(
+        &network,
+        "host-0",
+        json!({"port_security_enabled": false, "security_groups": []}),
+    );
+    free.run(&format!(
+        "ip link add eth9 link {} netns {} type macvlan",
+        free.device(),
+        nested.name
+    ));
+    nested.run("ip link set eth9 up; ip address add 192.0.2.240/24 dev eth9");
+    site.boot(&network, "host-1", json!({})).exchange([192, 0, 2, 240], &nested);
+    let shown: Value =
+        serde_json::from_str(&site.switch.run("ip -json -stats link show to-host-1")).unwrap();
+    let [bytes, packets] =
+        ["bytes", "packets"].map(|it| shown[0]["stats64"]["rx"][it].as_u64().unwrap());
+    assert!(bytes / packets > 1_500, "{shown}");
+}
+
+#[test]
 fn a_migrating_guest_keeps_its_physical_connections_and_gets_no_frame_twice() {
     let Some(mut site) = qemu::is_installed().then(Site::start).flatten() else { return };
     let mut hosts = HOSTS.map(|name| Hypervisor::new(&mut site.cloud, name));
