@@ -55,7 +55,7 @@ pub fn simplify(kind: &str, row: &mut Attributes) {
         PORTS if ["unbound", "virtual"].contains(&text(row, "binding:vif_type")) => {
             row.insert("binding:host_id".into(), "".into());
         }
-        // A router keeps one IPv4 address. Any more are given names of their own, so that only they are lost.
+        // A router keeps one address of each IP version. Any more are given names of their own, so that only they are lost.
         ROUTERS => {
             let gateways = row.get("external_gateways").and_then(|it| it.as_array()?.get(1..));
             row.insert("further_gateways".into(), json!(gateways));
@@ -65,7 +65,11 @@ pub fn simplify(kind: &str, row: &mut Attributes) {
                 all.sort_by_key(|it| {
                     it["ip_address"].as_str().map(|it| (it.contains(':'), it.to_owned()))
                 });
-                let further = all.split_off(all.len().min(1));
+                let mut is_taken = [false; 2];
+                let further = Vec::from_iter(all.extract_if(.., |it| {
+                    let is_ipv6 = it["ip_address"].as_str().is_some_and(|it| it.contains(':'));
+                    std::mem::replace(&mut is_taken[usize::from(is_ipv6)], true)
+                }));
                 row.insert("further_gateway_addresses".into(), further.into());
             }
         }

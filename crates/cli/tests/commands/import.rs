@@ -430,3 +430,24 @@ fn an_import_with_bad_input_names_the_cause_and_changes_nothing() {
     both.import("").expect(4, &["one of Neutron's ports has the id \"seven\""]);
     assert!(both.list("networks").is_empty());
 }
+
+#[test]
+fn routers_keep_their_public_ipv6_addresses_and_may_swap_them_between_imports() {
+    let both = Move::new();
+    let (public, pool, subnet) = (both.neutron.named("networks", "public"), new_id(), new_id());
+    let row = json!({"id": pool, "project_id": public["project_id"], "shared": true, "prefixes": ["2001:db8::/48"]});
+    both.neutron.edit("subnetpools", |rows| rows.push(row));
+    let row = json!({"id": subnet, "project_id": public["project_id"], "network_id": public["id"],
+        "subnetpool_id": pool, "name": "", "ip_version": 6, "cidr": "2001:db8::/64"});
+    both.neutron.edit("subnets", |rows| rows.push(row));
+    for names in [["red", "blue"], ["blue", "red"]] {
+        for (name, address) in names.into_iter().zip(["2001:db8::5", "2001:db8::6"]) {
+            let mut gateway = both.neutron.named("routers", name)["external_gateway_info"].take();
+            let ips = &mut gateway["external_fixed_ips"];
+            *ips = json!([ips[0], {"subnet_id": subnet, "ip_address": address}]);
+            both.set("routers", name, json!({"external_gateway_info": gateway}));
+        }
+        both.import("").expect(0, &[]);
+        both.assert_alike();
+    }
+}

@@ -60,7 +60,8 @@ pub fn inventory(cloud: &dyn Cloud) -> BTreeMap<String, Project> {
         for_each(cloud, &home, |tenant, id| {
             let holder = (tenant.id() != home.id()).then(|| tenant.head().project.clone());
             let kind = collection_of(tenant, id).map(|it| kind_name(it).to_owned());
-            let public = tenant.resource(id).map(public_prefixes).unwrap_or_default();
+            let public =
+                tenant.resource(id).map(|it| public_prefixes(tenant, it)).unwrap_or_default();
             resources.extend(kind.map(|kind| Held { kind, id: tenant.uuid(id), holder, public }));
         });
         let digest = record(&home)?.1.digest.clone();
@@ -94,18 +95,18 @@ pub(super) fn limits(home: &Tenant, are_imported: bool) -> impl Iterator<Item = 
     all.filter(move |it| imported.contains(&it.0) == are_imported)
 }
 
-fn public_prefixes(resource: &Resource) -> Vec<IpNet> {
+fn public_prefixes(tenant: &Tenant, resource: &Resource) -> Vec<IpNet> {
     let whole = |address: Ipv4Addr| IpAddr::from(address).into();
     match resource {
         Resource::FloatingIp(it) => vec![whole(it.public.address)],
-        Resource::Router(it) => Vec::from_iter(it.gateway.map(|it| whole(it.address))),
+        Resource::Router(it) => {
+            let ipv6 = it.ipv6_address.map(|it| it.address.into());
+            it.gateway.map(|it| whole(it.address)).into_iter().chain(ipv6).collect()
+        }
         Resource::Subnet(it) => Vec::from_iter(it.shared_origin.map(|_| it.object.cidr)),
-        Resource::Port(it) if let Some(detail) = &it.object.detail => detail
-            .floating
-            .iter()
-            .filter(|it| it.public == it.private)
-            .map(|it| it.public.into())
-            .collect(),
+        Resource::Port(it) if crate::resources::public::is_external(tenant, it.object.network) => {
+            it.object.fixed_ips.iter().map(|it| it.address.into()).collect()
+        }
         _ => Vec::new(),
     }
 }

@@ -7,7 +7,10 @@
 //! Gateways route an IPv6 range, so that gets a new tenant by the same rule as a public address.
 //! So does a single address of an external IPv6 subnet, which is a range in that subnet's own space.
 
-use std::net::IpAddr;
+use std::{
+    net::IpAddr,
+    ops::Bound::{Excluded, Unbounded},
+};
 
 use imbl::{OrdMap, OrdSet};
 use ipnet::IpNet;
@@ -104,9 +107,17 @@ impl<'a> Prefixes<'a> {
         range: IpNet,
         ends: impl Fn(Claim) -> Result<bool, ClaimError>,
     ) -> Result<(), ClaimError> {
-        for (prefix, claim) in Vec::from_iter(self.overlapping(ObjectRef::default(), range)) {
+        // Its last key takes the search from one space to the next.
+        let last = IpNet::from(IpAddr::from([0xff; 16]));
+        let spaces = std::iter::successors(Some(None), |&space| {
+            Some(self.claims.range((Excluded((space, last)), Unbounded)).next()?.0.0)
+        });
+        let addresses =
+            spaces.skip(1).filter_map(|it| Some(((it, range), *self.claims.get(&(it, range))?)));
+        let ranges = self.overlapping(ObjectRef::default(), range).map(|it| ((None, it.0), it.1));
+        for (key, claim) in Vec::from_iter(ranges.chain(addresses)) {
             if ends(claim)? {
-                self.set((None, prefix), None);
+                self.set(key, None);
             }
         }
         Ok(())
