@@ -34,6 +34,21 @@ def test_the_command_line_builds_edits_and_deletes_a_balancer(run):  # noqa: F81
     assert run("loadbalancer list") == []
 
 
+def test_the_command_line_makes_a_dual_stack_balancer(run):  # noqa: F811
+    run("network create both")
+    run("subnet create both --network both --subnet-range 10.0.0.0/24")
+    six = run("subnet create both6 --network both --ip-version 6 --subnet-range fd00:6::/64")
+    made = run("loadbalancer create --name dual --vip-subnet-id both --additional-vip subnet-id=both6 --wait")
+    addresses = {it["subnet_id"]: it["ip_address"] for it in run(f"port show {made['vip_port_id']}")["fixed_ips"]}
+    assert len(addresses) == 2
+    assert addresses[six["id"]] in str(run("loadbalancer show dual")["additional_vips"])
+    run("loadbalancer pool create --name p --loadbalancer dual --protocol TCP --lb-algorithm LEAST_CONNECTIONS")
+    run("loadbalancer member create p --address fd00:6::20 --protocol-port 80 --subnet-id both6")
+    assert column(run("loadbalancer member list p"), "address") == ["fd00:6::20"]
+    run("loadbalancer delete dual --cascade --wait")
+    assert run("port list --network both") == []
+
+
 def test_the_cloud_controllers_calls_give_an_address_that_carries_traffic(cluster, demo, tmp_path):
     program, network = tmp_path / "controller", demo.network
     source = pathlib.Path(__file__).parent / "gophercloud"

@@ -20,7 +20,7 @@ OVERRIDE = """provider_installation {
         ("main.tf", 15, "1 added, 8 changed, 1 destroyed"),
         ("firewall.tf", 3, "0 added, 2 changed, 0 destroyed"),
         ("trunk.tf", 5, "0 added, 1 changed, 0 destroyed"),
-        ("balancer.tf", 9, "0 added, 6 changed, 0 destroyed"),
+        ("balancer.tf", 9, "0 added, 7 changed, 0 destroyed"),
     ],
 )
 def test_terraform(cluster, demo, tmp_path, file, count, edits):

@@ -53,7 +53,7 @@ resource "openstack_lb_monitor_v2" "web" {
 resource "openstack_lb_pool_v2" "dns" {
   loadbalancer_id = openstack_lb_loadbalancer_v2.site.id
   protocol        = "UDP"
-  lb_method       = "SOURCE_IP_PORT"
+  lb_method       = var.edition == 1 ? "SOURCE_IP_PORT" : "LEAST_CONNECTIONS"
 }
 
 resource "openstack_lb_members_v2" "dns" {
