@@ -47,15 +47,18 @@ pub fn request<'a>(
     Ok(Plan { ct_state, path, marks: Some(BetweenHosts::ToMember) })
 }
 
-/// Datagrams leave a member that has failed or gone. A SYN that nobody has answered needs a lease too, as the first did.
+/// Datagrams leave a member that has failed or gone. A SYN that nobody has answered keeps only one that it might get now.
 fn chooses_again(view: &View, service: Service, packet: &Packet, flow: &Flow) -> bool {
-    let is_gone = || service.member(flow.peer).is_none() || service.pool.is_out(flow.peer);
-    let has_lease = || service.pool.has_leases(&packet.key, flow.peer, view.now);
-    packet.can_open()
-        && match flow.protocol() {
-            protocol::TCP => !flow.proto.has_answered(Side::Peer) && (is_gone() || !has_lease()),
-            _ => is_gone(),
+    let (pool, key) = (service.pool, &packet.key);
+    match flow.protocol() {
+        _ if !packet.can_open() => false,
+        protocol::TCP if flow.proto.has_answered(Side::Peer) => false,
+        protocol::TCP => {
+            !pool.candidates(key).contains(&Some(flow.peer))
+                || !pool.has_leases(key, flow.peer, view.now)
         }
+        _ => service.member(flow.peer).is_none() || pool.is_out(flow.peer),
+    }
 }
 
 fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejection> {

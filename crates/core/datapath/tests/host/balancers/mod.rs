@@ -373,3 +373,15 @@ fn a_segment_waits_for_a_members_host_that_answers_slowly() {
     site.world.receive(question);
     assert_eq!(site.world.arrival().map(|it| it.0), Some(open.server));
 }
+
+#[test]
+fn a_repeated_syn_leaves_a_member_that_has_begun_to_drain() {
+    let mut site = Site::new(false, 2);
+    for (client, to) in site.callers() {
+        let syn = site.world.packet(client, to, Kind::tcp("S", 1, 0));
+        for at in 0..2 {
+            (0..2).for_each(|it| site.edit_member(it, |member| member.weight = (it == at).into()));
+            assert_eq!(site.world.send(client, &syn).unwrap().0, site.members[at].1.into());
+        }
+    }
+}
