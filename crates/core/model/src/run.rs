@@ -52,8 +52,17 @@ impl Life {
     /// That of a guest whose boot no hook has seen.
     pub const UNNAMED: Self = Self(0);
 
+    /// What a run with a name and such a life files its datagrams under. Only a boot can name its guest's life,
+    /// so no other life need ask for them.
+    pub const UNKNOWN: Self = Self((1 << Self::BITS) - 1);
+
     /// A datagram has room for this many bits.
     pub const BITS: u32 = 24;
+
+    /// Whether its boot was seen.
+    pub fn is_known(self) -> bool {
+        self != Self::UNNAMED && self != Self::UNKNOWN
+    }
 
     /// A new life, which is never [`UNNAMED`](Self::UNNAMED).
     pub const fn draw(random: u64) -> Self {

@@ -5,7 +5,7 @@
 
 use std::num::NonZeroU32;
 
-use meshgate_model::{Epoch, HostTag, Id, Life, Run, Start, Term, Version};
+use meshgate_model::{Epoch, HostTag, Id, Life, Run, RunName, Start, Term, Version};
 use meshgate_schema::Schema;
 
 use super::{Flow, RunTag};
@@ -155,12 +155,16 @@ impl NatTable {
         let is_booted = start == Start::Booted;
         Self {
             run: name.id,
-            life: name.life,
+            life: Self::life_of(name),
             past,
             is_booted,
             has_met_guest: is_booted,
             ..Self::default()
         }
+    }
+
+    pub fn life_of(name: RunName) -> Life {
+        if name.life == Life::UNNAMED { Life::UNKNOWN } else { name.life }
     }
 
     /// Whether its guest runs here, as far as this host can know. Only then is it used, or added to.

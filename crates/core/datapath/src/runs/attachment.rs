@@ -101,7 +101,7 @@ impl Attachment {
         cx.update_table(cx.index, |table| {
             (table.device, table.is_attached) = (Some(device), true);
             if let Some(Run { name, .. }) = run {
-                (table.run, table.life) = (name.id, name.life);
+                (table.run, table.life) = (name.id, NatTable::life_of(name));
             }
         });
         if let Some(old) = old_name.filter(|&old| run.is_some_and(|it| it.name.id != old)) {
