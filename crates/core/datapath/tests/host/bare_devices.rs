@@ -146,3 +146,17 @@ fn a_host_that_has_missed_a_run_elsewhere_uses_no_tcp_flow_from_before_that() {
     // On the other host, that socket may have had a connection from another public port.
     assert!(!world.client_speaks(&old));
 }
+
+#[test]
+fn a_guest_that_has_booted_since_its_bare_device_recovers_only_its_own_datagrams() {
+    let (mut world, vm) = unused_port();
+    world.plug_bare_device(vm, 0);
+    (0..3).for_each(|_| _ = world.connect(vm, SERVER, UDP).unwrap());
+    world.boot(vm);
+    let own = world.connect(vm, SERVER, UDP).unwrap();
+    world.restart(0, Disk::Empty);
+    world.send_rarp(vm);
+    world.wait(1_000);
+    assert!(world.works(&own));
+    assert_eq!(world.count("flows_recovered"), 1);
+}
