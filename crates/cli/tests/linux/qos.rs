@@ -182,8 +182,14 @@ fn a_ports_dscp_replaces_its_networks_and_the_guests_own_and_leaves_ecn() {
     {
         apply(&cloud, whose, &policy(&cloud, "dscp_marking_rule", json!({"dscp_mark": mark})).0);
     }
-    for (sender, mark) in [(guest, "af11"), (near, "ef")] {
-        for (address, receiver) in [(far.address(), &**far), (SERVER, &cloud.internet)] {
+    let mark = policy(&cloud, "dscp_marking_rule", json!({"dscp_mark": 8})).0;
+    let floating = json!({"floating_network_id": cloud.manifest["public_network"], "port_id": near.port["id"], "qos_policy_id": mark});
+    cloud.call(Request::post("/v2.0/floatingips", &json!({"floatingip": floating})));
+    cloud.settle();
+    for (sender, inside, outside) in [(guest, "af11", "af11"), (near, "ef", "cs1")] {
+        for (address, receiver, mark) in
+            [(far.address(), &**far, inside), (SERVER, &cloud.internet, outside)]
+        {
             receiver.run(&format!(
                 "nft 'flush ruleset; table ip t {{ chain in {{ type filter hook input priority 0; policy drop
                      ip protocol tcp ip dscp {mark} accept; ip dscp {mark} ip ecn ect0 accept; }}; }}'"
