@@ -4,7 +4,7 @@ import os
 import shutil
 import time
 
-from cloud import Fault
+from cloud import Fault, is_release_0_2_0
 from guests import make_router
 from linux import Incomplete, now, sh, wait_for
 from run import RECOVERY_WITH_GAP, episode
@@ -247,7 +247,7 @@ def rolling_upgrade(run):
     for what, programs, names in (("upgraded", f"{cloud.project}/bin", order), ("rolled back", PREVIOUS, order[::-1])):
         cloud.bin = programs
         for name in names:
-            loses_table = programs == PREVIOUS and name in cloud.hosts
+            loses_table = is_release_0_2_0(programs) and name in cloud.hosts
             began = now()
             down = cloud.kill(name)
             cloud.nodes[name].bin = programs

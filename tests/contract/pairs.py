@@ -7,10 +7,10 @@ import threading
 import time
 
 from cloud import OTHER_SERVER
-from limits import APPLY_LIMIT, call, during, heals, killed, open_port, restart, steady
+from limits import APPLY_LIMIT, call, during, every_way, heals, killed, open_port, restart, resumes, steady
 from linux import open_socket, sh, spawn
 from run import RECOVERY_WITH_GAP, episode
-from storms import Storm
+from storms import Storm, hosts_since
 from traffic import be_patient
 
 BRIEF, LONG, CALM = 1.5, 4.5, 2
@@ -62,7 +62,14 @@ def bulk_streams(run, guests):
     run.fact([12, 26], f"how {len(outcomes)} bulk streams ended", sorted(set(outcomes)), ["whole"])
 
 
-@episode(190, hosts=4, gateways=2)
+def others_resume(run, lost):
+    """The cloud heals, and so does each connection whose ends have had nothing to do with the `lost` hosts."""
+    heals(run)
+    series = run.traffic.select(lambda it: not it.short and lost.isdisjoint(hosts_since(it.source, it.opened) + hosts_since(it.target, it.opened)))
+    resumes(run, [17, 21, 26], "another host has lost its disk", series, CALM)
+
+
+@episode(360, hosts=4, gateways=2)
 def paired_faults(run):
     """The seed draws the order and the victims. After each pair the cloud heals, every connection resumes, and a new rule applies."""
     cloud, dice, storm = run.cloud, run.random, Storm(run, [], disks=True)
@@ -72,6 +79,13 @@ def paired_faults(run):
     def hold(*faults, seconds=LONG):
         with during(*faults):
             time.sleep(seconds)
+
+    def outage(*faults, seconds=LONG):
+        """In its last 3 s, guests that stay put get an answer every 1.5 s on old connections and on new ones."""
+        with during(*faults):
+            time.sleep(seconds - 2 * BRIEF)
+            run.expect([10, 27], "the store has no majority", settled, within=BRIEF, hold=BRIEF, wait=False)
+            time.sleep(2 * BRIEF)
 
     def members():
         return sorted(stores, key=cloud.leader().__ne__)
@@ -85,7 +99,7 @@ def paired_faults(run):
         with killed(run, *members()[1:]):
             time.sleep(BRIEF)
             restart(run, one(hosts))
-            time.sleep(LONG)
+            outage()
 
     def forgetful_majority():
         leader, behind, forgetful = members()
@@ -96,6 +110,7 @@ def paired_faults(run):
             cloud.reboot(forgetful, one(("old", "empty"))).end()
         with during(paused):
             run.fact([18, 55], "a member that lags and one that has forgotten save a write", run.writes_work(LONG), False)
+            outage(seconds=2 * BRIEF)
 
     def lose_disks(disk):
         victims = [cloud.leader(), one(hosts), one(gateways)]
@@ -116,13 +131,17 @@ def paired_faults(run):
         lambda: hold(cut(one(gateways), relays), pause(one(hosts))),
         lambda: hold(cut(one(hosts)), kill(one(gateways))),
         lambda: hold(*map(kill, cloud.agents), seconds=BRIEF),
-        lambda: hold(*[cut(member, stores) for member in members()[:2]], seconds=2 * LONG),
-        lambda: hold(*map(kill, stores)),
+        lambda: outage(*[cut(member, stores) for member in members()[:2]], seconds=2 * LONG),
+        lambda: outage(*map(kill, stores)),
         host_killed_again_and_again,
         host_restarts_in_outage,
         forgetful_majority,
     ]
-    caller, callee = run.guest("h0"), run.guest("h1")
+    caller, callee, *others = [run.guest(host) for host in hosts]
+    settled = []
+    for guest, peer in ((caller, callee), others):
+        settled += every_way(run, guest, peer, every=0.2)
+        settled += [call(run, guest, target, "tcp", short=True, every=0.2)[0] for target in (peer, run.outside)]
     run.load.begin_moves()
     with bulk_streams(run, [run.guest(host, tenant) for host, tenant in zip(hosts, run.guests.tenants, strict=False)]):
         for plot in dice.sample(plots, len(plots)):
@@ -138,7 +157,7 @@ def paired_faults(run):
     run.recovery = RECOVERY_WITH_GAP
     for disk in ("old", "empty"):
         lose_disks(disk)
-        heals(run)
+        others_resume(run, {loss["node"] for loss in storm.losses})
     run.load.end("move_guests")
     storm.replace_lost_connections()
 
@@ -161,4 +180,4 @@ def disks_swapped_without_reboot(run):
                 if disk == "old":
                     sh(f"cp -a --sparse=always {node.home}/old/data {node.disk}/")
             time.sleep(BRIEF)
-        heals(run)
+        others_resume(run, {"h4"})

@@ -2,6 +2,7 @@
 
 import time
 
+from cloud import is_release_0_2_0
 from gateways import public_guest
 from incidents import PREVIOUS
 from limits import (
@@ -44,7 +45,7 @@ def upgrade_without_gaps(run):
     for name, programs, what in steps:
         # Release 0.2.0 treats a later flow table as lost, so a host's rollback ends its guests' TCP connections.
         lost = traffic.select(lambda one, it=name: one.long_tcp and it in (getattr(end, "host", None) for end in (one.source, one.target)))
-        lost *= programs == PREVIOUS
+        lost *= is_release_0_2_0(programs)
         run.excuse(*lost)
         with steady(run, [65], f"{name} is {what}", traffic.select(lambda one: not one.short), 2):
             replace(run, name, programs)
