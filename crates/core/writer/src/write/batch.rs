@@ -18,8 +18,11 @@ use crate::{
 };
 
 /// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
-const FULL_RECORDS: usize = 1024;
+const FULL_RECORDS: usize = 192;
 const FULL_BYTES: usize = 1 << 20;
+
+/// About the most that one round of a tenant's upkeep writes.
+const UPKEEP_RECORDS: usize = 1024;
 
 /// Room for the saved replies of about 130,000 writes. A member's further ones are refused until some expire.
 const MAX_SAVED_REPLY_BYTES: usize = 32 << 20;
@@ -201,7 +204,7 @@ impl<'a> Batch<'a> {
                 Ok(Response::empty(204))
             }),
             Work::Reclaim(_) => draft.attempt(context, addresses, |edit| {
-                ranges::reclaim(edit, FULL_RECORDS / 2);
+                ranges::reclaim(edit, UPKEEP_RECORDS / 2);
                 Ok(Response::empty(204))
             }),
             Work::EndMove(port, generation) => draft.attempt(context, addresses, |edit| {
@@ -218,7 +221,7 @@ impl<'a> Batch<'a> {
                 for id in stranded.map(|(id, _)| id).collect::<Vec<_>>() {
                     // One that is refused stays stranded, and `status` says so.
                     let _ = draft.attempt(context, addresses, |edit| rebind(edit, id));
-                    if draft.touched().len() >= FULL_RECORDS {
+                    if draft.touched().len() >= UPKEEP_RECORDS {
                         break;
                     }
                 }
