@@ -34,6 +34,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [first-packets](first-packets.md): no handshake for a session that names a recent revision of the store; sequences that keep time.
 - [cheaper-batches](cheaper-batches.md): waking hosts less often, what a batch costs, and a first try at confirming later.
 - [large-edits](large-edits.md): the floor of an edit for 4,000 hosts, confirmations on demand, and storms of boots.
+- [round-trips](round-trips.md): the steps in a row of a boot, a move and a write, and the three that were removed.
 - [failover](failover.md): changes while a relay or the store's leader dies or freezes; short timers against standby streams and calls.
 - [one-machine](one-machine.md): where 32 cores go, what saved some, and what overload exposed.
 - [address-index](address-index.md): a lazy index that 4,000 hosts built in the same second.
