@@ -102,3 +102,6 @@ The costs:
 About one `segments` seed in a thousand lost a TCP connection after a guest had moved to and fro while one of its hosts was cut off. That host had taken its parent's table, and could say so only once it heard a relay again.
 It then dropped all the port's other tables as needless, because the serving one lacked nothing. But by then none was serving, and some belonged to *later* runs, whose children had yet to ask.
 Now a host drops only a table that it has taken itself, or that a child says it has.
+
+The next 5,000 seeds lost three more by a like guess. A guest fell back from a prepared move and tried again, and the activation then released the table that the *abandoned* run had taken.
+Now only the run that took a table releases it, while it still serves.

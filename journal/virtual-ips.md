@@ -80,7 +80,7 @@ Seeds 21278 and 11267 had one cause: a renewal was the only claim that could end
 
 That removed the lapse on the holder's own host, the test of whether a renewal had passed a rival, and the code that defended one.
 
-One history is left, and needs three faults. The master's agent is down for its only announcement, the rival's claim is unsaved, and the rival's host loses it. Other agents then keep that claim for 10 s.
+One history is left, and needs three faults. A rival's claim is unsaved, its host loses it, and no agent hears the master announce the address after that. Other agents then keep that claim for 10 s.
 An agent could renew its guests' claims whenever it starts, but a crashed keepalived's leftover address would then win after each restart.
 
 ## Time

@@ -82,7 +82,7 @@ fn a_host_that_releases_the_tables_it_took_keeps_one_that_no_child_has_taken() {
     world.cut(1, true);
     isolate(&mut world, 1);
     world.edit(|cloud| cloud.bind(vm, 1));
-    world.move_to(vm, 2);
+    [2, 3].into_iter().for_each(|host| world.move_to(vm, host));
     world.answers_probes = false;
     world.edit(|cloud| cloud.bind(vm, 1));
     world.resume(vm);
@@ -106,6 +106,23 @@ fn a_guest_that_falls_back_finds_the_earlier_table_that_its_other_copy_has_taken
     world.send_rarp(vm);
     world.wait(1_200);
     assert!(all.iter().all(|it| world.works(it)));
+}
+
+/// Host 1 never gets host 0's table, so each of its children needs that.
+#[test]
+fn a_table_that_an_abandoned_run_took_is_kept_for_the_next_attempt() {
+    let (mut world, vm, all) = talking();
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.move_to(vm, 1);
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    resume(&mut world, vm, 2);
+    assert!(world.works(&all[0]));
+    world.answers_probes = false;
+    world.fall_back(vm);
+    world.settle();
+    world.edit(|cloud| cloud.bind(vm, 2));
+    resume(&mut world, vm, 2);
+    assert!(world.works(&all[0]));
 }
 
 /// Host 0 is never frozen, and gets its binding back.
