@@ -80,6 +80,9 @@ Seeds 21278 and 11267 had one cause: a renewal was the only claim that could end
 
 That removed the lapse on the holder's own host, the test of whether a renewal had passed a rival, and the code that defended one.
 
+Further sweeps showed two more guesses. A first master whose only announcement was lost was never asked, since nobody had claimed the address. And an outranked master that was paused for a second
+counted as having given the address up, for good. To ask it for ever would upset Windows' check for duplicates, so it is asked again at its next frame.
+
 One history is left, and needs three faults. A rival's claim is unsaved, its host loses it, and no agent hears the master announce the address after that. Other agents then keep that claim for 10 s.
 An agent could renew its guests' claims whenever it starts, but a crashed keepalived's leftover address would then win after each restart.
 

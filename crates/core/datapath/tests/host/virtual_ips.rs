@@ -337,6 +337,17 @@ fn a_holder_whose_guest_was_paused_gets_the_address_back_from_an_old_master() {
 }
 
 #[test]
+fn an_outranked_master_that_was_paused_gets_the_address_once_the_holder_gives_it_up() {
+    let mut it = Cluster::new();
+    [0, 1].into_iter().for_each(|master| it.announce(master));
+    it.run(1_000, &[0, 1]);
+    it.run(30_000, &[1]);
+    it.world.send_rarp(it.masters[0]);
+    it.run(1_500, &[0]);
+    it.assert_holder(0);
+}
+
+#[test]
 fn a_holder_that_goes_on_announcing_writes_to_the_store_once_a_minute() {
     let mut it = Cluster::new();
     let mut saved = Vec::new();

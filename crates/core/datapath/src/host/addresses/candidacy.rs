@@ -47,7 +47,10 @@ pub struct Candidacy {
 /// Another port holds the address, and this one's guest may have it too. Guests announce an address only when
 /// they take it. So if the holder gives it up, nothing but asking shows that.
 struct Contest {
+    /// `NEVER` while it waits for a frame, because a guest that has not answered may only be paused.
     round_at: Time,
+    /// That frame has come since the guest last answered.
+    is_running: bool,
     /// How many questions this port's guest has left unanswered.
     own_silence: u32,
     /// The holder whose host has said, in this round, that its guest lacks the address.
@@ -132,9 +135,21 @@ impl Candidacy {
 
     /// One that is under way goes on, and gives this port's guest its full time to answer.
     pub fn begin_contest(&mut self, now: Time) {
-        let new = Contest { round_at: now + ROUND, own_silence: 1, given_up_by: None };
+        let new =
+            Contest { round_at: Time::NEVER, is_running: false, own_silence: 1, given_up_by: None };
         let contest = self.contest.get_or_insert(new);
+        (contest.round_at, contest.is_running) = (contest.round_at.min(now + ROUND), false);
         contest.own_silence = contest.own_silence.min(1);
+    }
+
+    pub fn awaits_frame(&self) -> bool {
+        self.contest.as_ref().is_some_and(|it| it.round_at == Time::NEVER)
+    }
+
+    pub fn hear_frame(&mut self, now: Time) {
+        if let Some(it) = self.contest.as_mut().filter(|it| it.round_at == Time::NEVER) {
+            (it.round_at, it.is_running, it.own_silence) = (now, true, 1);
+        }
     }
 
     pub fn end_contest(&mut self) {
@@ -158,12 +173,16 @@ impl Candidacy {
     /// since it may only be paused.
     pub fn poll_contest(&mut self, has_precedence: bool, now: Time) -> bool {
         let is_over = |it: &mut Contest| it.own_silence > SILENT_ROUNDS && !has_precedence;
-        self.contest.take_if(|it| now >= it.round_at && is_over(it));
+        self.contest.take_if(|it| now >= it.round_at && is_over(it) && it.is_running);
         let Some(contest) = self.contest.as_mut().filter(|it| now >= it.round_at) else {
             return false;
         };
+        if is_over(contest) {
+            (contest.round_at, contest.given_up_by) = (Time::NEVER, None);
+            return false;
+        }
         let own_silence = contest.own_silence.saturating_add(1);
-        *contest = Contest { round_at: now + ROUND, own_silence, given_up_by: None };
+        *contest = Contest { round_at: now + ROUND, own_silence, given_up_by: None, ..*contest };
         self.used_at = now;
         true
     }

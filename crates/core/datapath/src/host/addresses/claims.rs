@@ -106,6 +106,18 @@ impl Addresses {
         self.follow(port.tenant, host);
     }
 
+    /// Call it for each frame of a local guest.
+    #[inline]
+    pub fn hear_frame(&mut self, port: ObjectRef, now: Time) {
+        if !self.silent.is_empty()
+            && self.silent.remove(&port)
+            && let Some(state) = self.ports.get_mut(&port)
+        {
+            state.candidacies.values_mut().for_each(|it| it.hear_frame(now));
+            self.set_timer(port);
+        }
+    }
+
     /// A port's own host says that its guest lacks an address. A local guest that still answers for it then gets it.
     pub(super) fn hear_lack(&mut self, port: ObjectRef, address: IpAddr, host: &mut Parts) {
         let network = host.tables(port.tenant).and_then(|it| Some(it.get(port.id)?.network()));
@@ -244,6 +256,8 @@ impl Addresses {
             let has_precedence = holder.is_some_and(|it| has_precedence(tables, port.id, it));
             if candidacy.poll_contest(has_precedence, host.now) {
                 rounds.push((address, holder.filter(|_| !has_precedence).map(|it| it.port)));
+            } else if candidacy.awaits_frame() {
+                self.silent.insert(port);
             }
         }
         for (address, holder) in rounds {

@@ -107,6 +107,8 @@ pub struct Addresses {
     /// When ports have something to do. An entry may be out of date.
     timers: BTreeSet<(Time, ObjectRef)>,
     sweep_at: Time,
+    /// The ports whose guests are asked once more at their next frame.
+    silent: BTreeSet<ObjectRef>,
 }
 
 /// Only a local port that has had to do with such addresses has one.
@@ -134,7 +136,12 @@ impl Question {
 
 impl Default for Addresses {
     fn default() -> Self {
-        Self { ports: BTreeMap::new(), timers: BTreeSet::new(), sweep_at: Time::NEVER }
+        Self {
+            ports: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            sweep_at: Time::NEVER,
+            silent: BTreeSet::new(),
+        }
     }
 }
 
@@ -167,6 +174,7 @@ impl Addresses {
             AddressEvent::Sought(network, address) => self.seek(port, (network, address), host),
             AddressEvent::Reviewed(review) => self.review(port, review, host),
             AddressEvent::Removed => {
+                self.silent.remove(&port);
                 if self.ports.contains_key(&port) {
                     host.config.provisional.note_claims(port, host.now);
                     self.timers.insert((host.now, port));

@@ -85,7 +85,7 @@ pub struct Executor {
     members: Members,
     proofs: Proofs,
     pub subports: trunks::Subports,
-    addresses: Addresses,
+    pub addresses: Addresses,
     pub sightings: Sightings,
     pub reach: Reach,
     pub qos: Qos,
