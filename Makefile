@@ -11,7 +11,13 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: programs build product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract upgrade clients tempest terraform neutron openstack rehearse clean help
+# With this profile, an agent that has slept needs a fifth less CPU; see journal/profile-guided.md.
+AGENT_PROFILE := $(CURDIR)/benchmarks/agent.profdata
+BUILD_AGENT := $(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent
+GUIDED := RUSTFLAGS="$(RUSTFLAGS) -Cprofile-use=$(AGENT_PROFILE) -Cllvm-args=-disable-vp \
+	-Cllvm-args=-profile-summary-cutoff-hot=999900"
+
+.PHONY: programs build profile product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract upgrade clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -19,12 +25,17 @@ programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	install $(addprefix $(TARGET)/release/,meshgate meshgate-lab meshgate-agent) bin/
 
 build: programs ## The same for benchmarks, with the agent optimised as a whole, which takes minutes more
-	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent -- $(AGENT_FLAGS)
+	$(GUIDED) $(BUILD_AGENT) -- $(AGENT_FLAGS)
 	install $(TARGET)/agent/meshgate-agent bin/
+
+profile: programs ## Record anew where the agent spends its time, for `build` and `product`; needs root and llvm-profdata
+	RUSTFLAGS="-Cprofile-generate -Cllvm-args=-disable-vp -Cllvm-args=-runtime-counter-relocation" \
+		$(BUILD_AGENT) -- $(AGENT_FLAGS)
+	benchmarks/record-profile $(TARGET)/agent/meshgate-agent $(AGENT_PROFILE)
 
 product: bin/etcd ## Build what real machines run into bin/product/, with nothing of the lab
 	$(CARGO) build --release -p meshgate-cli
-	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent --no-default-features -- $(AGENT_FLAGS)
+	$(GUIDED) $(BUILD_AGENT) --no-default-features -- $(AGENT_FLAGS)
 	install -D -t bin/product $(TARGET)/release/meshgate $(TARGET)/agent/meshgate-agent bin/etcd
 
 package: product ## Build Debian packages of that into bin/packages/; needs dpkg-dev
