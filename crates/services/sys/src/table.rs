@@ -52,10 +52,10 @@ struct Table {
     doomed: Option<CString>,
     file: AtomicI32,
     is_spilled: AtomicBool,
-    user: ThreadId,
+    mapper: ThreadId,
 }
 
-/// Maps `path` as a table of this size, for the calling thread, until the process ends. Only the
+/// Maps `path` as a table of this size, until the process ends. Only the
 /// pages that are touched take memory. The caller must keep other processes away from the file.
 pub fn map_bytes(path: &Path, bytes: usize, stale: StaleFile) -> io::Result<&'static mut [u8]> {
     let address = map(path, bytes, stale)?;
@@ -75,10 +75,10 @@ pub fn has_spilled_tables() -> bool {
     tables().any(|table| table.is_spilled.load(SeqCst))
 }
 
-/// Moves each of the calling thread's spilled tables back to a file, if its file system now has room
-/// for the whole of it.
-pub fn unspill_tables() {
-    let is_ours = |table: &&Table| table.user == thread::current().id();
+/// Moves each spilled table that the thread `mapper` has mapped back to a file, if its file system now has room
+/// for the whole of it. If they have passed to other threads, the caller must hold the lock that guards them.
+pub fn unspill_tables(mapper: ThreadId) {
+    let is_ours = |table: &&Table| table.mapper == mapper;
     for table in tables().filter(is_ours).filter(|table| table.is_spilled.load(SeqCst)) {
         let next = table.path.with_extension("next");
         if table.unspill(&next).is_err() {
@@ -107,7 +107,7 @@ fn map(path: &Path, bytes: usize, stale: StaleFile) -> io::Result<*mut c_void> {
         doomed: Some(doomed).filter(|_| stale == StaleFile::Deleted),
         file: file.into_raw_fd().into(),
         is_spilled: false.into(),
-        user: thread::current().id(),
+        mapper: thread::current().id(),
     };
     if !is_writable {
         table.spill()?;
@@ -184,7 +184,7 @@ impl Table {
         for start in (0..self.bytes).step_by(CHUNK_BYTES) {
             let chunk = &mut chunk[..CHUNK_BYTES.min(self.bytes - start)];
             let from = ptr::with_exposed_provenance(self.address + start);
-            // SAFETY: the range lies within the table, and the one thread that uses it is here.
+            // SAFETY: the range lies within the table, and no other thread uses that meanwhile.
             unsafe { ptr::copy_nonoverlapping(from, chunk.as_mut_ptr(), chunk.len()) };
             if *chunk != [0; CHUNK_BYTES][..chunk.len()] {
                 file.write_all_at(chunk, start as u64)?;
@@ -263,7 +263,8 @@ mod tests {
             assert!(has_spilled_tables());
             assert_eq!(path.exists(), stale == StaleFile::Kept);
 
-            unspill_tables();
+            let mapper = thread::current().id();
+            thread::spawn(move || unspill_tables(mapper)).join().unwrap();
             assert!(!has_spilled_tables());
             words[2].store(9, SeqCst);
             let next = map_words(&path, bytes, stale).unwrap();
