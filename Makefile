@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-# With this profile, an agent that has slept needs a fifth less CPU; see journal/profile-guided.md.
+# With this profile, an agent that has slept needs a sixth less CPU; see journal/profile-guided.md.
 AGENT_PROFILE := $(CURDIR)/benchmarks/agent.profdata
 BUILD_AGENT := $(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent
 GUIDED := RUSTFLAGS="$(RUSTFLAGS) -Cprofile-use=$(AGENT_PROFILE) -Cllvm-args=-disable-vp \

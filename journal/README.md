@@ -98,6 +98,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [fixed-nat-addresses](fixed-nat-addresses.md): keeping a router's public addresses from changing, and fitting 150 VMs on one.
 - [overload](overload.md): fair queueing against shedding at the head; keeping a full link short from its senders; stalls, starved agents and floods.
 - [full-cores](full-cores.md): the floor of a connection on one machine, what did not reach it, and why a stall no longer loses packets.
+- [profile-guided](profile-guided.md): a sixth less CPU for a packet, by building the agent by a recorded profile.
 - [prefetching](prefetching.md): what a connection does on a full machine, and the 14% that fetching memory ahead saved.
 - [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.
 - [one-host](one-host.md): throughput and new connections beside OVN.
