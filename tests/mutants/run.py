@@ -51,6 +51,7 @@ def copy_tree():
         if not copy.exists() or copy.read_bytes() != wanted:
             copy.parent.mkdir(parents=True, exist_ok=True)
             copy.write_bytes(wanted)
+        copy.chmod((ROOT / name).stat().st_mode)
     return digest.hexdigest()
 
 
