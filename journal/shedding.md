@@ -73,3 +73,29 @@ command is `benchmarks/few-cores 1 OUT --scale 0.05`, with 3,000 connections a s
 The machine was busiest for the last row, and for 0.2.0's run between those two, which has the 5,018, the 382 and the 2,193.
 **Wrong guess:** I blamed the new gate for the third row, since it spares quiet agents. With the gate always open 1,509 broke. Ending at once lets the whole surge back in,
 with its retries, every few seconds.
+
+## All faults on one build
+
+Each ran once on ef04daf4, on four cores of a busy machine.
+
+| fault | result |
+|---|---|
+| a round trip of 100 to 300, 100 to 500, or 300 to 900 ms | no connection failed |
+| `--stall 1.5 --pieces 10 --starve 45`; `--starve 150 --awake 10` | none failed; the second dropped 448 packets as `overdue` |
+| `benchmarks/full-link` at 1.5 and 2 | 104 and 106% of the capacity completed (0.2.0: 104 and 110); config took at most 335 and 627 ms |
+| a slow store leader (`benchmarks/half-dead`) | another led after 0.7 to 1.3 s, and no write failed |
+| a gateway that is lossy, cannot send, or is cut off with its rack (the same) | the border left it after 0.7 to 1.1 s, and left none when all were lossy |
+| edits of a router with 4,000 routes | another project waited 0.19 s at most, as with 10 routes |
+| a relay that no API server reaches; a log that nobody reads | a new port was `ACTIVE` at once; every write was answered |
+
+`benchmarks/few-cores 1 OUT --scale 0.05` ran three times for each release, first in turn on the busy cores, and then side by side on six reserved cores each.
+
+| cores | release | completed a second | broken | slowest config |
+|---|---|---|---|---|
+| busy | 0.2.0 | 3,516; 3,608; 4,225 | 285; 194; 45 | 0.3 s |
+| busy | ef04daf4 | 3,566; 4,443; 4,684 | 1,434; 52; 0 | 0.8 s |
+| reserved | 0.2.0 | 4,550; 4,520; 4,527 | 0; 0; 4 | 0.5 s |
+| reserved | ef04daf4 | 4,684 each | 0 each | 1.1 s |
+
+A browser shared the cores with the run that broke 1,434. The machine's clock was stepped by 19 or 59 s during three of the reserved runs, which then reported
+config as late by that much. The last column leaves those out.
