@@ -97,8 +97,12 @@ def simulate(seeds):
 
 
 def test(selection):
-    build("test", "--no-run", "-p", *selection.split())
-    failure = first_match(r"test (\S+) \.\.\. FAILED", "cargo", "test", "-p", *selection.split())
+    arguments = ["-p", *selection.split()]
+    if selection.startswith("meshgate-cli --test"):  # These start the other crates' programs too.
+        arguments[:2] = ["--workspace"]
+        build("build", "--bins", *arguments[:3])
+    build("test", "--no-run", *arguments)
+    failure = first_match(r"test (\S+) \.\.\. FAILED", "cargo", "test", *arguments)
     return failure and f"test: `{failure[1]}`"
 
 
