@@ -104,6 +104,9 @@ Each row has those above it. Times are medians of 15 alternating runs on a busy 
 That is 2.6% and 3.1% above the counts from before IPv6, and the benchmark's code grew by 33 KB. Inlining `Executor::pass` was a wrong guess: the loop around it then began with 86 instructions of set-up.
 Cold caches were not timed. The copies of the flow remain, at about 170 instructions.
 
+By release 0.3.0, later changes had put a sender back at 4,962 and 6,868 instructions, both 6.5% above the counts from before IPv6. **So the target of 3% is missed.** Those changes were not timed one by one,
+and the benchmark is built without the agent's recorded profile. In the same build IPv6 takes 2 to 12% longer than IPv4 over 14 figures, each a median of 15 alternating runs. That meets its target of 15%.
+
 ## Judges for two families
 
 The benchmark's oracle and the simulator's checks used IPv4's types throughout. Making them generic would have enlarged every segment and connection
