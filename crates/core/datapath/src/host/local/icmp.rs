@@ -3,12 +3,13 @@
 use super::build;
 use std::net::IpAddr;
 
-use meshgate_model::{Mac, ObjectRef};
+use meshgate_model::{Id, Mac, ObjectRef};
 use meshgate_wire::packet::{Ethernet, Ip, Transport};
 
 use crate::host::verdict::{Reply, Verdict};
 use crate::{
     DropReason,
+    balancer::link_to,
     services::{self, IcmpError},
 };
 
@@ -36,9 +37,16 @@ pub fn error(
     Some(Reply { port, frame: frame.into() })
 }
 
-/// The same for a packet that came from the outside, and has not been translated.
-pub fn error_for_outside(from: IpAddr, error: IcmpError, cause: Ip<&[u8]>) -> Option<Vec<u8>> {
-    let link = Ethernet::ipv4(Mac::default(), Mac::default());
+/// The same for a packet that came from the outside, and has not been translated. If that was for a
+/// load balancer's `member`, the error names it to the gateway, as any reply does.
+pub fn error_for_outside(
+    from: IpAddr,
+    error: IcmpError,
+    cause: Ip<&[u8]>,
+    member: Option<Id>,
+) -> Option<Vec<u8>> {
+    let blank = Ethernet::ipv4(Mac::default(), Mac::default());
+    let link = member.map_or(blank, |id| link_to(id, &cause.key()));
     build(|out| services::icmp_error(out, link, from, error, cause))
 }
 

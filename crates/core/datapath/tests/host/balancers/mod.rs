@@ -385,3 +385,19 @@ fn a_repeated_syn_leaves_a_member_that_has_begun_to_drain() {
         }
     }
 }
+
+#[test]
+fn a_client_on_the_outside_is_told_that_its_packet_is_too_big_for_the_member() {
+    let mut site = Site::new(false, 1);
+    for protocol in [TCP, UDP] {
+        let open = site.world.connect(Party::Outside, PUBLIC, protocol).unwrap();
+        let long = Packet { may_split: false, ..open.request.clone().with_data([0; 1_600]) };
+        site.world.inject(Party::Outside, &long.bytes());
+        site.world.settle();
+        // It quotes only the start of the packet, which `Packet::parse` would refuse.
+        let (to, _, error) = site.world.arrived.pop().unwrap();
+        assert_eq!((to, &error[12..16]), (Party::Outside, &long.to.ip().octets()[..]));
+        assert_eq!((&error[20..22], &error[28..56]), (&[3, 4][..], &long.bytes()[..28]));
+    }
+    assert_eq!(site.world.drops(DropReason::TooBig), 2);
+}
