@@ -87,6 +87,15 @@ One machine cannot tell: [its cores are full](full-cores.md) at under half of th
 - A connection cost 305 µs, against 820 on one machine at a twelfth of the rate.
 - No run dropped a packet as `congested`. `corvale-faults` was not run.
 
+## 96 machines, at abf86747
+
+**The question.** A boot now takes fewer round trips between namespaces with slow links. Does that shorten the tail at the full load? And does `corvale-faults` pass there?
+No build has passed it at that load.
+
+## As many small machines as can be had
+
+**The question.** On 96 machines, 44 hosts share each kernel and link. Does `corvale` hold on up to 1,000 machines of one core, with four hosts each?
+
 ## `slow`
 
 A lower priority does nothing on an idle machine, and cgroups need root. The launcher stops and wakes the
