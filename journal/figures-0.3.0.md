@@ -16,3 +16,23 @@ without whole-program optimisation. The first run on a new machine always lost C
 | a081ff3f | `balancers`, 20,000 | 176 | 1,091 | passed, with 3 s lost. With 329 s lost it failed (4,222 dropped), and with 1,116 s it was invalid |
 | ca0e2fc6 | `corvale`, 20,000 | 100, 58, 50 | 923, 813, 762 | passed |
 | 90d8e932, alternately with that | the same | 49, 48, 41 | 860, 836, 775 | passed. The API servers' cores rose from 0.53 to 0.65, perhaps by the ledger |
+
+## Three comparisons before the release
+
+Each was on a fresh 32-core machine with 4,000 hosts, alternately. The cells are the p99 of time to effect in ms, and the runs passed unless it says otherwise.
+
+| workload | build | first | second | third |
+|---|---|---|---|---|
+| `corvale` at 50,000 a second | ca0e2fc6 | 507 | 98 | 82 |
+| | ef04daf4 | 679 | 112 | 144 |
+| `corvale-faults` at 20,000, on that machine | ef04daf4 | not run | 9,314 | 9,651 |
+| `corvale` at 20,000 | 3ed79c6, the first version | never | never; **failed,** with 8,370 mistranslated | never |
+| | a872504e | 1,809; **failed,** with 5 applied late, 28 broken and 1,086 dropped | 84 | 83 |
+| `corvale` at 20,000, its first 42 s | 94d7b6b6 | 72 | 69 | 65 |
+| | with the constants of a3c7a04b and 3e527d56 | 63 | 53 | 51 |
+| `boot-storm`, on that machine | 94d7b6b6 | 1,269; **failed** on first tries | 661 | 601 |
+| | with those constants | 735 | 576 | 396 |
+
+- We had suspected a regression at 50,000 a second, after one run of 680 ms that broke a connection. Both builds are that slow in a fresh machine's first run. But ef04daf4 is the slower in each pair.
+- The second machine's processors waited 158 to 588 s for their hypervisor in each of its first three runs, which include both failures. "Never" means that over 1% of the changes were not seen to work.
+- The two constants were timed only together. They cost the relays 0.2 cores.

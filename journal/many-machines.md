@@ -79,8 +79,14 @@ them, so they show no gain: the p99 of 152 to 219 ms is worse than the best run 
 One machine cannot tell: [its cores are full](full-cores.md) at under half of that load, and it has no link that is slow by itself. We want no violation,
 99.99% at the first try, and a p99 within 2.5 times that of a bare round trip, or 5 times in `corvale-failover`.
 
-**The answer** is that [it holds, and is too slow](../docs/performance.md#the-full-load-on-96-machines): `corvale` passed with a p99 of 161 ms, 6.5 times the bare round trip's, and
+**The answer** is that it holds, and is too slow: `corvale` passed with a p99 of 161 ms, 6.5 times the bare round trip's, and
 `corvale-failover` with 626 ms, 15 times. Each is one run, with seeds 602 and 603. 0.2.0 was not timed beside them, and its machines had a slower network, so the times show no gain.
+
+| workload | time to effect: p50, p99 | a bare round trip: p50, p99 | first try | result |
+|---|---|---|---|---|
+| `corvale` | 38, 548 | 4.7, 32 | 99.73% | **invalid:** one machine lost up to 2.6 cores to its hypervisor; 92 connections broke, and one was dropped |
+| `corvale`, with that machine replaced | 36, 161 | 4.6, 25 | 99.987% | passed, at 305 µs per connection |
+| `corvale-failover` | 65, 626 | 5.3, 41 | 99.89% | passed |
 
 - The first run, with seed 601, was invalid, and had a p99 of 548 ms. Machine 46 lost up to 2.6 of its 4 cores, and had a part in 32 of the 41 slowest changes. We replaced it.
 - In the second, the median boot took 59 ms, a move 28 and a write 12. That is 13, 6 and 3 median round trips. So the number of steps in a change is the next thing to look at.
@@ -92,9 +98,14 @@ One machine cannot tell: [its cores are full](full-cores.md) at under half of th
 **The question.** A boot now takes fewer round trips between namespaces with slow links. Does that shorten the tail at the full load? And does `corvale-faults` pass there?
 No build has passed it at that load.
 
+**The answer** is that [no run passed](../docs/performance.md#the-full-load-on-96-machines), so neither question has a yes. The seeds were 701 to 704, in the table's order.
+
+- These were other machines, with a longer tail: the bare round trip's p99 was 35 to 45 ms, against 25 in the earlier run that passed. We replaced none, and did not run 72539306 beside it. So a regression is not ruled out.
+- In the one valid run the median boot took 55 ms, a move 28 and a write 10. That is 12, 6 and 2 median round trips, against 13, 6 and 3. We had expected more from the fewer steps.
+
 ## As many small machines as can be had
 
-**The question.** On 96 machines, 44 hosts share each kernel and link. Does `corvale` hold on up to 1,000 machines of one core, with four hosts each?
+**The question.** On 96 machines, 44 hosts share each kernel and link. Does `corvale` hold on up to 1,000 machines of one core, with four hosts each? It has no answer yet.
 
 ## `slow`
 
