@@ -135,3 +135,30 @@ and took any. That host now asks its guest with a keepalive instead.
 
 Faults planted in the product failed so many of 40 seeds: backups ignored 33, groups 29, deletions 22, `allowed_cidrs` 14, leases 8, and reports of datagrams 2.
 A gateway that skips the list gave no wrong answer there, and only host tests catch it. Ignored weights passed a test of each run's own picks, which are too few, so a sweep now adds them up.
+
+## What larger sweeps found
+
+Three seeds of 400 had failed, and we guessed that the check was at fault. It was in two: a host had picked for a datagram that got no further, before the check first saw that socket.
+The third was real, and some 30,000 further seeds showed more. Nearly all were a fact that had outlived what it was about.
+
+| case | fix |
+|---|---|
+| A balancer of the other provider replaced one on the same VIP, and carried its connections under rules for the wrong source. | A flow is cut if its source is not the one that it would get now. |
+| A member failed a check on another host, and came back before its first host had noticed. | A verdict belongs to one binding. |
+| Another port got a member's address while a lease was on its way. | A lease belongs to one port. |
+| A client's repeated SYN went to its first member, whatever had become of that. | It keeps only a member that it might get now, as on a gateway. |
+| After two quick moves or a fall back, a client's host picked before it had the flows. | It waits for them, and picks for no frame that another host passes on. |
+| A host that lacked a moving member's flows gave a gateway an empty list. | It does not answer yet. |
+| A gateway knew only which VM a reply was from, and passed a deleted member's. We first loosened the check, and the next sweep showed that it had been right. | A reply names its member. That fix forgot the host's own "too big" errors, which a test with Linux guests caught only by chance. |
+| In any kind of seed: an agent learnt that a batch deletes a route only after the batch had released its held packets. | It learns that first. |
+
+The checks gained four excuses, so the later rates do not compare with the earlier ones:
+
+| excuse | seeds that failed without it |
+|---|---|
+| A pick for datagrams dates from the socket's first use. | 2 of 400 |
+| A moved client's datagrams may change members if tables hold 64 flows. | 1 of about 1,300 |
+| So may the outside's, if a gateway restarts during a partition or with such tables. | 2 of about 8,900 |
+| Hosts have room for 16,384 flows, not 4,096. | Of about 8,900, 14 lost a connection outside a restore. With it and three of the fixes above, 4 of 9,000 did. |
+
+One more excuse was written and withdrawn: a socket that is used again after its flow was lost. Those seeds count as wrong answers.
