@@ -53,6 +53,14 @@ The first tries stayed at 96.6%, probably because guests repeat a packet during 
 In a real overload, dropping by age now begins 200 to 300 ms later. Four runs of `benchmarks/few-cores 1 OUT --scale 0.05` at once could not show what that costs, since all were invalid for a late generator.
 Before, 1,879 and 2,694 connections a second completed, and 5,332 and 2,984 broke. After, 1,908 and 2,619 completed, and 5,610 and 3,446 broke.
 
+A second attempt was invalid for the same reason. So the rule's cost in a real overload is still unmeasured.
+
+## A flooded port got nothing
+
+`benchmarks/one-host/run.py --parts ceilings` read 0 packets a second. A port's queue holds about 27,000 small packets, and the agent dropped overdue ones singly, no faster than the flood refilled it.
+So every packet was overdue by its turn. Now all of a port's overdue packets go in one step. On a busy machine a `dev` host then passed 4,100 and 7,900 a second, which shows only that the collapse has ended.
+The gateway's zero was the benchmark's own fault: its VMs reported no boot, so they got no datagram from the outside.
+
 ## Under `corvale-faults`
 
 Its p99 of 9 to 10 s is the faults' own time. In a run of 106 s at half scale, changes that met no fault had a p99 of 39 ms.
@@ -61,4 +69,5 @@ Every second with a change of over 1.6 s lay in the 20 s for which 50 hosts were
 ## A gateway's memory
 
 With 6,300 ports a gateway's heap has 6.0 MiB. The ports' own records and their lists of claims take 2.0, and 0.3 is free. The rest is in blocks of many sizes, most of which come about once for each tenant.
-So packing the ports alone cannot take 82 MiB to 50. Nothing was changed.
+A later trace of every allocation gave about 460 bytes for a port: 224 for its record, 64 for its claims, 120 in the index by address, and the rest in two maps. Each tenant's rules and routers take about 8 KiB more.
+At 90,000 ports and 3,000 tenants that is 40 and 24 MiB. So packing the ports alone cannot take 82 MiB to 50. Nothing was changed.

@@ -16,6 +16,9 @@ Each column is one run of `benchmarks/compare-agents.py --per-host 8`, in which 
 The last is kept, although it is 5% slower here. The compiler optimises a branch that the profile never took for size, and `corvale` takes none for a real device, IPv6 or a balancer.
 That row's source is also a few dozen commits later, and it counts more of the code as hot. Those three causes were not separated.
 
+Real guests lose nothing by it. In two rounds of `benchmarks/one-host/ratio.py` on the same cores, streams were 8 to 23% faster than without a profile, and connections 7 to 32%.
+The rounds of one build differed by up to a third, so that shows no gain.
+
 ## Where the profile comes from
 
 | option | result |
@@ -23,7 +26,7 @@ That row's source is also a few dozen commits later, and it counts more of the c
 | Record it in each build | not built: every build would need root, `llvm-profdata`, and two more minutes of traffic and a second compilation |
 | **Commit it, and record it again with `make profile`** | kept. It has 1.4 MB |
 
-A stale profile costs only speed. The compiler ignores it for a function that has changed, and for all of a crate whose symbols have: after a new compiler, version or dependency.
+A stale profile costs only speed. The compiler warns of each function that has changed, and ignores the profile for it. It silently does so for all of a crate whose symbols have: after a new compiler, version or dependency.
 
 ## What failed
 

@@ -95,3 +95,18 @@ Among 4,000 it was 63 ms, and 74 ms for the worst of six.
 
 Behind a port without port security there may be thousands of addresses and MACs, which come and go. Claims for them would turn a guest's frames into writes to the store.
 So each host only caches them, as a switch does, and asks the network's open ports again when it lacks one.
+
+## How often a seed fails
+
+Each row is a sweep of new `segments` seeds. The first two were stopped early, so their sizes are lower bounds.
+
+| after | seeds | lost a connection | ended with an address at the wrong port |
+|---|---|---|---|
+| tables are released by name, and every claim is saved | over 560 | 3 | 1 |
+| the simulator excuses a term that the store cannot vouch for | over 4,900 | 4 | 1 |
+| an abandoned run releases nothing | 6,000 | 2 | 3 |
+
+All three losses of the first row were of the kind that is now excused, as were two failures in 7,000 earlier seeds. So the excuse hides several seeds in 10,000, and gains the product nothing.
+Two of the last row's three were paused masters. The simulator's idle guests send no frame, so it can still report that case.
+
+One seed reported a shared translation, wrongly. An unanswered SYN had opened its connection anew under a term, and that SYN was lost, so the check never saw the new port. The check is unchanged.
