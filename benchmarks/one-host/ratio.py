@@ -11,9 +11,9 @@ A test is PATH.KIND, and a number after it says how many VMs take part, each wit
   snat  to the outside by a gateway, with source NAT        cps  connections, 1000/s, 16 threads in each
   fip   the same with a floating IP                         pps  60-byte UDP frames delivered, 1000/s
                                                             rr   one byte each way on TCP, median us
-A system is `kernel`, `ovs` (its userspace datapath), `meshgate`, or `wire`: the roofline of wire.c, on the path `far`.
+A system is `kernel`, `ovs` (its userspace datapath), `meshgate`, or `wire`: the roofline of wire.c, for `far` and `fip`.
 Options follow it, after commas:
-  threads=N     of each host's wire.c; 8 by default
+  threads=N     of each machine's wire.c; 4 by default
   loss=PERCENT  also cuts the underlay's packets to its MTU in software; it needs ethtool
   limit=MBIT_S  a QoS policy gives each client that much, each way
   tap           the agent holds a TAP's file, and not a packet socket as on a hypervisor

@@ -3,6 +3,7 @@
 # rig.py has no annotations.
 # mypy: allow-untyped-calls
 
+import json
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -172,19 +173,32 @@ def ovs(site: Site) -> list[Agent]:
     return daemons
 
 
+def build_wire(rig: Rig) -> Path:
+    """With the library that Cargo has built for the agent's cipher."""
+    cargo = json.loads(rig.shell(f"cd {HERE}; cargo metadata --offline --format-version 1 --filter-platform host-tuple"))
+    [crate] = (Path(it["manifest_path"]).parent for it in cargo["packages"] if it["name"] == "aegis")
+    library = next(Path(cargo["target_directory"]).glob("release/build/aegis-*/out/libaegis.a"))
+    rig.shell(f"cc -O2 -pthread -I {crate}/src/c/libaegis/src/include {HERE}/wire.c {library} -o {rig.folder}/wire")
+    return Path(rig.folder, "wire")
+
+
 def wire(site: Site) -> list[Agent]:
-    """Only an agent's system calls, between each guest of the first host and its peer on the second."""
+    """Only an agent's system calls and cipher, from each client to its server's host, or to the gateway."""
     site.plug_veths()
-    site.rig.shell(f"cc -O2 -pthread {HERE}/wire.c -o {site.rig.folder}/wire")
+    program, numbers = build_wire(site.rig), {it.name: it.number for it in site.guests}
+    ends: dict[str, list[str]] = {machine: [] for machine in MACHINES}
     for guest in site.guests:
         router = f"ip neighbour replace 10.{guest.network}.0.1 lladdr 02:00:00:00:00:01 dev eth0"
-        site.run(guest.name, f"ip link set eth0 gso_max_size 65000; {router}")
-    programs = []
-    for host, peer in ("h1", "h2"), ("h2", "h1"):
-        devices = [f"vm{it.name}={it.mac}" for it in site.guests if it.host == host]
-        command = [site.rig.folder / "wire", f"{UNDERLAY}.{MACHINES[peer]}", site.options.get("threads", "8"), *devices]
-        programs.append(Agent([], site.rig.spawn(command, site.spaces[host]).pid))
-    return programs
+        site.run(guest.name, f"ip link set eth0 address 02:00:00:00:00:02; {router}")
+        peer = {"a": "h2", "b": "h1", "f": "gw"}[guest.name[0]]
+        number = numbers[guest.name.replace("b", "a")]
+        ends[guest.host].append(f"vm{guest.name},{number},{UNDERLAY}.{MACHINES[peer]}")
+        if guest.floating:
+            ends["gw"].append(f"outside,{number},{UNDERLAY}.{MACHINES[guest.host]}")
+    tun = "ip tuntap add outside mode tun multi_queue; ip link set outside txqueuelen 8192 up"
+    site.run("gw", f"{tun}; ip route add 10.0.0.0/8 dev outside")
+    commands = {machine: [program, site.options.get("threads", "4"), *ends[machine]] for machine in MACHINES}
+    return [Agent([], site.rig.spawn(command, site.spaces[machine]).pid) for machine, command in commands.items()]
 
 
 def start_agent(site: Site, machine: str, shard: int = 0) -> Agent:
