@@ -105,7 +105,20 @@ No build has passed it at that load.
 
 ## As many small machines as can be had
 
-**The question.** On 96 machines, 44 hosts share each kernel and link. Does `corvale` hold on up to 1,000 machines of one core, with four hosts each? It has no answer yet.
+**The question.** On 96 machines, 44 hosts share each kernel and link. Does `corvale` hold on up to 1,000 machines of one core, with four hosts each?
+
+**The answer** is no, on these machines. A request for 1,000 was refused, and 500 were the most to be had. Thirty had 4 cores, for the control plane and the gateways, and 470 had one.
+The build was 46014c22, with `--control-machines 14`, and with `--skip-trial` so that each gateway stayed on a large machine.
+
+| connections a second; seed | time to effect: p50, p99 | a bare round trip: p50, p99, longest | first try | result |
+|---|---|---|---|---|
+| 250,000; 801 | 4,839, never | 11, 233, 12,323 | 48.0% | **invalid:** the generator was 22 s late at p99. 41,919 connections broke, 2,969,044 were dropped, and 14,999 times a change was late |
+| 50,000; 802 | 83, 2,718 | 2.0, 72, 2,361 | 94.8% | **invalid:** it was 59 ms late. 4,166 broke, 106,473 were dropped, and 1,107 times a change was late |
+
+- Neither run leaked, mistranslated, duplicated or looped a packet, or lost a write, and no process crashed. All 4,016 agents started and took their config.
+- At the full load 421 of the 470 small machines were over 90% busy, stolen time included. The median one gave the run's own processes 0.21 cores, was busy for 0.68 in all, and lost 0.28 to its hypervisor. The network's tunnels run on the same core.
+- At a fifth of the load, three quarters of the retries involved one machine. It had the busiest host alone, and its core was full too.
+- **Our mistake:** the busiest hosts need a large machine as the gateways do. The trial might have said so, and we had switched it off. We did not run again, and have not shown that full cores explain every loss.
 
 ## `slow`
 
