@@ -39,13 +39,18 @@ pub fn host_of(port: &Port) -> Result<&str> {
 /// Such as "group web: tcp 80 from 10.0.0.0/8".
 pub async fn rule_in_words(client: &Client, id: Uuid) -> Option<String> {
     let rule = read_once(client, "security_group_rule", &id.to_string()).await?;
-    let group = async |field: &str| {
-        let group = read_once(client, "security_group", rule[field].as_str()?).await?;
-        Some(format!("group {}", one_line(group["name"].as_str()?)))
+    // A group that has no name, or that cannot be read, goes by its id.
+    let group = async |kind: &str, field: &str| {
+        let id = rule[field].as_str()?;
+        let group = read_once(client, kind, id).await.unwrap_or_default();
+        let name = group["name"].as_str().filter(|it| !it.is_empty());
+        Some(format!("group {}", one_line(name.unwrap_or(id))))
     };
-    let (owner, remote_group) = (group("security_group_id").await?, group("remote_group_id").await);
-    let remote =
-        remote_group.as_deref().or(rule["remote_ip_prefix"].as_str()).unwrap_or("anywhere");
+    let owner = group("security_group", "security_group_id").await?;
+    let listed = group("address_group", "remote_address_group_id").await;
+    let remote = group("security_group", "remote_group_id").await;
+    let remote = remote.or(listed.map(|group| format!("address {group}")));
+    let remote = remote.as_deref().or(rule["remote_ip_prefix"].as_str()).unwrap_or("anywhere");
     let protocol = rule["protocol"].as_str().unwrap_or("anything");
     let ports = match (rule["port_range_min"].as_u64(), rule["port_range_max"].as_u64()) {
         (Some(first), Some(last)) if first != last => format!(" {first}-{last}"),

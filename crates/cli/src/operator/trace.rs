@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result, bail};
 use meshgate_client::{Client, Port, Request};
@@ -205,8 +205,12 @@ fn render(Trip { hops, rules, .. }: &Trip, from: &str) -> String {
 fn describe(packet: &TraceQuery, from: &str) -> String {
     let source = packet.source.map_or_else(|| from.to_owned(), |source| source.to_string());
     let TraceQuery { source_port, destination, destination_port, .. } = packet;
+    let to = SocketAddr::new(*destination, *destination_port);
     match protocol(packet.protocol).as_str() {
-        "icmp" => format!("ping {source} -> {destination}"),
-        name => format!("{name} {source}:{source_port} -> {destination}:{destination_port}"),
+        "icmp" | "icmpv6" => format!("ping {source} -> {destination}"),
+        name if packet.source.is_some_and(|it| it.is_ipv6()) => {
+            format!("{name} [{source}]:{source_port} -> {to}")
+        }
+        name => format!("{name} {source}:{source_port} -> {to}"),
     }
 }

@@ -51,6 +51,9 @@ fn removing_one_of_10_000_addresses_cuts_its_connections_and_no_others() {
     edit(&cloud, "add");
     let cut = pairs.each_ref().map(|(client, it)| client.call(it.address(), it).0);
     assert_alive(&cut, "while they are listed");
+    let (client, server) = &pairs[0];
+    let trace = cloud.operate(&format!("trace {} {} --icmp", id(&client.port), server.address()));
+    assert!(trace.contains(&format!("from address group {}", id(&addresses))), "{trace}");
     edit(&cloud, "remove");
     cut.iter().for_each(assert_cut);
 

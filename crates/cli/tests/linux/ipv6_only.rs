@@ -73,7 +73,7 @@ fn guests_without_ipv4_have_names_metadata_the_outside_and_the_operators_tools()
     };
     assert!(
         command(format!("trace {port} {} --tcp {OPEN_PORT}", id(&db.port)))
-            .contains(&other.to_string())
+            .contains(&format!("[{own}]:50000 -> [{other}]:{OPEN_PORT}"))
     );
     assert!(command(format!("flows {port}")).contains(&format!("[{own}]:{OPEN_PORT}")));
     thread::scope(|scope| {
