@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use ipnet::IpNet;
 use meshgate_client::Request;
 use meshgate_input::value;
-use meshgate_issuer::{ControlMachine, Joined, Kind, Role, Settings, Token, certify_machine};
+use meshgate_issuer::{
+    ControlMachine, Joined, Kind, OwnAddress, Role, Settings, Token, certify_machine,
+};
 use meshgate_pki::{Authority, CA_FILE, Secret};
 use meshgate_telemetry::tell;
 
@@ -45,7 +47,7 @@ pub struct Args {
     /// Your range of public addresses
     #[arg(long, value_name = "CIDR", value_parser = value::<IpNet>)]
     public_pool: IpNet,
-    /// The MTU between hosts; VMs get 130 bytes less
+    /// The MTU between hosts; VMs get 130 bytes less, or 150 over IPv6
     #[arg(long, value_name = "BYTES", default_value_t = 1500)]
     #[arg(value_parser = clap::value_parser!(u16).range(706..))]
     underlay_mtu: u16,
@@ -166,7 +168,7 @@ impl Args {
 
         let mut settings = self.services.folder.settings()?;
         settings.add("NAME", &own.name)?;
-        settings.add("ADDRESS", own.address)?;
+        settings.add("ADDRESS", OwnAddress(own.address))?;
         settings.add("CONTROL", commas(&self.control))?;
         let members = stores.iter().map(|(name, address)| format!("{name}={address}"));
         settings.add("STORE_MEMBERS", commas(members))?;

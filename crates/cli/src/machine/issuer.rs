@@ -1,18 +1,17 @@
 //! `meshgate issuer`.
 
-use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use meshgate_issuer::Issuer;
+use meshgate_issuer::{Issuer, OwnAddress};
 
 use super::token::Signer;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// This machine's address in CONTROL. It listens there on TCP port 9699
+    /// This machine's address in CONTROL, with brackets if it is IPv6. It listens there on TCP port 9699
     #[arg(long, value_name = "IP")]
-    address: IpAddr,
+    address: OwnAddress,
     /// Where to record the control machines that have joined
     #[arg(long, value_name = "DIR")]
     state_dir: PathBuf,
@@ -20,7 +19,7 @@ pub struct Args {
     signer: Signer,
 }
 
-pub async fn run(Args { address, state_dir, signer }: Args) -> Result<()> {
+pub async fn run(Args { address: OwnAddress(address), state_dir, signer }: Args) -> Result<()> {
     let (secret, api) = (signer.secret()?, signer.connection.client()?);
     let config_dir = signer.folder().path;
     meshgate_issuer::serve(Issuer { address, secret, config_dir, state_dir, api }).await

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::net::{IpAddr, UdpSocket};
 
 use anyhow::{Context, Result, ensure};
-use meshgate_issuer::{Failure, JoinRequest, Kind, Role, Settings, Token};
+use meshgate_issuer::{Failure, JoinRequest, Kind, OwnAddress, Role, Settings, Token};
 use meshgate_pki::Credentials;
 use meshgate_telemetry::tell;
 
@@ -47,12 +47,12 @@ pub async fn run(Args { mut token, name, address, services }: Args) -> Result<()
     let (token, folder): (Token, _) = (token.parse()?, &services.folder);
     let (kind, mut settings) = (token.grant.kind, folder.settings()?);
     let name = own_name(&token, name.as_deref().or(settings.get("NAME")))?;
-    let address = match address.or(settings.list("ADDRESS")?.pop()) {
+    let address = match address.or(settings.address()?) {
         Some(address) => address,
         None => own_address(&token)?,
     };
     settings.add("NAME", &name)?;
-    settings.add("ADDRESS", address)?;
+    settings.add("ADDRESS", OwnAddress(address))?;
     let tunnel_port = settings.list("TUNNEL_PORT")?.pop();
     services.check(kind, address)?;
 

@@ -97,7 +97,8 @@ pub fn control_grant(own: &Settings, names: &[String], turn: u32, minutes: u16) 
         ensure!(own.get("NAME") != Some(name), "{name} is this machine");
     }
     let names = names.iter().map(|name| (name.clone(), turn)).collect();
-    Ok(Grant { kind: Kind::Control, names, expires: after(minutes), issuers: own.list("ADDRESS")? })
+    let issuers = Vec::from_iter(own.address()?);
+    Ok(Grant { kind: Kind::Control, names, expires: after(minutes), issuers })
 }
 
 /// Each name with its count of retirements.

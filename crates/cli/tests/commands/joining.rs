@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use meshgate_issuer::{Grant, Kind, Token};
@@ -47,6 +48,26 @@ fn three_control_machines_and_a_host_make_a_healthy_cloud() {
     host.start(&["host"]);
     eventually("all is well", || second.run("status").code == Some(0));
     second.run("fleet").expect(0, &["host-0", ":6181"]);
+}
+
+#[test]
+fn the_units_start_on_ipv6_addresses() {
+    // The units' ports are fixed, and there is only one such loopback address.
+    #[allow(deprecated, reason = "only unsharing the table of files is unsound")]
+    if rustix::thread::unshare(rustix::thread::UnshareFlags::NEWNET).is_err() {
+        return meshgate_testkit::skip("root and network namespaces");
+    }
+    if !meshgate_testkit::has_programs(&["ip"]) {
+        return;
+    }
+    assert!(Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success());
+    let (founder, mut host) = (Machine::founder_at("::1"), Machine::new());
+    let join = format!("join {}", founder.token("host-0"));
+    host.run(&join).expect(0, &["host-0 has joined, at ::1"]);
+    host.run(&join).expect(0, &["has joined already"]);
+    host.start(&["host"]);
+    eventually("all is well", || founder.run("status").code == Some(0));
+    founder.run("fleet").expect(0, &["[::1]:6081"]);
 }
 
 #[test]

@@ -26,7 +26,11 @@ impl Machine {
 
     /// The only control machine of a new cloud.
     pub fn founder() -> Self {
-        let mut machine = Self::new();
+        Self::founder_at(&Self::new().address)
+    }
+
+    pub fn founder_at(address: &str) -> Self {
+        let mut machine = Self { address: address.into(), ..Self::new() };
         machine.found(&[], "--no-wait").expect(0, &[]);
         machine.start(&["issuer", "store", "relay", "api"]);
         machine.found(&[], "").expect(0, &["The cloud is founded."]);
@@ -38,7 +42,7 @@ impl Machine {
         let all = [&self].into_iter().chain(others).enumerate();
         let all =
             Vec::from_iter(all.map(|(n, it)| format!("control-{n}={}", it.address))).join(",");
-        let networks = "--protect 127.0.0.0/8 --public-pool 198.18.0.0/15";
+        let networks = "--protect 127.0.0.0/8,::1/128 --public-pool 198.18.0.0/15";
         self.run(&format!("found --control {all} {networks} --name control-0 {flags}"))
     }
 
@@ -79,6 +83,9 @@ impl Machine {
             let log = fs::File::create(self.path(&format!("logs/{unit}"))).unwrap();
             let mut shell = Command::new("sh");
             shell.args(["-c", &format!(". {here}/meshgate.env; exec {line}")]).stderr(log);
+            shell.envs(
+                text.lines().filter_map(|it| it.strip_prefix("Environment=")?.split_once('=')),
+            );
             let child = shell.env("CREDENTIALS_DIRECTORY", &here).spawn().unwrap();
             self.running.insert(unit, Running(child));
         }

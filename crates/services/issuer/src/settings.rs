@@ -66,6 +66,28 @@ impl Role {
     }
 }
 
+/// The value of `ADDRESS`. The units put a port after it, so one of IPv6 has brackets.
+#[derive(Clone, Copy, Debug)]
+pub struct OwnAddress(pub IpAddr);
+
+impl FromStr for OwnAddress {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let with_port = format!("{text}:0").parse::<SocketAddr>().ok();
+        Ok(Self(with_port.context("write it as 10.0.0.1 or [fd00::1]")?.ip()))
+    }
+}
+
+impl fmt::Display for OwnAddress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            IpAddr::V4(address) => write!(f, "{address}"),
+            IpAddr::V6(address) => write!(f, "[{address}]"),
+        }
+    }
+}
+
 /// One entry of `CONTROL`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ControlMachine {
@@ -153,11 +175,15 @@ impl Settings {
     /// For the machine at `to`: flags such as `--metadata-listen` get its address in the place of `from`.
     pub(crate) fn moved(mut self, from: IpAddr, to: IpAddr) -> Self {
         for flag in ["-listen ", "-listen="] {
-            let [old, new] = [from, to].map(|ip| format!("{flag}{}", SocketAddr::new(ip, 0)));
-            let [old, new] = [&old, &new].map(|it| it.trim_end_matches('0'));
-            self.0.iter_mut().for_each(|entry| *entry = entry.replace(old, new));
+            let [old, new] = [from, to].map(|ip| format!("{flag}{}:", OwnAddress(ip)));
+            self.0.iter_mut().for_each(|entry| *entry = entry.replace(&old, &new));
         }
         self
+    }
+
+    /// This machine's, once it has begun to found or join a cloud.
+    pub fn address(&self) -> Result<Option<IpAddr>> {
+        Ok(self.list("ADDRESS")?.pop().map(|OwnAddress(it)| it))
     }
 
     /// Every control machine.
