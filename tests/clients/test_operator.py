@@ -30,6 +30,18 @@ def test_public_addresses_are_counted(cluster, admin, demo):
     assert [each.network_id for each in listed] == [cluster.public]
 
 
+def test_a_router_that_was_made_before_the_public_subnet_gets_an_address(admin, demo):
+    network = admin.network.create_network(is_router_external=True)
+    router = demo.network.create_router(external_gateway_info={"network_id": network.id})
+    subnet = admin.network.create_subnet(network_id=network.id, ip_version=4, cidr="192.0.2.0/24")
+    for _ in openstack.utils.iterate_timeout(30, "the router has no address", wait=0.1):
+        if ips := demo.network.get_router(router.id).external_gateway_info["external_fixed_ips"]:
+            break
+    demo.network.delete_router(router)
+    admin.network.delete_network(network)
+    assert [it["subnet_id"] for it in ips] == [subnet.id]
+
+
 def test_a_flat_external_network_as_kolla_makes_it(admin):
     flat = {"provider_network_type": "flat", "provider_physical_network": "physnet1"}
     network = admin.network.create_network(is_router_external=True, **flat)

@@ -10,7 +10,8 @@ FILTERS = {
     "project_id= tenant_id=another port_security_enabled=false subnets=<subnet> tags=x tags=x,y tags=x&tags=y tags= "
     "tags-any=x,z tags-any= not-tags=x,y not-tags= not-tags-any=x,z not-tags-any= tags=X changed_since=2000-01-01 "
     "changed_since=2999-01-01T00:00:00 changed_since=2000-01-01T00:00:00Z changed_since= changed_since=x "
-    "revision_number=999 created_at=x nonsense=1 nonsense= fields=id verbose=true",
+    "revision_number=999 created_at=x nonsense=1 nonsense= fields=id verbose=true provider:network_type=vlan "
+    "provider:network_type=geneve",
     "subnet": "cidr=10.0.0.0/24 cidr=10.0.0.1/24 cidr=x cidr= gateway_ip=10.0.0.1 gateway_ip= gateway_ip=x "
     "ip_version=4 ip_version=6 ip_version=x ip_version= enable_dhcp=false network_id=<network> network_id= "
     "subnetpool_id= ipv6_ra_mode=slaac ipv6_address_mode= shared=False router:external=True dns_nameservers=1.1.1.1",
@@ -102,3 +103,5 @@ def pages(cloud: Transcript) -> None:
     for kind, keys in SORT_KEYS.items():
         for key in keys.split():
             cloud.list(kind, f"sort_key={key}&sort_dir=asc")
+    for kind in [*SORT_KEYS, "address_group", "address_scope", "rbac_policy"]:
+        cloud.list(kind, "sort_key=id&sort_dir=asc&limit=99&marker=<missing>&project_id=<project>")

@@ -181,7 +181,7 @@ def create(url: str, token: str, kind: str, fields: dict[str, Any]) -> str:
 
 
 @contextlib.contextmanager
-def meshgate(folder: pathlib.Path, identity: Keystone) -> Iterator[str]:
+def meshgate(folder: pathlib.Path, identity: Keystone, *flags: str) -> Iterator[str]:
     """A cluster, with one more API server that checks tokens at Keystone."""
     up = [BIN / "meshgate", "up", "--dir", folder, "--hosts", "2", "--store-replicas", "1"]
     subprocess.run([*up, "--no-tls", "--detach"], check=True, capture_output=True)
@@ -197,7 +197,7 @@ def meshgate(folder: pathlib.Path, identity: Keystone) -> Iterator[str]:
         account = {"auth_url": identity.url, "name": "admin", "password": PASSWORD, "project": "admin"}
         (folder / "account.toml").write_text("".join(f'{key} = "{value}"\n' for key, value in account.items()))
         command += ["--keystone-url", identity.url, "--keystone-auth", folder / "account.toml"]
-        command += ["--dns-domain", "cloud.example.", "--vlan-ranges", "physnet1:100:199"]
+        command += ["--dns-domain", "cloud.example.", "--vlan-ranges", "physnet1:100:199", *flags]
         with serving(url, folder / "api.log", command):
             yield url
     finally:

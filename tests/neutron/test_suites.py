@@ -6,6 +6,7 @@ import re
 import subprocess
 import sys
 
+import pytest
 import services
 import subunit
 import testtools
@@ -15,17 +16,18 @@ NEEDS_POOL = "test_auto_allocated_topology"
 
 # Why a test may fail: a pattern for its name and its traceback. The first that fits counts.
 CAUSES = {
-    "a marker that the member does not see": r"QosSearchCriteriaTest.test_list_pagination_with_href",
-    "a filter by what the member does not see": r"test_list_network_filter_provider_attributes",
     "minimum bandwidth": r"guarantees none",
     "a member's access_as_external policy": r"Making a network external is disallowed",
-    "an admin is not stopped by a default quota": r"test_rbac_policy_quota",
     "deleting an external network with another project's floating IP": r"test_policy_allows_project_to_allocate_fl",
-    "a gateway on a network without a subnet": r"test_external_update_policy_from_wildcard_to_specific_project",
-    "a member's own external network": r"Changing an external network is disallowed",
     "a router that is not distributed, or not highly available": r"Every router is distributed|keeps_ha_network",
-    "a VLAN network with a larger MTU than an overlay": r"test_trunk_negative.TrunkTestMtusJSON",
 }
+
+
+@pytest.fixture
+def meshgate(keystone, tmp_path_factory):
+    """The tests of trunks take it that the operator gives overlays a smaller MTU than VLANs."""
+    with services.meshgate(tmp_path_factory.mktemp("meshgate"), keystone, "--overlay-mtu", "1320") as url:
+        yield url
 
 
 def run(keystone, meshgate, folder, suites=SUITES, options=""):

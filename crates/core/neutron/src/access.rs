@@ -6,7 +6,7 @@ use crate::{
     Caller, Error, Resource, Tenant,
     http::Result,
     resources::{Collection, public},
-    state::{Access, EVERYONE, Kind},
+    state::{Access, EVERYONE, Kind, Network, Subnet},
 };
 
 /// What a caller wants to do with a resource.
@@ -61,6 +61,7 @@ pub fn authorize(
         _ if !is_own && !is_shared_with(owner, id, &caller.project) => Err(Refusal::Hidden),
         Operation::See => Ok(()),
         Operation::Administer(what) => Err(Refusal::NeedsAdmin(what)),
+        Operation::Delete if may && is_empty_network(owner, id) => Ok(()),
         Operation::Change | Operation::Delete => match admins_change(owner, id, resource) {
             Some(what) => Err(Refusal::NeedsAdmin(what)),
             None => may.then_some(()).ok_or(Refusal::NeedsOwner),
@@ -78,6 +79,11 @@ fn is_shared_with(owner: &Tenant, id: Id, project: &str) -> bool {
         _ => id,
     };
     [Access::Shared, Access::External].into_iter().any(|it| owner.grants(whole, it, project))
+}
+
+/// Even if it is external, it gives the cloud no addresses.
+fn is_empty_network(owner: &Tenant, id: Id) -> bool {
+    owner.get::<Network>(id).is_some() && owner.naming::<Subnet>(id).next().is_none()
 }
 
 /// What the whole cloud relies on is an admin's to change, whichever project it is in.

@@ -126,6 +126,11 @@ pub trait Cloud {
         1370
     }
 
+    /// The MTU of a new overlay that names none, if it is to be less than the tunnel's.
+    fn overlay_mtu(&self) -> Option<u16> {
+        None
+    }
+
     /// The VLANs for provider networks that name none.
     fn vlan_ranges(&self) -> &[crate::VlanRange] {
         &[]

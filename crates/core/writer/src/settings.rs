@@ -30,6 +30,8 @@ pub struct Settings {
     pub quotas: Quotas,
     /// The largest IP packet that the network between hosts carries.
     pub underlay_mtu: u16,
+    /// The MTU of a new overlay that names none, if it is to be less than the tunnel's.
+    pub overlay_mtu: Option<u16>,
     /// The domain that every port has a name in, without the final dot.
     pub dns_domain: String,
     /// The VLANs for provider networks that name none.
@@ -53,6 +55,7 @@ impl Default for Settings {
             authority: 0,
             quotas: Quotas::default(),
             underlay_mtu: 1500,
+            overlay_mtu: None,
             dns_domain: meshgate_model::dns::DEFAULT_DOMAIN.into(),
             vlan_ranges: Vec::new(),
             ranges: RangeSizes::default(),

@@ -137,6 +137,10 @@ pub struct Limits {
     #[arg(long, value_name = "BYTES", default_value_t = Settings::default().underlay_mtu,
           value_parser = clap::value_parser!(u16).range(706..))]
     pub underlay_mtu: u16,
+    /// A lower MTU for new networks that name none and are not flat or VLAN, such as 1500 on an
+    /// underlay of jumbo frames
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u16).range(1280..))]
+    pub overlay_mtu: Option<u16>,
     /// The domain that every port has a name in; give every API server and host the same
     #[arg(long, value_name = "DOMAIN", env = "MESHGATE_DNS_DOMAIN")]
     #[arg(default_value = dns::DEFAULT_DOMAIN, value_parser = |it: &str| dns::parse_name(it.trim()))]
@@ -187,6 +191,7 @@ impl Limits {
             key_lifetime: Duration::from_secs(self.key_lifetime_s.into()),
             quotas: self.default_quotas.unwrap_or_default(),
             underlay_mtu: self.underlay_mtu,
+            overlay_mtu: self.overlay_mtu,
             dns_domain: self.dns_domain.clone(),
             vlan_ranges: self.vlan_ranges.clone(),
             ranges: RangeSizes {

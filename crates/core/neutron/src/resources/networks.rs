@@ -8,7 +8,7 @@ use crate::{
     Caller, Edit, Error,
     http::{Field, Result},
     services::zones,
-    state::{Access, Common, FloatingIp, Key, Kind, Network},
+    state::{Access, Common, FloatingIp, Key, Kind, Network, Subnet},
 };
 
 /// The least that each family needs, RFC 791 and RFC 8200.
@@ -61,7 +61,7 @@ pub static NETWORKS: Collection = Collection {
 };
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    let object = model::Network { up: true, mtu: edit.cloud.tunnel_mtu(), ..Default::default() };
+    let object = model::Network { up: true, ..Default::default() };
     let zone_hints = zones::read_hints(call.fields)?;
     let network = Network { common, object, port_security: true, zone_hints, ..Network::default() };
     save(edit, id, network, call)
@@ -75,15 +75,6 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
     let fields = call.fields;
     fields.assign("admin_state_up", &mut network.object.up, Field::boolean)?;
     fields.assign("dns_domain", &mut network.object.dns_domain, dns::read_domain)?;
-    if let Some(field) = fields.get("mtu") {
-        let most = edit.cloud.tunnel_mtu();
-        let mtu = Some(field.integer_in(0..=most)?).filter(|&mtu| mtu != 0).unwrap_or(most);
-        network.object.mtu = mtu.max(MIN_USED_MTU);
-        network.small_mtu = Some(mtu).filter(|&mtu| mtu < MIN_USED_MTU);
-        for (_, subnet) in edit.naming::<crate::state::Subnet>(id) {
-            require_room(&network, subnet.object.cidr)?;
-        }
-    }
     fields.assign("port_security_enabled", &mut network.port_security, Field::boolean)?;
 
     let changes_role =
@@ -96,6 +87,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
         return Err(Error::invalid("admin_state_up", "An external network cannot be taken down"));
     }
     provider::assign(edit, id, &mut network, call)?;
+    assign_mtu(edit, id, &mut network, call)?;
     super::private_vlans::assign_network(edit, id, &mut network, call)?;
     let default = super::qos::default(edit).filter(|_| edit.resource(id).is_none());
     network.object.qos_policy =
@@ -107,6 +99,22 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
         rbac::set_for_everyone(edit, call.caller, (id, Access::External), is_external)?;
     }
     rbac::assign_shared(edit, id, call)
+}
+
+/// 0 stands for the default.
+fn assign_mtu(edit: &Edit<'_>, id: Id, network: &mut Network, call: Call<'_>) -> Result<()> {
+    let most = edit.cloud.tunnel_mtu();
+    let is_overlay = network.provider.as_ref().is_none_or(|it| it.physical_network.is_none());
+    let mtu = match call.fields.get("mtu").map(|it| it.integer_in(0..=most)).transpose()? {
+        None if edit.resource(id).is_some() => return Ok(()),
+        None | Some(0) => {
+            edit.cloud.overlay_mtu().filter(|&it| is_overlay && it < most).unwrap_or(most)
+        }
+        Some(mtu) => mtu,
+    };
+    network.object.mtu = mtu.max(MIN_USED_MTU);
+    network.small_mtu = Some(mtu).filter(|&mtu| mtu < MIN_USED_MTU);
+    edit.naming::<Subnet>(id).try_for_each(|(_, it)| require_room(network, it.object.cidr))
 }
 
 /// Makes an unused network external, or ends that.

@@ -80,10 +80,8 @@ impl External {
         self.owner.naming::<Subnet>(self.network).any(|it| self.owner.object_ref(it.0) == subnet)
     }
 
-    /// Whether it has subnets, and all are IPv6.
-    pub fn is_ipv6_only(&self) -> bool {
-        let subnets = self.owner.naming::<Subnet>(self.network);
-        subnets.map(|(_, it)| it.object.cidr.addr().is_ipv6()).min() == Some(true)
+    pub fn lacks_ipv4(&self) -> bool {
+        self.owner.subnets_of(self.network, 4).next().is_none()
     }
 
     /// Whether an address that is held already fulfils a wish.

@@ -1,5 +1,5 @@
-//! Filters and sort order. They look at a resource as the caller would see it, so they cannot
-//! reveal an attribute that is hidden from that caller.
+//! Filters and sort order. They look at a resource as the caller would see it, so they
+//! reveal no hidden attribute by accident.
 
 use std::cmp::Ordering;
 
@@ -99,7 +99,15 @@ impl<'a> Filters<'a> {
     }
 
     pub fn accept(&self, resource: &Value) -> bool {
-        self.0.iter().all(|filter| filter.accepts(resource))
+        self.accept_with(resource, &Value::Null)
+    }
+
+    /// `unshown` has further attributes that the caller may filter by.
+    pub fn accept_with(&self, resource: &Value, unshown: &Value) -> bool {
+        self.0.iter().all(|filter| match filter {
+            Filter::OneOf(name, _) if unshown.get(name).is_some() => filter.accepts(unshown),
+            _ => filter.accepts(resource),
+        })
     }
 }
 

@@ -19,13 +19,17 @@ use crate::{
     access::{Operation, authorize, sees_all_of},
     directory,
     http::{Query, Result, to_json},
-    resources::{Collection, public},
+    resources::{Collection, provider, public},
     state::{EVERYONE, Key, Kind, Policy, implied},
 };
 
 /// Filters whose values are ids within the listed resource's own tenant.
 const NEIGHBOURS: [&str; 6] =
     ["id", "object_id", "network_id", "security_group_id", "port_id", "router_id"];
+
+/// Neutron begins these lists anew at a marker that the caller cannot see. Others give 404.
+const IGNORE_UNKNOWN_MARKERS: [Kind; 6] =
+    [Kind::AddressGroup, Kind::AddressScope, Kind::Log, Kind::Policy, Kind::QosPolicy, Kind::Trunk];
 
 /// Filtering a row by so many values costs about as much as showing it.
 const TERMS_PER_WEIGHT: usize = 32;
@@ -41,7 +45,10 @@ pub fn read(
     let page = Page::parse(
         query,
         |name| of.has_attribute(name),
-        |id, by_id| read_marker(reader, of, id, by_id),
+        |id, by_id| match read_marker(reader, of, id, by_id) {
+            Err(_) if IGNORE_UNKNOWN_MARKERS.contains(&of.kind) => Ok(None),
+            found => found.map(Some),
+        },
     )?;
     let (tenants, under) = match under {
         Some((tenant, id)) => (vec![tenant], Some(id)),
@@ -61,9 +68,13 @@ pub fn read(
             candidates.reverse();
         }
     }
+    // As in Neutron, a member may filter by these, although only an admin is shown them.
+    let by_provider = query.iter().any(|(name, _)| name.starts_with("provider:"));
     let row = |&(tenant, id): &(&Tenant, Id)| {
-        let shown = of.render(reader.view(tenant), id).filter(|shown| filters.accept(shown))?;
-        Some((tenant.object_ref(id), shown))
+        let shown = of.render(reader.view(tenant), id)?;
+        let unshown = by_provider.then(|| tenant.get(id).map(provider::show)).flatten();
+        let fits = filters.accept_with(&shown, &unshown.unwrap_or_default());
+        fits.then(|| (tenant.object_ref(id), shown))
     };
     if !page.order.is_empty() {
         candidates = page.sorted(candidates, row);

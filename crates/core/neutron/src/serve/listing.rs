@@ -14,7 +14,7 @@ pub fn read(reader: Reader<'_>, path: &str, of: &Listing, asked: Asked<'_>) -> R
     let page = Page::parse(asked.query, is_shown, |marker, _| {
         let uuid = marker.parse().ok();
         let row = rows.iter().find(|row| Some(asked.cloud.uuid(row.0)) == uuid);
-        row.cloned().ok_or_else(|| {
+        row.cloned().map(Some).ok_or_else(|| {
             Error::new(
                 404,
                 "HTTPNotFound",

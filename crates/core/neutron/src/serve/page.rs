@@ -34,7 +34,7 @@ impl<'a> Page<'a> {
     pub fn parse(
         query: &'a Query,
         is_attribute: impl Fn(&str) -> bool,
-        read_marker: impl FnOnce(&str, bool) -> Result<Row>,
+        read_marker: impl FnOnce(&str, bool) -> Result<Option<Row>>,
     ) -> Result<Self> {
         let limit = query.last("limit").map(str::parse).transpose();
         let limit =
@@ -42,7 +42,8 @@ impl<'a> Page<'a> {
         let backwards = query.last("page_reverse").is_some_and(|v| v.eq_ignore_ascii_case("true"));
         let order = read_order(query, is_attribute)?;
         let marker = query.last("marker").map(|id| read_marker(id, order.is_empty()));
-        Ok(Self { order, limit: limit.filter(|&n| n > 0), marker: marker.transpose()?, backwards })
+        let marker = marker.transpose()?.flatten();
+        Ok(Self { order, limit: limit.filter(|&n| n > 0), marker, backwards })
     }
 
     /// The candidates that have a row after the marker, in the direction of travel. A rendered row

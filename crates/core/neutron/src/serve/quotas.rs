@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Id, TenantId};
+use meshgate_model::{Format, Id, TenantId};
 use serde_json::{Map, Value, json};
 
 use super::{Request, list, read::Reader, route::QuotaRoute};
 use crate::{
-    Caller, Cloud, Edit, Error, Quotas, Resource, Response, Tenant, directory,
+    Caller, Cloud, Edit, Error, Quotas, Response, Tenant, directory,
     http::{Field, Method, Result},
-    resources::GUEST_KINDS,
+    resources::{Collection, GUEST_KINDS},
     sharing,
     state::{Kind, Quota, QuotaOverrides, Totals},
 };
@@ -36,7 +36,7 @@ pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
         Quota::PublicAddresses => false,
         Quota::StoreMib => after.stored_bytes > before.stored_bytes,
     };
-    require_within(caller, edit.cloud, edit, |quota| {
+    require_within(!caller.is_admin(), edit.cloud, edit, |quota| {
         grew(quota).then(|| used(edit.cloud, edit, quota))
     })
 }
@@ -48,17 +48,18 @@ pub fn require_size(tenant: &Tenant) -> Result<()> {
     fits.then_some(()).ok_or_else(|| Error::conflict("OverQuota", message))
 }
 
-/// [`enforce`] for a new resource that belongs to another project than its tenant does.
-pub fn enforce_for_guest(caller: &Caller, edit: &Edit<'_>, id: Id) -> Result<()> {
+/// Holds a resource that a POST has made to the count of its own project, which may not be its tenant's.
+pub fn enforce_for_new(caller: &Caller, edit: &Edit<'_>, of: &Collection, id: Id) -> Result<()> {
     let project = edit.project_of(id);
-    let Some(kind) =
-        edit.resource(id).filter(|_| project != edit.head().project).map(Resource::kind)
-    else {
+    // As in Neutron, a default stops an admin too. Release 0.2.0 promised otherwise for the kinds that it had.
+    let stops_admins = of.since >= Format::THIRD;
+    let guest = (project != edit.head().project).then(|| directory::tenant(edit.cloud, project));
+    if guest.is_none() && !stops_admins {
         return Ok(());
-    };
-    let home = directory::tenant(edit.cloud, project);
-    require_within(caller, edit.cloud, &home, |quota| {
-        (quota == Quota::Count(kind)).then(|| count(edit.cloud, &home, edit, kind))
+    }
+    let home = guest.as_ref().unwrap_or(edit);
+    require_within(stops_admins || !caller.is_admin(), edit.cloud, home, |quota| {
+        (quota == Quota::Count(of.kind)).then(|| count(edit.cloud, home, edit, of.kind))
     })
 }
 
@@ -86,7 +87,7 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
         let made =
             edit.written().filter(|&(id, old)| old.is_none() && edit.project_of(id) == project);
         let kinds = BTreeSet::from_iter(made.filter_map(|(id, _)| Some(edit.resource(id)?.kind())));
-        require_within(caller, edit.cloud, &home, |quota| match quota {
+        require_within(!caller.is_admin(), edit.cloud, &home, |quota| match quota {
             Quota::Count(kind) => {
                 kinds.contains(&kind).then(|| count(edit.cloud, &home, edit, kind))
             }
@@ -110,18 +111,19 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
 }
 
 /// Applies the quotas of the project of `home`. `grown` gives what it now uses of each that has grown.
+/// Unless `all_bind`, only the counts that were set for that project do.
 fn require_within(
-    caller: &Caller,
+    all_bind: bool,
     cloud: &dyn Cloud,
     home: &Tenant,
     grown: impl Fn(Quota) -> Option<i64>,
 ) -> Result<()> {
     let set = || home.all::<QuotaOverrides>().flat_map(|(_, set)| &set.limits);
-    if caller.is_admin() && set().next().is_none() {
+    if !all_bind && set().next().is_none() {
         return Ok(());
     }
     let binds = |quota, name: &str| {
-        !caller.is_admin() || matches!(quota, Quota::Count(_)) && set().any(|it| it.0 == name)
+        all_bind || matches!(quota, Quota::Count(_)) && set().any(|it| it.0 == name)
     };
 
     let over = |&(quota, name, limit): &(Quota, &str, i64)| {

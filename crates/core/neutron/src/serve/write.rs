@@ -134,7 +134,7 @@ impl Request {
             let id = Self::create(edit, of, Call { caller: &self.caller, fields, under })?;
             // Now as well as at the end, so that a request far over its quota costs little.
             quotas::enforce(&self.caller, before, edit)?;
-            quotas::enforce_for_guest(&self.caller, edit, id).map(|()| id)
+            quotas::enforce_for_new(&self.caller, edit, of, id).map(|()| id)
         };
         let ids = items.into_iter().map(create).collect::<Result<Vec<_>>>()?;
         let view = View::of(edit, &self.caller);

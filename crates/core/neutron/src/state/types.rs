@@ -421,7 +421,7 @@ pub struct ExternalIpv6 {
     pub address: IpAddr,
 }
 
-/// A router's gateway that carries only IPv6.
+/// A router's gateway on a network without IPv4. It carries only IPv6.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 #[schema(closed)]
 pub struct Ipv6Gateway {

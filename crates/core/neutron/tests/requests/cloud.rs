@@ -10,8 +10,9 @@ use meshgate_neutron::{
 #[derive(Default)]
 pub struct Memory {
     pub tenants: BTreeMap<TenantId, Tenant>,
-    /// Set while some process is too old for this release's features.
+    pub overlay_mtu: Option<u16>,
     pub vlan_ranges: Vec<meshgate_neutron::VlanRange>,
+    /// Set while some process is too old for this release's features.
     pub old_format: Option<Format>,
     pub agents: Vec<Agent>,
     /// Those of `host-1`. Only that and `host-2` are connected.
@@ -39,6 +40,10 @@ impl Cloud for Memory {
 
     fn external_tenants(&self) -> Vec<Tenant> {
         self.tenants.values().filter(|tenant| tenant.concerns_all()).cloned().collect()
+    }
+
+    fn overlay_mtu(&self) -> Option<u16> {
+        self.overlay_mtu
     }
 
     fn vlan_ranges(&self) -> &[meshgate_neutron::VlanRange] {

@@ -88,6 +88,11 @@ impl Api {
             draft.write(request, cloud, claims)
         });
         let change = self.change.take();
+        for &subnet in response.created.iter().filter(|_| request.may_add_public_subnets()) {
+            for next in Request::for_waiting_routers(&self.cloud, subnet) {
+                self.write(&next);
+            }
+        }
         while self.refresh_copies() {}
         consistency::check_copies(&self.cloud);
         self.change = change;

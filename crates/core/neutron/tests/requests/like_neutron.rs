@@ -227,3 +227,94 @@ fn a_destination_may_have_several_next_hops_once_every_host_agrees_on_the_choice
     api.cloud.old_format = None;
     assert_eq!(api.ok(&line, body)["router"]["routes"], json!(routes));
 }
+
+#[test]
+fn a_default_quota_stops_an_admins_new_policy_but_not_its_shared_network() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let quota = api.sign_in("admin").get("quotas/admin/details")["quota"]["rbac_policy"].take();
+    for nth in quota["used"].as_u64().unwrap()..quota["limit"].as_u64().unwrap() {
+        api.share("network", &network, &nth.to_string());
+    }
+    for network in [network, api.create("network", json!({"shared": true}))] {
+        let policy = json!({"object_type": "network", "object_id": network, "action": "access_as_shared", "target_tenant": "bob"});
+        api.refused("POST rbac-policies", json!({"rbac_policy": policy}), 409, "OverQuota");
+    }
+}
+
+#[test]
+fn a_member_filters_its_networks_by_provider_attributes_that_it_is_not_shown() {
+    let mut api = Api::new();
+    let [own, _] = [("alice", 7), ("bob", 8)].map(|(project, vlan)| {
+        let fields = json!({"project_id": project, "provider:network_type": "vlan", "provider:physical_network": "a", "provider:segmentation_id": vlan});
+        api.sign_in("admin").create("network", fields)
+    });
+    let found = api.sign_in("alice").get("networks?provider:network_type=vlan")["networks"].take();
+    assert_eq!(column(&found, "id"), json!([own]));
+    assert_eq!(found[0].get("provider:network_type"), None);
+    assert_eq!(api.get("networks?provider:segmentation_id=8")["networks"], json!([]));
+}
+
+#[test]
+fn a_hidden_marker_is_ignored_among_qos_policies_and_not_found_among_networks() {
+    let mut api = Api::new();
+    let [shared, hidden] = [("a", true), ("b", false)].map(|(name, shared)| {
+        let body = json!({"policy": {"name": name, "shared": shared}});
+        crate::harness::text(&api.sign_in("admin").ok("POST qos/policies", body)["policy"]["id"])
+    });
+    let network = api.create("network", json!({}));
+    let page = "sort_key=name&sort_dir=asc&limit=1&marker";
+    let listed = api.sign_in("alice").get(&format!("qos/policies?{page}={hidden}"));
+    assert_eq!(column(&listed["policies"], "id"), json!([shared]));
+    api.refused(&format!("GET networks?{page}={network}"), json!(null), 404, "NetworkNotFound");
+}
+
+#[test]
+fn only_its_owner_deletes_an_external_network_without_subnets() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    api.sign_in("admin").set("network", &network, json!({"router:external": true}));
+    api.sign_in("bob").refused(&format!("DELETE networks/{network}"), json!(null), 403, "admin");
+    api.sign_in("alice").delete(&format!("networks/{network}"));
+}
+
+#[test]
+fn the_overlay_mtu_is_only_a_default_and_only_for_overlays() {
+    let mut api = Api::new();
+    let older = api.create("network", json!({}));
+    api.cloud.overlay_mtu = Some(1300);
+    assert_eq!(api.set("network", &older, json!({"name": "a"}))["mtu"], 1370);
+    let flat = json!({"provider:network_type": "flat", "provider:physical_network": "a"});
+    for (fields, mtu) in
+        [(json!({}), 1300), (json!({"mtu": 0}), 1300), (json!({"mtu": 1370}), 1370), (flat, 1370)]
+    {
+        let network = api.sign_in("admin").create("network", fields);
+        assert_eq!(api.show("network", &network)["mtu"], mtu);
+    }
+    api.cloud.overlay_mtu = Some(1500);
+    assert_eq!(api.set("network", &older, json!({"mtu": 0}))["mtu"], 1370);
+}
+
+#[test]
+fn a_router_on_an_empty_external_network_gets_an_address_of_its_first_subnet() {
+    let mut api = Api::new();
+    for (version, cidr) in [(4, "192.0.2.0/24"), (6, "2001:db8::/64")] {
+        let network = api.sign_in("admin").create("network", json!({"router:external": true}));
+        let gateway = json!({"network_id": network, "enable_snat": false});
+        let router =
+            api.sign_in("alice").create("router", json!({"external_gateway_info": gateway}));
+        let shown = |api: &mut Api| api.show("router", &router)["external_gateway_info"].take();
+        assert_eq!(shown(&mut api)["external_fixed_ips"], json!([]));
+        api.sign_in("admin").refused(
+            &format!("DELETE networks/{network}"),
+            json!(null),
+            409,
+            "InUse",
+        );
+
+        let subnet = api
+            .create("subnet", json!({"network_id": network, "cidr": cidr, "ip_version": version}));
+        assert_eq!(column(&shown(&mut api)["external_fixed_ips"], "subnet_id"), json!([subnet]));
+        assert_eq!(shown(&mut api)["enable_snat"], false);
+    }
+}

@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use meshgate_model::TenantId;
-use meshgate_neutron::Error;
+use meshgate_model::{Revision, TenantId};
+use meshgate_neutron::{Error, Request};
 use meshgate_writer::{ANSWER_TIME, Answer, Work, Write};
 use tokio::{task::JoinSet, time::timeout};
+use uuid::Uuid;
 
 use super::{Effort, Engine, with_effort};
 
@@ -21,7 +22,13 @@ impl Engine {
         let answer = match self.prepare(&mut write, effort, came).await {
             Ok(()) => {
                 let tenant = write.work.tenant();
+                let adds_subnets =
+                    matches!(&write.work, Work::Request(it) if it.may_add_public_subnets());
                 let answer = self.submit(write, effort, came, on_busy).await;
+                if adds_subnets && let Some(at) = answer.position {
+                    let subnets = answer.response.created.clone();
+                    tokio::spawn(self.clone().address_waiting_routers(subnets, at.revision));
+                }
                 match answer.awaits_copies {
                     true => {
                         let left = (came + ANSWER_TIME).saturating_sub(self.now());
@@ -78,6 +85,18 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// A router for which this fails goes on showing no address, until its gateway is set again.
+    async fn address_waiting_routers(self: Arc<Self>, subnets: Vec<Uuid>, saved_at: Revision) {
+        let view = self.view_when(|view| view.revision() >= saved_at).await;
+        for subnet in subnets {
+            let requests = Request::for_waiting_routers(&self.context(&view, ""), subnet);
+            for request in requests {
+                let write = Write { work: Work::Request(request), key: None, limited: false };
+                self.submit(write, Effort::Heavy, self.now(), || ()).await;
+            }
+        }
     }
 
     /// Returns the answer once every copy of the lender's resources has the write, with the revision that it did.

@@ -53,7 +53,7 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
             .ipv6_address
             .map(|it| it.subnet)
             .filter(|&it| external.has_subnet(it));
-        let first = external.ipv6_subnet(caller, None, None)?.filter(|_| external.is_ipv6_only());
+        let first = external.ipv6_subnet(caller, None, None)?.filter(|_| external.lacks_ipv4());
         ipv6.extend(held.or(first).map(|it| (it, None)));
     }
     assign_ipv4(edit, (id, caller), &external, ipv4.pop().unwrap_or_default(), snat)?;
@@ -99,8 +99,8 @@ fn assign_ipv4(
     wish: Wish<'_>,
     snat: bool,
 ) -> Result<()> {
-    if external.is_ipv6_only() && wish.address.is_none() {
-        edit.require_format(Format::THIRD, "routers on IPv6-only external networks", caller)?;
+    if external.lacks_ipv4() && wish.address.is_none() && wish.subnet.is_none() {
+        edit.require_format(Format::THIRD, "routers on external networks without IPv4", caller)?;
         disconnect(edit, id)?;
         let mut router: Router = edit.copy(id)?;
         router.ipv6_gateway = Some(Ipv6Gateway { network: external.id(), enable_snat: snat });
