@@ -3,6 +3,8 @@
 
 Run it as root, after `make build`. All traffic stays in network namespaces of its own. Behind the router, three VMs on
 two hosts run at once. Each line has the share of the limit that TCP's data got, and each VM's Mbit/s.
+
+With --neighbours it measures what another tenant's VMs get on the hosts of a limited port that is busy.
 """
 
 # rig.py has no annotations.
@@ -14,10 +16,11 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from pathlib import Path
 
-from rig import HERE, Rig, until
-from systems import OUTSIDE, Site, meshgate, new_policy, start_agent
+from rig import HERE, Rig, Tenant, until
+from systems import OUTSIDE, Guest, Site, meshgate, new_policy, plug_port, start_agent
 
 
 def rates(site: Site, guests: list[str], flags: str) -> list[float]:
@@ -55,10 +58,44 @@ def measure(site: Site, limits: list[int], seconds: int) -> None:
     print("each gateway's CPU seconds:", *(round(it.cpu_seconds(), 1) for it in gateways))
 
 
+def measure_neighbours(site: Site, limits: list[int], seconds: int) -> None:
+    rig, agents = site.rig, meshgate(site)
+    limited, peer = (next(it for it in site.guests if it.name == name) for name in ("a0", "b0"))
+    [port] = rig.api("GET", f"/v2.0/ports?fixed_ips=ip_address={limited.address}")["ports"]
+    other, near, far = Tenant(rig, "other"), Guest("near", "h1", 1, 0, ""), Guest("away", "h2", 1, 0, "")
+    for guest, agent in (near, agents[0]), (far, agents[1]):
+        site.spaces[guest.name] = rig.namespace(guest.name)
+        plug_port(site, other, guest, agent)
+    rig.spawn([rig.load, "echo", "5000"], site.spaces[far.name])
+    for guest in far, peer:
+        rig.spawn(["iperf3", "-s"], site.spaces[guest.name])
+    loads = {
+        "idle": (limited, "sleep 3600"),
+        "TCP both ways": (limited, f"iperf3 -c {peer.address} --bidir -t 3600"),
+        "flood out": (limited, f"{rig.load} flood {peer.address} 5002 udp"),
+        "flood in": (peer, f"{rig.load} flood {limited.address} 5002 udp"),
+    }
+    for limit in limits:
+        rig.api("PUT", f"/v2.0/ports/{port['id']}", {"port": {"qos_policy_id": new_policy(rig, limit)}})
+        rig.settle()
+        for name, (sender, command) in loads.items():
+            before = agents[0].figures()["drops"].get("qos_limit", 0)
+            load = rig.spawn(command.split(), site.spaces[sender.name])
+            time.sleep(1)
+            result = json.loads(site.run(near.name, f"{rig.load} probe {far.address} 5000 {seconds}"))
+            tcp = json.loads(site.run(near.name, f"iperf3 -J -c {far.address} -t {seconds}"))["end"]
+            result["tcp_mbit_s"] = round(tcp["sum_received"]["bits_per_second"] / 1e6)
+            result["qos_limit"] = agents[0].figures()["drops"].get("qos_limit", 0) - before
+            assert load.poll() is None, "the load ended early; see spawned.log"
+            load.kill()
+            print(f"{limit:5} {name:13}", result, flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("limits", nargs="*", type=int, default=[10, 100, 1000, 5000], help="in Mbit/s")
     parser.add_argument("--seconds", type=int, default=6, help="for each test, after 2 that are not counted")
+    parser.add_argument("--neighbours", action="store_true", help="measure the VMs beside a limited port")
     parser.add_argument("--bin", type=Path, default=HERE.parent.parent / "bin", help="where the programs are")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     arguments = parser.parse_args()
@@ -66,7 +103,8 @@ def main() -> None:
         os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--inside"])
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory(dir="/dev/shm") as state, Rig() as rig:
         rig.start(arguments.bin.resolve(), Path(folder), "--hosts 1 --gateways 0 --store-replicas 1")
-        measure(Site(rig, Path(state), set("abf"), 1, {}), arguments.limits, arguments.seconds)
+        run = measure_neighbours if arguments.neighbours else measure
+        run(Site(rig, Path(state), set("abf"), 1, {}), arguments.limits, arguments.seconds)
 
 
 if __name__ == "__main__":
