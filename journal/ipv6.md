@@ -107,6 +107,19 @@ Cold caches were not timed. The copies of the flow remain, at about 170 instruct
 By release 0.3.0, later changes had put a sender back at 4,962 and 6,868 instructions, both 6.5% above the counts from before IPv6. **So the target of 3% is missed.** Those changes were not timed one by one,
 and the benchmark is built without the agent's recorded profile. In the same build IPv6 takes 2 to 12% longer than IPv4 over 14 figures, each a median of 15 alternating runs. That meets its target of 15%.
 
+### Where the last 6.5% go
+
+At 46014c22 the three counts are 4,965, 6,871 and 7,006. To meet the target a datagram must lose 165 instructions, and a segment 230. Callgrind's count for the segment has these candidates.
+None was tried, because wrong answers elsewhere came first.
+
+| instructions | where |
+|---|---|
+| 85 | calls that only find a feature unused: `report_datagrams` 26, `wire_for` 23, `count_balanced` 21, `check_community` 15. Each is marked `#[inline]` and is not inlined, probably because its rare path is in the same function |
+| 117 | the meters, which every tenant needs: `meter` 90, `scope_on_arrival` 16, `end_burst` 11 |
+| 45 | NAT's state, for a flow without NAT: `Lineage::of`, `may_use`, `snat_pool` |
+| 164 | the four copies of the flow |
+| 67 | making the empty `SmallVec` in `lookup_route_to`, which a path through one router never uses |
+
 ## Judges for two families
 
 The benchmark's oracle and the simulator's checks used IPv4's types throughout. Making them generic would have enlarged every segment and connection
@@ -132,3 +145,21 @@ Each such address is now a claim, a range of length 128 in its subnet's own spac
 After a restore a gateway keeps a prefix by its subnet, which says nothing of who had each address. It could have kept each port's address as for IPv4, at a lookup for every packet. It keeps nothing of such a subnet instead.
 
 An IPv6 underlay was then tried between namespaces joined by a bridge, with the control plane on IPv4: 5 MB each way between two hosts and through a gateway, before and after a move and a restart, with no fragment. That was one run, by a script that is not kept.
+
+## An underlay without IPv4
+
+`deploy/rehearse`, with each machine's address changed to one of IPv6, passed once: the store, relays, API, tunnels, a rolling restart and a restore, with an MTU of 1,350 and no fragment.
+But that needed brackets in `ADDRESS`, since the units put a port after it. `found` and `join` wrote none, so a packaged install could not start. The lab's `::1` had hidden that, because it runs no unit.
+
+| option | verdict |
+|---|---|
+| Let flags take `fd00::1:9696` | that is also an address without a port |
+| A second setting, with brackets | an operator who changes the address must change both |
+| Brackets in `ADDRESS` | chosen: no unit and no IPv4 file changes |
+
+## The newer features with both families
+
+Linux guests used address groups, stateless groups, a router's QoS policy and a trunk once each, through a move and a restart, by a script that is not kept. So did keepalived on a network without IPv4:
+by multicast, by unicast and with a virtual MAC. No packet got a wrong verdict. Three streams of both families on two hosts got 9.5 to 10.3 Mbit/s under a router's limit of 10, also with the store and a gateway dead.
+
+The one wrong answer was in `meshgate trace`, which described a rule with an address group as "from anywhere". A subport that had no NAT looked like a second, but its parent had none either: no hook had reported that guest.
