@@ -172,13 +172,19 @@ fn frames_that_a_paused_agent_has_no_room_for_are_counted() {
     one.ping(other.address(), "");
     let accounted = || {
         let counters = cloud.counters("host-0").unwrap();
-        let received = counters["counters"]["vm_received"].as_u64().unwrap();
-        received + counters["drops"]["queue_full"].as_u64().unwrap()
+        let drops = ["queue_full", "overdue", "overloaded"].map(|it| &counters["drops"][it]);
+        let fates = drops.into_iter().chain([&counters["counters"]["tunnel_sent"]]);
+        fates.map(|it| it.as_u64().unwrap()).sum::<u64>()
     };
-    let (before, socket) = (accounted(), one.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap()));
-    while_stopped(&cloud, "host-0", || {
-        (0..SENT).for_each(|_| _ = socket.send_to(&[0; 1_000], (other.address(), 9)).unwrap());
-    });
-    eventually("every frame is received or counted", || accounted() >= before + SENT);
-    assert!(cloud.drops("host-0", &["queue_full"]) > Some(SENT / 4));
+    let socket = one.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap());
+    // After the longer pause, those that had room are overdue.
+    for pause in [0, 1_100].map(Duration::from_millis) {
+        let before = accounted();
+        while_stopped(&cloud, "host-0", || {
+            (0..SENT).for_each(|_| _ = socket.send_to(&[0; 1_000], (other.address(), 9)).unwrap());
+            std::thread::sleep(pause);
+        });
+        eventually("every frame is sent on or counted", || accounted() >= before + SENT);
+        assert!(cloud.drops("host-0", &["queue_full"]) > Some(SENT / 4));
+    }
 }
