@@ -251,6 +251,7 @@ mod tests {
             first_sequence: 0,
             since: [Version::ZERO; 2],
             opened_at: at(CARRIED_AT),
+            booted_at: Now::ZERO,
             called_at: at(CARRIED_AT),
             displaced_at: None,
             is_accepted: true,

@@ -1,6 +1,10 @@
 //! A chooser picks only a member that has a weight and passes its checks, by those weights, and once for a flow of datagrams.
 
-use std::{collections::BTreeMap, net::SocketAddrV4, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddrV4,
+    ops::Range,
+};
 
 use meshgate_model::{Id, Member, ObjectRef, Version};
 use meshgate_sync::timing::Now;
@@ -38,7 +42,9 @@ struct Socket {
     /// The oldest version that may have picked for it.
     since: Version,
     /// Each with its port. A member keeps its flows if it is made again, or if another port gets its address.
-    chosen: Vec<(Id, Option<Id>)>,
+    chosen: BTreeSet<(Id, Option<Id>)>,
+    /// How many of those were new to it.
+    picks: usize,
     holder: Option<Holder>,
 }
 
@@ -49,6 +55,8 @@ struct Holder {
     since: Version,
     first_at: Now,
     last_at: Now,
+    /// A boot ends every socket of a guest, so the next with this address and port is another.
+    booted_at: Now,
     /// They have been sent to another too, which may have kept their flow.
     is_shared: bool,
 }
@@ -137,7 +145,8 @@ impl Choices {
             Socket {
                 opened_at: first.opened_at,
                 since: first.since[0],
-                chosen: Vec::new(),
+                chosen: BTreeSet::new(),
+                picks: 0,
                 holder: None,
             }
         })
@@ -161,14 +170,18 @@ impl Choices {
         let socket = self.socket(choice);
         socket.check_stays(choice, (history, scenario, now), coverage)?;
         let is_known = socket.chosen.iter().any(|it| it.0 == id || it.1 == member.port);
-        if is_known || protocol == Protocol::Tcp && sent.step != Step::Open {
+        if !is_known && protocol == Protocol::Tcp && sent.step != Step::Open {
             return Ok(());
         }
-        socket.chosen.push((id, member.port));
+        socket.chosen.insert((id, member.port));
+        if is_known {
+            return Ok(());
+        }
+        socket.picks += 1;
         // A host keeps its pick even if that packet gets no further. A gateway does not.
         let (since, picked_at, is_first) = match connection.client {
             Some(_) => (socket.since.min(version), socket.opened_at, false),
-            None => (version, sent.at, socket.chosen.len() == 1),
+            None => (version, sent.at, socket.picks == 1),
         };
         let has_moved = socket.may_have_moved(connection);
         let is_monitored = config::is_monitored(state, member);
@@ -211,10 +224,13 @@ impl Choices {
     ) {
         let socket = self.socket(choice);
         if connection.protocol == Protocol::Udp {
-            let is_shared = socket.chosen.len() > 1;
-            let new = Holder { member, since: version, first_at: now, last_at: sent.at, is_shared };
+            let is_shared = socket.picks > 1;
+            let (last_at, booted_at) = (sent.at, connection.booted_at);
+            let new =
+                Holder { member, since: version, first_at: now, last_at, booted_at, is_shared };
             let holder = socket.holder.get_or_insert(new);
-            holder.last_at = holder.last_at.max(sent.at);
+            holder.last_at = holder.last_at.max(last_at);
+            holder.booted_at = holder.booted_at.max(booted_at);
         }
     }
 }
@@ -233,18 +249,23 @@ impl Socket {
     ) -> Verdict {
         let has_moved = self.may_have_moved(connection);
         let Some(holder) = self.holder.as_mut().filter(|it| !it.is_shared) else { return Ok(()) };
-        let mut ports = history
-            .since(tenant_of(connection), holder.since)
-            .iter()
-            .map(|it| config::serving(it, holder.member, connection)?.port);
+        let states = history.since(tenant_of(connection), holder.since);
+        let port_in = |it: &State| config::serving(it, holder.member, connection)?.port;
+        let mut ports = states.iter().map(port_in);
         let has_stayed =
             ports.next().flatten().is_some_and(|first| ports.all(|it| it == Some(first)));
-        // A client's host needs to hear from nobody, unless the client has moved.
-        let is_known = connection.client.is_some() && !has_moved
+        // A moved client's host can ask a member that has answered, whatever else has failed.
+        let is_known = connection.client.is_some() && (!has_moved || connection.is_accepted)
             || holder.first_at + FLIGHT <= sent.at && is_calm(scenario, holder.first_at..now);
-        let may_lack_room = scenario.fleet.is_cramped && has_moved;
+        let place_in =
+            |it: &State| it.port(port_in(it)?).filter(|it| it.prepared.is_none())?.binding;
+        let mut places = states.iter().map(place_in);
+        let is_in_place =
+            places.next().flatten().is_some_and(|first| places.all(|it| it == Some(first)));
+        let may_lack_room = scenario.fleet.is_cramped && has_moved && !is_in_place;
         let is_kept = !connection.is_forgotten
             && !may_lack_room
+            && connection.booted_at == holder.booted_at
             && (connection.client.is_some() || !may_be_unlisted(scenario, holder.first_at..now));
         if has_stayed && is_known && is_kept && now < holder.last_at + LEAST_IDLE {
             require!(

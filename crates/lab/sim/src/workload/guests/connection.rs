@@ -57,6 +57,8 @@ pub struct Connection {
     /// For the client and the server: no older version of its tenant had a part in the opening.
     pub since: [Version; 2],
     pub opened_at: Now,
+    /// When its client had last booted by then.
+    pub booted_at: Now,
     /// When the first packet that reached its server was sent.
     pub called_at: Now,
     /// When its client first went on in another run, or lost a table.
@@ -182,6 +184,9 @@ impl Guests {
             first_sequence: (index as u32).wrapping_mul(0x9e37_79b9),
             since: [client.map_or(Version::ZERO, held), Version::ZERO],
             opened_at: io.now,
+            booted_at: client
+                .and_then(|it| self.vms.get(&it))
+                .map_or(Now::ZERO, |it| it.stopped_at),
             called_at: io.now,
             displaced_at: None,
             is_accepted: false,
