@@ -136,8 +136,10 @@ impl Past {
     }
 
     /// Whether it knows every TCP connection on the active ranges of a port whose config has this term.
+    /// Not on those from before its own term: its own flows have taken the place of any with the same sockets.
     pub fn knows_active_ranges(&self, latest: Term) -> bool {
-        self.is_complete || self.term == Some(latest.number) && latest.number != Id(0)
+        self.is_complete && self.term <= Some(latest.number)
+            || self.term == Some(latest.number) && latest.number != Id(0)
     }
 }
 

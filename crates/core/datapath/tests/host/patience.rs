@@ -417,3 +417,26 @@ fn a_host_that_has_served_the_guest_under_an_old_binding_takes_no_older_table() 
         assert_eq!(seen_as(&mut world, vm, &dead.request), None, "{restarts_gateway}");
     }
 }
+
+/// Simulator seed 3500004102424 got its old ports back from a stale config.
+#[test]
+fn a_port_that_a_repeated_syn_has_left_half_open_is_not_used_again() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let first = world.send(vm, &syn).unwrap().1.from;
+    world.hosts[0].kill();
+    world.move_to(vm, 1);
+    let backup = world.cloud.clone();
+    world.wait(1_000);
+    assert_ne!(world.send(vm, &syn).unwrap().1.from, first);
+    world.restart(0, Disk::Kept);
+    world.wait(2_000);
+    restore(&mut world, &backup);
+    world.wait(1_000);
+    for _ in 0..600 {
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        assert_ne!(world.send(vm, &syn).map(|it| it.1.from), Some(first));
+    }
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}

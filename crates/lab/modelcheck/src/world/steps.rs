@@ -241,7 +241,7 @@ impl World {
                 step(Step::End { socket }, &|w| (w.live[at], w.at(id).flows[at]) = (NONE, NONE));
             }
             if setup.is_tcp() {
-                let ranges = if table.complete { [0, self.store_term] } else { [term; 2] };
+                let ranges = if table.complete { [term, self.store_term] } else { [term; 2] };
                 for port in ranges
                     .into_iter()
                     .flat_map(|it| [2 * it, 2 * it + 1])
