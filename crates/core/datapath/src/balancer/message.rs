@@ -6,7 +6,10 @@ use meshgate_model::{HostRef, Id, Mac};
 use meshgate_schema::Schema;
 use meshgate_wire::packet::{Ethernet, FlowKey, Tcp, TcpFlags, Transport};
 
-use crate::{slab::Slot, time::Millis};
+use crate::{
+    slab::Slot,
+    time::{Millis, Time},
+};
 
 /// No guest's unicast frame is for a MAC that begins like this.
 const MEMBER_PREFIX: [u8; 4] = [0xff, 0, 0, 0];
@@ -75,7 +78,18 @@ impl Connection {
     }
 }
 
-/// The flows of datagrams from the outside that a member has, in one part of its host's flow table.
+/// A VM whose host asks for its flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Client {
+    #[schema(1)]
+    pub port: Id,
+    /// When its stay on that host began. It tells the answer from one for an earlier stay.
+    #[schema(2)]
+    pub stay: Time,
+}
+
+/// The flows of datagrams that a member has from one VM or the outside, in one part of its host's flow table.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct Listed {
@@ -88,11 +102,13 @@ pub struct Listed {
     pub next: Option<Slot>,
     #[schema(4)]
     pub connections: Vec<Connection>,
+    #[schema(5)]
+    pub client: Option<Client>,
 }
 
 impl Listed {
     /// So many of IPv6 fit in a message.
-    pub const MAX_CONNECTIONS: usize = 24;
+    pub const MAX_CONNECTIONS: usize = 23;
 }
 
 /// One member's question to another: how much of a listener's connection limit do you hold?
@@ -172,8 +188,14 @@ mod tests {
         let end = "[ffff::ffff]:65535".parse().unwrap();
         let connections =
             vec![Connection { protocol: 255, client: end, service: end }; Listed::MAX_CONNECTIONS];
-        let listed =
-            Listed { member: Id(u64::MAX), first: Slot::MAX, next: Some(Slot::MAX), connections };
+        let client = Some(Client { port: Id(u64::MAX), stay: Time(u64::MAX) });
+        let listed = Listed {
+            member: Id(u64::MAX),
+            first: Slot::MAX,
+            next: Some(Slot::MAX),
+            connections,
+            client,
+        };
         assert!(Message::Listed(listed).encode().len() <= Message::MAX_BYTES);
     }
 }

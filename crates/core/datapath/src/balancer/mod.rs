@@ -10,12 +10,14 @@
 //! | `spread.rs` | which member a new connection gets |
 //! | `pool.rs` | what a chooser has heard of the members' health |
 //! | `roll_call.rs` | one question to all members' hosts |
+//! | `picks.rs` | the members that a guest's earlier hosts have picked |
 //! | `message.rs` | what a chooser and a member's host tell each other |
 //! | `pipeline/balancer/` | the decisions of the client's host and of the member's |
 //! | `host/balancer/` | a host's answers to choosers, its health checks, limits and statistics |
 //! | `gateway/balancer/` | a gateway's choice, and its search for a connection's member |
 
 mod message;
+mod picks;
 mod pool;
 mod roll_call;
 mod route;
@@ -23,8 +25,9 @@ mod spread;
 mod tables;
 
 pub use message::{
-    AskShare, Connection, Health, HeldShare, Listed, Seek, link_to, member_named_by,
+    AskShare, Client, Connection, Health, HeldShare, Listed, Seek, link_to, member_named_by,
 };
+pub use picks::Picks;
 pub use pool::{ASK_GAP, PoolTable};
 pub use roll_call::RollCall;
 pub use tables::{Balancers, Service};

@@ -44,6 +44,11 @@ impl<T: Copy + Default> RollCall<T> {
         let silent =
             self.open.extract_if(.., |_, it| it.unanswered >= MAX_UNANSWERED && it.ask_at <= now);
         self.has_passed_over |= silent.count() > 0;
+        self.insist(after, now)
+    }
+
+    /// The same, but nobody is passed over.
+    pub fn insist(&mut self, after: impl Fn(Id) -> Option<Id>, now: Time) -> Vec<(Id, T)> {
         while !self.is_over
             && self.open.len() < WINDOW
             && let Some(next) = after(self.reached)
@@ -54,7 +59,7 @@ impl<T: Copy + Default> RollCall<T> {
         self.is_over = self.open.is_empty();
         let due = self.open.iter_mut().filter(|(_, it)| it.ask_at <= now);
         due.map(|(&member, it)| {
-            (it.unanswered, it.ask_at) = (it.unanswered + 1, now + ASK_GAP);
+            (it.unanswered, it.ask_at) = (it.unanswered.saturating_add(1), now + ASK_GAP);
             (member, it.about)
         })
         .collect()

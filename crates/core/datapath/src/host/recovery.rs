@@ -10,6 +10,7 @@ use meshgate_wire::{
 };
 
 use super::{
+    balancer,
     queue::Wait,
     renewal, sightings,
     verdict::{SideEffect, Verdict},
@@ -99,10 +100,18 @@ pub fn after(
             return Some(DropReason::NoFlow.into());
         }
         // The guest's last host may have picked a member for it.
-        Ok(Plan { ct_state: CtState::New(_), marks: Some(BetweenHosts::ToMember), .. })
-            if local.expects_flows(host.now) =>
-        {
-            return Some(Verdict::Defer(Wait::Table, local.id(), DropReason::NoMember));
+        Ok(Plan {
+            ct_state: new @ CtState::New(flow),
+            marks: Some(BetweenHosts::ToMember),
+            ..
+        }) => {
+            if local.expects_flows(host.now) {
+                return Some(Verdict::Defer(Wait::Table, local.id(), DropReason::NoMember));
+            }
+            if let Some(wait) = balancer::await_lists(host, local, flow, effects) {
+                return Some(wait);
+            }
+            new
         }
         Ok(plan) => &plan.ct_state,
         Err(Rejection { reason, follow_up: FollowUp::None }) => {

@@ -66,6 +66,19 @@ impl LocalPort {
         self.machine.import.expects_parent(now)
     }
 
+    /// Whether live flows of datagrams may still come from an earlier host, however long that has been silent.
+    pub fn may_get_datagrams(&self, now: Time) -> bool {
+        let lacks_table = self.table().is_some_and(|it| it.past.lacks.is_some());
+        (lacks_table || !self.ownership().is_imported) && !self.picks().have_expired(now)
+    }
+
+    /// Whether it has lost no flow since its guest's boot.
+    pub fn has_every_flow(&self) -> bool {
+        self.serving().is_some_and(|it| {
+            self.datagrams(it) >= Coverage::Partial && it.past.is_complete && !it.past.has_forgotten
+        })
+    }
+
     /// Whether a packet that NAT has no flow or port for may be about to get one.
     pub fn is_recovering(&self, now: Time) -> bool {
         let lacks_nothing = |table: &NatTable| {

@@ -33,7 +33,7 @@ impl Gateway {
                 return table.listing.is_over();
             }
             for (member, first) in questions {
-                let question = Message::List { asker, member, first };
+                let question = Message::List { asker, member, first, client: None };
                 if !self.ask_member(ObjectRef { id: member, ..pool }, &question, sink)
                     && let Some(table) = self.config.pool_mut(pool)
                 {
@@ -46,7 +46,7 @@ impl Gateway {
     pub(in crate::gateway) fn hear_listed(
         &mut self,
         header: &Header,
-        Listed { member, first, next, connections }: Listed,
+        Listed { member, first, next, connections, .. }: Listed,
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {

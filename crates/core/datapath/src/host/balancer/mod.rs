@@ -9,6 +9,7 @@ mod traffic;
 
 use std::time::Duration;
 
+pub use datagrams::await_lists;
 pub use limits::check as check_limit;
 use meshgate_model::{HostRef, Id, ObjectRef, TenantId};
 use meshgate_wire::{
@@ -28,7 +29,7 @@ use super::{
 };
 use crate::{
     DropReason, Sink,
-    balancer::{ASK_GAP, AskShare, Health, HeldShare},
+    balancer::{ASK_GAP, AskShare, Health, HeldShare, Listed},
     conntrack::Side,
     migration::Message,
     pipeline::CtState,
@@ -52,6 +53,10 @@ pub enum Event {
     AskedShare(ObjectRef, Box<AskShare>),
     /// The answer.
     HeldShare(TenantId, Box<HeldShare>),
+    /// A datagram from this port waits for that pool's members to list its flows.
+    List(ObjectRef, Id, Box<FlowKey>),
+    /// An answer.
+    Listed(TenantId, Box<Listed>),
     /// A listener's limit has refused a connection.
     Refused(ObjectRef),
 }
@@ -125,10 +130,8 @@ pub fn answer(
                 .is_some_and(|it| it.has_connection(member, &connection.key(), seek.transport()));
             Some(SideEffect::Send(asker, port, Message::Sought { member, connection, is_here }))
         }
-        // A port whose flows are on their way here cannot say yet.
-        (Message::List { member, first, .. }, _) => {
-            let local = local.filter(|it| !it.expects_flows(host.now))?;
-            let listed = datagrams::list(host.of_port(local).ok(), member, first);
+        (Message::List { member, first, client, .. }, _) => {
+            let listed = datagrams::list(host, local?, (member, first), client)?;
             Some(SideEffect::Send(asker, port, Message::Listed(listed)))
         }
         (Message::AskShare(ask), _) => Some(SideEffect::Balancer(Event::AskedShare(port, ask))),
@@ -178,6 +181,8 @@ impl Executor {
                 }
             }
             Event::Asked(asker, member) => self.answer_health(asker, member, sink),
+            Event::List(port, pool, key) => _ = self.ask_for_lists(port, pool, &key, sink),
+            Event::Listed(tenant, listed) => _ = self.hear_list(tenant, *listed),
             Event::Count(holder) => self.count(holder, sink),
             Event::AskedShare(port, ask) => {
                 if let Some(held) = self.held_share(port.tenant, *ask) {

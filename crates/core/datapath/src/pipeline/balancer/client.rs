@@ -30,6 +30,12 @@ pub fn request<'a>(
     let service = balancers.service(balancer, &packet.key)?;
     stateless::check(view, (Side::Vm, service.balancer.port), meta, &CtState::Untracked)?;
     view.check_community(service.balancer.port)?;
+    // The guest's last host has picked a member that has yet to come to this one's config.
+    let is_ahead =
+        |it: &Flow| it.validated > view.tenant.version && service.member(it.peer).is_none();
+    if on_tuple.is_some_and(|it| is_ahead(&it.flow)) {
+        return Err(DropReason::NoMember.into());
+    }
     let found = on_tuple
         .filter(|it| !packet.reopens(&it.flow) && !chooses_again(view, service, packet, &it.flow));
     let (member, ct_state) = match found {
@@ -57,8 +63,12 @@ fn chooses_again(view: &View, service: Service, packet: &Packet, flow: &Flow) ->
             !pool.candidates(key).contains(&Some(flow.peer))
                 || !pool.has_leases(key, flow.peer, view.now)
         }
-        _ => service.member(flow.peer).is_none() || pool.is_out(flow.peer),
+        _ => !keeps_datagrams(service, flow.peer),
     }
+}
+
+fn keeps_datagrams(service: Service, member: Id) -> bool {
+    service.member(member).is_some() && !service.pool.is_out(member)
 }
 
 fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejection> {
@@ -69,10 +79,14 @@ fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejectio
     } else {
         FollowUp::None
     };
-    let peer = service
-        .pool
-        .pick(&packet.key)
-        .ok_or(Rejection { reason: DropReason::NoMember, follow_up })?;
+    let mut holders =
+        view.picks.members_with(packet.key, view.now).filter(|&id| keeps_datagrams(service, id));
+    let peer = match holders.next() {
+        None => service.pool.pick(&packet.key),
+        // Nothing says which of two has had it last.
+        holder => holder.xor(holders.next()),
+    };
+    let peer = peer.ok_or(Rejection { reason: DropReason::NoMember, follow_up })?;
     Ok(Flow { peer, ..flow })
 }
 

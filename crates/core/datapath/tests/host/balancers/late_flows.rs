@@ -158,22 +158,3 @@ fn a_datagram_of_a_client_that_has_fallen_back_gets_no_member_on_the_other_host(
     assert_eq!(site.world.send(site.client, &datagram), None);
     assert_eq!(site.world.drops(DropReason::NoFlow), 1);
 }
-
-#[test]
-fn a_clients_datagrams_keep_their_member_after_a_restore_has_erased_its_last_host() {
-    let mut site = Site::new(false, 2);
-    site.edit_member(0, |it| it.weight = 0);
-    let backup = site.world.cloud.clone();
-    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
-    site.world.move_to(site.client, 2);
-    site.world.wait(5_000);
-    let open = site.world.connect(site.client, VIP, UDP).unwrap();
-    crate::patience::restore(&mut site.world, &backup);
-    site.world.migrate(site.client, HOSTS - 1);
-    site.world.send_rarp(site.client);
-    site.world.wait(1_000);
-    let (member, _) = site.world.send(open.client, &open.request).unwrap();
-    meshgate_testkit::expect_failure("udp-changes-member-without-its-flow", || {
-        assert_eq!(member, open.server)
-    });
-}

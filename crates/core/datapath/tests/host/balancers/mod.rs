@@ -2,6 +2,7 @@
 
 mod chaos;
 mod datagrams;
+mod earlier_picks;
 mod late_flows;
 mod least_connections;
 mod limits;

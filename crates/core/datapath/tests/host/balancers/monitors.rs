@@ -198,3 +198,16 @@ fn a_late_verdict_on_a_members_last_port_gives_its_next_no_lease() {
     site.world.receive(verdict);
     assert_eq!(site.world.arrival(), None);
 }
+
+#[test]
+fn a_host_that_has_lost_its_table_awaits_no_list_from_a_member_that_is_out() {
+    let mut it = Monitored::new(2, []);
+    let Site { world, client, .. } = &mut it.site;
+    world.hosts[0].kill();
+    world.store_down = false;
+    world.restart(HOSTS - 1, Disk::Empty);
+    let datagram = world.packet(*client, VIP, Kind::Udp);
+    world.inject(*client, &datagram.bytes());
+    it.wait(400);
+    assert_eq!(it.site.world.arrival().unwrap().0, it.site.members[1].1.into());
+}
