@@ -28,8 +28,19 @@ const NEIGHBOURS: [&str; 6] =
     ["id", "object_id", "network_id", "security_group_id", "port_id", "router_id"];
 
 /// Neutron begins these lists anew at a marker that the caller cannot see. Others give 404.
-const IGNORE_UNKNOWN_MARKERS: [Kind; 6] =
-    [Kind::AddressGroup, Kind::AddressScope, Kind::Log, Kind::Policy, Kind::QosPolicy, Kind::Trunk];
+const IGNORE_UNKNOWN_MARKERS: [Kind; 11] = [
+    Kind::AddressGroup,
+    Kind::AddressScope,
+    Kind::FloatingIp,
+    Kind::Group,
+    Kind::Log,
+    Kind::Policy,
+    Kind::QosPolicy,
+    Kind::Rule,
+    Kind::Subnet,
+    Kind::SubnetPool,
+    Kind::Trunk,
+];
 
 /// Filtering a row by so many values costs about as much as showing it.
 const TERMS_PER_WEIGHT: usize = 32;
