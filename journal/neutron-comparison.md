@@ -64,4 +64,24 @@ who had followed the guide. A forged host or prefix could mislead a cache, so th
 
 Tempest 47.0.0 and neutron-tempest-plugin 3.3.0, with `ipv6 = true`: 356 of 1,016 tests passed before. [The API's page](../docs/api.md#clients-that-are-tested) has the present count.
 Several small failures needed refusals that 0.2.0 did not make: a quota that was set now stops an admin, and a floating IP with forwardings cannot be deleted.
-Default quotas still do not stop an admin, because tools that load a cloud rely on that.
+The default quotas of 0.2.0 still do not stop an admin, because tools that load a cloud rely on that.
+
+## The last ten failures that OVN does not have
+
+Seven went, which took the count from 852 to 859.
+
+| failure | what was done |
+|---|---|
+| a hidden `marker` | Neutron ignores it in most lists. I guessed six kinds, and the comparison named five more. |
+| a member's filter by `provider` attributes | It works, on the networks that the member sees. |
+| a default quota and an admin | It stops one for the kinds that 0.2.0 lacked. That release documented the reverse for its own. |
+| a gateway on a network without a subnet | Merely accepting it would leave a router that raced its subnet without NAT. So the first subnet is followed by a write for each such router. |
+| a member deletes its external network | Allowed once it has no subnet. |
+| two for trunks' MTUs | They assume Neutron's smaller overlays. `--overlay-mtu` lets an operator have that, and the suite sets it. A VLAN at the wire's full MTU is [still not possible](provider-networks.md). |
+
+Three stay. A member's `access_as_external` could pass its test if allowed only without subnets. That would serve nobody, and each edit of such a network would make other tenants' claims of addresses retry.
+Deleting another project's floating IPs takes a write in each tenant, so a refused deletion could have destroyed some. Weights in the agent's queue would guarantee a minimum of its CPU, but not of the link.
+
+`test_create_floatingip_with_specified_ip_address` failed once, in a run of only some classes. It asks for the lowest address that no port has, which was probably in another project's quarantine.
+
+A replay of Kubespray's calls gave up on its balancer after 30 s. It starts its servers after the monitor has found them down, and Kubespray's monitor needs five checks, 10 s apart. The balancer answered at 50 s.
