@@ -17,7 +17,7 @@ BUILD_AGENT := $(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-a
 GUIDED := RUSTFLAGS="$(RUSTFLAGS) -Cprofile-use=$(AGENT_PROFILE) -Cllvm-args=-disable-vp \
 	-Cllvm-args=-profile-summary-cutoff-hot=999900"
 
-.PHONY: programs build profile product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract upgrade clients tempest terraform neutron openstack rehearse clean help
+.PHONY: programs build profile product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract earlier upgrade clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -134,10 +134,13 @@ contract: programs ## Check the promises of tests/contract/PROMISES.md from outs
 	done; exit $$status
 
 FROM ?= $(lastword $(shell grep -v '^$(VERSION) ' $(RELEASES)))
-upgrade: programs ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the release before this version; needs root
-	rm -rf out/earlier out/upgrade && mkdir -p out/earlier
+earlier:
+	rm -rf out/earlier && mkdir -p out/earlier
 	git archive $(FROM) | tar -xmC out/earlier
 	CARGO_TARGET_DIR=$(abspath $(TARGET))/earlier $(MAKE) -C out/earlier product
+
+upgrade: programs earlier ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the release before this version; needs root
+	rm -rf out/upgrade
 	MG_PREVIOUS=$(abspath out/earlier/bin/product) python3 tests/contract/check.py out/upgrade \
 		$(addprefix --episode=,rolling_upgrade upgrade_without_gaps upgrade_after_restore faults_during_upgrade backup_of_previous_release)
 
@@ -173,11 +176,11 @@ openstack: programs ## Run real Nova, Heat, libvirt and QEMU around Meshgate; ne
 rehearse: product ## Go through docs/operating/install-by-hand.md in network namespaces; needs root and `openstack`
 	deploy/rehearse
 
-test-packages: guest bin/debian.tar .venv/ansible/installed ## Package a clone of the last commit, and install it in containers with systemd; needs root
+test-packages: guest earlier bin/debian.tar .venv/ansible/installed ## Package a clone of the last commit, and install it in containers with systemd; needs root
 	rm -rf out/clone && git clone --quiet file://$(CURDIR) out/clone
 	CARGO_TARGET_DIR=$(abspath $(TARGET))/clone $(MAKE) -C out/clone package
-	for way in guide ansible; do \
-		PATH=$(CURDIR)/.venv/ansible/bin:$$PATH tests/packages/run $$way out/clone/bin/packages bin/debian.tar || exit; \
+	for way in guide ansible upgrade; do \
+		MESHGATE_EARLIER=$(abspath out/earlier) PATH=$(CURDIR)/.venv/ansible/bin:$$PATH tests/packages/run $$way out/clone/bin/packages bin/debian.tar || exit; \
 	done
 
 bin/debian.tar: tests/packages/image
