@@ -162,3 +162,20 @@ The checks gained four excuses, so the later rates do not compare with the earli
 | Hosts have room for 16,384 flows, not 4,096. | Of about 8,900, 14 lost a connection outside a restore. With it and three of the fixes above, 4 of 9,000 did. |
 
 One more excuse was written and withdrawn: a socket that is used again after its flow was lost. Those seeds count as wrong answers.
+
+## A client's host that lacks the flow
+
+A sweep of 7,000 seeds still gave 7 wrong answers. In three, a moved client's host picked again after 500 ms without the last host's table. In four, a guest used a socket's port again: the two that were traced to the end followed a fall back and a boot.
+
+| option | what speaks against it |
+|---|---|
+| Pick nothing for 193 s | One lost table or failed migration stops all new UDP to balancers for that long. |
+| Search for each new flow | Every flow asks the whole pool. |
+| Ask after a boot too | An evacuated VM would wait for the members of its dead host, for sockets that no longer exist. |
+| **Members list the client's flows once, as for a gateway, and nobody is passed over** | A dead host with an unmonitored member holds such a client up for 193 s. |
+
+The check now ends a socket at its guest's boot. It also judges a moved client's answered flow under every fault, and not only while the underlay is calm.
+Without any excuse for tables of 64 flows, 10 of the 7,000 seeds failed, so that excuse stays where the member has moved too.
+Those seeds then gave no wrong answer, and 20,000 new ones gave one, 7000005210875. Its client was its own member and fell back, so the destroyed copy had both ends. It still counts.
+
+The half-open port of seed 3500004102424 needed no restore. A late table's flow gave way to a repeated SYN's, the table counted as complete, and a host whose config was older than the table's term used the old range.
