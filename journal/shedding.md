@@ -99,3 +99,19 @@ Each ran once on ef04daf4, on four cores of a busy machine.
 
 A browser shared the cores with the run that broke 1,434. The machine's clock was stepped by 19 or 59 s during three of the reserved runs, which then reported
 config as late by that much. The last column leaves those out.
+
+## Again, on 46014c22
+
+The three slow links failed no connection. `half-dead` moved the leader after 1.0 to 1.5 s, and the border after 0.7 to 1.1 s. The two runs with `--starve` failed 1 and 660 connections
+while the whole machine stalled, at a load average of 150 to 240 and with bare round trips of 2 s. At a load average of 27 they failed none.
+
+**`few-cores` is worse than in 0.2.0, and that is not mended.** The releases ran side by side with `--scale 0.05 --set traffic.connections_per_s=3000`, and swapped cores after each run.
+
+| the machine's stolen cores | release | completed a second | broken | wrongly dropped | slowest config, s |
+|---|---|---|---|---|---|
+| about 1 | 0.2.0 | 3,877; 3,811; 3,768 | 697; 286; 155 | 2,404; 2,240; 1,746 | 0.35; 0.34; 0.69 |
+| | 46014c22 | 3,680; 3,800; 3,569 | 541; 655; 971 | 2,451; 422; 2,085 | **0.97; 0.94; 0.93** |
+| up to 9 | 0.2.0 | 554; 901; 2,753 | 4,737; 2,723; 713 | 34,022; 19,921; 4,688 | 4.0; 4.7; 2.8 |
+| | 46014c22 | 540; 1,062; 2,648 | 4,807; 3,776; 1,388 | 33,685; 14,046; 3,930 | 3.6; 3.2; 1.6 |
+
+In the first two rows the median config takes about 0.2 s for both. The slow changes are those that go to most of the 202 agents.

@@ -74,3 +74,23 @@ That is not mended. A real guest's flood (`far.pps`) gets 224,000 packets a seco
 | SYNs from the outside | 18 | 35 | 6.4, 4.8 |
 
 The agent now looks at its cores once a second, and deals all devices and ports out among that many workers. The machine's own noise reached 10 ms in these runs, without any flood.
+
+## A ceiling for every row
+
+`wire.c` now seals each datagram with the agent's cipher, has a gateway, and works on an underlay that cuts. It still sums no checksums. These runs of d9f99727 are from
+another machine, a virtual EPYC, where the kernel's own path is half as fast as on the Xeon. **So the better ratios are no gain:** the agent's I/O had not changed, and its rates were about the same.
+
+| 16 cores; median and range of three | kernel | `wire`, a thread for each VM | `wire,SPLIT=1`, one for each direction | Meshgate |
+|---|---|---|---|---|
+| one stream, Gbit/s | 9.3 (8.5 to 9.8) | 11.3 (10.7 to 11.6) | 13.3 (13.1 to 15.4) | 10.9 (10.3 to 12.1) |
+| four VMs' streams | 38.5 (37.7 to 39.4) | 42.1 (40.3 to 43.3) | 37.7 (35.4 to 38.0) | 30.5 (28.8 to 32.1) |
+| connections, 1,000/s | 61.7 (59.6 to 61.9) | 33.0 (32.5 to 33.4) | 37.0 (36.4 to 38.8) | 35.6 (34.9 to 36.5) |
+| a round trip, µs | 111 (111 to 117) | 106 (103 to 112) | 263 (250 to 306) | 283 (214 to 301) |
+| a gateway's streams | 39.0 (38.7 to 39.3) | 41.7 (36.5 to 41.8) | 35.8 (34.5 to 37.2) | 31.5 (31.0 to 33.7) |
+| a gateway's connections | 54.3 (53.8 to 60.5) | 28.6 (25.6 to 29.5) | 32.7 (30.0 to 33.3) | 25.1 (24.9 to 29.3) |
+
+[The manual](../docs/performance.md#a-real-host-and-gateway) takes the better of the two as the ceiling. On 5 cores only the first was run.
+
+In a profile of four streams (46014c22), the cipher had 10% of the workers' time, the kernel's copy to them 7%, the checksum 7% and our own copy 1.5%. For connections no function of ours had 2%. Nothing was changed for it.
+
+**A run that is worth nothing:** while the hypervisor took up to 10 of the 16 cores, four streams got 0.15 of the kernel's rate, and `wire` 0.35. Look at `stolen` first.
