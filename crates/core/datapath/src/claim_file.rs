@@ -31,6 +31,9 @@ const SLOT_WORDS: usize = 7;
 /// The size of the memory for claims to virtual IPs.
 pub const CLAIM_BYTES: usize = CAPACITY * SLOT_WORDS * 8;
 
+/// In a message, in place of a claim's number: the port's guest lacks the address, so only a saved claim counts.
+pub const WITHDRAWN: u64 = 0;
+
 #[derive(Default)]
 pub struct ClaimFile {
     words: Option<PersistentMemory>,
@@ -99,12 +102,16 @@ impl ClaimFile {
         tables: &mut Ports,
     ) -> Option<(ObjectRef, Message)> {
         for &claim in claims {
-            if !tables.is_saved(port.id, claim) {
+            if claim.number == WITHDRAWN {
+                self.remove(port, claim.address);
+                tables.unclaim(port.id, claim.address);
+            } else if !tables.is_saved(port.id, claim) {
                 self.add(port, claim, tables);
             }
         }
         let network = tables.get(port.id)?.network();
-        let Holder { port: id, claim } = claims.iter().find_map(|&claim| {
+        let mut made = claims.iter().filter(|it| it.number != WITHDRAWN);
+        let Holder { port: id, claim } = made.find_map(|&claim| {
             tables
                 .holder(network, claim.address)
                 .filter(|it| it.rank() > Holder { port: port.id, claim }.rank())

@@ -452,9 +452,41 @@ fn a_master_whose_announcement_was_lost_gets_the_address_from_a_forgotten_claim(
     it.world.store_down = false;
     it.world.restart(0, Disk::Kept);
     it.run(2_500, &[0]);
-    meshgate_testkit::expect_failure("virtual-ip-stays-with-the-old-holder", || {
-        it.assert_holder(0)
-    });
+    it.assert_holder(0);
+}
+
+#[test]
+fn a_master_whose_host_has_forgotten_its_claim_keeps_the_address() {
+    let mut it = Cluster::new();
+    it.announce(0);
+    it.world.hosts[0].kill();
+    it.world.store_down = true;
+    it.announce(1);
+    it.world.restart(1, Disk::Blank);
+    it.world.store_down = false;
+    it.run(2_500, &[1]);
+    it.assert_holder(1);
+}
+
+#[test]
+fn a_master_without_an_exact_pair_gets_the_address_although_no_agent_heard_it() {
+    for port_security in [true, false] {
+        let mut it = Cluster::new();
+        it.world.edit(|cloud| {
+            let port = cloud.port(it.masters[1]);
+            let wide = AddressPair { cidr: net("0.0.0.0/0"), mac: port.mac };
+            port.address_pairs = Vec::from_iter(port_security.then_some(wide));
+            port.port_security = port_security;
+        });
+        it.announce(0);
+        it.world.hosts[1].kill();
+        it.run(2_000, &[0]);
+        it.world.restart(1, Disk::Kept);
+        it.run(2_500, &[0, 1]);
+        it.assert_holder(0);
+        it.run(2_500, &[1]);
+        assert_eq!(it.callee(it.routed, VIP), Some(it.masters[1].into()));
+    }
 }
 
 #[test]

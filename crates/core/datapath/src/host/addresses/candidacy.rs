@@ -179,6 +179,8 @@ impl Candidacy {
         };
         if is_over(contest) {
             (contest.round_at, contest.given_up_by) = (Time::NEVER, None);
+            // Other agents may have a claim of the port's that this host has lost.
+            (self.spread_at, self.times_spread) = (now, 0);
             return false;
         }
         let own_silence = contest.own_silence.saturating_add(1);

@@ -3,11 +3,12 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{AddressClaim, HostRef, Id, MAX_CLAIMS, Mac, ObjectRef, TenantId};
+use meshgate_model::{AddressClaim, HostRef, Id, MAX_CLAIMS, Mac, ObjectRef, Port, TenantId};
 
 use super::{Addresses, Parts, PortState, Review, Statement, candidacy::Candidacy};
 use crate::{
     Counter, DropReason,
+    claim_file::WITHDRAWN,
     host::output::Hint,
     tables::{Holder, Ports},
     time::Time,
@@ -65,6 +66,14 @@ fn is_elsewhere(tables: &Ports, port: Id, (network, address): (Id, IpAddr)) -> b
         tables.with_address(network, address).is_none().then(|| oldest.id())
     };
     tables.holder(network, address).map(|it| it.port).or_else(by_pair).is_some_and(|it| it != port)
+}
+
+/// Those that a port may announce, of the addresses that a pair of its own or anybody's claim names.
+fn virtual_ips_for(port: &Port, tables: &Ports) -> impl Iterator<Item = IpAddr> {
+    let pairs = || port.address_pairs.iter().map(|it| it.cidr);
+    let is_allowed = move |it: &IpAddr| !port.port_security || pairs().any(|net| net.contains(it));
+    let exact = pairs().filter(|it| *it == it.addr().into()).map(|it| it.addr());
+    exact.chain(tables.claimed_addresses(port.network).filter(is_allowed))
 }
 
 impl Addresses {
@@ -133,11 +142,14 @@ impl Addresses {
     pub(super) fn hear_claims(
         &mut self,
         (from, port): (HostRef, ObjectRef),
-        claims: &[AddressClaim],
+        mut claims: Vec<AddressClaim>,
         host: &mut Parts,
     ) {
+        // Only the host that has the guest now can know that it lacks an address.
+        let is_local = host.network_of_guest(port).is_some();
+        claims.retain(|it| !is_local || it.number != WITHDRAWN);
         let Some(tenant) = host.config.tenants.get_mut(&port.tenant) else { return };
-        let later = host.config.claims.hear(port, claims, &mut tenant.ports);
+        let later = host.config.claims.hear(port, &claims, &mut tenant.ports);
         if host.config.claims.has(port) {
             host.config.provisional.note_claims(port, host.now);
         }
@@ -196,17 +208,16 @@ impl Addresses {
             }
         }
         // The guest may have announced an address that no claim here shows.
-        for pair in config.address_pairs.iter().filter(|_| has_arrived) {
-            let address = pair.cidr.addr();
-            if pair.cidr == address.into()
-                && is_elsewhere(&tenant.ports, port.id, (network, address))
-            {
-                state.candidacy(address, pair.mac, now).begin_contest(now);
+        if has_arrived {
+            let lacked = virtual_ips_for(config, &tenant.ports)
+                .filter(|&it| is_elsewhere(&tenant.ports, port.id, (network, it)));
+            for address in lacked.take(MAX_CLAIMS) {
+                state.candidacy(address, config.mac, now).begin_contest(now);
             }
         }
         self.set_timer(port);
         if has_arrived && config.own_hosts().nth(1).is_some() {
-            let held = tenant.ports.held_addresses(network).take(ANNOUNCED_ON_ARRIVAL);
+            let held = tenant.ports.claimed_addresses(network).take(ANNOUNCED_ON_ARRIVAL);
             let holders =
                 held.filter_map(|it| Some((it, tenant.ports.resolve_exactly(network, it)?)));
             let others = holders.filter(|(_, (holder, _))| holder.id() != port.id);
@@ -224,7 +235,7 @@ impl Addresses {
         };
         // A host that the port has left goes on, because the next one may not have heard of the claim.
         let is_bound = tables.get(port.id).is_some_and(|it| it.receiver().is_some());
-        let (network, mut held, mut unsaved) =
+        let (network, mut news, mut unsaved) =
             (tables.get(port.id).map(|it| it.network()), Vec::new(), Vec::new());
         for (&address, candidacy) in &mut state.candidacies {
             let claim = tables.claim_of(port.id, address);
@@ -232,10 +243,13 @@ impl Addresses {
             candidacy.pay_for_write(tables.saved_number(port.id, address), host.now);
             let Some(should_save) = candidacy.poll_spread(is_done, host.now) else { continue };
             let holder = network.and_then(|it| tables.holder(it, address));
-            held.extend(claim.filter(|_| holder.is_some_and(|it| it.port == port.id)));
+            let none =
+                AddressClaim { address, mac: candidacy.mac, number: WITHDRAWN, announced: 0 };
+            let held = claim.filter(|_| holder.is_some_and(|it| it.port == port.id));
+            news.extend(held.or(candidacy.awaits_frame().then_some(none)));
             unsaved.extend(claim.filter(|_| should_save));
         }
-        host.spread(port, &held);
+        host.spread(port, &news);
         unsaved.into_iter().for_each(|claim| host.save(port, claim));
         if !self.set_timer(port) && host.ports.find(port).is_none() {
             self.ports.remove(&port);

@@ -165,7 +165,7 @@ impl Addresses {
         match event {
             AddressEvent::Stated(statement) => self.hear_guest(port, statement, host),
             AddressEvent::Reported(statement) => self.hear_of_guest(port, statement, host),
-            AddressEvent::Claims(from, claims) => self.hear_claims((from, port), &claims, host),
+            AddressEvent::Claims(from, claims) => self.hear_claims((from, port), claims, host),
             AddressEvent::WhoHas(asker, address) => self.ask_for((asker, port), address, host),
             AddressEvent::Lacks(address) => self.hear_lack(port, address, host),
             AddressEvent::Bridged(mac) => {

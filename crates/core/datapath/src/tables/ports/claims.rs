@@ -187,11 +187,13 @@ impl Ports {
         touched.into_iter().flatten().filter(has_moved).collect()
     }
 
-    /// The addresses on a network that had a holder at that call.
-    pub fn held_addresses(&self, network: Id) -> impl Iterator<Item = IpAddr> {
-        let all =
-            self.claims.iter().flat_map(move |it| it.reported.range((network, [0; 4].into())..));
-        all.map(|(key, _)| *key).take_while(move |key| key.0 == network).map(|key| key.1)
+    /// The addresses on a network that any port has claimed.
+    pub fn claimed_addresses(&self, network: Id) -> impl Iterator<Item = IpAddr> {
+        let after = move |&address: &IpAddr| {
+            let next = self.claims.as_ref()?.by_address.range((network, address, HIGHEST)..).next();
+            next.filter(|it| it.0 == network && it.1 > address).map(|it| it.1)
+        };
+        std::iter::successors(after(&[0; 4].into()), after)
     }
 
     #[inline]
