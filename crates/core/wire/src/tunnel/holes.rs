@@ -37,9 +37,14 @@ impl Holes {
         let hole = (highest.wrapping_add(1), sequence.wrapping_sub(1));
         let is_pause = sequence.wrapping_sub(hole.0).is_multiple_of(TICK);
         if !is_pause {
-            self.edit(peer, sequence, |holes| holes.push_back(hole));
+            self.add(peer, hole);
         }
         !is_pause
+    }
+
+    /// The packet just after this hole has come.
+    pub fn add(&mut self, peer: HostId, hole: Hole) {
+        self.edit(peer, hole.1.wrapping_add(1), |holes| holes.push_back(hole));
     }
 
     /// Takes all of these sequences, if all are still missing.

@@ -109,6 +109,18 @@ fn a_sender_that_starts_too_low_loses_one_packet_and_goes_on_above() {
 }
 
 #[test]
+fn a_sender_that_has_rebooted_loses_no_packet_however_many_it_had_sent() {
+    for (before, after) in (1..6).flat_map(|before| (1..9).map(move |after| (before, after))) {
+        let (mut sender, mut receiver) = pair();
+        assert!((0..before).all(|_| receiver.hears(&mut sender)));
+        sender = Agent::new(1, 4, 1 << 40, 1);
+        let first = Vec::from_iter((0..after).map(|_| sender.data(&receiver)));
+        assert!(first.iter().all(|it| receiver.takes(it, &mut sender)), "{before} {after}");
+        assert!(!first.iter().any(|it| receiver.takes(it, &mut sender)));
+    }
+}
+
+#[test]
 fn a_reboot_costs_a_packet_only_to_a_sender_that_has_just_spoken() {
     for (silence, is_first_taken) in [(SECOND, false), (3 * SECOND, true)] {
         let (mut sender, mut receiver) = pair();

@@ -55,6 +55,7 @@ impl Peers {
                 let own = process.floor(slot, (header, salt), whole_after.map(Revision), asked_at);
                 let floor = own.into_iter().fold(heard.floor.get(), earlier);
                 process.open(slot, (header, salt), floor);
+                process.expect_held(slot, header);
             }
             slot.from.asked_at = U64::ZERO;
             slot.from.lag.set(asked_at.wrapping_sub(header.sequence));
@@ -124,6 +125,16 @@ impl Process {
         slot.from.highest.set(floor & SEQUENCE_MASK);
         compiler_fence(SeqCst);
         (slot.from.id, slot.from.start) = (session_id(header, salt).into(), self.start.into());
+    }
+
+    /// Lets in all from the floor up to a handshake. A floor need not be a packet of this session, so its
+    /// low bits do not tell how many lie between them.
+    fn expect_held(&mut self, slot: &mut Slot, handshake: &Header) {
+        let last = handshake.sequence.wrapping_sub(1) & SEQUENCE_MASK;
+        if !slot.from.is_old(last) {
+            self.holes.add(handshake.sender, (slot.from.highest.get().wrapping_add(1), last));
+            slot.from.highest.set(last);
+        }
     }
 
     /// When this process sent what a handshake answers, if that was lately.
