@@ -465,6 +465,9 @@ fn a_master_whose_host_has_forgotten_its_claim_keeps_the_address() {
     it.world.restart(1, Disk::Blank);
     it.world.store_down = false;
     it.run(2_500, &[1]);
+    assert_eq!(it.callee(it.routed, VIP), Some(it.masters[1].into()));
+    it.world.restart(0, Disk::Kept);
+    it.run(2_500, &[1]);
     it.assert_holder(1);
 }
 
