@@ -29,8 +29,8 @@ use crate::{
 pub enum Source<'a> {
     /// From its guest, and first to this host at that time.
     Guest(Time),
-    /// From its guest in that run, by way of its old host.
-    OldHost(u64),
+    /// From its guest in that run, by way of its old host, and first to this one at that time.
+    OldHost(u64, Time),
     /// From its guest at any time, by way of a middlebox and then its old host.
     Detour,
     /// From another port, or from the outside.
@@ -88,14 +88,14 @@ pub fn after(
 ) -> Option<Verdict> {
     let ct_state = match decision {
         Ok(plan)
-            if matches!(source, Source::OldHost(_))
+            if matches!(source, Source::OldHost(..))
                 && may_open_translation(host, local, plan, packet) =>
         {
             return Some(DropReason::NoFlow.into());
         }
         // The guest may have fallen back to its old host, which would pick again.
         Ok(Plan { ct_state: CtState::New(_), marks: Some(BetweenHosts::ToMember), .. })
-            if matches!(source, Source::OldHost(_)) =>
+            if matches!(source, Source::OldHost(..)) =>
         {
             return Some(DropReason::NoFlow.into());
         }
@@ -143,13 +143,13 @@ pub fn after(
         }
         Source::Guest(came) if came == host.now => return None,
         _ if replaces_open_flow(host, ct_state) => return Some(DropReason::NoFlow.into()),
-        Source::OldHost(run)
-            if flow.belongs_to_run() && may_be_outdated(host, local, run, ct_state) =>
+        Source::OldHost(run, came)
+            if flow.belongs_to_run() && may_be_outdated(host, local, (run, came), ct_state) =>
         {
             return Some(DropReason::NoFlow.into());
         }
         Source::Detour if may_displace(local, ct_state) => return Some(DropReason::NoFlow.into()),
-        Source::Guest(_) | Source::OldHost(_) | Source::Detour => return None,
+        Source::Guest(_) | Source::OldHost(..) | Source::Detour => return None,
     };
     hold(host, local, source, refusal, effects).or(Some(refusal.into()))
 }
@@ -157,7 +157,7 @@ pub fn after(
 /// A frozen table never changes. Nor does any for a frame of a run that its guest has fallen back from.
 fn speaks_for_table(local: &LocalPort, source: Source) -> bool {
     local.table().is_some_and(NatTable::is_serving)
-        && !matches!(source, Source::OldHost(run) if !local.attachment().follows(run))
+        && !matches!(source, Source::OldHost(run, _) if !local.attachment().follows(run))
 }
 
 /// Holds a refused packet whose flow may be about to come.
@@ -169,7 +169,11 @@ fn hold(
     effects: &mut Vec<SideEffect>,
 ) -> Option<Verdict> {
     let needs_table = match source {
-        Source::Peer(header) => header.source == End::OUTSIDE,
+        // A guest's other flows come with its table too, if the last binding's host never had them.
+        Source::Peer(header) => {
+            header.source == End::OUTSIDE
+                || reason == DropReason::NoFlow && local.table().is_some_and(|it| !it.has_met_guest)
+        }
         _ => matches!(reason, DropReason::Unconfirmed | DropReason::NatExhausted),
     };
     let may_pass = if !needs_table {
@@ -200,9 +204,14 @@ fn replaces_open_flow(host: &HostView, ct_state: &CtState) -> bool {
 }
 
 /// Whether a frame from that run may be older than its socket's connection. One from any run but the parent is.
-fn may_be_outdated(host: &HostView, local: &LocalPort, run: u64, ct_state: &CtState) -> bool {
+fn may_be_outdated(
+    host: &HostView,
+    local: &LocalPort,
+    (run, came): (u64, Time),
+    ct_state: &CtState,
+) -> bool {
     let has_gone_on = matches!(ct_state, CtState::Established(Found { flow, .. })
-        if flow.protocol() == protocol::TCP && flow.changed > host.flows.exact_since(flow.port_index));
+        if flow.protocol() == protocol::TCP && flow.changed > host.flows.exact_since(flow.port_index).min(came));
     has_gone_on || !local.attachment().follows(run)
 }
 

@@ -441,3 +441,112 @@ fn a_late_datagram_of_the_last_life_hides_no_flow_from_the_next() {
     world.restart(0, Disk::Empty);
     assert_eq!(seen_as(&mut world, vm, &request), Some(live));
 }
+
+#[test]
+fn a_flow_that_several_earlier_lives_have_used_disputes_none_of_a_later_one() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let (request, old) = call(&mut world, vm);
+    for _ in 0..3 {
+        world.boot(vm);
+        assert_eq!(seen_as(&mut world, vm, &request), Some(old));
+    }
+    world.hosts[0].kill();
+    world.power_on(vm);
+    world.restart(0, Disk::Empty);
+    let live = seen_as(&mut world, vm, &request).unwrap();
+    assert_ne!(live, old);
+    world.restart(0, Disk::Empty);
+    assert_eq!(seen_as(&mut world, vm, &request), Some(live));
+}
+
+#[test]
+fn a_guest_whose_table_was_lost_before_its_router_had_a_gateway_gets_nat() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| {
+        cloud.router(ROUTER).external = false;
+        cloud.detail(vm).ranges.clear();
+    });
+    world.restart(0, Disk::Empty);
+    world.wait(5_000);
+    world.edit(|cloud| cloud.router(ROUTER).external = true);
+    assert!([TCP, UDP].into_iter().all(|it| world.connect(vm, SERVER, it).is_some()));
+}
+
+#[test]
+fn a_run_of_unknown_origin_does_not_freeze_its_own_child() {
+    let (mut world, vm, _) = talking();
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.revert(vm, 1);
+    world.move_to(vm, 1);
+    world.wait(600);
+    let (request, live) = call(&mut world, vm);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.migrate(vm, 0);
+    world.inject_at(0, vm, &request.bytes());
+    heal(&mut world);
+    world.wait(1_100);
+    world.send_rarp(vm);
+    world.arrived.clear();
+    assert_eq!(seen_as(&mut world, vm, &request), Some(live));
+}
+
+/// Host 1 releases nothing, because its binding is never activated.
+#[test]
+fn a_guest_that_returns_leaves_no_copy_of_its_earlier_table() {
+    let (mut world, vm, all) = talking();
+    let flows =
+        |world: &World| world.hosts[0].host.as_ref().unwrap().counters(world.now).gauges["flows"];
+    let before = flows(&world);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    resume(&mut world, vm, 1);
+    [2, 0].into_iter().for_each(|host| world.move_to(vm, host));
+    assert!(all.iter().all(|it| world.works(it)));
+    assert_eq!(flows(&world), before);
+}
+
+#[test]
+fn a_gateway_that_restarts_follows_the_unrecorded_move_that_a_query_has_shown() {
+    let (mut world, vm, _) = talking();
+    world.gateways[1].reboot(world.now);
+    world.restart(0, Disk::Empty);
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    resume(&mut world, vm, 1);
+    world.wait(100);
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+    world.wait(100);
+    assert!(world.server_speaks(&connection));
+}
+
+/// Host 0 passes the segment on for a binding that the guest never follows. Host 1 holds it until the guest does come.
+#[test]
+fn a_segment_that_was_passed_on_does_not_join_a_later_connection_of_its_socket() {
+    let (mut world, vm, all) = talking();
+    let late = Packet { kind: Kind::tcp("A", 9_999, 77), data: vec![], ..all[0].request.clone() };
+    world.cut(1, true);
+    world.cloud.bind(vm, 1);
+    world.edit(|cloud| cloud.runs_on.insert(vm, 0));
+    world.inject_at(0, vm, &late.bytes());
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.wait(100);
+    let syn = Packet { kind: Kind::tcp("S", 1 << 30, 0), ..late };
+    assert!(world.send(vm, &syn).is_some());
+    world.wait(100);
+    world.move_to(vm, 1);
+    world.cut(1, false);
+    assert_eq!(world.arrival(), None);
+}
+
+#[test]
+fn a_neighbours_packet_fetches_the_flows_of_a_silent_guest_that_has_skipped_a_binding() {
+    let mut world = World::new();
+    let (vm, _) = (world.vm(0, "10.0.0.5"), world.vm(3, "10.0.0.6"));
+    let connection = world.connect(vm, "10.0.0.6:80", TCP).unwrap();
+    world.cut(1, true);
+    world.edit(|cloud| [1, 2].map(|host| cloud.bind(vm, host)));
+    world.resume(vm);
+    world.wait(2_000);
+    assert!(world.server_speaks(&connection));
+}
