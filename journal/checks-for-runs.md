@@ -123,3 +123,21 @@ A sweep of 8,800 new seeds at e2980c07 still lost 11, so no fall in the rate is 
 In 3500009400042 and 1500009400527, a guest moves back and forth between two hosts that are cut off from each other. When the chain of names is followed at last,
 the host of the table with the flows says that it has none. What dropped that table is not traced.
 For comparison, 202,500 seeds at 3b4be804 with 7200afcf had lost 332, and given 53 wrong answers, 51 of them the shared port.
+
+## Causes of 2.3 losses in 10,000
+
+At 46014c22, 21 of the 91,000 seeds from 4,100,000 lost a connection outside a restore. No check was changed for these fixes, and no sweep has measured the rate after them.
+
+| a seed | cause | fix |
+|---|---|---|
+| 2500004102286 | A recorded flow of three lives was reported to all, and disputed a later one. | An entry has a Bloom filter of its lives, which is saved too. |
+| 6000004101737 | A table of 4,096 flows was full. In four such seeds, 30% to 43% of the flows were ended runs'. | A guest that returns with a whole past releases those. |
+| 4105525 | A rebooted sender's packet count matched its last boot's, so its held packets looked like a pause. | A handshake lets in everything above the floor. |
+| 9000004105313 | A table was lost while the router had no gateway. The port never asked for ranges or a term. | A router's change wakes its tenant's ports. |
+| 1000004100495 | A segment that was passed on and held joined a later connection. | It is dropped if the flow changed after it came. |
+| 4000004101023 | A restarted gateway kept a move's fence, and forgot the move. | It follows the fence. |
+| 7000004104802 | A run of unknown origin froze its own child. | It does not. |
+| 4202941 | A neighbour's packet did not fetch a silent guest's flows. | It does. |
+
+Still failing: a restore erases the table's host under a binding that is never activated (7000004300956); gateways dispute a port that one life has used twice (7000004106660);
+a full table (6000004302878); a flow that only a destroyed copy had kept alive (4303441). Not traced to the end: 4105838, 6000004100367, 3500004200034, 1500004203321, 1500004301123 and 1500004301953.

@@ -110,3 +110,8 @@ All three losses of the first row were of the kind that is now excused, as were 
 Two of the last row's three were paused masters. The simulator's idle guests send no frame, so it can still report that case.
 
 One seed reported a shared translation, wrongly. An unanswered SYN had opened its connection anew under a term, and that SYN was lost, so the check never saw the new port. The check is unchanged.
+
+## A silent guest's claim is withdrawn
+
+The history that was left had a fix: the rival's own host knows that its guest lacks the address. After three unanswered probes it now tells all agents, which go back to that port's saved claim.
+An arriving guest is also asked about claimed addresses under a wide pair. Seeds 6000004101913 and 6000004103928 are clean. 6000004301873 still ends at the wrong port after a power loss, and is not traced.
