@@ -14,7 +14,7 @@ use super::{Coverage, NatTable, Past};
 pub struct Stay {
     /// It rises from one to the next on a host.
     #[schema(1)]
-    number: u32,
+    pub number: u32,
     #[schema(2)]
     pub generation: Generation,
     #[schema(3)]
@@ -85,6 +85,11 @@ impl Ranges {
 }
 
 impl Stay {
+    /// All that is said of a table without a name, to a host of this release.
+    pub fn under(generation: Generation) -> Self {
+        Self { generation, is_complete: true, ..Self::default() }
+    }
+
     /// For a host of that release which takes the port over under `successor`. It then asks no further.
     pub fn for_successor(successor: Generation, epoch: Epoch, past: Past) -> Self {
         let is_whole = past.datagrams == Coverage::Whole;
@@ -119,6 +124,27 @@ impl Stay {
         let has_taken_none = self.is_unplaced
             || self.knowledge.datagrams == Datagrams::Unknown && !self.knowledge.ranges.are_known;
         (has_taken_none && !self.has_opened && !self.is_complete).then_some(self.number)
+    }
+
+    /// Whether its guest was still coming, or had come and was waiting for its flows.
+    pub fn awaits_table(self) -> bool {
+        let is_waiting = match self.guest {
+            Guest::Unseen => false,
+            Guest::Awaited => true,
+            Guest::Seen => self.knowledge.datagrams == Datagrams::Unknown,
+        };
+        is_waiting && !(self.is_complete || self.has_opened || self.has_kept_device)
+    }
+
+    /// Whether it has met the guest under the binding of a `later` one.
+    pub fn had_guest_of(self, later: Self) -> bool {
+        self.guest == Guest::Seen && self.generation >= later.generation
+    }
+
+    /// What is left of it without its flows.
+    #[must_use]
+    pub fn lost(self) -> Self {
+        Self { knowledge: Knowledge::default(), ..self }
     }
 
     /// What a child inherits, if this is sure to be the guest's last table under that binding or a later one.

@@ -75,7 +75,9 @@ impl Attachment {
         // But a namespace keeps its device through a move, so a table that has been handed over proves nothing.
         let is_same_process = |table: &NatTable| {
             let may_be_renamed = |it: Run| it.start == Start::Unknown && !table.is_frozen;
-            table.device == Some(device) && (table.run == UNNAMED || run.is_none_or(may_be_renamed))
+            let was_served =
+                table.run == UNNAMED && (table.has_met_guest || table.past.lacks.is_none());
+            table.device == Some(device) && (was_served || run.is_none_or(may_be_renamed))
         };
         match (named, run) {
             (Some((index, _)), _) if index == cx.index => {}

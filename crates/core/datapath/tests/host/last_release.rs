@@ -1,8 +1,8 @@
-//! Moves to and from a host of release 0.2.0, whose messages the tests write themselves.
+//! Moves to and from a host of release 0.2.0, and during its upgrade. The tests write its messages and records.
 
-use std::ops::Range;
+use std::{num::NonZeroU32, ops::Range, sync::atomic::Ordering::Relaxed};
 
-use meshgate_model::{Generation, HostRef, ObjectRef};
+use meshgate_model::{Binding, Generation, HostRef, ObjectRef};
 use meshgate_schema::{Message, Schema};
 use meshgate_wire::tunnel::{self, End, Header};
 
@@ -65,7 +65,9 @@ struct Stay {
     generation: Generation,
     #[schema(3)]
     is_unplaced: bool,
-    /// 3 if it has met its guest.
+    #[schema(6)]
+    device: Option<NonZeroU32>,
+    /// 2 if it awaits its guest, and 3 if it has met it.
     #[schema(7)]
     guest: u8,
     #[schema(10)]
@@ -73,6 +75,62 @@ struct Stay {
     /// 2 if it has every flow of datagrams, and whether it knows the ranges.
     #[schema(11)]
     knowledge: (u8, (bool, u64)),
+}
+
+/// A record of the rollback guard.
+#[derive(Clone, Copy, Default, Schema)]
+#[schema(skip_unknown)]
+struct Ownership {
+    #[schema(1)]
+    port: ObjectRef,
+    #[schema(3)]
+    stay: Option<Stay>,
+    #[schema(4)]
+    successor: Option<Binding>,
+    #[schema(5)]
+    forgotten: (Generation, Generation),
+    #[schema(7)]
+    is_aside: bool,
+}
+
+/// That host starts on its flows, and on the old release's records in place of its own.
+fn upgrade(world: &mut World, host: usize, records: &[Ownership]) {
+    world.hosts[host].kill();
+    let set = |at: usize, word| world.hosts[host].files.guard[at].store(word, Relaxed);
+    set(0, u64::from_be_bytes(*b"mgflow\0\x03"));
+    set(5, records.len() as u64);
+    for (record, block) in records.iter().zip((128..).step_by(64)) {
+        let encoded = record.encode();
+        let bytes = [&1_u64.to_le_bytes()[..], &[encoded.len() as u8], &encoded, &[0; 7]].concat();
+        for (at, word) in (block..).zip(bytes.as_chunks().0) {
+            set(at, u64::from_le_bytes(*word));
+        }
+    }
+    world.restart(host, Disk::Kept);
+}
+
+/// A whole table and a blank one, for the guest's process on that host and its present binding.
+fn stays(world: &mut World, vm: ObjectRef, host: usize) -> (Stay, Stay) {
+    let generation = world.cloud.binding(vm).unwrap().generation;
+    let device = world.hosts[host].hypervisor.sender(vm).map(|it| it.device);
+    let met = Stay { generation, device, guest: 3, ..Stay::default() };
+    (
+        Stay { is_complete: true, knowledge: (2, (true, 0)), ..met },
+        Stay { number: 1, is_unplaced: true, knowledge: (1, (false, 0)), ..met },
+    )
+}
+
+fn record(port: ObjectRef, stay: Stay) -> Ownership {
+    Ownership { port, stay: Some(stay), ..Ownership::default() }
+}
+
+fn aside(port: ObjectRef, stay: Stay) -> Ownership {
+    Ownership { is_aside: true, ..record(port, stay) }
+}
+
+/// A guest that is older than the hook can name no parent.
+fn resume_on(world: &mut World, vm: ObjectRef, host: usize, names_parent: bool) {
+    if names_parent { world.migrate(vm, host) } else { world.revert(vm, host) }
 }
 
 fn tell(world: &mut World, vm: ObjectRef, host: usize, state: State) {
@@ -135,11 +193,7 @@ fn a_guest_from_a_host_of_the_last_release_keeps_its_connections_if_that_is_sure
             world.migrate(vm, OLD);
         }
         world.edit(|cloud| cloud.prepare(vm, 1));
-        if is_named {
-            world.migrate(vm, 1)
-        } else {
-            world.revert(vm, 1)
-        }
+        resume_on(&mut world, vm, 1, is_named);
         world.send_rarp(vm);
         let State::Pull(Pull { round, .. }) = last_heard(&world, 1) else { panic!() };
         tell(&mut world, vm, 1, State::Chunk(Chunk { round, ..chunk }));
@@ -167,5 +221,81 @@ fn a_blank_table_on_a_host_of_the_last_release_does_not_hide_the_one_before() {
         assert_eq!(before, wanted);
         tell(&mut world, vm, 1, State::Chunk(Chunk { round, ..chunk }));
     }
+    assert!(all.iter().all(|it| world.works(it)));
+}
+
+/// The old release had taken the table ahead of the guest, and had set it aside when the device came.
+#[test]
+fn a_guest_that_arrives_just_before_its_hosts_upgrade_keeps_its_connections() {
+    for (names_parent, has_rebooted) in [(true, false), (false, false), (false, true)] {
+        let (mut world, vm, all) = talking();
+        world.hosts[OLD].kill();
+        world.edit(|cloud| cloud.prepare(vm, OLD));
+        resume_on(&mut world, vm, OLD, names_parent);
+        move_to_old(&mut world, vm);
+        let (whole, blank) = stays(&mut world, vm, OLD);
+        let ahead = Stay { guest: 2, device: None, is_complete: false, ..whole };
+        let mut own = record(vm, blank);
+        if has_rebooted {
+            own.forgotten.0 = blank.generation;
+        }
+        upgrade(&mut world, OLD, &[own, aside(vm, ahead)]);
+        world.send_rarp(vm);
+        world.wait(2_000);
+        // After a reboot, the table on the last host may be older than one that this host has lost.
+        assert_eq!(world.works(&all[0]), !has_rebooted, "{names_parent}");
+        assert!(world.works(&all[1]), "{names_parent}");
+    }
+}
+
+#[test]
+fn a_guest_that_leaves_during_its_hosts_upgrade_keeps_its_connections() {
+    for case in 0..8 {
+        let [names_parent, is_frozen, is_hidden] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (mut world, vm, all) = talking();
+        let (whole, blank) = stays(&mut world, vm, 0);
+        world.hosts[0].kill();
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        resume_on(&mut world, vm, 1, names_parent);
+        world.move_to(vm, 1);
+        world.hosts[0].hypervisor.end(vm);
+        let successor = world.cloud.binding(vm).filter(|_| is_frozen);
+        let own = |stay| Ownership { successor, ..record(vm, stay) };
+        match is_hidden {
+            true => upgrade(&mut world, 0, &[aside(vm, whole), own(blank)]),
+            false => upgrade(&mut world, 0, &[own(whole)]),
+        }
+        world.wait(2_000);
+        assert!(all.iter().all(|it| world.works(it)), "{case}");
+    }
+}
+
+#[test]
+fn a_table_without_a_name_is_not_taken_for_that_of_a_later_visit() {
+    let (mut world, vm, all) = talking();
+    let (whole, _) = stays(&mut world, vm, 0);
+    for host in [0, 1] {
+        world.hosts[host].kill();
+    }
+    for host in [1, 0, 2] {
+        world.move_to(vm, host);
+    }
+    world.hosts[0].hypervisor = Default::default();
+    upgrade(&mut world, 0, &[record(vm, whole)]);
+    world.wait(2_000);
+    assert!(!world.works(&all[0]));
+}
+
+#[test]
+fn a_guest_that_is_older_than_the_hook_keeps_its_connections_if_both_hosts_are_upgraded_in_its_move()
+ {
+    let (mut world, vm, all) = talking();
+    world.replace_process_unreported(vm);
+    let (whole, _) = stays(&mut world, vm, 0);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    upgrade(&mut world, 0, &[record(vm, whole)]);
+    upgrade(&mut world, 1, &[Ownership { port: vm, ..Ownership::default() }]);
+    world.revert(vm, 1);
+    world.send_rarp(vm);
     assert!(all.iter().all(|it| world.works(it)));
 }

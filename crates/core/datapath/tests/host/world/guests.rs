@@ -71,7 +71,7 @@ impl Hypervisor {
         Some(process.guest)
     }
 
-    fn end(&mut self, vm: ObjectRef) {
+    pub fn end(&mut self, vm: ObjectRef) {
         if let Some(Process { guest, .. }) = self.processes.remove(&vm) {
             self.ended.push((vm, guest.run.filter(|it| it.start != Start::Unknown)));
             self.has_news = true;
