@@ -142,7 +142,7 @@ earlier:
 upgrade: programs earlier ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the release before this version; needs root
 	rm -rf out/upgrade
 	MG_PREVIOUS=$(abspath out/earlier/bin/product) python3 tests/contract/check.py out/upgrade \
-		$(addprefix --episode=,rolling_upgrade upgrade_without_gaps upgrade_after_restore faults_during_upgrade backup_of_previous_release)
+		$(addprefix --episode=,rolling_upgrade moves_during_upgrade upgrade_without_gaps upgrade_after_restore faults_during_upgrade backup_of_previous_release)
 
 PYTEST := .venv/bin/pytest -q -s -p no:cacheprovider -W ignore --tb=short
 PROVIDER := github.com/terraform-provider-openstack/terraform-provider-openstack/v3@v3.4.0

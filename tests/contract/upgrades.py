@@ -23,6 +23,8 @@ from limits import (
 from linux import wait_for
 from run import episode
 
+HOWS = ("prepared", "bound first", "resumed first")
+
 
 def order_of(cloud):
     return cloud.control + cloud.gateways + cloud.hosts
@@ -75,3 +77,35 @@ def upgrade_after_restore(run):
     with store_outage(run), killed(run, *cloud.relays):
         restart(run, *cloud.gateways)
         resumes(run, [10, 65], "a restored and upgraded cloud's gateways restarted without the control plane", calls, 2)
+
+
+@episode(70, hosts=7, programs=PREVIOUS)
+def moves_during_upgrade(run):
+    """Guests leave a host of the previous release: for an upgraded host, or just as either host is upgraded."""
+    cloud, new = run.cloud, f"{run.cloud.project}/bin"
+    for name in order_of(cloud):
+        if name not in ("h4", "h6"):
+            replace(run, name, new)
+
+    def keep_their_connections(why, move):
+        cast = [run.guest("h4") for _ in range(6)]
+        series = established(run, [call_out(run, guest, "tcp")[0] for guest in cast])
+        move(cast)
+        run.expect([65], why, series, within=8)
+        run.excuse(*series)
+
+    def arrive_before_the_upgrade(cast):
+        for guest in cast:
+            run.guests.move(guest, "h6", "bound first")
+        replace(run, "h6", new)
+
+    def leave_during_the_upgrade(cast):
+        with killed(run, "h4"):
+            cloud.nodes["h4"].bin = new
+            for guest, how in zip(cast, HOWS * 2, strict=True):
+                run.guests.move(guest, "h5", how)
+
+    for how in HOWS:
+        keep_their_connections(f"a move to an upgraded host was {how}", lambda cast, it=how: [run.guests.move(guest, "h5", it) for guest in cast])
+    keep_their_connections("a host was upgraded just after guests arrived", arrive_before_the_upgrade)
+    keep_their_connections("guests left while their host was upgraded", leave_during_the_upgrade)
