@@ -74,6 +74,17 @@ showed two causes, both in the episode's rollback half. A blank table hid the re
 that has lost its state calls its new table unplaced, so we took nothing of it; now we take its TCP. After that, 1 of 4 runs failed with seed 1, and none with seeds 2 to 6.
 That run's guest moved 0.3 s after the rollback. We guess that its connection was on a spare range which the store had yet to make active.
 
+Thirteen more runs of that episode, and `moves_during_upgrade`, showed that an upgrade in the middle of a move lost TCP. Each history now has a test in `last_release.rs`.
+
+| history | cause | now |
+|---|---|---|
+| The guest arrives just before its host's upgrade. | The agent adopted 0.2.0's blank table, and asked nobody. | It asks the old host again. |
+| It leaves during its host's upgrade. | The table was asked for by a name that it never got, or lay behind a blank one. | It is given with its binding, which the new host checks. |
+| A guest without a name has a move prepared across the upgrade. Found by reading. | 0.2.0's record did not say that a guest was expected. | It is, unless that release had forgotten the binding. |
+
+`moves_during_upgrade` failed 2 of 4 runs before, and none of 4 after. `rolling_upgrade`'s upgrade half failed 2 of 13 before, and 1 of 12 after (seed 7, an unprepared move).
+Its rollback half failed 7 of 13, each time with a move under way or just beginning on that host. With such moves held back, as a trial, it failed none of 12. The episode keeps them.
+
 ## What it gains, and what it costs
 
 Three of the six histories now keep their connections, and three are drops. Three kinds of lost connection have gone too: a download whose

@@ -699,3 +699,9 @@ had come to fail unnoticed: an agent no longer moved its tables back into a run 
 We took the machine for the reason that an episode needed a core. It was a TCP probe that spun on a writable socket: the checker used 52 to 61% of a core
 in the episodes that met it, and 12% in the others. The checkers of all jobs also shared one session's part of the CPU, while each node had its own.
 With both mended, four cores play six episodes at a time.
+
+## Seed 6101, with the upgrade from 0.2.0
+
+162 episodes took 22 minutes with 7 jobs, and 86 minutes of CPU: 154 rows kept, and rows 17 and 26 broken by one TCP connection in `full_storm`. That connection stopped
+when its own host's table was torn, which row 26 allows. But `hosts_since` looks at a guest's last four visits, and two moves that were called off had filled those.
+The check has not been changed. `wrong_clocks` lacked libfaketime and `ports_used_again` lacked CPU, so both were incomplete.
