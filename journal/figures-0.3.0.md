@@ -36,3 +36,34 @@ Each was on a fresh 32-core machine with 4,000 hosts, alternately. The cells are
 - We had suspected a regression at 50,000 a second, after one run of 680 ms that broke a connection. Both builds are that slow in a fresh machine's first run. But ef04daf4 is the slower in each pair.
 - The second machine's processors waited 158 to 588 s for their hypervisor in each of its first three runs, which include both failures. "Never" means that over 1% of the changes were not seen to work.
 - The two constants were timed only together. They cost the relays 0.2 cores.
+
+## Beside 0.2.0
+
+These are the details of [the table](../docs/performance.md#4000-hosts-on-one-machine) for 46014c22. Each machine first touched 80 GiB of its memory.
+Only 70bddfae's first `boot-storm` then lost over 0.2 cores to the hypervisor: 1.6. There was time for only one pair at 100,000 a second, and one of `corvale-faults`.
+
+| workload | seed | p50, p99 | p99 of boots, moves, rules | a write's p99 | first try, % | µs a connection | 70bddfae on that seed |
+|---|---|---|---|---|---|---|---|
+| `corvale`, 50,000 | 7103 | 52, 221 | 266, 187, 198 | 123 | 99.998 | 543 | 8 applied late, 1,740 dropped |
+| | 7106 | 49, 189 | 207, 150, 232 | 84 | 99.999 | 536 | 33 late, 2,607 dropped, 2 broken |
+| | 7109 | 23, 183 | 213, 98, 218 | 34 | 99.998 | 500 | 19 late |
+| `corvale`, 100,000 | 7203 | 108, 627 | 742, 502, 552 | 354 | 99.65 | 271 | 175 late, 116,173 dropped |
+| `corvale-failover` | 7102 | 87, 1,163 | 1,579, 368, 1,174 | 111 | 99.91 | 1,420 | 425 late, 140 dropped |
+| | 7105 | 44, 1,098 | 1,437, 484, 1,158 | 59 | 99.98 | 1,371 | passed |
+| | 7108 | 24, 913 | 1,163, 364, 998 | 37 | 100 | 1,256 | 43 late, 3,031 dropped |
+| `corvale-faults` | 7202 | 6.0, 10,840; undisturbed 7.5, 106 | 19,195, 2,078, 12,956 | 20 | 99.95 | 790 | the generator was late; 1 broken |
+| `boot-storm` | 7101 | 289, 652 | | 378 | 99.92 | | first try 93.0% |
+| | 7104 | 264, 711 | | 281 | 99.94 | | 95.8% |
+| | 7107 | 243, 566; **1 broken** | | 320 | 99.94 | | 95.9% |
+| `dual-stack`, 20,000 | 7204 | 6.2, 50 | 54, 31, 67 | 12 | 100 | 896 | |
+| `balancers`, 20,000 | 7205 | 6.9, 51 | 63, 33, 58 | 11 | 100 | 1,018 | |
+
+- **The broken connection** was a standing one from the outside to a floating IP of VM 46180. It worked 1.9 s into the warm-up, and its next request, at 3.5 s, was answered 3.01 s later.
+  The logs were not kept. We ran the seed again to read the drops, and it did not break.
+- **Failover has probably regressed** since 4a3eb7b8, whose p99 was 286 to 369 on another machine. After one relay's freeze the slowest changes took 1,908, 1,804 and 1,505 ms.
+  The first two were boots that were due 60 and 40 ms before that relay woke. Their packets passed within 110 ms, and `ACTIVE` came late. Rules are slow too, so look at the relay's return first. Not traced.
+- **Wrong guess: that a wake-up is 2.7 times its floor.** That was [at half scale on a Xeon](full-cores.md#the-floor). With 4,000 on the EPYC, `bare_hosts` takes 262, 193 and 170 µs a connection
+  at 20,000, 50,000 and 100,000 a second. That is over half of what real hosts take at 50,000.
+- The other floors are from [large-edits](large-edits.md) (boots and subscribers), [failover](failover.md#from-the-election-to-the-hosts) (timers), [full-cores](full-cores.md#a-gateways-memory)
+  and [write-tail](write-tail.md#an-api-servers-memory) (memory). Those for timers and memory are of this design, and not of the hardware.
+- At 90d8e932, `boot-storm` had a p99 of 936 (failed on first tries), 516 and 473.
