@@ -60,7 +60,7 @@ for line in sys.stdin.buffer:
     connection.sendall(line)
     print(connection.recv(len(line), socket.MSG_WAITALL).decode(), end="", flush=True)' $outside; }
   eventually on host-1 ip netns exec old ping -c1 -W1 $outside
-  on -n host-1 "ip netns exec old bash -c 'exec cat <>/dev/tcp/$outside/7 >&0'" &
+  on -n host-1 "ip netns exec old bash -c 'exec cat <>/dev/tcp/$outside/7 >&0'" || true &
 }
 
 still_connected() { echo hello >&"${server[1]}" && read -rt 60 <&"${server[0]}" && [[ $REPLY = hello ]]; }
