@@ -67,3 +67,14 @@ Only 70bddfae's first `boot-storm` then lost over 0.2 cores to the hypervisor: 1
 - The other floors are from [large-edits](large-edits.md) (boots and subscribers), [failover](failover.md#from-the-election-to-the-hosts) (timers), [full-cores](full-cores.md#a-gateways-memory)
   and [write-tail](write-tail.md#an-api-servers-memory) (memory). Those for timers and memory are of this design, and not of the hardware.
 - At 90d8e932, `boot-storm` had a p99 of 936 (failed on first tries), 516 and 473.
+
+## Checks that CI does not run
+
+One run each, with the programs of 46014c22, on a shared 32-core machine whose load was up to 310.
+
+| check | result |
+|---|---|
+| `tests/openstack/lab run`, with 0.2.0 as the earlier release | 44 of 44 passed. Four live migrations took 102 to 157 ms, of which the network had 2 to 12 |
+| imports from Neutron 29 | 3 of 3 passed |
+| `benchmarks/metadata-and-dns.py 10` | 1,000 guests with 20 requests each were served in 26.2 s by a stand-in for Nova, and none failed |
+| `benchmarks/segments.py 10 200` | The worst of six failovers reached the last VM in 4.7 and 29.3 ms. No broadcast was missed or doubled |

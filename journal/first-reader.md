@@ -40,3 +40,10 @@ After the two variants were added, the compiler named six places. It missed thes
 It needed 13 files, and with the quota moved it takes **12**: 11 by hand and the generated
 `docs/schema.proto`. Tests and the page in `docs/` come on top. [CONTRIBUTING.md](../CONTRIBUTING.md)
 lists them, and marks the steps that nothing checks.
+
+## An operator's pages
+
+A model that had read no product source followed the tutorial, and the pages for install, restore and upgrade, the last three under systemd.
+One path failed. A cloud that was installed by hand, and given an issuer later, could not replace a control machine: the issuer could not read `users.toml`.
+Emptying the store and changing to packages had no commands, and the link for new units led to a command that overwrites `meshgate.env`.
+`tests/packages/run` now takes those commands from the pages.
