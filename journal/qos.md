@@ -32,3 +32,12 @@ test on a busy machine can only check that a limit is not exceeded. A test on th
 
 Hosts could get every policy with the fleet's config, and an edit would then be one write. But each host would hold each project's policies, and a port could name one that its host
 lacked. So a tenant that uses another's policy has a copy, by [the rules for security groups](../docs/internals/sharing.md). An edit costs one write for each such tenant.
+
+## One run at 93.4%
+
+A floating IP once got 93.4% of 10 Mbit/s, which is 224 ms lost in 8 s. I guessed one timeout of TCP, after BBR's start had overrun the queue.
+But eight runs at a load of 20 to 40 on 32 cores gave 96.0 to 96.3%, with no timeout, and no retransmission after the first second.
+Then 180 runs, while the load rose to 175, gave 54 to 98%, with BBR and with CUBIC. Some that fell short had only two or three retransmissions.
+So the likely cause is waiting for a core: a bucket saves 10 ms, and the rest of a pause is lost. A rule's own burst should cover longer pauses; that was not measured.
+
+At 5 Gbit/s, 6 of 12 tests missed even on 16 cores that other work had been moved off. The cause of that was not found.
