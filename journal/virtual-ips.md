@@ -114,4 +114,10 @@ One seed reported a shared translation, wrongly. An unanswered SYN had opened it
 ## A silent guest's claim is withdrawn
 
 The history that was left had a fix: the rival's own host knows that its guest lacks the address. After three unanswered probes it now tells all agents, which go back to that port's saved claim.
-An arriving guest is also asked about claimed addresses under a wide pair. Seeds 6000004101913 and 6000004103928 are clean. 6000004301873 still ends at the wrong port after a power loss, and is not traced.
+An arriving guest is also asked about claimed addresses under a wide pair. Seeds 6000004101913 and 6000004103928 are clean.
+
+In 6000004301873 nobody asked the rival. Its host came back from a power loss to a config without any claim, so that port held the address as the oldest with a pair, and a holder is not asked.
+The master's claim came with the next version, and a move asked only guests that have a claim. The gateway kept the forgotten one for its 10 s. A move now also asks the port with the oldest pair.
+
+Asking every guest that may announce the address was not built: among 1,000 hosts with wide pairs, each new address would cost three million withdrawals.
+So the 10 s remain if the rival has only a wide pair, or if all three copies of its withdrawal are lost.

@@ -455,6 +455,22 @@ fn a_master_whose_announcement_was_lost_gets_the_address_from_a_forgotten_claim(
     it.assert_holder(0);
 }
 
+/// Simulator seed 6000004301873. When the rival's host comes back, it knows of no claim, and that port has the oldest pair.
+#[test]
+fn a_forgotten_claim_is_withdrawn_although_its_host_hears_of_the_master_late() {
+    let mut it = Cluster::new();
+    it.world.store_down = true;
+    it.announce(1);
+    it.world.network = Box::new(|datagram| (usize::from(datagram.to != 1), false));
+    it.announce(0);
+    it.world.restart(0, Disk::Blank);
+    it.world.store_down = false;
+    it.run(1_500, &[1]);
+    it.world.network = Box::new(|_| (1, false));
+    it.run(1_000, &[1]);
+    it.assert_holder(1);
+}
+
 #[test]
 fn a_master_whose_host_has_forgotten_its_claim_keeps_the_address() {
     let mut it = Cluster::new();

@@ -171,11 +171,11 @@ impl Addresses {
             let holder = holder.id();
             for guest in host.guests_on(tenant, network).into_iter().filter(|it| it.id != holder) {
                 host.announce(guest, address, mac);
-                if let Some(lost) =
-                    host.tables(tenant).and_then(|it| it.claim_of(guest.id, address))
+                if let Some(mac) =
+                    host.tables(tenant).and_then(|it| it.mac_in_line(guest.id, network, address))
                 {
                     let state = self.ports.entry(guest).or_default();
-                    state.candidacy(address, lost.mac, host.now).begin_contest(host.now);
+                    state.candidacy(address, mac, host.now).begin_contest(host.now);
                     self.set_timer(guest);
                 }
             }

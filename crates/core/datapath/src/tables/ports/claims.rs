@@ -89,6 +89,16 @@ impl Ports {
         self.resolve(network, address, IpNet::from(address).prefix_len() - 1)
     }
 
+    /// The MAC with which a port would hold an address but for others' claims: by its own, or as the oldest with a pair.
+    pub fn mac_in_line(&self, port: Id, network: Id, address: IpAddr) -> Option<Mac> {
+        let by_pair = || {
+            let shorter = IpNet::from(address).prefix_len() - 1;
+            let (oldest, mac) = self.pairs.with_address(network, address, shorter)?;
+            (oldest == port).then_some(mac)
+        };
+        self.claim_of(port, address).map(|it| it.mac).or_else(by_pair)
+    }
+
     /// Whether the config or a claim names an address. It is taken to be no bound port's own.
     pub fn is_virtual_ip(&self, network: Id, address: IpAddr) -> bool {
         self.slot_with_address(network, address).is_some()
