@@ -179,3 +179,22 @@ Without any excuse for tables of 64 flows, 10 of the 7,000 seeds failed, so that
 Those seeds then gave no wrong answer, and 20,000 new ones gave one, 7000005210875. Its client was its own member and fell back, so the destroyed copy had both ends. It still counts.
 
 The half-open port of seed 3500004102424 needed no restore. A late table's flow gave way to a repeated SYN's, the table counted as complete, and a host whose config was older than the table's term used the old range.
+
+## A list that may lack a flow is no answer
+
+In seed 7000005210875 the surviving guest had never known the flow: it opened a new socket on the destroyed copy's port. So an excuse in the check would have been fair.
+But the same rule failed where the guest does know. A host that had lost its member's flows listed none, and a gateway that had just started took 200 ms of silence for none.
+
+| option | what speaks against it |
+|---|---|
+| Excuse a flow of which only destroyed copies knew | One lost table still changes the member of a VM that calls itself. |
+| Withhold the list after a lost table, but not after a fall back | A full table sets the same flag as a fall back, so it needs another saved field. |
+| A gateway never passes a silent host over | One dead host stops the first UDP of every new pool. |
+| **A host lists only when it lacks nothing, and a gateway insists on the pools from before its start** | New flows wait for up to 193 s: a member's own after one fall back, and the outside's after a gateway's restart beside a dead host without a monitor, or beside a lost table. |
+
+A guest that has once lost flows counts as lacking some for 193 s after each later move too, until it boots. The table does not carry the time of the loss.
+Three excuses left the check: a lost table, tables of 64 flows, and a gateway's restart.
+
+A lost report has no such fix. The gateway does not know that it lacks anything, so it would have to ask about each new flow.
+Asking the members costs in proportion to the pool, and a dead host looks like one that is cut off with the flow. Asking the other gateways stops at a dead one in the same way.
+Repeating a report until it is acknowledged would only shorten the 11 s, and was not built.

@@ -96,10 +96,16 @@ impl PoolTable {
         self.members.range((Bound::Excluded(id), Bound::Unbounded)).map(|it| *it.0)
     }
 
-    /// See [`RollCall::poll`].
-    pub fn poll_listing(&mut self, now: Time) -> Vec<(Id, Slot)> {
-        let after = |id| self.members.range((Bound::Excluded(id), Bound::Unbounded)).next();
-        self.listing.poll(|id| after(id).map(|it| *it.0), now)
+    /// See [`RollCall::poll`] and [`RollCall::insist`].
+    pub fn poll_listing(&mut self, insists: bool, now: Time) -> Vec<(Id, Slot)> {
+        let after =
+            |id| Some(*self.members.range((Bound::Excluded(id), Bound::Unbounded)).next()?.0);
+        if insists { self.listing.insist(after, now) } else { self.listing.poll(after, now) }
+    }
+
+    /// The port whose flows a chooser must know. `None` if datagrams leave that member anyway.
+    pub fn port_to_list(&self, member: Id) -> Option<Id> {
+        self.member(member).filter(|it| it.up && !self.is_out(member))?.port
     }
 
     /// Whether a monitored member fails its checks, or its host is silent.

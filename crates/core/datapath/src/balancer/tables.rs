@@ -126,6 +126,10 @@ impl Balancers {
         self.pools.get(&id)
     }
 
+    pub fn pool_ids(&self) -> impl Iterator<Item = Id> {
+        self.pools.keys().copied()
+    }
+
     pub fn pool_mut(&mut self, id: Id) -> Option<&mut PoolTable> {
         self.pools.get_mut(&id)
     }

@@ -66,10 +66,10 @@ impl LocalPort {
         self.machine.import.expects_parent(now)
     }
 
-    /// Whether live flows of datagrams may still come from an earlier host, however long that has been silent.
-    pub fn may_get_datagrams(&self, now: Time) -> bool {
-        let lacks_table = self.table().is_some_and(|it| it.past.lacks.is_some());
-        (lacks_table || !self.ownership().is_imported) && !self.picks().have_expired(now)
+    /// Whether load balancers may have brought it live flows of datagrams that are lost, or still on an earlier host.
+    pub fn may_lack_balanced(&self, now: Time) -> bool {
+        let has_lost = self.attachment().guest().is_some() && now < self.knows_balanced_from();
+        (has_lost || !self.ownership().is_imported) && !self.picks().have_expired(now)
     }
 
     /// Whether it has lost no flow since its guest's boot.

@@ -4,37 +4,64 @@
 //! members' hosts report their flows to every gateway, and a gateway has them list the earlier ones before it first
 //! picks from a pool. Only then does a datagram that is not in the cache count as new.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use meshgate_model::{Id, ObjectRef};
-use meshgate_wire::tunnel::Header;
+use meshgate_wire::{packet::FlowKey, tunnel::Header};
 
 use super::cache::Entry;
 use crate::{
     balancer::{Connection, Listed},
     gateway::{Gateway, GatewaySink, queues::millis},
     migration::Message,
+    recovery::WHOLE_AFTER,
     time::Time,
 };
 
+/// The pools that may have had flows before this process began. `None` stands for all, while its config is older than that.
+#[derive(Default)]
+pub struct OlderPools(Option<BTreeSet<ObjectRef>>);
+
 impl Gateway {
-    /// Asks the members that have yet to list their flows. Returns whether none is left.
+    /// The config has all that the store had, that long ago.
+    pub(in crate::gateway) fn note_older_pools(&mut self, stale: Duration, now: Duration) {
+        if millis(now.saturating_sub(stale)) >= *self.started_at.get_or_insert(millis(now)) {
+            self.older_pools.0.get_or_insert_with(|| self.config.balancer_pools().collect());
+        }
+    }
+
+    /// Whether a pool may have a live flow that was last reported before this process began. Only its member's list shows that.
+    fn may_have_unreported(&self, pool: ObjectRef, now: Time) -> bool {
+        self.started_at.is_none_or(|it| now < it + WHOLE_AFTER)
+            && self.older_pools.0.as_ref().is_none_or(|it| it.contains(&pool))
+    }
+
+    /// Asks the members that have yet to list their flows, for the datagram with that tuple or after an answer.
+    /// Returns whether none is left.
     pub(super) fn list_flows(
         &mut self,
         pool: ObjectRef,
+        waiting: Option<&FlowKey>,
         now: Time,
         sink: &mut impl GatewaySink,
     ) -> bool {
         let Some(asker) = self.config.me() else { return false };
+        let insists = self.may_have_unreported(pool, now);
         loop {
             let Some(table) = self.config.pool_mut(pool) else { return false };
-            let questions = table.poll_listing(now);
+            let questions = table.poll_listing(insists, now);
             if questions.is_empty() {
                 return table.listing.is_over();
             }
             for (member, first) in questions {
+                // A monitor takes out the member of a silent host.
+                waiting
+                    .into_iter()
+                    .for_each(|it| self.poll_pool(pool, it, Some(member), now, sink));
+                let port = self.config.pool_mut(pool).and_then(|it| it.port_to_list(member));
                 let question = Message::List { asker, member, first, client: None };
-                if !self.ask_member(ObjectRef { id: member, ..pool }, &question, sink)
+                let is_asked = self.ask_member(ObjectRef { id: member, ..pool }, &question, sink);
+                if !(is_asked && port.is_some())
                     && let Some(table) = self.config.pool_mut(pool)
                 {
                     table.listing.hear(member, first);
@@ -64,7 +91,7 @@ impl Gateway {
         if let Some(next) = next.filter(|&it| it > first) {
             table.listing.ask_again(member, next);
         }
-        if self.list_flows(pool, millis(now), sink) {
+        if self.list_flows(pool, None, millis(now), sink) {
             let waiting = self.queues.for_member.take_key(pool);
             self.balance_again(waiting, now, sink);
         }

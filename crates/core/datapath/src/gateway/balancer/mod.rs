@@ -12,8 +12,8 @@ use meshgate_wire::{
     tunnel::{End, Header, Kind},
 };
 
-pub(super) use self::cache::Cache;
 use self::cache::Entry;
+pub(super) use self::{cache::Cache, datagrams::OlderPools};
 use super::{
     Gateway, GatewaySink,
     claims::Claim,
@@ -127,7 +127,7 @@ impl Gateway {
         if can_open && chosen.is_none_or(|id| service.pool.needs_poll(id, millis(now))) {
             self.poll_pool(pool, &tuple, chosen, millis(now), sink);
         }
-        let awaits_list = may_be_old && !self.list_flows(pool, millis(now), sink);
+        let awaits_list = may_be_old && !self.list_flows(pool, Some(&tuple), millis(now), sink);
         let Some(id) = chosen.filter(|_| !awaits_list) else {
             if !needs_leases && !awaits_list {
                 return Err(DropReason::NoMember);

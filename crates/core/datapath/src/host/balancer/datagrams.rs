@@ -36,14 +36,14 @@ fn empty((member, first): (Id, Slot), client: Option<Client>) -> Listed {
     Listed { member, first, next: None, connections: Vec::new(), client }
 }
 
-/// `None` while the port's flows are on their way here. A gateway waits for them only briefly.
+/// `None` while the list may lack a live flow, which its asker would then take for new.
 pub fn list(
     host: &HostView,
     local: &LocalPort,
     part @ (member, first): (Id, Slot),
     client: Option<Client>,
 ) -> Option<Listed> {
-    if local.expects_flows(host.now) || client.is_some() && local.may_get_datagrams(host.now) {
+    if local.expects_flows(host.now) || local.may_lack_balanced(host.now) {
         return None;
     }
     let (mut listed, view) = (empty(part, client), host.of_port(local).ok());
@@ -97,8 +97,7 @@ impl Executor {
         let table = self.config.tenant(tenant)?.balancers.as_ref()?.pool(pool)?;
         let picks = self.ports.get_mut(self.ports.index_of(from)?)?.picks_mut();
         let client = Some(picks.client(from.id));
-        // Datagrams leave any other member anyway.
-        let port_of = |id| table.member(id).filter(|it| it.up && !table.is_out(id))?.port;
+        let port_of = |id| table.port_to_list(id);
         let due = picks.poll((pool, table), self.now).into_iter();
         self.monitors.retry_at(tenant, self.now + ASK_GAP);
         for (part @ (member, first), port) in Vec::from_iter(due.map(|it| (it, port_of(it.0)))) {

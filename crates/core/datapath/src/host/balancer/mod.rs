@@ -131,7 +131,12 @@ pub fn answer(
             Some(SideEffect::Send(asker, port, Message::Sought { member, connection, is_here }))
         }
         (Message::List { member, first, client, .. }, _) => {
-            let listed = datagrams::list(host, local?, (member, first), client)?;
+            let local = local?;
+            // A run takes its table only at the guest's first frame.
+            if local.attachment().should_probe(local.table(), host.now) {
+                return Some(SideEffect::Port(local.index(), crate::ports::Event::Called));
+            }
+            let listed = datagrams::list(host, local, (member, first), client)?;
             Some(SideEffect::Send(asker, port, Message::Listed(listed)))
         }
         (Message::AskShare(ask), _) => Some(SideEffect::Balancer(Event::AskedShare(port, ask))),

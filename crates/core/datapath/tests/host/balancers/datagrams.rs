@@ -105,3 +105,67 @@ fn a_host_that_has_yet_to_hear_of_its_new_member_gives_a_gateway_no_empty_list()
     site.wait(100);
     assert_eq!(site.world.arrival().unwrap().0, flow.server);
 }
+
+/// Who gets that flow's next datagram, however long a gateway holds it.
+fn receiver(site: &mut Site, flow: &Connection) -> Option<Party> {
+    site.world.arrived.clear();
+    site.world.inject(flow.client, &flow.request.bytes());
+    site.wait(1_000);
+    site.world.arrival().map(|it| it.0)
+}
+
+/// A flow of the member on host 0. The only gateway left has just restarted.
+fn after_a_gateways_restart() -> (Site, Connection) {
+    let (mut site, open) = displaced(10);
+    let flow = open.into_iter().find(|it| it.server == site.members[0].1.into()).unwrap();
+    site.world.gateways[1].is_dead = true;
+    site.world.gateways[0].restart_with_record(site.world.now);
+    site.world.publish();
+    site.world.gateways[0].gateway.confirm_config(Default::default(), site.world.now);
+    (site, flow)
+}
+
+#[test]
+fn a_restarted_gateway_waits_for_the_list_of_a_silent_host() {
+    let (mut site, flow) = after_a_gateways_restart();
+    site.world.hosts[0].kill();
+    assert_eq!(receiver(&mut site, &flow), None);
+    site.world.restart(0, Disk::Kept);
+    assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+}
+
+#[test]
+fn a_restarted_gateway_picks_again_once_a_lost_flow_has_expired() {
+    for is_back in [false, true] {
+        let (mut site, flow) = after_a_gateways_restart();
+        site.world.hosts[0].kill();
+        if is_back {
+            site.world.restart(0, Disk::Empty);
+        }
+        assert_eq!(receiver(&mut site, &flow), None);
+        site.world.wait(189_000);
+        assert_eq!(receiver(&mut site, &flow), None);
+        site.world.wait(2_000);
+        (3..6).for_each(|at| site.edit_member(at, |it| it.weight = 0));
+        assert_eq!(receiver(&mut site, &flow), Some(site.members[2].1.into()));
+    }
+}
+
+#[test]
+fn a_gateway_that_has_missed_a_report_gives_that_flow_no_other_member() {
+    let mut site = Site::new(false, 1);
+    let first = site.world.packet(Party::Outside, PUBLIC, Kind::Udp);
+    site.world.gateways[0].take_from_outside(&first.bytes(), site.world.now);
+    assert!(site.world.arrival().is_some());
+    site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.world.network = Box::new(|datagram| (usize::from(datagram.is_data()), false));
+    let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.world.network = Box::new(|_| (1, false));
+    site.add_member();
+    site.edit_member(0, |it| it.weight = 0);
+    site.world.gateways[1].is_dead = true;
+    let got = receiver(&mut site, &flow);
+    meshgate_testkit::expect_failure("udp-changes-member-at-another-gateway", || {
+        assert!(got.is_none_or(|it| it == flow.server));
+    });
+}

@@ -108,3 +108,32 @@ fn a_moved_client_keeps_a_member_that_its_new_host_has_yet_to_hear_of() {
     site.world.cut(2, false);
     assert_kept(&mut site, &all);
 }
+
+#[test]
+fn a_flow_that_both_hosts_have_lost_gets_no_other_member_until_it_has_expired() {
+    let mut site = site();
+    let all = open_and_drain(&mut site);
+    [MEMBERS_HOST, HOSTS - 1].into_iter().for_each(|host| site.world.restart(host, Disk::Empty));
+    site.world.send_rarp(site.members[0].1);
+    assert_eq!(receiver(&mut site, &all[0]), None);
+    site.world.wait(189_000);
+    assert_eq!(receiver(&mut site, &all[0]), None);
+    site.world.wait(2_000);
+    assert_eq!(receiver(&mut site, &all[0]), Some(site.members[1].1.into()));
+}
+
+/// Seed 7000005210875.
+#[test]
+fn a_client_that_is_its_own_member_gets_no_other_when_it_falls_back() {
+    let mut site = site();
+    let older = site.world.connect(site.members[0].1, VIP, UDP).unwrap();
+    site.client = site.members[0].1;
+    site.world.edit(|cloud| cloud.prepare(site.client, 2));
+    site.world.migrate(site.client, 2);
+    site.world.send_rarp(site.client);
+    let all = open_and_drain(&mut site);
+    site.world.fall_back(site.client);
+    site.world.edit(|cloud| cloud.roll_back(site.client));
+    assert_eq!(receiver(&mut site, &all[0]), None);
+    assert!(site.world.works(&older));
+}

@@ -211,3 +211,19 @@ fn a_host_that_has_lost_its_table_awaits_no_list_from_a_member_that_is_out() {
     it.wait(400);
     assert_eq!(it.site.world.arrival().unwrap().0, it.site.members[1].1.into());
 }
+
+#[test]
+fn a_restarted_gateway_waits_for_no_list_from_a_member_that_is_out() {
+    let mut it = Monitored::new(2, []);
+    let world = &mut it.site.world;
+    world.hosts[0].kill();
+    world.gateways[0].restart_with_record(world.now);
+    world.publish();
+    for _ in 0..10 {
+        let datagram = world.packet(Party::Outside, PUBLIC, Kind::Udp);
+        world.gateways[0].take_from_outside(&datagram.bytes(), world.now);
+    }
+    it.wait(300);
+    let got = Vec::from_iter(it.site.world.arrived.iter().map(|it| it.0));
+    assert_eq!(got, [it.site.members[1].1.into(); 10]);
+}

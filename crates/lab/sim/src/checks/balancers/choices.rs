@@ -90,15 +90,6 @@ fn is_calm(scenario: &Scenario, span: Range<Now>) -> bool {
     })
 }
 
-/// Whether a gateway has restarted in that time, and a member's host may have lacked the config or the room to list its flows.
-fn may_be_unlisted(scenario: &Scenario, span: Range<Now>) -> bool {
-    let faults = scenario.faults.iter();
-    let mut faults = faults.filter(|it| it.during.start <= span.end && span.start <= it.during.end);
-    let is_gateway = |agent| scenario.fleet.is_gateway(agent);
-    faults.clone().any(|it| matches!(it.fault, Fault::Kill(Node::Agent(it), _) if is_gateway(it)))
-        && (scenario.fleet.is_cramped || faults.any(|it| matches!(it.fault, Fault::Cut(_))))
-}
-
 /// One run has too few picks to judge their shares. So each is counted beside a fair draw, and a sweep compares the two.
 fn count_heavy_picks(
     chosen: &Member,
@@ -257,16 +248,7 @@ impl Socket {
         // A moved client's host can ask a member that has answered, whatever else has failed.
         let is_known = connection.client.is_some() && (!has_moved || connection.is_accepted)
             || holder.first_at + FLIGHT <= sent.at && is_calm(scenario, holder.first_at..now);
-        let place_in =
-            |it: &State| it.port(port_in(it)?).filter(|it| it.prepared.is_none())?.binding;
-        let mut places = states.iter().map(place_in);
-        let is_in_place =
-            places.next().flatten().is_some_and(|first| places.all(|it| it == Some(first)));
-        let may_lack_room = scenario.fleet.is_cramped && has_moved && !is_in_place;
-        let is_kept = !connection.is_forgotten
-            && !may_lack_room
-            && connection.booted_at == holder.booted_at
-            && (connection.client.is_some() || !may_be_unlisted(scenario, holder.first_at..now));
+        let is_kept = connection.booted_at == holder.booted_at;
         if has_stayed && is_known && is_kept && now < holder.last_at + LEAST_IDLE {
             require!(
                 member == holder.member,
