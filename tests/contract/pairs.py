@@ -7,10 +7,11 @@ import threading
 import time
 
 from cloud import OTHER_SERVER
+from guests import hosts_since
 from limits import APPLY_LIMIT, call, during, every_way, heals, killed, open_port, restart, resumes, steady
 from linux import open_socket, sh, spawn
 from run import RECOVERY_WITH_GAP, episode
-from storms import Storm, hosts_since
+from storms import Storm
 from traffic import be_patient
 
 BRIEF, LONG, CALM = 1.5, 4.5, 2
@@ -65,7 +66,7 @@ def bulk_streams(run, guests):
 def others_resume(run, lost):
     """The cloud heals, and so does each connection whose ends have had nothing to do with the `lost` hosts."""
     heals(run)
-    series = run.traffic.select(lambda it: not it.short and lost.isdisjoint(hosts_since(it.source, it.opened) + hosts_since(it.target, it.opened)))
+    series = run.traffic.select(lambda it: not it.short and lost.isdisjoint(hosts_since(it, it.opened)))
     resumes(run, [17, 21, 26], "another host has lost its disk", series, CALM)
 
 
