@@ -71,3 +71,16 @@ fn a_member_whose_host_was_silent_gets_its_share_under_the_next_algorithm() {
     go_by_load(&mut site, false);
     assert!(site.shares(20).iter().all(|&it| it > 25));
 }
+
+#[test]
+fn a_backup_gets_nothing_however_loaded_the_last_other_member_is() {
+    let mut site = lopsided(3);
+    site.edit_member(1, |it| it.is_backup = true);
+    site.edit_member(2, |it| it.weight = 0);
+    for pause in [0, 100, 5_000] {
+        site.wait(pause);
+        assert_eq!(site.shares(10), [40, 0, 0]);
+    }
+    site.edit_member(0, |it| it.weight = 0);
+    assert_eq!(site.shares(10), [0, 40, 0]);
+}
