@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 use meshgate_model::{Epoch, Generation, Id};
 use meshgate_schema::Schema;
 
-use super::{Coverage, NatTable, Past};
+use super::{Coverage, Flow, NatTable, Past};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown, reserved(5, 9, 13, 14, 16, 17, 18, 19, 20))]
@@ -119,10 +119,22 @@ impl Stay {
         NatTable { device, is_attached: true, has_met_guest, past, ..NatTable::default() }
     }
 
+    /// That release also counts a flow that the outside opens to a floating IP, which belongs to no table.
+    /// One that knows nothing has chosen no public port, so its `flows` are all that its guest has left in it.
+    #[must_use]
+    pub fn with_flows(self, mut flows: impl Iterator<Item = Flow>) -> Self {
+        let has_opened =
+            self.has_opened && (!self.knows_nothing() || flows.any(|it| it.belongs_to_run()));
+        Self { has_opened, ..self }
+    }
+
+    fn knows_nothing(self) -> bool {
+        self.knowledge.datagrams == Datagrams::Unknown && !self.knowledge.ranges.are_known
+    }
+
     /// Its number, if it only hides the one before. That release may begin one when a device is deleted.
     pub fn blank_number(self) -> Option<u32> {
-        let has_taken_none = self.is_unplaced
-            || self.knowledge.datagrams == Datagrams::Unknown && !self.knowledge.ranges.are_known;
+        let has_taken_none = self.is_unplaced || self.knows_nothing();
         (has_taken_none && !self.has_opened && !self.is_complete).then_some(self.number)
     }
 

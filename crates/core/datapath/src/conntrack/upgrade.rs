@@ -4,6 +4,7 @@ use meshgate_model::Generation;
 use meshgate_schema::Schema;
 
 use super::{FlowTable, NatTable, Ownership, Parent, Past, PortIndex, Stay};
+use crate::time::Time;
 
 /// The part of that release's record that today's lacks.
 #[derive(Default, Schema)]
@@ -35,6 +36,7 @@ fn upgrade_port(
     (index, mut old): (PortIndex, Ownership),
     earlier: Option<(PortIndex, Stay)>,
 ) {
+    old.stay = old.stay.map(|it| it.with_flows(flows.of(index, Time::ZERO)));
     let earlier = earlier.filter(|(_, it)| old.stay.is_some_and(|own| it.had_guest_of(own)));
     if let Some((from, stay)) = earlier
         && old.stay.and_then(Stay::blank_number).is_some()

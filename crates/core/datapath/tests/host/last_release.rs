@@ -75,6 +75,8 @@ struct Stay {
     /// 2 if it has every flow of datagrams, and whether it knows the ranges.
     #[schema(11)]
     knowledge: (u8, (bool, u64)),
+    #[schema(12)]
+    has_opened: bool,
 }
 
 /// A record of the rollback guard.
@@ -202,32 +204,56 @@ fn a_guest_from_a_host_of_the_last_release_keeps_its_connections_if_that_is_sure
     }
 }
 
-/// That host has taken the deletion of the guest's device for the coming of another.
+/// That host has taken the deletion of the guest's device for the coming of another. A caller of the guest's
+/// floating IP may then have opened a flow there.
 #[test]
 fn a_blank_table_on_a_host_of_the_last_release_does_not_hide_the_one_before() {
+    for case in 0..4 {
+        let [is_unplaced, has_opened] = [1, 2].map(|bit| case & bit != 0);
+        let (mut world, vm, all) = talking();
+        let (whole, later) =
+            leave_old(&mut world, vm, Stay { is_unplaced, has_opened, ..Stay::default() });
+        assert_eq!(answer_pull(&mut world, vm, Chunk { runs: Vec::new(), ..later }), u32::MAX);
+        assert_eq!(answer_pull(&mut world, vm, whole), 2, "{case}");
+        assert!(all.iter().all(|it| world.works(it)), "{case}");
+    }
+}
+
+#[test]
+fn a_table_in_which_the_guest_has_opened_flows_is_not_blank() {
     let (mut world, vm, all) = talking();
-    let mut chunk = move_to_old(&mut world, vm);
+    let (_, later) = leave_old(&mut world, vm, Stay { has_opened: true, ..Stay::default() });
+    answer_pull(&mut world, vm, later);
+    assert!(world.works(&all[0]));
+}
+
+/// The guest comes to host 1 by way of the old release's. Returns its table, and a later one with the same
+/// flows that knows nothing.
+fn leave_old(world: &mut World, vm: ObjectRef, later: Stay) -> (Chunk, Chunk) {
+    let mut chunk = move_to_old(world, vm);
     let generation = world.cloud.binding(vm).unwrap().generation;
     chunk.holding.stay = chunk.holding.stay.map(|it| Stay { number: 1, generation, ..it });
-    let stay = Stay { number: 2, generation, is_unplaced: true, guest: 3, ..Stay::default() };
-    let stay = Some(Stay { knowledge: (1, (false, 0)), ..stay });
-    let blank = Chunk { holding: Holding { stay }, runs: Vec::new(), ..chunk.clone() };
     world.store_down = true;
     world.edit(|cloud| cloud.prepare(vm, 1));
     world.revert(vm, 1);
     world.send_rarp(vm);
-    for (wanted, chunk) in [(u32::MAX, blank), (2, chunk)] {
-        let State::Pull(Pull { round, before, .. }) = last_heard(&world, 1) else { panic!() };
-        assert_eq!(before, wanted);
-        tell(&mut world, vm, 1, State::Chunk(Chunk { round, ..chunk }));
-    }
-    assert!(all.iter().all(|it| world.works(it)));
+    let stay = Some(Stay { number: 2, generation, guest: 3, knowledge: (1, (false, 0)), ..later });
+    (chunk.clone(), Chunk { holding: Holding { stay }, ..chunk })
+}
+
+/// Returns the number below which host 1 had asked for a table.
+fn answer_pull(world: &mut World, vm: ObjectRef, chunk: Chunk) -> u32 {
+    let State::Pull(Pull { round, before, .. }) = last_heard(world, 1) else { panic!() };
+    tell(world, vm, 1, State::Chunk(Chunk { round, ..chunk }));
+    before
 }
 
 /// The old release had taken the table ahead of the guest, and had set it aside when the device came.
 #[test]
 fn a_guest_that_arrives_just_before_its_hosts_upgrade_keeps_its_connections() {
-    for (names_parent, has_rebooted) in [(true, false), (false, false), (false, true)] {
+    for (names_parent, has_rebooted, has_opened) in
+        [(true, false, false), (false, false, false), (false, true, false), (false, false, true)]
+    {
         let (mut world, vm, all) = talking();
         world.hosts[OLD].kill();
         world.edit(|cloud| cloud.prepare(vm, OLD));
@@ -235,7 +261,7 @@ fn a_guest_that_arrives_just_before_its_hosts_upgrade_keeps_its_connections() {
         move_to_old(&mut world, vm);
         let (whole, blank) = stays(&mut world, vm, OLD);
         let ahead = Stay { guest: 2, device: None, is_complete: false, ..whole };
-        let mut own = record(vm, blank);
+        let mut own = record(vm, Stay { has_opened, ..blank });
         if has_rebooted {
             own.forgotten.0 = blank.generation;
         }
@@ -250,8 +276,9 @@ fn a_guest_that_arrives_just_before_its_hosts_upgrade_keeps_its_connections() {
 
 #[test]
 fn a_guest_that_leaves_during_its_hosts_upgrade_keeps_its_connections() {
-    for case in 0..8 {
-        let [names_parent, is_frozen, is_hidden] = [1, 2, 4].map(|bit| case & bit != 0);
+    for case in 0..16 {
+        let [names_parent, is_frozen, is_hidden, has_opened] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
         let (mut world, vm, all) = talking();
         let (whole, blank) = stays(&mut world, vm, 0);
         world.hosts[0].kill();
@@ -260,7 +287,7 @@ fn a_guest_that_leaves_during_its_hosts_upgrade_keeps_its_connections() {
         world.move_to(vm, 1);
         world.hosts[0].hypervisor.end(vm);
         let successor = world.cloud.binding(vm).filter(|_| is_frozen);
-        let own = |stay| Ownership { successor, ..record(vm, stay) };
+        let own = |stay| Ownership { successor, ..record(vm, Stay { has_opened, ..stay }) };
         match is_hidden {
             true => upgrade(&mut world, 0, &[aside(vm, whole), own(blank)]),
             false => upgrade(&mut world, 0, &[own(whole)]),
