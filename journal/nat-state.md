@@ -85,6 +85,12 @@ Thirteen more runs of that episode, and `moves_during_upgrade`, showed that an u
 `moves_during_upgrade` failed 2 of 4 runs before, and none of 4 after. `rolling_upgrade`'s upgrade half failed 2 of 13 before, and 1 of 12 after (seed 7, an unprepared move).
 Its rollback half failed 7 of 13, each time with a move under way or just beginning on that host. With such moves held back, as a trial, it failed none of 12. The episode keeps them.
 
+We blamed that one run on a last frame of the guest. So we made 36 unprepared moves from 0.2.0 of guests that each opened 200 flows a second, and logged that host's answers.
+No frame of a guest got into the later table. But all 6 guests that resumed first, while the outside opened flows to their floating IP, lost their TCP:
+0.2.0 sets `has_opened` for such a flow too, although it belongs to no table. Ignoring the flag would drop the flows of a table that really has some, and merging
+two tables would bring the walk back. So a table that knows nothing is now judged by its flows, also when its own host is upgraded. Then none of 36 lost a connection.
+`moves_during_upgrade` has three such moves, and all three failed before.
+
 ## What it gains, and what it costs
 
 Three of the six histories now keep their connections, and three are drops. Three kinds of lost connection have gone too: a download whose
