@@ -52,7 +52,10 @@ pub async fn rule_in_words(client: &Client, id: Uuid) -> Option<String> {
     let remote = remote.or(listed.map(|group| format!("address {group}")));
     let remote = remote.as_deref().or(rule["remote_ip_prefix"].as_str()).unwrap_or("anywhere");
     let protocol = rule["protocol"].as_str().unwrap_or("anything");
+    let is_icmp = protocol.contains("icmp") || ["1", "58"].contains(&protocol);
     let ports = match (rule["port_range_min"].as_u64(), rule["port_range_max"].as_u64()) {
+        (Some(kind), Some(code)) if is_icmp => format!(" type {kind} code {code}"),
+        (Some(kind), None) if is_icmp => format!(" type {kind}"),
         (Some(first), Some(last)) if first != last => format!(" {first}-{last}"),
         (Some(only), _) => format!(" {only}"),
         _ => String::new(),

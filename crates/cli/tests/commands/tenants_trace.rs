@@ -148,3 +148,26 @@ fn a_trace_on_a_shared_network_shows_only_the_callers_rules() {
         }
     }
 }
+
+#[test]
+fn a_trace_names_an_icmp_rules_type_and_code() {
+    let cloud = Cloud::up("--hosts 2 --store-replicas 1");
+    build_network(&cloud);
+    let web = cloud.call(Request::get("/v2.0/ports?name=web"))["ports"][0].take();
+    cloud.attach("web", "host-1");
+    for (name, protocol, code, words) in
+        [("a", "icmp", Some(0), "icmp type 8 code 0 from"), ("b", "1", None, "1 type 8 from")]
+    {
+        let group = cloud.create("security_group", json!({"project_id": web["project_id"]}));
+        let rule = json!({
+            "security_group_id": group, "direction": "ingress", "protocol": protocol,
+            "port_range_min": 8, "port_range_max": code,
+        });
+        cloud.create("security_group_rule", rule);
+        let port = json!({"name": name, "network_id": web["network_id"], "security_groups": [group], "binding:host_id": "host-0"});
+        cloud.create("port", port);
+        cloud.run("wait --timeout 60").expect(0, &[]);
+        cloud.attach(name, "host-0");
+        cloud.run(&format!("trace web {name} --icmp")).expect(0, &[words]);
+    }
+}
