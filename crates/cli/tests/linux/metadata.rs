@@ -5,12 +5,13 @@ use std::{
     io::{ErrorKind, Read, Write},
     net::{TcpStream, UdpSocket},
     path::Path,
-    sync::Arc,
+    sync::{Arc, Barrier},
+    thread,
 };
 
 use meshgate_client::Request;
 use meshgate_pki::{CONTROL_NAME, Credentials};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde_json::{Value, json};
 
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
     cloud::Cloud,
     eventually,
     guest::Guest,
-    sealed::{LATE, Sealed, USER_DATA_BYTES},
+    sealed::{LATE, Sealed, USER_DATA_BYTES, assert_sealed},
     tenant::{Tenant, id},
 };
 
@@ -98,6 +99,61 @@ fn a_guest_gets_only_its_own_metadata_whatever_its_address_groups_and_headers() 
     assert_eq!(status(guest, "/", "--interface 10.1.0.99"), "404");
     site.edit(&guest.port, json!({"device_id": ""}));
     assert_eq!(status(guest, "/", ""), "404");
+}
+
+#[test]
+fn a_thousand_guests_that_ask_at_once_each_get_their_own_metadata_at_the_first_attempt() {
+    const GUESTS: usize = 1_000;
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let Some(site) = Sealed::start_unseen() else { return };
+    let (cloud, tenant) = (&site.cloud, Tenant::new(&site.cloud, "a"));
+    let network = tenant.create(cloud, "network", json!({}))["id"].take();
+    let subnet = json!({"network_id": network, "cidr": "10.3.0.0/16", "ip_version": 4});
+    tenant.create(cloud, "subnet", subnet);
+    let ports = Vec::from_iter((0..GUESTS).map(|number| {
+        let server = format!("{:.24}{number:012}", SERVERS[0]);
+        json!({"network_id": network, "binding:host_id": "host-0", "device_id": server})
+    }));
+    let ports = cloud.call(Request::post("/v2.0/ports", &json!({"ports": ports})))["ports"].take();
+    let guests = Vec::from_iter(ports.as_array().unwrap().iter().cloned().map(Guest::new));
+    for guest in &guests {
+        let device = guest.device();
+        guest.run(&format!(
+            "ip tuntap add {device} mode tap
+             ip link set {device} address {} mtu 1370 up
+             ip address add {}/16 dev {device}
+             ip route add 169.254.169.254 dev {device}",
+            guest.port["mac_address"],
+            guest.address()
+        ));
+        assert_sealed(guest);
+    }
+    let active = Request::get(format!(
+        "/v2.0/ports?status=ACTIVE&fields=id&network_id={}",
+        network.as_str().unwrap()
+    ));
+    eventually("all are plugged", || {
+        cloud.call(active.clone())["ports"].as_array().unwrap().len() == GUESTS
+    });
+
+    let get = |path: &str| {
+        let (mut stream, mut reply) =
+            (TcpStream::connect("169.254.169.254:80").unwrap(), String::new());
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        stream.read_to_string(&mut reply).unwrap();
+        assert_eq!(reply.split(' ').nth(1), Some("200"), "{reply}");
+        reply.split_once("\r\n\r\n").unwrap().1.to_owned()
+    };
+    let start = Barrier::new(GUESTS);
+    let boot = |guest: &Guest| {
+        start.wait();
+        guest.enter();
+        let seen: Value = serde_json::from_str(&get("/openstack")).unwrap();
+        assert_eq!(seen["headers"]["x-instance-id"], guest.port["device_id"]);
+        assert_eq!(get("/openstack/latest/user_data").len(), USER_DATA_BYTES);
+    };
+    thread::scope(|scope| guests.iter().for_each(|guest| _ = scope.spawn(|| boot(guest))));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    env, fs,
     io::{BufRead, BufReader, Read, Write},
     net::{TcpListener, TcpStream},
     process::{self, Child, Command, Stdio},
@@ -58,6 +58,29 @@ impl Sealed {
             nova.incoming().flatten().for_each(|it| _ = thread::spawn(|| play_nova(it)))
         });
         Some(Self { name_server: name_server(&cloud), cloud, _secret: secret })
+    }
+
+    /// For a test with very many guests, since the agents of every test look into each namespace in /run/netns.
+    /// It runs the calling test in a process with a /run/netns of its own, and gives a cloud only there.
+    pub fn start_unseen() -> Option<Self> {
+        const INSIDE: &str = "MESHGATE_TEST_HAS_OWN_MOUNTS";
+        let site = Self::start()?;
+        if env::var_os(INSIDE).is_some() {
+            return Some(site);
+        }
+        drop(site);
+        let mut again = Command::new("unshare");
+        again.args([
+            "--mount",
+            "sh",
+            "-ec",
+            r#"mount -t tmpfs none /run/netns; exec "$0" --exact "$1""#,
+        ]);
+        again.arg(env::current_exe().unwrap()).arg(thread::current().name().unwrap());
+        let output = die_with_parent(again.env(INSIDE, "1")).output().unwrap();
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        assert!(text.contains("ok. 1 passed") && !text.contains("SKIPPED"), "{text}");
+        None
     }
 
     /// A guest whose port has these further attributes.
