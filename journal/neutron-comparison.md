@@ -79,8 +79,18 @@ Seven went, which took the count from 852 to 859.
 | a member deletes its external network | Allowed once it has no subnet. |
 | two for trunks' MTUs | They assume Neutron's smaller overlays. `--overlay-mtu` lets an operator have that, and the suite sets it. A VLAN at the wire's full MTU is [still not possible](provider-networks.md). |
 
-Three stay. A member's `access_as_external` could pass its test if allowed only without subnets. That would serve nobody, and each edit of such a network would make other tenants' claims of addresses retry.
-Deleting another project's floating IPs takes a write in each tenant, so a refused deletion could have destroyed some. Weights in the agent's queue would guarantee a minimum of its CPU, but not of the link.
+Two stay. A member's `access_as_external` could pass its test if allowed only without subnets. That would serve nobody, and each edit of such a network would make other tenants' claims of addresses retry.
+Weights in the agent's queue would guarantee a minimum of its CPU, but not of the link.
+
+The eighth to go was deleting an external network that has other projects' idle floating IPs. That takes a write in each tenant.
+
+| option | verdict |
+|---|---|
+| The floating IPs first, as in Neutron | A deletion that is then refused has destroyed some. |
+| The network first; then delete each floating IP whose network is missing | It infers. A view that lacks one tenant would cost the whole cloud its addresses. |
+| **The network first, with a record that names each floating IP** | Built. The record counts as a copy, so the refreshes that exist finish the job after any crash. It costs one stored kind. |
+
+A test for that found a bug that 0.2.0 did not have: `router:external: false` was accepted while routers and floating IPs used the network, because the check ran after the change.
 
 `test_create_floatingip_with_specified_ip_address` failed once, in a run of only some classes. It asks for the lowest address that no port has, which was probably in another project's quarantine.
 

@@ -18,7 +18,6 @@ NEEDS_POOL = "test_auto_allocated_topology"
 CAUSES = {
     "minimum bandwidth": r"guarantees none",
     "a member's access_as_external policy": r"Making a network external is disallowed",
-    "deleting an external network with another project's floating IP": r"test_policy_allows_project_to_allocate_fl",
     "a router that is not distributed, or not highly available": r"Every router is distributed|keeps_ha_network",
 }
 

@@ -22,8 +22,8 @@ const CLUSTER: &str = "--hosts 2 --store-replicas 1";
 /// What a `listings.json` holds that is a list, and so names no paths.
 const LISTED: [&str; 7] =
     ["networks", "subnets", "ports", "routers", "security-groups", "floatingips", "subnetpools"];
-/// The first is stored only for a moment, so only `messages.txt` has it. The others are never stored.
-const ABSENT: [Kind; 3] = [Kind::DeletedFloatingIp, Kind::ServicePort, Kind::Unknown];
+/// The first two are stored only for a moment, so only `messages.txt` has them. The others are never stored.
+const ABSENT: [Kind; 4] = [Kind::DeletedFloatingIp, Kind::Recall, Kind::ServicePort, Kind::Unknown];
 
 fn on_store(cloud: &Cloud, command: &str) {
     let flags =

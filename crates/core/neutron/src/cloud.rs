@@ -253,8 +253,8 @@ pub trait Claims {
     /// Has this write saved only if no other has meanwhile done the same, or claimed a range.
     fn lock_pools(&mut self);
 
-    /// Whether any tenant holds an address of this subnet.
-    fn in_use(&self, subnet: &PublicSubnet) -> bool;
+    /// Whether any tenant holds an address of this subnet, apart from some.
+    fn in_use(&self, subnet: &PublicSubnet, except: &dyn Fn(Ipv4Addr) -> bool) -> bool;
 
     /// `false` after a restore, until its quarantine of ports is over. Gateways would carry no new range, and
     /// hosts may ask for the free ports that their VMs still use.

@@ -2,7 +2,7 @@
 
 use imbl::OrdSet;
 use meshgate_model::{Change, Id, ObjectRef, TenantId};
-use meshgate_neutron::{Resource, sharing, state::DeletedFloatingIp};
+use meshgate_neutron::{Resource, sharing};
 
 use crate::{IdempotencyKey, View, Work, Write};
 
@@ -77,9 +77,15 @@ impl Touched {
             set(&mut view.ties.stale, entry, is_stale);
         }
         for (source, _) in copies {
-            let deleted =
-                view.tenant(source.tenant).and_then(|it| it.get::<DeletedFloatingIp>(source.id));
-            let is_due = deleted.is_some() && view.ties.holders(source).next().is_none();
+            let is_due =
+                view.tenant(source.tenant).is_some_and(|own| match own.resource(source.id) {
+                    Some(Resource::DeletedFloatingIp(_)) => {
+                        view.ties.holders(source).next().is_none()
+                    }
+                    Some(Resource::FloatingIp(it)) => (view.tenant(it.public.network.tenant))
+                        .is_some_and(|owner| sharing::is_recalled(owner, own, source)),
+                    _ => false,
+                });
             set(&mut view.ties.stale, (source, source.tenant), is_due);
         }
     }

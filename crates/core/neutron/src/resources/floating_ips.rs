@@ -251,12 +251,18 @@ pub fn release_port(edit: &mut Edit<'_>, port: Id) -> Result<()> {
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     require_no_forwardings(edit, id)?;
     disassociate(edit, id)?;
-    let FloatingIp { public: PublicAddress { address, .. }, was_remote, .. } = edit.copy(id)?;
+    delete_idle(edit, id);
+    Ok(())
+}
+
+/// Deletes a floating IP that leads nowhere.
+pub(crate) fn delete_idle(edit: &mut Edit<'_>, id: Id) {
+    let Some(&FloatingIp { public, was_remote, .. }) = edit.get(id) else { return };
+    let address = public.address;
     match was_remote {
         true => edit.put(id, DeletedFloatingIp { address, unknown: Default::default() }),
         false => release(edit, id, address),
     }
-    Ok(())
 }
 
 /// Gives up the address of a floating IP that leads nowhere, and deletes its record.

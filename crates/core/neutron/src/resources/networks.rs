@@ -1,5 +1,7 @@
 //! Networks. An external one is a pool of public addresses, which the gateways route.
 
+use std::net::Ipv4Addr;
+
 use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
@@ -8,6 +10,7 @@ use crate::{
     Caller, Edit, Error,
     http::{Field, Result},
     services::zones,
+    sharing::recalls,
     state::{Access, Common, FloatingIp, Key, Kind, Network, Subnet},
 };
 
@@ -81,6 +84,8 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
         fields.optional("router:external", Field::boolean)? == Some(!network.external);
     if changes_role {
         call.caller.require_admin("Setting router:external")?;
+        // Now, while it still has the role that its users rely on.
+        require_unused(edit, id, &|_| false)?;
         network.external = !network.external;
     }
     if network.external && !network.object.up {
@@ -119,7 +124,7 @@ fn assign_mtu(edit: &Edit<'_>, id: Id, network: &mut Network, call: Call<'_>) ->
 
 /// Makes an unused network external, or ends that.
 pub fn set_external(edit: &mut Edit<'_>, id: Id, external: bool, caller: &Caller) -> Result<()> {
-    require_unused(edit, id)?;
+    require_unused(edit, id, &|_| false)?;
 
     let network: Network = edit.copy(id)?;
     if external && !network.object.up {
@@ -145,14 +150,16 @@ pub fn require_room(network: &Network, subnet: ipnet::IpNet) -> Result<()> {
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
-    // As in Neutron, floating IPs that lead nowhere go with it, but here only those of its own project.
+    // As in Neutron, floating IPs that lead nowhere go with it.
     let is_external = edit.copy::<Network>(id)?.external;
     let idle = (edit.all::<FloatingIp>().take_while(|_| is_external))
         .filter(|(_, it)| it.public.network == edit.object_ref(id) && it.association.is_none());
     for floating in Vec::from_iter(idle.map(|(id, _)| id)) {
         (FLOATING_IPS.delete)(edit, floating, caller)?;
     }
-    require_unused(edit, id)?;
+    let foreign = if is_external { recalls::foreign(edit, id) } else { Default::default() };
+    require_unused(edit, id, &|address| foreign.contains_key(&address))?;
+    foreign.into_values().try_for_each(|it| recalls::add(edit, caller, it))?;
 
     rbac::remove_all(edit, id, None);
     for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {
@@ -162,14 +169,16 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     Ok(())
 }
 
-fn require_unused(edit: &Edit<'_>, id: Id) -> Result<()> {
+fn require_unused(edit: &Edit<'_>, id: Id, except: &dyn Fn(Ipv4Addr) -> bool) -> Result<()> {
     let has_ports = edit.ids(Key::Names(id, Kind::Port)).next().is_some();
     let routers = Key::PartOf(edit.object_ref(id));
     let has_routers = edit.get::<Network>(id).is_some_and(|it| it.external)
         && edit.cloud.tenants().iter().any(|it| it.ids(routers).next().is_some());
     if has_ports
         || has_routers
-        || edit.ids(Key::Names(id, Kind::Subnet)).any(|s| subnets::is_claimed(edit, s))
+        || edit
+            .ids(Key::Names(id, Kind::Subnet))
+            .any(|s| subnets::is_claimed_except(edit, s, except))
     {
         let message = format!(
             "Unable to complete operation on network {}. There are one or more ports still in \

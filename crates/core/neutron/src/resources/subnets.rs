@@ -315,13 +315,18 @@ fn check_pools(subnet: &Subnet) -> Result<()> {
 
 /// Whether this is an external subnet of which some tenant holds an address.
 pub fn is_claimed(edit: &Edit<'_>, id: Id) -> bool {
+    is_claimed_except(edit, id, &|_| false)
+}
+
+/// The same, apart from some addresses.
+pub fn is_claimed_except(edit: &Edit<'_>, id: Id, except: &dyn Fn(Ipv4Addr) -> bool) -> bool {
     if !public::is_external(edit, id) {
         return false;
     }
     edit.claims.rely_on_external_users();
     let routers = Key::PartOf(edit.object_ref(id));
     match public::subnet(edit, id) {
-        Some(ipv4) => edit.claims.in_use(&ipv4),
+        Some(ipv4) => edit.claims.in_use(&ipv4, except),
         None => edit
             .cloud
             .tenants()

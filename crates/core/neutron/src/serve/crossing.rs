@@ -133,9 +133,17 @@ impl Request {
             route => route.owner().map(|it| it.collection),
         };
         matches!(self.route, Route::Import(_))
+            || self.may_recall()
             || of.is_some_and(|of| {
                 of.kind.may_be_copied() || matches!(of.kind, Kind::Rule | Kind::Log)
             })
+    }
+
+    /// Whether it may delete an external network, and so other tenants' floating IPs.
+    pub fn may_recall(&self) -> bool {
+        self.caller.is_admin()
+            && self.is_delete()
+            && matches!(&self.route, Route::Item(it, _) if it.collection.kind == Kind::Network)
     }
 
     /// Each resource that the body creates or edits.

@@ -63,7 +63,7 @@ pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
     if !is_stale(edit, lender, source) {
         return;
     }
-    if let Some(old) = edit.copy_of(source) {
+    if let Some((old, _)) = copy_in(edit, source) {
         remove_copy(edit, old);
     }
     let Some((of, &FloatingIp { public, .. })) =

@@ -10,8 +10,10 @@ pub(crate) mod floating;
 pub(crate) mod groups;
 pub(crate) mod logs;
 pub(crate) mod qos;
+pub(crate) mod recalls;
 
 use meshgate_model::{Format, ObjectRef};
+pub use recalls::is_recalled;
 
 use crate::{
     Caller, Edit, Error, Tenant,
@@ -28,18 +30,21 @@ pub fn is_stale(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> bool {
         || floating::is_stale(holder, lender, source)
         || address_groups::is_stale(holder, lender, source)
         || qos::is_stale(holder, lender, source)
+        || recalls::is_stale(holder, lender, source)
 }
 
 /// Brings this tenant's copy of `source` up to date. In the lender itself, it releases the address of a
-/// deleted floating IP that has no copy left.
+/// deleted floating IP that has no copy left, or deletes one that is recalled.
 pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
     if source.tenant == edit.id() {
         floating::release_if_unused(edit, source.id);
+        recalls::obey(edit, source.id);
     } else if let Some(lender) = edit.cloud.tenant(source.tenant) {
         groups::refresh(edit, &lender, source);
         floating::refresh(edit, &lender, source);
         address_groups::refresh(edit, &lender, source);
         qos::refresh(edit, &lender, source);
+        recalls::refresh(edit, &lender, source);
         qos::settle(edit);
     }
 }

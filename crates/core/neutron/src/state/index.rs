@@ -227,6 +227,7 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         | Resource::PacketRateRule(_)
         | Resource::DscpRule(_)
         | Resource::DeletedFloatingIp(_)
+        | Resource::Recall(_)
         | Resource::ServicePort(_)
         | Resource::Unknown(_) => {}
     }

@@ -202,6 +202,7 @@ resources! {
     #[schema(1054, must_understand)] FloatingCopy(FloatingCopy): hidden, sent_if_limited, None;
     #[schema(1055, must_understand)] DeletedFloatingIp(DeletedFloatingIp): hidden, unsent, None;
     #[schema(1056, must_understand)] ServicePort(ServicePort): shown, unsent, None;
+    #[schema(1057, must_understand)] Recall(Recall): hidden, unsent, None;
     #[schema(1080, must_understand)] Trunk(super::Trunk): shown, unsent, Some(("trunk", -1));
     #[schema(1090, must_understand)] ImportRecord(ImportRecord): hidden, unsent, None;
 }

@@ -167,6 +167,17 @@ pub struct DeletedFloatingIp {
     pub unknown: Unknown,
 }
 
+/// Another tenant's floating IP whose external network this tenant has deleted. It stays until that is deleted too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct Recall {
+    /// The floating IP.
+    #[schema(1)]
+    pub source: ObjectRef,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
 impl Kind {
     pub(crate) fn may_be_copied(self) -> bool {
         matches!(self, Self::Group | Self::AddressGroup | Self::FloatingIp | Self::QosPolicy)
@@ -174,13 +185,14 @@ impl Kind {
 }
 
 impl Resource {
-    /// The group, floating IP or QoS policy that it is a copy of.
+    /// The group, floating IP or QoS policy that it is a copy or a recall of.
     pub fn source(&self) -> Option<ObjectRef> {
         match self {
             Self::GroupCopy(copy) => Some(copy.source),
             Self::AddressCopy(copy) => Some(copy.source),
             Self::QosCopy(copy) => Some(copy.source),
             Self::FloatingCopy(copy) => Some(copy.source),
+            Self::Recall(recall) => Some(recall.source),
             _ => None,
         }
     }

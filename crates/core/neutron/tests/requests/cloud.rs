@@ -150,7 +150,7 @@ impl Claims for Addresses {
         assert!(self.0.remove(&address).is_some(), "{address} was not held");
     }
 
-    fn in_use(&self, subnet: &PublicSubnet) -> bool {
-        self.0.keys().any(|address| subnet.cidr.contains(address))
+    fn in_use(&self, subnet: &PublicSubnet, except: &dyn Fn(Ipv4Addr) -> bool) -> bool {
+        self.0.keys().any(|address| subnet.cidr.contains(address) && !except(*address))
     }
 }

@@ -26,6 +26,15 @@ fn a_floating_ip_moves_between_ports_and_pins_its_way_in() {
 }
 
 #[test]
+fn a_network_stays_external_while_a_router_uses_it() {
+    let mut api = Api::new();
+    api.create("router", json!({"external_gateway_info": {"network_id": api.public}}));
+    let change = format!("PUT networks/{}", api.public);
+    let internal = json!({"network": {"router:external": false}});
+    api.sign_in("admin").refused(&change, internal, 409, "NetworkInUse");
+}
+
+#[test]
 fn a_public_address_has_one_owner() {
     let mut api = Api::new();
     let wish = |api: &Api, address| json!({"floating_network_id": api.public, "floating_ip_address": address});
@@ -38,8 +47,9 @@ fn a_public_address_has_one_owner() {
         "Already",
     );
     api.refused("POST floatingips", json!({"floatingip": wish(&api, "198.18.0.1")}), 400, "pool");
-    let remove_pool = format!("DELETE networks/{}", api.public);
-    api.sign_in("admin").refused(&remove_pool, json!(null), 409, "NetworkInUse");
+    let change = format!("PUT networks/{}", api.public);
+    let internal = json!({"network": {"router:external": false}});
+    api.sign_in("admin").refused(&change, internal, 409, "NetworkInUse");
     api.delete(&format!("floatingips/{ip}"));
     api.sign_in("bob");
     api.create("floatingip", wish(&api, "198.18.7.7"));

@@ -330,8 +330,8 @@ impl Claims for Addresses<'_> {
         self.prefixes.is_exclusive = true;
     }
 
-    fn in_use(&self, subnet: &PublicSubnet) -> bool {
-        self.pool.held(subnet.cidr.network(), subnet.cidr.broadcast()).next().is_some()
+    fn in_use(&self, subnet: &PublicSubnet, except: &dyn Fn(Ipv4Addr) -> bool) -> bool {
+        self.pool.held(subnet.cidr.network(), subnet.cidr.broadcast()).any(|it| !except(it))
     }
 
     fn may_grant(&self) -> bool {

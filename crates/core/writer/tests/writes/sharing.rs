@@ -365,3 +365,67 @@ fn a_guests_request_takes_as_many_steps_among_200_projects_as_among_4() {
     let pairs = steps_among(4).into_iter().zip(steps_among(200));
     assert_eq!(Vec::from_iter(pairs.filter(|(small, large)| large.1 > small.1 + 40)), []);
 }
+
+/// The projects `a` and `b` each have a floating IP that leads nowhere. Gives the path of its network.
+fn with_idle_floating_ips() -> (Rig, String) {
+    let mut rig = Rig::new("198.18.0.0/16");
+    rig.pass(50);
+    rig.confirm(&GATEWAYS);
+    for (project, address) in [("a", "198.18.7.1"), ("b", "198.18.7.2")] {
+        let wanted = json!({"floating_network_id": rig.public, "floating_ip_address": address});
+        rig.make(project, "floatingip", wanted);
+    }
+    let path = format!("networks/{}", rig.public);
+    (rig, path)
+}
+
+fn floating_ips_and_recalls(rig: &mut Rig) -> [u32; 2] {
+    rig.feed(0);
+    let view = rig.servers[0].cache.view();
+    let tenants = ["a", "b", "admin"].map(|it| view.tenant(TenantId::of_project(it)).unwrap());
+    [Kind::FloatingIp, Kind::Recall].map(|kind| tenants.iter().map(|it| it.count(kind)).sum())
+}
+
+#[test]
+fn idle_floating_ips_follow_their_deleted_network_although_its_server_does_no_more() {
+    let (mut rig, network) = with_idle_floating_ips();
+    let answer = rig.run(0, write("admin", "DELETE", &network, Value::Null, None));
+    assert_eq!((answer.response.status, answer.awaits_copies), (204, true));
+    assert_eq!(floating_ips_and_recalls(&mut rig), [2, 2]);
+    rig.get("admin", "ports");
+    let own = rig.get("b", "floatingips")[0]["id"].take();
+    rig.call("b", "DELETE", &format!("floatingips/{}", own.as_str().unwrap()), Value::Null);
+    for expected in [[1, 2], [0, 1], [0, 0]] {
+        assert_eq!(floating_ips_and_recalls(&mut rig), expected);
+        rig.refreshes(1).into_iter().for_each(|it| drop(rig.run(1, it)));
+    }
+    assert!(rig.refreshes(0).is_empty());
+
+    let network = rig.make("admin", "network", json!({"router:external": true}));
+    let subnet = json!({"network_id": network, "cidr": "198.18.0.0/16", "ip_version": 4});
+    rig.make("admin", "subnet", subnet);
+    let same = json!({"floatingip": {"floating_network_id": network, "floating_ip_address": "198.18.7.1"}});
+    assert_eq!(
+        ["b", "a"].map(|it| rig.send(it, "POST", "floatingips", same.clone()).0),
+        [409, 201]
+    );
+}
+
+#[test]
+fn a_deletion_of_an_external_network_that_loses_a_race_misses_no_floating_ip_and_costs_none() {
+    for (kind, left) in [("router", [2, 0]), ("floatingip", [3, 3])] {
+        let (mut rig, network) = with_idle_floating_ips();
+        rig.feed(1);
+        rig.submit(1, write("admin", "DELETE", &network, Value::Null, None));
+        let paused = rig.poll(1);
+        let fields = match kind {
+            "router" => json!({"external_gateway_info": {"network_id": rig.public}}),
+            _ => json!({"floating_network_id": rig.public}),
+        };
+        rig.make("a", kind, fields);
+        rig.execute(1, paused);
+        assert_eq!(floating_ips_and_recalls(&mut rig), [left[0], 0]);
+        rig.run(1, write("admin", "DELETE", &network, Value::Null, None));
+        assert_eq!(floating_ips_and_recalls(&mut rig), left);
+    }
+}

@@ -21,7 +21,8 @@ impl Engine {
         let came = self.now();
         let answer = match self.prepare(&mut write, effort, came).await {
             Ok(()) => {
-                let tenant = write.work.tenant();
+                let recalls = matches!(&write.work, Work::Request(it) if it.may_recall());
+                let lender = (!recalls).then(|| write.work.tenant());
                 let adds_subnets =
                     matches!(&write.work, Work::Request(it) if it.may_add_public_subnets());
                 let answer = self.submit(write, effort, came, on_busy).await;
@@ -32,7 +33,7 @@ impl Engine {
                 match answer.awaits_copies {
                     true => {
                         let left = (came + ANSWER_TIME).saturating_sub(self.now());
-                        let done = timeout(left, self.refresh_copies(tenant, answer)).await;
+                        let done = timeout(left, self.refresh_copies(lender, answer)).await;
                         done.ok().flatten().unwrap_or_else(Answer::unknown)
                     }
                     false => answer,
@@ -100,9 +101,10 @@ impl Engine {
     }
 
     /// Returns the answer once every copy of the lender's resources has the write, with the revision that it did.
+    /// Without a lender, it waits for those of all.
     async fn refresh_copies(
         self: &Arc<Self>,
-        lender: TenantId,
+        lender: Option<TenantId>,
         mut answer: Answer,
     ) -> Option<Answer> {
         // A deleted floating IP's address is released only after its last copy is gone.
@@ -112,10 +114,8 @@ impl Engine {
                 None => self.current().await.ok()?,
             };
             let mut refreshes = JoinSet::new();
-            for write in view
-                .refreshes(Some(lender))
-                .filter(|it| (it.work.tenant() == lender) == is_own_turn)
-            {
+            let is_own = |work: &Work| matches!(work, Work::Refresh(at, of) if *at == of.tenant);
+            for write in view.refreshes(lender).filter(|it| is_own(&it.work) == is_own_turn) {
                 let engine = self.clone();
                 refreshes.spawn(async move {
                     engine.submit(write, Effort::Light, engine.now(), || ()).await

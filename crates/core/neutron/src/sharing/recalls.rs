@@ -1,0 +1,63 @@
+//! Other projects' floating IPs go with their external network.
+//!
+//! The network goes first, so a refused deletion costs nobody an address. It had no router, and can get none,
+//! so those floating IPs lead nowhere and never will.
+
+use std::{collections::BTreeMap, net::Ipv4Addr};
+
+use meshgate_model::{Id, ObjectRef};
+
+use crate::{
+    Caller, Edit, Tenant,
+    http::Result,
+    resources::floating_ips,
+    state::{FloatingIp, Key, Recall},
+};
+
+/// Other tenants' floating IPs on one of this tenant's networks.
+pub fn foreign(edit: &Edit<'_>, network: Id) -> BTreeMap<Ipv4Addr, ObjectRef> {
+    let (network, mut found) = (edit.object_ref(network), BTreeMap::new());
+    for tenant in edit.cloud.tenants().iter().filter(|it| it.id() != edit.id()) {
+        let on_it = tenant.all::<FloatingIp>().filter(|(_, it)| it.public.network == network);
+        found.extend(on_it.map(|(id, it)| (it.public.address, tenant.object_ref(id))));
+    }
+    found
+}
+
+/// For the write that deletes the network of the floating IP `source`.
+pub fn add(edit: &mut Edit<'_>, caller: &Caller, source: ObjectRef) -> Result<()> {
+    // Only a lender's answers wait for refreshes.
+    super::become_lender(edit, caller)?;
+    let id = edit.take_id();
+    edit.put(id, Recall { source, ..Recall::default() });
+    Ok(())
+}
+
+fn find(holder: &Tenant, source: ObjectRef) -> Option<Id> {
+    holder.find::<Recall>(Key::CopyOf(source)).next().map(|(id, _)| id)
+}
+
+/// Whether `holder` has recalled the floating IP `source`, and its tenant `lender` has yet to delete it.
+pub fn is_recalled(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> bool {
+    lender.get::<FloatingIp>(source.id).is_some() && find(holder, source).is_some()
+}
+
+pub(super) fn is_stale(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> bool {
+    find(holder, source).is_some() && !is_recalled(holder, lender, source)
+}
+
+pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
+    if let Some(id) = find(edit, source).filter(|_| is_stale(edit, lender, source)) {
+        edit.remove(id);
+    }
+}
+
+/// Deletes this tenant's floating IP if it is recalled.
+pub(super) fn obey(edit: &mut Edit<'_>, id: Id) {
+    let owner =
+        edit.get(id).and_then(|it: &FloatingIp| edit.cloud.tenant(it.public.network.tenant));
+    if owner.is_some_and(|it| is_recalled(&it, edit, edit.object_ref(id))) {
+        floating_ips::delete_idle(edit, id);
+        super::qos::settle(edit);
+    }
+}
