@@ -36,6 +36,12 @@ pub struct Choice<'a> {
     pub all: &'a [Connection],
 }
 
+type SocketKey = (Protocol, Party, SocketAddrV4, SocketAddrV4);
+
+fn key(it: &Connection) -> SocketKey {
+    (it.protocol, it.client, it.from, it.to)
+}
+
 /// All that a client's socket has sent to a balancer.
 struct Socket {
     opened_at: Now,
@@ -55,7 +61,7 @@ struct Holder {
     since: Version,
     first_at: Now,
     last_at: Now,
-    /// A boot ends every socket of a guest, so the next with this address and port is another.
+    /// When the client of the latest had booted.
     booted_at: Now,
     /// They have been sent to another too, which may have kept their flow.
     is_shared: bool,
@@ -63,7 +69,7 @@ struct Holder {
 
 #[derive(Default)]
 pub struct Choices {
-    sockets: BTreeMap<(Protocol, Party, SocketAddrV4, SocketAddrV4), Socket>,
+    sockets: BTreeMap<SocketKey, Socket>,
     /// For each VM: when it last passed a check, and when it has refused one since.
     checks: BTreeMap<ObjectRef, (Now, Option<Now>)>,
 }
@@ -128,7 +134,6 @@ impl Choices {
 
     /// A flow of datagrams outlasts its client's boot. Its host may have picked for one that got no further.
     fn socket(&mut self, &Choice { connection, all, .. }: &Choice) -> &mut Socket {
-        let key = |it: &Connection| (it.protocol, it.client, it.from, it.to);
         self.sockets.entry(key(connection)).or_insert_with(|| {
             let has_its_flow =
                 |it: &&Connection| it.protocol == Protocol::Udp && key(it) == key(connection);
@@ -221,7 +226,6 @@ impl Choices {
                 Holder { member, since: version, first_at: now, last_at, booted_at, is_shared };
             let holder = socket.holder.get_or_insert(new);
             holder.last_at = holder.last_at.max(last_at);
-            holder.booted_at = holder.booted_at.max(booted_at);
         }
     }
 }
@@ -232,12 +236,26 @@ impl Socket {
         connection.displaced_at.is_some() || connection.opened_at != self.opened_at
     }
 
+    /// Whether its client has been on one host ever since, and that host has kept its table.
+    fn has_one_table(&self, &Choice { connection, all, .. }: &Choice, history: &History) -> bool {
+        let place_in =
+            |it: &State| it.port(connection.client?.id).filter(|it| it.prepared.is_none())?.binding;
+        let mut places = history.since(tenant_of(connection), self.since).iter().map(place_in);
+        places.next().flatten().is_some_and(|first| places.all(|it| it == Some(first)))
+            && !all.iter().any(|it| it.is_forgotten && key(it) == key(connection))
+    }
+
     fn check_stays(
         &mut self,
-        &Choice { member, sent, connection, .. }: &Choice,
+        choice @ &Choice { member, sent, connection, .. }: &Choice,
         (history, scenario, now): (&History, &Scenario, Now),
         coverage: &mut Coverage,
     ) -> Verdict {
+        // A boot ends every socket. If its host lacks the old one's flow, the next is judged by itself.
+        let has_booted = self.holder.is_some_and(|it| it.booted_at < connection.booted_at);
+        if has_booted && !self.has_one_table(choice, history) {
+            (self.holder, self.picks) = (None, 0);
+        }
         let has_moved = self.may_have_moved(connection);
         let Some(holder) = self.holder.as_mut().filter(|it| !it.is_shared) else { return Ok(()) };
         let states = history.since(tenant_of(connection), holder.since);
@@ -248,8 +266,9 @@ impl Socket {
         // A moved client's host can ask a member that has answered, whatever else has failed.
         let is_known = connection.client.is_some() && (!has_moved || connection.is_accepted)
             || holder.first_at + FLIGHT <= sent.at && is_calm(scenario, holder.first_at..now);
-        let is_kept = connection.booted_at == holder.booted_at;
-        if has_stayed && is_known && is_kept && now < holder.last_at + LEAST_IDLE {
+        holder.booted_at = holder.booted_at.max(connection.booted_at);
+        let is_latest = connection.booted_at == holder.booted_at;
+        if has_stayed && is_known && is_latest && now < holder.last_at + LEAST_IDLE {
             require!(
                 member == holder.member,
                 "mistranslated",
