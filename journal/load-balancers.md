@@ -198,3 +198,15 @@ Three excuses left the check: a lost table, tables of 64 flows, and a gateway's 
 A lost report has no such fix. The gateway does not know that it lacks anything, so it would have to ask about each new flow.
 Asking the members costs in proportion to the pool, and a dead host looks like one that is cut off with the flow. Asking the other gateways stops at a dead one in the same way.
 Repeating a report until it is acknowledged would only shorten the 11 s, and was not built.
+
+The check then excused a boot only beside a move or a lost table. 39,000 seeds of all kinds had shown no wrong answer, but 30,000 of this kind alone showed four:
+
+| seed | case | fix |
+|---|---|---|
+| 7000008303072 | A flow had left a member, which came back. A restarted gateway believed the first of the two lists. | It waits for all lists and drops a flow that two have, as a client's host does. So listed flows now wait for a silent host too. |
+| 7000008315135 | A gateway restarted on a config that lacked the flow's member, and had all its lists at once. | A list from a newer config does not count, as on a host, and a member that joins is asked. |
+| 7000008316514 | A client came back to a host that had its earlier life's flow, and sent before its table came. | Such a flow picks nothing while the host may lack a later one. |
+| 7000008329216 | A member was made again on its port, and another port then got its address. The check let a flow stay through either, but not both. | The check follows both. |
+
+Deleting a flow when it leaves its member would not replace the first fix: a host does not know that a chooser has found it silent.
+The second fix at first only waited for the newer config. A gateway is not sent every version, so it must ask.

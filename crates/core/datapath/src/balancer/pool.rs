@@ -269,6 +269,9 @@ impl PoolTable {
         if let Some(member) = member {
             let checked = |it: &Member| (it.port, it.monitor_address, it.monitor_port);
             let kept = old.as_ref().filter(|old| checked(&old.0) == checked(&member));
+            if old.as_ref().is_none_or(|old| (old.0.port, old.0.up) != (member.port, member.up)) {
+                self.listing.add(id);
+            }
             self.by_endpoint.insert((member.address, member.protocol_port, id));
             self.members.insert(id, (member, kept.map(|it| it.1).unwrap_or_default()));
             self.index(id, true);

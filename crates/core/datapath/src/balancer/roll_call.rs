@@ -73,6 +73,14 @@ impl<T: Copy + Default> RollCall<T> {
         self.open.extract_if(member..=member, |_, it| it.about == about).next().is_some()
     }
 
+    /// That member has joined, perhaps too late for its turn.
+    pub fn add(&mut self, member: Id) {
+        self.is_over = false;
+        if member <= self.reached {
+            self.ask_again(member, T::default());
+        }
+    }
+
     /// Its answer has left more to ask.
     pub fn ask_again(&mut self, member: Id, about: T) {
         self.open.insert(member, Question { about, ..Question::default() });

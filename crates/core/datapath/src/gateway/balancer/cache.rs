@@ -28,7 +28,21 @@ const QUESTIONS_AT_ONCE: usize = 100_000;
 pub enum Entry {
     /// With a version of the config that has that member, if another agent has reported it.
     Known(Id, Version),
+    /// The same for a flow of datagrams that this gateway has not seen begin. It may have left that member since.
+    Listed(Id, Version),
+    Disputed(Dispute),
     Sought(Search),
+}
+
+/// Several members have a flow of datagrams, and nothing says which has had it last.
+#[derive(Clone, Copy, Debug)]
+pub struct Dispute {
+    /// `None` for more than two.
+    pub members: Option<[Id; 2]>,
+    /// A config that is no older lacks only those that have gone.
+    pub version: Version,
+    /// The flow has expired by then.
+    pub until: Time,
 }
 
 /// How far a search has come.

@@ -6,11 +6,16 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use meshgate_model::{Id, ObjectRef};
-use meshgate_wire::{packet::FlowKey, tunnel::Header};
+use meshgate_model::{Id, ObjectRef, TenantId, Version};
+use meshgate_wire::{
+    packet::FlowKey,
+    stream::{Want, Wanted},
+    tunnel::Header,
+};
 
-use super::cache::Entry;
+use super::cache::{Dispute, Entry};
 use crate::{
+    DropReason,
     balancer::{Connection, Listed},
     gateway::{Gateway, GatewaySink, queues::millis},
     migration::Message,
@@ -84,6 +89,11 @@ impl Gateway {
         let Some(pool) = known.map(|it| ObjectRef { tenant: header.tenant, id: it.pool }) else {
             return;
         };
+        // This gateway may not know all of the members yet.
+        if self.config.keys(header.tenant).is_ok_and(|it| it.1 < header.version) {
+            return sink
+                .want(Want { tenant: header.tenant, what: Wanted::Version(header.version) });
+        }
         let Some(table) = self.config.pool_mut(pool) else { return };
         if !table.listing.hear(member, first) {
             return;
@@ -108,8 +118,57 @@ impl Gateway {
         if is_new && let Some(balancers) = self.config.balancers_mut(tenant) {
             balancers.doubt_failure(member);
         }
-        if is_new || self.connections.get(tenant, connection.key()).is_none() {
-            self.connections.set(tenant, connection.key(), Entry::Known(member, version), now);
-        }
+        let dispute = |members, earlier: Version| {
+            Entry::Disputed(Dispute {
+                members,
+                version: earlier.max(version),
+                until: now + WHOLE_AFTER,
+            })
+        };
+        let entry = match self.cached(tenant, connection.key(), now) {
+            _ if is_new => Entry::Known(member, version),
+            None => Entry::Listed(member, version),
+            Some(Entry::Listed(other, earlier)) if other != member => {
+                dispute(Some([other, member]), earlier)
+            }
+            Some(Entry::Disputed(it)) if it.members.is_some_and(|it| !it.contains(&member)) => {
+                dispute(None, it.version)
+            }
+            Some(_) => return,
+        };
+        self.connections.set(tenant, connection.key(), entry, now);
+    }
+
+    #[inline]
+    pub(super) fn cached(&mut self, tenant: TenantId, tuple: FlowKey, now: Time) -> Option<Entry> {
+        let is_over = |it: &Entry| matches!(it, Entry::Disputed(it) if it.until <= now);
+        self.connections.get(tenant, tuple).filter(|it| !is_over(it))
+    }
+
+    /// Ends a dispute once datagrams would leave all of its members but one.
+    pub(super) fn settle(
+        &mut self,
+        (tenant, tuple): (TenantId, FlowKey),
+        Dispute { members, version, .. }: Dispute,
+        now: Time,
+        sink: &mut impl GatewaySink,
+    ) -> Result<Entry, DropReason> {
+        let is_current = self.config.keys(tenant)?.1 >= version;
+        let members @ [first, second] =
+            members.filter(|_| is_current).ok_or(DropReason::NoMember)?;
+        let service = self.config.service(tenant, tuple)?;
+        let pool = ObjectRef { tenant, id: service.pool_id };
+        let left = match members.map(|it| service.pool.port_to_list(it)) {
+            [_, None] => first,
+            [None, _] => second,
+            _ => {
+                members
+                    .into_iter()
+                    .for_each(|it| self.poll_pool(pool, &tuple, Some(it), now, sink));
+                return Err(DropReason::NoMember);
+            }
+        };
+        self.connections.set(tenant, tuple, Entry::Listed(left, version), now);
+        Ok(Entry::Listed(left, version))
     }
 }

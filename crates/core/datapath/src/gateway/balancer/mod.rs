@@ -95,19 +95,25 @@ impl Gateway {
         if tuple.destination != packet.destination() {
             return Err(DropReason::Spoofed);
         }
+        let entry = match self.cached(tenant, tuple, millis(now)) {
+            Some(Entry::Disputed(it)) => {
+                Some(self.settle((tenant, tuple), it, millis(now), sink)?)
+            }
+            entry => entry,
+        };
         let service = self.config.service(tenant, tuple)?;
         let can_open = is_opening(packet) || packet.transport() == Transport::Udp;
         let is_kept = |id| service.member(id).is_some() && !(can_open && service.pool.is_out(id));
-        let known = match self.connections.get(tenant, tuple) {
+        let known = match entry {
             // A SYN may begin another connection with the same tuple, which a draining member must not get.
             Some(Entry::Known(id, _))
                 if is_opening(packet) && !service.pool.candidates(&tuple).contains(&Some(id)) =>
             {
                 None
             }
-            Some(Entry::Known(id, _)) if is_kept(id) => Some(id),
+            Some(Entry::Known(id, _) | Entry::Listed(id, _)) if is_kept(id) => Some(id),
             // Its member has not gone, but has yet to come to this gateway's config.
-            Some(Entry::Known(id, version))
+            Some(Entry::Known(id, version) | Entry::Listed(id, version))
                 if service.member(id).is_none() && self.config.keys(tenant)?.1 < version =>
             {
                 return Err(DropReason::NoMember);
@@ -123,7 +129,8 @@ impl Gateway {
         };
         let pool = ObjectRef { tenant, id: service.pool_id };
         let needs_leases = service.pool.needs_leases();
-        let may_be_old = known.is_none() && !is_opening(packet) && !service.pool.listing.is_over();
+        let is_sure = known.is_some() && matches!(entry, Some(Entry::Known(..)));
+        let may_be_old = !is_sure && !is_opening(packet) && !service.pool.listing.is_over();
         if can_open && chosen.is_none_or(|id| service.pool.needs_poll(id, millis(now))) {
             self.poll_pool(pool, &tuple, chosen, millis(now), sink);
         }
@@ -143,8 +150,10 @@ impl Gateway {
             );
         };
         self.send_to_member(ObjectRef { tenant, id }, packet, now, sink)?;
-        if known.is_none() {
+        if !is_sure {
             self.connections.set(tenant, tuple, Entry::Known(id, Version::ZERO), millis(now));
+        }
+        if known.is_none() {
             self.config.pool_mut(pool).into_iter().for_each(|it| it.note_pick(id));
             self.stats.count(Counter::Balanced);
         }

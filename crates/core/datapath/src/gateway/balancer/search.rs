@@ -105,7 +105,7 @@ impl Gateway {
                 };
                 self.connections.set(tenant, tuple, Entry::Sought(search), millis(now));
             }
-            Some(Entry::Known(..)) | None => {}
+            _ => {}
         }
     }
 

@@ -10,7 +10,7 @@ use super::{groups_of, member, packet_of, path_to, to_vm};
 use crate::{
     DropReason,
     balancer::{Service, link_to},
-    conntrack::{Flow, Found, Side},
+    conntrack::{Flow, Found, Origin, Side},
     pipeline::{
         CtState, FollowUp, Plan, Rejection, View, acl,
         conntrack::{self, Packet},
@@ -63,8 +63,15 @@ fn chooses_again(view: &View, service: Service, packet: &Packet, flow: &Flow) ->
             !pool.candidates(key).contains(&Some(flow.peer))
                 || !pool.has_leases(key, flow.peer, view.now)
         }
-        _ => !keeps_datagrams(service, flow.peer),
+        _ => !keeps_datagrams(service, flow.peer) || may_be_outdated(view, flow),
     }
+}
+
+/// Whether a flow is from an earlier visit, and this host may lack the one that the guest has had since.
+fn may_be_outdated(view: &View, flow: &Flow) -> bool {
+    view.lineage.origin(flow) == Origin::Other
+        && view.now < view.knows_balanced_from
+        && !view.picks.have_expired(view.now)
 }
 
 fn keeps_datagrams(service: Service, member: Id) -> bool {

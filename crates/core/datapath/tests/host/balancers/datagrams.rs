@@ -169,3 +169,48 @@ fn a_gateway_that_has_missed_a_report_gives_that_flow_no_other_member() {
         assert!(got.is_none_or(|it| it == flow.server));
     });
 }
+
+/// Simulator seed 7000008303072.
+#[test]
+fn a_restarted_gateway_gives_no_flow_back_to_a_member_that_it_has_left() {
+    let mut site = Site::new(false, 1);
+    let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.add_member();
+    site.edit_member(0, |it| it.up = false);
+    let second = Some(site.members[1].1.into());
+    assert_eq!(receiver(&mut site, &flow), second);
+    site.edit_member(0, |it| it.up = true);
+    site.edit_member(1, |it| it.weight = 0);
+    site.add_member();
+    site.world.gateways[1].restart_with_record(site.world.now);
+    site.world.publish();
+    site.world.hosts[1].kill();
+    assert_eq!(receiver(&mut site, &flow), None, "only the first has listed it");
+    site.world.restart(1, Disk::Kept);
+    assert_eq!(receiver(&mut site, &flow), None, "both have");
+    for up in [false, true] {
+        site.edit_member(0, |it| it.up = up);
+        assert_eq!(receiver(&mut site, &flow), second);
+    }
+}
+
+/// Seed 7000008315135.
+#[test]
+fn a_restarted_gateway_needs_the_list_of_a_member_that_its_config_lacks() {
+    for is_first_up in [true, false] {
+        let mut site = Site::new(false, 1);
+        site.edit_member(0, |it| it.up = is_first_up);
+        site.world.gateways[0].is_cut = true;
+        site.add_member();
+        site.edit_member(0, |it| it.weight = 0);
+        let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+        site.add_member();
+        site.edit_member(1, |it| it.weight = 0);
+        site.world.gateways[1].is_dead = true;
+        site.world.gateways[0].restart_with_record(site.world.now);
+        assert_eq!(receiver(&mut site, &flow), None);
+        site.world.gateways[0].is_cut = false;
+        site.world.publish();
+        assert_eq!(receiver(&mut site, &flow), Some(flow.server));
+    }
+}

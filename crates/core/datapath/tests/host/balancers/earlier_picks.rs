@@ -137,3 +137,22 @@ fn a_client_that_is_its_own_member_gets_no_other_when_it_falls_back() {
     assert_eq!(receiver(&mut site, &all[0]), None);
     assert!(site.world.works(&older));
 }
+
+/// Seed 7000008316514.
+#[test]
+fn a_flow_from_a_clients_earlier_visit_picks_no_member_while_its_last_host_is_silent() {
+    let mut site = site();
+    let open = site.world.connect(site.client, VIP, UDP).unwrap();
+    site.world.move_to(site.client, 2);
+    site.edit_member(1, |it| it.weight = 1);
+    site.edit_member(0, |it| it.up = false);
+    let second = Some(site.members[1].1.into());
+    assert_eq!(site.world.send(open.client, &open.request).map(|it| it.0), second);
+    site.edit_member(0, |it| it.up = true);
+    site.world.hosts[2].kill();
+    site.world.move_to(site.client, HOSTS - 1);
+    assert_eq!(receiver(&mut site, &open), None);
+    site.world.restart(2, Disk::Kept);
+    site.world.wait(5_000);
+    assert_eq!(receiver(&mut site, &open), second);
+}
