@@ -165,7 +165,8 @@ impl Choices {
         };
         let socket = self.socket(choice);
         socket.check_stays(choice, (history, scenario, now), coverage)?;
-        let is_known = socket.chosen.iter().any(|it| it.0 == id || it.1 == member.port);
+        let is_known = socket.chosen.iter().any(|it| it.0 == id || it.1 == member.port)
+            || protocol == Protocol::Udp && socket.has_had_its_port(choice, history);
         if !is_known && protocol == Protocol::Tcp && sent.step != Step::Open {
             return Ok(());
         }
@@ -234,6 +235,20 @@ impl Socket {
     /// A guest uses a socket again only after a move or a boot.
     fn may_have_moved(&self, connection: &Connection) -> bool {
         connection.displaced_at.is_some() || connection.opened_at != self.opened_at
+    }
+
+    /// Whether a member was made again on a port that it has been sent to, before another port got that address.
+    fn has_had_its_port(
+        &self,
+        &Choice { member, version, connection, .. }: &Choice,
+        history: &History,
+    ) -> bool {
+        let states = history
+            .since(tenant_of(connection), self.since)
+            .iter()
+            .take_while(|it| it.version < version);
+        let ports = states.filter_map(|it| config::serving(it, member, connection)?.port);
+        self.chosen.iter().any(|it| ports.clone().any(|port| it.1 == Some(port)))
     }
 
     /// Whether its client has been on one host ever since, and that host has kept its table.
