@@ -64,6 +64,11 @@ impl Life {
         self != Self::UNNAMED && self != Self::UNKNOWN
     }
 
+    /// One whose boot was not seen may be any.
+    pub fn may_be(self, other: Self) -> bool {
+        self == other || !self.is_known() || !other.is_known()
+    }
+
     /// A new life, which is never [`UNNAMED`](Self::UNNAMED).
     pub const fn draw(random: u64) -> Self {
         Self((random % ((1 << Self::BITS) - 1)) as u32 + 1)

@@ -58,7 +58,7 @@ pub enum Clause {
     OneTaker,
     /// Only the store's next term lets a table go on without its past
     Grant,
-    /// Only the active binding's host gets a term
+    /// A table without its parent's gets a term only under the active binding
     ActiveOnly,
     /// A table takes a late table's datagram flows only if its own term is the very next
     NextTerm,

@@ -44,6 +44,7 @@ pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context)
     // A second child shows that the guest has fallen back from the first.
     if table.is_frozen && table.child != Some(child) {
         forget_datagrams(index, cx);
+        cx.host.flows.renew_untranslated(cx.index, cx.host.now);
     }
     let (mut handover, uptime) = (Handover::default(), cx.host.uptime);
     cx.update_table(index, |table| {
@@ -59,6 +60,7 @@ pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context)
 pub fn thaw(cx: &mut Context) {
     cx.emit(Effect::Count(Counter::GuestsReappeared));
     forget_datagrams(cx.index, cx);
+    cx.host.flows.renew_untranslated(cx.index, cx.host.now);
     cx.update_table(cx.index, |table| table.is_frozen = false);
 }
 

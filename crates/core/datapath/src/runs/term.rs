@@ -41,9 +41,10 @@ impl TermRequests {
         if self.0.take_if(|it| it.nonce == latest.nonce).is_some() {
             return begin(table, latest, cx);
         }
-        // A guest under a prepared binding may yet fall back, so the store would refuse.
+        // Until the activation the guest may fall back, and only a table that was frozen would notice that.
         let is_activated = port.binding.is_some_and(|it| it.generation == cx.ownership().holds);
-        let may_ask = port.is_public() && is_activated && !expects_parent;
+        let has_frozen_parent = table.past.datagrams >= Coverage::Partial;
+        let may_ask = port.is_public() && (is_activated || has_frozen_parent) && !expects_parent;
         if may_ask && table.needs_term(latest, cx.epoch()) {
             self.ask(table, latest.number, cx);
         }

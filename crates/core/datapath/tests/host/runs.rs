@@ -550,3 +550,93 @@ fn a_neighbours_packet_fetches_the_flows_of_a_silent_guest_that_has_skipped_a_bi
     world.wait(2_000);
     assert!(world.server_speaks(&connection));
 }
+
+/// The new host sees the flow's only packet in over three minutes.
+#[test]
+fn a_private_flow_that_the_other_copy_kept_alive_outlasts_a_fall_back() {
+    for host in [0, 2] {
+        let (mut world, vm, all) = crate::moves::talking();
+        world.wait(150_000);
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        resume(&mut world, vm, 1);
+        assert!(world.works(&all[3]));
+        world.answers_probes = false;
+        world.fall_back(vm);
+        world.edit(|cloud| cloud.roll_back(vm));
+        world.move_to(vm, host);
+        world.send_rarp(vm);
+        world.wait(100_000);
+        assert!(world.server_speaks(&all[3]), "{host}");
+    }
+}
+
+/// Host 1's first pull comes only after the rollback.
+#[test]
+fn an_outdated_pull_does_not_freeze_a_table_that_serves() {
+    let (mut world, vm, all) = talking();
+    world.ignore_queries();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.cut(1, true);
+    isolate(&mut world, 1);
+    resume(&mut world, vm, 1);
+    world.edit(|cloud| cloud.roll_back(vm));
+    heal(&mut world);
+    world.wait(2_000);
+    world.inject_at(0, vm, &all[1].request.bytes());
+    assert_eq!(world.arrival().map(|(_, it)| it.from), Some(all[1].response.to));
+}
+
+/// Host 1's pull comes late, and host 0 has yet to hear of the rollback.
+#[test]
+fn a_run_of_unknown_origin_freezes_only_a_table_of_its_own_life() {
+    for boots in [false, true] {
+        let (mut world, vm, _) = talking();
+        world.ignore_queries();
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        isolate(&mut world, 1);
+        world.revert(vm, 1);
+        world.send_rarp(vm);
+        let pull = world.capture.iter().rfind(|it| (it.from, it.to) == (1, 0)).unwrap().open();
+        world.hosts[1].kill();
+        world.cut(0, true);
+        world.fall_back(vm);
+        world.edit(|cloud| cloud.roll_back(vm));
+        if boots {
+            world.boot(vm);
+        }
+        heal(&mut world);
+        world.forge((1, 0), pull.0, &pull.1);
+        world.cut(0, false);
+        world.wait(2_000);
+        assert_eq!(world.connect(vm, SERVER, UDP).is_some(), boots);
+    }
+}
+
+/// Host 1 asks for a term, gets host 0's table after all, and gives that to host 2 before it hears of the term.
+#[test]
+fn a_table_that_its_parents_term_overtakes_needs_no_activation() {
+    let (mut world, vm, all) = talking();
+    isolate(&mut world, 0);
+    world.store_down = true;
+    world.move_to(vm, 1);
+    world.wait(600);
+    heal(&mut world);
+    world.store_down = false;
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    resume(&mut world, vm, 2);
+    assert!(world.cloud.answer(world.lost_ask.unwrap()));
+    world.publish();
+    assert!(all.iter().all(|it| world.works(it)) && world.connect(vm, SERVER, UDP).is_some());
+}
+
+#[test]
+fn a_run_without_its_parents_table_gets_no_term_before_the_activation() {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.revert(vm, 1);
+    world.send_rarp(vm);
+    world.wait(2_000);
+    assert_eq!(world.count("terms_begun"), 0);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert_eq!(world.count("terms_begun"), 1);
+}

@@ -66,21 +66,20 @@ fn a_term_follows_the_last_unless_that_is_known_to_be_another_lifes() {
 }
 
 #[test]
-fn only_the_active_bindings_host_gets_a_term() {
+fn only_a_host_with_a_binding_gets_a_term() {
     let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
     let from_old = term_request(&rig, &vm, 7, 70);
     let bindings = format!("ports/{vm}/bindings");
     rig.call("admin", "POST", &bindings, json!({"binding": {"host": "host-1"}}));
     let (Work::Ranges(_, ask), Some(new)) = (&from_old, port(&rig, &vm).prepared) else { panic!() };
     let from_new = Work::Ranges(new.host.id, RangeRequest { generation: new.generation, ..*ask });
-    rig.run(0, plain(from_new.clone()));
-    assert_eq!(port(&rig, &vm).term(), Term::default(), "the move is only prepared");
-
-    rig.call("admin", "PUT", &format!("{bindings}/host-1/activate"), json!({}));
-    rig.run(0, plain(from_old));
-    assert_eq!(port(&rig, &vm).term(), Term::default(), "the port has left that host");
     rig.run(0, plain(from_new));
     assert_eq!(port(&rig, &vm).term().nonce, 70);
+
+    let from_old = term_request(&rig, &vm, 7, 71);
+    rig.call("admin", "PUT", &format!("{bindings}/host-1/activate"), json!({}));
+    rig.run(0, plain(from_old));
+    assert_eq!(port(&rig, &vm).term().nonce, 70, "the port has left that host");
 }
 
 #[test]

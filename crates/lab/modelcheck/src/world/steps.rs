@@ -190,7 +190,9 @@ impl World {
             }
             // Nova activates a binding only once the migration's source has ended.
             let is_prepared = self.paused != NONE && id == self.running;
-            let may_grant = !(is_prepared && setup.remembers && setup.has(ActiveOnly));
+            // Until then, a table has a term only from its parent, which it has frozen.
+            let is_too_soon = is_prepared && table.term.is_none();
+            let may_grant = !(is_too_soon && setup.remembers && setup.has(ActiveOnly));
             // A table that has the latest term may have asked before it took that from its parent.
             let may_have_asked = table.term.is_none() || !setup.is_tcp();
             if may_have_asked && table.seen && may_grant && self.left.grants > 0 {
