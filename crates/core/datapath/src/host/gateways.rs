@@ -275,7 +275,17 @@ impl Gateways {
 
     /// Whether there has been no sign of the gateway for so long that packets should wait for a probe.
     pub fn needs_check(&self, now: Time) -> bool {
-        now >= self.trusted_until && (self.release_at != Time::NEVER || !self.list.is_empty())
+        now >= self.trust_in(self.best(now))
+            && (self.release_at != Time::NEVER || !self.list.is_empty())
+    }
+
+    /// A sign of the gateway in use says nothing about another.
+    fn trust_in(&self, at: usize) -> Time {
+        if at == self.current {
+            self.trusted_until
+        } else {
+            self.trusted_until.min(self.proven_at(at) + TRUST_TIME)
+        }
     }
 
     /// Starts a check, unless one is under way. Returns the gateways to probe.
@@ -310,6 +320,7 @@ impl Gateways {
 
     pub fn choose(&mut self, expectation: Expectation, now: Time) -> Option<HostRef> {
         if self.best(now) != self.current {
+            self.trusted_until = self.trust_in(self.best(now));
             (self.current, self.current_heard) = (self.best(now), now);
         }
         if self.current != self.home && now >= self.homing.1 {
@@ -394,6 +405,19 @@ fn first_choice(ranks: &[u8], seed: u64) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_old_proof_moves_no_packet_to_another_gateway_without_a_check() {
+        let (mut gateways, start) = (Gateways::new(0), Time(1 << 20));
+        gateways.replace(&[1, 2].map(|id| (HostId(id), ([1; 4], 1).into())).into(), |_| 0);
+        gateways.replied(HostId(1), start);
+        gateways.replied(HostId(2), start + SILENCE);
+        let now = start + Millis(10_000);
+        gateways.heard(HostId(1), now);
+        assert!(gateways.needs_check(now));
+        assert_eq!(gateways.start_check(now)[0].id, HostId(2));
+        assert!(gateways.needs_check(now));
+    }
 
     #[test]
     fn gateways_count_as_out_of_reach_only_while_a_host_sends_in_vain() {

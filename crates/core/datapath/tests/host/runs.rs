@@ -640,3 +640,20 @@ fn a_run_without_its_parents_table_gets_no_term_before_the_activation() {
     world.edit(|cloud| cloud.bind(vm, 1));
     assert_eq!(world.count("terms_begun"), 1);
 }
+
+/// The guest is silent on host 2, so host 0 gets its flows from the run before that.
+#[test]
+fn a_guest_that_returns_by_way_of_a_silent_run_leaves_no_copy_of_its_earlier_table() {
+    let (mut world, vm, all) = talking();
+    let flows =
+        |world: &World| world.hosts[0].host.as_ref().unwrap().counters(world.now).gauges["flows"];
+    let before = flows(&world);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    resume(&mut world, vm, 1);
+    world.answers_probes = false;
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.migrate(vm, 0);
+    world.move_to(vm, 0);
+    assert!(all.iter().all(|it| world.works(it)));
+    assert_eq!(flows(&world), before);
+}
