@@ -141,3 +141,32 @@ At 46014c22, 21 of the 91,000 seeds from 4,100,000 lost a connection outside a r
 
 Still failing: a restore erases the table's host under a binding that is never activated (7000004300956); gateways dispute a port that one life has used twice (7000004106660);
 a full table (6000004302878); a flow that only a destroyed copy had kept alive (4303441). Not traced to the end: 4105838, 6000004100367, 3500004200034, 1500004203321, 1500004301123 and 1500004301953.
+
+## Causes of 1.7 losses in 10,000
+
+Those seeds, and new ones from sweeps at cf8b3dca and just after it, were traced with a print of each change of a port's record. No check was changed.
+A fix changes a seed's later history, so a seed that turns clean proves little. Each fix has a host test of its history.
+
+| seeds | cause | fix |
+|---|---|---|
+| 4303441, 6000006505396, 7000008204066 | Only the destroyed copy had carried a private ping. The old host's flow expired up to 54 s before the peer's. | A fall back restarts such timers. Pulling the flows from the abandoned host would be exact, but that host may be dead. |
+| 4105838, 7000008211193, 6000006600278 | The late pull of a run of unknown origin froze the table of a later boot. That forgot its datagrams, beside a gateway's gap. | The pull names its life. The first seed's run has no life by name, and still fails. |
+| 6000008202680 | The first pull of an abandoned move came after the rollback, with the same result. | A table that serves ignores every outdated pull, and not only its known child's. To the model that is a lost message. |
+| 8100902, 7000008204808, 6000008207453 | A host asked for a term, and gave its table away before it heard the answer. The term overtook the child, which could get no other until the activation. | The store no longer refuses a prepared binding. The host asks only if it has its parent's datagrams. |
+| 6000004302878, 6000006601622, 9000008102657 | A table of 4,096 flows was full. Ended runs were released only if the direct parent lacked nothing, so one silent run in between kept them all. | They are released when the chain of parents ends, but for those in the chain. |
+| 1500004301123, 6000008211414 | A host trusted the gateway that it had just heard, and then chose another on a proof that was seconds old. That one had lost its uplink. | Trust does not pass to another gateway. |
+
+For the term, the other design was to hand the request's nonce to the child. It keeps the datagrams without the gateways, but needs a saved field, and a rule that no second child adopts the same term.
+The model shows that `active-only` is needed only for a run that has not frozen its parent: with the looser clause, its search with a guest that remembers visits 26.9 million states and finds nothing.
+The simulator still excuses datagrams under a binding that is never activated, once a term follows the move. So only the host test shows that they now come back.
+
+Left as they are:
+
+| seeds | cause |
+|---|---|
+| 1500004203321, 1500004301953 | The guest's default router has lost its gateway, and its floating IP is on the other router. Its answers rightly get `no_route`. The audit demands them all the same, and they count as losses. |
+| 3500004200034 | The flows of earlier lives fill a VM's NAT ports, and the store grants no more. |
+| 6000004100367 | A paused host read a boot's report, and dropped it with the port's deletion, which a restore had undone. The binding was never activated. |
+| 6000008202771 | A restore erased a term that the gateways had seen, and a stale name led to a table from before it. They refuse its datagrams. |
+| 7000006602701, 7000008320963 | A peer sends to the old host of an unrecorded move, which has rebooted and waits. One round trip's packets are lost. |
+| 7000008317060 | A SYN to a balancer was repeated on two hosts that were cut off from each other. It seems that a late table replaced the flow that had been answered. |
