@@ -210,3 +210,6 @@ The check then excused a boot only beside a move or a lost table. 39,000 seeds o
 
 Deleting a flow when it leaves its member would not replace the first fix: a host does not know that a chooser has found it silent.
 The second fix at first only waited for the newer config. A gateway is not sent every version, so it must ask.
+
+The next sweep showed one more guess, in 7000008520305: a host without the member's guest listed what the last binding's host had given it. We had exempted such a port, so that a stopped VM would hold nobody up.
+But a host cannot tell a stopped guest from one that is on its way, so the exemption is gone.

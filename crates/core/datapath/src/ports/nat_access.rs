@@ -68,8 +68,8 @@ impl LocalPort {
 
     /// Whether load balancers may have brought it live flows of datagrams that are lost, or still on an earlier host.
     pub fn may_lack_balanced(&self, now: Time) -> bool {
-        let has_lost = self.attachment().guest().is_some() && now < self.knows_balanced_from();
-        (has_lost || !self.ownership().is_imported) && !self.picks().have_expired(now)
+        (now < self.knows_balanced_from() || !self.ownership().is_imported)
+            && !self.picks().have_expired(now)
     }
 
     /// Whether it has lost no flow since its guest's boot.

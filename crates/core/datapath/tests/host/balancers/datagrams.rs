@@ -214,3 +214,24 @@ fn a_restarted_gateway_needs_the_list_of_a_member_that_its_config_lacks() {
         assert_eq!(receiver(&mut site, &flow), Some(flow.server));
     }
 }
+
+/// Seed 7000008520305. Host 2 hands over what it has, which is nothing.
+#[test]
+fn a_host_that_the_member_has_yet_to_reach_gives_a_gateway_no_empty_list() {
+    let (mut site, flow) = after_a_gateways_restart();
+    let vm = site.members[0].1;
+    site.world.cut(2, true);
+    for host in [2, 1] {
+        site.world.edit(|cloud| {
+            cloud.bind(vm, host);
+            cloud.runs_on.insert(vm, 0);
+            cloud.rebound.remove(&vm);
+        });
+    }
+    site.world.network =
+        Box::new(|datagram| (usize::from(datagram.from + datagram.to != 1), false));
+    site.world.cut(2, false);
+    site.world.wait(2_000);
+    let got = receiver(&mut site, &flow);
+    assert!(got.is_none_or(|it| it == flow.server), "{got:?}");
+}
