@@ -11,7 +11,7 @@ use super::{Connection, output::unless_reader_left};
 
 const NOTES: &str = "\
 `restore`, `new-epoch` and `force-start` take this file as --fleet, when the store can no
-longer say who is in service. Write it again after each `enrol` and `retire`.
+longer say who is in service. Write it again after each `join`, `enrol` and `retire`.
 
 Example:
   meshgate fleet > fleet.json";

@@ -26,10 +26,11 @@ const EXAMPLES: &str = "\
 Examples:
   meshgate-agent --name host-7 --role host --tunnel 10.0.0.7:6081 --taps=link \\
       --relays 10.0.9.1:7100,10.0.9.2:7100 --credentials /etc/meshgate/host-7 \\
-      --dir /var/lib/meshgate --runtime-dir /run/meshgate
+      --dir /run/meshgate/state --runtime-dir /run/meshgate/runtime --config-dir /var/lib/meshgate
   meshgate-agent --name gateway-0 --role gateway --tunnel 10.0.8.1:6081 --outside-tun meshgate0 \\
       --relays 10.0.9.1:7100,10.0.9.2:7100 --credentials /etc/meshgate/gateway-0 \\
-      --dir /var/lib/meshgate --runtime-dir /run/meshgate --protect 10.0.0.0/16
+      --dir /run/meshgate/state --runtime-dir /run/meshgate/runtime --config-dir /var/lib/meshgate \\
+      --protect 10.0.0.0/16
 
 libvirt calls `meshgate-agent hook`, and `meshgate-agent announce` gives a gateway's routes to BGP.
 Each has a --help of its own.";
