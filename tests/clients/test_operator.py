@@ -69,9 +69,9 @@ def test_a_project_without_a_network_gets_one(cluster, admin, demo):
         admin.network.update_network(cluster.public, is_default=False)
 
 
-def test_another_projects_idle_floating_ip_is_gone_once_its_network_is(admin, demo):
+def test_another_projects_idle_floating_ip_is_gone_once_its_network_is(admin):
     network = admin.network.create_network(is_router_external=True)
     admin.network.create_subnet(network_id=network.id, cidr="198.51.100.64/28", ip_version=4)
-    floating = demo.network.create_ip(floating_network_id=network.id)
+    floating = admin.network.create_ip(floating_network_id=network.id, project_id="another")
     admin.network.delete_network(network)
-    assert floating.id not in [it.id for it in demo.network.ips()]
+    assert floating.id not in [it.id for it in admin.network.ips()]
