@@ -19,9 +19,10 @@ use crate::{
 /// Time for a fragment to reach the receiver.
 const GAP: Duration = Duration::from_millis(5);
 
-/// A fragment is held for its first for 200 ms, and that may wait 100 ms for the agent.
-/// So only a sender that takes longer than this can make an orphan.
-const SLOW_SENDING: Duration = Duration::from_millis(100);
+/// Each guest's host, and how long that guest must take to make an orphan. The first one's fragments may follow
+/// their first for 2 s. The second one's is held for its first for 200 ms, and that may wait 100 ms for the agent.
+const SLOW_SENDING: [(&str, Duration); 2] =
+    [("host-0", Duration::from_secs(2)), ("host-1", Duration::from_millis(100))];
 
 /// A datagram of 2,392 times one byte, with no checksum, in three fragments.
 fn fragments(from: Ipv4Addr, to: Ipv4Addr, identification: u16, byte: u8) -> Vec<Vec<u8>> {
@@ -39,7 +40,7 @@ fn fragments(from: Ipv4Addr, to: Ipv4Addr, identification: u16, byte: u8) -> Vec
 
 pub struct Mixer<'a> {
     cloud: &'a Cloud,
-    /// The second is on host-1.
+    /// On host-0 and host-1.
     guests: [&'a Guest; 2],
     losses: Losses,
     round: u8,
@@ -56,7 +57,8 @@ impl<'a> Mixer<'a> {
         let bytes = [2 * self.round, 2 * self.round + 1];
         let pieces = [0, 1]
             .map(|nth| fragments(self.guests[nth].address(), to, self.round.into(), bytes[nth]));
-        let orphans = || self.cloud.drops("host-1", &["orphan_fragment"]).unwrap();
+        let orphans =
+            || SLOW_SENDING.map(|(host, _)| self.cloud.drops(host, &["orphan_fragment"]).unwrap());
         let (earlier_orphans, began) = (orphans(), Instant::now());
         for (nth, at) in [(0, 0), (1, 1), (1, 0), (1, 2), (0, 1), (0, 2)] {
             self.guests[nth].send_raw([pieces[nth][order[at]].clone()]);
@@ -73,10 +75,12 @@ impl<'a> Mixer<'a> {
                     return true;
                 }
             }
-            let is_orphan = sent.end - sent.start > SLOW_SENDING
-                && missing.contains(&bytes[1])
-                && orphans() > earlier_orphans;
-            let lost = vec![sent.clone(); missing.len() - usize::from(is_orphan)];
+            let is_orphan = |&nth: &usize| {
+                sent.end - sent.start > SLOW_SENDING[nth].1
+                    && missing.contains(&bytes[nth])
+                    && orphans()[nth] > earlier_orphans[nth]
+            };
+            let lost = vec![sent.clone(); missing.len() - (0..2).filter(is_orphan).count()];
             self.losses.are_excused(self.cloud, &lost)
         });
         missing.is_empty()

@@ -64,7 +64,9 @@ fn running_guests_are_switched_over_on_their_own_devices_and_back() {
     assert_eq!(abroad.exchange(SERVER, &cloud.internet), *floating);
     let trace = meshgate(&format!("trace {} red-1 --icmp --json", id(&first.port)));
     assert!(trace.contains(id(&second.port)), "{trace}");
-    assert!(meshgate("flows red-0").contains(&SERVER.to_string()));
+    let (open, _) = first.call(SERVER, &cloud.internet);
+    let (flows, ends) = (meshgate("flows red-0"), [open.local_addr(), open.peer_addr()]);
+    assert!(ends.into_iter().all(|it| flows.contains(&it.unwrap().to_string())), "{flows}");
 
     meshgate("import --undo");
     cloud.settle();
