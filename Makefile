@@ -17,7 +17,7 @@ BUILD_AGENT := $(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-a
 GUIDED := RUSTFLAGS="$(RUSTFLAGS) -Cprofile-use=$(AGENT_PROFILE) -Cllvm-args=-disable-vp \
 	-Cllvm-args=-profile-summary-cutoff-hot=999900"
 
-.PHONY: programs build profile product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract earlier upgrade clients tempest terraform neutron openstack rehearse clean help
+.PHONY: programs build profile product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract earlier upgrade upgrade-bgp clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -143,6 +143,11 @@ upgrade: programs earlier ## Upgrade a loaded cluster from another build and rol
 	rm -rf out/upgrade
 	MG_PREVIOUS=$(abspath out/earlier/bin/product) python3 tests/contract/check.py out/upgrade \
 		$(addprefix --episode=,rolling_upgrade moves_during_upgrade upgrade_without_gaps upgrade_after_restore faults_during_upgrade backup_of_previous_release)
+
+upgrade-bgp: bin/etcd earlier ## Count what that upgrade loses with FRR as the border router; needs root, BIRD and FRR
+	$(CARGO) build --profile $(PROFILE) --workspace --bins --test linux
+	CARGO_TARGET_DIR=$(abspath $(TARGET))/earlier $(MAKE) -C out/earlier build
+	MG_PREVIOUS=$(abspath out/earlier/bin) $(TEST) --test linux -- --ignored --nocapture bgp::upgrade
 
 PYTEST := .venv/bin/pytest -q -s -p no:cacheprovider -W ignore --tb=short
 PROVIDER := github.com/terraform-provider-openstack/terraform-provider-openstack/v3@v3.4.0

@@ -60,6 +60,11 @@ impl Cloud {
 
     /// The same with no link to the internet.
     pub fn start_apart(flags: &[&str]) -> Option<Self> {
+        Self::start_by(env!("CARGO_BIN_EXE_meshgate").as_ref(), flags)
+    }
+
+    /// The same with that `meshgate`, and the programs beside it.
+    pub fn start_by(meshgate: &Path, flags: &[&str]) -> Option<Self> {
         if !has_programs(&PROGRAMS) {
             return None;
         }
@@ -69,7 +74,7 @@ impl Cloud {
         };
         fleet.enter();
         let dir = tempfile::tempdir().unwrap();
-        let mut up = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+        let mut up = Command::new(meshgate);
         up.args(["up", "--allow-faults"]);
         up.args("--hosts 3 --store-replicas 1 --taps --outside-tun outside --dir".split(' '));
         let mut launcher =
@@ -196,7 +201,7 @@ impl Cloud {
         let words: Vec<String> =
             serde_json::from_value(self.process(agent)["command"].clone()).unwrap();
         let log = File::create(self.dir.path().join(format!("logs/{agent}-again.log"))).unwrap();
-        let mut command = Command::new(&words[0]);
+        let mut command = Command::new(edit(&words[0]));
         let child =
             die_with_parent(command.args(words[1..].iter().map(|word| edit(word))).stderr(log))
                 .spawn()
@@ -211,8 +216,8 @@ impl Cloud {
 
     /// A process's entry in `cluster.json`.
     pub fn process(&self, name: &str) -> &Value {
-        let lists = ["processes", "proxies"].map(|key| self.manifest[key].as_array().unwrap());
-        lists.into_iter().flatten().find(|process| process["name"] == name).unwrap()
+        let lists = ["processes", "proxies"].map(|key| self.manifest[key].as_array());
+        lists.into_iter().flatten().flatten().find(|process| process["name"] == name).unwrap()
     }
 
     fn explain_failure(&self) {

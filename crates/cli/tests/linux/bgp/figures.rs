@@ -21,7 +21,7 @@ const FAULTS: [Fault; 8] = [
     ("rolling restart", |site| site.gateways.iter_mut().for_each(Gateway::restart), |_| {}),
     (
         "announcer killed",
-        |site| site.gateways[0].announcer.kill(),
+        |site| site.gateways[0].kill_announcer(),
         |site| site.gateways[0].start_announcer(),
     ),
     ("agent killed", |site| site.gateways[0].agent.kill(), |site| site.gateways[0].start_agent()),

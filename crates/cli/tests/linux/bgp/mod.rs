@@ -3,6 +3,7 @@
 mod figures;
 mod site;
 mod streams;
+mod upgrade;
 
 use std::{
     io,
@@ -141,7 +142,7 @@ fn the_border_router_leaves_a_gateway_that_is_frozen_unwatched_or_cut_off() {
     site.await_next_hops(&[1, 2]);
     site.gateways[0].agent.signal(Signal::CONT);
 
-    site.gateways[1].announcer.kill();
+    site.gateways[1].kill_announcer();
     site.await_next_hops(&[0, 2]);
     site.gateways[1].start_announcer();
 

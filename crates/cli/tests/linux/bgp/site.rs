@@ -51,9 +51,16 @@ impl Drop for Daemon {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Release {
+    This,
+    /// 0.2.0 has no announcer, and one worker on one queue.
+    Last,
+}
+
 pub struct Gateway {
     pub agent: Daemon,
-    pub announcer: Daemon,
+    announcer: Option<Daemon>,
     _bird: Daemon,
     pub machine: Namespace,
     /// Of the agent and the announcer.
@@ -62,11 +69,13 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    fn start(cloud: &Cloud, n: usize, bfd_ms: u32) -> Self {
+    fn start(cloud: &Cloud, n: usize, bfd_ms: u32, release: Release) -> Self {
         let (machine, home) = (Namespace::new(), cloud.dir.path().join(format!("gw{n}")));
         let (fleet, border, dir) = (&cloud.fleet.name, &cloud.internet.name, home.display());
         // The cluster is on loopback addresses, so its underlay carries those.
         let control = tunnel_of(cloud, "host-0").ip();
+        let (queues, workers) =
+            if release == Release::This { ("multi_queue", "--workers 2") } else { ("", "") };
         machine.run(&format!(
             "ip link add under up type veth peer gw{n} netns {fleet}
              ip -n {fleet} link set gw{n} up master underlay
@@ -76,7 +85,7 @@ impl Gateway {
              for other in {control} $(seq -f 127.0.0.1%g 0 2 | grep -v 1{n}$); do
                ip route add $other dev under src 127.0.0.1{n} table local
              done
-             ip tuntap add meshgate0 mode tun multi_queue
+             ip tuntap add meshgate0 mode tun {queues}
              ip link set meshgate0 up
              ip link add uplink up type veth peer gw{n} netns {border}
              ip -n {border} link set gw{n} up master lan
@@ -96,7 +105,7 @@ impl Gateway {
             .map(|it| cloud.process(it)["addresses"]["listen"].as_str().unwrap());
         let commands = [
             format!(
-                "{agent} --name gateway-{n} {tunnel} --relays {} --credentials {dir}/credentials --workers 2
+                "{agent} --name gateway-{n} {tunnel} --relays {} --credentials {dir}/credentials {workers}
                  --outside-tun meshgate0 --dir {dir}/data --runtime-dir {dir}/run --admin-socket {dir}/admin",
                 relays.join(",")
             ),
@@ -104,8 +113,9 @@ impl Gateway {
         ];
         let log = home.join("log");
         let bird = format!("bird -f -c {dir}/bird.conf -s {dir}/bird");
-        let [agent, announcer, _bird] =
-            [&commands[0], &commands[1], &bird].map(|it| Daemon::start(&machine, it, &log));
+        let [agent, _bird] = [&commands[0], &bird].map(|it| Daemon::start(&machine, it, &log));
+        let announcer =
+            (release == Release::This).then(|| Daemon::start(&machine, &commands[1], &log));
         Self { agent, announcer, _bird, machine, commands, log }
     }
 
@@ -114,7 +124,18 @@ impl Gateway {
     }
 
     pub fn start_announcer(&mut self) {
-        self.announcer = Daemon::start(&self.machine, &self.commands[1], &self.log);
+        self.announcer = Some(Daemon::start(&self.machine, &self.commands[1], &self.log));
+    }
+
+    pub fn kill_announcer(&mut self) {
+        self.announcer = None;
+    }
+
+    /// What runs goes on until it is restarted.
+    pub fn install(&mut self, agent: &str) {
+        for command in &mut self.commands {
+            *command = format!("{agent} {}", command.split_once(' ').unwrap().1);
+        }
     }
 
     /// As `systemctl restart` does it.
@@ -141,6 +162,8 @@ pub struct Site {
     pub gateways: [Gateway; 3],
     _frr: ([Daemon; 3], TempDir),
     pub cloud: Cloud,
+    /// 1 if its only public addresses are IPv4.
+    families: usize,
 }
 
 impl Site {
@@ -148,6 +171,15 @@ impl Site {
     pub fn start(bfd_ms: u32) -> Option<Self> {
         let cloud = has_programs(&["bird", "vtysh"])
             .then(|| Cloud::start_apart(&["--gateways", "0"]))??;
+        let pool = json!({"name": "public", "prefixes": ["2001:db8:100::/48"], "shared": true, "is_default": true});
+        cloud.call(Request::post("/v2.0/subnetpools", &json!({"subnetpool": pool})));
+        let site = Self::around(cloud, bfd_ms, Release::This);
+        site.await_next_hops(&[0, 1, 2]);
+        Some(site)
+    }
+
+    /// For a cloud of that release which has no gateway yet.
+    pub fn around(cloud: Cloud, bfd_ms: u32, release: Release) -> Self {
         cloud.fleet.run("ip link add underlay up type bridge; echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet");
         cloud.internet.run(&format!(
             "ip link add lan address 02:00:00:00:00:01 up type bridge
@@ -158,16 +190,12 @@ impl Site {
              ip -n {} link set underlay address 02:00:00:00:00:02",
             SERVERS.join(" "), cloud.fleet.name
         ));
-        let pool = json!({"name": "public", "prefixes": ["2001:db8:100::/48"], "shared": true, "is_default": true});
-        cloud.call(Request::post("/v2.0/subnetpools", &json!({"subnetpool": pool})));
         let _frr = start_frr(&cloud.internet);
-        let site =
-            Self { gateways: [0, 1, 2].map(|n| Gateway::start(&cloud, n, bfd_ms)), _frr, cloud };
-        site.await_next_hops(&[0, 1, 2]);
-        Some(site)
+        let gateways = [0, 1, 2].map(|n| Gateway::start(&cloud, n, bfd_ms, release));
+        Self { gateways, _frr, cloud, families: if release == Release::This { 2 } else { 1 } }
     }
 
-    /// Waits until the border's kernel sends both families to just these gateways.
+    /// Waits until the border's kernel sends each family to just these gateways.
     #[track_caller]
     pub fn await_next_hops(&self, gateways: &[usize]) {
         eventually(&format!("the border router uses the gateways {gateways:?}"), || {
@@ -175,7 +203,9 @@ impl Site {
                 self.cloud.internet.run("ip route show proto bgp; ip -6 route show proto bgp");
             (0..3).all(|n| {
                 let hops = [format!("via 203.0.113.1{n} "), format!("via 2001:db8:ffff::1{n} ")];
-                hops.iter().all(|hop| routes.contains(hop) == gateways.contains(&n))
+                hops[..self.families]
+                    .iter()
+                    .all(|hop| routes.contains(hop) == gateways.contains(&n))
             })
         });
     }
