@@ -207,6 +207,45 @@ fn any_half_is_left_without_waiting_for_silence_and_mostly_without_a_handshake()
 }
 
 #[test]
+fn an_agent_that_has_only_just_come_to_a_relay_is_called_with_the_others() {
+    // Agents arrive at the first half as they flee from the second, and at the second as they go home.
+    for (frozen, after_ms) in [(0..1, 0), (4..8, 7000)] {
+        let mut fleet = Fleet::settled();
+        fleet.set(4..8, State::Dead);
+        fleet.run(80);
+        fleet.set(4..8, State::Well);
+        fleet.run(after_ms);
+        let there = |fleet: &Fleet| -> BTreeSet<_> {
+            let relay_of = |agent: &usize| fleet.agents[*agent].selector.relay().unwrap();
+            (0..AGENTS).filter(|agent| frozen.contains(&relay_of(agent))).collect()
+        };
+        // One that has not been served yet still has its last stream, as a rival.
+        let served = there(&fleet);
+        fleet.run(STEP_MS);
+        fleet.set(frozen.clone(), State::Frozen);
+        fleet.run(240);
+        assert!(!served.is_empty());
+        assert_eq!(there(&fleet).intersection(&served).count(), 0, "after {after_ms} ms");
+    }
+}
+
+#[test]
+fn an_agent_follows_the_call_from_a_third_relay_that_freezes() {
+    let mut fleet = Fleet::settled();
+    let mut left_behind = || {
+        fleet.set(0..4, State::Frozen);
+        fleet.run(400);
+        let stranded = fleet.agents_of(State::Frozen);
+        fleet.set(0..4, State::Well);
+        fleet.run(12_000);
+        stranded
+    };
+    assert_eq!([left_behind(), left_behind()], [0, 0]);
+    let third = left_behind();
+    meshgate_testkit::expect_failure("third-frozen-relay", || assert_eq!(third, 0));
+}
+
+#[test]
 fn relays_that_keep_up_call_nobody_and_idle_ones_do_not_even_probe() {
     let mut fleet = Fleet::settled();
     let busy = fleet.run(60_000);

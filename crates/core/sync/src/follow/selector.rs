@@ -45,7 +45,7 @@ const TRIES_PER_FAILURE: usize = 2;
 /// A lost stream or a call starts a round at once: so many in a burst, and then one a second.
 const HURRIED_ROUNDS: usize = 4;
 
-/// The least and the most time after a move until the other relays are told of it.
+/// The least and the most time until a check-in, while a new stream has yet to be served or to finish its handshake.
 const SETTLE_PAUSE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_secs(1));
 
 /// The same between attempts to open the missing standby streams, and to go back to the first choice.
@@ -196,6 +196,10 @@ impl RelaySelector {
     /// A batch came.
     pub fn served(&mut self, stale_ms: u32) {
         let Some(link) = &mut self.link else { return };
+        // Until the other relays know whom it follows, none can call it away.
+        if !link.is_served && !is_stale(stale_ms) {
+            (self.next_check_in, self.next_round) = (Now::ZERO, Now::ZERO);
+        }
         (link.stale, link.is_served, self.was_ever_served) = (is_stale(stale_ms), true, true);
         if !link.stale {
             (self.rounds, self.fresher) = (0, None);
