@@ -117,6 +117,31 @@ The same change was then saved at 369 ms and took effect at 426. Each is one run
 Of those, 34 to 41 were calls to the frozen API server, which the benchmark's load balancer leaves after 0.8 to 1 s. So the p99 is nearly the slowest of the other changes,
 and a frozen leader alone is given 275 ms. To reach 150, a leader and a relay would have to be given up after about 80 ms, which sound virtual machines often stall for.
 
+## Agents that nobody called
+
+In some runs of `corvale-failover`, `ACTIVE` came 1.5 to 1.9 s after a relay's freeze. We took that for a regression since 4a3eb7b8. **It was none.**
+These runs alternated on one 32-core machine, with 4,000 hosts and 20,000 connections a second. Times are in ms. The later build also logged whom its API servers waited for.
+
+| | 4a3eb7b8 | cf8b3dca |
+|---|---|---|
+| p99 time to effect, on seeds 8101 to 8103 | 376, 766, 341 | 354 (**failed**), 1,107, 373 |
+| the slowest change after a relay froze | 1,310, 410, 239 | 2,444, 1,545, 240 |
+| agents that left it only when it had been silent | 0, 0, 0 | 0, 5, 0 |
+| the slowest change after half froze | 554, 1,584, 326 | 348, 1,474, 310 |
+| agents that left those only then | 0, 21, 0 | 0, 80, 0 |
+
+An API server waits for a frozen relay until its last agent is elsewhere. So one agent that gets no call holds up every boot for 1.3 s and more. The code gave two ways to that.
+
+1. **It had just arrived.** An agent told the other relays of a move only after 0.4 to 1 s, to spare them during a crowd's arrival. The workload freezes a relay while agents
+   still go home after the fault before. An agent now probes as soon as it is served. That is the same number of probes.
+   With 400 hosts, 4 relays and a second freeze 7 s after the first had ended, the slowest change fell from 1,016, 1,306 and 253 ms to 235, 289 and 293.
+2. **It had followed two calls in 30 s.** In the run with 80, 1,678 agents had been called from sound relays, 3 s after half of the relays had restarted on the same cores.
+   We kept that limit, because it is what stops a full machine from passing agents around. It is [a known issue](../docs/known-issues.md#third-frozen-relay).
+
+The first seed's slow changes were lost probes, not late config. For 5 s a connection's set-up had a p99 of 3 to 6 s in the later build, and 0.2 to 0.4 s in the earlier. We did not keep that run's violations or drops.
+
+**Wrong guess: the relay's return.** The slowest boots seemed to be due just before it woke. But a report's details count from the start of the warm-up, which lasts as long as the freeze.
+
 ## What is left
 
 While a fleet is being loaded, relays sometimes

@@ -58,15 +58,22 @@ Only 70bddfae's first `boot-storm` then lost over 0.2 cores to the hypervisor: 1
 | `dual-stack`, 20,000 | 7204 | 6.2, 50 | 54, 31, 67 | 12 | 100 | 896 | |
 | `balancers`, 20,000 | 7205 | 6.9, 51 | 63, 33, 58 | 11 | 100 | 1,018 | |
 
-- **The broken connection** was a standing one from the outside to a floating IP of VM 46180. It worked 1.9 s into the warm-up, and its next request, at 3.5 s, was answered 3.01 s later.
-  The logs were not kept. We ran the seed again to read the drops, and it did not break.
-- **Failover has probably regressed** since 4a3eb7b8, whose p99 was 286 to 369 on another machine. After one relay's freeze the slowest changes took 1,908, 1,804 and 1,505 ms.
-  The first two were boots that were due 60 and 40 ms before that relay woke. Their packets passed within 110 ms, and `ACTIVE` came late. Rules are slow too, so look at the relay's return first. Not traced.
+- **Wrong guess: that failover had regressed** since 4a3eb7b8. After one relay's freeze the slowest changes took 1,908, 1,804 and 1,505 ms. [Both builds do that](failover.md#agents-that-nobody-called).
 - **Wrong guess: that a wake-up is 2.7 times its floor.** That was [at half scale on a Xeon](full-cores.md#the-floor). With 4,000 on the EPYC, `bare_hosts` takes 262, 193 and 170 µs a connection
   at 20,000, 50,000 and 100,000 a second. That is over half of what real hosts take at 50,000.
 - The other floors are from [large-edits](large-edits.md) (boots and subscribers), [failover](failover.md#from-the-election-to-the-hosts) (timers), [full-cores](full-cores.md#a-gateways-memory)
   and [write-tail](write-tail.md#an-api-servers-memory) (memory). Those for timers and memory are of this design, and not of the hardware.
 - At 90d8e932, `boot-storm` had a p99 of 936 (failed on first tries), 516 and 473.
+
+## The broken connection
+
+In `boot-storm` on seed 7107, a standing connection from the outside to a floating IP worked 1.9 s into the warm-up. Its next request, at 3.5 s, was answered 3.01 s later.
+The logs were not kept, and a second run of that seed did not break. **The cause is not established.**
+
+- A guest sends at 0, 0.2, 0.6, 1.4 and 3 s. So four tries were lost, each through a gateway drawn at random, and none was answered late.
+- The seed's plan has no change to that VM or its address. Its tenant only deleted and booted two other VMs.
+- The host's agent may not have run for 2.4 to 3 s. It would then drop all four as `overdue`. We stopped six of 200 agents for 2.8 s each, and two connections broke with answers after 3.00 s.
+- Wrong guess: that the agent waited for the disk. The benchmark keeps a host's files in memory.
 
 ## Checks that CI does not run
 
