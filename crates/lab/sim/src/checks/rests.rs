@@ -266,7 +266,15 @@ mod tests {
             uploaded: [0; 2],
         };
         let (side, step) = (Side::Server, Step::Data);
-        let sent = Sent { connection: 0, side, step, at: at(now), uploaded: 0, has_arrived: false };
+        let sent = Sent {
+            connection: 0,
+            side,
+            step,
+            at: at(now),
+            uploaded: 0,
+            has_arrived: false,
+            is_undone: false,
+        };
         let [own, other] = [CALLER.tenant, TenantId(2)].map(|tenant| {
             let vm = (ObjectRef { tenant, id: Id(2) }, Version::ZERO);
             let cloud = (&History::default(), at(now));

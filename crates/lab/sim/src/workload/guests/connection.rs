@@ -147,6 +147,8 @@ pub struct Sent {
     /// [`Connection::uploaded`], as its sender knew it.
     pub uploaded: u32,
     pub has_arrived: bool,
+    /// The copy of the client that sent it has since been destroyed by a fall back.
+    pub is_undone: bool,
 }
 
 impl Guests {
@@ -243,16 +245,19 @@ impl Guests {
         self.send(index, side, step, history, io);
     }
 
-    /// A SYN has come from a second source, so its server has two connections. The client goes on with the later.
+    /// A SYN has come from a second source, so its server has two connections. The client goes on with the later,
+    /// unless a destroyed copy sent that.
     pub fn reopen(&mut self, mark: usize) {
-        let (Sent { connection: index, at, .. }, next) = (self.sent[mark], self.connections.len());
+        let (Sent { connection: index, at, is_undone, .. }, next) =
+            (self.sent[mark], self.connections.len());
         let known = &mut self.connections[index];
         let mut new = Connection { callee: None, passed_at: at, ..known.clone() };
-        let is_later = at > known.called_at;
+        let is_later = at > known.called_at && !is_undone;
         let earlier = if is_later { known } else { &mut new };
         (earlier.is_closed, earlier.is_replaced) = (true, true);
         self.connections.push(new);
-        let marks = if is_later { mark..self.sent.len() } else { 0..mark + 1 };
+        let first = if is_undone { mark } else { 0 };
+        let marks = if is_later { mark..self.sent.len() } else { first..mark + 1 };
         let is_its = |it: &&mut Sent| (it.connection, it.side) == (index, Side::Client);
         self.sent[marks].iter_mut().filter(is_its).for_each(|it| it.connection = next);
     }
@@ -262,6 +267,7 @@ impl Guests {
         let mut copies = BTreeMap::new();
         for sent in self.sent.iter_mut().rev().take_while(|it| it.at > paused_at) {
             let known = self.connections[sent.connection].clone();
+            sent.is_undone |= known.client == Some(vm) && sent.side == Side::Client;
             if known.client == Some(vm) && known.awaits_answer() && known.callee.is_none() {
                 sent.connection = *copies.entry(sent.connection).or_insert_with(|| {
                     self.connections.push(Connection {
@@ -320,6 +326,7 @@ impl Guests {
             at: io.now,
             uploaded,
             has_arrived: false,
+            is_undone: false,
         });
         io.send(Node::Agent(agent), message);
         Some(mark)
