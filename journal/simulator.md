@@ -269,3 +269,8 @@ A review rejected these, and ea61921 undid them. That brought out bug 22, in one
   stale gateways a moved floating IP has two owners in one tenant for a while, and both are lawful.
 - Seed 395 accepted an old config log that lacked only a tenant's leaving. The store had not moved,
   so no version went back. The check was changed, not the system.
+
+## A destroyed copy's late SYN
+
+Focused seed 1000000000372 reported a shared translation. A migration's target had repeated a SYN from a new public port, and that arrived 63 ms after the guest had fallen back.
+The model let the surviving copy go on with it, though that copy's host had never had the port. Such a SYN now opens a connection that is over, as it did if it came before the fall back.
