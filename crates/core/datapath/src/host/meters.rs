@@ -172,7 +172,7 @@ impl Meters {
     }
 
     /// A tail that has not left with its head comes again, one segment at a time.
-    #[inline]
+    #[inline(always)]
     pub fn end_burst(&mut self, has_left: bool) {
         while let Some((place, word, bytes, packets)) = self.tails.pop() {
             if has_left {

@@ -33,7 +33,7 @@ impl LocalPort {
     }
 
     /// Whether a packet may pass by this flow.
-    #[inline]
+    #[inline(always)]
     pub fn may_use(&self, flow: &Flow) -> bool {
         let is_usable = |table: &NatTable| {
             flow.protocol() == protocol::TCP && !table.doubts(flow)

@@ -161,7 +161,8 @@ enum Next<'a> {
 /// The decisions of the routers after the first, for one packet. A tenant can make a packet pass
 /// the same router many times: round a loop, and again on each path that `lookup_route_to` tries.
 /// With this, each router decides only once.
-type Decided<'a> = SmallVec<[(Id, Decision<'a>); MAX_HOPS as usize]>;
+/// `None` until a path has a second router, since even an empty list is dear to make.
+type Decided<'a> = Option<SmallVec<[(Id, Decision<'a>); MAX_HOPS as usize]>>;
 
 impl Tenant {
     /// The path by the longest prefix at each router. `seen` is told of each router's choice.
@@ -170,7 +171,7 @@ impl Tenant {
         lookup: RouteLookup,
         seen: &mut impl FnMut(Hop),
     ) -> Result<RoutePath<'_>, RouteError> {
-        self.lookup_route_by(lookup, any_length(lookup.destination), &mut Decided::new(), seen)
+        self.lookup_route_by(lookup, any_length(lookup.destination), &mut None, seen)
     }
 
     /// The path of an open connection to `peer`. If a more specific route at the first router now
@@ -181,7 +182,7 @@ impl Tenant {
         peer: Id,
     ) -> Result<RoutePath<'_>, RouteError> {
         let (mut lengths, mut best) = (any_length(lookup.destination), None);
-        let mut decided = Decided::new();
+        let mut decided = None;
         loop {
             let mut first = None;
             let path = self.lookup_route_by(lookup, lengths, &mut decided, &mut |hop| {
@@ -346,6 +347,7 @@ impl Tenant {
         destination: IpAddr,
         decided: &mut Decided<'a>,
     ) -> Result<Decision<'a>, RouteError> {
+        let decided = decided.get_or_insert_default();
         if let Some(&(_, decision)) = decided.iter().find(|(router, _)| *router == id) {
             return Ok(decision);
         }

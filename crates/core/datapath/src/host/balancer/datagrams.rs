@@ -130,12 +130,16 @@ impl Executor {
     }
 
     /// Tells all gateways of a flow that a packet has opened, or whose timer it has renewed.
-    #[inline]
+    #[inline(always)]
     pub fn report_datagrams(&mut self, update: &FlowUpdate, flow: &Flow, sink: &mut dyn Sink) {
         let is_renewal = || matches!(update.ct_state, CtState::Established(old) if old.flow.is_due(flow.proto, self.now));
-        if !is_from(End::OUTSIDE.port, flow) || !(update.is_new() || is_renewal()) {
-            return;
+        if is_from(End::OUTSIDE.port, flow) && (update.is_new() || is_renewal()) {
+            self.report_carried(update, flow, sink);
         }
+    }
+
+    #[inline(never)]
+    fn report_carried(&mut self, update: &FlowUpdate, flow: &Flow, sink: &mut dyn Sink) {
         let view = self.ports.get(update.port_index).and_then(|it| self.view().of_port(it).ok());
         let Some((_, member)) = view.and_then(|it| it.member_of(flow)) else { return };
         let report =

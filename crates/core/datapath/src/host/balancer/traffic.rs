@@ -8,7 +8,7 @@ use meshgate_wire::{admin::Traffic, packet::Ip};
 use super::limits::{Holder, Limits};
 use crate::{
     balancer::Service,
-    conntrack::{NatKind, Served},
+    conntrack::{Flow, NatKind, Served},
     host::{Host, commit::FlowUpdate, executor::Executor, meters::ListenerEvent, view::HostView},
     ports::{LocalPort, Phase},
 };
@@ -63,12 +63,15 @@ impl<'a> HostView<'a> {
 
 impl Executor {
     /// Counts a packet that a member's flow has taken, either way.
-    #[inline]
+    #[inline(always)]
     pub fn count_balanced(&mut self, update: &FlowUpdate, packet: &Ip<&[u8]>) {
-        let Some(flow) = update.ct_state.flow().filter(|it| it.nat == Some(NatKind::Balanced))
-        else {
-            return;
-        };
+        if let Some(flow) = update.ct_state.flow().filter(|it| it.nat == Some(NatKind::Balanced)) {
+            self.count_for_member(update, flow, packet.bytes().len());
+        }
+    }
+
+    #[inline(never)]
+    fn count_for_member(&mut self, update: &FlowUpdate, flow: &Flow, length: usize) {
         let view = self.ports.get(update.port_index).and_then(|it| self.view().of_port(it).ok());
         let Some((service, _)) = view.and_then(|it| it.member_of(flow)) else { return };
         let listener = ObjectRef { id: service.listener_id, ..update.port };
@@ -76,10 +79,7 @@ impl Executor {
             self.count_listener(listener, ListenerEvent::Opened);
         }
         let tail = self.output.admission.tail();
-        self.count_listener(
-            listener,
-            ListenerEvent::Packet(update.side, packet.bytes().len(), tail),
-        );
+        self.count_listener(listener, ListenerEvent::Packet(update.side, length, tail));
     }
 
     pub(super) fn count_listener(&mut self, listener: ObjectRef, event: ListenerEvent) {

@@ -25,12 +25,16 @@ use crate::{
 };
 
 /// The wire that a VM's frame takes, unless it is for the tunnel.
-#[inline]
+#[inline(always)]
 pub fn wire_for(view: &View, link: Ethernet) -> Option<Wire> {
     let wire = view.tenant.wire(view.port.network)?;
-    let is_between_ports = view.tenant.ports.has_own_mac(view.id, link.source)
-        && port_with(view, link.destination).is_some();
-    (!is_between_ports).then_some(wire)
+    (!is_between_ports(view, link)).then_some(wire)
+}
+
+#[inline(never)]
+fn is_between_ports(view: &View, link: Ethernet) -> bool {
+    view.tenant.ports.has_own_mac(view.id, link.source)
+        && port_with(view, link.destination).is_some()
 }
 
 /// A port that is not bound may only reserve the addresses of a physical machine.

@@ -18,7 +18,7 @@ use crate::{
 
 impl Executor {
     /// The scope of a port's packet that is not yet translated, unless it is for the outside.
-    #[inline]
+    #[inline(always)]
     pub(super) fn scope_on_arrival(
         &self,
         port: ObjectRef,
@@ -47,7 +47,7 @@ impl Executor {
     }
 
     /// Counts a packet that a port has accepted, and that has been translated.
-    #[inline]
+    #[inline(always)]
     pub(super) fn meter(
         &mut self,
         update: &FlowUpdate,
