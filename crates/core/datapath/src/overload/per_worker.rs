@@ -12,13 +12,18 @@ impl<T: Default> PerWorker<T> {
         self.0.get(usize::from(worker))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn of(&mut self, worker: u8) -> &mut T {
         let index = usize::from(worker);
         if self.0.len() <= index {
-            self.0.resize_with(index + 1, T::default);
+            self.grow(index + 1);
         }
         &mut self.0[index]
+    }
+
+    #[cold]
+    fn grow(&mut self, workers: usize) {
+        self.0.resize_with(workers, T::default);
     }
 
     pub fn workers(&self) -> impl Iterator<Item = u8> + use<T> {
