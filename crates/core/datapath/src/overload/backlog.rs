@@ -17,7 +17,7 @@ const LONG_WAIT: Duration = Duration::from_millis(60);
 /// In overload, a new connection may have waited this long. An interval is then bad if a quarter of
 /// its packets have waited longer. An agent that shares its core waits 20 or 30 ms whatever it sheds,
 /// so with a shorter time it would never stop.
-const SHORT_WAIT: Duration = Duration::from_millis(40);
+pub const SHORT_WAIT: Duration = Duration::from_millis(40);
 
 /// The score from which the agent is overloaded, and the most that it can be.
 const OVERLOADED: u8 = 3;
