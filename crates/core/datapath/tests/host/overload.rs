@@ -263,6 +263,38 @@ fn hosts_shed_for_a_starved_gateway_only_what_would_cross_it() {
     assert_eq!(run(0), [0, 0]);
 }
 
+/// The gateways' own queues stand, and their sockets' waits go through `lags`. Returns how many of 20 new flows a host sheds.
+fn shed_for_gateway_with_backlog(lags: &[u32]) -> usize {
+    let (mut world, inside) = two_vms();
+    let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
+    let mut is_losing = false;
+    for &lag in lags {
+        world.wait(50);
+        keep_busy(&mut world);
+        let request = outbound.request.bytes();
+        let datagram = intercept(&mut world, |world| world.inject(outbound.client, &request));
+        world.waited = 110 * MS;
+        is_losing = !arrives_after(&mut world, datagram, 0);
+        world.waited = Duration::ZERO;
+        let oldest = Arrival::after(lag * MS, world.now);
+        world.gateways.iter_mut().for_each(|node| node.gateway.note_lag(oldest));
+        assert!(world.works(&outbound));
+    }
+    assert!(is_losing);
+    (0..20).filter(|_| world.connect(inside.client, "203.0.113.9:53", UDP).is_none()).count()
+}
+
+#[test]
+fn hosts_shed_for_a_gateway_that_loses_established_packets_although_its_waits_swing() {
+    let shed = shed_for_gateway_with_backlog(&[120, 60, 110, 90, 70].repeat(10));
+    assert!(shed >= 16, "{shed}");
+}
+
+#[test]
+fn hosts_shed_nothing_for_a_gateway_with_one_tenants_backlog_and_one_stall() {
+    assert_eq!(shed_for_gateway_with_backlog(&[[2; 50].as_slice(), &[150, 100, 50]].concat()), 0);
+}
+
 /// The rebooted agent has sent one timestamp `since_s` before, which its peer has not had. The peer is of release
 /// 0.2.0, so only the round trip shows a packet's age.
 fn is_old_echo_too_old(since_s: u64) -> bool {
