@@ -213,3 +213,4 @@ The second fix at first only waited for the newer config. A gateway is not sent 
 
 The next sweep showed one more guess, in 7000008520305: a host without the member's guest listed what the last binding's host had given it. We had exempted such a port, so that a stopped VM would hold nobody up.
 But a host cannot tell a stopped guest from one that is on its way, so the exemption is gone.
+In 7000008604123 the third fix proved too narrow: the copy from before a move can be as outdated as an earlier visit's flow. Only a run's own flows count now.

@@ -67,9 +67,9 @@ fn chooses_again(view: &View, service: Service, packet: &Packet, flow: &Flow) ->
     }
 }
 
-/// Whether a flow is from an earlier visit, and this host may lack the one that the guest has had since.
+/// Whether a flow is from an earlier visit or an early copy, and this host may lack the one that the guest has had since.
 fn may_be_outdated(view: &View, flow: &Flow) -> bool {
-    view.lineage.origin(flow) == Origin::Other
+    view.lineage.origin(flow) != Origin::Own
         && view.now < view.knows_balanced_from
         && !view.picks.have_expired(view.now)
 }

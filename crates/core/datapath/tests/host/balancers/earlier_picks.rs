@@ -156,3 +156,21 @@ fn a_flow_from_a_clients_earlier_visit_picks_no_member_while_its_last_host_is_si
     site.world.wait(5_000);
     assert_eq!(receiver(&mut site, &open), second);
 }
+
+/// Seed 7000008604123.
+#[test]
+fn a_copy_from_before_a_move_picks_no_member_while_the_last_host_is_silent() {
+    let mut site = site();
+    let all = open_and_drain(&mut site);
+    site.world.edit(|cloud| cloud.prepare(site.client, 2));
+    site.world.wait(10);
+    site.edit_member(0, |it| it.up = false);
+    let second = Some(site.members[1].1.into());
+    assert_eq!(site.world.send(all[0].client, &all[0].request).map(|it| it.0), second);
+    site.edit_member(0, |it| it.up = true);
+    site.world.hosts[HOSTS - 1].kill();
+    site.world.move_to(site.client, 2);
+    assert_eq!(receiver(&mut site, &all[0]), None);
+    assert_ne!(receiver(&mut site, &all[1]), second, "it may be dropped");
+    assert_kept(&mut site, &all[1..]);
+}
