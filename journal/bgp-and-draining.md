@@ -45,3 +45,11 @@ nothing has not been told, and trusts its gateway for up to 2.2 s. Telling every
 The test of a rolling restart once lost 8 of 8,640 datagrams. One drain of eight then lost 7, all IPv6, and the border's kernel counted exactly 7 `Ip6OutNoRoutes`.
 FRR 8.4 changes an IPv6 route's next hops by deleting the route and adding it again, twice for each restart of a gateway. With `zebra --v6-rr-semantics` it replaces the route,
 and six runs lost nothing. The guide and the test's border now have that flag.
+
+## An upgrade from 0.2.0
+
+`make upgrade-bgp` counts [each step's loss](../docs/operating/bgp.md#what-an-upgrade-loses). Its first version restarted the control plane and the hosts on their old programs,
+and printed plausible figures. Only its last assertion, that `status` no longer says `UPGRADING`, showed that.
+
+Replacing the static /15 by the announcer's 31 prefixes lost 5 to 48 datagrams in 3 of 9 runs. We did not trace it. Our guess is the border's `aggregate-address`:
+the first longer prefix makes FRR's own /15, a blackhole, which wins over the gateways' before the other prefixes are in its kernel.

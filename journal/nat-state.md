@@ -91,6 +91,9 @@ No frame of a guest got into the later table. But all 6 guests that resumed firs
 two tables would bring the walk back. So a table that knows nothing is now judged by its flows, also when its own host is upgraded. Then none of 36 lost a connection.
 `moves_during_upgrade` has three such moves, and all three failed before.
 
+The rollback's 7 of 13 were counted by a check that misplaced a guest after a move that was called off. With that mended, 68a820b1 failed the rollback with 2 of seeds 1 to 7
+(2 and 4, each with a move prepared from the host that was rolled back), and the upgrade with none.
+
 ## What it gains, and what it costs
 
 Three of the six histories now keep their connections, and three are drops. Three kinds of lost connection have gone too: a download whose
