@@ -214,3 +214,7 @@ The second fix at first only waited for the newer config. A gateway is not sent 
 The next sweep showed one more guess, in 7000008520305: a host without the member's guest listed what the last binding's host had given it. We had exempted such a port, so that a stopped VM would hold nobody up.
 But a host cannot tell a stopped guest from one that is on its way, so the exemption is gone.
 In 7000008604123 the third fix proved too narrow: the copy from before a move can be as outdated as an earlier visit's flow. Only a run's own flows count now.
+
+The drop of a flow that two members list is the likely cause of a failure of `features_in_a_storm`, seed 3: a monitor had moved a flow half a minute before a gateway restarted.
+Lists could say when each flow was last renewed. That was not built: it is exact only to 11 s, and an old member that goes on sending renews its flow too.
+The time of the client's last datagram would decide, and the flow's record does not have it.

@@ -235,3 +235,19 @@ fn a_host_that_the_member_has_yet_to_reach_gives_a_gateway_no_empty_list() {
     let got = receiver(&mut site, &flow);
     assert!(got.is_none_or(|it| it == flow.server), "{got:?}");
 }
+
+#[test]
+fn a_flow_that_has_changed_members_goes_on_after_a_gateways_restart() {
+    let mut site = Site::new(false, 1);
+    let flow = site.world.connect(Party::Outside, PUBLIC, UDP).unwrap();
+    site.add_member();
+    site.edit_member(0, |it| it.up = false);
+    let second = receiver(&mut site, &flow).unwrap();
+    site.edit_member(0, |it| it.up = true);
+    site.world.gateways[1].restart_with_record(site.world.now);
+    site.world.publish();
+    let got = receiver(&mut site, &flow);
+    meshgate_testkit::expect_failure("two-members-have-one-udp-flow", || {
+        assert_eq!(got, Some(second))
+    });
+}
