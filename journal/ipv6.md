@@ -110,7 +110,6 @@ and the benchmark is built without the agent's recorded profile. In the same bui
 ### Where the last 6.5% go
 
 At 46014c22 the three counts are 4,965, 6,871 and 7,006. To meet the target a datagram must lose 165 instructions, and a segment 230. Callgrind's count for the segment has these candidates.
-None was tried, because wrong answers elsewhere came first.
 
 | instructions | where |
 |---|---|
@@ -119,6 +118,19 @@ None was tried, because wrong answers elsewhere came first.
 | 45 | NAT's state, for a flow without NAT: `Lineage::of`, `may_use`, `snat_pool` |
 | 164 | the four copies of the flow |
 | 67 | making the empty `SmallVec` in `lookup_route_to`, which a path through one router never uses |
+
+Three builds then tried some of them. Each row has the one above it. None was timed.
+
+| instructions, IPv4 | a later UDP packet, out | a full TCP segment, out | in |
+|---|---|---|---|
+| before | 4,965 | 6,863 | 6,995 |
+| the four features' rare paths out of line; the meters and `may_use` inlined; the `SmallVec` made on first use (75e3f6d1) | 4,857 | 6,726 | 6,902 |
+| the rare paths of `wake` and `PerWorker::of` out of line; `lag`, `check_new` and `number` inlined (fc14aeb0) | 4,831 | 6,700 | 6,883 |
+
+That is 3.7% and 3.9% above the counts from before IPv6, so **the target is still missed,** by 31 and 59 instructions.
+
+The first step's parts were not built singly. By function, a segment lost 77 instructions of the four features, 117 of the meters and 15 of `may_use`, and their callers gained 72.
+**Wrong guess:** the `SmallVec`. `lookup_route_to` takes 164 instructions with and without that change. The copies of the flow were not tried.
 
 ## Judges for two families
 

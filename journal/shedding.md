@@ -105,7 +105,7 @@ config as late by that much. The last column leaves those out.
 The three slow links failed no connection. `half-dead` moved the leader after 1.0 to 1.5 s, and the border after 0.7 to 1.1 s. The two runs with `--starve` failed 1 and 660 connections
 while the whole machine stalled, at a load average of 150 to 240 and with bare round trips of 2 s. At a load average of 27 they failed none.
 
-**`few-cores` is worse than in 0.2.0, and that is not mended.** The releases ran side by side with `--scale 0.05 --set traffic.connections_per_s=3000`, and swapped cores after each run.
+**`few-cores` was worse than in 0.2.0.** The releases ran side by side with `--scale 0.05 --set traffic.connections_per_s=3000`, and swapped cores after each run.
 
 | the machine's stolen cores | release | completed a second | broken | wrongly dropped | slowest config, s |
 |---|---|---|---|---|---|
@@ -115,3 +115,63 @@ while the whole machine stalled, at a load average of 150 to 240 and with bare r
 | | 46014c22 | 540; 1,062; 2,648 | 4,807; 3,776; 1,388 | 33,685; 14,046; 3,930 | 3.6; 3.2; 1.6 |
 
 In the first two rows the median config takes about 0.2 s for both. The slow changes are those that go to most of the 202 agents.
+
+## Why `few-cores` was worse
+
+There were two causes. One is mended, and **config is still slower than in 0.2.0.** The flags are those above, on four reserved cores of a machine whose other cores were full.
+A star marks a run that was invalid.
+
+| in turn | completed a second | broken | wrongly dropped | slowest config, s |
+|---|---|---|---|---|
+| before the change | 3,624; 3,998; 3,825 | 981; 901; 372 | 2,545; 1,160; 1,745 | 0.92; 1.21; 1.36 |
+| 0.2.0 | 3,487; 4,005; 3,805 | 245; 311; 293 | 3,219; 1,543; 3,509 | 0.30; 1.45; 0.28 |
+| **68a820b1** | 3,460\*; 3,880; 4,721; 3,459 | 559\*; 378; 115; 308 | 2,494\*; 3,394; 178; 3,110 | 2.97\*; 1.25; 0.99; 1.15 |
+| 0.2.0 | 3,875\*; 3,944; 4,153; 4,553 | 363\*; 352; 295; 482 | 3,002\*; 3,223; 504; 249 | 0.51\*; 0.76; 0.29; 0.53 |
+
+The second run of the first two rows was under `perf`. A further run of 0.2.0, also invalid, broke 375 and had a slowest config of 1.96 s.
+So about as many connections now break as in 0.2.0. On average 6% fewer complete, which is less than the runs differ among themselves. Both releases fail the benchmark.
+
+### Config waits in the relay
+
+**Wrong guess:** that overloaded agents were slow to read it. The same changes take 0.80 s before the surge and after it, where 0.2.0 takes 0.20.
+Nearly all are boots and moves in large tenants, which a relay [puts off by 600 ms](cheaper-batches.md#what-was-tried) for a host that has not asked for them.
+
+That stays, because it saves wake-ups where 4,000 hosts fill their cores. No build without it was timed, here or at that size.
+
+### Established connections were dropped before new ones
+
+A throw-away agent logged its waits, its drops and its state each second. Two rules judge an agent. The one for a backlog makes it drop every packet that is over 100 ms old.
+The one for starvation sheds new connections early, and makes a gateway tell the hosts. It began only after four waits of 85 ms in a row, and on a shared core the waits swing.
+
+So a gateway dropped up to a third of its packets for 8 s before it asked any host to shed, and only half of the hosts ever began. With 0.2.0's rules switched on, one run had the same 8 s.
+Since then, falling waits no longer count towards the four, and shedding eases off. Those two probably made it more common, but no run could tell them apart.
+
+Each row is two runs side by side, on two cores each. "Plain" is a `release` build, which completes about a third fewer connections than that of `make build`.
+
+| change | build; connections a second | broken, with it | without it |
+|---|---|---|---|
+| 0.2.0's rules: no gate, no trend, no easing off, and every late packet dropped | `make build`; 3,000 | 252 | 375 |
+| falling waits count | the same | 534 | 274 |
+| no easing off | the same | 353 | 651 |
+| only an agent that cannot catch up drops after 100 ms | plain; 3,000 | 1,288, and the median config took twice as long | 1,053\* |
+| a wait of 40 to 85 ms does not end the four in a row | plain; 2,300 | 461\* | 900\* |
+| with a backlog, one wait of 40 ms begins it | the same | 336; 111 | 763; 438 |
+| **with a backlog, 40 ms counts as 85** (ffaaf30a) | the same | 550; 138; 603; 91 | 975; 406; 731\*; 768 |
+
+One wait would have been as good here. But one tenant's flood keeps a backlog for good, and a single stall would then shed its neighbours' connections.
+The last row has a price: it wrongly dropped 4,449, 1,864, 3,509 and 1,427 new connections, against 2,569, 2,067, 3,108 and 494. Its effect on 4,000 hosts with full cores was not measured by itself.
+
+CPU and threads were no cause. In both releases the hosts had 90% of the core, the gateways 9%, and all other threads under 0.2%.
+
+### The other faults, on 68a820b1
+
+The agent is a plain build, and 0.2.0's is from `make build`. The three slow links and the two runs with `--starve` failed no connection, and shed no packet.
+
+| `benchmarks/full-link` | release | completed, of the capacity | slowest config, s | broken | first try outside the surge |
+|---|---|---|---|---|---|
+| `--load 1.5` | 0.2.0 | 105%; 105% | 0.36; 0.39 | 0; 0 | 99.99%; 100% |
+| | 68a820b1 | **100%; 99%** | 0.40; 0.36 | 0; 0 | 100%; 100% |
+| `--load 2` | 0.2.0 | 107% | 0.69 | 5 | 99.99% |
+| | 68a820b1 | 107%; **100%** | 0.82; 1.00 | 5; 2 | **95.9%**; 100% |
+
+At 1.5 it sheds 57,000 first tries where 0.2.0 sheds 50,500, so **a full link is a little worse than it was.** The cause was not looked for.
