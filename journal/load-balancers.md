@@ -218,3 +218,5 @@ In 7000008604123 the third fix proved too narrow: the copy from before a move ca
 The drop of a flow that two members list is the likely cause of a failure of `features_in_a_storm`, seed 3: a monitor had moved a flow half a minute before a gateway restarted.
 Lists could say when each flow was last renewed. That was not built: it is exact only to 11 s, and an old member that goes on sending renews its flow too.
 The time of the client's last datagram would decide, and the flow's record does not have it.
+
+Seed 7000009000087 showed the same once more. A run without a name left the earlier visit's table in place, so that visit's flows counted as its own. Its flows now have the bits of its binding.

@@ -3,9 +3,11 @@
 //! A host may still hold flows from the guest's earlier visit, and may be handed flows by a host that the guest has
 //! not come from. Clocks, versions and bindings order none of them. So each flow names the run that has it.
 
-use super::{Flow, NatTable, UNNAMED};
+use meshgate_model::Generation;
 
-/// Sixteen bits of a run's id. Zero is also that of [`UNNAMED`].
+use super::{Flow, NatTable};
+
+/// Sixteen bits of a run's id. Zero is also that of [`UNNAMED`](super::UNNAMED).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RunTag(pub u16);
 
@@ -35,10 +37,11 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// A run without a name has no table, so its `binding` tells it from the guest's earlier visits.
     #[inline]
-    pub fn of(table: Option<&NatTable>) -> Self {
+    pub fn of(table: Option<&NatTable>, binding: Generation) -> Self {
         Self {
-            own: RunTag::of(table.map_or(UNNAMED, |it| it.run)),
+            own: RunTag::of(table.map_or(binding.0, |it| it.run)),
             parent: table.and_then(|it| Some(RunTag::of(it.past.lacks?.run))),
         }
     }

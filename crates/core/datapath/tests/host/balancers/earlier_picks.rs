@@ -174,3 +174,27 @@ fn a_copy_from_before_a_move_picks_no_member_while_the_last_host_is_silent() {
     assert_ne!(receiver(&mut site, &all[1]), second, "it may be dropped");
     assert_kept(&mut site, &all[1..]);
 }
+
+/// Seed 7000009000087.
+#[test]
+fn a_client_that_comes_back_without_a_name_does_not_own_its_earlier_visits_flows() {
+    for had_no_name in [false, true] {
+        let mut site = site();
+        site.world.hosts[HOSTS - 1].hypervisor.lacks_hook = had_no_name;
+        site.world.boot(site.client);
+        // Without a name, its first datagram waits for the lists.
+        site.world.connect(site.client, VIP, UDP);
+        site.world.wait(1_000);
+        let open = site.world.connect(site.client, VIP, UDP).unwrap();
+        site.world.network =
+            Box::new(|it| (usize::from((it.from, it.to) != (2, HOSTS - 1)), false));
+        site.world.move_to(site.client, 2);
+        site.edit_member(1, |it| it.weight = 1);
+        site.edit_member(0, |it| it.up = false);
+        assert_eq!(receiver(&mut site, &open), Some(site.members[1].1.into()));
+        site.edit_member(0, |it| it.up = true);
+        site.world.hosts[HOSTS - 1].hypervisor.lacks_hook = true;
+        site.world.move_to(site.client, HOSTS - 1);
+        assert_ne!(receiver(&mut site, &open), Some(open.server));
+    }
+}
