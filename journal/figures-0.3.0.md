@@ -39,7 +39,27 @@ Each was on a fresh 32-core machine with 4,000 hosts, alternately. The cells are
 
 ## Beside 0.2.0
 
-These are the details of [the table](../docs/performance.md#4000-hosts-on-one-machine) for 46014c22. Each machine first touched 80 GiB of its memory.
+These are the details of [the table](../docs/performance.md#4000-hosts-on-one-machine). Each machine first touched 80 GiB of its memory, and no run was discarded.
+
+**At 68a820b1** every run passed, and no run of either build lost over 0.2 cores to the hypervisor. There was time for only one pair at 50,000 a second.
+
+| workload | seed | p50, p99 | p99 of boots, moves, rules | a write's p99 | first try, % | µs a connection | 70bddfae on that seed |
+|---|---|---|---|---|---|---|---|
+| `corvale`, 20,000 | 9111 | 6.7, 46 | 48, 25, 60 | 14 | 100 | 854 | 15 applied late; first try 98.2% |
+| | 9121 | 5.8, 37 | 40, 17, 44 | 11 | 100 | 761 | 2 late |
+| | 9131 | 5.3, 37 | 39, 16, 45 | 11 | 100 | 751 | passed |
+| `corvale`, 50,000 | 9114 | 21, 116 | 133, 84, 112 | 26 | 100 | 469 | 25 late, 312 dropped; first try 97.7% |
+| `corvale-failover` | 9112 | 28, 360 | 314, 491, 297 | 31 | 99.985 | 1,250 | passed |
+| | 9122 | 17, 506 | 676, 506, 418 | 31 | 99.999 | 1,167 | passed |
+| | 9132 | 12, 321 | 373, 414, 241 | 39 | 100 | 1,115 | 1 late |
+| `boot-storm` | 9113 | 217, 491 | | 250 | 99.93 | | first try 95.6% |
+| | 9123 | 191, 560 | | 243 | 99.94 | | 97.4% |
+| | 9133 | 215, 535 | | 272 | 99.96 | | 96.9% |
+
+The slowest change after one relay's freeze took 304, 243 and 240 ms. After half of the control plane froze, it took 378, 1,503 and 353.
+Machines differ: 70bddfae's p99 in `corvale-failover` was 421 to 638 on this one, and 1,883, 567 and 3,214 beside 46014c22.
+
+**At 46014c22** the machines were others.
 Only 70bddfae's first `boot-storm` then lost over 0.2 cores to the hypervisor: 1.6. There was time for only one pair at 100,000 a second, and one of `corvale-faults`.
 
 | workload | seed | p50, p99 | p99 of boots, moves, rules | a write's p99 | first try, % | µs a connection | 70bddfae on that seed |
