@@ -704,4 +704,28 @@ With both mended, four cores play six episodes at a time.
 
 162 episodes took 22 minutes with 7 jobs, and 86 minutes of CPU: 154 rows kept, and rows 17 and 26 broken by one TCP connection in `full_storm`. That connection stopped
 when its own host's table was torn, which row 26 allows. But `hosts_since` looks at a guest's last four visits, and two moves that were called off had filled those.
-The check has not been changed. `wrong_clocks` lacked libfaketime and `ports_used_again` lacked CPU, so both were incomplete.
+`wrong_clocks` lacked libfaketime and `ports_used_again` lacked CPU, so both were incomplete.
+
+The check now goes by the hosts that have had the guest's device since the connection opened, so an earlier host is no excuse either.
+With that, `cf8b3dca` passed all 163 episodes of that seed.
+
+## Two changes to the simulator's checks of balancers
+
+Someone who had not written them read both. `d850096a` **was looser**: it excused every boot, and never judged the new socket. `bc88e54d` mends both.
+`0de06a4e` is as strict for the old pools, but lets a pool that goes by load pick a backup at any time. A host test now covers that.
+
+## Seeds 7301 to 7303, on 68a820b1
+
+They ran side by side with 7 jobs each, beside the release's other checks, at load averages of 200 to 650. That was a mistake: they took 38 minutes, and one episode in seven was starved.
+[The promises](../docs/promises.md#what-the-three-seeds-broke) have the results. The load found five faults of the checker:
+
+| alarm | what the record showed | change |
+|---|---|---|
+| A floating IP led to a former owner. | The restore took 46 to 49 s, and erased the claims of that time. The receiver had claimed the address during the backup, and got it 10 s or more after its last owner. The hold-down is 3 s. | The backup's possible owners count. The same two records then pass. |
+| 3,476 datagrams were over 4 s late. | The sniffer was read late, behind bulk streams. The echoes of 3,460 were back in time, and 16 had none. | Ages end at the kernel's timestamp. Three new runs had no late one, but were starved. |
+| A tracer took one hop twice, in one of those runs. | The underlay's sniffer was a minute behind, and lengths had come round again. | Hops go by the kernel's timestamp too. One new run had no such alarm, but was starved. |
+| `paired_faults` had no traffic to judge. | Every connection had touched one of the two lost hosts. | Four more connections. |
+| A packet passed a deleted stateless rule. | It was the server's repeated reply, under an egress rule that stays. | None yet. The check should count only requests. |
+
+Repeating 88 failed or incomplete episodes was given up, because the first 11 were starved again. Of eight failed ones that were then repeated, two passed, four were incomplete,
+and `nat_at_boot` and `rollbacks` were late again. Those two and `gateways_lose_links` then passed with seed 7303, on `cf8b3dca` and `68a820b1` side by side, at a load average of about 160.
