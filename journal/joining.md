@@ -61,3 +61,25 @@ The guide's ten commands with one control machine took 20 minutes that way, and 
 and the same ten commands with three control machines take 20 s. The price is that every machine has the test machine's kernel, and not Debian's.
 
 The containers showed that the proxy stopped, without a reason, where Linux lets only the machine's root lengthen a queue or force a buffer's size. It now does without both.
+
+## A newcomer follows the guides
+
+A model that had read none of the product's source typed the tutorial, the install, a restore, the upgrade from 0.2.0 and the rollback, at cf8b3dca.
+It had 12 questions, and 2 steps failed. The pages now answer each, but no second newcomer has read them.
+
+| page | questions | failed |
+|---|---|---|
+| README | What else does the build need? What are an agent, a relay and the store? | |
+| tutorial | What do the 13 processes do? Why does a member see the balancer's address? | |
+| install | How do the packages get there? Where does `openstack` run? How does the API get a DNS name? Where is the inventory? Which address do I ping? | The check's last step got 409, because the router still had its interface. |
+| restore | Where are the secret and the users file? | |
+| upgrade | Where do I log in? Which are the hook's two files? | After the change to packages, a rollback left 0.3.0 running, with no error: the packages' units name `/usr/bin`. |
+
+The mended rollback then worked by hand. No automatic test rolls back from packages.
+
+At 68a820b1, with load averages of 130 to 500 on 32 cores:
+
+- `make demo` passed from a clean clone. It took 34 minutes, and 48 of CPU time, so it says nothing about the target of three minutes on an idle machine.
+- `make package` worked from a clone, with 33 warnings that the agent's profile is stale.
+- All three ways of `make test-packages` passed on those packages, but the target itself did not run to its end. For lack of time it got `-o earlier` and a
+  ready build of 0.2.0, and was stopped after the guide's way. The other two ran beside it, by `tests/packages/run`.
