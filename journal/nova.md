@@ -100,3 +100,9 @@ event and then boots for seconds. So `tests/openstack/checks/tap_watch.py` pings
 [The figures](figures-0.2.0.md#real-nova) show that **the aim cannot be met as it was put:** libvirt alone takes longer than that to have QEMU open the
 TAP, and an earlier event would be thrown away. Meshgate's part is well inside it, so I changed nothing. My first version took the opening from netlink,
 and the event then reached Nova before my watcher had woken.
+
+## An evacuated guest that did not answer
+
+At `68a820b1`, with a load average of about 300, `test_evacuation_from_a_dead_host` failed. The port was `ACTIVE` and QEMU ran on the new host, but for 120 s the guest did not answer or did not reach the outside.
+The new host had counted no drop as `unconfirmed`, so it was not waiting for the dead one. The guest's console was not kept, so a guest that failed to boot cannot be ruled out.
+Alone in a new cloud, at a load of about 100, the check passed. The cause was not found.
