@@ -170,3 +170,23 @@ Left as they are:
 | 6000008202771 | A restore erased a term that the gateways had seen, and a stale name led to a table from before it. They refuse its datagrams. |
 | 7000006602701, 7000008320963 | A peer sends to the old host of an unrecorded move, which has rebooted and waits. One round trip's packets are lost. |
 | 7000008317060 | A SYN to a balancer was repeated on two hosts that were cut off from each other. It seems that a late table replaced the flow that had been answered. |
+
+### The rate after these fixes
+
+[The promises](../docs/promises.md#result) have the two final sweeps. No fix for a loss had seen their seeds. Before them, the last full sweep was that of 91,000 seeds above, with 8 wrong answers and 12 losses in a restore.
+Balancers and some checks of wrong answers changed in the same hours, so the fall is not these fixes' alone.
+
+None of their losses is traced to a cause. At 68a820b1, none had a full table:
+
+| seed | what is seen |
+|---|---|
+| 1000009001666 | After an upload of 3.9 MB on a reused socket, the server's segment is dropped as `no_flow`. The client's next one passes. |
+| 7000009003430 | After a move, a UDP flow through NAT is missing, and the guest's datagram is dropped as `unconfirmed`. |
+| 6000009003518 | A private TCP connection has no flow after both guests have moved. |
+
+At fe9fce96 they are 1000009102093, 2500009103913, 3000009105826, 3500009101141, 6000009105020, 7000009102501, 8000009103473.
+
+Seed 9101973 is a wrong answer on both commits. Its tables hold 64 flows, and were full during three quick moves. The outside had opened a UDP flow to a floating IP, which was then removed.
+The guest's next answer left by source NAT, so its table counted as whole without that flow. Why the gateways' records did not bring it back is not traced. No term was drawn under a prepared binding.
+
+Seed 6901787 gave a late change at cf8b3dca and just after ac19b3fd: a rebooted agent had applied nothing after 3 s, beside a dead relay, elections and 40% loss. It is clean at 68a820b1, perhaps only by chance.
