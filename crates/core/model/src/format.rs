@@ -19,6 +19,8 @@ impl Format {
     pub const SECOND: Self = Self(2);
     /// That of release 0.3.0.
     pub const THIRD: Self = Self(3);
+    /// That of release 0.4.0.
+    pub const FOURTH: Self = Self(4);
 }
 
 impl fmt::Display for Format {
@@ -41,7 +43,7 @@ pub struct Formats {
 
 impl Formats {
     /// This release's. The range must overlap that of the release before.
-    pub const SUPPORTED: Self = Self { oldest: Format::SECOND, newest: Format::THIRD };
+    pub const SUPPORTED: Self = Self { oldest: Format::SECOND, newest: Format::FOURTH };
 
     /// The newest format that both can speak.
     pub fn negotiate(self, peer: Self) -> Option<Format> {
