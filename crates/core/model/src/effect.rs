@@ -109,6 +109,7 @@ impl Object {
                     // These never change, or not while it is bound.
                     network: _,
                     mac: _,
+                    guest: _,
                     // A name permits nothing.
                     dns: _,
                     // Generations and claims cover these.

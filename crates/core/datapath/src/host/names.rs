@@ -6,7 +6,7 @@ use meshgate_model::{Id, ObjectRef, TenantId, dns};
 use meshgate_wire::proxy::{Found, Owner, Question};
 
 use super::Host;
-use crate::tables::{Destination, NameKey, NamedPort, Tenant};
+use crate::tables::{Destination, NameKey, NamedPort, Tenant, is_private};
 
 /// How many addresses an answer has at most.
 const MAX_ADDRESSES: usize = 128;
@@ -42,6 +42,7 @@ impl Host {
             }
             Question::Address(address) => {
                 found.name = asker.name_of(*address);
+                // A forwarder could know such an address only as one of the underlay's (RFC 6303).
                 is_private(*address) || tenant.private_ranges.contains(*address)
             }
         };
@@ -137,15 +138,5 @@ impl<'a> Asker<'a> {
             _ => None,
         });
         networks.find(has_it)
-    }
-}
-
-/// A forwarder could know such an address only as one of the underlay's (RFC 6303).
-fn is_private(address: IpAddr) -> bool {
-    match address.to_canonical() {
-        IpAddr::V4(it) => {
-            it.is_private() || it.is_link_local() || matches!(it.octets(), [100, 64..128, ..])
-        }
-        IpAddr::V6(it) => it.is_unique_local() || it.is_unicast_link_local(),
     }
 }

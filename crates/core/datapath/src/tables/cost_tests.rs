@@ -36,16 +36,16 @@ fn a_forwarded_packet_finds_each_group_once() {
         let address_pairs = (0..32).map(pair).collect();
         ports.put(Id(n), &Port { groups, address_pairs, ..port(Id(2), n) }, &mut hosts);
     }
-    let found = ports.groups_of(Id(1), address(1 << 23)).len();
+    let found = ports.groups_with(address(1 << 23), 0).len();
     assert!((64..=1000).contains(&found), "{found}");
-    assert_eq!(ports.groups_of(Id(1), address(7))[..], Vec::from_iter((7..71).map(Id)));
-    assert!(ports.groups_of(Id(1), address(1 << 23 | 900 << 8 | 5)).contains(&Id(963)));
+    assert_eq!(ports.groups_with(address(7), 0)[..], Vec::from_iter((7..71).map(Id)));
+    assert!(ports.groups_with(address(1 << 23 | 900 << 8 | 5), 0).contains(&Id(963)));
     // Its class changes with the high half of its generation.
     ports.learn(Id(900), 0, Generation(1 << 40));
-    assert!(ports.groups_of(Id(1), address(1 << 23 | 900 << 8 | 5)).contains(&Id(963)));
+    assert!(ports.groups_with(address(1 << 23 | 900 << 8 | 5), 0).contains(&Id(963)));
     (1..=PORTS).for_each(|n| assert!(ports.remove(Id(n))));
     ports.put(Id(1), &port(Id(2), 1), &mut hosts);
-    assert!(ports.groups_of(Id(1), address(1 << 23)).is_empty());
+    assert!(ports.groups_with(address(1 << 23), 0).is_empty());
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn one_address_on_many_networks_is_found_on_each_without_a_long_search() {
                 assert_eq!(found, is_there(n).then_some(Id(n)));
             }
             let groups = Vec::from_iter((1..=NETWORKS).filter(|&n| is_there(n)).map(Id));
-            assert_eq!(ports.groups_of(forwarder, address)[..], groups);
+            assert_eq!(ports.groups_with(address, 0)[..], groups);
         }
         assert!(ports.rows_searched_for(Ipv4Addr::new(10, 0, 0, 7)) < 10);
     };

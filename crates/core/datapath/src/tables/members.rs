@@ -29,8 +29,8 @@ impl Members {
     }
 
     /// Those with the longest prefix come first. A class may come more than once.
-    pub fn classes_of(&self, address: IpAddr) -> impl Iterator<Item = Slot> {
-        let lengths = self.lengths.longest_first(any_length(address));
+    pub fn classes_of(&self, address: IpAddr, shortest: u8) -> impl Iterator<Item = Slot> {
+        let lengths = self.lengths.longest_first(shortest..any_length(address).end);
         lengths.filter_map(move |length| Some(IpNet::new(address, length).ok()?.trunc())).flat_map(
             |net| self.counts.range((net, 0)..=(net, Slot::MAX)).map(|(&(_, class), _)| class),
         )

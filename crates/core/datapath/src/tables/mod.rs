@@ -7,6 +7,7 @@ mod address_groups;
 #[cfg(test)]
 mod cost_tests;
 mod fleet;
+mod groups;
 mod interfaces;
 mod logs;
 mod members;
@@ -61,4 +62,14 @@ pub fn v6(address: IpAddr) -> Option<Ipv6Addr> {
 /// `0.0.0.0` or `::`, whichever is of the same family as `like`.
 pub fn unspecified(like: IpAddr) -> IpAddr {
     if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+/// Whether it is in a range that the Internet does not route.
+pub fn is_private(address: IpAddr) -> bool {
+    match address.to_canonical() {
+        IpAddr::V4(it) => {
+            it.is_private() || it.is_link_local() || matches!(it.octets(), [100, 64..128, ..])
+        }
+        IpAddr::V6(it) => it.is_unique_local() || it.is_unicast_link_local(),
+    }
 }

@@ -13,6 +13,9 @@ use meshgate_model::{AddressPair, Id, Mac};
 
 use super::prefixes::{Address, Lengths, any_length};
 
+/// So many ports under one key are tried for one that may have it. Those before it are of other projects.
+const MAX_CANDIDATES: usize = 16;
+
 #[derive(Debug, Default)]
 pub struct Pairs {
     v4: BTreeMap<Claim<Ipv4Addr>, Mac>,
@@ -69,25 +72,31 @@ impl Pairs {
     }
 
     /// The oldest port with a pair that holds `address` and is longer than `subnet_length`, and the
-    /// MAC of that pair.
+    /// MAC of that pair. Only a port and MAC that `counts`.
     pub fn with_address(
         &self,
         network: Id,
         address: IpAddr,
         subnet_length: u8,
+        counts: impl Fn(Id, Mac) -> bool,
     ) -> Option<(Id, Mac)> {
         let lengths = self.lengths.longest_first(subnet_length + 1..any_length(address).end);
         let winners = lengths.filter_map(|length| match address {
-            IpAddr::V4(ip) => first_claim(&self.v4, network, ip, length),
-            IpAddr::V6(ip) => first_claim(&self.v6, network, ip, length),
+            IpAddr::V4(ip) => first_claim(&self.v4, network, ip, length, &counts),
+            IpAddr::V6(ip) => first_claim(&self.v6, network, ip, length, &counts),
         });
         winners.min().map(|(port, _, mac)| (port, mac))
     }
 
-    /// The oldest port that takes frames for this MAC.
-    pub fn with_mac(&self, network: Id, mac: Mac) -> Option<Id> {
-        let mut ports = self.by_mac.range((network, mac, Id(0))..=(network, mac, Id(u64::MAX)));
-        ports.next().map(|&(.., port)| port)
+    /// The oldest ports that take frames for this MAC, in order.
+    pub fn with_mac(&self, network: Id, mac: Mac) -> impl Iterator<Item = Id> {
+        let ports = self.by_mac.range((network, mac, Id(0))..=(network, mac, Id(u64::MAX)));
+        ports.take(MAX_CANDIDATES).map(|&(.., port)| port)
+    }
+
+    /// Whether that port takes them.
+    pub fn has(&self, network: Id, mac: Mac, port: Id) -> bool {
+        self.by_mac.contains(&(network, mac, port))
     }
 }
 
@@ -105,9 +114,11 @@ fn first_claim<A: Address>(
     network: Id,
     address: A,
     length: u8,
+    counts: impl Fn(Id, Mac) -> bool,
 ) -> Option<(Id, u16, Mac)> {
     let first =
         Claim { network, length, prefix: address.network(length), port: Id(0), position: 0 };
     let last = Claim { port: Id(u64::MAX), position: u16::MAX, ..first };
-    claims.range(first..=last).next().map(|(claim, &mac)| (claim.port, claim.position, mac))
+    let all = claims.range(first..=last).map(|(claim, &mac)| (claim.port, claim.position, mac));
+    all.take(MAX_CANDIDATES).find(|&(port, _, mac)| counts(port, mac))
 }

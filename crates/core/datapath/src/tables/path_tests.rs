@@ -164,7 +164,18 @@ impl Model {
         let owner = self
             .bound_on(network)
             .find(|(_, it)| (it.mac, it.fixed_ips[0].address) == (mac, address));
-        owner.or_else(|| self.bound_on(network).find(|(_, port)| port.up && takes_any(port)))
+        let mut live = self.bound_on(network).filter(|(_, port)| port.up);
+        owner.or_else(|| match self.bound_on(network).find(|(_, port)| port.mac == mac) {
+            None => live.find(|(_, port)| takes_any(port)),
+            Some(own) => {
+                let exact = |port: &Port| {
+                    port.address_pairs.iter().find(|it| it.cidr == address.into()).map(|it| it.mac)
+                };
+                let paired =
+                    live.find(|it| exact(it.1).is_some()).filter(|it| exact(it.1) == Some(mac));
+                paired.or(Some(own).filter(|(_, port)| port.up && takes_any(port)))
+            }
+        })
     }
 
     fn resolve(&self, network: Id, address: IpAddr) -> Option<(Id, &Port, Mac)> {
@@ -239,11 +250,13 @@ impl Model {
                 unreachable!()
             };
             (mtu, below) = (mtu.min(network.mtu), 129);
-            if let Some((id, port, mac)) = self.resolve(out.network, next) {
-                return arrive(id, port, Some(Ethernet::ip(out.mac, mac, to)), hops, mtu);
-            }
             let has_next =
                 |port: &Port| (port.network, port.fixed_ips[0].address) == (out.network, next);
+            if let Some((id, port, mac)) = self.resolve(out.network, next)
+                && (has_next(port) || !self.interfaces().any(|(_, it)| has_next(it)))
+            {
+                return arrive(id, port, Some(Ethernet::ip(out.mac, mac, to)), hops, mtu);
+            }
             entry = self
                 .interfaces()
                 .find(|(_, port)| has_next(port))

@@ -19,7 +19,7 @@ const MAX_PINNED_FIRST_HOPS: usize = 8;
 
 /// A route shorter than this is a default route, or half of one. It does not mean that the
 /// addresses in it are the tenant's own.
-const SHORTEST_INSIDE_ROUTE: u8 = 8;
+pub(super) const SHORTEST_INSIDE_ROUTE: u8 = 8;
 
 /// The fields of a packet that decide its path.
 #[derive(Clone, Copy, Debug)]
@@ -384,16 +384,16 @@ impl Tenant {
     #[inline]
     fn next_hop(&self, &Route { next_hop, out, .. }: &Route) -> Result<Next<'_>, RouteError> {
         let mtu = self.mtu(out.network).filter(|_| out.up).ok_or(RouteError::Down)?;
-        if let Some((port, mac)) = self.ports.resolve(out.network, next_hop, out.length) {
-            return Ok(Next::Port { port, link: Ethernet::ip(out.mac, mac, next_hop), mtu });
+        let to = |(port, mac)| Next::Port { port, link: Ethernet::ip(out.mac, mac, next_hop), mtu };
+        if let Some(owner) = self.ports.fixed_owner(out.network, next_hop) {
+            return Ok(to(owner));
         }
-        let interface = self.interfaces.with_address(out.network, next_hop);
-        if interface.is_none()
-            && let Some((port, mac)) = self.ports.neighbour(out.network, next_hop)
-        {
-            return Ok(Next::Port { port, link: Ethernet::ip(out.mac, mac, next_hop), mtu });
-        }
-        let (id, entered_at) = enter(interface.ok_or(RouteError::Nobody(next_hop))?)?;
+        let Some(interface) = self.interfaces.with_address(out.network, next_hop) else {
+            let owner = self.ports.owner(out.network, next_hop, out.length);
+            let owner = owner.or_else(|| self.ports.neighbour(out.network, next_hop));
+            return owner.map(to).ok_or(RouteError::Nobody(next_hop));
+        };
+        let (id, entered_at) = enter(interface)?;
         Ok(Next::Router { id, entered_at, mtu })
     }
 

@@ -107,8 +107,11 @@ impl Run {
                             || port.address_pairs.iter().any(|it| it.cidr.contains(&address)))
                 };
                 let mut all = self.world.cloud.tenants[&vm.tenant].1.values();
+                let may_forward = !peer.port_security
+                    || peer.address_pairs.iter().any(|it| it.cidr.contains(&address));
                 match is_fixed(peer) {
                     true => has_it(peer),
+                    false if !may_forward => false,
                     false => all.any(|it| matches!(it, Object::Port(port) if has_it(port))),
                 }
             };

@@ -13,7 +13,7 @@ impl Config {
     pub fn receiver_for(&self, owner: ObjectRef, public: IpAddr) -> ObjectRef {
         let holder = self
             .loan(owner, public)
-            .and_then(|(ports, network, private)| ports.resolve_exactly(network, private));
+            .and_then(|(ports, network, private)| ports.exact_owner(network, private));
         holder.map_or(owner, |(port, _)| ObjectRef { id: port.id(), ..owner })
     }
 

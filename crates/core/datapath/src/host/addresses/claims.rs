@@ -62,7 +62,7 @@ fn has_precedence(tables: &Ports, port: Id, holder: Holder) -> bool {
 /// Whether another port has the address, by its claim or as the oldest with a pair.
 fn is_elsewhere(tables: &Ports, port: Id, (network, address): (Id, IpAddr)) -> bool {
     let by_pair = || {
-        let (oldest, _) = tables.resolve_exactly(network, address)?;
+        let (oldest, _) = tables.exact_owner(network, address)?;
         tables.with_address(network, address).is_none().then(|| oldest.id())
     };
     tables.holder(network, address).map(|it| it.port).or_else(by_pair).is_some_and(|it| it != port)
@@ -167,7 +167,7 @@ impl Addresses {
         let moved = host.tables_mut(tenant).map(Ports::take_moved_addresses).unwrap_or_default();
         for &(network, address) in &moved {
             let Some(tables) = host.tables(tenant) else { return };
-            let Some((holder, mac)) = tables.resolve_exactly(network, address) else { continue };
+            let Some((holder, mac)) = tables.exact_owner(network, address) else { continue };
             let holder = holder.id();
             for guest in host.guests_on(tenant, network).into_iter().filter(|it| it.id != holder) {
                 host.announce(guest, address, mac);
@@ -218,8 +218,7 @@ impl Addresses {
         self.set_timer(port);
         if has_arrived && config.own_hosts().nth(1).is_some() {
             let held = tenant.ports.claimed_addresses(network).take(ANNOUNCED_ON_ARRIVAL);
-            let holders =
-                held.filter_map(|it| Some((it, tenant.ports.resolve_exactly(network, it)?)));
+            let holders = held.filter_map(|it| Some((it, tenant.ports.exact_owner(network, it)?)));
             let others = holders.filter(|(_, (holder, _))| holder.id() != port.id);
             for (address, mac) in Vec::from_iter(others.map(|(address, (_, mac))| (address, mac))) {
                 host.announce(port, address, mac);

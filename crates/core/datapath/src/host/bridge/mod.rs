@@ -39,10 +39,7 @@ fn is_between_ports(view: &View, link: Ethernet) -> bool {
 
 /// A port that is not bound may only reserve the addresses of a physical machine.
 fn port_with(view: &View, mac: Mac) -> Option<Id> {
-    let ports = &view.tenant.ports;
-    ports
-        .with_mac(view.port.network, mac)
-        .filter(|&id| ports.get(id).is_some_and(|it| it.is_bound()))
+    view.tenant.ports.owner_of_mac(view.port.network, mac).map(|it| it.id())
 }
 
 /// Turns the pipeline's decision on a unicast packet to or from the wire into a verdict.

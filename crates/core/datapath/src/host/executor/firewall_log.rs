@@ -68,11 +68,13 @@ impl Executor {
     ) -> Option<()> {
         let config = self.ports.find(port)?.config.as_ref().filter(|it| it.port_security)?;
         let tenant = self.config.tenants.get_mut(&port.tenant)?;
+        let remote_groups = opened.map_or_else(Vec::new, |flow| {
+            tenant.groups_of(port.id, flow.peer, flow.sent_by(Side::Vm).destination).into_owned()
+        });
         let allows = |flow: &Flow, group| {
             let ((direction, service), address) =
                 (flow.asked_for(), flow.sent_by(Side::Vm).destination);
-            let other =
-                RemoteEndpoint { address, groups: &tenant.ports.groups_of(flow.peer, address) };
+            let other = RemoteEndpoint { address, groups: &remote_groups };
             tenant.rules.allow(&[group], direction, other, service)
         };
         let (is_accepted, has_decided) =

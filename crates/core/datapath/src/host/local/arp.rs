@@ -38,7 +38,7 @@ pub fn resolve(view: &View<'_>, address: impl Into<IpAddr>) -> Option<Mac> {
     }
     let off_subnet = if address.is_ipv4() { 31 } else { 127 };
     let length = subnet_with(view, address).map_or(off_subnet, |cidr| cidr.prefix_len());
-    tenant.ports.resolve(network, address, length).map(|(_, mac)| mac)
+    tenant.ports.owner(network, address, length).map(|(_, mac)| mac)
 }
 
 /// The address that a guest resolves to reach `destination`, if it has its subnets' routes.

@@ -73,6 +73,7 @@ pub fn advertised(
     if !(stated(request, statement, effects) && is_for_guest || is_for_wire) {
         return Verdict::Local(None);
     }
-    let asker = view.tenant.ports.with_mac(view.port.network, link.destination);
+    let asker =
+        view.tenant.ports.owner_of_mac(view.port.network, link.destination).map(|it| it.id());
     Verdict::Replicate(Replication::new(port, asker.map_or(Audience::Unsecured, Audience::Port)))
 }

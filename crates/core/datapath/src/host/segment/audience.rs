@@ -55,8 +55,10 @@ impl Audience {
                     let other = RemoteEndpoint { address: source, groups };
                     tenant.rules.allow(own, Direction::Ingress, other, service)
                 };
-                let (groups, has_wire) =
-                    (tenant.ports.groups_of(sender, source), tenant.wire(from.network()).is_some());
+                let (groups, has_wire) = (
+                    tenant.groups_of(sender, sender, source),
+                    tenant.wire(from.network()).is_some(),
+                );
                 let needs_copy = |own: Option<_>| {
                     own.is_none_or(|it| admits(it, &groups))
                         && !(has_wire && own.is_none_or(|it| admits(it, &[])))

@@ -79,7 +79,7 @@ pub fn flood(request: &Request) -> Option<Verdict> {
         (view.tenant, view.port.network, frame.packet()?.destination());
     Audience::Unsecured.choose(tenant, view.id).ok()?;
     if tenant.has_mac(network, link.destination, destination)
-        || tenant.ports.with_mac(network, link.destination).is_some()
+        || tenant.ports.owner_of_mac(network, link.destination).is_some()
     {
         return None;
     }
@@ -125,7 +125,9 @@ pub fn audience_of(
     {
         return Err(DropReason::Spoofed);
     }
-    let port_with = |mac| view.tenant.ports.with_mac(view.port.network, mac).map(Audience::Port);
+    let port_with = |mac| {
+        view.tenant.ports.owner_of_mac(view.port.network, mac).map(|it| Audience::Port(it.id()))
+    };
     Ok(Some(match traffic {
         Traffic::ForServers => Audience::Unsecured,
         Traffic::FromServer { .. } if is_secured => return Err(DropReason::RogueServer),

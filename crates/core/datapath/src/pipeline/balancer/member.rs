@@ -181,7 +181,7 @@ fn link_to_client(
 ) -> Ethernet {
     let ports = &view.tenant.ports;
     // The address may be in a pair that has a MAC of its own.
-    let pair = ports.resolve(client.network(), address, 0).filter(|it| it.0.id() == client.id());
+    let pair = ports.owner(client.network(), address, 0).filter(|it| it.0.id() == client.id());
     let source = ports.get(balancer.port).map(PortEntry::mac).unwrap_or_default();
     Ethernet::ip(source, pair.map_or(client.mac(), |it| it.1), address)
 }
@@ -285,7 +285,7 @@ pub fn check_rules(
     (client, key): (Id, &FlowKey),
 ) -> Result<(), DropReason> {
     let (address, groups) = match sees_client(view, service.balancer, port.id(), (client, key)) {
-        true => (key.source, view.tenant.ports.groups_of(client, key.source)),
+        true => (key.source, view.tenant.groups_of(port.id(), client, key.source)),
         false => (vip_for(service.balancer, key)?, groups_of(view, service.balancer).into()),
     };
     let (remote, called) = (
@@ -307,7 +307,8 @@ pub fn check_reply(
         true => (client, key.source, key.source_port),
         false => (balancer.port, vip_for(balancer, key)?, SOURCE_PORTS.start),
     };
-    let remote = RemoteEndpoint { address, groups: &view.tenant.ports.groups_of(peer, address) };
+    let remote =
+        RemoteEndpoint { address, groups: &view.tenant.groups_of(port.id(), peer, address) };
     let called = tables::Service::new(key.protocol, called);
     let is_allowed = !port.is_stateless()
         || view.tenant.rules.allow(port.groups(), Direction::Egress, remote, called);

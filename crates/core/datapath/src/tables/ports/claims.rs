@@ -5,10 +5,9 @@ use std::{
     net::IpAddr,
 };
 
-use ipnet::IpNet;
 use meshgate_model::{AddressClaim, Id, Mac, Port};
 
-use super::{PortEntry, Ports};
+use super::{PortEntry, Ports, owners::below_exact};
 
 /// A port with one of its claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,23 +76,20 @@ fn ranks<K: Copy + Ord>(
 }
 
 impl Ports {
-    /// `None` if no port that is bound and up has claimed it.
+    /// `None` if no port that is bound and up, and may have it, has claimed it.
     #[inline]
     pub fn holder(&self, network: Id, address: IpAddr) -> Option<Holder> {
-        let port = self.first_live(ranks(&self.claims.as_ref()?.by_address, network, address))?;
-        Some(Holder { port, claim: self.claim_of(port, address)? })
-    }
-
-    /// As [`resolve`](Self::resolve), but a pair counts only if it is for this one address.
-    pub fn resolve_exactly(&self, network: Id, address: IpAddr) -> Option<(PortEntry<'_>, Mac)> {
-        self.resolve(network, address, IpNet::from(address).prefix_len() - 1)
+        self.live(ranks(&self.claims.as_ref()?.by_address, network, address)).find_map(|port| {
+            let claim = self.claim_of(port.id(), address)?;
+            (self.may_hold(port, address) && self.may_use_mac(port, claim.mac))
+                .then_some(Holder { port: port.id(), claim })
+        })
     }
 
     /// The MAC with which a port would hold an address but for others' claims: by its own, or as the oldest with a pair.
     pub fn mac_in_line(&self, port: Id, network: Id, address: IpAddr) -> Option<Mac> {
         let by_pair = || {
-            let shorter = IpNet::from(address).prefix_len() - 1;
-            let (oldest, mac) = self.pairs.with_address(network, address, shorter)?;
+            let (oldest, mac) = self.oldest_with_pair(network, address, below_exact(address))?;
             (oldest == port).then_some(mac)
         };
         self.claim_of(port, address).map(|it| it.mac).or_else(by_pair)
@@ -102,18 +98,18 @@ impl Ports {
     /// Whether the config or a claim names an address. It is taken to be no bound port's own.
     pub fn is_virtual_ip(&self, network: Id, address: IpAddr) -> bool {
         self.slot_with_address(network, address).is_some()
-            || self.resolve_exactly(network, address).is_some()
+            || self.exact_owner(network, address).is_some()
     }
 
     /// A virtual MAC goes with the last address that was claimed with it.
     #[inline]
     pub(super) fn holder_of_mac(&self, network: Id, mac: Mac) -> Option<Id> {
-        let port = self.first_live(ranks(&self.claims.as_ref()?.by_mac, network, mac))?;
-        (self.has_own_mac(port, mac) || !self.has_mac(network, mac)).then_some(port)
+        let mut claimants = self.live(ranks(&self.claims.as_ref()?.by_mac, network, mac));
+        claimants.find(|&port| self.may_use_mac(port, mac)).map(PortEntry::id)
     }
 
-    fn first_live(&self, ranks: impl Iterator<Item = Rank>) -> Option<Id> {
-        ranks.map(|it| it.1).find(|&id| self.get(id).is_some_and(|it| it.receiver().is_some()))
+    fn live(&self, ranks: impl Iterator<Item = Rank>) -> impl Iterator<Item = PortEntry<'_>> {
+        ranks.filter_map(|it| self.get(it.1)).filter(|it| it.receiver().is_some())
     }
 
     /// Whether any port has ever had a claim here.

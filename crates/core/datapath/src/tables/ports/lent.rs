@@ -1,4 +1,4 @@
-//! The floating IPs and forwards of unbound ports, which are lent to the ports that use their addresses.
+//! The floating IPs and forwards of unbound ports, which are lent to the ports of their project that use their addresses.
 //!
 //! Every such port translates alike, whoever has the address at the moment. So a failover changes only
 //! where packets go, and gives no connection a second translation.
@@ -42,7 +42,8 @@ impl Ports {
     pub fn may_borrow(&self, port: Id, private: IpAddr) -> bool {
         let extras = self.slot_of(port).and_then(|slot| self.extras.get(&slot));
         let mut pairs = extras.into_iter().flat_map(|it| it.pairs.iter().flatten());
-        pairs.any(|it| it.cidr == IpNet::from(private)) || self.claim_of(port, private).is_some()
+        (pairs.any(|it| it.cidr == IpNet::from(private)) || self.claim_of(port, private).is_some())
+            && self.get(port).is_some_and(|it| self.may_hold(it, private))
     }
 
     #[inline]

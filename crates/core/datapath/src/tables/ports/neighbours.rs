@@ -46,19 +46,20 @@ impl Ports {
         let neighbour = self.neighbours.as_ref()?.addresses.get(&(network, address))?;
         neighbour.is_used.set(true);
         let port = self.port_before(network, neighbour.mac).unwrap_or(neighbour.port);
-        Some((self.if_unsecured(port)?, neighbour.mac))
+        Some((self.if_unsecured(port).filter(|&it| self.may_hold(it, address))?, neighbour.mac))
     }
 
-    /// The port that this MAC was last seen behind, unless it is some port's own.
+    /// The port that this MAC was last seen behind, if that may still use it.
     #[inline]
     pub fn port_before(&self, network: Id, mac: Mac) -> Option<Id> {
         let &port = self.neighbours.as_ref()?.macs.get(&(network, mac))?;
-        self.if_unsecured(port).filter(|_| !self.has_mac(network, mac)).map(|_| port)
+        self.if_unsecured(port).filter(|&it| self.may_use_mac(it, mac)).map(|_| port)
     }
 
     pub fn learn_mac(&mut self, port: Id, mac: Mac) {
-        let network = self.if_unsecured(port).map(PortEntry::network);
-        if let Some(network) = network.filter(|&it| !self.has_mac(it, mac)) {
+        let entry =
+            self.if_unsecured(port).filter(|&it| it.mac() != mac && self.may_use_mac(it, mac));
+        if let Some(network) = entry.map(PortEntry::network) {
             insert(&mut self.neighbours.get_or_insert_default().macs, (network, mac), port);
         }
     }

@@ -1,0 +1,62 @@
+//! Which security groups a peer is in, for rules that name a remote group.
+
+use std::{borrow::Cow, net::IpAddr};
+
+use meshgate_model::{Id, Project, has_link_scope};
+
+use super::{PortEntry, Tenant, is_private, routing::SHORTEST_INSIDE_ROUTE, unspecified};
+
+/// The static routes of so many of a network's router interfaces can show that an address is the tenant's.
+const MAX_INTERFACES: usize = 8;
+
+impl Tenant {
+    /// The groups in which the rules of the port `judge` see `address`, when the port `peer` is at that end.
+    ///
+    /// A fixed IP is its port's alone, although other networks may have it too. An address that `peer` may pass
+    /// packets on for is in its own groups. Among the ports of the networks' owner, it is in those of all who have it.
+    #[inline]
+    pub fn groups_of(&self, judge: Id, peer: Id, address: IpAddr) -> Cow<'_, [Id]> {
+        match self.ports.groups_at_own(peer, address) {
+            Some(groups) => groups.into(),
+            None => self.forwarded_groups(judge, peer, address).unwrap_or_default(),
+        }
+    }
+
+    fn forwarded_groups(&self, judge: Id, peer: Id, address: IpAddr) -> Option<Cow<'_, [Id]>> {
+        let (peer, judge) = (self.ports.get(peer)?, self.ports.get(judge)?);
+        let pair = self.ports.pair_length(peer.id(), address);
+        if peer.has_port_security() && pair.is_none() {
+            return None;
+        }
+        let shortest = self.shortest_member_pair(judge.network(), address);
+        let is_owners = |port: PortEntry| port.project() == Project::Owner;
+        if is_owners(judge) && is_owners(peer) && self.wire(judge.network()).is_none() {
+            return Some(self.ports.groups_with(address, shortest).into());
+        }
+        (pair? >= shortest).then(|| peer.groups().into())
+    }
+
+    /// A shorter pair than this lets a port forward for `address`, but does not make that a member's: it may be the outside's.
+    fn shortest_member_pair(&self, network: Id, address: IpAddr) -> u8 {
+        let shortest = match address {
+            IpAddr::V4(_) if is_private(address) => return 0,
+            IpAddr::V6(_) if self.routed.is_empty() || has_link_scope(address) => return 0,
+            // Unlike IPv4, it reaches a middlebox without passing the host of the VM that it is for.
+            IpAddr::V6(_) if !is_private(address) => 128,
+            _ => SHORTEST_INSIDE_ROUTE,
+        };
+        let interfaces = self.interfaces.on_network(network, unspecified(address));
+        let is_inside = self.private_ranges.contains(address)
+            || self.routed_network(address).is_some()
+            || self.ports.is_external(network, address)
+            || interfaces.take(MAX_INTERFACES).any(|it| self.routes_inside(it.router, address));
+        if is_inside { 0 } else { shortest }
+    }
+
+    /// The network of the routed subnet that holds an address.
+    pub fn routed_network(&self, address: IpAddr) -> Option<Id> {
+        let IpAddr::V6(ip) = address else { return None };
+        let (_, &(prefix, network, _)) = self.routed.range(..=ip).next_back()?;
+        prefix.contains(&address).then_some(network)
+    }
+}

@@ -1,0 +1,153 @@
+//! Which port has an address or a MAC, and which may have one.
+//!
+//! The order is the same for both: a bound port's own, the highest claim, the oldest pair, and what has been learnt.
+//! Routers come before all of those. What a port reserves, bound or not, goes only to ports of its own project.
+
+use std::{collections::BTreeMap, net::IpAddr};
+
+use ipnet::IpNet;
+use meshgate_model::{Id, Mac, Project, Subnet};
+
+use super::{PortEntry, Ports};
+use crate::slab::Slot;
+
+/// The IPv4 subnets of external networks, by network and first address.
+#[derive(Debug, Default)]
+pub(super) struct ExternalSubnets(BTreeMap<(Id, IpAddr), (IpNet, Id)>);
+
+impl Ports {
+    /// Who has an address, and at which MAC. A pair as wide as the subnet or wider is there to
+    /// let a port forward for others, and does not count.
+    pub fn owner(
+        &self,
+        network: Id,
+        address: IpAddr,
+        subnet_length: u8,
+    ) -> Option<(PortEntry<'_>, Mac)> {
+        if let Some(owner) = self.fixed_owner(network, address) {
+            return Some(owner);
+        }
+        let claimed = self.holder(network, address).map(|it| (it.port, it.claim.mac));
+        let by_mac = |mac| Some((self.oldest_with_mac(network, mac)?, mac));
+        let (port, mac) = claimed
+            .or_else(|| self.oldest_with_pair(network, address, subnet_length))
+            .or_else(|| by_mac(Mac::of_link_local(address)?))?;
+        Some((self.get(port)?, mac))
+    }
+
+    /// The same, but a pair counts only if it is for this one address.
+    pub fn exact_owner(&self, network: Id, address: IpAddr) -> Option<(PortEntry<'_>, Mac)> {
+        self.owner(network, address, below_exact(address))
+    }
+
+    /// The same, of the bound ports' own addresses.
+    #[inline]
+    pub fn fixed_owner(&self, network: Id, address: IpAddr) -> Option<(PortEntry<'_>, Mac)> {
+        self.with_address(network, address).map(|port| (port, port.mac()))
+    }
+
+    /// The bound port that takes a frame for this MAC, whatever the frame holds.
+    pub fn owner_of_mac(&self, network: Id, mac: Mac) -> Option<PortEntry<'_>> {
+        self.bound_with_mac(network, mac).or_else(|| {
+            let claimed = self.holder_of_mac(network, mac);
+            let paired = claimed.or_else(|| self.oldest_with_mac(network, mac));
+            self.get(paired.or_else(|| self.port_before(network, mac))?)
+        })
+    }
+
+    /// The bound port that takes a frame with these destinations.
+    #[inline(always)]
+    pub fn switch(&self, network: Id, mac: Mac, address: IpAddr) -> Option<PortEntry<'_>> {
+        let own = self.with_address(network, address).filter(|port| port.mac() == mac);
+        own.or_else(|| self.forwarder(network, mac, address))
+    }
+
+    fn forwarder(&self, network: Id, mac: Mac, address: IpAddr) -> Option<PortEntry<'_>> {
+        if let Some(holder) = self.holder(network, address).filter(|it| it.claim.mac == mac) {
+            return self.get(holder.port);
+        }
+        let port = self.owner_of_mac(network, mac)?;
+        if port.mac() != mac {
+            return Some(port);
+        }
+        // A pair with another port's MAC gets the frames for its own address, and no others.
+        match self.oldest_with_pair(network, address, below_exact(address)) {
+            Some((id, paired)) if paired == mac => self.get(id),
+            _ => self.pairs.has(network, mac, port.id()).then_some(port),
+        }
+    }
+
+    /// The project that an address is kept for: that of the port whose fixed IP it is, or else of the oldest pair for just that.
+    pub fn project_of(&self, network: Id, address: IpAddr) -> Option<Project> {
+        let by_pair = || {
+            self.get(
+                self.pairs.with_address(network, address, below_exact(address), |_, _| true)?.0,
+            )
+        };
+        self.reserving(network, address).or_else(by_pair).map(PortEntry::project)
+    }
+
+    /// The port whose fixed IP or link-local address this is, even if it is not bound.
+    pub fn reserving(&self, network: Id, address: IpAddr) -> Option<PortEntry<'_>> {
+        self.slot_with_address(network, address).map(|slot| self.at(slot))
+    }
+
+    /// Whether an address may go to that port's project. On an external network, one that no port reserves
+    /// may be a router's or a floating IP of any tenant.
+    pub fn may_hold(&self, port: PortEntry, address: IpAddr) -> bool {
+        let network = port.network();
+        self.project_of(network, address).is_none_or(|it| it == port.project())
+            && (!self.is_external(network, address) || self.reserving(network, address).is_some())
+    }
+
+    /// Whether a port may send from a MAC: its own, a pair's, or without port security any that is free for its project.
+    pub fn may_use_mac(&self, port: PortEntry, mac: Mac) -> bool {
+        if mac == port.mac() {
+            return true;
+        }
+        let network = port.network();
+        let other = self.slot_with_mac(network, mac).map(|slot| self.at(slot));
+        let mut in_pairs = self.by_pair_mac.range((network, mac, 0)..=(network, mac, Slot::MAX));
+        let is_free = other.is_none_or(|it| !it.is_bound()) && in_pairs.next().is_none();
+        other.is_none_or(|it| it.project() == port.project())
+            && (self.has_own_mac(port.id(), mac) || !port.has_port_security() && is_free)
+    }
+
+    pub(super) fn oldest_with_pair(
+        &self,
+        network: Id,
+        address: IpAddr,
+        subnet_length: u8,
+    ) -> Option<(Id, Mac)> {
+        self.pairs.with_address(network, address, subnet_length, |id, mac| {
+            self.get(id).is_some_and(|it| self.may_hold(it, address) && self.may_use_mac(it, mac))
+        })
+    }
+
+    fn oldest_with_mac(&self, network: Id, mac: Mac) -> Option<Id> {
+        let may_use = |&id: &Id| self.get(id).is_some_and(|it| self.may_use_mac(it, mac));
+        self.pairs.with_mac(network, mac).find(may_use)
+    }
+
+    fn bound_with_mac(&self, network: Id, mac: Mac) -> Option<PortEntry<'_>> {
+        self.slot_with_mac(network, mac).map(|slot| self.at(slot)).filter(|it| it.is_bound())
+    }
+
+    /// Whether an IPv4 address is in a subnet of that network, and the network is external.
+    pub fn is_external(&self, network: Id, address: IpAddr) -> bool {
+        let before = self.external.0.range(..=(network, address)).next_back();
+        before.is_some_and(|(key, (cidr, _))| key.0 == network && cidr.contains(&address))
+    }
+
+    /// Call it for each subnet that is written or deleted.
+    pub fn follow_subnet(&mut self, id: Id, subnet: Option<&Subnet>) {
+        self.external.0.retain(|_, it| it.1 != id);
+        let subnet = subnet.filter(|it| it.public_pools.is_some() && it.cidr.addr().is_ipv4());
+        self.external.0.extend(subnet.map(|it| ((it.network, it.cidr.network()), (it.cidr, id))));
+    }
+}
+
+/// Only a pair for this one address is longer.
+pub(super) fn below_exact(address: IpAddr) -> u8 {
+    IpNet::from(address).prefix_len() - 1
+}
