@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Change, Head, Id, TenantId, Transaction, tap_number};
+use meshgate_model::{Change, Head, Id, TenantId, Transaction, Version, tap_number};
 use meshgate_neutron::{Draft, Error, Response, Tenant, ranges, rebind, state::Port};
 
 use super::{
@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     RequestContext,
+    follow::upgrades::Upgrade,
     global::{Fact, GlobalKey, SavedReply},
     nova::saved::{self, SavedKey},
 };
@@ -276,6 +277,9 @@ impl<'a> Batch<'a> {
         let mut transaction =
             Transaction { basis: context.view.revision, ..Transaction::default() };
         let written = addresses.finish(&mut transaction);
+        if id == TenantId::FLEET && base.head().version == Version::ZERO {
+            transaction.globals.push(GlobalKey::Upgrade.holding(Some(&Upgrade::default())));
+        }
         if !saved_replies.is_empty() {
             transaction
                 .globals

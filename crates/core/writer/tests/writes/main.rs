@@ -22,5 +22,6 @@ mod sharing;
 mod store;
 mod stranded;
 mod terms;
+mod upgrades;
 mod witnesses;
 mod work;

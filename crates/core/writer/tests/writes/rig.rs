@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::store::Store;
 
 pub const GATEWAYS: [&str; 2] = ["gateway-0", "gateway-1"];
-const AGENTS: [&str; 4] = ["host-0", "host-1", GATEWAYS[0], GATEWAYS[1]];
+pub const AGENTS: [&str; 4] = ["host-0", "host-1", GATEWAYS[0], GATEWAYS[1]];
 
 pub struct Server {
     pub cache: StoreCache,

@@ -167,7 +167,7 @@ fn disconnect(edit: &mut Edit<'_>, id: Id) -> Result<()> {
 /// Puts a router, with a copy of its address for the agents.
 pub fn save(edit: &mut Edit<'_>, id: Id, mut router: Router) {
     // An API server of release 0.2.0 would change the address and leave the copy.
-    let gateway = router.gateway.filter(|_| edit.cloud.format_held_back_by().is_none());
+    let gateway = router.gateway.filter(|_| !edit.cloud.is_upgrading_to(Format::THIRD));
     router.object.public_address = gateway.map(|it| it.address.into());
     edit.put(id, router);
 }

@@ -1,0 +1,78 @@
+//! Which format the cloud is on, while agents come and go during an upgrade.
+
+use meshgate_model::{Format, Formats, Transaction};
+use meshgate_wire::stream::Progress;
+use meshgate_writer::Work;
+use serde_json::json;
+
+use crate::rig::{AGENTS, Rig, plain, write};
+
+const NEWEST: Format = Formats::SUPPORTED.newest;
+const OLD_HOST: &str = AGENTS[0];
+
+fn report(rig: &mut Rig, relay: usize, format: Format, agents: &[&str], came: bool) {
+    let presence = agents.iter().map(|name| (rig.agent(name), came)).collect();
+    let progress = Progress { format, presence, ..Progress::default() };
+    rig.servers[0].cache.on_progress(relay, &progress, rig.now);
+}
+
+fn use_feature(rig: &mut Rig) -> u16 {
+    let group = json!({"address_group": {"addresses": ["192.0.2.0/24"]}});
+    rig.run(0, write("red", "POST", "address-groups", group, None)).response.status
+}
+
+fn upgrade(rig: &Rig) -> Option<(Format, &str)> {
+    rig.servers[0].cache.view().upgrade()
+}
+
+/// The last old host has just left its relay.
+fn without_the_old_host() -> Rig {
+    let mut rig = Rig::new("198.18.0.0/24");
+    report(&mut rig, 0, Format::SECOND, &[OLD_HOST], true);
+    report(&mut rig, 1, NEWEST, &AGENTS[1..], true);
+    report(&mut rig, 0, NEWEST, &[OLD_HOST], false);
+    rig
+}
+
+#[test]
+fn an_old_host_holds_features_back_between_two_relays_until_it_is_upgraded() {
+    let mut rig = without_the_old_host();
+    assert_eq!(use_feature(&mut rig), 409);
+    assert_eq!(upgrade(&rig), Some((Format::SECOND, OLD_HOST)));
+    report(&mut rig, 1, NEWEST, &[OLD_HOST], true);
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (201, None));
+}
+
+#[test]
+fn a_server_that_never_saw_the_old_host_waits_until_that_is_retired() {
+    let mut rig = without_the_old_host();
+    rig.keep_up();
+    rig.servers[0] = rig.boot(0);
+    report(&mut rig, 1, NEWEST, &AGENTS[1..], true);
+    assert_eq!(use_feature(&mut rig), 409);
+    rig.run(0, plain(Work::Remove { name: OLD_HOST.into(), force: false }));
+    assert_eq!(use_feature(&mut rig), 201);
+}
+
+#[test]
+fn a_host_that_dies_after_the_upgrade_holds_nothing_back() {
+    let mut rig = without_the_old_host();
+    rig.keep_up();
+    report(&mut rig, 0, NEWEST, &[OLD_HOST], true);
+    report(&mut rig, 0, NEWEST, &[OLD_HOST], false);
+    rig.keep_up();
+    rig.servers[0] = rig.boot(0);
+    report(&mut rig, 0, NEWEST, &[], true);
+    assert_eq!((use_feature(&mut rig), upgrade(&rig)), (201, None));
+}
+
+#[test]
+fn an_earlier_releases_host_that_is_down_throughout_is_taken_to_be_old() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (basis, globals) = (rig.store.revision, vec![("upgrade".into(), None)]);
+    rig.store.commit(&Transaction { basis, globals, ..Transaction::default() });
+    rig.servers[0] = rig.boot(0);
+    report(&mut rig, 0, NEWEST, &AGENTS[1..], true);
+    assert_eq!(upgrade(&rig), Some((Format::THIRD, OLD_HOST)));
+    assert_eq!(use_feature(&mut rig), 201);
+}
