@@ -67,6 +67,8 @@ reasons! {
     AdminDown = "admin_down",
     /// Its source address is not the port's.
     Spoofed = "spoofed",
+    /// It has come to a port with port security, and its destination is none of that port's addresses or pairs.
+    NotItsAddress = "not_its_address",
     /// It came from the outside with a source that is inside: in a public pool, or the tenant's own.
     InsideSource = "inside_source",
     /// No bound port has its destination address.

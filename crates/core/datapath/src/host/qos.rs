@@ -181,8 +181,8 @@ impl Executor {
         let waited = self.qos.has_waited.take();
         let update = action.flow.as_ref().map(|it| &it.0);
         let (port, own) = match action.target {
-            Target::Vm(port) if self.qos.has(port) => {
-                (port, Some(LimitId { user: port.id, direction: Direction::Ingress }))
+            Target::Vm(to) if self.qos.has(to.port()) => {
+                (to.port(), Some(LimitId { user: to.port().id, direction: Direction::Ingress }))
             }
             _ => (update?.port, None),
         };

@@ -42,6 +42,12 @@ pub fn from_vm<'a>(
     {
         return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
     }
+    // That port's host would refuse it. Only this one can correct the guest's cache.
+    if let Ok(RoutePath { destination: Destination::Port(port), hops: 0, .. }) = path
+        && !view.tenant.may_have(port, destination)
+    {
+        return Err(RouteError::Nobody(destination));
+    }
     if has_link_scope(meta.key.source) && path.is_ok_and(|path| path.hops > 0) {
         return Err(RouteError::NoRoute(link.destination.link_local().into()));
     }

@@ -241,6 +241,12 @@ impl Tenant {
             || self.ports.has_mac(network, mac)
     }
 
+    /// Whether port security lets a port send from `address`, and receive for it.
+    #[inline]
+    pub fn may_have(&self, port: PortEntry, address: IpAddr) -> bool {
+        !port.has_port_security() || self.ports.has_address(port.id(), address)
+    }
+
     /// The port that has `address` as a fixed IP, on one of the router's own subnets.
     pub fn connected_port(&self, router: Id, address: IpAddr) -> Option<PortEntry<'_>> {
         self.ports.with_address(self.interface_towards(router, address)?.network, address)

@@ -403,7 +403,8 @@ impl Run {
             if let Ok(to) = route {
                 let ends = (number, packet.to, source);
                 return to
-                    .filter(|&to| self.port(to).up && self.rules_allow(to, ends, Some(vm), false))
+                    .filter(|&to| self.may_send(to, *packet.to.ip()))
+                    .filter(|&to| self.rules_allow(to, ends, Some(vm), false))
                     .map(Party::Vm);
             }
             if packet.to.ip().octets()[0] != 198 {

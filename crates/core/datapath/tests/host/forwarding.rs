@@ -3,7 +3,7 @@
 use meshgate_datapath::DropReason;
 use meshgate_model::{AddressPair, FixedIp, Id, Object, ObjectRef, Router};
 
-use crate::world::*;
+use crate::{addressees::is_arp, world::*};
 
 pub fn arp(world: &mut World, vm: ObjectRef, target: &str) -> Option<Vec<u8>> {
     let (mac, own) = (world.cloud.read(vm).mac.0, world.cloud.address(vm).octets());
@@ -232,6 +232,7 @@ fn a_frame_for_one_ports_mac_never_goes_to_another_port() {
     ];
     let receivers = faults.map(|fault| {
         let mut world = World::new();
+        world.diverts = is_arp;
         let [client, server, filter] = [(0, "10.0.0.5"), (1, "10.0.0.6"), (2, "10.0.0.9")]
             .map(|(host, address)| world.vm(host, address));
         world.edit(|cloud| cloud.port(filter).port_security = false);
@@ -264,6 +265,7 @@ fn a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm() {
 #[test]
 fn a_frame_for_the_mac_of_a_pair_goes_to_no_other_port_while_that_port_is_away() {
     let mut world = World::new();
+    world.diverts = is_arp;
     let [client, server, filter] = [(0, "10.0.0.5"), (1, "10.0.0.6"), (2, "10.0.0.9")]
         .map(|(host, address)| world.vm(host, address));
     let mac = Cloud::mac_of(ip("10.0.0.200"));

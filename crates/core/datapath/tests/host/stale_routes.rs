@@ -61,6 +61,7 @@ fn a_router_vm_gets_nothing_by_a_deleted_route_or_pair() {
         let (stale, hop) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.9"));
         let pair = AddressPair { cidr: net("10.0.0.200/32"), mac: Cloud::mac_of(ip("10.0.0.200")) };
         world.edit(|cloud| {
+            cloud.allow_pair(hop, "10.9.0.0/24");
             cloud.port(hop).address_pairs.push(pair);
             cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9");
         });
@@ -73,7 +74,7 @@ fn a_router_vm_gets_nothing_by_a_deleted_route_or_pair() {
         assert_eq!(passing(&mut world), [true, true]);
         behind_its_back(&mut world, |cloud| match loses_route {
             true => cloud.router(ROUTER).routes.clear(),
-            false => cloud.port(hop).address_pairs.clear(),
+            false => cloud.port(hop).address_pairs.truncate(1),
         });
         assert_eq!(passing(&mut world), [!loses_route, loses_route]);
     }

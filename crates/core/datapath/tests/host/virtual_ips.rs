@@ -259,6 +259,9 @@ fn a_claim_that_is_neither_saved_nor_repeated_is_undone() {
 #[test]
 fn a_virtual_mac_follows_the_claim_also_as_a_next_hop() {
     let mut it = Cluster::new();
+    for vm in it.masters {
+        it.world.edit(|cloud| cloud.allow_pair(vm, "192.0.2.0/24"));
+    }
     for vm in [1, 0, 1].map(|master| it.masters[master]) {
         announce(&mut it.world, vm, VIP, VIRTUAL_MAC);
         assert_eq!(arp(&mut it.world, it.neighbour, VIP), Some(VIRTUAL_MAC.0.into()));

@@ -45,12 +45,11 @@ fn port_with(view: &View, mac: Mac) -> Option<Id> {
 /// Turns the pipeline's decision on a unicast packet to or from the wire into a verdict.
 pub fn verdict(
     (port, view, side): (ObjectRef, &View, Side),
-    decision: Result<Plan, Rejection>,
-    target: Target,
+    decision: Result<(Plan, Target), Rejection>,
     effects: &mut Vec<SideEffect>,
 ) -> Verdict {
     match decision {
-        Ok(plan) => {
+        Ok((plan, target)) => {
             let update = FlowUpdate {
                 port,
                 port_index: view.port_index,

@@ -46,12 +46,10 @@ pub fn decide(
     let is_wanted = match Traffic::of(link, frame)? {
         _ if !is_secured => true,
         Traffic::Ruled(meta, _) | Traffic::LaterFragment(meta) if is_addressed => {
-            return Ok(Some(verdict(
-                (port, view, Side::Peer),
-                view.ingress_from_wire(&meta),
-                Target::Vm(port),
-                effects,
-            )));
+            let decision = view.ingress_from_wire(&meta).and_then(|plan| {
+                Ok((plan, Target::vm((port, view), frame, Some(&plan.ct_state))?))
+            });
+            return Ok(Some(verdict((port, view, Side::Peer), decision, effects)));
         }
         Traffic::Ruled(meta, service) => {
             let admits = |groups: &[Id]| {
@@ -82,7 +80,7 @@ pub fn decide(
         Traffic::NotIp => false,
     };
     Ok(Some(if is_wanted {
-        Verdict::Forward(Action { flow: None, target: Target::Vm(port) })
+        Verdict::Forward(Action { flow: None, target: Target::vm((port, view), frame, None)? })
     } else {
         NOT_FOR_IT
     }))

@@ -118,21 +118,23 @@ impl Executor {
     #[cold]
     pub(super) fn take_as_proof(&mut self, verdict: Verdict, frame: &Frame) -> Verdict {
         match verdict {
-            Verdict::Forward(Action { target: Target::Vm(port), .. })
-                if self.members.has(port)
+            Verdict::Forward(Action { target: Target::Vm(to), .. })
+                if self.members.has(to.port())
                     && frame.link.is_some_and(|it| it.destination.is_group()) =>
             {
-                self.deliver_if_paired(port, Medium::Tunnel, frame)
+                self.deliver_if_paired(to.port(), Medium::Tunnel, frame)
             }
             verdict => verdict,
         }
     }
 
     fn deliver_if_paired(&mut self, port: ObjectRef, medium: Medium, frame: &Frame) -> Verdict {
-        match self.proofs.pair(port, medium, frame, self.now) {
-            true => Verdict::Forward(Action { flow: None, target: Target::Vm(port) }),
-            false => Verdict::Local(None),
+        if !self.proofs.pair(port, medium, frame, self.now) {
+            return Verdict::Local(None);
         }
+        let target =
+            self.view().active_view(port).and_then(|it| Target::vm((port, &it), frame, None));
+        target.map_or_else(Verdict::Drop, |target| Verdict::Forward(Action { flow: None, target }))
     }
 
     /// Carries out a replication, if its frame is for a wire.

@@ -381,8 +381,8 @@ impl Executor {
             Verdict::Forward(Action { ref flow, ref mut target }) => {
                 let Some((update, rewrite)) = flow else {
                     self.choose_gateway(target)?;
-                    if let Target::Vm(port) = *target {
-                        self.meter_delivery(port, entry, bytes);
+                    if let Target::Vm(to) = *target {
+                        self.meter_delivery(to.port(), entry, bytes);
                     }
                     self.emit(target, bytes, sink);
                     return Ok(Next::Done);
@@ -555,7 +555,8 @@ impl Executor {
     #[inline]
     fn emit(&mut self, target: &Target, frame: &[u8], sink: &mut dyn Sink) {
         match *target {
-            Target::Vm(port) => {
+            Target::Vm(to) => {
+                let port = to.port();
                 if self.output.deliver_burst(port, frame, sink).is_none() {
                     self.output.deliver(port, frame, sink);
                 }

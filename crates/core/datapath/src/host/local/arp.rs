@@ -59,15 +59,13 @@ pub fn next_hop(view: &View<'_>, destination: IpAddr) -> Option<IpAddr> {
     routes.max_by_key(|(net, _)| net.prefix_len()).map(|(_, next)| next)
 }
 
-/// For a packet that had nowhere to go. If nobody has its MAC, the guest is told who has its next
-/// hop now. The packet itself must not go there: the guest may have meant a firewall that is gone.
+/// For a packet that had nowhere to go. If its next hop has another MAC, the guest is told
+/// of that. The packet itself must not go there: the guest may have meant a firewall that is gone.
 pub fn correct_cache(request: &Request, destination: IpAddr, effects: &mut Vec<SideEffect>) {
     let (view, network) = (request.view, request.view.port.network);
-    if view.tenant.has_mac(network, request.link.destination, destination) {
-        return;
-    }
-    let (next_hop, is_routed) =
-        (next_hop(view, destination), subnet_with(view, destination).is_none());
+    let (used, next_hop) = (request.link.destination, next_hop(view, destination));
+    let is_routed = subnet_with(view, destination).is_none()
+        && !view.tenant.has_mac(network, used, destination);
     // The guest may have routes of its own.
     let routers = view
         .tenant
@@ -77,7 +75,8 @@ pub fn correct_cache(request: &Request, destination: IpAddr, effects: &mut Vec<S
     let routers = routers.filter(|it| subnet_with(view, it.address).is_some());
     let routers = routers.map(|it| it.address).filter(|&it| Some(it) != next_hop);
     for address in next_hop.into_iter().chain(routers.take(MAX_ANNOUNCED_ROUTERS)) {
-        if let Some(mac) = resolve(view, address).filter(|&mac| mac != view.port.mac) {
+        if let Some(mac) = resolve(view, address).filter(|&mac| mac != view.port.mac && mac != used)
+        {
             let frame = match address {
                 IpAddr::V4(address) => services::arp_announcement(address, mac).to_vec(),
                 IpAddr::V6(address) => {
