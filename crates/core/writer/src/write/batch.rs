@@ -241,7 +241,7 @@ impl<'a> Batch<'a> {
                 Ok(Response::empty(204))
             }),
             Work::Enrol(all) => draft.attempt(context, addresses, |edit| {
-                let response = hosts::enrol(edit, context.view, all)?;
+                let response = hosts::enrol(edit, context.view, all, hosts::Earlier::Revoked)?;
                 keys::note_authority(edit, context.view, context.settings.authority);
                 Ok(response)
             }),

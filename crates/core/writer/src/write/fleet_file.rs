@@ -81,6 +81,7 @@ fn reconcile(fleet: &mut Edit<'_>, view: &View, agents: &[Host]) -> Result<Fleet
         hosts::retire(fleet, view, (id, &name), since);
         retired.push(name);
     }
-    hosts::enrol(fleet, view, &Vec::from_iter(missing.values().copied().cloned()))?;
+    let listed = Vec::from_iter(missing.values().copied().cloned());
+    hosts::enrol(fleet, view, &listed, hosts::Earlier::Good)?;
     Ok(FleetChanges { enrolled: missing.into_keys().map(str::to_owned).collect(), retired })
 }

@@ -1,7 +1,7 @@
 //! The registry of hosts and gateways, which is the tenant `TenantId::FLEET`.
 
 use meshgate_model::{Epoch, Host, HostId, HostRole, Id, Keyring, Object, RetiredName, Version};
-use meshgate_neutron::{Edit, Error, Response, state::Key};
+use meshgate_neutron::{Edit, Error, Response, Tenant, state::Key};
 use meshgate_wire::operator::HostChange;
 use serde_json::json;
 
@@ -15,7 +15,32 @@ const MAX_NAME_BYTES: usize = 253;
 /// certificates that count retirements which a restore has erased.
 const COUNT_BITS: u32 = 8;
 
-pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<Response, Error> {
+/// What becomes of the certificates that a name had before it is enrolled.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Earlier {
+    Revoked,
+    /// The operator lists it as in service.
+    Good,
+}
+
+/// The count of retirements that a certificate for `name` gets now. A later epoch may have forgotten the
+/// certificates of a name that is not enrolled, so that starts above them all.
+pub(crate) fn turn_of(fleet: &Tenant, name: &str, epoch: Epoch) -> u32 {
+    let times = crate::view::retired_name(fleet, name).map_or(0, |(_, it)| it.times);
+    if host_named(fleet, name).is_some() { times } else { times.max(epoch.0 << COUNT_BITS) }
+}
+
+/// Whether a count comes from a retirement, and not only from [`turn_of`].
+pub(crate) fn counts_a_retirement(times: u32) -> bool {
+    times.trailing_zeros() < COUNT_BITS
+}
+
+pub(super) fn enrol(
+    edit: &mut Edit<'_>,
+    view: &View,
+    hosts: &[Host],
+    earlier: Earlier,
+) -> Result<Response, Error> {
     let is_first = edit.bootstrap("")?;
     let escrow = receipts::escrow(edit, view).filter(|_| is_first);
     if let Some((escrow, keyring)) = escrow.zip(keyring_of(edit).cloned()) {
@@ -27,6 +52,8 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
     for host in hosts {
         check(host)?;
         check_underlay(host, view.hosts().next().map_or(&hosts[0], |(_, first)| first))?;
+        let since = if earlier == Earlier::Revoked { edit.version().epoch() } else { Epoch(0) };
+        let retirements = turn_of(edit, &host.name, since);
         let id = match host_named(edit, &host.name) {
             Some((id, known)) if (known.tunnel, known.role) == (host.tunnel, host.role) => {
                 // A renewal of its certificate names no zone.
@@ -45,9 +72,14 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
                 }
                 let id = if host.role == HostRole::Gateway { Id(id.0 | gateway_bits) } else { id };
                 edit.put(id, Object::Host(host.clone()));
-                successions.extend(retired(edit, &host.name).map(|(earlier, it)| Retirement {
+                let record = retired(edit, &host.name);
+                if retirements > record.as_ref().map_or(0, |(_, it)| it.times) {
+                    let place = record.as_ref().map_or_else(|| edit.take_id(), |(id, _)| *id);
+                    put_retired(edit, place, &host.name, retirements);
+                }
+                successions.extend(record.map(|(earlier, it)| Retirement {
                     name: it.name,
-                    times: it.times,
+                    times: retirements,
                     agent: earlier.into(),
                     successor: Some((id.into(), host.clone())),
                 }));
@@ -55,7 +87,6 @@ pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<
             }
         };
         let Host { name, tunnel, role, .. } = host;
-        let retirements = retired(edit, name).map_or(0, |(_, it)| it.times);
         enrolled.push(json!({
             "id": id, "name": name, "tunnel": tunnel, "role": role, "retirements": retirements,
         }));
@@ -82,11 +113,14 @@ pub(super) fn join(
         let message = format!("{name} has joined already, at {tunnel}. Retire it first.");
         return Err(Error::conflict("HostExists", message));
     }
-    if retired(edit, &host.name).map_or(0, |(_, it)| it.times) != retirements {
-        let message = format!("{} has been retired since this token was made.", host.name);
+    if turn_of(edit, &host.name, edit.version().epoch()) != retirements {
+        let message = format!(
+            "{} has been retired since this token was made, or the store has begun an epoch.",
+            host.name
+        );
         return Err(Error::conflict("HostRetired", message));
     }
-    enrol(edit, view, std::slice::from_ref(host))
+    enrol(edit, view, std::slice::from_ref(host), Earlier::Revoked)
 }
 
 fn retired(fleet: &Edit<'_>, name: &str) -> Option<(Id, RetiredName)> {

@@ -6,7 +6,7 @@ mod cost;
 mod facts;
 mod fleet_file;
 mod group_commit;
-mod hosts;
+pub(crate) mod hosts;
 mod jobs;
 mod keys;
 mod pace;

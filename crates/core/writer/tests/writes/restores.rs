@@ -65,7 +65,10 @@ fn keys_in_use_and_retirements_outlast_a_restore_and_a_rotation_follows() {
         assert_eq!(names(rig), ["gateway-0", "gateway-1", "host-1"]);
         assert_eq!(rig.agent("host-1"), successor);
         assert!(fleet_keys(rig).keys.iter().all(|key| key.retired.contains(&thief)));
-        assert_eq!([enrol(rig, "host-0"), enrol(rig, "stolen")], [1, 1]);
+        let view = rig.servers[0].cache.view();
+        assert_eq!(["host-0", "stolen"].map(|name| view.retirements(name)), [1, 1]);
+        let turn = u64::from(rig.store.revision.epoch().0) << 8;
+        assert_eq!([enrol(rig, "host-0"), enrol(rig, "stolen")], [turn; 2]);
     }
 }
 
@@ -325,4 +328,20 @@ fn an_agents_id_shows_whether_it_is_a_gateway() {
     assert!(view.hosts().any(|(id, _)| id.is_gateways()));
     assert!(view.hosts().all(|(id, host)| id.is_gateways() == (host.role == HostRole::Gateway)));
     assert_eq!(view.first_host_after_gap(), None);
+}
+
+#[test]
+fn a_name_that_is_enrolled_in_a_later_epoch_revokes_the_certificates_that_the_store_has_forgotten()
+{
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let (backup, fleet) = (rig.store.clone(), in_service(rig));
+    enrol(rig, "stolen");
+    retire(rig, "stolen");
+    let thiefs = enrol(rig, "stolen");
+    retire(rig, "stolen");
+    restore_with(rig, backup, &fleet);
+    let new = enrol(rig, "stolen");
+    assert!(new > thiefs);
+    assert_eq!(u64::from(rig.servers[0].cache.view().retirements("stolen")), new);
+    assert_eq!(enrol(rig, "stolen"), new, "a renewal revokes nothing");
 }

@@ -76,7 +76,7 @@ pub(super) async fn show(operator: Operator) -> Result<Json<NameStatus>, Reply> 
     let Operator { server, host, .. } = operator;
     server.refuse_if(Server::why_not_founded).await?;
     let view = server.engine.current().await?;
-    let (enrolled, retirements) = (view.host(&host).is_some(), view.retirements(&host));
+    let (enrolled, retirements) = (view.host(&host).is_some(), view.turn_of(&host));
     Ok(Json(NameStatus { enrolled, retirements }))
 }
 
