@@ -3,7 +3,10 @@
 use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
-use meshgate_model::{Epoch, Outcome, Snapshot, Transaction, Version};
+use meshgate_model::{
+    Change, Epoch, Head, Host, HostRole, Id, Object, Outcome, Record, Snapshot, TenantId,
+    Transaction, Version,
+};
 use meshgate_store::{Feed, NewEpochArgs, Store, StoreArgs, new_epoch, testing::stored_epochs};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncReadExt;
@@ -138,6 +141,51 @@ async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow(
         .unwrap();
     let is_new = async || other.revision().await.is_ok_and(|it| it.epoch() > Epoch(0));
     eventually("the other prefix has a new epoch too", is_new).await;
+}
+
+/// The first member is forced to start, and dies before it has a majority. The others then go on without it.
+async fn with_a_stale_order() -> (Members, Writer) {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(3).await;
+    members.kill_all();
+    members.power_off(0);
+    members.start(0);
+    eventually("it is forced", async || members.vouch(0, &[]).await.status.success()).await;
+    members.power_off(0);
+    for member in [1, 2] {
+        members.clear_log(member);
+        members.start(member);
+    }
+    writer.save(1).await;
+    (members, writer)
+}
+
+#[tokio::test]
+async fn a_forced_start_that_the_store_has_outlived_retires_nobody() {
+    let (mut members, writer) = with_a_stale_order().await;
+    let host = Host::new("late", ([127, 0, 0, 1], 1).into(), HostRole::Host);
+    let record = Record { object: Some(Object::Host(host)), ..Record::default() };
+    let head = Head { version: Version::new(Epoch(0), 1), ..Head::default() };
+    let join = Change { tenant: TenantId::FLEET, head, records: vec![(Id(900), Some(record))] };
+    let write = Transaction { changes: vec![join.clone()], ..Transaction::default() };
+    eventually("a host joins", async || {
+        matches!(writer.store.commit(&write).await, Outcome::Saved(_) | Outcome::Conflict)
+    })
+    .await;
+    let has_noted = |member| members.log(member).contains("the epoch or the fleet has changed");
+    eventually("the leader notes that", async || has_noted(1) || has_noted(2)).await;
+
+    members.start(0);
+    eventually("the order is over", async || !members.path("data-0/forced").exists()).await;
+    members.serving(&[0]).await;
+    let mut held = Snapshot::default();
+    eventually("a read", async || writer.store.snapshot().await.map(|it| held = it).is_ok()).await;
+    assert_eq!((held.revision.epoch(), &held.tenants[0].records), (Epoch(0), &join.records));
+    eventually("it is open", async || {
+        writer.store.revision().await.inspect(|it| assert_eq!(it.epoch(), Epoch(0))).is_ok()
+    })
+    .await;
 }
 
 /// The supervisor cannot read its order for a while, which draws out the time until it closes the store.

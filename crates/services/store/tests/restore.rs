@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meshgate_model::{
-    Change, Epoch, Head, Id, Object, Outcome, Record, RetiredName, TenantId, Transaction,
+    Change, Epoch, Head, Host, HostRole, Id, Object, Outcome, Record, RetiredName, TenantId,
+    Transaction,
 };
 use meshgate_store::testing::{Etcd, stored_epochs};
 use meshgate_store::{BackupArgs, RestoreArgs, Store, StoreArgs, backup, restore};
@@ -195,4 +196,55 @@ async fn a_retirement_just_before_the_switch_is_kept() {
     site.restore_around(site.args("backup", true), retire).await.unwrap();
     assert_eq!(site.ids().await, [1, 2, 5]);
     site.save(TenantId::FLEET, 3, retired("later")).await;
+}
+
+#[tokio::test]
+async fn a_wiped_store_is_not_backed_up_over_the_last_backup() {
+    let mut site = Site::new().await;
+    site.save(TENANT, 1, None).await;
+    site.back_up("backup").await;
+    site.etcd.wipe().await.unwrap();
+    let file = site.dir.path().join("backup");
+    backup(BackupArgs { file, store: site.etcd.args() }).await.unwrap_err();
+    restore(site.args("backup", false)).await.unwrap();
+    assert_eq!(site.ids().await, [1]);
+}
+
+fn host(name: &str, port: u16) -> Host {
+    Host::new(name, ([127, 0, 0, 1], port).into(), HostRole::Host)
+}
+
+fn retired_once(name: &str) -> Object {
+    Object::RetiredName(RetiredName { name: name.into(), times: 1, ..RetiredName::default() })
+}
+
+/// A store with the host `first`, and a restore of it whose fleet file lists that.
+async fn with_one_host() -> (Site, RestoreArgs) {
+    let site = Site::new().await;
+    site.save(TenantId::FLEET, 900, Some(Object::Host(host("first", 1)))).await;
+    site.back_up("backup").await;
+    let path = site.dir.path().join("listed.json");
+    std::fs::write(&path, serde_json::json!({"hosts": [host("first", 1)]}).to_string()).unwrap();
+    let args = RestoreArgs { fleet: Some(path), ..site.args("backup", true) };
+    (site, args)
+}
+
+#[tokio::test]
+async fn a_fleet_file_undoes_no_join_and_no_retirement_that_comes_while_the_restore_waits() {
+    for (id, object) in [(901, Object::Host(host("late", 2))), (900, retired_once("first"))] {
+        let (site, args) = with_one_host().await;
+        let change = async |_| site.save(TenantId::FLEET, id, Some(object)).await;
+        let error = site.restore_around(args, change).await.unwrap_err();
+        assert!(error.to_string().contains("since this command began"), "{error}");
+        assert_eq!(stored_epochs(&site.store).await.unwrap(), [Epoch(0)]);
+    }
+}
+
+#[tokio::test]
+async fn an_open_store_refuses_a_fleet_file_from_before_a_retirement() {
+    let (site, args) = with_one_host().await;
+    site.save(TenantId::FLEET, 900, Some(retired_once("first"))).await;
+    let error = restore(args.clone()).await.unwrap_err();
+    assert!(error.to_string().contains("lists first"), "{error}");
+    restore(RestoreArgs { retire: true, ..args }).await.unwrap();
 }

@@ -1,9 +1,9 @@
 //! The operator's list of the hosts and gateways that are in service.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
-use anyhow::{Context, anyhow};
-use meshgate_model::Host;
+use anyhow::{Context, anyhow, ensure};
+use meshgate_model::{Change, Epoch, Host, Id, Object, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::{client::keys::EpochKeys, etcd::kv::Op};
@@ -18,7 +18,48 @@ pub(crate) struct Fleet {
     pub hosts: Vec<Host>,
 }
 
+/// The enrolled agents. One that is enrolled again has another id.
+pub(super) type Roster = BTreeSet<(String, Id)>;
+
+pub(super) fn roster(tenants: &[Change]) -> Roster {
+    let hosts = objects(tenants).filter_map(|(id, object)| match object {
+        Object::Host(host) => Some((host.name.clone(), id)),
+        _ => None,
+    });
+    hosts.collect()
+}
+
+fn objects(tenants: &[Change]) -> impl Iterator<Item = (Id, &Object)> {
+    let records =
+        tenants.iter().filter(|it| it.tenant == TenantId::FLEET).flat_map(|it| &it.records);
+    records.filter_map(|(id, record)| Some((*id, record.as_ref()?.object.as_ref()?)))
+}
+
 impl Fleet {
+    /// Fails if it would undo an enrolment or a retirement that is `live`.
+    pub fn require_current(&self, mut live: Vec<Change>, epoch: Epoch) -> anyhow::Result<()> {
+        let retired = BTreeSet::from_iter(objects(&live).filter_map(|(_, object)| match object {
+            Object::RetiredName(it) => Some(it.name.clone()),
+            _ => None,
+        }));
+        let trial = meshgate_writer::set_fleet(&mut live, &self.hosts, epoch, Default::default());
+        let mut trial = trial.map_err(|error| anyhow!(error.message))?;
+        ensure!(
+            trial.retired.is_empty(),
+            "the fleet file lacks {}, or has another address or role; correct it, or add \
+             --retire to revoke their certificates",
+            trial.retired.join(", ")
+        );
+        trial.enrolled.retain(|name| retired.contains(name));
+        ensure!(
+            trial.enrolled.is_empty(),
+            "the fleet file lists {}, which the store has retired; correct it, or add --retire to \
+             go by the file",
+            trial.enrolled.join(", ")
+        );
+        Ok(())
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let read = || Self::parse(&meshgate_input::read_text(path)?);
         read().with_context(|| format!("cannot use the fleet file {}", path.display()))

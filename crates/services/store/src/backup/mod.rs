@@ -3,6 +3,7 @@
 mod claim;
 mod file;
 pub(crate) mod fleet;
+pub(crate) mod milestone;
 mod numbering;
 pub(crate) mod prefixes;
 mod restore;
@@ -11,7 +12,7 @@ pub(crate) mod tending;
 
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use meshgate_model::Snapshot;
 use meshgate_telemetry::tell;
 
@@ -30,11 +31,23 @@ pub struct BackupArgs {
 
 /// Writes the backup, and says what is in it.
 pub async fn backup(args: BackupArgs) -> anyhow::Result<()> {
-    let snapshot = Store::connect(&args.store).await?.snapshot().await?;
     let path = args.file.display();
+    let snapshot =
+        read_open(&args.store).await.with_context(|| format!("{path} is not written"))?;
     file::write(&args.file, &snapshot).with_context(|| format!("cannot write {path}"))?;
     tell!("Saved {} at revision {} to {path}.", contents(&snapshot), snapshot.revision);
     Ok(())
+}
+
+/// A store that is empty or closed may have lost what the last backup has.
+async fn read_open(args: &StoreArgs) -> anyhow::Result<Snapshot> {
+    let store = Store::connect(args).await?;
+    let snapshot = store.snapshot().await?;
+    // An epoch never opens again, so one that is open now was open when it was read.
+    let now = store.client.epoch_key().await?.epoch_key.revision;
+    ensure!(now.epoch() == snapshot.revision.epoch(), "a new epoch has just begun; try again");
+    ensure!(!snapshot.tenants.is_empty(), "the store is empty; if it was wiped, restore it");
+    Ok(snapshot)
 }
 
 fn contents(snapshot: &Snapshot) -> String {

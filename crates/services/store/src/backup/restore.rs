@@ -4,18 +4,19 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use meshgate_model::{DecodeError, Epoch, Snapshot};
+use meshgate_model::{Epoch, Snapshot};
 use meshgate_telemetry::tell;
-use meshgate_writer::{FleetChanges, set_fleet};
+use meshgate_writer::FleetChanges;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::claim::Claim;
-use super::fleet::{self, Fleet};
+use super::fleet::{self, Fleet, Roster, roster};
 use super::numbering::Rule;
-use super::staging::{Terms, begin_epoch};
+use super::staging::{Terms, begin_epoch, in_use};
 use super::{contents, file};
 use crate::client::Client;
 use crate::client::keys::{Closure, EpochKey};
+use crate::etcd::kv::{Compare, Txn};
 use crate::{Store, StoreArgs};
 
 /// Puts a backup into a running store, as a new epoch that every host follows.
@@ -30,7 +31,7 @@ pub struct RestoreArgs {
     /// lacks are enrolled, and all others retired. Needed if the store is empty, closed or damaged
     #[arg(long, value_name = "FILE")]
     pub fleet: Option<PathBuf>,
-    /// Go ahead although the fleet file retires agents that the open store has
+    /// Go ahead although the fleet file retires agents that the open store has, or lists retired ones
     #[arg(long, requires = "fleet")]
     pub retire: bool,
     /// Use this epoch, which must be above any ever used, instead of waiting for the next minute
@@ -48,7 +49,7 @@ pub struct NewEpochArgs {
     /// lacks are enrolled, and all others retired. Needed if the store is empty, closed or damaged
     #[arg(long, value_name = "FILE")]
     pub fleet: Option<PathBuf>,
-    /// Go ahead although the fleet file retires agents that the open store has
+    /// Go ahead although the fleet file retires agents that the open store has, or lists retired ones
     #[arg(long, requires = "fleet")]
     pub retire: bool,
     /// Use this epoch, which must be above any ever used, instead of waiting for the next minute
@@ -63,18 +64,22 @@ pub struct NewEpochArgs {
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let path = args.file.display();
     let snapshot = file::read(&args.file).with_context(|| format!("cannot restore {path}"))?;
+    ensure!(
+        !snapshot.tenants.is_empty(),
+        "{path} is of an empty store; use another backup, or `meshgate new-epoch` to start afresh"
+    );
     let client = &*Store::connect(&args.store).await?.client;
     let old = client.tip().await?.epoch_key;
     ensure!(
         args.replace || old.is_blank(),
         "the store is not empty; add --replace to discard everything in it"
     );
-    let fleet = read_fleet(args.fleet.as_deref(), args.retire, client, old).await?;
+    let claim = Claim::new(client);
+    let listed = read_fleet(args.fleet.as_deref(), args.retire, &claim, old).await?;
     let what = format!("{} from revision {}", contents(&snapshot), snapshot.revision);
     let rule = args.epoch.map_or(Rule::NextMinute, Rule::Given);
-    let claim = Claim::new(client);
     interruptibly(&claim, async {
-        let terms = Terms { old, replace: args.replace, rule, fleet: fleet.as_ref() };
+        let terms = terms(old, args.replace, rule, listed.as_ref());
         let (epoch, changes) = begin_epoch(&claim, snapshot, terms, say_waiting).await?;
         tell!("Restored {what} as epoch {}.", epoch.0);
         say_what_follows(&changes);
@@ -92,18 +97,16 @@ pub async fn new_epoch(args: NewEpochArgs) -> anyhow::Result<()> {
         let highest = tip.highest_epoch().0;
         let is_in_range = |epoch| highest < epoch && epoch <= Epoch::MAX.0;
         ensure!(args.epoch.is_none_or(is_in_range), "--epoch must be above {highest}, and fit");
-        let fleet = read_fleet(args.fleet.as_deref(), args.retire, client, tip).await?;
+        let listed = read_fleet(args.fleet.as_deref(), args.retire, &claim, tip).await?;
         let rule = args.epoch.map_or(Rule::NextMinute, Rule::Given);
         let (epoch, changes) = if tip.is_blank() {
-            let terms = Terms { old: tip, replace: false, rule, fleet: fleet.as_ref() };
+            let terms = terms(tip, false, rule, listed.as_ref());
             begin_epoch(&claim, Snapshot::default(), terms, say_waiting).await?
         } else {
             if tip.closure.is_none() {
-                let keys = client.keys.epoch(tip.revision.epoch());
-                let listed = fleet.as_ref().map(|it| it.put(&keys)).transpose()?;
-                client.close_with(tip, Closure::Forced, Vec::from_iter(listed)).await?;
+                close(client, tip, listed.as_ref()).await?;
             }
-            carry_over(&claim, rule, fleet.as_ref(), say_waiting).await?
+            carry_over(&claim, rule, listed.as_ref().map(|it| &it.fleet), say_waiting).await?
         };
         tell!("The store goes on as epoch {}.", epoch.0);
         say_what_follows(&changes);
@@ -122,8 +125,15 @@ pub(super) async fn carry_over(
     let read = claim.client.tip().await?;
     ensure!(read.epoch_key.closure.is_some(), "another restore has run");
     // Nobody writes a closed epoch, so closing it again is all that can happen to it.
-    let terms = Terms { old: read.epoch_key, replace: true, rule, fleet };
+    let terms = Terms { old: read.epoch_key, replace: true, rule, fleet, enrolled: None };
     begin_epoch(claim, claim.client.snapshot(read).await?.0, terms, on_wait).await
+}
+
+/// A fleet file, and what the store held when it was read.
+struct Listed {
+    fleet: Fleet,
+    enrolled: Option<Roster>,
+    unchanged: Compare,
 }
 
 /// A store that is empty or closed may have lost enrolments and retirements. An open one shows up a wrong file,
@@ -131,26 +141,37 @@ pub(super) async fn carry_over(
 async fn read_fleet(
     path: Option<&Path>,
     may_retire: bool,
-    client: &Client,
+    claim: &Claim<'_>,
     tip: EpochKey,
-) -> anyhow::Result<Option<Fleet>> {
+) -> anyhow::Result<Option<Listed>> {
     let (is_open, epoch) = (!tip.is_blank() && tip.closure.is_none(), tip.revision.epoch());
     ensure!(path.is_some() || is_open, fleet::NEEDED);
     let Some(fleet) = path.map(Fleet::read).transpose()? else { return Ok(None) };
+    let (live, unchanged) = in_use(claim, epoch, &[]).await?;
+    let enrolled = live.as_deref().map(roster);
     if is_open && !may_retire {
-        let mut live = match client.read_kept(epoch, &[]).await {
-            Err(error) if error.is::<DecodeError>() => Vec::new(),
-            live => live?,
-        };
-        let trial = set_fleet(&mut live, &fleet.hosts, epoch, Default::default());
-        let names = trial.map_err(|error| anyhow!(error.message))?.retired.join(", ");
-        ensure!(
-            names.is_empty(),
-            "the fleet file lacks {names}, or has another address or role; correct it, or add \
-             --retire to revoke their certificates"
-        );
+        fleet.require_current(live.unwrap_or_default(), epoch)?;
     }
-    Ok(Some(fleet))
+    Ok(Some(Listed { fleet, enrolled, unchanged }))
+}
+
+fn terms(old: EpochKey, replace: bool, rule: Rule, listed: Option<&Listed>) -> Terms<'_> {
+    let (fleet, enrolled) =
+        (listed.map(|it| &it.fleet), listed.and_then(|it| it.enrolled.as_ref()));
+    Terms { old, replace, rule, fleet, enrolled }
+}
+
+/// Whoever begins the next epoch goes by the file that is left here, so that must still be right.
+async fn close(client: &Client, tip: EpochKey, listed: Option<&Listed>) -> anyhow::Result<()> {
+    let keys = client.keys.epoch(tip.revision.epoch());
+    let writes = Vec::from_iter(listed.map(|it| it.fleet.put(&keys)).transpose()?);
+    let guards = Vec::from_iter(listed.map(|it| it.unchanged.clone()));
+    client.close_with(tip, Closure::Forced, Txn { guards, writes }).await?;
+    ensure!(
+        client.tip().await?.epoch_key.closure.is_some(),
+        "the fleet or the epoch has changed since this command began; check the fleet file, and run it again"
+    );
+    Ok(())
 }
 
 fn say_what_follows(FleetChanges { enrolled, retired }: &FleetChanges) {

@@ -13,7 +13,7 @@ use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use super::claim::{Claim, TAKEN_OVER, delete};
-use super::fleet::{self, Fleet};
+use super::fleet::{self, Fleet, Roster, roster};
 use super::numbering::{Choice, Known, LEAD_KEY, Rule, choose};
 use crate::client::checksum::{accompanied, write_both};
 use crate::client::keys::{EpochKey, EpochKeys, Token, encode_head, encode_record};
@@ -41,6 +41,8 @@ pub(super) struct Terms<'a> {
     pub rule: Rule,
     /// The agents in service. Without it, the live store must know them.
     pub fleet: Option<&'a Fleet>,
+    /// Who was enrolled when the operator listed those, if that can still change.
+    pub enrolled: Option<&'a Roster>,
 }
 
 /// Makes `snapshot` the store's contents, and returns its epoch and what became of the fleet. The `claim` must be held.
@@ -63,6 +65,16 @@ pub(super) async fn begin_epoch(
     let settle = |backup: Vec<Change>, live: Option<Vec<Change>>| {
         let is_known = live.as_ref().is_some_and(|live| knows_fleet(&backup, live));
         ensure!(is_known || terms.fleet.is_some(), fleet::NEEDED);
+        if let Some((then, now)) = terms.enrolled.zip(live.as_deref().map(roster)) {
+            let mut names = Vec::from_iter(then.symmetric_difference(&now).map(|it| &*it.0));
+            names.dedup();
+            ensure!(
+                names.is_empty(),
+                "{} joined or left since this command began, so nothing is changed; correct the \
+                 fleet file, and run it again",
+                names.join(", ")
+            );
+        }
         let mut tenants = merge(backup, &live.unwrap_or_default(), epoch, mark);
         let changes = terms.fleet.map(|it| set_fleet(&mut tenants, &it.hosts, epoch, seeds));
         let changes = changes.transpose().map_err(|error| anyhow!(error.message))?;
@@ -124,7 +136,7 @@ async fn number(
 }
 
 /// The live fleet and the keyrings of these tenants, if they can be read, and a guard that holds until the fleet changes.
-async fn in_use(
+pub(super) async fn in_use(
     claim: &Claim<'_>,
     old: Epoch,
     tenants: &[Change],

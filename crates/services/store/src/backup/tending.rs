@@ -9,12 +9,13 @@ use tokio::time::{Instant, sleep};
 
 use super::claim::{self, Claim};
 use super::fleet::Fleet;
+use super::milestone::{self, LogEnd, Milestones};
 use super::numbering::Rule;
 use super::restore::carry_over;
 use crate::Store;
 use crate::client::keys::Closure;
 use crate::client::sealing::ReadLog;
-use crate::etcd::kv::Range;
+use crate::etcd::kv::{Range, Txn};
 
 /// A claim that has not been written for this long is taken from its restore, which then fails.
 const ABANDONED_AFTER: Duration = Duration::from_secs(15);
@@ -33,11 +34,21 @@ pub(crate) struct Tender {
     claim_seen: Option<(u64, Instant)>,
     /// That may take long, and must hold up no new epoch.
     sealing: JoinSet<String>,
+    milestones: Milestones,
 }
 
 impl Tender {
     pub fn new(store: Store) -> Self {
-        Self { store, claim_seen: None, sealing: JoinSet::new() }
+        Self { store, claim_seen: None, sealing: JoinSet::new(), milestones: Milestones::default() }
+    }
+
+    /// See [`milestone`].
+    pub async fn note(&mut self, log_end: impl Fn() -> Option<LogEnd>) -> anyhow::Result<()> {
+        self.milestones.note(&self.store.client, log_end).await
+    }
+
+    pub async fn has_changed_since(&self, end: LogEnd) -> anyhow::Result<bool> {
+        milestone::has_changed_since(&self.store.client, end).await
     }
 
     /// Closes the store after a forced start. A disk that an operator calls current begins an epoch only
@@ -59,7 +70,9 @@ impl Tender {
             } else {
                 Closure::WentBack(tip.revision.epoch())
             };
-            client.close_with(tip, why, Vec::from_iter(listed)).await?;
+            client
+                .close_with(tip, why, Txn { guards: Vec::new(), writes: Vec::from_iter(listed) })
+                .await?;
             let now = client.tip().await?.epoch_key;
             let has_moved_on = now.revision.epoch() > tip.revision.epoch();
             anyhow::ensure!(has_moved_on || now.closure == Some(why), "not closed yet");

@@ -58,6 +58,11 @@ impl Keys {
         format!("{}sealed", self.prefix).into()
     }
 
+    /// Outside the prefix, since it is no part of the store's history.
+    pub fn milestone(&self) -> Bytes {
+        format!("/meshgate-supervisors/milestone/{}", self.prefix.replace('/', "%2f")).into()
+    }
+
     /// The keys of every epoch.
     pub fn epochs(&self) -> Span {
         folder(&format!("{}e/", self.prefix))

@@ -11,7 +11,7 @@ use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head, decode_r
 use super::line::Line;
 use super::second_opinion::SecondOpinion;
 use super::{Client, TIMEOUT, Unavailable};
-use crate::etcd::kv::{Compare, KeyValue, Op, Range, Ranged, Txn};
+use crate::etcd::kv::{Compare, KeyValue, Range, Ranged, Txn};
 
 const PAGE_KEYS: u64 = 10_000;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,18 +36,18 @@ impl Client {
 
     /// Closes the store, unless it has left the epoch of `tip`, or has been closed since.
     pub async fn close(&self, tip: EpochKey, why: Closure) -> Result<(), Unavailable> {
-        self.close_with(tip, why, Vec::new()).await
+        self.close_with(tip, why, Txn { guards: Vec::new(), writes: Vec::new() }).await
     }
 
-    /// The same, with further `writes` in that transaction.
+    /// The same, with further guards and writes in that transaction.
     pub async fn close_with(
         &self,
         tip: EpochKey,
         why: Closure,
-        mut writes: Vec<Op>,
+        Txn { mut guards, mut writes }: Txn,
     ) -> Result<(), Unavailable> {
         let key = self.keys.epoch_key();
-        let guards = vec![Compare::holds(key.clone(), tip.value_with(tip.closure))];
+        guards.push(Compare::holds(key.clone(), tip.value_with(tip.closure)));
         writes.extend(write_both(key, Some(&tip.value_with(Some(why)))));
         self.router.retry(Txn { guards, writes }, Instant::now() + TIMEOUT).await.map(drop)
     }

@@ -41,9 +41,10 @@ pub(super) fn note_start(supervisor: &Supervisor, launch: &Launch) -> io::Result
         _ => return Ok(()),
     };
     let dir = &supervisor.config.args.dir;
-    let mut file = File::create(dir.join(name))?;
+    let mut file = tempfile::NamedTempFile::new_in(dir)?;
     file.write_all(&serde_json::to_vec(&*supervisor.forced_fleet.lock())?)?;
-    file.sync_all()?;
+    file.as_file().sync_all()?;
+    file.persist(dir.join(name))?;
     File::open(dir)?.sync_all()
 }
 
@@ -128,6 +129,7 @@ impl Tenders {
     ) -> anyhow::Result<()> {
         let listed = forced.as_ref().map(fs::read).transpose()?;
         let listed = listed.and_then(|bytes| serde_json::from_slice::<ForcedFleet>(&bytes).ok());
+        let given_at = listed.as_ref().and_then(|it| it.given_at);
         for prefix in self.list_prefixes(own).await? {
             let listed = listed.as_ref().filter(|it| it.prefix.trim_end_matches('/') == prefix);
             let tender = match self.by_prefix.entry(prefix) {
@@ -138,12 +140,22 @@ impl Tenders {
                 }
             };
             match &forced {
+                Some(_)
+                    if let Some(at) = given_at
+                        && tender.has_changed_since(at).await? =>
+                {
+                    tracing::warn!(
+                        "the store has gone on to another epoch or fleet, so an earlier `force-start` is not obeyed"
+                    );
+                }
                 Some(file) => {
                     tender.close(file.ends_with(FORCED_ALONE), listed.map(|it| &it.fleet)).await?
                 }
                 None => {
-                    let own = own.clone();
-                    tender.tend(Arc::new(move |to| Box::pin(read_log(own.clone(), to)))).await?
+                    let log_end = || own.report().disk.log_end().map(|it| (it.term, it.index));
+                    let (noted, own) = (tender.note(log_end).await, own.clone());
+                    tender.tend(Arc::new(move |to| Box::pin(read_log(own.clone(), to)))).await?;
+                    noted?
                 }
             }
         }

@@ -36,7 +36,8 @@ pub struct ForceStartArgs {
 /// Passes the operator's order to the member's supervisor.
 pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
-    let fleet = ForcedFleet { prefix: args.store_prefix, fleet: Fleet::read(&args.fleet)? };
+    let fleet =
+        ForcedFleet { prefix: args.store_prefix, fleet: Fleet::read(&args.fleet)?, given_at: None };
     let order =
         Ask::ForceStart(if args.alone { ForceStart::Alone } else { ForceStart::Current }, fleet);
     let fits = (serde_json::to_vec(&order)?.len() as u64) < MAX_LINE_BYTES;

@@ -15,9 +15,9 @@ use super::data::{DataDir, Files};
 use super::decision::{Disk, Report, Stage, are_few};
 use super::election::Leaderless;
 use super::metrics::Metrics;
-use super::peers::Link;
+use super::peers::{Link, gather};
 use super::process::Launch;
-use crate::backup::fleet::Fleet;
+use crate::backup::{fleet::Fleet, milestone::LogEnd};
 use crate::etcd::Connection;
 use crate::etcd::membership::Status;
 
@@ -39,6 +39,9 @@ pub(super) enum ForceStart {
 pub(super) struct ForcedFleet {
     pub prefix: String,
     pub fleet: Fleet,
+    /// Where the longest log that the supervisor knew of ended, when it took the order.
+    #[serde(default)]
+    pub given_at: Option<LogEnd>,
 }
 
 /// What the operator is told: that the order was obeyed, or why not.
@@ -164,6 +167,8 @@ impl Supervisor {
 
     /// Returns once the order has been obeyed or dropped.
     pub async fn force_start(&self, force_start: ForceStart, fleet: &ForcedFleet) -> Outcome {
+        let ends = gather(self).await.into_iter().flatten().filter_map(|it| it.disk.log_end());
+        let given_at = ends.max().map(|it| (it.term, it.index));
         let Report { stage, disk, .. } = self.report();
         let must_start_alone = self.data.lock().must_start_alone();
         match (stage, disk, force_start) {
@@ -176,7 +181,7 @@ impl Supervisor {
             }
             (_, Disk::Voter(_), _) => {
                 tracing::warn!(?force_start, "an operator forced this member to start");
-                *self.forced_fleet.lock() = Some(fleet.clone());
+                *self.forced_fleet.lock() = Some(ForcedFleet { given_at, ..fleet.clone() });
                 self.add_order(force_start).await.unwrap_or(Err("its supervisor is ending".into()))
             }
             _ => Err("it has no usable log; name a member that has one".into()),
