@@ -68,29 +68,38 @@ func takeSnapshot(store mvcc.KV, database backend.Backend) snapshot {
 }
 
 // Of what has been compacted, only the keys that are live at the revision count, since members delete the
-// rest at different times.
+// rest at different times. If none is, etcd counts all that it still has. This counts what it will have in the end.
 func (s snapshot) hash(revision int64) uint32 {
-	live := map[string]mvcc.Revision{}
+	var live map[string]mvcc.Revision
 	if s.compacted > 0 {
-		for at, entry := range s.upTo(revision) {
-			if mvcc.IsTombstone(at) {
-				delete(live, string(keyOf(entry)))
-			} else {
-				live[string(keyOf(entry))] = mvcc.BytesToRev(at)
-			}
+		if live = s.liveAt(revision); len(live) == 0 {
+			live = s.liveAt(s.compacted)
 		}
 	}
 	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	sum.Write(schema.Key.Name())
 	for at, entry := range s.upTo(revision) {
 		written := mvcc.BytesToRev(at)
-		isDead := written.Main <= s.compacted && len(live) > 0 && live[string(keyOf(entry))] != written
+		isDead := written.Main <= s.compacted && live[string(keyOf(entry))] != written
 		if !isDead && !(written.Main == s.compacted && mvcc.IsTombstone(at)) {
 			sum.Write(at)
 			sum.Write(entry)
 		}
 	}
 	return sum.Sum32()
+}
+
+// The latest put of each key that exists at the revision.
+func (s snapshot) liveAt(revision int64) map[string]mvcc.Revision {
+	live := map[string]mvcc.Revision{}
+	for at, entry := range s.upTo(revision) {
+		if mvcc.IsTombstone(at) {
+			delete(live, string(keyOf(entry)))
+		} else {
+			live[string(keyOf(entry))] = mvcc.BytesToRev(at)
+		}
+	}
+	return live
 }
 
 // Every put and deletion in order, each as its revision and its encoded KeyValue.
