@@ -1,7 +1,6 @@
 //! What a guest's kernel leaves to its device.
 
 use std::{
-    fs,
     io::Write,
     net::{Ipv4Addr, SocketAddr, UdpSocket},
     time::Duration,
@@ -10,12 +9,12 @@ use std::{
 use etherparse::{Ipv4Header, UdpHeader, ip_number};
 use meshgate_sys::tun::{self, Kind};
 use nix::sys::socket::{setsockopt, sockopt::UdpGsoSegment};
-use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     cloud::Cloud,
     eventually,
     guest::Guest,
+    stalls::{pause, resume},
     tenant::{OPEN_PORT, Tenant},
 };
 
@@ -63,16 +62,9 @@ fn with_old_guest(test: impl FnOnce(&Cloud, &dyn Fn(u8, usize), &UdpSocket)) {
 
 fn while_stopped(cloud: &Cloud, agent: &str, act: impl FnOnce()) {
     let pid = cloud.pid(agent);
-    let agent = Pid::from_raw(pid as i32).unwrap();
-    kill_process(agent, Signal::STOP).unwrap();
-    let is_stopped = |task: fs::DirEntry| {
-        fs::read_to_string(task.path().join("stat")).is_ok_and(|it| it.contains(") T "))
-    };
-    eventually("it has stopped", || {
-        fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(is_stopped)
-    });
+    pause(pid);
     act();
-    kill_process(agent, Signal::CONT).unwrap();
+    resume(pid);
 }
 
 fn has_come(socket: &UdpSocket, length: usize) -> bool {

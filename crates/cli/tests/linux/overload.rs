@@ -2,12 +2,10 @@
 
 use std::{net::UdpSocket, thread, time::Duration};
 
-use rustix::process::{Pid, Signal, kill_process};
-
 use crate::{
     cloud::Cloud,
     eventually,
-    stalls::MAX_AGE,
+    stalls::{MAX_AGE, pause, resume},
     tenant::{OPEN_PORT, Tenant},
 };
 
@@ -34,12 +32,11 @@ fn what_has_waited_for_a_paused_agent_is_not_delivered() {
     };
     for (_, host) in guests {
         exchange();
-        let pid = &cloud.process(host)["pid"];
-        cloud.fleet.run(&format!("kill -STOP {pid}"));
+        pause(cloud.pid(host));
         thread::sleep(Duration::from_millis(200));
         send(b"stale");
         thread::sleep(MAX_AGE + Duration::from_millis(200));
-        cloud.fleet.run(&format!("kill -CONT {pid}"));
+        resume(cloud.pid(host));
         eventually("it is counted", || cloud.counters(host).unwrap()["drops"]["overdue"] != 0);
     }
     exchange();
@@ -60,7 +57,7 @@ fn a_pause_that_begins_as_the_agent_wakes_is_not_taken_for_idle_time() {
         let mut text = [0; 5];
         receiver.0.recv(&mut text).ok().map(|_| text)
     };
-    let agent = Pid::from_raw(cloud.process("host-0")["pid"].as_i64().unwrap() as i32).unwrap();
+    let agent = cloud.pid("host-0");
     let delivered = [false, true].map(|is_waking| {
         let is_delivered = |_: &u32| {
             eventually("a fresh datagram arrives", || send(b"fresh") > 0 && receive().is_some());
@@ -68,11 +65,11 @@ fn a_pause_that_begins_as_the_agent_wakes_is_not_taken_for_idle_time() {
             if is_waking {
                 send(b"fresh");
             }
-            kill_process(agent, Signal::STOP).unwrap();
+            pause(agent);
             thread::sleep(Duration::from_millis(50));
             send(b"stale");
             thread::sleep(MAX_AGE + Duration::from_millis(200));
-            kill_process(agent, Signal::CONT).unwrap();
+            resume(agent);
             Vec::from_iter(std::iter::from_fn(receive)).contains(b"stale")
         };
         (0..10).filter(is_delivered).count()

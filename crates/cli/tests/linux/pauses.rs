@@ -11,19 +11,28 @@ use std::{
 };
 
 use meshgate_model::SplitMix;
-use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
     cloud::{AGENTS, Cloud, SERVER},
     eventually,
     losses::{Losses, next_datagram, timed},
     namespace::Namespace,
-    stalls::{MAX_AGE, MAX_WAIT},
+    stalls::{MAX_AGE, MAX_WAIT, Stalls, pause, resume},
     tenant::{OPEN_PORT, Tenant},
 };
 
-fn signal(cloud: &Cloud, agent: &str, signal: Signal) {
-    kill_process(Pid::from_raw(cloud.pid(agent) as i32).unwrap(), signal).unwrap();
+#[test]
+fn an_idle_agent_is_not_taken_for_a_stalled_one() {
+    let Some(cloud) = Cloud::start() else { return };
+    let stalls = Stalls::watch(&AGENTS.map(|agent| cloud.pid(agent)));
+    let mut suspects = Vec::from_iter(0..AGENTS.len());
+    eventually("each has had a moment without a stall", || {
+        let moment = timed(|| ());
+        // A stall is noted only when it is over.
+        sleep(3 * MAX_AGE);
+        suspects.retain(|&agent| stalls.any_during(agent, &moment));
+        suspects.is_empty()
+    });
 }
 
 #[test]
@@ -37,11 +46,11 @@ fn a_stall_excuses_only_the_packet_that_met_it() {
     let before = timed(|| ());
     sleep(4 * MAX_WAIT);
     let mut losses = Losses::from_now(&cloud);
-    signal(&cloud, "host-0", Signal::STOP);
+    pause(cloud.pid("host-0"));
     sleep(2 * MAX_WAIT);
     let during = [timed(send)];
     sleep(MAX_AGE + MAX_WAIT);
-    signal(&cloud, "host-0", Signal::CONT);
+    resume(cloud.pid("host-0"));
     assert_eq!(next_datagram(&server), None);
     assert!(!losses.are_excused(&cloud, &[before]));
     eventually("the loss is excused", || losses.are_excused(&cloud, &during));
@@ -56,10 +65,10 @@ fn a_short_stall_of_an_agent_with_a_light_load_loses_nothing() {
     let server = cloud.internet.inside(|| UdpSocket::bind((SERVER, OPEN_PORT)).unwrap());
     for _ in 0..10 {
         let client = guest.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).unwrap());
-        signal(&cloud, "host-0", Signal::STOP);
+        pause(cloud.pid("host-0"));
         let sent = timed(|| _ = client.send_to(b"?", (SERVER, OPEN_PORT)).unwrap());
         sleep(2 * MAX_WAIT);
-        signal(&cloud, "host-0", Signal::CONT);
+        resume(cloud.pid("host-0"));
         // A busy machine may have made the stall a long one.
         let was_short = sent.start.elapsed() < MAX_AGE / 2;
         assert!(next_datagram(&server).is_some() || !was_short);
@@ -84,26 +93,22 @@ fn short_pauses_add_up_for_the_frames_that_wait_through_them() {
         let all = std::iter::from_fn(|| receiver.recv(&mut first).ok().map(|_| first[0]));
         all.filter(|&it| it == round).count()
     };
-    let agent = Pid::from_raw(cloud.pid("host-0") as i32).unwrap();
-    let stop = || {
-        kill_process(agent, Signal::STOP).unwrap();
-        meshgate_testkit::await_stop(agent.as_raw_pid());
-    };
+    let agent = cloud.pid("host-0");
     for round in 1..=10 {
         eventually("a fresh datagram arrives", || arrivals(0) > 0 || !send(&[0]));
-        stop();
+        pause(agent);
         // Each is longer than the last, so that no two are written as one.
         (1..=900).for_each(|length| _ = send(&vec![round; length]));
         for _ in 0..2 {
             sleep(MAX_AGE * 3 / 5);
             arrivals(round);
-            kill_process(agent, Signal::CONT).unwrap();
+            resume(agent);
             let end = Instant::now() + MAX_WAIT / 20;
             while receiver.recv(&mut [0]).is_err() && Instant::now() < end {}
-            stop();
+            pause(agent);
         }
         arrivals(round);
-        kill_process(agent, Signal::CONT).unwrap();
+        resume(agent);
         sleep(MAX_WAIT);
         let late = arrivals(round);
         assert!(late <= ON_THEIR_WAY, "{late} came after two pauses");
@@ -143,12 +148,12 @@ fn all_go_on_after(pauses: u64, kill_gap: u64) {
     ];
     let mut random = SplitMix::new(pauses);
     let mut below = |limit: u64| random.next_u64() % limit;
-    for pause in 0..pauses {
+    for nth in 0..pauses {
         let paused = below(AGENTS.len() as u64) as usize;
         // A host, since a gateway's device would go with it.
-        let killed = Some(below(3) as usize).filter(|&it| it != paused && pause % kill_gap == 0);
+        let killed = Some(below(3) as usize).filter(|&it| it != paused && nth % kill_gap == 0);
         sleep(Duration::from_micros(below(10_000)));
-        signal(&cloud, AGENTS[paused], Signal::STOP);
+        pause(cloud.pid(AGENTS[paused]));
         if let Some(killed) = killed {
             sleep(Duration::from_micros(below(3_000)));
             cloud.kill(AGENTS[killed]);
@@ -156,13 +161,13 @@ fn all_go_on_after(pauses: u64, kill_gap: u64) {
         }
         // Most are short. A few fill the queues, or outlast the relay's patience.
         let longest = [(200, 4_000_000), (20, 400_000), (1, 20_000)];
-        let (_, longest) = longest.into_iter().find(|(gap, _)| (pause + 1) % gap == 0).unwrap();
+        let (_, longest) = longest.into_iter().find(|(gap, _)| (nth + 1) % gap == 0).unwrap();
         sleep(Duration::from_micros(below(longest)));
-        signal(&cloud, AGENTS[paused], Signal::CONT);
+        resume(cloud.pid(AGENTS[paused]));
         for stream in &streams {
             stream.store(0, Relaxed);
         }
-        eventually(&format!("packets flow after pause {pause}, of {}", AGENTS[paused]), || {
+        eventually(&format!("packets flow after pause {nth}, of {}", AGENTS[paused]), || {
             streams.iter().all(|it| it.load(Relaxed) > 20)
                 && cloud.counters(AGENTS[paused]).is_some()
         });

@@ -1,12 +1,17 @@
-//! When each agent's packet thread was held up, by the kernel's word and not by the agent's.
+//! When each agent's workers were held up, by the kernel's word and not by the agent's.
 
 use std::{
+    collections::HashMap,
     fs,
     ops::Range,
     sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::eventually;
 
 /// A busy agent drops what may have waited longer than the first, and any agent must after the second.
 /// They are the documents' figures, not the code's.
@@ -15,26 +20,44 @@ pub const MAX_AGE: Duration = Duration::from_secs(1);
 
 const SAMPLE_GAP: Duration = Duration::from_millis(10);
 
+/// Returns when every thread has stopped. SIGSTOP goes to one, and the others work on until that has had a core.
+pub fn pause(pid: u32) {
+    signal(pid, Signal::STOP);
+    eventually("it has stopped", || threads(pid).all(|it| it.contains("State:\tT")));
+}
+
+pub fn resume(pid: u32) {
+    signal(pid, Signal::CONT);
+}
+
+fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// The kernel's status of each.
+fn threads(pid: u32) -> impl Iterator<Item = String> {
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    tasks.flat_map(|task| fs::read_to_string(task.path().join("status")))
+}
+
 /// Watches without waking anyone, until it is dropped.
 pub struct Stalls(Arc<Mutex<Vec<Watched>>>);
 
 struct Watched {
     pid: u32,
-    /// How often it had gone to sleep when it was last seen to, and the last two times of that.
-    sleeps: u64,
-    asleep_at: [Instant; 2],
+    /// The last two times at which each worker was seen asleep, by its name.
+    asleep_at: HashMap<String, [Instant; 2]>,
     stalls: Vec<Range<Instant>>,
 }
 
 impl Stalls {
     pub fn watch(pids: &[u32]) -> Self {
-        let asleep_at = [Instant::now(); 2];
-        let watch = |&pid| Watched { pid, sleeps: 0, asleep_at, stalls: Vec::new() };
+        let watch = |&pid| Watched { pid, asleep_at: HashMap::new(), stalls: Vec::new() };
         let all = Arc::new(Mutex::new(Vec::from_iter(pids.iter().map(watch))));
         let shared = Arc::downgrade(&all);
         thread::spawn(move || {
             while let Some(all) = shared.upgrade() {
-                all.lock().unwrap().iter_mut().for_each(|it| _ = it.sample());
+                all.lock().unwrap().iter_mut().for_each(Watched::sample);
                 thread::sleep(SAMPLE_GAP);
             }
         });
@@ -49,20 +72,20 @@ impl Stalls {
 }
 
 impl Watched {
-    /// An agent with devices wakes every 20 ms, and takes a frame to have waited since its previous turn
-    /// began. So nothing is overdue unless two turns, with their sleeps, have taken over [`MAX_WAIT`].
-    fn sample(&mut self) -> Option<()> {
+    /// A worker takes a frame to have waited since its previous turn began, and sleeps after each turn.
+    /// So nothing is overdue unless it has gone for [`MAX_WAIT`] without being seen asleep twice.
+    fn sample(&mut self) {
         let before = Instant::now();
-        let status = fs::read_to_string(format!("/proc/{0}/task/{0}/status", self.pid)).ok()?;
-        let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-        let sleeps = field("voluntary_ctxt_switches:")?.parse().ok()?;
-        if field("State:")?.starts_with('S') && sleeps != self.sleeps {
-            let turns = self.asleep_at[0]..Instant::now();
-            if turns.end - turns.start > MAX_WAIT {
-                self.stalls.push(turns);
+        for status in threads(self.pid).filter(|it| it.starts_with("Name:\tworker-")) {
+            let name = status.lines().next().unwrap().to_owned();
+            let asleep_at = self.asleep_at.entry(name).or_insert([before; 2]);
+            if status.contains("State:\tS") {
+                let turns = asleep_at[0]..Instant::now();
+                if turns.end - turns.start > MAX_WAIT {
+                    self.stalls.push(turns);
+                }
+                *asleep_at = [asleep_at[1], before];
             }
-            (self.sleeps, self.asleep_at) = (sleeps, [self.asleep_at[1], before]);
         }
-        Some(())
     }
 }
