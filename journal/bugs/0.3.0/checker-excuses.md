@@ -1,0 +1,18 @@
+# The promise checker excused wrong answers
+
+**Found by** an outside check of every promise, which planted breaches in real records.
+
+| how it showed | cause | fix |
+|---|---|---|
+| `trunks` and `provider_networks` could not be played, and the report said "Nothing was found broken". | A helper thread died on a second control message, and nobody heard it. | It asks for one message. A thread's own bug makes its episode incomplete, and the report then gives no verdict. |
+| A planted leak of metadata vanished beside a stall of 4 s. | A starved episode dropped every fact. | Facts always count. Only those that a stall alone can falsify, `Run.timely`, become undecided, and are still listed. |
+| An episode that stopped early lost the leaks that it had gathered. | They were recorded at its end. | `Run.also_if_cut_short`. |
+| After a restore, a delivery to a tenant that the backup lacked passed. | Any earlier owner was excused. | Only one that the backup may have, also by way of an earlier restore. |
+| A second translation after a wait of 193 s passed. | Silence was measured by arrivals. | It is measured by what the guest sent. |
+| One replay turned the checks of loops and of late packets off. | Replayed packets were feared to look like hops. They are sent from the checker's own namespace, where no hop is recorded. | Both checks always run. |
+| A refused claim gave a guest that address. A host could lack a whole tenant. A reply needed no rule, and could come from any port. | Not checked. | Checked. |
+| `stateless_groups` raised a false alarm. | It counted a repeated TCP reply, which a remaining egress rule allows. | It counts the requests, whose rules were deleted. |
+
+**Test.** `tests/judge_test.py`: eight of its nine tests failed before, and the ninth guards against a false alarm. The early stop has no forgery; `make smoke` takes that path in every episode that it cuts short.
+
+**Cost.** `make smoke` adds some minutes to CI. It judges no deadline, since a busy machine would fail it by chance.
