@@ -17,7 +17,7 @@ BUILD_AGENT := $(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-a
 GUIDED := RUSTFLAGS="$(RUSTFLAGS) -Cprofile-use=$(AGENT_PROFILE) -Cllvm-args=-disable-vp \
 	-Cllvm-args=-profile-summary-cutoff-hot=999900"
 
-.PHONY: programs build profile product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract earlier upgrade upgrade-bgp clients tempest terraform neutron openstack rehearse clean help
+.PHONY: programs build profile product package test-packages guest demo test test-steps lint lint-fmt lint-clippy lint-python explore model hooks mutants planted schema formats linearizability contract smoke cases earlier upgrade upgrade-bgp clients tempest terraform neutron openstack rehearse clean help
 
 programs: ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(MAKE_COMMAND) --no-print-directory bin/etcd & etcd=$$!; \
@@ -132,6 +132,18 @@ contract: programs ## Check the promises of tests/contract/PROMISES.md from outs
 	status=0; for seed in $(SEEDS); do \
 		python3 tests/contract/check.py out/contract/$$seed --seed $$seed $(ARGS) || status=1; \
 	done; exit $$status
+
+smoke: bin/etcd ## The same briefly, with the tests' own build: wrong answers count, and no deadline does; needs root
+	python3 -B tests/judge_test.py
+	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
+	rm -rf out/smoke && mkdir -p out/smoke/bin
+	ln -s $(abspath deploy tests) out/smoke
+	install bin/etcd $(addprefix $(TARGET)/$(PROFILE:dev=debug)/,meshgate meshgate-lab meshgate-agent) out/smoke/bin
+	python3 tests/contract/check.py out/smoke/records --smoke --project out/smoke --jobs $$(($$(nproc) / 2 + 1)) $(ARGS)
+
+cases: programs ## Play each bug's case and its control on real processes; ARGS='NAME...' for some; needs root
+	tests/cases/run $(ARGS)
+	tests/cases/run --controls $(ARGS)
 
 FROM ?= $(lastword $(shell grep -v '^$(VERSION) ' $(RELEASES)))
 earlier:

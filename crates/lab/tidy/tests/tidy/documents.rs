@@ -37,6 +37,13 @@ fn every_expected_failure_is_a_known_issue_and_every_test_there_exists() {
         let name = name.split('"').next().unwrap();
         assert!(issues.iter().any(|it| it == name), "docs/known-issues.md lacks {name}");
     }
+    let open = std::fs::read_to_string(root().join("tests/cases/open.txt")).unwrap();
+    for (case, name) in open.lines().filter_map(|it| it.split_once(' ')).filter(|it| it.0 != "#") {
+        assert!(
+            issues.iter().any(|it| it == name),
+            "docs/known-issues.md lacks {name}, for {case}"
+        );
+    }
     let spans = page.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
     for name in spans.filter(|span| span.matches('_').count() > 3) {
         assert!(code.contains(&format!("fn {name}(")), "docs/known-issues.md names `{name}`");
