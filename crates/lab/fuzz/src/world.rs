@@ -93,7 +93,8 @@ struct World {
     /// The two hosts, and then the gateway.
     agents: Vec<Agent>,
     files: [HostFiles; 2],
-    outputs: Outputs,
+    /// Of each agent.
+    outputs: [Outputs; 3],
     in_flight: VecDeque<(SocketAddr, Vec<u8>)>,
     now: Duration,
     waited: Duration,
@@ -109,7 +110,7 @@ impl World {
             agents: Vec::new(),
             // A ninth of the guard holds the ports. With less, a host would have none to fuzz.
             files: [(); 2].map(|()| HostFiles::new(2048, 9 * 4096)),
-            outputs: Outputs::default(),
+            outputs: Default::default(),
             in_flight: VecDeque::new(),
             now: Duration::ZERO,
             waited: Duration::ZERO,
@@ -133,7 +134,7 @@ impl World {
         let peers = introduced(Peers::in_memory(8, self.now.as_nanos() as u64), [agent(4).id.0]);
         let mut host = Agent::Host(self.files[index].start(settings, peers, self.now).into());
         self.load_config(index as u8 + 1, &mut host);
-        host.on_timer(self.now, &mut self.outputs);
+        host.on_timer(self.now, &mut self.outputs[index]);
         host
     }
 
@@ -150,7 +151,9 @@ impl World {
     fn load_config(&mut self, number: u8, agent: &mut Agent) {
         for (tenant, entries) in self.snapshots(number) {
             let update = snapshot(tenant, self.version, &entries);
-            assert_eq!(agent.apply(&update, self.now, &mut self.outputs), Ok(()));
+            let outputs = &mut self.outputs[usize::from(number) - 1];
+            outputs.follow(&update);
+            assert_eq!(agent.apply(&update, self.now, outputs), Ok(()));
         }
     }
 
@@ -173,11 +176,11 @@ impl World {
         match action {
             Action::FromVm => {
                 mend_frame(&mut bytes);
-                host.from_vm(port, &mut bytes, arrival, &mut self.outputs);
+                host.from_vm(port, &mut bytes, arrival, &mut self.outputs[index]);
             }
             Action::FromOutside => {
                 mend(&mut bytes);
-                gateway.from_outside(&bytes, arrival, &mut self.outputs);
+                gateway.from_outside(&bytes, arrival, &mut self.outputs[2]);
             }
             Action::Data => {
                 mend_frame(&mut bytes);
@@ -216,7 +219,7 @@ impl World {
     fn wait(&mut self, time: Duration) {
         self.now += time;
         for index in GATEWAY_FIRST {
-            self.agents[index].on_timer(self.now, &mut self.outputs);
+            self.agents[index].on_timer(self.now, &mut self.outputs[index]);
         }
     }
 
@@ -224,7 +227,11 @@ impl World {
         self.version.0 += 1;
         let update = Update { tenant: TENANT, kind, version: self.version, entries };
         for index in GATEWAY_FIRST {
-            assert_eq!(self.agents[index].apply(&update, self.now, &mut self.outputs), Ok(()));
+            self.outputs[index].follow(&update);
+            assert_eq!(
+                self.agents[index].apply(&update, self.now, &mut self.outputs[index]),
+                Ok(())
+            );
         }
     }
 
@@ -284,7 +291,12 @@ impl World {
             let receiver = &mut self.agents[usize::from(number) - 1];
             let arrival = Arrival::after(self.waited, self.now);
             receiver.note_lag(arrival);
-            receiver.receive(from, &mut datagram, arrival, &mut self.outputs);
+            receiver.receive(
+                from,
+                &mut datagram,
+                arrival,
+                &mut self.outputs[usize::from(number) - 1],
+            );
         }
         self.collect();
         assert!(self.in_flight.is_empty(), "datagrams go round in a circle");
@@ -292,7 +304,7 @@ impl World {
 
     /// Checks each frame that a VM was given, and queues the datagrams.
     fn collect(&mut self) {
-        for output in self.outputs.0.drain(..) {
+        for output in self.outputs.iter_mut().flat_map(|it| it.0.drain(..)) {
             match output {
                 Output::Tunnel(to, datagram) => self.in_flight.push_back((to, datagram)),
                 Output::Arrived(Party::Vm(port), frame) => check_delivery(port, &frame),

@@ -9,6 +9,7 @@
 //! | start a real host or gateway, and restart it on the same files | [`HostFiles`], [`GatewayFiles`], [`SessionFile`] |
 //! | drive either role | [`Agent`] |
 //! | collect what they send | [`Outputs`] |
+//! | check the addresses of every frame that they send | [`Doors`] |
 //! | show that work does not grow with a tenant | [`assert_work_is_flat`], [`measure`], [`counted`] |
 //! | wait until a process is frozen | [`await_stop`] |
 //! | skip a test that needs root or a program | [`has_programs`], [`skip`] |
@@ -21,6 +22,7 @@
 
 mod agent;
 mod config;
+mod doors;
 mod files;
 mod keys;
 mod known_bugs;
@@ -33,6 +35,7 @@ mod work;
 
 pub use agent::Agent;
 pub use config::{agent_record, entries, snapshot};
+pub use doors::Doors;
 pub use files::{GatewayFiles, HostFiles};
 pub use keys::{answer, gateway_keys, host_keys, introduced, keyring, open, reseal, seal};
 pub use known_bugs::expect_failure;

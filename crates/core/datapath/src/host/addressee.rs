@@ -33,7 +33,7 @@ impl Target {
             _ if !view.port.port_security => None,
             Some((ct_state, packet)) => Some(ct_state.vm_address(packet.destination())),
             None if link.destination.is_group() => None,
-            None => match Traffic::of(link, frame)? {
+            None => match Traffic::of(view, link, frame)? {
                 Traffic::Ruled(meta, _) | Traffic::LaterFragment(meta) => {
                     Some(meta.key.destination)
                 }

@@ -22,14 +22,14 @@ use crate::{
 const FIRST_GAP: Millis = Millis(3_000);
 const LONGEST_GAP: Millis = Millis(600_000);
 
-/// One for each of a port's IPv6 subnets that has DHCP on.
+/// One for each of a port's IPv6 subnets that has DHCP on. A physical network has its own routers.
 pub fn advertisements(
     tenant: &Tenant,
     (id, port): (ObjectRef, &Port),
     settings: &Settings,
 ) -> Vec<RouterAdvertisement> {
     let mut all = Vec::new();
-    for (_, subnet) in tenant.ipv6_subnets(port) {
+    for (_, subnet) in tenant.ipv6_subnets(port).filter(|_| tenant.wire(port.network).is_none()) {
         let (IpNet::V6(prefix), Some(mode), Some(mtu)) =
             (subnet.cidr, subnet.ipv6_mode(), tenant.mtu(port.network))
         else {

@@ -52,19 +52,31 @@ impl NeighbourMessage {
     /// Reads an ICMPv6 message of either type. `None` if it is malformed, or names two MACs.
     pub fn parse(message: &[u8]) -> Option<Self> {
         let (header, rest) = message.split_first_chunk::<8>()?;
-        let (&target, mut options) = rest.split_first_chunk::<16>()?;
-        let mut mac = None;
-        while !options.is_empty() {
-            let &[kind, length @ 1..=u8::MAX, a, b, c, d, e, f, ..] = options else { return None };
-            let named = Mac([a, b, c, d, e, f]);
-            if matches!(kind, SOURCE_MAC | TARGET_MAC) && *mac.get_or_insert(named) != named {
-                return None;
-            }
-            options = options.get(usize::from(length) * 8..)?;
-        }
+        let (&target, options) = rest.split_first_chunk::<16>()?;
+        let mac = named_mac(options)?;
         let target = Some(Ipv6Addr::from(target)).filter(|it| !it.is_multicast())?;
         Some(Self { target, mac, is_solicited: header[4] & SOLICITED != 0 })
     }
+}
+
+/// The MAC in a message's options, if they have one. `None` if they are malformed, or name two.
+pub fn named_mac(mut options: &[u8]) -> Option<Option<Mac>> {
+    let mut mac = None;
+    while !options.is_empty() {
+        let &[kind, length @ 1..=u8::MAX, a, b, c, d, e, f, ..] = options else { return None };
+        let named = Mac([a, b, c, d, e, f]);
+        if matches!(kind, SOURCE_MAC | TARGET_MAC) && *mac.get_or_insert(named) != named {
+            return None;
+        }
+        options = options.get(usize::from(length) * 8..)?;
+    }
+    Some(mac)
+}
+
+/// The frame in which a station asks for routers, and says nothing of itself.
+pub fn router_solicitation(mac: Mac) -> Vec<u8> {
+    let all_routers = (Mac([0x33, 0x33, 0, 0, 0, 2]), Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 2));
+    frame((mac, Ipv6Addr::UNSPECIFIED), all_routers, &[&[icmpv6::ROUTER_SOLICITATION], &[0; 7]])
 }
 
 /// The frame in which `from` asks the network who has `target`.
@@ -73,7 +85,8 @@ pub fn solicitation(from: Station, target: Ipv6Addr) -> Vec<u8> {
     let group = [0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff, a, b, c];
     let to = (Mac([0x33, 0x33, 0xff, a, b, c]), group.into());
     let header = [icmpv6::NEIGHBOUR_SOLICITATION, 0, 0, 0, 0, 0, 0, 0];
-    frame(from, to, &[&header, &target.octets(), &[SOURCE_MAC, 1], &from.0.0])
+    let message: [&[u8]; 4] = [&header, &target.octets(), &[SOURCE_MAC, 1], &from.0.0];
+    frame(from, to, &message[..if from.1.is_unspecified() { 2 } else { 4 }])
 }
 
 /// The frame in which `owner` says that it has its address. If it is a router and does not say so, the

@@ -21,6 +21,7 @@ mod qos;
 mod router;
 mod routing;
 mod rules;
+mod subnets;
 mod tenant;
 #[cfg(test)]
 mod tests;

@@ -372,7 +372,7 @@ fn ipv6_multicast_is_sorted_by_who_may_send_and_receive_it() {
         let link = etherparse::PacketBuilder::ethernet2(mac.0, [0x33, 0x33, 0, 0, 0, 1]);
         let packet =
             link.ipv6(mac.link_local().octets(), everyone, 255).icmpv6_raw(kind, 0, [0; 4]);
-        packet.write(&mut frame, &[0; 8]).unwrap();
+        packet.write(&mut frame, &[&[1, 1][..], &mac.0].concat()).unwrap();
         assert_eq!(receivers_of(&mut world, from, &frame), expected, "{what}");
     }
 }

@@ -131,3 +131,58 @@ fn waiting_questions_from_unlisted_addresses_do_not_wake_each_other_without_end(
         assert_eq!(receivers_of(&mut world, a, &request), [b]);
     }
 }
+
+#[test]
+fn a_firewall_has_the_gateways_address_although_dhcp_is_on() {
+    let (mut world, [firewall, _, client, _]) = open_network();
+    world.remove_interfaces();
+    let mac = world.mac(firewall);
+    world.ask(client, "10.0.0.1");
+    assert_eq!(answer_arp(&mut world, firewall, "10.0.0.1", mac), 1);
+    assert_eq!(world.told_mac(client, "10.0.0.1"), Some(mac));
+    assert!(world.ask(client, "10.0.0.1").is_none_or(|it| it == mac));
+    // A guest that confirms its entry asks that MAC alone.
+    world.restart(2, Disk::Kept);
+    let mut probe = services::arp_request((world.mac(client), ip("10.0.0.7")), ip("10.0.0.1"));
+    probe[..6].copy_from_slice(&mac.0);
+    assert!(world.emit(client, &probe).contains(&firewall));
+    assert_eq!(world.told_mac(client, "10.0.0.1"), None);
+}
+
+#[test]
+fn a_container_uses_the_mac_that_an_unbound_port_reserves() {
+    let (mut world, [outer, _, client, _]) = open_network();
+    let reserved = reserve(&mut world, NESTED, "198.19.0.9");
+    world.edit(|cloud| cloud.port(reserved).mac = NESTED_MAC);
+    world.emit(outer, &services::arp_request((NESTED_MAC, ip(NESTED)), ip("10.0.0.7")));
+    assert_eq!(world.ask(client, NESTED), Some(NESTED_MAC));
+    assert_eq!(to_nested(&mut world, client), [outer]);
+}
+
+#[test]
+fn every_host_follows_a_nested_vms_rarp() {
+    for is_reserved in [false, true] {
+        let (mut world, [a, b, client, _]) = open_network();
+        is_reserved.then(|| reserve(&mut world, NESTED, "198.19.0.9"));
+        announce(&mut world, a, NESTED, NESTED_MAC);
+        assert_eq!(to_nested(&mut world, client), [a]);
+        let mac = &NESTED_MAC.0[..];
+        let rarp =
+            [&[255; 6], mac, &[0x80, 0x35, 0, 1, 8, 0, 6, 4, 0, 3], mac, &[0; 4], mac, &[0; 22]];
+        world.emit(b, &rarp.concat());
+        assert_eq!(to_nested(&mut world, client), [b]);
+    }
+}
+
+#[test]
+fn a_fixed_ip_goes_with_the_mac_that_its_guest_gives_it() {
+    let (mut world, [bonded, _, client, routed]) = open_network();
+    for mac in [NESTED_MAC, world.mac(bonded)] {
+        world.emit(bonded, &services::arp_request((mac, ip("10.0.0.5")), ip("10.0.0.1")));
+        assert_eq!(world.told_mac(client, "10.0.0.5"), Some(mac));
+        assert_eq!(world.ask(client, "10.0.0.5"), Some(mac));
+        assert_eq!(crate::projects::send(&mut world, client, mac, "10.0.0.5"), [bonded]);
+        crate::projects::send(&mut world, routed, Cloud::mac_of(ip("10.0.1.1")), "10.0.0.5");
+        assert!(world.frames_at(bonded).map(|it| &it[..6]).eq([mac.0]));
+    }
+}

@@ -536,3 +536,46 @@ fn a_forwarded_port_of_an_unbound_port_follows_its_address() {
     let call = it.world.connect(Party::Outside, &format!("{PUBLIC}:80"), TCP).unwrap();
     assert_eq!((call.server, call.response.from.port()), (it.masters[1].into(), 8080));
 }
+
+#[test]
+fn a_guest_whose_announcement_was_refused_is_asked_once_the_config_allows_it() {
+    for lacks_pair in [true, false] {
+        let mut cluster = Cluster::new();
+        cluster.announce(0);
+        cluster.run(3_000, &[0]);
+        let new = cluster.masters[1];
+        let pairs = cluster.world.cloud.read(new).address_pairs.clone();
+        let allow = |world: &mut World, is_allowed: bool| match lacks_pair {
+            true => world.edit(|cloud| {
+                cloud.port(new).address_pairs = if is_allowed { pairs.clone() } else { Vec::new() }
+            }),
+            false => world.edit_network(|it| it.up = is_allowed),
+        };
+        allow(&mut cluster.world, false);
+        cluster.announce(1);
+        cluster.run(3_000, &[1]);
+        allow(&mut cluster.world, true);
+        cluster.run(2_000, &[1]);
+        assert_eq!(cluster.world.ask(cluster.neighbour, VIP), Some(cluster.world.mac(new)));
+    }
+}
+
+#[test]
+fn a_public_ipv6_address_that_no_config_names_is_claimed_by_its_announcement() {
+    let mut world = World::dual_stack();
+    world.edit_subnet(World::IPV6_SUBNET, |it| it.is_routed = true);
+    let [gateway, address] = ["10.0.0.1", VIP].map(|it| meshgate_testkit::ipv6_for(ip(it)));
+    world.edit(|cloud| {
+        let id = cloud.attach(0, ROUTER, "10.0.0.2");
+        let ip = FixedIp { subnet: World::IPV6_SUBNET, address: gateway };
+        cloud.port(ObjectRef { tenant: TenantId(1), id }).fixed_ips = [ip].into();
+    });
+    let vm = world.open_vm_of(BLUE, 0, "10.0.0.5");
+    let owner = (world.mac(vm), address.to_string().parse().unwrap());
+    world.emit(vm, &services::ndp::advertisement(owner, services::ndp::ALL_NODES, false));
+    let frame =
+        udp_frame((MACHINE, MACHINE), "[2001:db9::1]:9", &format!("[{address}]:9"), b"call");
+    world.inject(Party::Outside, &frame[ETHERNET_BYTES..]);
+    world.settle();
+    assert!(world.frames_at(vm).any(|it| it.ends_with(b"call")));
+}

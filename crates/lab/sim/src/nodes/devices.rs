@@ -18,6 +18,7 @@ pub struct HostDevices {
     /// The guests that the datapath has been told of, since their ports were last placed here.
     attached: BTreeMap<ObjectRef, Guest>,
     pub report: DeviceReport,
+    pub doors: meshgate_testkit::Doors,
 }
 
 impl HostDevices {

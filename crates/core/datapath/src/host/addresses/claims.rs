@@ -1,8 +1,9 @@
 //! A port's own host answers for its claims. It tells the tenant's hosts and the gateways at once, and
 //! goes on until the config shows the claim. So a failover waits for no store.
 
-use std::net::IpAddr;
+use std::{collections::BTreeSet, net::IpAddr};
 
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use meshgate_model::{AddressClaim, HostRef, Id, MAX_CLAIMS, Mac, ObjectRef, Port, TenantId};
 
 use super::{Addresses, Parts, PortState, Review, Statement, candidacy::Candidacy};
@@ -74,6 +75,18 @@ fn virtual_ips_for(port: &Port, tables: &Ports) -> impl Iterator<Item = IpAddr> 
     let is_allowed = move |it: &IpAddr| !port.port_security || pairs().any(|net| net.contains(it));
     let exact = pairs().filter(|it| *it == it.addr().into()).map(|it| it.addr());
     exact.chain(tables.claimed_addresses(port.network).filter(is_allowed))
+}
+
+/// The prefixes in which a port may announce addresses.
+fn allowed_for(id: Id, port: &Port, tables: &Ports) -> BTreeSet<IpNet> {
+    if !port.port_security {
+        return [Ipv4Net::default().into(), Ipv6Net::default().into()].into();
+    }
+    let is_withheld = |it: &IpNet| {
+        *it == it.addr().into()
+            && tables.get(id).is_some_and(|port| !tables.may_hold(port, it.addr()))
+    };
+    port.address_pairs.iter().map(|it| it.cidr).filter(|it| !is_withheld(it)).collect()
 }
 
 impl Addresses {
@@ -208,7 +221,9 @@ impl Addresses {
             }
         }
         // The guest may have announced an address that no claim here shows.
-        if has_arrived {
+        let before =
+            std::mem::replace(&mut state.allowed, allowed_for(port.id, config, &tenant.ports));
+        if has_arrived || !state.allowed.is_subset(&before) {
             let lacked = virtual_ips_for(config, &tenant.ports)
                 .filter(|&it| is_elsewhere(&tenant.ports, port.id, (network, it)));
             for address in lacked.take(MAX_CLAIMS) {

@@ -6,12 +6,14 @@
 //! ```text
 //! claims.rs      makes, spreads and saves the claims of local ports, and takes those of others
 //! candidacy.rs   the timers and the damping of one claim
+//! wire.rs        the addresses that physical machines have
 //! parts.rs       the frames and the messages
 //! ```
 
 mod candidacy;
 mod claims;
 mod parts;
+mod wire;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,20 +21,25 @@ use std::{
     time::Duration,
 };
 
+use ipnet::IpNet;
 use meshgate_model::{AddressClaim, HostRef, Id, Mac, ObjectRef, TenantId, TokenBucket};
 pub use parts::Parts;
 
 use self::candidacy::{Candidacy, ROUND, SILENT_ROUNDS};
-use super::output::Hint;
+use super::discovery::Discovery;
 use crate::{
     DropReason,
     migration::Message,
     ports::Event,
+    tables::Tenant,
     time::{Millis, Time},
 };
 
 /// The source of a host's own questions to its guests.
 pub const PROBE_MAC: Mac = Mac([0x02, 0, 0, 0, 0, 0xfe]);
+
+/// A statement of this address is only about its MAC.
+const NO_ADDRESS: IpAddr = IpAddr::V4(std::net::Ipv4Addr::UNSPECIFIED);
 
 /// How many of a port's announcements a second go to other hosts, and how many at once.
 const NEWS_PER_S: usize = 20;
@@ -75,6 +82,14 @@ pub enum AddressEvent {
     Lacks(IpAddr),
     /// It has sent a frame from this MAC, which is not its own.
     Bridged(Mac),
+    /// A VM with this MAC has moved in behind it.
+    Arrived(Mac),
+    /// Its wire has brought a packet for this address, and for a MAC that no port is known to have.
+    Missed(IpAddr),
+    /// On its wire.
+    Overheard(Discovery),
+    /// Its guest's DHCPv6 client has this address, or else the port's own.
+    Aliased(Option<IpAddr>),
     /// Its packet waits for a router to find this address on this network.
     Sought(Id, IpAddr),
     /// It is local, and has had an event.
@@ -119,6 +134,8 @@ struct PortState {
     askers: BTreeMap<(IpAddr, HostRef), Question>,
     news: TokenBucket,
     was_active: bool,
+    /// What its guest could announce at the last review.
+    allowed: BTreeSet<IpNet>,
 }
 
 #[derive(Clone, Copy)]
@@ -171,6 +188,18 @@ impl Addresses {
             AddressEvent::Bridged(mac) => {
                 host.tables_mut(port.tenant).into_iter().for_each(|it| it.learn_mac(port.id, mac));
             }
+            AddressEvent::Arrived(mac) => self.follow_nested(port, mac, host),
+            AddressEvent::Missed(address) => {
+                if host.may_ask(port, address) {
+                    host.ask_guest(port, address);
+                }
+            }
+            AddressEvent::Overheard(message) => _ = wire::overhear(port, message, host),
+            AddressEvent::Aliased(alias) => {
+                host.tables_mut(port.tenant)
+                    .into_iter()
+                    .for_each(|it| it.set_alias(port.id, alias));
+            }
             AddressEvent::Sought(network, address) => self.seek(port, (network, address), host),
             AddressEvent::Reviewed(review) => self.review(port, review, host),
             AddressEvent::Removed => {
@@ -208,7 +237,12 @@ impl Addresses {
             return;
         };
         let is_secured = tables.get(port.id).is_some_and(|it| it.has_port_security());
-        if is_secured || tables.is_virtual_ip(network, statement.address) {
+        // Only a claim tells the gateways where a public address is.
+        let is_public = |it: &Tenant| it.routed_network(statement.address) == Some(network);
+        if is_secured
+            || tables.is_virtual_ip(network, statement.address)
+            || statement.is_announcement && host.config.tenant(port.tenant).is_some_and(is_public)
+        {
             self.hear_claimant(port, (network, statement), host);
             self.hear_of_guest(port, answer, host);
         } else if statement.is_announcement && state.pay_for_news(host) {
@@ -224,10 +258,39 @@ impl Addresses {
         }
     }
 
+    /// A nested VM takes along the virtual IPs that it has claimed behind its last port.
+    fn follow_nested(&mut self, port: ObjectRef, mac: Mac, host: &mut Parts) {
+        if !self.ports.entry(port).or_default().pay_for_news(host) {
+            return;
+        }
+        let statement =
+            |address| Statement { address, mac, is_announcement: address != NO_ADDRESS };
+        host.tell_hosts(port, statement(NO_ADDRESS).into());
+        let Some(tables) = host.tables(port.tenant) else { return };
+        let Some(new) = tables.get(port.id).filter(|&it| tables.may_use_mac(it, mac)) else {
+            return;
+        };
+        let old = tables.owner_of_mac(new.network(), mac).map(|it| it.id());
+        let mut claims =
+            old.filter(|&it| it != port.id).map_or_else(Vec::new, |it| tables.claims_of(it));
+        claims.retain(|it| {
+            let holder = tables.holder(new.network(), it.address).map(|it| it.port);
+            it.mac == mac
+                && holder == old
+                && tables.with_address(new.network(), it.address).is_none()
+                && tables.may_hold(new, it.address)
+        });
+        claims.into_iter().for_each(|it| self.hear_guest(port, statement(it.address), host));
+    }
+
     fn hear_of_guest(&mut self, port: ObjectRef, statement: Statement, host: &mut Parts) {
         let Statement { address, mac, is_announcement } = statement;
         let Some(tables) = host.tables_mut(port.tenant) else { return };
         let Some(network) = tables.get(port.id).map(|it| it.network()) else { return };
+        if address == NO_ADDRESS {
+            return tables.learn_mac(port.id, mac);
+        }
+        let is_news = tables.learnt_mac(network, address) != Some(mac);
         if tables.is_virtual_ip(network, address) || !tables.learn_address(port.id, address, mac) {
             return;
         }
@@ -236,7 +299,9 @@ impl Addresses {
         if !(host.queues.is_draining && host.network_of_guest(port).is_some()) {
             host.queues.retry_unaddressed(port.tenant);
         }
-        if is_announcement {
+        // Until now, the host has answered for a subnet's first hop itself.
+        let is_first_hop = |it: &Tenant| it.is_first_hop(network, address);
+        if is_announcement || is_news && host.config.tenant(port.tenant).is_some_and(is_first_hop) {
             for guest in host.guests_on(port.tenant, network).into_iter().filter(|&it| it != port) {
                 host.announce(guest, address, mac);
             }
@@ -244,9 +309,7 @@ impl Addresses {
     }
 
     fn seek(&mut self, payer: ObjectRef, (network, address): (Id, IpAddr), host: &mut Parts) {
-        let mut may_ask = false;
-        let hint = Hint::WhoHas(ObjectRef { id: network, ..payer }, address);
-        host.output.rate_limited(hint, host.now, |_| may_ask = true);
+        let may_ask = host.may_ask(ObjectRef { id: network, ..payer }, address);
         let Some(tables) = host.tables(payer.tenant).filter(|_| may_ask) else { return };
         let unsecured = tables.receivers(network).filter(|it| it.0.is_none()).flat_map(|it| it.1);
         self.ask(payer, &Vec::from_iter(unsecured.map(|it| it.port)), address, host);

@@ -9,7 +9,12 @@ use meshgate_model::{
 use super::PROBE_MAC;
 use crate::{
     Sink,
-    host::{config::Config, output::Output, queue::Queues, segment::Replicator},
+    host::{
+        config::Config,
+        output::{Hint, Output},
+        queue::Queues,
+        segment::Replicator,
+    },
     migration::Message,
     ports::{LocalPorts, Phase},
     services::{self, ndp},
@@ -59,6 +64,13 @@ impl Parts<'_> {
             IpAddr::V6(address) => ndp::advertisement((mac, address), ndp::ALL_NODES, true),
         };
         self.output.deliver(guest, &frame, self.sink);
+    }
+
+    /// Whether a port or a network has not just been asked for an address.
+    pub(super) fn may_ask(&mut self, whom: ObjectRef, address: IpAddr) -> bool {
+        let mut may_ask = false;
+        self.output.rate_limited(Hint::WhoHas(whom, address), self.now, |_| may_ask = true);
+        may_ask
     }
 
     /// Asks a guest whether it has an address. It learns nothing of use from the question.

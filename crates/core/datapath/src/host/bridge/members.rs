@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use meshgate_model::{Mac, ObjectRef};
 
 use crate::{
+    Guest,
     tables::Wire,
     time::{Millis, Time},
 };
@@ -18,6 +19,8 @@ pub struct Members {
     /// Each with when it joined.
     by_mac: BTreeMap<(Wire, Mac), (ObjectRef, Time)>,
     places: BTreeMap<ObjectRef, (Wire, Mac)>,
+    /// The guest for which each has been announced to the switches, since it joined.
+    announced: BTreeMap<ObjectRef, Guest>,
 }
 
 impl Members {
@@ -26,6 +29,7 @@ impl Members {
         if self.places.get(&port) == place.as_ref() {
             return false;
         }
+        self.announced.remove(&port);
         // One update may give a MAC to its next port before it deletes the last.
         if let Some(old) =
             self.places.remove(&port).filter(|&(wire, mac)| self.with_mac(wire, mac) == Some(port))
@@ -36,6 +40,18 @@ impl Members {
         self.places.insert(port, place);
         self.by_mac.insert(place, (port, now));
         true
+    }
+
+    pub fn is_announced(&self, port: ObjectRef, guest: Guest) -> bool {
+        self.announced.get(&port) == Some(&guest)
+    }
+
+    pub fn set_announced(&mut self, port: ObjectRef, guest: Guest) {
+        self.announced.insert(port, guest);
+    }
+
+    pub fn wire_of(&self, port: ObjectRef) -> Option<Wire> {
+        self.places.get(&port).map(|it| it.0)
     }
 
     pub fn has(&self, port: ObjectRef) -> bool {

@@ -4,10 +4,12 @@
 //! All else goes to the wire and to this host's other ports. A frame from the wire goes only to local
 //! ports. So nothing that a host receives is ever sent on, and only a frame that needs a [proof](proofs) comes both ways.
 
+mod echoes;
 mod members;
 mod proofs;
 mod receiver;
 
+pub use echoes::Echoes;
 pub use members::Members;
 use meshgate_model::{Id, Mac, ObjectRef};
 use meshgate_wire::{packet::Ethernet, tunnel::End};
@@ -37,9 +39,11 @@ fn is_between_ports(view: &View, link: Ethernet) -> bool {
         && port_with(view, link.destination).is_some()
 }
 
-/// A port that is not bound may only reserve the addresses of a physical machine.
+/// The bound port that the config gives a MAC to. Hosts must agree on the medium, so what one has learnt does not count.
 fn port_with(view: &View, mac: Mac) -> Option<Id> {
-    view.tenant.ports.owner_of_mac(view.port.network, mac).map(|it| it.id())
+    let ports = &view.tenant.ports;
+    let owner = ports.owner_of_mac(view.port.network, mac)?.id();
+    ports.has_own_mac(owner, mac).then_some(owner)
 }
 
 /// Turns the pipeline's decision on a unicast packet to or from the wire into a verdict.

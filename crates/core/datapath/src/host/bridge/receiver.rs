@@ -2,8 +2,8 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{Direction, Id, Mac, ObjectRef, has_link_scope};
-use meshgate_wire::packet::{Arp, ArpOperation, EtherType, Ethernet, Ip, Transport, icmpv6};
+use meshgate_model::{Direction, Id, ObjectRef, has_link_scope};
+use meshgate_wire::packet::{Ethernet, Ip, Transport};
 
 use super::{port_with, verdict};
 use crate::{
@@ -11,12 +11,14 @@ use crate::{
     conntrack::Side,
     fragments::Datagram,
     host::{
-        segment::Traffic,
+        addresses::AddressEvent,
+        discovery::{Discovery, Kind},
+        local::opaque,
+        segment::{self, Traffic},
         verdict::{Action, SideEffect, Target, Verdict},
         view::{Frame, HostView},
     },
     pipeline::View,
-    services::ndp::NeighbourMessage,
     tables::RemoteEndpoint,
 };
 
@@ -32,18 +34,36 @@ pub fn decide(
 ) -> Result<Option<Verdict>, DropReason> {
     let (view, link) = (&host.active_view(port)?, frame.link.ok_or(DropReason::Malformed)?);
     let (ports, is_secured) = (&view.tenant.ports, view.port.port_security);
-    let (is_addressed, sender) =
-        (ports.has_own_mac(port.id, link.destination), port_with(view, link.source));
-    let is_for_guests = || !is_secured && port_with(view, link.destination).is_none();
-    if !(is_addressed || link.destination.is_group() || is_for_guests()) {
+    let (taker, sender) = (taker(view, link, frame), port_with(view, link.source));
+    let is_addressed = taker == Some(port.id);
+    if !(is_addressed || link.destination.is_group()) {
+        let missed = frame
+            .packet()
+            .map(|it| it.destination())
+            .filter(|&it| taker.is_none() && may_be_behind(view, it));
+        effects.extend(missed.map(|it| SideEffect::Address(port, AddressEvent::Missed(it))));
         return Ok(Some(NOT_FOR_IT));
     }
-    let neighbour = Neighbour::of(link, frame);
+    let discovery = Discovery::of(link, frame)?;
     // Another port's unicast would have come through the tunnel.
-    if is_addressed && sender.is_some() || neighbour.is_some_and(|it| it.poses_as_port(view)) {
+    if sender.is_some() && ports.has_own_mac(port.id, link.destination)
+        || discovery.is_some_and(|it| it.is_false(view))
+    {
         return Err(DropReason::Spoofed);
     }
-    let is_wanted = match Traffic::of(link, frame)? {
+    if let Some(project) = sender.and_then(|it| ports.get(it)).map(|it| it.project())
+        && project != view.port.project()
+    {
+        segment::check_border(view, project, (link, frame))?;
+    }
+    if let Some(answer) = discovery.and_then(|it| opaque::answer_server(view, it)) {
+        effects.push(SideEffect::ToWire(port, answer));
+        return Ok(Some(NOT_FOR_IT));
+    }
+    if let Some(verdict) = opaque::to_client((port, view), frame) {
+        return Ok(Some(verdict));
+    }
+    let is_wanted = match Traffic::of(view, link, frame)? {
         _ if !is_secured => true,
         Traffic::Ruled(meta, _) | Traffic::LaterFragment(meta) if is_addressed => {
             let decision = view.ingress_from_wire(&meta).and_then(|plan| {
@@ -67,15 +87,15 @@ pub fn decide(
         // The wire's routers and DHCP servers are the operator's.
         Traffic::FromServer { client } => client.is_none_or(|it| ports.has_own_mac(port.id, it)),
         Traffic::LaterFragment(meta) => {
-            let first = host.replicator.audience_of(port, Datagram::of(&meta), host.now);
-            if first.is_none() && sender.is_some() {
+            let has_first = host.replicator.has_taken_first(port, Datagram::of(&meta), host.now);
+            if !has_first && sender.is_some() {
                 return Ok(None);
             }
-            first.is_some()
+            has_first
         }
-        Traffic::ForServers => neighbour.map_or_else(
+        Traffic::ForServers => discovery.map_or_else(
             || link.destination.is_group() && frame.packet().is_some_and(is_group_query),
-            |it| it.concerns(view),
+            |it| concerns(view, it),
         ),
         Traffic::NotIp => false,
     };
@@ -99,54 +119,28 @@ pub fn is_group_query(packet: Ip<&[u8]>) -> bool {
     }
 }
 
-/// A message of ARP or of neighbour discovery.
-#[derive(Clone, Copy)]
-struct Neighbour {
-    /// The address that its sender says is at `mac`.
-    address: IpAddr,
-    mac: Mac,
-    /// The one that it asks or tells about.
-    target: IpAddr,
+/// The one port that a unicast is for.
+fn taker(view: &View, link: Ethernet, frame: &Frame) -> Option<Id> {
+    let (ports, network) = (&view.tenant.ports, view.port.network);
+    let mac = Some(link.destination).filter(|it| !it.is_group())?;
+    let switched = frame.packet().and_then(|it| ports.switch(network, mac, it.destination()));
+    switched.or_else(|| ports.owner_of_mac(network, mac)).map(|it| it.id())
 }
 
-impl Neighbour {
-    fn of(link: Ethernet, frame: &Frame) -> Option<Self> {
-        if link.ether_type == EtherType::ARP {
-            let arp = Arp::parse(frame.payload()).ok()?;
-            let target =
-                if arp.operation == ArpOperation::Request { arp.target_ip } else { arp.sender_ip };
-            return Some(Self {
-                address: arp.sender_ip.into(),
-                mac: arp.sender_mac,
-                target: target.into(),
-            });
-        }
-        let packet = frame.packet().filter(|it| it.source().is_ipv6())?;
-        let Transport::Icmp { kind, .. } = packet.transport() else { return None };
-        let message = NeighbourMessage::parse(packet.payload())?;
-        let address = match kind {
-            icmpv6::NEIGHBOUR_SOLICITATION => packet.source(),
-            icmpv6::NEIGHBOUR_ADVERTISEMENT => message.target.into(),
-            _ => return None,
-        };
-        Some(Self {
-            address,
-            mac: message.mac.unwrap_or(link.source),
-            target: message.target.into(),
-        })
-    }
+/// Whether a packet for a MAC that this host has not seen may be for a guest of the port's guest. That is only asked,
+/// since the packet may as well be another project's.
+fn may_be_behind(view: &View, address: IpAddr) -> bool {
+    let (tenant, network) = (view.tenant, view.port.network);
+    !view.port.port_security
+        && tenant.subnet_holding(network, address).is_some()
+        && !tenant.is_first_hop(network, address)
+        && tenant.ports.get(view.id).is_some_and(|it| tenant.ports.may_hold(it, address))
+}
 
-    fn poses_as_port(self, view: &View) -> bool {
-        let ports = &view.tenant.ports;
-        ports
-            .with_address(view.port.network, self.address)
-            .is_some_and(|it| !ports.has_own_mac(it.id(), self.mac))
-    }
-
-    /// Whether it is an announcement, or asks for an address that the port may have.
-    fn concerns(self, view: &View) -> bool {
-        self.address == self.target
-            || has_link_scope(self.target)
-            || view.tenant.ports.has_address(view.id, self.target)
+/// Whether it is an announcement, or asks for an address that the port may have.
+fn concerns(view: &View, message: Discovery) -> bool {
+    match message.kind {
+        Kind::Question(it) => has_link_scope(it) || view.tenant.ports.has_address(view.id, it),
+        kind => kind == Kind::Answer,
     }
 }

@@ -1,7 +1,9 @@
 //! Moves frames between the wires of physical networks and the local ports on them.
 
+use std::collections::BTreeSet;
+
 use meshgate_model::{Mac, ObjectRef};
-use meshgate_wire::packet::{ETHERNET_BYTES, EtherType, Ethernet, Ip, vlan};
+use meshgate_wire::packet::{ETHERNET_BYTES, EtherType, Ethernet, Ip, protocol, vlan};
 use smallvec::SmallVec;
 
 use super::Executor;
@@ -9,20 +11,24 @@ use crate::{
     Arrival, Counter, DropReason, Host, Sink,
     fragments::Datagram,
     host::{
+        addresses::AddressEvent,
         bridge::{self, Medium},
         commit::is_first_fragment,
+        discovery::Discovery,
         queue::Entry,
         segment::{Audience, Replication},
         verdict::{Action, SideEffect, Target, Verdict},
         view::Frame,
     },
     ports::Phase,
-    tables::{PhysicalNetwork, Wire},
+    tables::{PhysicalNetwork, PortEntry, Wire},
     time::Millis,
 };
 
 /// Every machine on the wire must look at a broadcast, so it counts as this many copies: 1,000 a second for a port.
 const COPIES_PER_BROADCAST: usize = 25;
+/// How soon an announcement is tried again, while the wire's device is missing.
+const ANNOUNCEMENT_RETRY: Millis = Millis(1_000);
 /// IEEE 802.1ad's. Its VLANs are others than those of the same numbers in 802.1Q.
 const SERVICE_TAG: u16 = 0x88a8;
 const LACP: u16 = 0x8809;
@@ -46,7 +52,9 @@ impl Host {
         let frame = vlan::pop(frame);
         let Ok(link) = Ethernet::parse(frame) else { return };
         // A bond, or a switch that reflects, may hand a port's own frame back.
-        if executor.members.with_mac(wire, link.source).is_some() || is_for_switch(link) {
+        let is_echo = executor.members.with_mac(wire, link.source).is_some()
+            || link.destination.is_group() && executor.echoes.has(wire, frame, executor.now);
+        if is_echo || is_for_switch(link) {
             return;
         }
         let age = Some(Millis::from(arrival.waited));
@@ -55,6 +63,10 @@ impl Host {
             age,
             executor.now,
         ));
+        if let Some(&port) = ports.first() {
+            executor.forget_moved_mac(port, link);
+            executor.overhear(port, frame, sink);
+        }
         // A burst has one way out, so several ports get it segment by segment.
         let tail = if ports.len() == 1 { arrival.tail } else { Default::default() };
         for port in ports {
@@ -81,13 +93,58 @@ impl Executor {
         let config = local.and_then(|it| it.config.as_ref());
         let place = config
             .and_then(|it| Some((self.config.tenant(port.tenant)?.wire(it.network)?, it.mac)));
-        let has_guest = local.is_some_and(|it| it.attachment().guest().is_some());
-        // The guest's own announcements may have come before the port was active.
-        if self.members.set(port, place, self.now)
-            && has_guest
-            && let Some((wire, mac)) = place
+        self.members.set(port, place, self.now);
+        // The guest's own announcements may have come before the port was active, and are only for its NIC's MAC.
+        let guest = local.and_then(|it| it.attachment().guest());
+        let Some(((wire, _), guest)) = place.zip(guest) else { return };
+        if self.members.is_announced(port, guest) {
+            return;
+        }
+        let macs = self.macs_of(port).unwrap_or_default();
+        match macs.into_iter().try_for_each(|mac| sink.send_to_wire(wire, &announcement(mac))) {
+            Ok(()) => self.members.set_announced(port, guest),
+            Err(_) => self.wake_ports_at(self.now + ANNOUNCEMENT_RETRY),
+        }
+    }
+
+    /// Its own, and those of its pairs and claims for which it gets the frames.
+    fn macs_of(&self, port: ObjectRef) -> Option<BTreeSet<Mac>> {
+        let (config, ports) =
+            (self.ports.find(port)?.config.as_ref()?, &self.config.tenant(port.tenant)?.ports);
+        let claimed = ports.claims_of(port.id).into_iter().map(|it| it.mac);
+        let all = config.address_pairs.iter().map(|it| it.mac).chain(claimed).chain([config.mac]);
+        let is_held = |&mac: &Mac| {
+            ports.owner_of_mac(config.network, mac).is_some_and(|it| it.id() == port.id)
+        };
+        Some(all.filter(is_held).collect())
+    }
+
+    /// A MAC that speaks on the wire of `port` is behind no local port. A unicast for a stranger may be this host's own, reflected.
+    fn forget_moved_mac(&mut self, port: ObjectRef, link: Ethernet) -> Option<()> {
+        let ports = &mut self
+            .config
+            .tenants
+            .get_mut(&port.tenant)
+            .filter(|it| it.ports.has_unsecured())?
+            .ports;
+        let network = ports.get(port.id)?.network();
+        (link.destination.is_group()
+            || ports
+                .owner_of_mac(network, link.destination)
+                .is_some_and(|it| self.members.has(ObjectRef { id: it.id(), ..port })))
+        .then(|| ports.forget_mac(network, link.source))
+    }
+
+    /// Learns from the ARP or neighbour discovery in a frame on the wire of `port`.
+    fn overhear(&mut self, port: ObjectRef, frame: &[u8], sink: &mut dyn Sink) {
+        const NEXT_HEADER_AT: usize = ETHERNET_BYTES + 6;
+        let Ok(link) = Ethernet::parse(frame) else { return };
+        let is_icmpv6 = link.ether_type == EtherType::IPV6
+            && frame.get(NEXT_HEADER_AT) == Some(&protocol::ICMPV6);
+        if (is_icmpv6 || link.ether_type == EtherType::ARP)
+            && let Ok(Some(message)) = Discovery::of(link, &Frame::parse(&mut frame.to_vec()))
         {
-            _ = sink.send_to_wire(wire, &announcement(mac));
+            self.address_event(port, AddressEvent::Overheard(message), sink);
         }
     }
 
@@ -103,13 +160,10 @@ impl Executor {
             Ok(None) => return self.deliver_if_paired(port, Medium::Wire, frame),
             Err(reason) => reason.into(),
         };
-        if let Verdict::Forward(Action { flow: None, .. }) = verdict {
-            let begins =
-                frame.packet().filter(is_first_fragment).map(|it| Datagram::of(&it.meta()));
-            self.replicator.remember_first(
-                Replication { port, audience: Audience::Port(port.id), begins },
-                self.now,
-            );
+        if let Verdict::Forward(Action { flow: None, .. }) = verdict
+            && let Some(first) = frame.packet().filter(is_first_fragment)
+        {
+            self.replicator.take_first(port, Datagram::of(&first.meta()), self.now);
         }
         verdict
     }
@@ -187,13 +241,19 @@ impl Executor {
         if is_for_switch(link) {
             return Err(DropReason::Unsupported);
         }
-        let is_local = self.members.with_mac(wire, link.destination).is_some();
+        self.overhear(sender, frame, sink);
+        if link.destination.is_group() && self.members.with_mac(wire, link.source).is_none() {
+            self.echoes.note(sender.tenant, wire, frame, self.now);
+        }
         let ports = &self.config.tenant(sender.tenant).ok_or(DropReason::UnknownTenant)?.ports;
-        let may_be_local = link.destination.is_group() || ports.has_unsecured();
-        let may_want = |it: &ObjectRef| {
-            link.destination.is_group()
-                || ports.has_own_mac(it.id, link.destination)
-                || ports.get(it.id).is_some_and(|it| !it.has_port_security())
+        let from = ports.get(sender.id).ok_or(DropReason::NotHere)?;
+        let owner = ports.owner_of_mac(from.network(), link.destination).map(|it| it.id());
+        let is_local = owner.is_some_and(|id| self.members.has(ObjectRef { id, ..sender }));
+        let may_be_local = link.destination.is_group() || is_local || ports.has_unsecured();
+        let may_have_it = |it: PortEntry| !it.has_port_security() && it.project() == from.project();
+        let may_want = |it: &ObjectRef| match owner {
+            Some(owner) => it.id == owner || ports.has_own_mac(it.id, link.destination),
+            None => link.destination.is_group() || ports.get(it.id).is_some_and(may_have_it),
         };
         let others = self
             .members

@@ -9,7 +9,7 @@ use crate::host::{
     gateways::Expectation,
     queue::{Entry, Origin},
     renewal, sightings,
-    verdict::{Reply, SideEffect},
+    verdict::{Reply, SideEffect, Target},
 };
 use crate::{
     Sink,
@@ -92,6 +92,11 @@ impl Executor {
             SideEffect::ReplicateOnce(replication, frame) => {
                 if let Err(reason) = self.replicate(replication, &frame, sink) {
                     self.output.stats.drops.count(reason);
+                }
+            }
+            SideEffect::ToWire(port, frame) => {
+                if let Some(wire) = self.members.wire_of(port) {
+                    self.emit(&Target::Wire(wire, port), &frame, sink);
                 }
             }
             SideEffect::CheckGateway => self.check_gateway(sink),

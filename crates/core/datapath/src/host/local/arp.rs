@@ -36,6 +36,9 @@ pub fn resolve(view: &View<'_>, address: impl Into<IpAddr>) -> Option<Mac> {
     if let Some(mac) = Mac::of_link_local(address).filter(is_routers) {
         return Some(mac);
     }
+    if tenant.ports.is_on_machine(network, address) {
+        return tenant.ports.fixed_owner(network, address).map(|(_, mac)| mac);
+    }
     let off_subnet = if address.is_ipv4() { 31 } else { 127 };
     let length = subnet_with(view, address).map_or(off_subnet, |cidr| cidr.prefix_len());
     tenant.ports.owner(network, address, length).map(|(_, mac)| mac)
@@ -96,14 +99,9 @@ fn subnet_with(view: &View<'_>, address: IpAddr) -> Option<IpNet> {
 fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
     let Request { view, link, .. } = *request;
     let Ok(arp) = Arp::parse(request.frame.payload()) else { return DropReason::Malformed.into() };
-    let is_probe = arp.sender_ip.is_unspecified();
-    if link.source != arp.sender_mac || !(is_probe || view.may_send_as(link.source, arp.sender_ip))
-    {
-        return DropReason::Spoofed.into();
-    }
     let is_reply = arp.operation == ArpOperation::Reply;
     // A VM that checks for a duplicate must not hear of its own port.
-    if is_probe {
+    if arp.sender_ip.is_unspecified() {
         if !is_reply && resolve(view, arp.target_ip).is_none() {
             neighbours::pass_on(request, effects);
         }
@@ -117,8 +115,9 @@ fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
     if is_reply || is_announcement {
         return neighbours::advertised(request, statement, effects);
     }
-    neighbours::stated(request, statement, effects);
-    let mac = resolve(view, arp.target_ip).or_else(|| dhcp::server_mac(request, arp.target_ip));
+    neighbours::asked(request, statement, arp.target_ip.into(), effects);
+    let mac = resolve(view, arp.target_ip);
+    let mac = mac.or_else(|| dhcp::server_mac(request, arp.target_ip, effects));
     // On an external network, the gateways have the addresses of routers and floating IPs.
     let uplink = || view.tenant.uplink_towards(view.port.network, arp.target_ip.into());
     let mac = mac.or_else(|| uplink().map(|it| it.mac));

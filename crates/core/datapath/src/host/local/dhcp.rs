@@ -9,7 +9,10 @@ use meshgate_wire::proxy::{RESOLVER, is_service_address};
 use super::{Request, Service, arp, build};
 use crate::{
     DropReason,
-    host::verdict::{SideEffect, Verdict},
+    host::{
+        addresses::AddressEvent,
+        verdict::{SideEffect, Verdict},
+    },
     pipeline::View,
     services::dhcp::{self, Defaults, Lease},
 };
@@ -26,20 +29,33 @@ fn is_for_us(request: &Request, packet: Ipv4<&[u8]>) -> bool {
     let (tenant, port, to) = (request.view.tenant, request.view.port, packet.destination());
     // The gateway of a subnet that the port has left was the server of the lease that is being renewed.
     let is_routers = || tenant.interfaces.with_address(port.network, to.into()).is_some();
-    lease(request).is_some_and(|it| it.is_broadcast(to) || it.server == to || is_routers())
+    lease(request).is_some_and(|it| it.is_broadcast(to) || it.is_server(to) || is_routers())
         && dhcp::Request::parse(&packet).is_none_or(|it| it.client() == port.mac)
 }
 
 /// What ARP says of the server's address, or of the proxy's, while no router and no VM has that.
-pub fn server_mac(request: &Request, address: Ipv4Addr) -> Option<Mac> {
-    let is_proxys = request.settings.has_proxy && is_service_address(address.into());
-    // A bridged network's gateway is a physical router, which answers for itself.
-    let View { tenant, port, .. } = request.view;
-    let mut subnets = port.fixed_ips.iter().filter_map(|ip| tenant.subnet(ip.subnet, port.network));
-    let is_physical =
-        tenant.wire(port.network).is_some() && subnets.any(|it| it.gateway == Some(address.into()));
-    (is_proxys || !is_physical && lease(request).is_some_and(|it| it.server == address))
-        .then(|| spare_mac(request, address))
+pub fn server_mac(
+    request: &Request,
+    address: Ipv4Addr,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Mac> {
+    let (View { tenant, port, .. }, spare) = (request.view, spare_mac(request, address));
+    if request.settings.has_proxy && is_service_address(address.into()) {
+        return Some(spare);
+    }
+    // On a bridged network it may be a physical machine's, which answers for itself.
+    lease(request).filter(|it| it.server == address && tenant.wire(port.network).is_none())?;
+    if tenant.ports.has_unsecured() {
+        let asked = request.link.destination;
+        let is_known = tenant.ports.neighbour(port.network, address.into()).is_some();
+        if is_known || !asked.is_group() && asked != spare {
+            return None;
+        }
+        // If a guest has it after all, the asker is told.
+        let sought = AddressEvent::Sought(port.network, address.into());
+        effects.push(SideEffect::Address(request.port, sought));
+    }
+    Some(spare)
 }
 
 /// A router that takes the address later gets the same, so guests have nothing to relearn.
@@ -59,6 +75,7 @@ fn lease<'a>(Request { view, settings, .. }: &Request<'a>) -> Option<Lease<'a>> 
         own_domain: of_port.or_else(|| view.tenant.names.as_ref()?.domain_of(port.network)),
         cloud_domain: &settings.dns_domain,
         has_proxy: settings.has_proxy,
+        is_bridged: view.tenant.wire(port.network).is_some(),
     };
     port.fixed_ips.iter().find_map(|ip| {
         Lease::new(port, (ip.address, view.tenant.subnet(ip.subnet, port.network)?), mtu, defaults)
@@ -71,9 +88,6 @@ fn answer(request: &Request, _: &mut Vec<SideEffect>) -> Verdict {
     let Some((message, lease)) = message.zip(lease(request)) else {
         return DropReason::Malformed.into();
     };
-    if request.link.source != request.view.port.mac {
-        return DropReason::Spoofed.into();
-    }
     let mac = arp::resolve(request.view, lease.server);
     let mac = mac.unwrap_or_else(|| spare_mac(request, lease.server));
     Verdict::Local(build(|out| message.reply(out, mac, &lease)).map(|it| request.reply(&it)))

@@ -6,25 +6,29 @@ pub mod dhcpv6;
 pub mod icmp;
 mod ndp;
 mod neighbours;
+pub mod opaque;
 pub mod proxy;
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::packet::{EtherType, Ethernet, Ip, Transport, icmpv6};
+use meshgate_wire::packet::{EtherType, Ethernet, Ip};
 
 use super::{
-    Settings,
+    Settings, discovery,
+    segment::{Audience, Replication},
+    source_guard::{self, Scope},
     verdict::{Reply, SideEffect, Verdict},
     view::Frame,
 };
-use crate::pipeline::View;
+use crate::{DropReason, pipeline::View};
 
-/// A frame from a VM whose port is up. Nothing has checked its source addresses.
+/// A frame from a VM whose port is up. It has passed the [source guard](source_guard).
 pub struct Request<'a> {
     pub port: ObjectRef,
     pub view: &'a View<'a>,
     pub link: Ethernet,
     pub frame: &'a Frame<'a>,
     pub settings: &'a Settings,
+    scope: Scope,
 }
 
 /// Takes a VM's frames ahead of the pipeline, so its port's groups have no say.
@@ -43,10 +47,7 @@ pub fn classify(request: &Request) -> Option<&'static Service> {
         (_, Some(Ip::V6(packet))) if dhcpv6::takes(request, packet.view()) => {
             Some(&dhcpv6::SERVICE)
         }
-        (_, Some(Ip::V6(packet)))
-            if let Transport::Icmp { kind, .. } = packet.transport()
-                && icmpv6::DISCOVERY.contains(&kind) =>
-        {
+        (_, Some(packet)) if let Some(kind) = discovery::message_type(&packet.view()) => {
             ndp::service_for(request, kind)
         }
         (_, Some(packet)) if request.settings.has_proxy => proxy::service_for(packet.destination()),
@@ -54,7 +55,45 @@ pub fn classify(request: &Request) -> Option<&'static Service> {
     }
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    #[inline(always)]
+    pub fn new(
+        (port, view): (ObjectRef, &'a View<'a>),
+        (link, frame): (Ethernet, &'a Frame<'a>),
+        settings: &'a Settings,
+    ) -> Result<Self, DropReason> {
+        let scope = source_guard::check(port, view, link, frame)?;
+        Ok(Self { port, view, link, frame, settings, scope })
+    }
+
+    /// Whether anybody but the host may see it as it is.
+    pub fn may_leave(&self) -> bool {
+        self.scope == Scope::Network
+    }
+
+    /// The verdict that copies it to others, with a source that its port can vouch for.
+    pub fn replicate(&self, audience: Audience, effects: &mut Vec<SideEffect>) -> Verdict {
+        opaque::follow_client(self, effects);
+        if self.may_leave() {
+            return Verdict::Replicate(Replication::of(self, audience));
+        }
+        if self.replicate_aside(audience, effects) {
+            Verdict::Local(None)
+        } else {
+            DropReason::Spoofed.into()
+        }
+    }
+
+    /// The same beside another verdict. Returns whether there is such a source.
+    fn replicate_aside(&self, audience: Audience, effects: &mut Vec<SideEffect>) -> bool {
+        let frame = match self.scope {
+            Scope::Network => Some([&self.link.to_bytes(), self.frame.payload()].concat()),
+            Scope::Host => opaque::from_own_address(self),
+        };
+        let replication = Replication::of(self, audience);
+        frame.map(|it| effects.push(SideEffect::ReplicateOnce(replication, it))).is_some()
+    }
+
     fn reply(&self, frame: &[u8]) -> Reply {
         Reply { port: self.port, frame: frame.into() }
     }

@@ -4,7 +4,7 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 
-use meshgate_model::{Mac, has_link_scope};
+use meshgate_model::Mac;
 use meshgate_wire::packet::{Ip, icmpv6};
 
 use super::{Request, Service, arp, neighbours, proxy};
@@ -46,16 +46,10 @@ fn advertised(request: &Request) -> Vec<RouterAdvertisement> {
 }
 
 fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
-    let Request { view, link, .. } = *request;
-    let Some(packet @ Ip::V6(header)) = request.frame.packet().filter(|&it| ndp::is_valid(it))
-    else {
+    let Some(packet @ Ip::V6(header)) = request.frame.packet() else {
         return DropReason::Malformed.into();
     };
-    let (source, message) = (header.source(), packet.payload());
-    let checked = if has_link_scope(source.into()) { link.source.link_local() } else { source };
-    if !view.may_send_as(link.source, checked) {
-        return DropReason::Spoofed.into();
-    }
+    let (link, source, message) = (request.link, header.source(), packet.payload());
     match (message[0], NeighbourMessage::parse(message)) {
         (icmpv6::ROUTER_SOLICITATION, _) => {
             let replies = advertised(request).into_iter().map(|it| request.reply(&it.to_frame()));
@@ -65,31 +59,19 @@ fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
         (icmpv6::NEIGHBOUR_SOLICITATION, Some(it)) if source.is_unspecified() => {
             defend(request, it.target, effects)
         }
-        (icmpv6::NEIGHBOUR_SOLICITATION, Some(it))
-            if it.mac.is_none_or(|mac| mac == link.source) =>
-        {
-            if view.may_send_as(link.source, source) {
-                let (address, mac) = (source.into(), link.source);
-                neighbours::stated(
-                    request,
-                    Statement { address, mac, is_announcement: false },
-                    effects,
-                );
-            }
+        (icmpv6::NEIGHBOUR_SOLICITATION, Some(it)) => {
+            let asker =
+                Statement { address: source.into(), mac: link.source, is_announcement: false };
+            neighbours::asked(request, asker, it.target.into(), effects);
             resolve(request, source, it.target, effects)
         }
-        (icmpv6::NEIGHBOUR_ADVERTISEMENT, Some(it))
-            if view.may_send_as(it.mac.unwrap_or(link.source), it.target) =>
-        {
+        (icmpv6::NEIGHBOUR_ADVERTISEMENT, Some(it)) => {
             let (address, mac) = (it.target.into(), it.mac.unwrap_or(link.source));
             let statement =
                 Statement { address, mac, is_announcement: link.destination.is_group() };
             neighbours::advertised(request, statement, effects)
         }
-        (icmpv6::NEIGHBOUR_SOLICITATION | icmpv6::NEIGHBOUR_ADVERTISEMENT, None) => {
-            DropReason::Malformed.into()
-        }
-        _ => DropReason::Spoofed.into(),
+        _ => DropReason::Malformed.into(),
     }
 }
 

@@ -2,16 +2,17 @@
 
 use std::net::IpAddr;
 
+use meshgate_model::has_link_scope;
 use meshgate_wire::stream::Wanted;
 
-use super::Request;
+use super::{Request, arp};
 use crate::{
     DropReason,
     host::{
         addresses::{AddressEvent, PROBE_MAC, Statement},
         bridge,
         queue::Wait,
-        segment::{Audience, Replication},
+        segment::Audience,
         verdict::{SideEffect, Verdict},
     },
 };
@@ -20,6 +21,7 @@ use crate::{
 /// behind one without port security.
 pub fn unknown(request: &Request, target: IpAddr, effects: &mut Vec<SideEffect>) -> Verdict {
     pass_on(request, effects);
+    request.view.tenant.ports.note_question(request.view.port.network, target);
     effects.push(SideEffect::Want(request.port.tenant, Wanted::Address(target)));
     if bridge::wire_for(request.view, request.link).is_some() {
         return Verdict::Local(None);
@@ -32,30 +34,44 @@ pub fn pass_on(request: &Request, effects: &mut Vec<SideEffect>) {
     if bridge::wire_for(request.view, request.link).is_some()
         || Audience::Unsecured.choose(request.view.tenant, request.port.id).is_ok()
     {
-        let frame = [&request.link.to_bytes(), request.frame.payload()].concat();
-        effects.push(SideEffect::ReplicateOnce(
-            Replication::new(request.port, Audience::Unsecured),
-            frame,
-        ));
+        request.replicate_aside(Audience::Unsecured, effects);
     }
 }
 
-/// For any message in which the guest says that it has an address. The port must be allowed to use that.
-/// Returns whether it is one that no port or router has for its own.
-pub fn stated(request: &Request, statement: Statement, effects: &mut Vec<SideEffect>) -> bool {
+/// For any question but a probe. One for a virtual IP goes to the wire although the host answers it: a machine may have taken that.
+pub fn asked(request: &Request, asker: Statement, target: IpAddr, effects: &mut Vec<SideEffect>) {
+    if request.may_leave() {
+        stated(request, asker, effects);
+    }
+    let view = request.view;
+    if bridge::wire_for(view, request.link).is_some()
+        && view.tenant.ports.with_address(view.port.network, target).is_none()
+        && arp::resolve(view, target).is_some()
+    {
+        pass_on(request, effects);
+    }
+}
+
+/// For any message in which the guest says that it has an address.
+/// Returns whether it is one that no port has for its own.
+fn stated(request: &Request, statement: Statement, effects: &mut Vec<SideEffect>) -> bool {
     let (Statement { address, mac, .. }, view) = (statement, request.view);
     let (tenant, network) = (view.tenant, view.port.network);
-    let is_free = view.port.may_have_virtual_ips()
-        && !(address.is_unspecified()
-            || address.is_multicast()
-            || address != address.to_canonical())
-        && tenant.ports.with_address(network, address).is_none()
-        && tenant.interfaces.with_address(network, address).is_none()
-        && mac.is_unicast()
-        && (tenant.ports.has_own_mac(view.id, mac)
-            || tenant.wire(network).is_none() && !tenant.has_mac(network, mac, address));
+    let mut note = |it| effects.push(SideEffect::Address(request.port, AddressEvent::Stated(it)));
+    if !view.port.may_have_virtual_ips() {
+        return false;
+    }
+    if let Some((_, known)) = tenant.ports.fixed_owner(network, address) {
+        if known != mac && !view.port.port_security && !has_link_scope(address) {
+            note(Statement { is_announcement: true, ..statement });
+        }
+        return false;
+    }
+    let is_free =
+        !(address.is_unspecified() || address.is_multicast() || address != address.to_canonical())
+            && (tenant.ports.has_own_mac(view.id, mac) || tenant.wire(network).is_none());
     if is_free {
-        effects.push(SideEffect::Address(request.port, AddressEvent::Stated(statement)));
+        note(statement);
     }
     is_free
 }
@@ -66,14 +82,12 @@ pub fn advertised(
     statement: Statement,
     effects: &mut Vec<SideEffect>,
 ) -> Verdict {
-    let Request { port, view, link, .. } = *request;
+    let Request { view, link, .. } = *request;
     let is_for_guest =
         !view.port.port_security && !statement.is_announcement && link.destination != PROBE_MAC;
     let is_for_wire = link.destination != PROBE_MAC && bridge::wire_for(view, link).is_some();
     if !(stated(request, statement, effects) && is_for_guest || is_for_wire) {
         return Verdict::Local(None);
     }
-    let asker =
-        view.tenant.ports.owner_of_mac(view.port.network, link.destination).map(|it| it.id());
-    Verdict::Replicate(Replication::new(port, asker.map_or(Audience::Unsecured, Audience::Port)))
+    request.replicate(Audience::of_mac(view, link.destination), effects)
 }

@@ -40,9 +40,9 @@ fn answer(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
 }
 
 /// Gives the proxy a frame, if its port may use its source addresses.
-pub fn hand_over(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
+fn hand_over(request: &Request, effects: &mut Vec<SideEffect>) -> Verdict {
     let Some(packet) = request.frame.packet() else { return DropReason::Malformed.into() };
-    if !request.view.may_send_as(request.link.source, packet.key().source) {
+    if !request.may_leave() {
         return DropReason::Spoofed.into();
     }
     let mut frame = request.reply(&request.link.to_bytes());

@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, fmt, net::IpAddr};
 
-use meshgate_model::{Direction, Id};
+use meshgate_model::{Direction, Id, Mac};
 use smallvec::SmallVec;
 
 use crate::{
     DropReason,
+    pipeline::View,
     tables::{Receiver, RemoteEndpoint, Service, Tenant},
 };
 
@@ -19,7 +20,9 @@ pub enum Audience {
     Port(Id),
     /// Those without port security.
     Unsecured,
-    /// Those, and the ones whose rules admit this. On a wire, only the ports that need a proof of its sender.
+    /// Those of them that are in the sender's project.
+    OwnUnsecured,
+    /// Those without port security, and the ones whose rules admit this. On a wire, only the ports that need a proof of its sender.
     Admitting {
         source: IpAddr,
         service: Service,
@@ -37,6 +40,15 @@ pub struct Chosen<'a> {
 }
 
 impl Audience {
+    /// For a frame that no rule judges. A unicast for an unknown MAC is flooded to no other project.
+    pub fn of_mac(view: &View, mac: Mac) -> Self {
+        match view.tenant.ports.owner_of_mac(view.port.network, mac) {
+            Some(port) => Self::Port(port.id()),
+            None if mac.is_group() => Self::Unsecured,
+            None => Self::OwnUnsecured,
+        }
+    }
+
     pub fn choose(self, tenant: &Tenant, sender: Id) -> Result<Chosen<'_>, DropReason> {
         let from = tenant.ports.get(sender).ok_or(DropReason::NotHere)?;
         let all = || tenant.ports.receivers(from.network());
@@ -46,7 +58,13 @@ impl Audience {
                 chosen.single =
                     tenant.ports.get(id).filter(|_| id != sender).and_then(|it| it.receiver());
             }
-            Self::Unsecured if !tenant.ports.has_unsecured() => {}
+            Self::Unsecured | Self::OwnUnsecured if !tenant.ports.has_unsecured() => {}
+            Self::OwnUnsecured => {
+                let project =
+                    |set: &BTreeSet<Receiver>| Some(tenant.ports.get(set.first()?.port)?.project());
+                let unsecured = all().take_while(|it| it.0.is_none()).map(|it| it.1);
+                chosen.sets.extend(unsecured.filter(|it| project(it) == Some(from.project())))
+            }
             Self::Unsecured => {
                 chosen.sets.extend(all().take_while(|it| it.0.is_none()).map(|it| it.1))
             }
@@ -87,6 +105,7 @@ impl fmt::Display for Audience {
         f.write_str(match self {
             Self::Port(_) => "one port of the network",
             Self::Unsecured => "the network's ports without port security",
+            Self::OwnUnsecured => "its project's ports without port security on the network",
             Self::Admitting { .. } => "each port of the network whose security groups admit it",
             Self::All => "every port of the network",
         })

@@ -11,18 +11,19 @@ mod traffic;
 use std::net::IpAddr;
 
 pub use audience::Audience;
-use meshgate_model::{Direction, Id, Mac, ObjectRef};
+use meshgate_model::{Direction, Id, Mac, ObjectRef, Project};
 use meshgate_wire::{
     packet::{Ethernet, Ip, PacketMeta, vlan},
     tunnel::Header,
 };
 pub use replicator::{Replica, Replicator};
 
-pub use self::traffic::Traffic;
+pub use self::traffic::{Traffic, configures, dhcp_client};
 use super::{
     addresses::AddressEvent,
     commit::is_first_fragment,
-    local::Request,
+    discovery::Discovery,
+    local::{Request, arp},
     verdict::{SideEffect, Verdict},
     view::{Frame, HostView},
 };
@@ -39,15 +40,12 @@ pub struct Replication {
     pub port: ObjectRef,
     pub audience: Audience,
     /// If it is a first fragment, its datagram. The later ones get the same audience.
-    pub begins: Option<Datagram>,
+    begins: Option<Datagram>,
 }
 
 impl Replication {
-    pub fn new(port: ObjectRef, audience: Audience) -> Self {
-        Self { port, audience, begins: None }
-    }
-
-    fn of(request: &Request, audience: Audience) -> Self {
+    /// Only a [`Request`] can be copied, since that has passed the source guard.
+    pub fn of(request: &Request, audience: Audience) -> Self {
         let first = request.frame.packet().filter(is_first_fragment);
         Self { port: request.port, audience, begins: first.map(|it| Datagram::of(&it.meta())) }
     }
@@ -55,41 +53,50 @@ impl Replication {
 
 /// The verdict on a VM's frame that no local service has taken. `None` if it is for the pipeline.
 #[inline]
-pub fn send(host: &HostView, request: &Request) -> Option<Verdict> {
+pub fn send(host: &HostView, request: &Request, effects: &mut Vec<SideEffect>) -> Option<Verdict> {
     let packet = request.frame.packet();
     let is_plain = |packet: Ip<&[u8]>| !traffic::is_from_server(&packet);
     if !request.link.destination.is_group() && packet.is_some_and(is_plain) {
         return None;
     }
-    Some(
-        match audience_of(host, (request.port, request.view), request.link, request.frame)
-            .transpose()?
-        {
-            Ok(audience) => Verdict::Replicate(Replication::of(request, audience)),
-            Err(reason) => reason.into(),
-        },
-    )
+    let audience = audience_of(host, request).transpose()?;
+    Some(audience.map_or_else(Verdict::Drop, |it| request.replicate(it, effects)))
 }
 
 /// For a unicast packet that the pipeline has found no port for. If nobody is known to have its MAC, that may be
-/// behind a port without port security.
-pub fn flood(request: &Request) -> Option<Verdict> {
-    let Request { view, link, frame, .. } = *request;
-    let (tenant, network, destination) =
-        (view.tenant, view.port.network, frame.packet()?.destination());
-    Audience::Unsecured.choose(tenant, view.id).ok()?;
-    if tenant.has_mac(network, link.destination, destination)
+/// behind a port without port security. Those of other projects are only asked.
+pub fn flood(host: &HostView, request: &Request, effects: &mut Vec<SideEffect>) -> Option<Verdict> {
+    let Request { port, view, link, frame, .. } = *request;
+    let (tenant, network, packet) = (view.tenant, view.port.network, frame.packet()?);
+    if tenant.interfaces.with_mac(network, link.destination, packet.destination()).is_some()
         || tenant.ports.owner_of_mac(network, link.destination).is_some()
     {
         return None;
     }
-    if let Ok(Traffic::Ruled(meta, service)) = Traffic::of(link, frame)
-        && view.port.port_security
-        && let Err(reason) = check_egress(tenant, &view.port.groups, &meta, service)
+    let next_hop = arp::next_hop(view, packet.destination());
+    let is_spare = |it| link.destination == Mac::of_gateway(ObjectRef { id: network, ..port }, it);
+    // A port that is not bound has a MAC that only a guest's answer can place.
+    if next_hop.is_some_and(is_spare)
+        || tenant.ports.has_mac(network, link.destination)
+        || Audience::OwnUnsecured.choose(tenant, view.id).is_err()
     {
-        return Some(reason.into());
+        let unknown = next_hop.filter(|&it| arp::resolve(view, it).is_none());
+        effects
+            .extend(unknown.map(|it| SideEffect::Address(port, AddressEvent::Sought(network, it))));
+        return None;
     }
-    Some(Verdict::Replicate(Replication::new(request.port, Audience::Unsecured)))
+    let verdict = match Traffic::of_packet(view, &packet) {
+        _ if !view.port.port_security => Ok(()),
+        Traffic::Ruled(meta, service) => check_egress(tenant, &view.port.groups, &meta, service),
+        Traffic::LaterFragment(meta) => {
+            let first = host.replicator.audience_of(port, Datagram::of(&meta), host.now);
+            Ok(first.filter(|&it| it == Audience::OwnUnsecured).map(drop)?)
+        }
+        _ => return None,
+    };
+    Some(
+        verdict.map_or_else(Verdict::Drop, |()| request.replicate(Audience::OwnUnsecured, effects)),
+    )
 }
 
 /// Notes which port a frame's source MAC is behind, if that is news.
@@ -104,7 +111,6 @@ pub fn learn_source(
         && let Some(port) = tenant.ports.get(sender.id)
         && !port.has_port_security()
         && link.source != port.mac()
-        && tenant.wire(port.network()).is_none()
         && link.source.is_unicast()
         && tenant.ports.port_before(port.network(), link.source) != Some(sender.id)
     {
@@ -112,40 +118,30 @@ pub fn learn_source(
     }
 }
 
-pub fn audience_of(
-    host: &HostView,
-    (port, view): (ObjectRef, &View),
-    link: Ethernet,
-    frame: &Frame,
-) -> Result<Option<Audience>, DropReason> {
+pub fn audience_of(host: &HostView, request: &Request) -> Result<Option<Audience>, DropReason> {
+    let Request { port, view, link, frame, .. } = *request;
     check_tag(view, link)?;
-    let (is_secured, traffic) = (view.port.port_security, Traffic::of(link, frame)?);
-    if !link.source.is_unicast()
-        || is_secured && !view.tenant.ports.has_own_mac(view.id, link.source)
-    {
-        return Err(DropReason::Spoofed);
-    }
-    let port_with = |mac| {
-        view.tenant.ports.owner_of_mac(view.port.network, mac).map(|it| Audience::Port(it.id()))
-    };
+    let (is_secured, traffic) = (view.port.port_security, Traffic::of(view, link, frame)?);
+    let port_with =
+        |mac| Some(Audience::of_mac(view, mac)).filter(|it| matches!(it, Audience::Port(_)));
     Ok(Some(match traffic {
         Traffic::ForServers => Audience::Unsecured,
-        Traffic::FromServer { .. } if is_secured => return Err(DropReason::RogueServer),
         // It may be for a client on another network.
         Traffic::FromServer { .. } if !link.destination.is_group() => {
             return Ok(port_with(link.destination));
         }
+        Traffic::Ruled(..) if !link.destination.is_group() => return Ok(None),
         Traffic::FromServer { client: Some(mac) } => port_with(mac).unwrap_or(Audience::Unsecured),
         Traffic::FromServer { client: None } => Audience::All,
         Traffic::NotIp if is_secured => return Err(DropReason::Unsupported),
-        Traffic::NotIp => port_with(link.destination).unwrap_or(Audience::Unsecured),
+        Traffic::NotIp => Audience::of_mac(view, link.destination),
         Traffic::LaterFragment(meta) => {
             let first = host.replicator.audience_of(port, Datagram::of(&meta), host.now);
             first.ok_or(DropReason::OrphanFragment)?
         }
         Traffic::Ruled(meta, service) => {
             if is_secured {
-                check_secured_sender(view, link.source, &meta, service)?;
+                check_secured_sender(view, &meta, service)?;
             }
             let (source, is_discovery) = (meta.key.source, traffic::is_discovery(&meta));
             Audience::Admitting { source, service, is_discovery }
@@ -165,14 +161,9 @@ fn check_tag(view: &View, link: Ethernet) -> Result<(), DropReason> {
 
 fn check_secured_sender(
     view: &View,
-    mac: Mac,
     meta: &PacketMeta,
     service: Service,
 ) -> Result<(), DropReason> {
-    // VRRP with a virtual MAC sends its advertisements from that and the port's own address.
-    if ![mac, view.port.mac].into_iter().any(|mac| view.may_send_as(mac, meta.key.source)) {
-        return Err(DropReason::Spoofed);
-    }
     if !is_group_address(view, meta.key.destination) {
         return Err(DropReason::NotUnicast);
     }
@@ -216,7 +207,13 @@ pub fn check_receiver(
     check_tag(view, link)?;
     view.check_community(source)?;
     let (is_secured, is_from_secured) = (view.port.port_security, sender.has_port_security());
-    match Traffic::of(link, frame)? {
+    if Discovery::of(link, frame)?.is_some_and(|it| it.is_false(view)) {
+        return Err(DropReason::Spoofed);
+    }
+    if sender.project() != view.port.project() {
+        check_border(view, sender.project(), (link, frame))?;
+    }
+    match Traffic::of(view, link, frame)? {
         Traffic::ForServers | Traffic::NotIp if is_secured => Err(DropReason::IngressDenied),
         Traffic::Ruled(..) | Traffic::LaterFragment(_)
             if is_secured && !link.destination.is_group() =>
@@ -244,4 +241,18 @@ pub fn check_receiver(
         Traffic::LaterFragment(_) => Ok(()),
         Traffic::ForServers | Traffic::NotIp | Traffic::FromServer { .. } => Ok(()),
     }
+}
+
+/// From another project, a port takes no flooded unicast, and only the network's owner may be its router or DHCP server.
+pub fn check_border(
+    view: &View,
+    sender: Project,
+    (link, frame): (Ethernet, &Frame),
+) -> Result<(), DropReason> {
+    if sender != Project::Owner && frame.packet().is_some_and(|it| configures(&it)) {
+        return Err(DropReason::RogueServer);
+    }
+    let is_for_it = link.destination.is_group()
+        || Audience::of_mac(view, link.destination) == Audience::Port(view.id);
+    if is_for_it { Ok(()) } else { Err(DropReason::NoSuchAddress) }
 }

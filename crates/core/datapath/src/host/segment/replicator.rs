@@ -53,6 +53,8 @@ pub struct Replicator {
     /// These are apart, so that a storm delays no failover.
     message_budgets: Budgets,
     firsts: FragmentTable<(ObjectRef, Datagram), Audience, MAX_DATAGRAMS>,
+    /// The broadcasts whose first fragments ports have taken from a wire.
+    taken: FragmentTable<(ObjectRef, Datagram), (), MAX_DATAGRAMS>,
 }
 
 /// What one host is sent.
@@ -119,7 +121,7 @@ impl Replicator {
         !self.queues.is_empty()
     }
 
-    /// That of a datagram's first fragment.
+    /// That of the first fragment of a datagram that the port has sent.
     pub fn audience_of(&self, port: ObjectRef, datagram: Datagram, now: Time) -> Option<Audience> {
         self.firsts.get((port, datagram), now)
     }
@@ -132,6 +134,14 @@ impl Replicator {
         begins
             .into_iter()
             .for_each(|it| self.firsts.insert(port.tenant, (port, it), audience, now));
+    }
+
+    pub fn has_taken_first(&self, port: ObjectRef, datagram: Datagram, now: Time) -> bool {
+        self.taken.get((port, datagram), now).is_some()
+    }
+
+    pub fn take_first(&mut self, port: ObjectRef, datagram: Datagram, now: Time) {
+        self.taken.insert(port.tenant, (port, datagram), (), now);
     }
 
     /// Charges a port for copies that others make.

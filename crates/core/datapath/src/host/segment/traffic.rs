@@ -1,11 +1,11 @@
 //! Sorts a frame by who may send it and who may receive it. Both ends' hosts use this.
 
-use meshgate_model::Mac;
+use meshgate_model::{Mac, has_link_scope};
 use meshgate_wire::packet::{
     Arp, ArpOperation, EtherType, Ethernet, Ip, PacketMeta, Transport, icmpv6, protocol,
 };
 
-use crate::{DropReason, host::view::Frame, tables::Service};
+use crate::{DropReason, host::view::Frame, pipeline::View, tables::Service};
 
 const IGMP: u8 = 2;
 
@@ -40,13 +40,13 @@ pub enum Traffic {
 }
 
 impl Traffic {
-    pub fn of(link: Ethernet, frame: &Frame) -> Result<Self, DropReason> {
+    pub fn of(view: &View, link: Ethernet, frame: &Frame) -> Result<Self, DropReason> {
         // IEEE 802.1D keeps these to one cable. Spanning tree passes, so that guests' bridges can find their loops.
         if matches!(link.destination.0, [1, 0x80, 0xc2, 0, 0, 1..=15]) {
             return Err(DropReason::Unsupported);
         }
         match frame.packet() {
-            Some(packet) => Ok(Self::of_packet(&packet)),
+            Some(packet) => Ok(Self::of_packet(view, &packet)),
             None if link.ether_type.is_ip() => Err(DropReason::Malformed),
             None if link.ether_type == EtherType::ARP => Ok(
                 match Arp::parse(frame.payload()).map_err(|_| DropReason::Malformed)?.operation {
@@ -58,8 +58,8 @@ impl Traffic {
         }
     }
 
-    fn of_packet(packet: &Ip<&[u8]>) -> Self {
-        if is_from_server(packet) {
+    pub fn of_packet(view: &View, packet: &Ip<&[u8]>) -> Self {
+        if is_from_server(packet) && is_from_link(view, packet) {
             return Self::FromServer { client: dhcp_client(packet) };
         }
         let meta @ PacketMeta { key, .. } = packet.meta();
@@ -98,7 +98,33 @@ pub fn is_from_server(packet: &Ip<&[u8]>) -> bool {
     }
 }
 
-fn dhcp_client(packet: &Ip<&[u8]>) -> Option<Mac> {
+/// Whether it is a router's or a DHCP server's, and not a neighbour's.
+pub fn configures(packet: &Ip<&[u8]>) -> bool {
+    is_from_server(packet)
+        && !matches!(
+            packet.transport(),
+            Transport::Icmp { kind: icmpv6::NEIGHBOUR_ADVERTISEMENT, .. }
+        )
+}
+
+/// Anyone beyond a router can use DHCP's ports. Discovery shows its origin by its hop limit.
+fn is_from_link(view: &View, packet: &Ip<&[u8]>) -> bool {
+    let (source, destination) = (packet.source(), packet.destination());
+    let is_on_subnet = |it| view.tenant.subnet_holding(view.port.network, it).is_some();
+    match packet {
+        _ if packet.transport() != Transport::Udp => true,
+        Ip::V6(_) => has_link_scope(source) || has_link_scope(destination) || is_on_subnet(source),
+        Ip::V4(header) => {
+            let is_routable = (view.tenant.ports.has_address(view.id, destination)
+                || is_on_subnet(destination))
+                && !(header.destination().is_broadcast() || source.is_unspecified());
+            dhcp_client(packet).is_some() && (!is_routable || is_on_subnet(source))
+        }
+    }
+}
+
+/// The MAC that a DHCP message is about.
+pub fn dhcp_client(packet: &Ip<&[u8]>) -> Option<Mac> {
     let Ip::V4(packet) = packet else { return None };
     packet.transport_payload().get(DHCP_CLIENT_AT..)?.first_chunk().copied().map(Mac)
 }

@@ -25,6 +25,8 @@ pub struct Defaults<'a> {
     pub cloud_domain: &'a str,
     /// Whether the host serves metadata and DNS, which the guest then needs routes to.
     pub has_proxy: bool,
+    /// Whether the network is a physical one, on whose subnets the host has no address.
+    pub is_bridged: bool,
 }
 
 /// A port's address, and all that goes with it.
@@ -36,6 +38,8 @@ pub struct Lease<'a> {
     pub server: Ipv4Addr,
     /// The network's MTU.
     pub mtu: u16,
+    /// The same, unless that is off the subnet. A lease from another host may name either.
+    server_on_subnet: Ipv4Addr,
     subnet: Subnet,
     options: &'a [DhcpOption],
     defaults: Defaults<'a>,
@@ -53,8 +57,15 @@ impl<'a> Lease<'a> {
         if !subnet.dhcp || options.iter().any(|it| it.code == DhcpOption::DISABLED) {
             return None;
         }
-        let (address, server) = (v4(address)?, v4(server_address(port, &subnet))?);
-        Some(Self { address, server, mtu, subnet, options, defaults })
+        let (address, server_on_subnet) = (v4(address)?, v4(server_address(port, &subnet))?);
+        let is_off_subnet = defaults.is_bridged && defaults.has_proxy;
+        let server = if is_off_subnet { METADATA.0 } else { server_on_subnet };
+        Some(Self { address, server, mtu, server_on_subnet, subnet, options, defaults })
+    }
+
+    /// Whether a client may send its renewals there.
+    pub fn is_server(&self, address: Ipv4Addr) -> bool {
+        address == self.server || address == self.server_on_subnet
     }
 
     /// Whether a packet for this address is for every station of the subnet.
@@ -139,14 +150,16 @@ impl<'a> Lease<'a> {
         self.defaults.own_domain.or_else(of_cloud).unwrap_or_default()
     }
 
-    /// The subnet's routes, and one to each of the host's services. The host answers ARP for the server's address.
+    /// The subnet's routes, and one to each of the host's services. The host answers ARP for their next hop.
     fn listed_routes(&self) -> Vec<Route> {
-        let given = &self.subnet.host_routes;
+        let has_own_router = self.own(option::ROUTER).is_some();
+        let given = self.subnet.host_routes.iter().filter(|it| !(has_own_router && is_default(it)));
+        let nexthop = if self.defaults.is_bridged { Ipv4Addr::UNSPECIFIED } else { self.server };
         let services = [METADATA.0, RESOLVER.0].map(|it| IpNet::from(IpAddr::V4(it))).into_iter();
         let services = services
-            .filter(|&it| self.defaults.has_proxy && given.iter().all(|own| own.destination != it))
-            .map(|destination| Route { destination, nexthop: self.server.into() });
-        given.iter().copied().chain(services).collect()
+            .filter(|&it| self.defaults.has_proxy && given.clone().all(|own| own.destination != it))
+            .map(|destination| Route { destination, nexthop: nexthop.into() });
+        given.clone().copied().chain(services).collect()
     }
 
     /// A client that gets these ignores the router option, so they repeat the default route (RFC 3442).

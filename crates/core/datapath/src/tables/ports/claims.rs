@@ -190,7 +190,9 @@ impl Ports {
             reported.extend(holder.map(|it| (key, it)));
             before != holder
         };
-        touched.into_iter().flatten().filter(has_moved).collect()
+        let mut moved = Vec::from_iter(touched.into_iter().flatten().filter(has_moved));
+        moved.extend(self.take_handovers());
+        moved
     }
 
     /// The addresses on a network that any port has claimed.

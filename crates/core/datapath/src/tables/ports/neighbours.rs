@@ -1,13 +1,13 @@
 //! The addresses and MACs behind ports without port security, which no config lists.
 //!
 //! This is a cache, as in any switch or router. A frame for a MAC that it lacks goes to all such
-//! ports, and for an address that it lacks they are all asked.
+//! ports of its sender's project, and for an address that it lacks they are all asked.
 
 use std::{cell::Cell, collections::BTreeMap, net::IpAddr};
 
 use meshgate_model::{Id, Mac};
 
-use super::{PortEntry, Ports};
+use super::{PortEntry, Ports, machines::Machines};
 
 /// How many addresses a tenant's cache holds, and how many MACs. One more replaces another.
 const CAPACITY: usize = 8_192;
@@ -15,11 +15,14 @@ const CAPACITY: usize = 8_192;
 /// An address is forgotten at this sweep after it was last confirmed.
 const LAST_SWEEP: u8 = 3;
 
-/// Both are by network.
+/// Addresses and MACs are by network.
 #[derive(Debug, Default)]
 pub(super) struct Neighbours {
     addresses: BTreeMap<(Id, IpAddr), Neighbour>,
     macs: BTreeMap<(Id, Mac), Id>,
+    /// By port, the link-local address of its guest's DHCPv6 client, where that is not the port's.
+    aliases: BTreeMap<Id, IpAddr>,
+    pub(super) machines: Machines,
 }
 
 #[derive(Debug)]
@@ -31,8 +34,9 @@ struct Neighbour {
     is_used: Cell<bool>,
 }
 
-fn insert<K: Copy + Ord, V>(cache: &mut BTreeMap<K, V>, key: K, value: V) {
+pub(super) fn insert<K: Copy + Ord, V>(cache: &mut BTreeMap<K, V>, key: K, value: V) {
     if cache.len() >= CAPACITY
+        && !cache.contains_key(&key)
         && let Some((&next, _)) = cache.range(key..).chain(&*cache).next()
     {
         cache.remove(&next);
@@ -49,6 +53,11 @@ impl Ports {
         Some((self.if_unsecured(port).filter(|&it| self.may_hold(it, address))?, neighbour.mac))
     }
 
+    /// The same MAC, without counting as a use.
+    pub fn learnt_mac(&self, network: Id, address: IpAddr) -> Option<Mac> {
+        Some(self.neighbours.as_ref()?.addresses.get(&(network, address))?.mac)
+    }
+
     /// The port that this MAC was last seen behind, if that may still use it.
     #[inline]
     pub fn port_before(&self, network: Id, mac: Mac) -> Option<Id> {
@@ -61,6 +70,24 @@ impl Ports {
             self.if_unsecured(port).filter(|&it| it.mac() != mac && self.may_use_mac(it, mac));
         if let Some(network) = entry.map(PortEntry::network) {
             insert(&mut self.neighbours.get_or_insert_default().macs, (network, mac), port);
+        }
+    }
+
+    /// The MAC has been seen elsewhere.
+    pub fn forget_mac(&mut self, network: Id, mac: Mac) {
+        self.neighbours.iter_mut().for_each(|it| _ = it.macs.remove(&(network, mac)));
+    }
+
+    /// The address at which a port's guest expects a DHCPv6 server's answers, if that is not the port's.
+    pub fn alias(&self, port: Id) -> Option<IpAddr> {
+        self.neighbours.as_ref()?.aliases.get(&port).copied()
+    }
+
+    pub fn set_alias(&mut self, port: Id, alias: Option<IpAddr>) {
+        let aliases = &mut self.neighbours.get_or_insert_default().aliases;
+        match alias {
+            Some(alias) => insert(aliases, port, alias),
+            None => _ = aliases.remove(&port),
         }
     }
 

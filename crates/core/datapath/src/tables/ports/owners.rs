@@ -40,10 +40,13 @@ impl Ports {
         self.owner(network, address, below_exact(address))
     }
 
-    /// The same, of the bound ports' own addresses.
+    /// The same, of the bound ports' own addresses. A guest without port security may have given one another MAC.
     #[inline]
     pub fn fixed_owner(&self, network: Id, address: IpAddr) -> Option<(PortEntry<'_>, Mac)> {
-        self.with_address(network, address).map(|port| (port, port.mac()))
+        let port = self.with_address(network, address)?;
+        let claim = if port.has_port_security() { None } else { self.claim_of(port.id(), address) };
+        let claimed = claim.map(|it| it.mac).filter(|&mac| self.may_use_mac(port, mac));
+        Some((port, claimed.unwrap_or(port.mac())))
     }
 
     /// The bound port that takes a frame for this MAC, whatever the frame holds.
@@ -85,6 +88,13 @@ impl Ports {
             )
         };
         self.reserving(network, address).or_else(by_pair).map(PortEntry::project)
+    }
+
+    /// The same for a MAC.
+    pub fn project_of_mac(&self, network: Id, mac: Mac) -> Option<Project> {
+        let mut in_pairs = self.by_pair_mac.range((network, mac, 0)..=(network, mac, Slot::MAX));
+        let slot = self.slot_with_mac(network, mac).or_else(|| Some(in_pairs.next()?.2))?;
+        Some(self.at(slot).project())
     }
 
     /// The port whose fixed IP or link-local address this is, even if it is not bound.

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, num::NonZeroU32, time::Duration};
 
-use meshgate_datapath::{Guest, Host, Sink};
+use meshgate_datapath::{DropReason, Guest, Host, Sink, Wire};
 use meshgate_model::{HostTag, Life, ObjectRef, RangeRequest, Run, RunName, Start, Version};
 use meshgate_testkit::Outputs;
 use meshgate_wire::{stream::Want, tunnel::Outgoing};
@@ -88,6 +88,9 @@ impl Sink for Agent<'_> {
     }
     fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
         self.0.tunnel(to, packet);
+    }
+    fn send_to_wire(&mut self, wire: Wire, frame: &[u8]) -> Result<(), DropReason> {
+        self.0.send_to_wire(wire, frame)
     }
     fn want(&mut self, want: Want) {
         self.0.want(want);

@@ -1,0 +1,57 @@
+//! What a host has overheard of the machines on a physical network.
+
+use std::{cell::Cell, collections::BTreeMap, net::IpAddr};
+
+use meshgate_model::Id;
+
+use super::{Ports, neighbours::insert};
+
+/// A machine that leaves so many questions unanswered no longer has the address.
+const MAX_UNANSWERED: u8 = 2;
+
+/// Both are by network and address.
+#[derive(Debug, Default)]
+pub(super) struct Machines {
+    /// The virtual IPs that they have taken, each with the questions since it was last stated.
+    virtual_ips: BTreeMap<(Id, IpAddr), Cell<u8>>,
+    /// Their routers' addresses. The link-local address that follows from a MAC stands for that.
+    routers: BTreeMap<(Id, IpAddr), ()>,
+}
+
+impl Ports {
+    /// Whether a machine has taken a virtual IP from the ports.
+    pub fn is_on_machine(&self, network: Id, address: IpAddr) -> bool {
+        self.unanswered(network, address).is_some_and(|it| it.get() < MAX_UNANSWERED)
+    }
+
+    /// A guest asks the wire for an address.
+    pub fn note_question(&self, network: Id, address: IpAddr) {
+        self.unanswered(network, address).inspect(|it| it.set(it.get().saturating_add(1)));
+    }
+
+    pub fn set_on_machine(&mut self, network: Id, address: IpAddr, is_on_machine: bool) {
+        let all = &mut self.neighbours.get_or_insert_default().machines.virtual_ips;
+        all.remove(&(network, address));
+        if is_on_machine {
+            insert(all, (network, address), Cell::new(0));
+        }
+    }
+
+    pub fn is_physical_router(&self, network: Id, address: IpAddr) -> bool {
+        self.neighbours
+            .as_ref()
+            .is_some_and(|it| it.machines.routers.contains_key(&(network, address)))
+    }
+
+    pub fn learn_router(&mut self, network: Id, address: IpAddr) {
+        insert(
+            &mut self.neighbours.get_or_insert_default().machines.routers,
+            (network, address),
+            (),
+        );
+    }
+
+    fn unanswered(&self, network: Id, address: IpAddr) -> Option<&Cell<u8>> {
+        self.neighbours.as_ref()?.machines.virtual_ips.get(&(network, address))
+    }
+}
