@@ -75,7 +75,12 @@ impl Doors {
     pub fn check_tunnel(&self, packet: &Outgoing) {
         let Ok(header) = Sealed::parse(packet.datagram).map(|it| *it.claimed()) else { return };
         let start = match header.kind {
-            _ if header.forwarded || header.marks != Marks::None => None,
+            _ if header.forwarded
+                || header.source == End::OUTSIDE
+                || header.marks != Marks::None =>
+            {
+                None
+            }
             Kind::Data if header.destination != End::OUTSIDE => Some(0),
             Kind::Replicated => Names::read(header.destination, packet.clear).map(|it| it.1),
             _ => None,
