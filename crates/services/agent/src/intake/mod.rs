@@ -186,7 +186,7 @@ impl Intake {
             }),
             _ => match self.edge(source, access) {
                 None => false,
-                Some(Edge::Device(_, device)) if device.worker != access.worker => false,
+                Some(Edge::Device(_, device)) if device.worker() != access.worker => false,
                 Some(Edge::Device(number, device)) => self.read_device(number, &device, access),
                 Some(Edge::Socket(socket)) => {
                     let has_more = self.inbox.fill_from(&socket);

@@ -306,12 +306,10 @@ impl Taps {
     }
 
     fn attach(&mut self, found: Found, link: Option<Link>) {
-        let Found { port, mut file, ifindex, id, peer, .. } = found;
+        let Found { port, file, ifindex, id, peer, .. } = found;
         let number = self.next_number;
         self.next_number += 1;
-        file.worker = home_of(port, self.workers);
-        let registry = &self.registries[usize::from(file.worker)];
-        if let Err(error) = Source::Device(number).watch(&file.file.raw, registry) {
+        if let Err(error) = file.watch(number, home_of(port, self.workers), &self.registries) {
             self.finder.close(file);
             return tracing::warn!(device = self.names.of(port), %error, "cannot watch a device");
         }
