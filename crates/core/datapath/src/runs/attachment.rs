@@ -37,6 +37,8 @@ pub struct Guest {
 pub struct Attachment {
     guest: Option<Guest>,
     attached_at: Time,
+    /// The store has confirmed the config since then.
+    is_older_than_config: bool,
     /// The run that the attached one came from.
     parent: Option<u64>,
     /// A guest without a table has sent a frame.
@@ -54,6 +56,18 @@ impl Attachment {
     /// When the host was last told of the attached guest.
     pub fn since(&self) -> Option<Time> {
         self.guest.map(|_| self.attached_at)
+    }
+
+    pub fn is_older_than_config(&self) -> bool {
+        self.is_older_than_config
+    }
+
+    /// A NIC that is attached late finds its run only by such config.
+    pub fn poll(&mut self, cx: &mut Context) {
+        self.is_older_than_config = self.since().is_some_and(|it| it < cx.host.config_current_at);
+        if !self.is_older_than_config && self.guest.is_some_and(|it| it.run.is_none()) {
+            cx.emit(Effect::ConfirmConfigAfter(self.attached_at));
+        }
     }
 
     pub fn is_nameless(&self) -> bool {

@@ -80,7 +80,7 @@ fn on_operation(
     let report = |run, start, process| {
         let devices = domain.taps.iter().map(|name| {
             let ifindex = meshgate_sys::tun::index(name);
-            ReportedDevice { name: name.clone(), ifindex, taken: false }
+            ReportedDevice { name: name.clone(), ifindex, taken: false, opened_as: None }
         });
         Report {
             run,

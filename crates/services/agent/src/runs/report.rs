@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, BufReader, ErrorKind, Read, Write},
+    num::NonZeroU32,
     os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, lchown},
     path::{Path, PathBuf},
 };
@@ -21,7 +22,7 @@ pub struct Report {
     pub run: Name,
     pub start: Origin,
     pub process: Process,
-    /// Those that the guest had at the start.
+    /// Those that the guest had at the start, and those that the agent has found since.
     pub devices: Vec<ReportedDevice>,
     /// The `device_id` of the guest's ports, by which a device that is attached later finds the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -50,6 +51,9 @@ pub struct ReportedDevice {
     /// the run's start counts as unknown.
     #[serde(default)]
     pub taken: bool,
+    /// The agent has added this device, which was attached later. It counts only while its hypervisor has it open under this id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_as: Option<NonZeroU32>,
 }
 
 impl Origin {

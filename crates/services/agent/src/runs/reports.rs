@@ -4,12 +4,14 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     io::{self, ErrorKind},
+    num::NonZeroU32,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
     time::{Duration, Instant, SystemTime},
 };
 
 use meshgate_model::{Run, RunName, Start};
+use meshgate_sys::tun;
 use mio::Registry;
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use uuid::Uuid;
@@ -45,7 +47,9 @@ struct Entry {
 pub struct Nic<'a> {
     pub name: &'a str,
     pub ifindex: u32,
-    /// Its port's `device_id`.
+    /// See [`Guest::device`](meshgate_datapath::Guest::device).
+    pub id: NonZeroU32,
+    /// Its port's `device_id`, by config that is newer than the device.
     pub server: Option<Uuid>,
 }
 
@@ -151,7 +155,9 @@ impl Reports {
     /// Takes the report of the live run on this device, unless that is the `known` one.
     pub fn take(&mut self, nic: Nic<'_>, known: Option<RunName>) -> Option<(Run, ProcessHandle)> {
         let is_it = |device: &ReportedDevice| {
-            device.name == nic.name && device.ifindex.is_none_or(|it| it == nic.ifindex)
+            device.name == nic.name
+                && device.ifindex.is_none_or(|it| it == nic.ifindex)
+                && device.opened_as.is_none_or(|it| it == nic.id)
         };
         let lists_it = |entry: &Entry| entry.report.devices.iter().any(is_it);
         let has_it = |entry: &Entry| {
@@ -161,6 +167,18 @@ impl Reports {
         let candidates = self.entries.iter_mut().filter(|(_, entry)| has_it(entry));
         let (path, entry) = candidates.max_by_key(|(_, entry)| (lists_it(entry), entry.written))?;
         let process = entry.process.clone()?;
+        // So that a restarted agent finds the run without the store.
+        if !lists_it(entry) {
+            let (name, ifindex) = (nic.name.to_owned(), Some(nic.ifindex));
+            let devices = &mut entry.report.devices;
+            devices.retain(|it| {
+                it.opened_as.is_none() || it.name != name && tun::index(&it.name).is_some()
+            });
+            devices.push(ReportedDevice { name, ifindex, taken: true, opened_as: Some(nic.id) });
+            if let Err(error) = entry.report.write(path) {
+                tracing::warn!(path = %path.display(), %error, "cannot add to a report; check --runs");
+            }
+        }
         (known != Some(entry.report.run.for_datapath())).then(|| (entry.take(path, is_it), process))
     }
 

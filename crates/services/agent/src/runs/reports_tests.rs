@@ -3,7 +3,7 @@ use std::process::{self, Command};
 use super::*;
 use crate::runs::{Name, Origin, Process};
 
-const NIC: Nic<'static> = Nic { name: "tap1", ifindex: 7, server: None };
+const NIC: Nic<'static> = Nic { name: "tap1", ifindex: 7, id: NonZeroU32::MIN, server: None };
 
 struct Site {
     dir: tempfile::TempDir,
@@ -25,8 +25,12 @@ impl Site {
 
     /// A guest with the devices `tap1` and `tap2`.
     fn report(&self, start: Origin, pid: u32) -> Run {
-        let device =
-            |name: &str, ifindex| ReportedDevice { name: name.into(), ifindex, taken: false };
+        let device = |name: &str, ifindex| ReportedDevice {
+            name: name.into(),
+            ifindex,
+            taken: false,
+            opened_as: None,
+        };
         let (run, process) = (Name::first("a"), Process::with_pid(pid).unwrap());
         let devices = vec![device("tap1", Some(7)), device("tap2", None)];
         let report =
@@ -69,6 +73,15 @@ fn a_device_that_is_attached_later_finds_the_run_by_its_server_and_is_no_boot() 
         assert_eq!(take(&mut reports, Nic { server: Some(Uuid::nil()), ..later }), None);
         assert_eq!(take(&mut reports, Nic { server: Some(Uuid::max()), ..later }), unknown(run));
     }
+}
+
+#[test]
+fn a_later_device_keeps_its_run_through_a_restart_without_config_until_it_is_opened_anew() {
+    let site = Site::new();
+    let (run, later) = (site.report(Origin::Booted, process::id()), Nic { name: "tap3", ..NIC });
+    take(&mut site.start_agent(), Nic { server: Some(Uuid::max()), ..later }).unwrap();
+    assert_eq!(take(&mut site.start_agent(), later), unknown(run));
+    assert_eq!(take(&mut site.start_agent(), Nic { id: NonZeroU32::MAX, ..later }), None);
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl Taps {
         self.must_match_reports || !self.lost.is_empty()
     }
 
-    /// Oldest first. `server_of` gives a port's `device_id`.
+    /// Oldest first. `server_of` is [`Host::server_of`](meshgate_datapath::Host::server_of).
     pub fn guest_changes(
         &mut self,
         server_of: impl Fn(ObjectRef) -> Option<Uuid>,
@@ -56,7 +56,9 @@ impl Taps {
             changes.extend(past.into_iter().map(|run| (port, GuestChange::Past(run))));
         }
         for device in self.devices.values_mut().filter(|it| has_reports || it.told.is_none()) {
-            let guest = device.next_guest(&mut self.reports, &self.names, server_of(device.port));
+            // Until the datapath has been told of this device, its answer is about the port's last one.
+            let server = device.told.and_then(|_| server_of(device.port));
+            let guest = device.next_guest(&mut self.reports, &self.names, server);
             changes.extend(guest.map(|guest| (device.port, GuestChange::Attached(guest))));
         }
         changes
@@ -73,9 +75,10 @@ impl Taps {
         self.reports.take_by_id(&self.names.of(port), id)
     }
 
-    /// A port's `device_id` may have changed, and so lead to a report.
+    /// A port's `device_id` may have changed or been confirmed, and so lead to a report.
     pub fn on_config(&mut self) {
-        self.must_match_reports |= self.devices.values().any(|device| device.told == Some(None));
+        self.must_match_reports |= !self.reports.is_empty()
+            && self.devices.values().any(|device| device.file.hypervisor.is_none());
     }
 
     /// Reads new reports, and gives up the devices whose hypervisors have ended. They are opened again,
@@ -128,7 +131,7 @@ impl Attached {
         if self.file.has_lost_hypervisor() {
             return None;
         }
-        let nic = Nic { name: &names.of(self.port), ifindex: self.ifindex, server };
+        let nic = Nic { name: &names.of(self.port), ifindex: self.ifindex, id: self.id, server };
         let run = match (reports.take(nic, self.told.flatten()), self.peer) {
             (Some((run, process)), peer) => {
                 Arc::make_mut(&mut self.file).hypervisor = Some(process);

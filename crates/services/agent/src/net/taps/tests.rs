@@ -105,7 +105,12 @@ impl Site {
     }
 
     fn report(&self, hypervisor: &Hypervisor, start: Origin) -> Run {
-        let devices = vec![ReportedDevice { name: self.name.clone(), ifindex: None, taken: false }];
+        let devices = vec![ReportedDevice {
+            name: self.name.clone(),
+            ifindex: None,
+            taken: false,
+            opened_as: None,
+        }];
         let process = Process::with_pid(hypervisor.0.id()).unwrap();
         let report =
             Report { run: Name::first("a"), start, process, devices, server: None, doubted: false };

@@ -112,6 +112,7 @@ impl Role for HostShell {
                 (freshness.revision, freshness.echo),
                 now,
             );
+            self.vms.taps.iter_mut().for_each(Taps::on_config);
         }
     }
 
