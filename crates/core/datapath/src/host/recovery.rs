@@ -3,9 +3,11 @@
 //! A stage of the pipeline need know none of it. Any flow that it opens and that
 //! [belongs to a run](Flow::belongs_to_run) follows the guest, and is used only while that is right.
 
+use std::net::IpAddr;
+
 use meshgate_model::Port;
 use meshgate_wire::{
-    packet::{EtherType, Ethernet, Ip, Transport, protocol},
+    packet::{Arp, EtherType, Ethernet, Ip, Transport, protocol},
     tunnel::{BetweenHosts, End, Header},
 };
 
@@ -14,7 +16,7 @@ use super::{
     queue::Wait,
     renewal, sightings,
     verdict::{SideEffect, Verdict},
-    view::HostView,
+    view::{Frame, HostView},
 };
 use crate::{
     DropReason,
@@ -37,7 +39,7 @@ pub enum Source<'a> {
     Peer(&'a Header),
 }
 
-/// What a frame from a port's own device shows about its guest. The port must hear that before the frame
+/// What a frame with that [`link_of_guest`] shows about the port's guest. The port must hear that before the frame
 /// is decided. It first `came` here at that time, and has `waited` in the agent's queues.
 #[inline(always)]
 pub fn before(
@@ -47,7 +49,7 @@ pub fn before(
     (came, waited): (Time, Millis),
     effects: &mut Vec<SideEffect>,
 ) {
-    let Some(port) = local.config.as_ref().filter(|port| is_from_guest(port, link)) else { return };
+    let Some(port) = &local.config else { return };
     let mut has_arrived = false;
     if port.prepared.is_some() {
         if let Some(during) = sightings::shown_by(host, local, came) {
@@ -70,11 +72,26 @@ pub fn before(
     }
 }
 
-/// The host's own kernel sends on a TAP device too, but from another MAC address, or see `Frame::link_unless_kernels`.
-#[inline]
-fn is_from_guest(port: &Port, link: Ethernet) -> bool {
-    matches!(link.ether_type, EtherType::IPV4 | EtherType::IPV6 | EtherType::ARP | EtherType::RARP)
-        && (link.source == port.mac || port.address_pairs.iter().any(|it| it.mac == link.source))
+/// A frame's header with the port's own MAC as its source, if the guest has sent it. The host's own kernel sends on a TAP device
+/// too, but from another MAC and from none of the port's addresses, or see [`Frame::link_unless_kernels`].
+#[inline(always)]
+pub fn link_of_guest(local: &LocalPort, frame: &Frame) -> Option<Ethernet> {
+    let (port, link) = local.config.as_ref().zip(frame.link_unless_kernels())?;
+    let is_guests = matches!(
+        link.ether_type,
+        EtherType::IPV4 | EtherType::IPV6 | EtherType::ARP | EtherType::RARP
+    ) && (link.source == port.mac || is_from_other_mac_of(port, link, frame));
+    is_guests.then_some(Ethernet { source: port.mac, ..link })
+}
+
+fn is_from_other_mac_of(port: &Port, link: Ethernet, frame: &Frame) -> bool {
+    let source = || match link.ether_type {
+        EtherType::ARP => Some(Arp::parse(frame.payload()).ok()?.sender_ip.into()),
+        _ => Some(frame.packet()?.source()),
+    };
+    port.address_pairs.iter().any(|it| it.mac == link.source)
+        || !port.port_security
+            && source().is_some_and(|it: IpAddr| port.fixed_ips.iter().any(|ip| ip.address == it))
 }
 
 /// The verdict that takes the place of the pipeline's `decision`, if the packet must wait or be dropped.

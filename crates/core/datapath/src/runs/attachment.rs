@@ -141,7 +141,8 @@ impl Attachment {
 
     fn begin(&mut self, run: Run, cx: &mut Context) {
         let mut table = NatTable::of(run);
-        if run.start == Start::Unreported && presumption::is_first_run(cx) {
+        if matches!(run.start, Start::Unreported | Start::Unknown) && presumption::is_first_run(cx)
+        {
             table = NatTable::of(Run { start: Start::Booted, ..run });
             table.past.datagrams = Coverage::Presumed;
         }
@@ -180,7 +181,10 @@ impl Attachment {
 
     /// The guest has sent a frame that the port [awaits](Self::awaits).
     pub fn meet_guest(&mut self, cx: &mut Context) {
-        cx.update_ownership(|it| it.expects_guest = false);
+        // Without a table it has opened no translation, so its run is still the first once it has a name.
+        if !presumption::is_first_run(cx) {
+            cx.update_ownership(|it| it.expects_guest = false);
+        }
         let Some(table) = cx.ownership().table.filter(|it| it.is_attached) else {
             self.is_nameless = true;
             return;

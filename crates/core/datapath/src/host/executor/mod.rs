@@ -313,8 +313,8 @@ impl Executor {
                 }
                 let index = self.ports.index_of(port);
                 if let Origin::Device(_) = origin
-                    && let Some((local, link)) =
-                        index.and_then(|it| self.ports.get(it)).zip(frame.link_unless_kernels())
+                    && let Some(local) = index.and_then(|it| self.ports.get(it))
+                    && let Some(link) = recovery::link_of_guest(local, &frame)
                 {
                     let admission = &self.output.admission;
                     let waited = Millis::from(admission.now() - admission.came());
