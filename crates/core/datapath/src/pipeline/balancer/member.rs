@@ -198,7 +198,9 @@ pub fn named<'a>(
 
 fn of_flow<'a>(view: &View<'a>, flow: &Flow) -> Result<(Service<'a>, &'a Member), DropReason> {
     find(view, &flow.original, |it| {
-        it.pool.member(it.pool.member_at(flow.reply.source, flow.reply.source_port)?)
+        // Another network's balancer may have the same VIP, and a member with the same address.
+        let member = it.pool.member(it.pool.member_at(flow.reply.source, flow.reply.source_port)?);
+        member.filter(|member| member.port == Some(view.id))
     })
 }
 

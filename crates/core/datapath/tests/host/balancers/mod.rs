@@ -402,3 +402,33 @@ fn a_client_on_the_outside_is_told_that_its_packet_is_too_big_for_the_member() {
     }
     assert_eq!(site.world.drops(DropReason::TooBig), 2);
 }
+
+#[test]
+fn a_balancer_is_not_taken_for_an_older_one_with_its_addresses_on_another_network() {
+    let mut site = Site::new(false, 1);
+    let open = site.connect_all(1);
+    let [port, balancer, pool, member] = [60, 61, 62, 63].map(Id);
+    site.world.edit(|cloud| {
+        let (vip, address) = (ip("10.0.0.100").into(), ip("10.0.0.101").into());
+        let twin = Balancer { port, address: vip, up: true, ..Default::default() };
+        cloud.put(0, balancer, Object::Balancer(twin));
+        cloud.put(0, pool, Object::Pool(Pool { balancer, up: true, ..Default::default() }));
+        let (port, protocol_port) = (Some(Id(64)), 8080);
+        let twin = Member { pool, address, protocol_port, port, ..Default::default() };
+        cloud.put(0, member, Object::Member(twin));
+        for id in site.listeners {
+            let Object::Listener(own) = cloud.objects(TenantId(1))[&id].clone() else { panic!() };
+            cloud.add(0, Object::Listener(Listener { balancer, pool: Some(pool), ..own }));
+        }
+    });
+    assert!(open.iter().all(|it| site.world.works(it)));
+}
+
+#[test]
+fn a_nic_that_joins_a_running_guest_takes_balanced_datagrams_at_once() {
+    let mut site = Site::new(false, 0);
+    site.world.hosts[0].hypervisor.lacks_hook = true;
+    site.add_member();
+    crate::late_nics::find_run(&mut site.world, site.members[0].1);
+    assert!(site.world.connect(site.client, VIP, UDP).is_some());
+}
