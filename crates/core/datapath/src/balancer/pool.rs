@@ -35,10 +35,22 @@ const MAX_FURTHER_ASKED: usize = 8;
 /// How long a chooser goes by a member's count of connections.
 const COUNT_LASTS: Millis = Millis(100);
 
+/// What a chooser has last learnt of a member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Heard {
+    #[default]
+    Nothing,
+    Healthy,
+    Failed,
+    /// Its host has not answered.
+    Silent,
+    /// One of the last two, but too long ago to go by. A connection that draws it waits for its host.
+    Lapsed,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Lease {
-    /// `None` until its host has answered, or has failed to.
-    is_healthy: Option<bool>,
+    heard: Heard,
     until: Time,
     ask_at: Time,
     unanswered: u8,
@@ -58,6 +70,8 @@ pub struct PoolTable {
     spreads: [[Spread; 2]; 2],
     /// The members that are not known to be healthy, by when to ask.
     doubtful: BTreeSet<(Time, Id)>,
+    /// Those of them that no connection draws, by the end of their lease.
+    left_out: BTreeSet<(Time, Id)>,
     /// A gateway's question for the flows of datagrams that members had before it could be told of them.
     pub listing: RollCall<Slot>,
 }
@@ -111,7 +125,10 @@ impl PoolTable {
     /// Whether a monitored member fails its checks, or its host is silent.
     pub fn is_out(&self, id: Id) -> bool {
         self.monitor().is_some()
-            && self.members.get(&id).is_some_and(|it| it.1.is_healthy == Some(false))
+            && self
+                .members
+                .get(&id)
+                .is_some_and(|it| !matches!(it.1.heard, Heard::Nothing | Heard::Healthy))
     }
 
     /// Whether [`poll`](Self::poll) has anyone to ask, for a connection that has this member.
@@ -126,11 +143,20 @@ impl PoolTable {
 
     /// Whether a new connection may go by [`pick`](Self::pick) now. If not, [`poll`](Self::poll) and pick again.
     pub fn has_leases(&self, key: &FlowKey, picked: Id, now: Time) -> bool {
-        let has_lease = |id| self.members.get(&id).is_some_and(|it| now < it.1.until);
+        let is_valid = |it: &Lease| it.heard == Heard::Healthy && now < it.until;
+        let has_lease = |id| self.members.get(&id).is_some_and(|it| is_valid(&it.1));
         match self.goes_by_load() {
+            _ if self.lapsed_rival(picked, now).is_some() => false,
             true => self.candidates(key).into_iter().flatten().all(has_lease),
             false => self.monitor().is_none() || has_lease(picked),
         }
+    }
+
+    /// A member that is left out by a lease that has ended, and would make this pick wrong if it were back. A mere share of the hash can wait.
+    fn lapsed_rival(&self, picked: Id, now: Time) -> Option<Id> {
+        let &(_, rival) = self.left_out.first().filter(|it| it.0 <= now)?;
+        let pool = self.config.as_ref()?;
+        (pool.by_source || pool.by_load || self.member(picked)?.is_backup).then_some(rival)
     }
 
     /// The one or two members that may get a new connection, among those of its IP version.
@@ -176,6 +202,13 @@ impl PoolTable {
         if !self.needs_leases() {
             return Vec::new();
         }
+        if let Some(picked) = member.is_none().then(|| self.pick(key)).flatten() {
+            while let Some(rival) = self.lapsed_rival(picked, now) {
+                self.edit_lease(rival, |it| {
+                    *it = Lease { heard: Heard::Lapsed, ..Lease::default() }
+                });
+            }
+        }
         let mut asked = Vec::new();
         // Twice, because the first may find its member silent, and the connection then waits for another.
         for _ in 0..2 {
@@ -194,8 +227,11 @@ impl PoolTable {
 
     fn note_question(&mut self, id: Id, now: Time) {
         self.edit_lease(id, |lease| {
-            let is_silent = lease.unanswered >= MAX_UNANSWERED && now >= lease.until;
-            lease.is_healthy = if is_silent { Some(false) } else { lease.is_healthy };
+            let is_silent = lease.heard == Heard::Silent
+                || lease.unanswered >= MAX_UNANSWERED && now >= lease.until;
+            if is_silent {
+                (lease.heard, lease.until) = (Heard::Silent, now + SILENT_GAP * 2);
+            }
             lease.ask_at = now + if is_silent { SILENT_GAP } else { ASK_GAP };
             lease.given_since_asked = 0;
             lease.unanswered = lease.unanswered.saturating_add(1);
@@ -209,21 +245,29 @@ impl PoolTable {
             let lasts =
                 if self.goes_by_load() && is_healthy { lasts.min(COUNT_LASTS) } else { lasts };
             self.edit_lease(member, |lease| {
-                is_news = lease.is_healthy != Some(is_healthy) || is_healthy && now >= lease.until;
-                let ask_at = now.saturating_add(if is_healthy { lasts / 2 } else { lasts });
+                let heard = if is_healthy { Heard::Healthy } else { Heard::Failed };
+                is_news = lease.heard != heard || now >= lease.until;
+                let ask_at = now.saturating_add(lasts / 2);
                 let until = now.saturating_add(lasts);
                 let open = open.saturating_add(lease.given_since_asked);
-                *lease = Lease {
-                    is_healthy: Some(is_healthy),
-                    until,
-                    ask_at,
-                    unanswered: 0,
-                    open,
-                    ..*lease
-                };
+                *lease = Lease { heard, until, ask_at, unanswered: 0, open, ..*lease };
             });
         }
         is_news
+    }
+
+    /// The member's host is there, and has no verdict yet.
+    pub(super) fn hear_checking(&mut self, member: Id) {
+        self.edit_lease(member, |lease| match lease.heard {
+            Heard::Silent => *lease = Lease { heard: Heard::Lapsed, ..Lease::default() },
+            _ => lease.unanswered = 0,
+        });
+    }
+
+    /// Whether a monitored member has had connections until now: it was last saved as healthy, or is older than its monitor.
+    pub fn was_serving(&self, id: Id) -> bool {
+        let is_older = self.monitor.as_ref().is_some_and(|it| id < it.0);
+        self.member(id).is_some_and(|it| it.is_healthy.unwrap_or(is_older))
     }
 
     /// Another chooser has just picked this member. If it is out here, its host must say so again.
@@ -291,14 +335,19 @@ impl PoolTable {
         else {
             return;
         };
-        if lease.is_healthy != Some(false) {
+        if matches!(lease.heard, Heard::Failed | Heard::Silent) {
+            match is_in {
+                true => self.left_out.insert((lease.until, id)),
+                false => self.left_out.remove(&(lease.until, id)),
+            };
+        } else {
             self.spreads[usize::from(member.address.is_ipv6())][usize::from(member.is_backup)].set(
                 id,
                 (member.block, member.weight),
                 is_in,
             );
         }
-        if is_in && lease.is_healthy != Some(true) {
+        if is_in && lease.heard != Heard::Healthy {
             self.doubtful.insert((lease.ask_at, id));
         } else {
             self.doubtful.remove(&(lease.ask_at, id));

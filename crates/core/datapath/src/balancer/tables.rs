@@ -142,12 +142,20 @@ impl Balancers {
         self.by_port.get((port, pool))
     }
 
-    /// See [`PoolTable::hear`]. Another port may have got the member's address since the question.
+    /// See [`PoolTable::hear`].
     pub fn hear(&mut self, port: Id, health: Health, now: Time) -> bool {
-        let pool = self.pool_ids.get(&health.member).and_then(|id| self.pools.get_mut(id));
-        let pool =
-            pool.filter(|it| it.member(health.member).is_some_and(|it| it.port == Some(port)));
-        pool.is_some_and(|it| it.hear(health, now))
+        self.pool_with(port, health.member).is_some_and(|it| it.hear(health, now))
+    }
+
+    /// See [`PoolTable::hear_checking`].
+    pub fn hear_checking(&mut self, port: Id, member: Id) {
+        self.pool_with(port, member).into_iter().for_each(|it| it.hear_checking(member));
+    }
+
+    /// Another port may have got the member's address since the question.
+    fn pool_with(&mut self, port: Id, member: Id) -> Option<&mut PoolTable> {
+        let pool = self.pools.get_mut(self.pool_ids.get(&member)?);
+        pool.filter(|it| it.member(member).is_some_and(|it| it.port == Some(port)))
     }
 
     /// See [`PoolTable::doubt_failure`].

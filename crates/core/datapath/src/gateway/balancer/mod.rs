@@ -231,6 +231,11 @@ impl Gateway {
         }
     }
 
+    pub(super) fn hear_checking(&mut self, port: ObjectRef, member: Id) {
+        let balancers = self.config.balancers_mut(port.tenant);
+        balancers.into_iter().for_each(|it| it.hear_checking(port.id, member));
+    }
+
     /// Tries the connections again that wait for a member, so that a silent one is asked again, and then passed over.
     pub(super) fn retry_balancing(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         if self.queues.members_due.take_if(|due| *due <= millis(now)).is_some() {

@@ -47,6 +47,8 @@ pub enum Event {
     Asked(HostRef, ObjectRef),
     /// The answer, about the member on that port.
     Heard(ObjectRef, Health),
+    /// Or that its first check is under way.
+    Checking(ObjectRef, Id),
     /// A member needs to count its listener's connections.
     Count(limits::Holder),
     /// Another does, and asks about the one on this port.
@@ -198,6 +200,11 @@ impl Executor {
             Event::HeldShare(tenant, held) => self.hear_share(tenant, *held, sink),
             Event::Refused(listener) => {
                 self.count_listener(listener, super::meters::ListenerEvent::Refused)
+            }
+            Event::Checking(port, member) => {
+                let tenant = self.config.tenants.get_mut(&port.tenant);
+                let balancers = tenant.and_then(|it| it.balancers.as_mut());
+                balancers.into_iter().for_each(|it| it.hear_checking(port.id, member));
             }
             Event::Heard(ObjectRef { tenant, id: port }, health) => {
                 let balancers =

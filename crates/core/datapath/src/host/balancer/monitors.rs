@@ -3,7 +3,7 @@
 //! Nothing here is saved. After a restart or a move, a member's first check decides.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::IpAddr,
     time::Duration,
 };
@@ -12,7 +12,10 @@ use meshgate_model::{
     HealthReport, HostRef, Id, Monitor, ObjectRef, RangeRequest, TenantId, TokenBucket,
 };
 
-use super::{Event, probes::Target};
+use super::{
+    Event,
+    probes::{Probe, Target},
+};
 use crate::{
     Counter, Sink,
     balancer::Health,
@@ -35,14 +38,39 @@ const CHECKS_AT_ONCE: Duration = Duration::from_millis(50);
 /// So many choosers are answered as soon as a member's first check ends. Others ask again.
 const MAX_WAITING: usize = 8;
 
+/// How often the host tries again to send a check, while it lacks the guest's device or the proxy.
+const RESEND_GAP: Millis = Millis(50);
+
+/// A check that is under way.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Running {
+    /// Its packets have this.
+    pub number: u32,
+    pub stage: Stage,
+    pub ends_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// The host tries again at that time.
+    Unsent(Time),
+    Sent,
+    /// It passes if nothing more is heard.
+    Passing,
+}
+
+impl Running {
+    fn due(&self) -> Time {
+        if let Stage::Unsent(again) = self.stage { again.min(self.ends_at) } else { self.ends_at }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Check {
     pub target: Target,
     pub monitor: Monitor,
-    /// The check that is under way. Its packets have this number.
-    pub running: Option<u32>,
-    /// Whether that passes if nothing more is heard.
-    pub passes_in_silence: bool,
+    /// Oldest first. They overlap if the timeout is over the delay.
+    pub running: VecDeque<Running>,
     pub is_healthy: Option<bool>,
     /// How many results in a row have differed from that.
     streak: u8,
@@ -66,9 +94,31 @@ impl Check {
         Millis::from_secs(self.monitor.timeout_s.max(1).into())
     }
 
-    fn count(&mut self, has_passed: bool) {
+    /// Once enough are under way to take the member out, another would tell nothing sooner.
+    fn start_at(&self) -> Time {
+        if self.running.len() < self.monitor.fall.max(1).into() {
+            self.next_at
+        } else {
+            Time::NEVER
+        }
+    }
+
+    /// A verdict outlasts an edit of its monitor's times and counts.
+    fn verdict_under(&self, (target, new): &(Target, Monitor)) -> Option<bool> {
+        let old = &self.monitor;
+        let is_same = (&self.target, old.protocol, &old.http) == (target, new.protocol, &new.http);
+        self.is_healthy.filter(|_| is_same)
+    }
+
+    /// A first check decides alone, unless the host could not send it: the agent may have just started.
+    fn count(&mut self, has_passed: bool, stage: Stage) {
+        let needed = match (self.is_healthy, stage) {
+            (Some(is_healthy), _) => self.results_to_change(is_healthy),
+            (None, Stage::Unsent(_)) if !has_passed => self.monitor.fall.max(2),
+            (None, _) => 1,
+        };
         self.streak = if self.is_healthy == Some(has_passed) { 0 } else { self.streak + 1 };
-        if self.is_healthy.is_none_or(|it| self.streak >= self.results_to_change(it)) {
+        if self.streak >= needed {
             (self.is_healthy, self.streak) = (Some(has_passed), 0);
         }
     }
@@ -77,7 +127,7 @@ impl Check {
     fn lease(&self, member: Id, now: Time) -> Option<Health> {
         let is_healthy = self.is_healthy?;
         let needed = self.results_to_change(is_healthy).saturating_sub(self.streak);
-        let starts = needed.saturating_sub(self.running.is_some().into());
+        let starts = needed.saturating_sub(self.running.len() as u8);
         let sure =
             starts.checked_sub(1).map(|more| self.next_at.since(now) + self.delay() * more.into());
         Some(Health { member, is_healthy, lasts: sure.unwrap_or_default() + LEASE_SLACK, open: 0 })
@@ -119,8 +169,10 @@ impl Monitors {
         found.map(|it| ObjectRef { id: it.3, ..port }).collect()
     }
 
-    pub(super) fn wake(&mut self, member: ObjectRef, time: Time) {
+    /// Call it after any change to a check's times.
+    pub(super) fn reschedule(&mut self, member: ObjectRef) {
         if let Some(check) = self.checks.get_mut(&member) {
+            let time = check.running.iter().map(Running::due).fold(check.start_at(), Time::min);
             self.schedule.remove(&(std::mem::replace(&mut check.due, time), member));
             self.schedule.insert((time, member));
         }
@@ -132,6 +184,7 @@ impl Monitors {
         if old.map(|it| (&it.target, &it.monitor)) == wanted.as_ref().map(|it| (&it.0, &it.1)) {
             return;
         }
+        let is_healthy = old.zip(wanted.as_ref()).and_then(|(old, new)| old.verdict_under(new));
         if let Some(old) = self.checks.remove(&member) {
             self.by_target.remove(&place(&old.target));
             self.awaiting_guest.remove(&(old.target.port, member.id));
@@ -148,9 +201,8 @@ impl Monitors {
         let check = Check {
             target,
             monitor,
-            running: None,
-            passes_in_silence: false,
-            is_healthy: None,
+            running: VecDeque::new(),
+            is_healthy,
             streak: 0,
             next_at: now,
             is_paid: false,
@@ -158,7 +210,7 @@ impl Monitors {
             waiting: Vec::new(),
         };
         self.checks.insert(member, check);
-        self.wake(member, now);
+        self.reschedule(member);
     }
 }
 
@@ -176,19 +228,21 @@ impl Executor {
         while let Some(&(_, member)) = self.monitors.schedule.first().filter(|it| it.0 <= now) {
             // This is how a check learns that its member, its monitor or its port has gone.
             self.update_monitor(member);
-            match self.monitors.checks.get(&member) {
-                Some(&Check { running: Some(number), passes_in_silence, .. }) => {
-                    self.end_check(member, number, passes_in_silence, sink)
+            let Some(check) = self.monitors.checks.get(&member) else { continue };
+            match check.running.iter().find(|it| it.due() <= now) {
+                Some(&Running { number, stage, ends_at }) if ends_at <= now => {
+                    self.end_check(member, number, stage == Stage::Passing, sink)
                 }
-                Some(_) => self.start_check(member, sink),
-                None => {}
+                Some(&Running { number, .. }) => self.send_check(member, number, sink),
+                None => self.start_check(member, sink),
             }
         }
         self.drain(sink);
     }
 
     fn start_check(&mut self, member: ObjectRef, sink: &mut dyn Sink) {
-        let (now, number) = (self.now, self.nonces.draw() as u32);
+        // Nonces differ only in their high half.
+        let (now, number) = (self.now, (self.nonces.draw() >> 32) as u32);
         let Some(check) = self.monitors.checks.get_mut(&member) else { return };
         if !std::mem::take(&mut check.is_paid) {
             let (share, clock) = (
@@ -197,25 +251,41 @@ impl Executor {
             );
             share.charge(1, CHECKS_PER_S, clock);
             if let Some(wait) = share.time_to_fill(clock).checked_sub(CHECKS_AT_ONCE) {
-                check.is_paid = true;
-                return self.monitors.wake(member, now + wait.into());
+                (check.is_paid, check.next_at) = (true, now + wait.into());
+                return self.monitors.reschedule(member);
             }
         }
-        (check.running, check.passes_in_silence, check.next_at) =
-            (Some(number), false, now + check.delay());
-        let timeout = check.timeout();
-        self.monitors.wake(member, now + timeout);
-        match self.send_probe(member, number, sink) {
-            Some(true) => self.output.stats.count(Counter::HealthChecks),
-            Some(false) => self.end_check(member, number, false, sink),
+        let ends_at = now + check.timeout();
+        check.running.push_back(Running { number, stage: Stage::Unsent(now), ends_at });
+        check.next_at = now + check.delay();
+        self.send_check(member, number, sink);
+    }
+
+    fn send_check(&mut self, member: ObjectRef, number: u32, sink: &mut dyn Sink) {
+        let (probe, now) = (self.send_probe(member, number, sink), self.now);
+        let Some(check) = self.monitors.checks.get_mut(&member) else { return };
+        let (verdict, timeout) = (check.is_healthy, check.timeout());
+        let Some(running) = check.running.iter_mut().find(|it| it.number == number) else { return };
+        match probe {
+            Some(Probe::Sent) => {
+                running.stage = Stage::Sent;
+                if verdict.is_none() {
+                    running.ends_at = now + timeout;
+                }
+                self.output.stats.count(Counter::HealthChecks);
+            }
+            Some(Probe::Unsent) if verdict == Some(false) => {
+                running.stage = Stage::Unsent(Time::NEVER)
+            }
+            Some(Probe::Unsent) => running.stage = Stage::Unsent(now + RESEND_GAP),
+            Some(Probe::Denied) => {
+                running.stage = Stage::Sent;
+                self.end_check(member, number, false, sink);
+            }
             // The guest is on another host, which checks it.
-            None => {
-                let Some(check) = self.monitors.checks.get_mut(&member) else { return };
-                (check.running, check.is_healthy) = (None, None);
-                let next_at = check.next_at;
-                self.monitors.wake(member, next_at);
-            }
+            None => (check.running, check.is_healthy, check.streak) = Default::default(),
         }
+        self.monitors.reschedule(member);
     }
 
     /// Takes the result of the check with that number.
@@ -226,16 +296,25 @@ impl Executor {
         has_passed: bool,
         sink: &mut dyn Sink,
     ) {
-        let check = self.monitors.checks.get_mut(&member);
-        let Some(check) = check.filter(|it| it.running == Some(number)) else { return };
-        check.running = None;
-        check.count(has_passed);
-        let (port, next_at, waiting) =
-            (check.target.port, check.next_at, std::mem::take(&mut check.waiting));
-        let report = HealthReport { member: member.id, is_healthy: check.is_healthy == Some(true) };
-        self.monitors.awaiting_guest.remove(&(port, member.id));
-        self.monitors.wake(member, next_at);
-        self.request_to_save(port, report).into_iter().for_each(|it| sink.ask_ranges(it));
+        let Some(check) = self.monitors.checks.get_mut(&member) else { return };
+        let Some(at) = check.running.iter().position(|it| it.number == number) else { return };
+        check.count(has_passed, check.running[at].stage);
+        // The result of an earlier check would now be outdated.
+        check.running.drain(..=at);
+        let (port, waiting) = (check.target.port, std::mem::take(&mut check.waiting));
+        let report =
+            check.is_healthy.map(|is_healthy| HealthReport { member: member.id, is_healthy });
+        if report.is_none() && !check.is_paid {
+            check.next_at = self.now;
+        }
+        if check.running.is_empty() {
+            self.monitors.awaiting_guest.remove(&(port, member.id));
+        }
+        self.monitors.reschedule(member);
+        report
+            .and_then(|it| self.request_to_save(port, it))
+            .into_iter()
+            .for_each(|it| sink.ask_ranges(it));
         waiting.into_iter().for_each(|asker| self.answer_health(asker, member, sink));
     }
 
@@ -262,6 +341,25 @@ impl Executor {
             .find(ObjectRef { id, ..member })
             .filter(|it| it.phase() == Phase::Active)
             .map(LocalPort::id)
+    }
+
+    /// Keeps a chooser from taking a slow first check for a dead host, unless the member has carried nothing so far.
+    fn ask_to_wait(
+        &mut self,
+        asker: HostRef,
+        member: ObjectRef,
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let port = self.active_port_of(member)?;
+        let balancers = self.config.tenant(member.tenant)?.balancers.as_ref()?;
+        balancers.pool(balancers.member(member.id)?.pool).filter(|it| it.was_serving(member.id))?;
+        if Some(asker.id) == self.config.id() {
+            self.balancer_event(Event::Checking(port, member.id), sink);
+        } else {
+            let message = Message::Checking { member: member.id };
+            self.output.state_message(&self.config, asker, port, &message, sink);
+        }
+        Some(())
     }
 
     pub(super) fn answer_health(&mut self, asker: HostRef, member: ObjectRef, sink: &mut dyn Sink) {
@@ -294,8 +392,12 @@ impl Executor {
                 if check.waiting.len() < MAX_WAITING && !check.waiting.contains(&asker) {
                     check.waiting.push(asker);
                 }
-                if check.running.is_none() && !check.is_paid {
+                let is_first = check.streak == 0;
+                if is_first && check.running.is_empty() && !check.is_paid {
                     self.start_check(member, sink);
+                }
+                if is_first {
+                    self.ask_to_wait(asker, member, sink);
                 }
             }
         }

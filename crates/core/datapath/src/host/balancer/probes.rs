@@ -17,12 +17,13 @@ use meshgate_wire::packet::{
 };
 use meshgate_wire::proxy::{CLIENT_PORTS, Check};
 
+use super::monitors::{self, Stage};
 use crate::{
     Sink,
     conntrack::Side,
     host::{
         executor::Executor,
-        sightings,
+        recovery, sightings,
         view::{Frame, HostView},
     },
     pipeline::{BALANCER_PORTS, View},
@@ -37,6 +38,15 @@ const PORTS: u32 = 1_000;
 const ERROR_TIME: Millis = Millis(100);
 
 const TTL: u8 = 64;
+
+/// What has become of a check on this host.
+pub(super) enum Probe {
+    Sent,
+    /// The host lacks the guest's device, or the proxy.
+    Unsent,
+    /// A connection from the balancer could not have come as far.
+    Denied,
+}
 
 /// What a member's check calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,13 +108,13 @@ fn source_port(number: u32) -> u16 {
 }
 
 impl Executor {
-    /// Returns whether a connection from the balancer could have come as far. `None` if the port is not active here.
+    /// `None` if the port is not active here.
     pub(super) fn send_probe(
         &mut self,
         member: ObjectRef,
         number: u32,
         sink: &mut dyn Sink,
-    ) -> Option<bool> {
+    ) -> Option<Probe> {
         let check = self.monitors.checks.get(&member)?;
         let (target, protocol) = (check.target, check.monitor.protocol);
         let local = self.ports.find(target.port).filter(|it| it.phase() == Phase::Active)?;
@@ -116,10 +126,15 @@ impl Executor {
             })
         });
         if !is_admitted {
-            return Some(false);
+            return Some(Probe::Denied);
         }
-        let link = target.link;
+        // An emulated VM may answer without being attached.
+        let (link, is_attached) = (target.link, local.attachment().guest().is_some());
+        let probe = |is_sent| Some(if is_sent { Probe::Sent } else { Probe::Unsent });
         if let Some(http) = check.monitor.http.as_deref().cloned() {
+            if !is_attached {
+                return Some(Probe::Unsent);
+            }
             let (
                 Target { called, vip: own, .. },
                 Ethernet { source: own_mac, destination: guest_mac, .. },
@@ -136,7 +151,7 @@ impl Executor {
                 http,
                 timeout,
             });
-            return Some(sent.map_err(|reason| self.output.stats.drops.count(reason)).is_ok());
+            return probe(sent.map_err(|reason| self.output.stats.drops.count(reason)).is_ok());
         }
         let (destination, destination_port) = (target.called.ip(), target.called.port());
         let key = FlowKey {
@@ -151,7 +166,7 @@ impl Executor {
             self.monitors.awaiting_guest.insert((target.port, member.id));
             sightings::probe(local).inspect(|it| sink.probe_guest(target.port, it));
         }
-        Some(true)
+        probe(is_attached)
     }
 
     /// Reads a VM's frame for the checks that are under way. Returns whether it is only for them.
@@ -170,7 +185,7 @@ impl Executor {
             let check = check.filter(|it| {
                 (it.monitor.protocol, it.target.called.ip()) == (key.protocol, key.source)
             });
-            let Some((target, running)) = check.map(|it| (it.target, it.running)) else { continue };
+            let Some(check @ &monitors::Check { target, .. }) = check else { continue };
             if CLIENT_PORTS.contains(&key.destination_port) {
                 let Some(local) = self.ports.find(port) else { return true };
                 // The proxy knows a conversation by its MACs too, and the guest may answer by way of a router.
@@ -196,7 +211,8 @@ impl Executor {
                     self.end_check(member, tcp.acknowledgement.wrapping_sub(1), is_open, sink);
                 }
                 transport => {
-                    let number = running.filter(|&it| source_port(it) == key.destination_port);
+                    let mut numbers = check.running.iter().map(|it| it.number);
+                    let number = numbers.rfind(|&it| source_port(it) == key.destination_port);
                     number.inspect(|&it| {
                         self.end_check(member, it, transport == Transport::Udp, sink)
                     });
@@ -210,11 +226,16 @@ impl Executor {
     fn note_guest(&mut self, port: ObjectRef, frame: &Frame) {
         let own = (port, Id(0))..=(port, Id(u64::MAX));
         let mac = || Some(self.ports.find(port)?.config.as_ref()?.mac);
-        let is_guests = |_: &_| frame.link.map(|it| it.source) == mac();
+        let has_other_mac = || recovery::link_of_guest(self.ports.find(port)?, frame);
+        let is_guests =
+            |_: &_| frame.link.map(|it| it.source) == mac() || has_other_mac().is_some();
         for (_, id) in Vec::from_iter(self.monitors.awaiting_guest.extract_if(own, is_guests)) {
             let member = ObjectRef { id, ..port };
-            self.monitors.checks.entry(member).and_modify(|it| it.passes_in_silence = true);
-            self.monitors.wake(member, self.now + ERROR_TIME);
+            let check = self.monitors.checks.get_mut(&member);
+            if let Some(latest) = check.and_then(|it| it.running.back_mut()) {
+                (latest.stage, latest.ends_at) = (Stage::Passing, self.now + ERROR_TIME);
+                self.monitors.reschedule(member);
+            }
         }
     }
 }

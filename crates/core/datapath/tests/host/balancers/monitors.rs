@@ -11,6 +11,8 @@ struct Monitored {
     site: Site,
     /// The members whose port is closed.
     closed: BTreeSet<usize>,
+    /// This member answers its checks only once it is no longer named here.
+    hung: Option<usize>,
 }
 
 impl Monitored {
@@ -30,9 +32,26 @@ impl Monitored {
         };
         site.world.edit(|cloud| cloud.add(0, Object::Monitor(monitor)));
         site.world.store_down = true;
-        let mut monitored = Self { site, closed: closed.into_iter().collect() };
+        let mut monitored = Self { site, closed: closed.into_iter().collect(), hung: None };
         monitored.wait(100);
         monitored
+    }
+
+    fn edit_monitor(&mut self, edit: impl Fn(&mut Monitor)) {
+        self.site.world.edit(|cloud| {
+            for object in cloud.objects(TenantId(1)).values_mut() {
+                if let Object::Monitor(monitor) = object {
+                    edit(monitor);
+                }
+            }
+        });
+    }
+
+    /// Its second member is a backup.
+    fn with_backup() -> Self {
+        let mut it = Self::new(2, []);
+        it.site.edit_member(1, |member| member.is_backup = true);
+        it
     }
 
     /// The guests answer their checks meanwhile.
@@ -45,6 +64,10 @@ impl Monitored {
                 .iter_mut()
                 .for_each(|it| it.gateway.on_timer(world.now, &mut it.outputs));
             for (to, frame) in std::mem::take(&mut world.diverted) {
+                if self.hung.is_some_and(|at| to == members[at].1.into()) {
+                    world.diverted.push((to, frame));
+                    continue;
+                }
                 let check = Packet::parse([&frame[14..]]);
                 let is_closed = self.closed.iter().any(|&at| to == members[at].1.into());
                 if let Kind::Tcp(flags, sequence, _) = &check.kind
@@ -226,4 +249,74 @@ fn a_restarted_gateway_waits_for_no_list_from_a_member_that_is_out() {
     it.wait(300);
     let got = Vec::from_iter(it.site.world.arrived.iter().map(|it| it.0));
     assert_eq!(got, [it.site.members[1].1.into(); 10]);
+}
+
+#[test]
+fn a_check_that_a_restarted_agent_has_no_device_for_is_no_failure() {
+    for millis in [30, 1_200] {
+        let mut it = Monitored::new(1, []);
+        it.edit_monitor(|monitor| (monitor.delay_s, monitor.rise) = (5, 3));
+        let world = &mut it.site.world;
+        world.hosts[0].restart(Disk::Kept, world.now);
+        world.hosts[0].hypervisor.has_news = false;
+        world.wait(millis);
+        world.diverted.clear();
+        world.hosts[0].hypervisor.has_news = true;
+        it.wait(1_500);
+        assert_eq!(it.syns(1, 20), [2], "{millis}");
+    }
+}
+
+#[test]
+fn a_member_whose_vm_is_stopped_is_reported_as_failed() {
+    let mut it = Monitored::new(1, []);
+    it.hung = Some(0);
+    it.site.world.hosts[0].hypervisor.end(it.site.members[0].1);
+    it.site.world.restart(0, Disk::Kept);
+    it.wait(3_100);
+    assert!(!it.site.world.lost_ask.unwrap().health.unwrap().is_healthy);
+}
+
+#[test]
+fn a_backup_gets_no_connection_once_the_member_is_back() {
+    for is_host_dead in [false, true] {
+        let mut it = Monitored::with_backup();
+        match is_host_dead {
+            true => it.site.world.hosts[0].kill(),
+            false => _ = it.closed.insert(0),
+        }
+        it.wait(3_000);
+        assert_eq!(it.syns(1, 300), [0, 2]);
+        it.closed.clear();
+        it.site.world.restart(0, Disk::Kept);
+        it.wait(3_000);
+        assert_eq!(it.syns(1, 20), [2, 0], "{is_host_dead}");
+    }
+}
+
+#[test]
+fn a_timeout_over_the_delay_does_not_slow_the_checks() {
+    let mut it = Monitored::with_backup();
+    it.edit_monitor(|monitor| (monitor.delay_s, monitor.timeout_s, monitor.fall) = (2, 5, 3));
+    it.wait(100);
+    it.hung = Some(0);
+    (0..111).for_each(|_| _ = it.syns(1, 100));
+    assert_eq!(it.syns(1, 20), [0, 2]);
+}
+
+#[test]
+fn a_backup_gets_no_connection_during_a_healthy_members_slow_first_check() {
+    for restarts in [false, true] {
+        let mut it = Monitored::with_backup();
+        it.site.edit_member(0, |member| member.is_healthy = Some(true));
+        it.hung = Some(0);
+        match restarts {
+            true => it.site.world.restart(0, Disk::Kept),
+            false => it.edit_monitor(|monitor| monitor.delay_s = 2),
+        }
+        assert_eq!(it.syns(1, 600)[1], 0, "{restarts}");
+        it.hung = None;
+        it.wait(20);
+        assert_eq!(it.site.world.arrived.len(), 2, "they have waited");
+    }
 }
