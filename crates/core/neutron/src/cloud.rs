@@ -6,7 +6,9 @@ use std::{
 };
 
 use ipnet::IpNet;
-use meshgate_model::{Format, Formats, Host, HostId, HostRef, ObjectRef, TenantId, Version};
+use meshgate_model::{
+    Format, Formats, Host, HostId, HostRef, ObjectRef, Segment, TenantId, Version,
+};
 use uuid::Uuid;
 
 use crate::{
@@ -247,6 +249,16 @@ pub trait Claims {
     /// Gives up such an address. One that `was_reachable` from the outside goes into quarantine.
     fn release_ipv6(&mut self, subnet: ObjectRef, address: IpAddr, was_reachable: bool);
 
+    /// Why the project of this tenant may not yet have what another has given up, if so.
+    fn withheld(&self, _what: Reusable<'_>, _project: TenantId) -> Option<Withheld> {
+        None
+    }
+
+    /// `Some` while a host may serve ports that a restore has erased. Nobody knows what those have.
+    fn awaits_restore(&self) -> Option<Withheld> {
+        None
+    }
+
     /// Gives up a range of a shared subnet pool.
     fn release_prefix(&mut self, pool: ObjectRef, prefix: IpNet);
 
@@ -271,6 +283,50 @@ pub trait Claims {
     /// How many NAT ports a VM gets.
     fn range_sizes(&self) -> RangeSizes {
         RangeSizes::default()
+    }
+}
+
+/// What can go from one project to another.
+#[derive(Clone, Copy, Debug)]
+pub enum Reusable<'a> {
+    /// An address of this network.
+    Private(meshgate_model::Id, IpAddr),
+    /// An IPv6 address that the outside reaches.
+    Public(IpAddr),
+    /// A VLAN, or a flat physical network.
+    Segment(&'a Segment),
+}
+
+/// Why it cannot yet.
+#[derive(Clone, Debug)]
+pub enum Withheld {
+    /// The host of this name may not know of the release.
+    ByHost(String),
+    /// The host of this name may not know of a restore.
+    Restored(String),
+    /// It rests for at least this much longer.
+    Resting(Duration),
+}
+
+impl Withheld {
+    /// For a refusal. Only an admin is told the names of machines.
+    pub(crate) fn explain(&self, caller: &crate::Caller) -> String {
+        match self {
+            Self::ByHost(name) => format!(
+                "Another project has had it, and {} has yet to confirm its release. It is free once that \
+                 host has, or is retired.",
+                if caller.is_admin() { name } else { "a host" }
+            ),
+            Self::Restored(name) => format!(
+                "The cloud was restored, and {} may still serve another project's VM there. Try again \
+                 once that host has caught up, or is retired.",
+                if caller.is_admin() { name } else { "a host" }
+            ),
+            Self::Resting(wait) => format!(
+                "Another project has had it, and it rests for at least {} s more.",
+                wait.as_secs() + 1
+            ),
+        }
     }
 }
 
@@ -342,6 +398,8 @@ pub enum ClaimError {
     Taken,
     /// Another tenant has released the wanted address, and it rests for this much longer.
     Resting(Duration),
+    /// A host of the port that had the wanted address has yet to confirm its release.
+    Unconfirmed,
     /// The pools have no free address. If some rest, one is free after this.
     Exhausted(Option<Duration>),
     /// The tenant has all the addresses that it may. If some of them rest, one has rested after this.

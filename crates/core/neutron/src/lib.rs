@@ -32,7 +32,7 @@ mod vlan_range;
 
 pub use cloud::{
     Agent, ClaimError, ClaimLimits, Claims, Cloud, Ipv6Request, PrefixRequest, PublicSubnet,
-    Whereabouts,
+    Reusable, Whereabouts, Withheld,
 };
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};

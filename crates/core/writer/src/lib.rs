@@ -22,6 +22,7 @@ mod hold_down;
 mod imports;
 mod nova;
 mod pool;
+mod releases;
 mod seen;
 mod settings;
 mod space;

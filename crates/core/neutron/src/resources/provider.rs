@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::Call;
 use crate::{
-    Caller, Cloud, Edit, Error, Tenant,
+    Caller, Cloud, Edit, Error, Reusable, Tenant,
     http::{Field, Result},
     state::{Key, Network, Provider},
 };
@@ -62,6 +62,10 @@ fn free_vlan(edit: &Edit<'_>, name: &str) -> Result<u16> {
     let tenants = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
     let taken = tenants.flat_map(|it| it.find(Key::CloudWide)).filter_map(|it| segment_of(it.1));
     taken.filter(|it| it.physical_network == name).for_each(|it| _ = free.remove(&it.vlan));
+    free.retain(|&vlan| {
+        let segment = Segment { physical_network: name.to_owned(), vlan };
+        edit.claims.withheld(Reusable::Segment(&segment), edit.id()).is_none()
+    });
     let nth = u128::from_le_bytes(edit.cloud.random()) as usize % free.len().max(1);
     free.into_iter().nth(nth).ok_or_else(|| {
         Error::conflict(
@@ -96,21 +100,26 @@ pub fn place(edit: &mut Edit<'_>, id: Id, network: &mut Network, caller: &Caller
         edit.claims.lock_pools();
     }
     let is_beside = |other: &Network| segment_of(other).as_ref() == Some(&segment);
-    if (is_newly_bridged || edit.resource(id).is_none())
-        && other_network(edit, id, is_beside).is_some()
-    {
-        return Err(match vlan {
-            0 => Error::conflict(
+    if is_newly_bridged || edit.resource(id).is_none() {
+        let (kind, refusal) = match vlan {
+            0 => (
                 "FlatNetworkInUse",
                 format!("Unable to create the flat network. Physical network {name} is in use."),
             ),
-            _ => Error::conflict(
+            _ => (
                 "VlanIdInUse",
                 format!(
                     "Unable to create the network. The VLAN {vlan} on physical network {name} is in use."
                 ),
             ),
-        });
+        };
+        if other_network(edit, id, is_beside).is_some() {
+            return Err(Error::conflict(kind, refusal));
+        }
+        let withheld = edit.claims.withheld(Reusable::Segment(&segment), edit.id());
+        if let Some(why) = withheld.or_else(|| edit.claims.awaits_restore()) {
+            return Err(Error::conflict(kind, format!("{refusal} {}", why.explain(caller))));
+        }
     }
     network.object.segment = Some(segment).filter(|_| !network.external);
     Ok(())

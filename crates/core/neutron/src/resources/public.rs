@@ -232,6 +232,11 @@ impl External {
                  for it. {}",
                 retry(wait)
             )),
+            ClaimError::Unconfirmed => refuse(
+                " Another project has released it, and a host has yet to confirm that. It is free once \
+                 that host has, or is retired."
+                    .into(),
+            ),
             ClaimError::Restored(wait) => refuse(format!(
                 " The cloud was restored from a backup, and all addresses rest until no more replies \
                  can come for whoever used them since. {}",

@@ -1,6 +1,7 @@
 //! The keys under which each resource can be found.
 
 use std::{
+    collections::BTreeSet,
     hash::{Hash, Hasher},
     net::IpAddr,
 };
@@ -23,6 +24,10 @@ pub enum Key {
     RemoteGroup(Id),
     /// The port with this address on this subnet.
     Address(Id, IpAddr),
+    /// The ports that have [paired](Port::paired) this address on this network.
+    Paired(Id, IpAddr),
+    /// The routers that have a route by way of this address.
+    NextHop(IpAddr),
     /// The port with this MAC on this network.
     Mac(Id, Mac),
     /// The interface of this router that has this address.
@@ -159,6 +164,8 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             port_keys(port, &mut keys);
         }
         Resource::Router(router) => {
+            let next_hops = router.object.routes.iter().map(|it| Key::NextHop(it.nexthop));
+            keys.extend(BTreeSet::from_iter(next_hops));
             keys.extend(router.ipv6_address.map(|it| Key::PartOf(it.subnet)));
             keys.extend(router.ipv6_gateway.map(|it| Key::PartOf(it.network)))
         }
@@ -238,12 +245,22 @@ fn nat_ports(range: &model::NatRange) -> Key {
     Key::NatPorts(range.address, range.first, range.last)
 }
 
+impl Port {
+    /// The single addresses that its pairs name, and those that its guest has announced.
+    pub fn paired(&self) -> BTreeSet<IpAddr> {
+        let pairs = self.object.address_pairs.iter().map(|it| it.cidr);
+        let single = pairs.filter(|it| it.prefix_len() == it.max_prefix_len()).map(|it| it.addr());
+        single.chain(self.object.claims.iter().map(|it| it.address)).collect()
+    }
+}
+
 fn port_keys(port: &Port, keys: &mut Keys) {
     let object = &port.object;
     keys.extend([Key::Names(object.network, Kind::Port), Key::Mac(object.network, object.mac)]);
     let unenforced = port.unenforced.iter().flat_map(|it| &it.groups);
     keys.extend(object.groups.iter().chain(unenforced).map(|&group| Key::Names(group, Kind::Port)));
     keys.extend(object.placed_on().map(Key::Host));
+    keys.extend(port.paired().into_iter().map(|it| Key::Paired(object.network, it)));
     for range in object.detail.iter().flat_map(|detail| &detail.ranges) {
         keys.push(nat_ports(range));
         if !keys.contains(&Key::RangeOn(range.router)) {

@@ -4,24 +4,27 @@
 //! has some chance in it, so concurrent claimants rarely pick the same and need share nothing.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     net::{IpAddr, Ipv4Addr},
     time::Duration,
 };
 
 use imbl::OrdMap;
 use ipnet::IpNet;
-use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
+use meshgate_model::{Id, ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
-    ClaimError, ClaimLimits, Claims, Ipv6Request, PrefixRequest, PublicSubnet, ranges::RangeSizes,
-    state::Ipv4Pool,
+    ClaimError, ClaimLimits, Claims, Ipv6Request, PrefixRequest, PublicSubnet, Reusable, Tenant,
+    Withheld,
+    ranges::RangeSizes,
+    state::{Ipv4Pool, Port},
 };
 
 use super::{facts::Facts, prefixes::Prefixes};
 use crate::{
     RequestContext,
-    global::{Claim, Claimant, Fact, GlobalKey},
+    global::{Claim, Claimant, Fact, GlobalKey, PrefixKey},
     pool::PublicPool,
+    releases::{self, Releases},
 };
 
 /// Claimants choose at random among the longest-rested sixteenth of the free addresses, and among
@@ -46,6 +49,11 @@ pub(super) struct Addresses<'a> {
     pool: PublicPool,
     edits: OrdMap<Ipv4Addr, Claim>,
     prefixes: Prefixes<'a>,
+    /// The view's, with `released`.
+    releases: Releases,
+    released: Releases,
+    /// Something was withheld only for hosts that are connected, and so will have confirmed in a moment.
+    pub awaits_host: Cell<bool>,
     /// For whom the claim in hand is.
     claimant: Claimant,
     pub facts: RefCell<Facts>,
@@ -57,6 +65,8 @@ pub(super) struct Addresses<'a> {
 pub(super) struct Written {
     /// The public addresses that it takes or releases.
     pub claims: OrdMap<Ipv4Addr, Claim>,
+    pub prefixes: Vec<(PrefixKey, Option<Claim>)>,
+    pub releases: Releases,
     pub facts: Vec<(Fact, u64)>,
 }
 
@@ -71,6 +81,9 @@ impl<'a> Addresses<'a> {
             pool,
             edits,
             prefixes: Prefixes::new(context, tenant, version),
+            releases: context.view.releases.clone(),
+            released: Releases::new(),
+            awaits_host: Cell::default(),
             claimant: Claimant { tenant, holder: None },
             facts: RefCell::default(),
             is_rehearsal: false,
@@ -88,8 +101,26 @@ impl<'a> Addresses<'a> {
                 transaction.global_guards.push(key.holding(before));
             }
         }
-        self.prefixes.finish(&mut facts, transaction);
-        Written { claims: self.edits, facts: facts.finish(self.context, transaction) }
+        let write = |(&key, release)| GlobalKey::Release(key).holding(Some(release));
+        transaction.globals.extend(self.released.iter().map(write));
+        let prefixes = self.prefixes.finish(&mut facts, transaction);
+        let facts = facts.finish(self.context, transaction);
+        Written { claims: self.edits, prefixes, releases: self.released, facts }
+    }
+
+    /// Notes what a write has taken from a port, which was `old`.
+    pub fn on_port_change(&mut self, tenant: &Tenant, id: Id, old: &Port) {
+        for (key, mut release) in releases::given_up(tenant, id, old, self.version) {
+            let earlier = self.releases.get(&key).into_iter();
+            let view = self.context.view;
+            release
+                .hosts
+                .extend(earlier.flat_map(|it| view.hosts_without(&key, it)).map(|it| it.0));
+            release.hosts.sort_unstable();
+            release.hosts.dedup();
+            self.releases.insert(key, release.clone());
+            self.released.insert(key, release);
+        }
     }
 
     fn take(&mut self, address: Ipv4Addr, owner: ObjectRef) {
@@ -122,6 +153,7 @@ impl<'a> Addresses<'a> {
             Some((by, at)) if !view.has_rested(by.writer(), at) => {
                 return Err(ClaimError::Resting(view.rest_left(by.writer(), at)));
             }
+            _ if view.is_still_delivered(address.into()) => return Err(ClaimError::Unconfirmed),
             _ => {}
         }
         self.check_quota(subnet, limits)
@@ -315,7 +347,52 @@ impl Claims for Addresses<'_> {
 
     fn claim_ipv6(&mut self, request: &Ipv6Request<'_>) -> Result<IpAddr, ClaimError> {
         self.facts.get_mut().use_external_network();
-        self.prefixes.claim_address(request)
+        let withheld = |address| {
+            let wait = self.withheld(Reusable::Public(address), request.project)?;
+            Some(match wait {
+                Withheld::ByHost(_) | Withheld::Restored(_) => ClaimError::Unconfirmed,
+                Withheld::Resting(wait) => ClaimError::Resting(wait),
+            })
+        };
+        let address = self.prefixes.choose_address(request, withheld)?;
+        self.prefixes.take_address(request, address);
+        Ok(address)
+    }
+
+    fn awaits_restore(&self) -> Option<Withheld> {
+        let view = self.context.view;
+        let (host, name) = view.restore_awaits.as_ref()?;
+        self.awaits_host.update(|it| it || view.is_present(*host));
+        Some(Withheld::Restored(name.to_string()))
+    }
+
+    fn withheld(&self, what: Reusable<'_>, project: TenantId) -> Option<Withheld> {
+        let (view, tenant) = (self.context.view, self.tenant);
+        let (address, network) = match what {
+            Reusable::Private(id, address) => (address, Some(ObjectRef { tenant, id })),
+            Reusable::Public(address) => (address, None),
+            Reusable::Segment(_) => (releases::SEGMENT, None),
+        };
+        let others = releases::of(&self.releases, address, network).filter(|(key, it)| {
+            key.2 != project
+                && match what {
+                    Reusable::Private(..) => true,
+                    Reusable::Public(_) => it.is_public || key.1.tenant == tenant,
+                    Reusable::Segment(segment) => it.segment.as_ref() == Some(segment),
+                }
+        });
+        let others = Vec::from_iter(others);
+        let resting = others.iter().filter(|(key, it)| view.is_in_quarantine(key, it));
+        let resting = resting.map(|(key, it)| view.rest_left(key.1.tenant, it.at));
+        let claimed =
+            matches!(what, Reusable::Public(_)).then(|| self.prefixes.rest_left(address, project));
+        if let Some(wait) = resting.chain(claimed.flatten()).max() {
+            return Some(Withheld::Resting(wait));
+        }
+        let hosts = others.iter().flat_map(|(key, it)| view.hosts_without(key, it));
+        let (host, name) = hosts.min_by_key(|&(id, _)| view.is_present(id))?;
+        self.awaits_host.update(|it| it || view.is_present(host));
+        Some(Withheld::ByHost(name.to_owned()))
     }
 
     fn release_ipv6(&mut self, subnet: ObjectRef, address: IpAddr, was_reachable: bool) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Change, Head, Id, TenantId, Transaction, Version, tap_number};
-use meshgate_neutron::{Draft, Error, Response, Tenant, ranges, rebind, state::Port};
+use meshgate_neutron::{Draft, Error, Resource, Response, Tenant, ranges, rebind, state::Port};
 
 use super::{
     Answer, Work, Write,
@@ -124,12 +124,13 @@ impl<'a> Batch<'a> {
         let (touched, bytes) = (self.draft.touched().len(), self.draft.tenant().stored_bytes());
         let response = self.carry_out(&write.work);
         let changes = self.draft.touched().len() > touched;
+        let awaits_host = self.addresses.awaits_host.take();
         if !changes {
             self.addresses = addresses.clone();
             if !confirmed {
                 return Decision::Unconfirmed(response);
             }
-            if response.status == 503 {
+            if response.status == 503 || response.status == 409 && awaits_host {
                 return Decision::NotYet(response);
             }
         }
@@ -145,6 +146,11 @@ impl<'a> Batch<'a> {
         let saved_reply = write.key.as_ref().map(|key| key.saved_reply(&response));
         let event = |(id, old)| saved::caused_by(id, old, self.draft.tenant());
         self.events.extend(self.draft.replaced(touched).filter_map(event));
+        for (id, old) in self.draft.replaced(touched) {
+            if let Resource::Port(old) = old {
+                self.addresses.on_port_change(self.draft.tenant(), id, old);
+            }
+        }
         let written = &self.draft.touched()[touched..];
         let facts = self.addresses.facts.get_mut();
         // No quota applies to a move, so no other write may hold it up.

@@ -10,6 +10,7 @@
 use std::{
     net::IpAddr,
     ops::Bound::{Excluded, Unbounded},
+    time::Duration,
 };
 
 use imbl::{OrdMap, OrdSet};
@@ -18,7 +19,7 @@ use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
     ClaimError, Ipv6Request, PrefixRequest,
     state::{
-        Key, Pool, SubnetPool,
+        Key, Pool, Port, Router, SubnetPool,
         numbers::{address_at, free_ranges, number_of, size_of_range},
     },
 };
@@ -60,10 +61,14 @@ impl<'a> Prefixes<'a> {
         Self { context, tenant, version, claims, edits: OrdSet::new(), is_exclusive: false }
     }
 
-    /// Adds the writes, and guards on all that was assumed.
-    pub fn finish(&self, facts: &mut Facts, transaction: &mut Transaction) {
+    /// Adds the writes, and guards on all that was assumed. Returns what it wrote.
+    pub fn finish(
+        &self,
+        facts: &mut Facts,
+        transaction: &mut Transaction,
+    ) -> Vec<(PrefixKey, Option<Claim>)> {
         if self.edits.is_empty() && !self.is_exclusive {
-            return;
+            return Vec::new();
         }
         let view = self.context.view;
         let Transaction { globals, global_guards: guards, .. } = transaction;
@@ -78,6 +83,7 @@ impl<'a> Prefixes<'a> {
             facts.rely_on(Fact::Prefixes);
             facts.change(Fact::ExclusivePrefixes);
         }
+        self.edits.iter().map(|&key| (key, self.claims.get(&key).copied())).collect()
     }
 
     pub fn claim(
@@ -107,13 +113,7 @@ impl<'a> Prefixes<'a> {
         range: IpNet,
         ends: impl Fn(Claim) -> Result<bool, ClaimError>,
     ) -> Result<(), ClaimError> {
-        // Its last key takes the search from one space to the next.
-        let last = IpNet::from(IpAddr::from([0xff; 16]));
-        let spaces = std::iter::successors(Some(None), |&space| {
-            Some(self.claims.range((Excluded((space, last)), Unbounded)).next()?.0.0)
-        });
-        let addresses =
-            spaces.skip(1).filter_map(|it| Some(((it, range), *self.claims.get(&(it, range))?)));
+        let addresses = self.in_each_subnet(range);
         let ranges = self.overlapping(ObjectRef::default(), range).map(|it| ((None, it.0), it.1));
         for (key, claim) in Vec::from_iter(ranges.chain(addresses)) {
             if ends(claim)? {
@@ -123,8 +123,33 @@ impl<'a> Prefixes<'a> {
         Ok(())
     }
 
-    pub fn claim_address(&mut self, request: &Ipv6Request<'_>) -> Result<IpAddr, ClaimError> {
-        let Ipv6Request { subnet, pools, wanted, holder, project } = *request;
+    /// The claims on an address, which outlive their subnets.
+    fn in_each_subnet(&self, address: IpNet) -> impl Iterator<Item = (PrefixKey, Claim)> {
+        // Its last key takes the search from one space to the next.
+        let last = IpNet::from(IpAddr::from([0xff; 16]));
+        let spaces = std::iter::successors(Some(None), move |&space| {
+            Some(self.claims.range((Excluded((space, last)), Unbounded)).next()?.0.0)
+        });
+        spaces
+            .skip(1)
+            .filter_map(move |it| Some(((it, address), *self.claims.get(&(it, address))?)))
+    }
+
+    /// How much longer an address rests that another project has given up, on any external subnet.
+    pub fn rest_left(&self, address: IpAddr, project: TenantId) -> Option<Duration> {
+        let view = self.context.view;
+        let released = self.in_each_subnet(address.into()).filter_map(|it| it.1.release());
+        let resting =
+            released.filter(|&(by, at)| by.tenant != project && !view.has_rested(by.writer(), at));
+        resting.map(|(by, at)| view.rest_left(by.writer(), at)).max()
+    }
+
+    pub fn choose_address(
+        &self,
+        request: &Ipv6Request<'_>,
+        withheld: impl Fn(IpAddr) -> Option<ClaimError>,
+    ) -> Result<IpAddr, ClaimError> {
+        let Ipv6Request { subnet, pools, wanted, project, .. } = *request;
         let (view, key) =
             (self.context.view, |address: IpAddr| (Some(subnet), IpNet::from(address)));
         if let Some(wait) = view.rest_left_after_restore() {
@@ -142,7 +167,7 @@ impl<'a> Prefixes<'a> {
             let numbers = (from..=number_of(pool.end)).chain(number_of(pool.start)..from);
             numbers
                 .filter_map(|it| address_at(it, pool.start))
-                .find(|&it| !self.claims.contains_key(&key(it)))
+                .find(|&it| !self.claims.contains_key(&key(it)) && withheld(it).is_none())
         };
         let address = wanted
             .or_else(|| in_small_pools().find(|it| is_own(it.1)).map(|it| it.0.1.addr()))
@@ -153,8 +178,12 @@ impl<'a> Prefixes<'a> {
         if let Some(other) = self.claims.get(&key(address)).filter(|it| !is_own(it)) {
             return Err(wait(other).map_or(ClaimError::Taken, ClaimError::Resting));
         }
-        self.set(key(address), Some(Claim::HeldByPort(holder, project)));
-        Ok(address)
+        withheld(address).map_or(Ok(address), Err)
+    }
+
+    pub fn take_address(&mut self, request: &Ipv6Request<'_>, address: IpAddr) {
+        let claim = Claim::HeldByPort(request.holder, request.project);
+        self.set((Some(request.subnet), address.into()), Some(claim));
     }
 
     pub fn release_address(&mut self, subnet: ObjectRef, address: IpAddr, was_reachable: bool) {
@@ -222,6 +251,20 @@ impl<'a> Prefixes<'a> {
 }
 
 impl View {
+    /// The addresses whose release was lost by release 0.3.0, each with the claim that it should have.
+    pub(crate) fn lost_claims(&self) -> impl Iterator<Item = (PrefixKey, Claim)> {
+        self.prefixes.iter().filter_map(|(&key, &claim)| {
+            let Claim::HeldByPort(holder, project) = claim else { return None };
+            let (tenant, address) = (self.tenant(holder.tenant)?, key.1.addr());
+            let ports =
+                tenant.get::<Port>(holder.id).into_iter().flat_map(|it| &it.object.fixed_ips);
+            let routers = tenant.get::<Router>(holder.id).and_then(|it| it.ipv6_address);
+            let mut held = ports.map(|it| it.address).chain(routers.map(|it| it.address));
+            let released = Claim::ReleasedByPort(holder.tenant, tenant.head().version, project);
+            held.all(|it| it != address).then_some((key, released))
+        })
+    }
+
     /// How full the shared IPv6 pools are, in /64s.
     pub fn prefix_usage(&self) -> PoolUsage {
         fn count(prefixes: impl Iterator<Item = IpNet>) -> usize {

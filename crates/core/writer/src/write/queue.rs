@@ -209,7 +209,7 @@ impl<T> WriteQueue<T> {
 
     /// The same, for a turn that a [`Scheduler`](super::Scheduler) has given.
     pub fn poll_within(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
-        self.doubts = context.view.tap_names.doubts();
+        self.doubts = context.view.doubts();
         let step = self.in_flight.is_empty().then(|| self.next_batch(scope, context)).flatten();
         step.or_else(|| self.ask_to_confirm())
     }

@@ -13,6 +13,7 @@ mod ports;
 mod prefixes;
 mod races;
 mod ranges;
+mod releases;
 mod restores;
 mod rig;
 mod rotations;

@@ -186,3 +186,37 @@ fn a_routers_ipv6_address_is_its_own_and_keeps_its_subnet() {
         assert_eq!(race(&mut rig, [router("a"), rival]), [201, 409]);
     }
 }
+
+/// Runs a write while the server's feed stands still.
+fn unfed(rig: &mut Rig, write: Write) -> Value {
+    let number = rig.submit(0, write);
+    let steps = rig.poll(0);
+    rig.execute(0, steps);
+    rig.poll(0);
+    member(&rig.answer(number).unwrap().response.body)
+}
+
+#[test]
+fn an_ipv6_address_is_released_although_the_feed_has_yet_to_bring_its_claim() {
+    let (mut rig, ..) = start();
+    let router = json!({"external_gateway_info": {"network_id": public_network(&mut rig).0}});
+    rig.pass(50);
+    let made = unfed(&mut rig, post("a", "router", router.clone()));
+    let path = format!("routers/{}", made["id"].as_str().unwrap());
+    unfed(&mut rig, write("a", "DELETE", &path, Value::Null, None));
+    rig.create("a", "router", router);
+}
+
+#[test]
+fn upkeep_frees_an_ipv6_address_whose_holder_is_gone() {
+    let (mut rig, ..) = start();
+    let router = json!({"external_gateway_info": {"network_id": public_network(&mut rig).0}});
+    let path = format!("routers/{}", rig.create("a", "router", router.clone()));
+    let claims = rig.store.snapshot().globals.into_iter().filter(|it| it.0.starts_with("pool/"));
+    let globals = claims.map(|(name, value)| (name, Some(value))).collect();
+    rig.call("a", "DELETE", &path, Value::Null);
+    let basis = rig.store.revision;
+    rig.store.commit(&meshgate_model::Transaction { basis, globals, ..Default::default() });
+    wait(&mut rig, &GATEWAYS);
+    rig.create("b", "router", router);
+}

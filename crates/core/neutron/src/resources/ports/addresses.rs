@@ -2,8 +2,9 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{FixedIp, Id, Mac};
+use meshgate_model::{FixedIp, Id, Mac, Project};
 
+use super::reserved;
 use crate::{
     Edit, Error, Tenant,
     http::{Field, Fields, Result},
@@ -15,6 +16,9 @@ use crate::{
 };
 
 const MAX_FIXED_IPS: usize = 32;
+
+/// After so many free addresses that a port may not have, the search goes on from a random one.
+const MAX_PASSED_OVER: usize = 2 * MAX_FIXED_IPS;
 
 /// Each try fails with a chance of under 1% on a network of 100,000 ports.
 const MAC_TRIES: usize = 16;
@@ -35,7 +39,7 @@ pub(super) fn assign(edit: &Edit<'_>, id: Id, port: &mut Port, fields: Fields<'_
         if port.object.router.is_none() {
             wishes.iter_mut().try_for_each(|wish| check_wish(edit, port, wish))?;
         }
-        let mut ips = fulfil(edit, id, &port.object.fixed_ips, &wishes)?;
+        let mut ips = fulfil(edit, id, port, &wishes)?;
         let is_barred = |ip: &FixedIp| {
             edit.get(ip.subnet).is_some_and(|it: &Subnet| it.rank_for(&port.device_owner).is_none())
                 && !port.object.fixed_ips.contains(ip)
@@ -152,7 +156,11 @@ pub fn free_mac(edit: &Edit<'_>, network: Id) -> Result<Mac> {
 
 /// For each IP version that the network hands out, an address on its oldest subnet that has one. One that is
 /// reserved for this device `owner` comes first.
-pub fn default_addresses(tenant: &Tenant, network: Id, owner: &str) -> Result<Vec<FixedIp>> {
+pub fn default_addresses(
+    tenant: &Edit<'_>,
+    network: Id,
+    (project, owner): (Project, &str),
+) -> Result<Vec<FixedIp>> {
     let mut ips = Vec::new();
     for version in [4, 6] {
         if tenant.subnets_of(network, version).any(|(_, it)| !it.object.is_automatic()) {
@@ -161,7 +169,7 @@ pub fn default_addresses(tenant: &Tenant, network: Id, owner: &str) -> Result<Ve
             });
             let found = (reserved.chain(tenant.find(Key::WithRoom(network, version))))
                 .filter(|(_, it)| it.rank_for(owner).is_some())
-                .find_map(|(id, _)| lowest_free(tenant, id, &[]));
+                .find_map(|(id, _)| lowest_free(tenant, id, project, &[]));
             if found.is_none()
                 && tenant.subnets_of(network, version).all(|it| it.1.rank_for(owner).is_none())
             {
@@ -198,12 +206,27 @@ pub(super) fn automatic_addresses(
 }
 
 /// `taken` are addresses that the port in hand has been given, and the tenant has not yet seen.
-fn lowest_free(tenant: &Tenant, subnet: Id, taken: &[FixedIp]) -> Option<FixedIp> {
-    tenant.get::<Subnet>(subnet)?.pools.iter().find_map(|pool| {
-        let ip = |number| Some(FixedIp { subnet, address: address_at(number, pool.start)? });
-        let first = tenant.first_free(subnet, number_of(pool.start));
-        let free = std::iter::successors(first, |n| tenant.first_free(subnet, n.checked_add(1)?));
-        free.map_while(ip).take_while(|ip| ip.address <= pool.end).find(|ip| !taken.contains(ip))
+fn lowest_free(
+    edit: &Edit<'_>,
+    subnet: Id,
+    project: Project,
+    taken: &[FixedIp],
+) -> Option<FixedIp> {
+    edit.get::<Subnet>(subnet)?.pools.iter().find_map(|pool| {
+        let ip = move |number| Some(FixedIp { subnet, address: address_at(number, pool.start)? });
+        let free_from = |start| {
+            let next = move |n: &u128| edit.first_free(subnet, n.checked_add(1)?);
+            let free = std::iter::successors(edit.first_free(subnet, start), next);
+            free.map_while(ip).take_while(|ip| ip.address <= pool.end)
+        };
+        let will_do = |ip: &FixedIp| !taken.contains(ip) && reserved::may_draw(edit, project, *ip);
+        let (start, end) = (number_of(pool.start), number_of(pool.end));
+        let mut in_order = free_from(start).peekable();
+        in_order.by_ref().take(MAX_PASSED_OVER).find(will_do).or_else(|| {
+            in_order.peek()?;
+            let anywhere = start + u128::from_le_bytes(edit.cloud.random()) % (end - start);
+            free_from(anywhere).chain(in_order).find(will_do)
+        })
     })
 }
 
@@ -246,7 +269,8 @@ fn read_wish(tenant: &Tenant, network: Id, field: Field<'_>) -> Result<Wish> {
 }
 
 /// An entry that names only a subnet keeps an address that the port holds there, if one is left.
-fn fulfil(tenant: &Tenant, id: Id, held: &[FixedIp], wishes: &[Wish]) -> Result<Vec<FixedIp>> {
+fn fulfil(tenant: &Edit<'_>, id: Id, port: &Port, wishes: &[Wish]) -> Result<Vec<FixedIp>> {
+    let held = &port.object.fixed_ips;
     let exact = |wish: &Wish| Some(FixedIp { subnet: wish.subnet, address: wish.address? });
     let mut taken = Vec::new();
     for ip in wishes.iter().filter_map(exact) {
@@ -264,7 +288,7 @@ fn fulfil(tenant: &Tenant, id: Id, held: &[FixedIp], wishes: &[Wish]) -> Result<
             return Ok(ip);
         }
         let kept = held.iter().find(|ip| ip.subnet == wish.subnet && !taken.contains(ip)).copied();
-        let ip = kept.or_else(|| lowest_free(tenant, wish.subnet, &taken));
+        let ip = kept.or_else(|| lowest_free(tenant, wish.subnet, port.object.project(), &taken));
         taken.extend(ip);
         ip.ok_or_else(|| exhausted(tenant, "for subnet", wish.subnet))
     };

@@ -6,6 +6,7 @@ mod dhcp;
 mod external;
 mod guests;
 mod placement;
+mod reserved;
 pub mod security;
 pub mod subports;
 
@@ -111,7 +112,12 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     }
     let owner = fields.optional("device_owner", Field::str)?.unwrap_or_default();
     if fields.given("fixed_ips").is_none() {
-        port.object.fixed_ips.extend(addresses::default_addresses(edit, network, owner)?);
+        let project = port.object.project();
+        port.object.fixed_ips.extend(addresses::default_addresses(
+            edit,
+            network,
+            (project, owner),
+        )?);
     }
     port.object.fixed_ips.extend(addresses::automatic_addresses(
         edit,
@@ -168,6 +174,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     addresses::assign(edit, id, &mut port, fields)?;
     security::assign(edit, &mut port, call)?;
     guests::check(edit, edit.get(id), &port, call)?;
+    reserved::check(edit, id, &port, call.caller)?;
     security::check(&port, fields)?;
     super::private_vlans::assign_port(edit, id, &mut port, fields)?;
     external::settle(edit, id, &mut port, call)?;

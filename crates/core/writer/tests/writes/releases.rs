@@ -1,0 +1,229 @@
+//! An address or a VLAN goes to another project only when nobody can still use it for the last.
+
+use meshgate_model::Formats;
+use meshgate_wire::stream::{Devices, Progress};
+use meshgate_writer::{Work, Write};
+use serde_json::{Value, json};
+
+use crate::{rig::*, sharing::post};
+
+const BOTH: [&str; 2] = ["host-0", "host-1"];
+/// The VMs are on `host-0`.
+const OTHER: [&str; 1] = ["host-1"];
+
+/// A second passes, in which the gateways and these hosts apply everything.
+fn hear(rig: &mut Rig, hosts: &[&str]) {
+    rig.feed(0);
+    let (at, mut devices) = (rig.store.revision, Devices::default());
+    devices.physical_networks = vec![("cable".to_owned(), "eth1".to_owned())].into();
+    let progress = Progress {
+        revision: at,
+        applied: at,
+        on_every_disk: at,
+        gateways: GATEWAYS.map(|name| (rig.agent(name), at)).into(),
+        presence: BOTH.map(|name| (rig.agent(name), hosts.contains(&name))).into(),
+        devices: hosts.iter().map(|name| (rig.agent(name), devices.clone())).collect(),
+        format: Formats::SUPPORTED.newest,
+        ..Progress::default()
+    };
+    rig.servers[0].cache.on_progress(0, &progress, rig.now);
+    rig.pass(1000);
+    rig.keep_up();
+}
+
+fn start() -> Rig {
+    let mut rig = Rig::with_hold_down("198.18.0.0/24", std::time::Duration::from_secs(6));
+    hear(&mut rig, &BOTH);
+    rig
+}
+
+fn run(rig: &mut Rig, write: Write) -> (u16, Value) {
+    let write = rig.prepare(0, write);
+    let response = rig.run(0, write).response;
+    (response.status, member(&response.body))
+}
+
+fn delete(rig: &mut Rig, kind: &str, it: &Value) {
+    let path = format!("{kind}s/{}", it["id"].as_str().unwrap());
+    assert_eq!(run(rig, write("admin", "DELETE", &path, Value::Null, None)).0, 204);
+}
+
+fn port(project: &str, network: &str, address: Option<&Value>) -> Write {
+    let mut port = json!({"project_id": project, "network_id": network});
+    match address {
+        Some(address) => port["fixed_ips"] = json!([{"ip_address": address}]),
+        None => port["binding:host_id"] = json!("host-0"),
+    }
+    post("admin", "port", port)
+}
+
+/// Makes a VM, and returns it with its address.
+fn vm(rig: &mut Rig, project: &str, network: &str) -> (Value, Value) {
+    let (status, made) = run(rig, port(project, network, None));
+    assert_eq!(status, 201, "{made}");
+    let address = made["fixed_ips"][0]["ip_address"].clone();
+    (made, address)
+}
+
+fn released(rig: &mut Rig, project: &str, network: &str) -> Value {
+    let (made, address) = vm(rig, project, network);
+    delete(rig, "port", &made);
+    address
+}
+
+fn shared(rig: &mut Rig, mut subnet: Value) -> (String, String) {
+    let network = rig.create("admin", "network", json!({"shared": true}));
+    subnet["network_id"] = json!(network);
+    (network, rig.create("admin", "subnet", subnet))
+}
+
+fn private() -> Value {
+    json!({"cidr": "10.0.0.0/24", "ip_version": 4})
+}
+
+#[test]
+fn a_private_address_stays_with_its_project_until_its_host_has_the_release() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let address = released(rig, "red", network);
+    hear(rig, &OTHER);
+    rig.servers[0] = rig.boot(0);
+    hear(rig, &OTHER);
+    assert_ne!(vm(rig, "green", network).1, address);
+    assert_eq!(released(rig, "red", network), address);
+    let (status, refusal) = run(rig, port("green", network, Some(&address)));
+    assert!(status == 409 && refusal.to_string().contains("host-0"), "{refusal}");
+    hear(rig, &BOTH);
+    assert!(rig.store.snapshot().globals.iter().all(|it| !it.0.starts_with("release/")));
+    assert_eq!(run(rig, port("green", network, Some(&address))).0, 201);
+}
+
+#[test]
+fn a_request_for_an_address_waits_for_a_host_that_is_connected() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let address = released(rig, "red", network);
+    let write = rig.prepare(0, port("green", network, Some(&address)));
+    let number = rig.submit(0, write);
+    for _ in 0..5 {
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+        rig.feed(0);
+    }
+    assert_eq!(rig.answer(number), None);
+    hear(rig, &BOTH);
+    rig.poll(0);
+    rig.pass(50);
+    assert_eq!(rig.finish(0, number).response.status, 201);
+}
+
+#[test]
+fn a_ports_public_address_outlasts_its_quarantine_while_its_host_is_cut_off() {
+    let rig = &mut start();
+    let public = &rig.public.clone();
+    let address = released(rig, "red", public);
+    let floating = json!({"project_id": "green", "floating_network_id": public, "floating_ip_address": address});
+    for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 201)] {
+        (0..10).for_each(|_| hear(rig, hosts));
+        assert_eq!(run(rig, post("admin", "floatingip", floating.clone())).0, status);
+    }
+}
+
+#[test]
+fn a_vlan_stays_with_its_project_until_its_host_is_retired() {
+    let rig = &mut start();
+    let vlan = |rig: &mut Rig, project| {
+        let network = json!({"project_id": project, "provider:network_type": "vlan",
+            "provider:physical_network": "cable", "provider:segmentation_id": 100});
+        run(rig, post("admin", "network", network))
+    };
+    let (_, network) = vlan(rig, "red");
+    released(rig, "red", network["id"].as_str().unwrap());
+    delete(rig, "network", &network);
+    hear(rig, &OTHER);
+    assert_eq!(vlan(rig, "green").0, 409);
+    let (_, again) = vlan(rig, "red");
+    delete(rig, "network", &again);
+    rig.run(0, plain(Work::Remove { name: "host-0".into(), force: false }));
+    assert_eq!(vlan(rig, "green").0, 201);
+}
+
+fn public_ipv6(rig: &mut Rig) -> Value {
+    let pool = json!({"prefixes": ["2001:db8::/48"], "shared": true, "is_default": true});
+    rig.create("admin", "subnetpool", pool);
+    json!({"cidr": "2001:db8::/64", "ip_version": 6, "use_default_subnetpool": true,
+        "ipv6_address_mode": "dhcpv6-stateful"})
+}
+
+#[test]
+fn a_public_ipv6_address_has_its_quarantine_on_any_network_and_although_its_subnet_is_made_again() {
+    for (was_external, is_external) in [(false, false), (true, true), (true, false), (false, true)]
+    {
+        let rig = &mut start();
+        let mut subnet = public_ipv6(rig);
+        let mut make = |rig: &mut Rig, external| {
+            let network = rig.create(
+                "admin",
+                "network",
+                json!({"shared": true, "router:external": external}),
+            );
+            subnet["network_id"] = json!(network);
+            (network, rig.create("admin", "subnet", subnet.clone()))
+        };
+        let (network, first) = make(rig, was_external);
+        let address = released(rig, "red", &network);
+        hear(rig, &BOTH);
+        assert_ne!(released(rig, "green", &network), address);
+        delete(rig, "subnet", &json!({"id": first}));
+        let (network, _) = &make(rig, is_external);
+        hear(rig, &BOTH);
+        assert_eq!(run(rig, port("green", network, Some(&address))).0, 409);
+        (0..8).for_each(|_| hear(rig, &BOTH));
+        assert_eq!(run(rig, port("green", network, Some(&address))).0, 201);
+    }
+}
+
+#[test]
+fn no_guest_is_given_an_address_that_the_owners_route_pair_or_subnet_names() {
+    let rig = &mut start();
+    let mut subnet = private();
+    subnet["dns_nameservers"] = json!(["10.0.0.2"]);
+    subnet["host_routes"] = json!([{"destination": "10.8.0.0/16", "nexthop": "10.0.0.3"}]);
+    let (network, subnet) = &shared(rig, subnet);
+    let router = format!("routers/{}", rig.create("admin", "router", json!({})));
+    rig.call(
+        "admin",
+        "PUT",
+        &format!("{router}/add_router_interface"),
+        json!({"subnet_id": subnet}),
+    );
+    let routes = json!([{"destination": "10.9.0.0/16", "nexthop": "10.0.0.4"}]);
+    rig.call("admin", "PUT", &router, json!({"router": {"routes": routes}}));
+    let paired = json!({"network_id": network, "fixed_ips": [{"ip_address": "10.0.0.99"}],
+        "allowed_address_pairs": [{"ip_address": "10.0.0.5"}]});
+    rig.create("admin", "port", paired);
+
+    assert_eq!(vm(rig, "green", network).1, "10.0.0.6");
+    for address in ["10.0.0.4", "10.0.0.5"].map(Value::from) {
+        assert_eq!(run(rig, port("green", network, Some(&address))).0, 409);
+        assert_eq!(run(rig, port("admin", network, Some(&address))).0, 201);
+    }
+}
+
+#[test]
+fn after_a_restore_a_shared_network_takes_no_port_until_every_host_has_caught_up() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let (own, backup) = (rig.create("blue", "network", json!({})), rig.store.clone());
+    vm(rig, "green", network);
+    rig.store = backup.restored();
+    (0..10).for_each(|_| hear(rig, &OTHER));
+    rig.servers[0] = rig.boot(0);
+    hear(rig, &OTHER);
+    assert_eq!(run(rig, port("blue", network, None)).0, 409);
+    vm(rig, "blue", &own);
+    hear(rig, &BOTH);
+    rig.servers[0] = rig.boot(0);
+    hear(rig, &OTHER);
+    vm(rig, "blue", network);
+}

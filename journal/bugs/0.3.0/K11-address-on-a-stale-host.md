@@ -1,0 +1,10 @@
+# K11, X7. A private address went to another project while a host still delivered it
+
+- **Found by:** the project's documents; an outside test showed it.
+- **How it showed:** red's VM on a host that heard no relay got 30 of 30 datagrams for green's new VM.
+- **Cause:** an address was free once its port was deleted.
+- **Fix:** a write that takes an address from a port saves a key that names the port's hosts (`writer/releases.rs`). Other projects pass that address over until each host has applied the write or is retired. A request by name waits for connected hosts. Only tenants that share anything, and public or bridged networks, get such keys.
+- **Test:** `a_private_address_stays_with_its_project_until_its_host_has_the_release`, `a_request_for_an_address_waits_for_a_host_that_is_connected`.
+- **Cost:** one put and one deletion for each such address. A dead host withholds the addresses of every port that has ever been on it. Each API server looks at every host five times a second.
+
+A record in the tenant would have needed a new format, and would have gone to relays. Older releases ignore a global key, but during an upgrade their API servers neither write nor heed it.
