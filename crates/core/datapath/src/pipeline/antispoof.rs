@@ -43,12 +43,21 @@ pub fn check_outside_source(view: &View, flow: &Flow) -> Result<(), DropReason> 
     debug_assert_eq!(flow.opener, Side::Peer);
     let (source, to) = (flow.original.source, flow.original.destination);
     let router = view.tenant.router_of_prefix(to).or_else(|| nat::router_with(view, to));
-    // A subnet of the tenant that this router does not reach may overlap a private network on the
-    // outside. Its addresses get in only where the rules admit everyone, so posing as one gains nothing.
+    if router.is_some_and(|id| view.tenant.routes_inside(id, source)) {
+        return Err(DropReason::InsideSource);
+    }
+    check_overlap(view, flow)
+}
+
+/// A subnet of the tenant that the router does not reach may overlap a private network on the
+/// outside. Its addresses get in only where the rules admit everyone, so posing as one gains nothing.
+pub fn check_overlap(view: &View, flow: &Flow) -> Result<(), DropReason> {
+    let source = flow.original.source;
     let anyone = RemoteEndpoint { address: unspecified(source), groups: &[] };
-    let is_inside = router.is_some_and(|id| view.tenant.routes_inside(id, source))
-        || view.tenant.private_ranges.contains(source) && !acl::allows(view, flow, anyone);
-    if is_inside { Err(DropReason::InsideSource) } else { Ok(()) }
+    match view.tenant.private_ranges.contains(source) {
+        true => acl::check_against(view, flow, anyone).or(Err(DropReason::InsideSource)),
+        false => Ok(()),
+    }
 }
 
 #[cfg(test)]

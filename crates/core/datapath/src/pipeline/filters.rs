@@ -17,7 +17,7 @@ use std::net::IpAddr;
 use meshgate_model::Id;
 use meshgate_wire::packet::{FlowKey, PacketMeta, Transport, protocol};
 
-use super::{CtState, View, acl, conntrack::Peer, nat};
+use super::{CtState, View, conntrack::Peer, nat};
 use crate::{
     DropReason,
     conntrack::{Flow, Side},
@@ -103,7 +103,7 @@ pub fn answer_to_handed_back(view: &View, source: Id, meta: &PacketMeta) -> CtSt
 #[inline]
 pub fn inner_leg(view: &View, flow: &Flow) -> Option<Result<CtState, DropReason>> {
     let (router, address) = (nat::router_of(view, flow)?, flow.sent_by(Side::Vm).source);
-    has_filter(view, router, address).then(|| acl::check(view, flow).map(|()| CtState::Untracked))
+    has_filter(view, router, address).then(|| view.permits(flow).map(|()| CtState::Untracked))
 }
 
 /// The same for a later fragment from the VM, whose first has been handed back and has left as `public`.

@@ -52,13 +52,32 @@ pub fn from_vm<'a>(
         return Err(RouteError::NoRoute(link.destination.link_local().into()));
     }
     // All else for a router's public address is for the VMs that share it.
-    if meta.is_ping()
-        && let Ok(path @ RoutePath { destination: Destination::Outside { router, .. }, .. }) = path
-        && view.tenant.public_address(router) == Some(destination)
-    {
-        return Ok(RoutePath { destination: Destination::Router, ..path });
+    if meta.is_ping() && passes_router_at(view, link, destination) {
+        return Ok(RoutePath::direct(Destination::Router));
     }
     path
+}
+
+/// Whether a packet from the VM comes to the router whose public address is its `destination`.
+fn passes_router_at(view: &View, link: Ethernet, destination: IpAddr) -> bool {
+    let (start, mut is_passed) = (Start::Network(view.port.network, link.destination), false);
+    _ = view.tenant.lookup_route(RouteLookup { start, destination, ttl: u8::MAX }, &mut |hop| {
+        is_passed |= view.tenant.outside_of(hop.router).is_some()
+            && view.tenant.public_address(hop.router) == Some(destination);
+    });
+    is_passed
+}
+
+/// Whether the VM's packets for `address` now go to the port `peer`, unless the guest has routes of its own.
+pub fn leads_to(view: &View, address: IpAddr, peer: Id) -> bool {
+    let (tenant, network) = (view.tenant, view.port.network);
+    let on_link = tenant.ports.exact_owner(network, address);
+    match on_link.or_else(|| tenant.ports.neighbour(network, address)) {
+        Some((port, _)) => port.id() == peer,
+        None => tenant
+            .routed_paths(network, address, None)
+            .any(|it| it.destination.peer() == Some(peer)),
+    }
 }
 
 /// A new VM often gets a deleted one's address. On a real Ethernet its ARP requests would refresh

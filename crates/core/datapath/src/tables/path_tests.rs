@@ -121,6 +121,9 @@ fn outcome(path: Result<RoutePath, RouteError>) -> Outcome {
     path.map(|path| (path.destination.peer(), path.link, path.hops, path.mtu))
 }
 
+type Choice = (u8, Option<IpAddr>);
+const BEST: Choice = (129, None);
+
 struct Model {
     family: Family,
     objects: BTreeMap<Id, Object>,
@@ -193,8 +196,14 @@ impl Model {
         })
     }
 
-    /// The length, next hop and interface of the best route that is shorter than `below`.
-    fn route(&self, id: Id, router: &Router, to: IpAddr, below: u8) -> Option<(u8, IpAddr, &Port)> {
+    /// The length, next hop and interface of the best route that is shorter than `below`, or of that by `next_hop`.
+    fn route(
+        &self,
+        id: Id,
+        router: &Router,
+        to: IpAddr,
+        (below, next_hop): Choice,
+    ) -> Option<(u8, IpAddr, &Port)> {
         let towards = |address| {
             let holds = |port: &Port| {
                 IpNet::new(port.fixed_ips[0].address, self.subnet_length())
@@ -205,21 +214,28 @@ impl Model {
                 .find(|&(router, port)| router == id && holds(port))
                 .map(|(_, port)| port)
         };
+        if let Some(own) = towards(to).filter(|it| it.fixed_ips[0].address == to) {
+            return Some((self.subnet_length(), to, own));
+        }
+        if let Some((next, out)) = next_hop.and_then(|it| Some((it, towards(it)?))) {
+            return Some((below, next, out));
+        }
         self.lengths().range(..below).rev().find_map(|&length| {
             let connected = towards(to).filter(|_| length == self.subnet_length());
             let routes = router
                 .routes
                 .iter()
                 .filter(|it| it.destination.prefix_len() == length && it.destination.contains(&to));
-            let next = connected
-                .map(|_| to)
-                .or(routes.map(|route| route.nexthop).max_by_key(|&it| Route::weight(to, it)))?;
+            let next = connected.map(|_| to).or(routes
+                .map(|route| route.nexthop)
+                .filter(|&it| towards(it).is_some())
+                .max_by_key(|&it| Route::weight(to, it)))?;
             Some((length, next, towards(next)?))
         })
     }
 
-    /// Its first router uses only routes that are shorter than `below`.
-    fn path(&self, network: Id, mac: Mac, to: IpAddr, ttl: u8, mut below: u8) -> Outcome {
+    /// The `choice` is its first router's.
+    fn path(&self, network: Id, mac: Mac, to: IpAddr, ttl: u8, mut choice: Choice) -> Outcome {
         let arrive = |id, port: &Port, link, hops, mtu| {
             port.up.then_some((Some(id), link, hops, mtu)).ok_or(RouteError::Down)
         };
@@ -236,7 +252,7 @@ impl Model {
                 Some(Object::Router(router)) if router.up && entry.1.up => router,
                 _ => return Err(RouteError::Down),
             };
-            let (next, out) = match self.route(id, router, to, below) {
+            let (next, out) = match self.route(id, router, to, choice) {
                 Some((.., out)) if out.fixed_ips[0].address == to => {
                     return Ok((None, None, hops - 1, mtu));
                 }
@@ -249,7 +265,7 @@ impl Model {
             let Some(Object::Network(network)) = self.objects.get(&out.network) else {
                 unreachable!()
             };
-            (mtu, below) = (mtu.min(network.mtu), 129);
+            (mtu, choice) = (mtu.min(network.mtu), BEST);
             let has_next =
                 |port: &Port| (port.network, port.fixed_ips[0].address) == (out.network, next);
             if let Some((id, port, mac)) = self.resolve(out.network, next)
@@ -305,11 +321,25 @@ proptest! {
         for (network, next_hop, to_network, to_station, ttl) in packets {
             let (network, mac, destination) = (id(NETWORK, network), mac(next_hop), family.address(to_network, to_station));
             let lookup = RouteLookup { start: Start::Network(network, mac), destination, ttl };
-            let best = model.path(network, mac, destination, ttl, 129);
+            let best = model.path(network, mac, destination, ttl, BEST);
             prop_assert_eq!(outcome(tenant.lookup_route(lookup, &mut |_| ())), best, "{:?}", lookup);
 
-            // What the first router would choose if all its routes of some length or more were gone.
-            let others = Vec::from_iter(model.lengths().iter().rev().map(|&below| model.path(network, mac, destination, ttl, below)));
+            // What the first router would do by each other route, or if all of some length or more were gone.
+            let first = model.interfaces().find(|(_, it)| (it.network, it.mac) == (network, mac));
+            let routes = match first.and_then(|it| model.objects.get(&it.0)) {
+                Some(Object::Router(router)) => &router.routes[..],
+                _ => &[],
+            };
+            let choices = model.lengths().into_iter().rev().flat_map(|length| {
+                let matching = routes.iter().filter(|it| it.destination.prefix_len() == length && it.destination.contains(&destination));
+                let is_connected = |next: &IpAddr| {
+                    let holds = |port: &Port| IpNet::new(port.fixed_ips[0].address, model.subnet_length()).unwrap().contains(next);
+                    model.interfaces().any(|(router, port)| first.is_some_and(|it| it.0 == router) && holds(port))
+                };
+                let next_hops = BTreeSet::from_iter(matching.map(|it| it.nexthop).filter(is_connected));
+                next_hops.into_iter().map(Some).chain([None]).map(move |next| (length, next))
+            });
+            let others = Vec::from_iter(choices.map(|choice| model.path(network, mac, destination, ttl, choice)));
             for peer in (0..VMS).map(|n| id(VM, n)).chain([End::OUTSIDE.port]) {
                 let arrives = |path: &Outcome| path.is_ok_and(|path| path.0 == Some(peer));
                 let expected = std::iter::once(best).chain(others.iter().copied()).find(arrives).unwrap_or(best);

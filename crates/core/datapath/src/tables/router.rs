@@ -4,7 +4,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use meshgate_model as model;
 
-use super::prefixes::{Address, Lengths};
+use super::{
+    prefixes::{Address, Lengths},
+    v4, v6,
+};
 
 #[derive(Debug)]
 pub struct Router {
@@ -62,21 +65,39 @@ impl Router {
     }
 
     /// That of its static route with this prefix length that holds `address`.
-    pub fn next_hop(&self, address: IpAddr, length: u8) -> Option<IpAddr> {
-        match address {
-            _ if !self.lengths.contains(length) => None,
-            IpAddr::V4(ip) => next_hop(&self.v4, ip, length),
-            IpAddr::V6(ip) => next_hop(&self.v6, ip, length),
+    pub fn next_hop(
+        &self,
+        address: IpAddr,
+        length: u8,
+        is_usable: impl Fn(IpAddr) -> bool,
+    ) -> Option<IpAddr> {
+        if !self.lengths.contains(length) {
+            return None;
         }
+        let weigh = |&next_hop: &IpAddr| model::Route::weight(address, next_hop);
+        let all = || self.next_hops(address, length);
+        let best = all().max_by_key(weigh).filter(|&it| is_usable(it));
+        best.or_else(|| all().filter(|&it| is_usable(it)).max_by_key(weigh))
+    }
+
+    /// All among which that one is chosen.
+    pub fn next_hops(&self, address: IpAddr, length: u8) -> impl Iterator<Item = IpAddr> {
+        let of_v4 = v4(address).into_iter().flat_map(move |ip| next_hops(&self.v4, ip, length));
+        of_v4.chain(v6(address).into_iter().flat_map(move |ip| next_hops(&self.v6, ip, length)))
     }
 }
 
-fn next_hop<A: Address>(routes: &Routes<A>, address: A, length: u8) -> Option<IpAddr> {
+fn next_hops<A: Address>(
+    routes: &Routes<A>,
+    address: A,
+    length: u8,
+) -> impl Iterator<Item = IpAddr> {
     let key = (length, address.network(length));
     let at = routes.partition_point(|route| (route.0, route.1) < key);
-    let equal = routes[at..].iter().take_while(|route| (route.0, route.1) == key);
-    let weigh = |next_hop: IpAddr| model::Route::weight(address.into(), next_hop);
-    equal.map(|route| route.2.into()).reduce(|a, b| std::cmp::max_by_key(a, b, |&it| weigh(it)))
+    routes[at..]
+        .iter()
+        .take_while(move |route| (route.0, route.1) == key)
+        .map(|route| route.2.into())
 }
 
 #[cfg(test)]
@@ -90,7 +111,9 @@ mod tests {
             let route = |hop| model::Route { destination, nexthop: [10, 0, 0, hop].into() };
             let routes = (1..=hops).map(route).collect();
             let router = Router::new(&model::Router { routes, ..Default::default() });
-            Vec::from_iter((0..=255).map(|host| router.next_hop([10, 1, 0, host].into(), 24)))
+            Vec::from_iter(
+                (0..=255).map(|host| router.next_hop([10, 1, 0, host].into(), 24, |_| true)),
+            )
         };
         let (two, three) = (choices(2), choices(3));
         let hop = |hop| Some(IpAddr::from([10, 0, 0, hop]));

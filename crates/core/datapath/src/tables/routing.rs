@@ -17,6 +17,9 @@ const MAX_HOPS: u8 = 32;
 /// From further routers on one network, a stale host's packet must have taken the longest route.
 const MAX_PINNED_FIRST_HOPS: usize = 8;
 
+/// An open connection looks for its peer behind so many further next hops of one destination.
+const MAX_PINNED_NEXT_HOPS: usize = 256;
+
 /// A route shorter than this is a default route, or half of one. It does not mean that the
 /// addresses in it are the tenant's own.
 pub(super) const SHORTEST_INSIDE_ROUTE: u8 = 8;
@@ -129,6 +132,22 @@ struct Route {
     out: Interface,
 }
 
+/// Which route a router takes.
+#[derive(Clone, Copy, Debug)]
+enum Choice {
+    /// The longest match below that length.
+    ShorterThan(u8),
+    Given(Route),
+}
+
+impl Choice {
+    fn longest(destination: IpAddr) -> Self {
+        Self::ShorterThan(any_length(destination).end)
+    }
+}
+
+type Lookup<'a> = Result<RoutePath<'a>, RouteError>;
+
 /// What one router does with a destination. It does not depend on how the packet got there.
 #[derive(Clone, Copy, Debug)]
 struct Decision<'a> {
@@ -171,32 +190,87 @@ impl Tenant {
         lookup: RouteLookup,
         seen: &mut impl FnMut(Hop),
     ) -> Result<RoutePath<'_>, RouteError> {
-        self.lookup_route_by(lookup, any_length(lookup.destination), &mut None, seen)
+        self.lookup_route_by(lookup, Choice::longest(lookup.destination), &mut None, seen)
     }
 
-    /// The path of an open connection to `peer`. If a more specific route at the first router now
-    /// leads elsewhere, the shorter routes there are tried, so that a new route cuts no connection.
+    /// The path of an open connection to `peer`. If the first router's best route now leads elsewhere,
+    /// its others are tried, so that a new route cuts no connection.
     pub fn lookup_route_to(
         &self,
         lookup: RouteLookup,
         peer: Id,
     ) -> Result<RoutePath<'_>, RouteError> {
-        let (mut lengths, mut best) = (any_length(lookup.destination), None);
-        let mut decided = None;
-        loop {
-            let mut first = None;
-            let path = self.lookup_route_by(lookup, lengths, &mut decided, &mut |hop| {
-                _ = first.get_or_insert(hop)
+        let (Ok(path) | Err(path)) = self.find_path(lookup, |path, _| ends_at(path, peer));
+        path
+    }
+
+    /// Whether any of the first router's routes leads to `peer`. Only the config counts. So a next hop that is
+    /// no bound port's fixed IP is that of every port that may have it, whichever has announced it.
+    pub fn has_route_to(&self, start: Start, destination: IpAddr, peer: Id) -> bool {
+        let may_be_next_hop = |hop: Option<Hop>| {
+            let (port, Hop { router, route }) = self.ports.get(peer).zip(hop)?;
+            let (network, (_, address)) = (port.network(), route?);
+            Some(
+                self.interface_towards(router, address)?.network == network
+                    && self.ports.with_address(network, address).is_none_or(|it| it.id() == peer)
+                    && self.may_have(port, address),
+            )
+        };
+        let leads_there =
+            |path: &Lookup, last| ends_at(path, peer) || may_be_next_hop(last) == Some(true);
+        self.find_path(RouteLookup { start, destination, ttl: u8::MAX }, leads_there).is_ok()
+    }
+
+    /// Tries the first router's routes, best first, for a path that `is_wanted` with its last hop.
+    /// If there is none, the error is the best route's.
+    #[inline]
+    fn find_path(
+        &self,
+        lookup: RouteLookup,
+        is_wanted: impl Fn(&Lookup, Option<Hop>) -> bool,
+    ) -> Result<Lookup<'_>, Lookup<'_>> {
+        let (mut choice, mut best, mut decided) = (Choice::longest(lookup.destination), None, None);
+        let mut attempt = |choice| {
+            let (mut first, mut last) = (None, None);
+            let path = self.lookup_route_by(lookup, choice, &mut decided, &mut |hop| {
+                (first, last) = (first.or(Some(hop)), Some(hop));
             });
-            if path.is_ok_and(|path| path.destination.peer() == Some(peer)) {
-                return path;
+            (is_wanted(&path, last), path, first)
+        };
+        loop {
+            let (is_it, path, first) = attempt(choice);
+            if is_it {
+                return Ok(path);
             }
             let best = *best.get_or_insert(path);
-            match first.and_then(|hop| hop.route) {
-                Some((length, _)) => lengths = 0..length,
-                None => return best,
+            // No other route leads past a router's own address.
+            let first = first.filter(|_| !path.is_ok_and(|it| it.hops == 0));
+            let Some(Hop { router, route: Some((length, tried)) }) = first else {
+                return Err(best);
+            };
+            let routes = self.routers.get(&router).into_iter();
+            let others = routes.flat_map(|it| it.next_hops(lookup.destination, length));
+            for next_hop in others.filter(|&it| it != tried).take(MAX_PINNED_NEXT_HOPS) {
+                if let Some(out) = self.interface_towards(router, next_hop)
+                    && let (true, path, _) = attempt(Choice::Given(Route { length, next_hop, out }))
+                {
+                    return Ok(path);
+                }
             }
+            choice = Choice::ShorterThan(length);
         }
+    }
+
+    /// Where a packet from `network` enters each of its routers.
+    pub fn router_entries(&self, network: Id, destination: IpAddr) -> impl Iterator<Item = Start> {
+        let (is_up, mut routers) = (self.mtu(network).is_some(), SmallVec::<[Id; 4]>::new());
+        // A router may have an interface on each of the network's subnets, and all lead the same way.
+        let interfaces =
+            self.interfaces.on_network(network, unspecified(destination)).filter(move |it| {
+                let place = routers.binary_search(&it.router).err().filter(|_| is_up && it.up);
+                place.map(|place| routers.insert(place, it.router)).is_some()
+            });
+        interfaces.map(move |interface| Start::Network(network, interface.mac))
     }
 
     /// The paths to `destination` from each router on `network`, for checking a stale host's packet: it no longer
@@ -207,15 +281,7 @@ impl Tenant {
         destination: IpAddr,
         pinned_to: Option<Id>,
     ) -> impl Iterator<Item = RoutePath<'_>> {
-        let (is_up, mut routers) = (self.mtu(network).is_some(), SmallVec::<[Id; 4]>::new());
-        // A router may have an interface on each of the network's subnets, and all lead the same way.
-        let first_hops =
-            self.interfaces.on_network(network, unspecified(destination)).filter(move |it| {
-                let place = routers.binary_search(&it.router).err().filter(|_| is_up && it.up);
-                place.map(|place| routers.insert(place, it.router)).is_some()
-            });
-        first_hops.enumerate().filter_map(move |(number, interface)| {
-            let start = Start::Network(network, interface.mac);
+        self.router_entries(network, destination).enumerate().filter_map(move |(number, start)| {
             let lookup = RouteLookup { start, destination, ttl: u8::MAX };
             match pinned_to.filter(|_| number < MAX_PINNED_FIRST_HOPS) {
                 Some(peer) => self.lookup_route_to(lookup, peer).ok(),
@@ -295,11 +361,11 @@ impl Tenant {
         self.interface_towards(router, address)
     }
 
-    /// The first router uses only routes whose prefix length is in `lengths`.
+    /// The `choice` is the first router's.
     fn lookup_route_by<'a>(
         &'a self,
         RouteLookup { start, destination, ttl }: RouteLookup,
-        lengths: Range<u8>,
+        choice: Choice,
         decided: &mut Decided<'a>,
         seen: &mut impl FnMut(Hop),
     ) -> Result<RoutePath<'a>, RouteError> {
@@ -321,7 +387,7 @@ impl Tenant {
                 }
             }
         };
-        let mut decision = self.decide(id, destination, lengths)?;
+        let mut decision = self.decide(id, destination, choice)?;
         loop {
             seen(Hop { router: id, route: decision.route });
             let hops = path.hops + 1;
@@ -357,7 +423,7 @@ impl Tenant {
         if let Some(&(_, decision)) = decided.iter().find(|(router, _)| *router == id) {
             return Ok(decision);
         }
-        let decision = self.decide(id, destination, any_length(destination))?;
+        let decision = self.decide(id, destination, Choice::longest(destination))?;
         decided.push((id, decision));
         Ok(decision)
     }
@@ -368,10 +434,20 @@ impl Tenant {
         &self,
         id: Id,
         destination: IpAddr,
-        lengths: Range<u8>,
+        choice: Choice,
     ) -> Result<Decision<'_>, RouteError> {
         let router = self.routers.get(&id).filter(|router| router.up).ok_or(RouteError::Down)?;
-        let route = self.route(id, router, destination, lengths);
+        let route = match choice {
+            Choice::ShorterThan(length) => self.route(id, router, destination, 0..length),
+            Choice::Given(route) => Some(route),
+        };
+        // No static route takes one of the router's own addresses.
+        let own = route
+            .filter(|it| it.next_hop != destination)
+            .and_then(|_| self.interface_towards(id, destination))
+            .filter(|it| it.address == destination);
+        let route =
+            own.map(|out| Route { length: out.length, next_hop: destination, out }).or(route);
         let next = match &route {
             None if router.external => Next::Outside { snat: router.snat },
             None => Next::NoRoute,
@@ -411,7 +487,8 @@ impl Tenant {
             if let Some(out) = self.interfaces.connected(id, address, length) {
                 return Some(Route { length, next_hop: address, out });
             }
-            if let Some(next_hop) = router.next_hop(address, length)
+            let is_connected = |next_hop| self.interface_towards(id, next_hop).is_some();
+            if let Some(next_hop) = router.next_hop(address, length, is_connected)
                 && let Some(out) = self.interface_towards(id, next_hop)
             {
                 return Some(Route { length, next_hop, out });
@@ -424,6 +501,10 @@ impl Tenant {
         let mut lengths = self.interfaces.lengths.longest_first(any_length(next_hop));
         lengths.find_map(|length| self.interfaces.connected(router, next_hop, length))
     }
+}
+
+fn ends_at(path: &Lookup, peer: Id) -> bool {
+    path.is_ok_and(|path| path.destination.peer() == Some(peer))
 }
 
 /// The router behind an interface, and the address at which a packet enters it.

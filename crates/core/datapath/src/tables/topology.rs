@@ -7,7 +7,7 @@ use meshgate_model::{Balancer, Id, Object, Port};
 use meshgate_wire::tunnel::End;
 
 use super::{Destination, Hosts, Ports, RouteError, RouteLookup, Start, Tenant};
-use crate::DropReason;
+use crate::{DropReason, pipeline::Sender};
 
 #[derive(Debug)]
 pub struct Topology {
@@ -69,13 +69,7 @@ impl Topology {
 
     /// Whether a port may send from a routed IPv6 address.
     pub fn check_sender(&self, id: Id, source: IpAddr) -> Result<(), DropReason> {
-        match self.tables.ports.get(id).ok_or(DropReason::UnknownSource)? {
-            port if !port.is_up() => Err(DropReason::AdminDown),
-            port if port.has_port_security() && !self.tables.ports.has_address(id, source) => {
-                Err(DropReason::NotOwner)
-            }
-            _ => Ok(()),
-        }
+        Sender::of(&self.tables, id)?.at(source).map(drop).or(Err(DropReason::NotOwner))
     }
 
     /// The port that a packet from the outside for such an address goes to. `None` if it is a router's own.

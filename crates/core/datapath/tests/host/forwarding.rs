@@ -313,3 +313,20 @@ fn a_floating_ips_packets_follow_a_route_to_another_vm() {
     let receiver = world.send(Party::Outside, &syn).map(|it| it.0);
     assert_eq!(receiver, Some(filter.into()));
 }
+
+#[test]
+fn no_static_route_takes_a_routers_own_address() {
+    let mut world = World::new();
+    let (vm, firewall) = (world.vm(0, "10.0.0.200"), world.vm(1, "10.0.1.30"));
+    world.edit(|cloud| {
+        cloud.allow_pair(firewall, "0.0.0.0/0");
+        cloud.router(ROUTER).public_address = Some(ip("198.19.0.9").into());
+        for destination in ["10.0.0.0/25", "10.0.2.1/32", "0.0.0.0/0"] {
+            cloud.route(ROUTER, destination, "10.0.1.30");
+        }
+    });
+    for address in ["10.0.0.1:0", "10.0.2.1:0", "198.19.0.9:0"] {
+        let ping = world.packet(vm, address, Kind::Ping);
+        assert_eq!(world.send(vm, &ping).unwrap().1.kind, Kind::Pong, "{address}");
+    }
+}

@@ -96,16 +96,23 @@ fn an_open_tcp_connection_keeps_its_way_past_a_route_that_its_host_lacks() {
 
 #[test]
 fn replies_end_with_the_route_that_their_connection_was_opened_by() {
-    let mut world = World::new();
-    let (client, server) = (world.vm(0, "10.0.1.5"), world.vm(1, "10.0.0.9"));
-    world.edit(|cloud| {
-        let port = cloud.port(server);
-        port.address_pairs.push(AddressPair { cidr: net("10.9.0.1/32"), mac: port.mac });
-        cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9");
-    });
-    let open = world.connect(client, "10.9.0.1:7", TCP).unwrap();
-    world.edit(|cloud| cloud.router(ROUTER).routes.clear());
-    assert!(!world.client_speaks(&open));
-    let has_passed = world.server_speaks(&open);
-    meshgate_testkit::expect_failure("replies-outlive-a-route", || assert!(!has_passed));
+    for address in ["10.0.1.5", "10.0.0.5"] {
+        for (protocol, unsecured) in [(TCP, None), (UDP, Some(0)), (TCP, Some(1))] {
+            let mut world = World::new();
+            let ends @ [client, server] = [world.vm(0, address), world.vm(1, "10.0.0.9")];
+            world.edit(|cloud| {
+                cloud.allow_pair(server, "10.9.0.1/32");
+                cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9");
+                unsecured
+                    .into_iter()
+                    .for_each(|it: usize| cloud.port(ends[it]).port_security = false);
+            });
+            let open = world.connect(client, "10.9.0.1:7", protocol).unwrap();
+            world.edit(|cloud| cloud.route(ROUTER, "10.8.0.0/24", "10.0.0.9"));
+            assert!(world.works(&open));
+            world.edit(|cloud| cloud.router(ROUTER).routes.clear());
+            assert!(!world.server_speaks(&open), "{address} {unsecured:?}");
+            assert!(protocol == UDP || !world.client_speaks(&open));
+        }
+    }
 }

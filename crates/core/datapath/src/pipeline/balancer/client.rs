@@ -12,7 +12,7 @@ use crate::{
     balancer::{Service, link_to},
     conntrack::{Flow, Found, Origin, Side},
     pipeline::{
-        CtState, FollowUp, Plan, Rejection, View, acl,
+        CtState, FollowUp, Plan, Rejection, Sender, View, acl,
         conntrack::{self, Packet},
         established, stateless,
     },
@@ -39,11 +39,10 @@ pub fn request<'a>(
     let found = on_tuple
         .filter(|it| !packet.reopens(&it.flow) && !chooses_again(view, service, packet, &it.flow));
     let (member, ct_state) = match found {
-        Some(found) => {
-            let check =
-                |flow: &Flow| acl::check_with(view, flow, groups_of(view, service.balancer));
-            (found.flow.peer, established::follow(view, packet, found, check)?)
-        }
+        Some(found) => (
+            found.flow.peer,
+            established::follow(view, packet, found, |it| check(view, service, it))?,
+        ),
         None => open(view, service, packet).map(|flow| (flow.peer, CtState::New(flow)))?,
     };
     let port = service.member(member).and_then(|(_, port)| view.tenant.ports.get(port));
@@ -51,6 +50,14 @@ pub fn request<'a>(
     let port = port.ok_or(Rejection { reason: DropReason::FlowCut, follow_up })?;
     let path = path_to(view, port, link_to(member, &packet.key), meta)?;
     Ok(Plan { ct_state, path, marks: Some(BetweenHosts::ToMember) })
+}
+
+/// Whether the config allows a client's flow.
+pub fn check(view: &View, service: Service, flow: &Flow) -> Result<(), DropReason> {
+    if flow.validated < view.tenant.version {
+        member::check_route(view, view.port.network, service.balancer, flow.original.destination)?;
+    }
+    acl::check_with(view, flow, groups_of(view, service.balancer))
 }
 
 /// Datagrams leave a member that has failed or gone. A SYN that nobody has answered keeps only one that it might get now.
@@ -80,7 +87,7 @@ fn keeps_datagrams(service: Service, member: Id) -> bool {
 
 fn open(view: &View, service: Service, packet: &Packet) -> Result<Flow, Rejection> {
     let flow = conntrack::new_flow(view, packet, Id::default())?;
-    acl::check_with(view, &flow, groups_of(view, service.balancer))?;
+    check(view, service, &flow)?;
     let follow_up = if service.pool.needs_leases() {
         FollowUp::AskPool(service.pool_id)
     } else {
@@ -117,14 +124,15 @@ impl<'a> View<'a> {
             self.tenant.ports.get(source).filter(|it| member.port == Some(source) && it.is_up());
         let port = port.ok_or(DropReason::FlowCut)?;
         if is_stale {
+            Sender::of(self.tenant, source)?.at(member.address)?;
             member::check_rules(self, (service, member, port), (self.id, key))?;
             member::check_reply(self, (service.balancer, port), (self.id, key))?;
         }
         stateless::check(self, (Side::Peer, service.balancer.port), meta, &CtState::Untracked)?;
-        let check = |flow: &Flow| {
-            member::check_route(self, self.port.network, service.balancer, key.destination)?;
-            acl::check_with(self, flow, groups_of(self, service.balancer))
-        };
-        to_vm(self, established::follow(self, &packet, &found, check)?, None)
+        to_vm(
+            self,
+            established::follow(self, &packet, &found, |it| check(self, service, it))?,
+            None,
+        )
     }
 }

@@ -15,7 +15,7 @@ use crate::{
     balancer::{Service, link_to},
     conntrack::{Flow, Found, NatKind, Origin, Side, State},
     pipeline::{
-        CtState, Plan, Rejection, View,
+        CtState, Firewall, Plan, Rejection, Sender, View,
         conntrack::{self, Packet, Peer},
         established, route, stateless,
     },
@@ -231,7 +231,7 @@ fn fits(flow: &Flow, transport: Transport) -> bool {
 }
 
 /// Whether the config still allows a flow.
-fn check(view: &View, flow: &Flow) -> Result<(), DropReason> {
+pub fn check(view: &View, flow: &Flow) -> Result<(), DropReason> {
     let served @ (service, _) = of_flow(view, flow)?;
     if !has_right_source(view, service.balancer, flow) {
         return Err(DropReason::FlowCut);
@@ -294,9 +294,7 @@ pub fn check_rules(
         RemoteEndpoint { address, groups: &groups },
         tables::Service::new(key.protocol, member.protocol_port),
     );
-    let is_allowed = !port.has_port_security()
-        || view.tenant.rules.allow(port.groups(), Direction::Ingress, remote, called);
-    if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
+    Firewall::of(view.tenant, port).require(Direction::Ingress, remote, called)
 }
 
 /// The egress rules of a stateless member's port. Only its own host knows the VIP's port, so the first stands for all.
@@ -312,9 +310,10 @@ pub fn check_reply(
     let remote =
         RemoteEndpoint { address, groups: &view.tenant.groups_of(port.id(), peer, address) };
     let called = tables::Service::new(key.protocol, called);
-    let is_allowed = !port.is_stateless()
-        || view.tenant.rules.allow(port.groups(), Direction::Egress, remote, called);
-    if is_allowed { Ok(()) } else { Err(DropReason::EgressDenied) }
+    match port.is_stateless() {
+        true => Firewall::of(view.tenant, port).require(Direction::Egress, remote, called),
+        false => Ok(()),
+    }
 }
 
 /// The VIP that a connection goes through, whichever address its client has called.
@@ -343,17 +342,11 @@ fn check_client(
     balancer: &Balancer,
     (client, key): (Id, &FlowKey),
 ) -> Result<(), DropReason> {
-    let port = view.tenant.ports.get(client).ok_or(DropReason::UnknownSource)?;
-    view.tenant.mtu(port.network()).filter(|_| port.is_up()).ok_or(DropReason::AdminDown)?;
-    check_route(view, port.network(), balancer, key.destination)?;
+    let sender = Sender::of(view.tenant, client)?;
+    check_route(view, sender.port.network(), balancer, key.destination)?;
     let remote = RemoteEndpoint { address: key.destination, groups: groups_of(view, balancer) };
     let called = tables::Service::new(key.protocol, key.destination_port);
-    match () {
-        () if !port.has_port_security() => Ok(()),
-        () if !view.tenant.ports.has_address(client, key.source) => Err(DropReason::Spoofed),
-        () if view.tenant.rules.allow(port.groups(), Direction::Egress, remote, called) => Ok(()),
-        () => Err(DropReason::EgressDenied),
-    }
+    sender.at(key.source)?.require(Direction::Egress, remote, called)
 }
 
 /// The tuple that the member is to see. `replaced` is the flow that had the client's.

@@ -20,7 +20,7 @@ use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
 use super::{CtState, Plan, Rejection, View, conntrack::Packet, route};
 use crate::{
     DropReason,
-    conntrack::{Found, NatKind, Side},
+    conntrack::{Flow, Found, NatKind, Side},
     tables::{Destination, PortEntry, RoutePath, Start},
 };
 
@@ -54,6 +54,17 @@ pub fn fragment_from_vm<'a>(
     let packet = packet_of(view, Side::Vm, meta).ok()?;
     let found = view.flows.find(view.port_index, &packet.key, view.now)?;
     from_vm(view, (link, meta), &packet, Some(&found))
+}
+
+/// The verdict on a flow, if it is a member's or a client's.
+#[inline]
+pub fn permits(view: &View, flow: &Flow) -> Option<Result<(), DropReason>> {
+    if flow.nat == Some(NatKind::Balanced) {
+        return Some(member::check(view, flow));
+    }
+    view.tenant.balancers.as_ref()?.member(flow.peer)?;
+    let named = member::named(view, flow.peer, &flow.original);
+    Some(named.and_then(|(service, _)| client::check(view, service, flow)))
 }
 
 /// Refuses a packet straight from another port, if the VM could not tell it from a balancer's connection.

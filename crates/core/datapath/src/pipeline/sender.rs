@@ -1,0 +1,83 @@
+//! The checks that are the job of a packet's own host, made again for one that is behind.
+
+use std::net::IpAddr;
+
+use meshgate_model::{Direction, Id};
+use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
+
+use super::{CtState, View, acl::Firewall, conntrack, route};
+use crate::{
+    DropReason,
+    conntrack::Side,
+    tables::{PortEntry, RemoteEndpoint, Tenant},
+};
+
+/// A port that the present config lets send.
+#[derive(Clone, Copy)]
+pub struct Sender<'a> {
+    tenant: &'a Tenant,
+    pub port: PortEntry<'a>,
+}
+
+impl<'a> Sender<'a> {
+    /// It must be bound, and up with its network.
+    #[inline]
+    pub fn of(tenant: &'a Tenant, id: Id) -> Result<Self, DropReason> {
+        let port = tenant.ports.get(id).filter(|it| it.is_bound());
+        let port = port.ok_or(DropReason::UnknownSource)?;
+        tenant.mtu(port.network()).filter(|_| port.is_up()).ok_or(DropReason::AdminDown)?;
+        Ok(Self { tenant, port })
+    }
+
+    /// Its rules, if it may send from that address.
+    #[inline]
+    pub fn at(self, source: IpAddr) -> Result<Firewall<'a>, DropReason> {
+        let firewall = Firewall::of(self.tenant, self.port);
+        self.tenant.may_have(self.port, source).then_some(firewall).ok_or(DropReason::Spoofed)
+    }
+}
+
+impl View<'_> {
+    /// For a packet of the port `source` that [`ingress`](Self::ingress) has passed.
+    pub(super) fn check_sender(
+        &self,
+        source: Id,
+        (link, meta): (Ethernet, &PacketMeta),
+        ct_state: &CtState,
+    ) -> Result<(), DropReason> {
+        let sender = Sender::of(self.tenant, source)?;
+        route::check_stale(self, sender.port, link, meta)?;
+        let firewall = sender.at(meta.key.source)?;
+        // A later fragment is of no use without its first.
+        if !sender.port.has_port_security() || meta.transport == Transport::LaterFragment {
+            return Ok(());
+        }
+        let lone = self.lone_flow((Side::Peer, source), meta, ct_state);
+        let flow = match lone.filter(|_| sender.port.is_stateless()).or(ct_state.flow().copied()) {
+            Some(flow) => flow,
+            None => conntrack::likely_flow(self, meta)?,
+        };
+        let address = flow.sent_by(Side::Vm).source;
+        let me =
+            RemoteEndpoint { address, groups: &self.tenant.groups_of(source, self.id, address) };
+        let direction =
+            if flow.opener == Side::Peer { Direction::Egress } else { Direction::Ingress };
+        firewall.require(direction, me, flow.asked_for().1)
+    }
+
+    /// For one that [`handed_back`](Self::handed_back) has passed, and whose route it has checked.
+    pub fn check_filter(
+        &self,
+        filter: Id,
+        meta: &PacketMeta,
+        ct_state: &CtState,
+    ) -> Result<(), DropReason> {
+        let sender = Sender::of(self.tenant, filter)?;
+        let firewall = sender.at(meta.key.source)?;
+        let lone = self.lone_flow((Side::Vm, filter), meta, ct_state);
+        let flow = lone.filter(|_| sender.port.is_stateless()).or(ct_state.flow().copied());
+        let Some((direction, service)) = flow.map(|it| it.asked_for()) else { return Ok(()) };
+        let outside = RemoteEndpoint { address: meta.key.destination, groups: &[] };
+        firewall.require(direction, outside, service)
+    }
+}
