@@ -96,8 +96,11 @@ async fn first_packet(client: &Client, args: &Args) -> Result<TraceQuery> {
         caller.as_ref().is_some_and(|it| address_of(it, false).is_some_and(|it| it.is_ipv6()));
     let is_ipv6 = args.ipv6 || lacks_ipv4 || source.is_some_and(|it: IpAddr| it.is_ipv6());
     let (destination, direct) = destination(client, &args.to, caller.as_ref(), is_ipv6).await?;
-    let entry =
-        direct.map_or(entry, |port| TraceEntry::Tunnel { source: None, destination: Some(port) });
+    let entry = direct.map_or(entry, |port| TraceEntry::Tunnel {
+        source: None,
+        destination: Some(port),
+        is_translated: false,
+    });
     let source = source.or_else(|| address_of(caller.as_ref()?, destination.is_ipv6()));
     if source.is_some_and(|it| it.is_ipv6() != destination.is_ipv6()) {
         bail!("{} has no address of the same IP version as {destination}", args.from);

@@ -221,6 +221,9 @@ pub enum TraceEntry {
         source: Option<Uuid>,
         /// The receiving port, or none for the outside.
         destination: Option<Uuid>,
+        /// It came from the outside, and the sending port's host has translated it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_translated: bool,
     },
     /// From another agent, for a load balancer's member.
     Member {

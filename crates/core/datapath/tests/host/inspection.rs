@@ -84,3 +84,52 @@ fn a_trace_says_why_a_datagram_waits_and_for_how_long() {
     assert_eq!(found.outcome, TraceOutcome::Dropped { reason: "unconfirmed".into() });
     assert_eq!(world.count("unconfirmed_ports"), 1);
 }
+
+#[test]
+fn a_trace_from_the_outside_is_in_no_group_at_a_middlebox() {
+    let mut world = World::new();
+    let (server, filter) = (world.vm(1, "10.0.0.5"), world.vm(0, "10.0.1.9"));
+    world.edit(|cloud| {
+        let remote = meshgate_model::Remote::Group(GROUP);
+        let rule = meshgate_model::Rule { group: GROUP, remote, ..Default::default() };
+        cloud.put(0, Cloud::INGRESS, meshgate_model::Object::Rule(rule));
+        cloud.port(server).port_security = false;
+        cloud.float(server, "198.19.0.1");
+        cloud.allow_pair(filter, "0.0.0.0/0");
+        cloud.route(ROUTER, "10.0.0.5/32", "10.0.1.9");
+    });
+    let query = TraceQuery {
+        entry: TraceEntry::Outside,
+        source: Some(ip("203.0.113.7").into()),
+        ..from(server, "198.19.0.1")
+    };
+    let reason = "ingress_denied".into();
+    assert_eq!(follow(&world, HOSTS, query), TraceOutcome::Dropped { reason });
+}
+
+/// From one agent to the next, until it ends.
+pub fn follow(world: &World, agent: usize, query: TraceQuery) -> TraceOutcome {
+    let trace = match agent.checked_sub(HOSTS) {
+        Some(gateway) => world.gateways[gateway].gateway.trace(&query),
+        None => trace(world, agent, &query),
+    };
+    match trace.outcome {
+        TraceOutcome::Tunnelled { host, next } => {
+            follow(world, (0..HOSTS + 2).find(|&it| host_ref(it).id == host).unwrap(), next)
+        }
+        outcome => outcome,
+    }
+}
+
+#[test]
+fn a_trace_does_not_take_the_wait_for_a_first_range_for_a_drop() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.boot(vm);
+    world.store_down = true;
+    world.edit(|cloud| cloud.detail(vm).ranges.clear());
+    assert_eq!(trace(&world, 0, &from(vm, "203.0.113.9")).outcome, TraceOutcome::Passed);
+    world.store_down = false;
+    world.wait(5_000);
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}

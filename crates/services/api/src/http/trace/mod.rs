@@ -193,7 +193,7 @@ fn copied_rule(view: &View, copy: uuid::Uuid) -> Option<uuid::Uuid> {
 
 /// A machine outside reaches a port's own IPv4 address by a gateway on an external network, and by its host on a bridged one.
 fn entry_without_nat(view: &View, entry: TraceEntry) -> Result<TraceEntry, Error> {
-    let TraceEntry::Tunnel { source: None, destination: Some(port) } = entry else {
+    let TraceEntry::Tunnel { source: None, destination: Some(port), .. } = entry else {
         return Ok(entry);
     };
     let network = view.locate(port).and_then(|it| {
@@ -211,7 +211,8 @@ fn entry_without_nat(view: &View, entry: TraceEntry) -> Result<TraceEntry, Error
 
 fn first_agent(view: &View, entry: TraceEntry) -> Result<HostId, Error> {
     match entry {
-        TraceEntry::Vm { port } | TraceEntry::Tunnel { source: None, destination: Some(port) } => {
+        TraceEntry::Vm { port }
+        | TraceEntry::Tunnel { source: None, destination: Some(port), .. } => {
             let found = view.locate(port).and_then(|it| view.tenant(it.tenant)?.get::<Port>(it.id));
             let binding = found.ok_or_else(|| no_such_port(port))?.object.binding;
             let unbound = || {
