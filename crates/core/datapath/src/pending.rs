@@ -133,10 +133,14 @@ impl<K: Copy + Ord, C> Pending<K, C> {
     /// Drops the packets whose time is up.
     #[inline]
     pub fn expire(&mut self, now: Time, drops: &mut DropCounts) {
-        if self.next_deadline.is_some_and(|deadline| now >= deadline) {
-            for packet in self.take(|packet| now >= packet.deadline) {
-                drops.count(packet.reason);
-            }
+        self.take_expired(now).iter().for_each(|packet| drops.count(packet.reason));
+    }
+
+    #[inline]
+    pub fn take_expired(&mut self, now: Time) -> Vec<Waiting<K, C>> {
+        match self.next_deadline.is_some_and(|deadline| now >= deadline) {
+            true => self.take(|packet| now >= packet.deadline),
+            false => Vec::new(),
         }
     }
 

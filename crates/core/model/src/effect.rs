@@ -63,8 +63,10 @@ impl Object {
 
     fn creation_takes_away(&self) -> bool {
         match self {
+            // An interface is a new route. What a VM's port takes from a pair, that pair's own host sees to.
+            Self::Port(port) => port.router.is_some(),
             // Each of these only allows, or only describes.
-            Self::Port(_) | Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
+            Self::Network(_) | Self::Subnet(_) | Self::Router(_) => false,
             Self::Rule(_) | Self::Keyring(_) | Self::Host(_) | Self::RetiredName(_) => false,
             Self::Balancer(_) | Self::Listener(_) | Self::Pool(_) => false,
             Self::Member(_) | Self::Monitor(_) | Self::QosPolicy(_) | Self::Log(_) => false,
@@ -106,6 +108,7 @@ impl Object {
                     fixed_ips,
                     groups,
                     address_pairs,
+                    binding,
                     // These never change, or not while it is bound.
                     network: _,
                     mac: _,
@@ -113,22 +116,23 @@ impl Object {
                     // A name permits nothing.
                     dns: _,
                     // Generations and claims cover these.
-                    binding: _,
                     prepared: _,
                     detail: _,
                     claims: _,
                     unknown: _,
                 } = old;
-                Some(
-                    (*up && !new.up)
-                        || (!port_security && new.port_security)
-                        || *is_stateless != new.is_stateless
-                        || (new.community.is_some() && *community != new.community)
-                        || (router.is_some() && *router != new.router)
-                        || loses(fixed_ips, &new.fixed_ips)
-                        || loses(groups, &new.groups)
-                        || loses(address_pairs, &new.address_pairs),
-                )
+                let keeps_routes = *router == new.router
+                    && (router.is_none() || *fixed_ips == new.fixed_ips && *up == new.up);
+                let keeps_all = keeps_routes
+                    && *up <= new.up
+                    && *port_security >= new.port_security
+                    && binding.is_some() <= new.binding.is_some()
+                    && *is_stateless == new.is_stateless
+                    && (new.community.is_none() || *community == new.community)
+                    && !loses(fixed_ips, &new.fixed_ips)
+                    && !loses(groups, &new.groups)
+                    && !loses(address_pairs, &new.address_pairs);
+                Some(!keeps_all)
             }
             Self::Network(Network {
                 up,
@@ -154,7 +158,9 @@ impl Object {
                     unknown: _,
                 } = old;
                 let flags = [(up, new.up), (external, new.external), (snat, new.snat)];
-                Some(flags.iter().any(|&(old, new)| *old && !new) || loses(routes, &new.routes))
+                // A new route takes the old path away.
+                let keeps_routes = !loses(routes, &new.routes) && !loses(&new.routes, routes);
+                Some(!(keeps_routes && flags.iter().all(|&(old, new)| *old <= new)))
             }
             // Its network and range never change, and the rest is for DHCP and the gateways.
             Self::Subnet(Subnet {
@@ -252,7 +258,9 @@ mod tests {
             (port(None, &[1, 2]), port(None, &[2]), (true, true)),
             (network(false), network(true), (false, true)),
             (network(true), network(false), (true, true)),
-            (Some(router(&[1, 2])), Some(router(&[2, 3, 1])), (false, true)),
+            (Some(router(&[1, 2])), Some(router(&[2, 3, 1])), (true, true)),
+            (Some(router(&[1, 2])), Some(router(&[2, 1])), (false, true)),
+            (None, port(Some(Id(1)), &[]), (true, true)),
             (Some(router(&[1, 2])), Some(router(&[1, 3])), (true, true)),
         ];
         for (old, new, (takes_away, is_policy)) in cases {

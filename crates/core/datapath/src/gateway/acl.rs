@@ -5,16 +5,17 @@
 use meshgate_model::{Direction, ObjectRef};
 use meshgate_wire::{
     packet::{Ip, Transport, icmp},
-    tunnel::{Header, Marks, OpenedBy},
+    tunnel::{Marks, OpenedBy},
 };
 
 use super::{
     claims::{Claim, ClaimKind},
     config::{Config, Policy},
+    queues::Outbound,
 };
 use crate::{
     DropReason,
-    pipeline::may_be_pinned,
+    pipeline::{Firewall, may_be_pinned},
     tables::{RemoteEndpoint, Service},
 };
 
@@ -22,7 +23,7 @@ use crate::{
 #[inline]
 pub(super) fn check(
     config: &Config,
-    header: &Header,
+    Outbound { header, private, .. }: &Outbound,
     (claim, owner): (Claim, ObjectRef),
     packet: Ip<&[u8]>,
 ) -> Result<(), DropReason> {
@@ -30,6 +31,12 @@ pub(super) fn check(
     let Some(policy) = config.policy_for_stale(port, owner.id, header.version) else {
         return Ok(());
     };
+    if policy.sender.binding.is_none() {
+        return Err(DropReason::UnknownSource);
+    }
+    if private.is_some_and(|it| !policy.sender.may_have(it)) {
+        return Err(DropReason::Spoofed);
+    }
     let (Policy { rules, topology, network, .. }, meta) = (&policy, packet.meta());
     let leads_out =
         |router| topology.leads_out(*network, router, meta.key.destination, may_be_pinned(&meta));
@@ -40,7 +47,6 @@ pub(super) fn check(
     if !has_route {
         return Err(DropReason::NoRoute);
     }
-    let Some(groups) = policy.groups else { return Ok(()) };
     let tuple = packet.key();
     let (called, answering) = match packet.transport() {
         Transport::IcmpError { kind, code } if policy.is_stateless => {
@@ -60,11 +66,16 @@ pub(super) fn check(
     let is_inbound =
         claim.kind != ClaimKind::Range && header.marks == Marks::ToGateway(OpenedBy::Outside);
     let other = RemoteEndpoint { address: tuple.destination, groups: &[] };
-    let allows = |way, port| rules.allow(groups, way, other, Service::new(tuple.protocol, port));
-    if is_inbound && !policy.is_stateless {
-        let answering = config.forwarded_port(owner, claim, answering).unwrap_or(answering);
-        allows(Direction::Ingress, answering).then_some(()).ok_or(DropReason::IngressDenied)
-    } else {
-        allows(Direction::Egress, called).then_some(()).ok_or(DropReason::EgressDenied)
-    }
+    let (direction, port) = match is_inbound && !policy.is_stateless {
+        true => (
+            Direction::Ingress,
+            config.forwarded_port(owner, claim, answering).unwrap_or(answering),
+        ),
+        false => (Direction::Egress, called),
+    };
+    Firewall { rules, groups: policy.groups }.require(
+        direction,
+        other,
+        Service::new(tuple.protocol, port),
+    )
 }

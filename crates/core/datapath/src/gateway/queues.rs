@@ -31,6 +31,8 @@ const EXPIRY_STEP: Millis = Millis(50);
 #[derive(Clone, Copy)]
 pub(super) struct Outbound {
     pub header: Header,
+    /// Its source before NAT, if its host has said so.
+    pub private: Option<std::net::Ipv4Addr>,
     pub from: SocketAddr,
     pub stamp: Option<meshgate_wire::tunnel::Stamp>,
     /// That of a load balancer, if the packet is its reply.

@@ -118,6 +118,12 @@ impl Host {
             return executor.output.stats.drops.count(DropReason::NotHere);
         }
         executor.output.admission.arrive(arrival);
+        // A VM's own frame meets this check once it has shown where its guest is.
+        if !matches!(delayed.entry, Entry::Vm { .. })
+            && let Err(reason) = executor.output.admission.check_wait()
+        {
+            return executor.output.stats.drops.count(reason);
+        }
         let before_verdict = LimitId { user: delayed.port.id, direction: Direction::Egress };
         executor.qos.has_waited = Some(delayed.limit).filter(|&it| it != before_verdict);
         executor.run(delayed.entry, frame, sink);

@@ -3,12 +3,15 @@
 use std::net::IpAddr;
 
 use meshgate_model::{Direction, Id};
-use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
+use meshgate_wire::{
+    packet::{Ethernet, PacketMeta, Transport},
+    tunnel::BetweenHosts,
+};
 
 use super::{CtState, View, acl::Firewall, conntrack, route};
 use crate::{
     DropReason,
-    conntrack::Side,
+    conntrack::{Flow, Side},
     tables::{PortEntry, RemoteEndpoint, Tenant},
 };
 
@@ -41,7 +44,7 @@ impl View<'_> {
     /// For a packet of the port `source` that [`ingress`](Self::ingress) has passed.
     pub(super) fn check_sender(
         &self,
-        source: Id,
+        (source, marks): (Id, Option<BetweenHosts>),
         (link, meta): (Ethernet, &PacketMeta),
         ct_state: &CtState,
     ) -> Result<(), DropReason> {
@@ -55,8 +58,11 @@ impl View<'_> {
         let lone = self.lone_flow((Side::Peer, source), meta, ct_state);
         let flow = match lone.filter(|_| sender.port.is_stateless()).or(ct_state.flow().copied()) {
             Some(flow) => flow,
-            None => conntrack::likely_flow(self, meta)?,
+            None => conntrack::untracked_flow(self, meta, marks == Some(BetweenHosts::Answer))?,
         };
+        if marks == Some(BetweenHosts::Answer) {
+            self.check_way(&Flow { peer: source, ..flow })?;
+        }
         let address = flow.sent_by(Side::Vm).source;
         let me =
             RemoteEndpoint { address, groups: &self.tenant.groups_of(source, self.id, address) };

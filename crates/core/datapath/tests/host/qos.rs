@@ -174,3 +174,41 @@ fn a_floating_ips_limit_or_else_its_routers_holds_wherever_it_leads() {
         assert_eq!((sent, received), if has_policy { (21, 61) } else { (11, 31) }, "{public}");
     }
 }
+
+#[test]
+fn fragments_keep_their_order_under_an_ingress_limit() {
+    let ((mut world, vm), mut agent) = (limited(Direction::Ingress), Agent::default());
+    let vms = Vec::from_iter(world.cloud.runs_on.keys().copied());
+    world.edit(|cloud| vms.iter().for_each(|&vm| cloud.port(vm).port_security = true));
+    let mut packet = world.packet(vm, "10.0.0.6:53", Kind::Udp).with_data([7; 2_500]);
+    packet.may_split = true;
+    for (id, mut piece) in
+        (0..10).flat_map(|id| packet.pieces(1_000).into_iter().map(move |it| (id, it)))
+    {
+        meshgate_wire::packet::Ip::parse_bare(&mut piece[..]).unwrap().set_identification(id);
+        let mut frame = world.frame(vm, &piece);
+        world.hosts[0].host.as_mut().unwrap().from_vm(vm, &mut frame, world.now, &mut agent);
+    }
+    assert!(agent.delayed.len() > 6 && agent.delayed.iter().is_sorted_by_key(|it| it.2[19]));
+    assert_eq!(agent.delivered + agent.delayed.len(), 30);
+    agent.resume(&mut world, Duration::from_millis(50));
+    assert_eq!(agent.delivered, 30);
+}
+
+#[test]
+fn a_frame_that_has_waited_through_a_pause_is_dropped() {
+    for direction in [Direction::Egress, Direction::Ingress] {
+        let ((mut world, vm), mut agent) = (limited(direction), Agent::default());
+        let packet = world.packet(vm, "10.0.0.6:53", Kind::Udp).bytes();
+        while agent.delayed.is_empty() {
+            let mut frame = world.frame(vm, &packet);
+            world.hosts[0].host.as_mut().unwrap().from_vm(vm, &mut frame, world.now, &mut agent);
+        }
+        let ((turn, it, mut frame, _), pause) =
+            (agent.delayed.pop_front().unwrap(), Duration::from_secs(15));
+        agent.delivered = 0;
+        let arrival = Arrival::after(pause, turn + pause);
+        world.hosts[0].host.as_mut().unwrap().resume(it, &mut frame, arrival, &mut agent);
+        assert_eq!(agent.delivered, 0, "{direction:?}");
+    }
+}

@@ -1,6 +1,6 @@
 //! A host that has missed the loss of a path sends by it, to hosts and gateways that have not.
 
-use meshgate_model::{AddressPair, Id, Object, Router, TenantId};
+use meshgate_model::{AddressPair, Id, Object, Router};
 
 use crate::world::*;
 
@@ -10,8 +10,6 @@ const INNER: Id = Id(20);
 pub fn behind_its_back(world: &mut World, edit: impl FnOnce(&mut Cloud)) {
     world.cut(0, true);
     world.edit(edit);
-    let revoked = vec![(TenantId(1), world.cloud.tenants[&TenantId(1)].0)];
-    world.gateways.iter_mut().for_each(|node| node.gateway.learn_revocations(&revoked));
 }
 
 /// A router of its own for `10.0.3.0/24`, which reaches the rest by static routes. Returns its interface there.
@@ -32,7 +30,13 @@ fn nothing_is_delivered_or_sent_out_by_a_path_that_is_gone() {
         ("an interface", |cloud, interface| cloud.delete(interface), false),
         ("a router", |cloud, _| cloud.router(INNER).up = false, false),
         ("the next router", |cloud, _| cloud.router(ROUTER).up = false, false),
-        ("a network on the way", |cloud, _| cloud.delete(Cloud::network_of(ip("10.0.2.1"))), false),
+        (
+            "a network on the way",
+            |cloud, _| {
+                cloud.put(0, Cloud::network_of(ip("10.0.2.1")), Object::Network(Default::default()))
+            },
+            false,
+        ),
     ];
     for ((lost, edit, has_others), protocol) in
         edits.into_iter().flat_map(|it| [(it, TCP), (it, UDP)])
@@ -92,6 +96,26 @@ fn an_open_tcp_connection_keeps_its_way_past_a_route_that_its_host_lacks() {
         cloud.route(ROUTER, "203.0.113.9/32", "10.0.2.9");
     });
     assert!(open.iter().all(|it| world.client_speaks(it)));
+}
+
+#[test]
+fn no_new_flow_goes_round_a_route_that_its_host_lacks() {
+    let mut world = World::new();
+    let (stale, _, firewall) =
+        (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.1.5"), world.vm(2, "10.0.2.9"));
+    world.edit(|cloud| cloud.allow_pair(firewall, "0.0.0.0/0"));
+    assert!(world.connect(stale, SERVER, UDP).is_some());
+    behind_its_back(&mut world, |cloud| {
+        cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9");
+        cloud.route(ROUTER, "203.0.113.9/32", "10.0.2.9");
+    });
+    for (to, kind) in ["10.0.1.5:7", SERVER]
+        .into_iter()
+        .flat_map(|to| [(to, Kind::Udp), (to, Kind::tcp("S", 1, 0))])
+    {
+        let packet = world.packet(stale, to, kind);
+        assert_eq!(world.send(stale, &packet), None);
+    }
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub enum Marks {
     LinkFull,
 }
 
-/// A packet between two ports that a middlebox or a load balancer has a part in.
+/// What the receiver of a packet between two ports cannot see in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BetweenHosts {
     /// It came from the outside for the source port, whose host has translated it.
@@ -33,6 +33,8 @@ pub enum BetweenHosts {
     ToMember = 1,
     /// It is a member's reply, which the source port's host has translated.
     FromMember = 3,
+    /// The destination port has opened its flow, and keeps none.
+    Answer = 5,
 }
 
 /// Who opened the packet's flow.
@@ -130,8 +132,10 @@ impl Marks {
                     .map(Self::FromGateway),
             ),
             Kind::Data => {
-                use BetweenHosts::{FromMember, HandedBack, ToMember, Translated};
-                among(&[Translated, HandedBack, ToMember, FromMember].map(Self::BetweenHosts))
+                use BetweenHosts::{Answer, FromMember, HandedBack, ToMember, Translated};
+                among(
+                    &[Translated, HandedBack, ToMember, FromMember, Answer].map(Self::BetweenHosts),
+                )
             }
             Kind::Probe => among(&[ProbeOf::Gateway, ProbeOf::Host].map(Self::Probe)),
             Kind::ProbeReply => among(&[Notice::Withdrawn, Notice::Starved].map(Self::Notice)),
@@ -156,7 +160,7 @@ mod tests {
                 Kind::Data,
                 port,
                 port,
-                "1 BetweenHosts(ToMember) 2 BetweenHosts(Translated) 3 BetweenHosts(FromMember) 4 BetweenHosts(HandedBack)",
+                "1 BetweenHosts(ToMember) 2 BetweenHosts(Translated) 3 BetweenHosts(FromMember) 4 BetweenHosts(HandedBack) 5 BetweenHosts(Answer)",
             ),
             (Kind::Data, port, outside, "2 ToGateway(Vm) 4 ToGateway(Outside)"),
             (

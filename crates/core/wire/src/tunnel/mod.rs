@@ -70,7 +70,7 @@ pub use names::Names;
 pub use paths::{path_of, sender_of};
 pub use peers::{Peers, Refusal, Reply};
 pub use sequence::sequence_lead;
-pub use stamp::Stamp;
+pub use stamp::{Stamp, link_with_source, source_in};
 pub use timestamps::{PathSample, Timestamps};
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};

@@ -8,6 +8,10 @@
 //!  7  the term's last two
 //!  9  life (3 bytes)
 //! ```
+//!
+//! Those of any other translated packet carry its source before NAT, from byte 2, and have 0xfd in byte 6.
+
+use std::net::Ipv4Addr;
 
 use meshgate_model::{Id, Life, Mac};
 
@@ -39,6 +43,18 @@ impl Stamp {
         let life = Life(u32::from_be_bytes([0, x, y, z]));
         Some(Self { life, term: Id(u64::from_be_bytes([a, b, c, d, e, f, g, h])) })
     }
+}
+
+/// The header of a frame without a [`Stamp`], which says what its source was before NAT.
+pub fn link_with_source(source: Ipv4Addr) -> Ethernet {
+    let [a, b, c, d] = source.octets();
+    Ethernet::ipv4(Mac([0xfd, 0, 0, 0, 0, 0]), Mac([0, 0, a, b, c, d]))
+}
+
+/// Undoes [`link_with_source`]. `None` from releases before 0.4.0.
+pub fn source_in(link: Ethernet) -> Option<Ipv4Addr> {
+    let [_, _, address @ ..] = link.destination.0;
+    (link.source.0[0] == 0xfd).then(|| address.into())
 }
 
 #[cfg(test)]

@@ -1,13 +1,17 @@
 //! Reports the firewall's verdicts that a tenant's logs select.
 
 use meshgate_model::ObjectRef;
-use meshgate_wire::packet::{FlowKey, PacketMeta, Transport};
+use meshgate_wire::{
+    packet::{FlowKey, PacketMeta, Transport},
+    tunnel::Kind,
+};
 
 use super::Executor;
 use crate::{
     Counter, DropReason, FirewallEvent, Sink,
     conntrack::{Flow, Side},
     host::{commit::FlowUpdate, queue::Entry, view::Frame},
+    pipeline::{Heard, Lag},
     tables::RemoteEndpoint,
 };
 
@@ -21,17 +25,42 @@ impl Executor {
         reason: DropReason,
         sink: &mut dyn Sink,
     ) {
-        let at = match (*entry, reason) {
-            (Entry::Vm { port, .. }, DropReason::EgressDenied) => (port, Side::Vm),
-            (Entry::Wire { port }, DropReason::IngressDenied) => (port, Side::Peer),
-            (Entry::Port { header, .. }, DropReason::IngressDenied) => {
-                (ObjectRef { tenant: header.tenant, id: header.destination.port }, Side::Peer)
+        use DropReason::{EgressDenied, IngressDenied, NoFlow};
+        let at = match *entry {
+            _ if !matches!(reason, EgressDenied | IngressDenied | NoFlow) => return,
+            Entry::Vm { port, .. } => (port, Side::Vm),
+            Entry::Wire { port, .. } => (port, Side::Peer),
+            Entry::Port { header, .. } => {
+                let side = if header.marks.is_handed_back() { Side::Vm } else { Side::Peer };
+                (ObjectRef { tenant: header.tenant, id: header.destination.port }, side)
             }
-            _ => return,
+            Entry::Tunnel { .. } | Entry::Unproved(_) => return,
         };
-        if let Some(packet) = frame.packet().filter(|_| self.has_logs(at.0)) {
+        if let Some(packet) = frame.packet().filter(|_| self.has_logs(at.0))
+            && self.is_senders_verdict(at.0, (entry, frame), reason) != Some(true)
+        {
             self.log_verdict(at, packet.key(), None, sink);
         }
+    }
+
+    /// Whether the port itself would have passed a packet, which the rules of its sender have refused here.
+    #[cold]
+    fn is_senders_verdict(
+        &self,
+        port: ObjectRef,
+        (entry, frame): (&Entry, &Frame),
+        reason: DropReason,
+    ) -> Option<bool> {
+        let Entry::Port { header, .. } = entry else { return None };
+        let (host, link, meta) = (self.view(), frame.link?, frame.packet()?.meta());
+        let view = host.active_view(port).ok()?;
+        Some(match header.kind {
+            Kind::Replicated => reason == DropReason::EgressDenied,
+            _ if header.marks.is_handed_back() => {
+                view.handed_back(header.source.port, link, &meta).is_ok()
+            }
+            _ => view.receive(Heard::of(header, link, Lag::Level), link, &meta).is_ok(),
+        })
     }
 
     #[inline]
@@ -50,7 +79,7 @@ impl Executor {
         let host = self.view();
         let view = host.active_view(update.port).ok()?;
         let flow = match meta.transport {
-            _ if !view.port.is_stateless => *update.ct_state.flow()?,
+            _ if !view.port.is_stateless => *update.ct_state.flow().filter(|_| update.is_new())?,
             Transport::Tcp(tcp) if !tcp.flags.is_opening() => return None,
             _ => view.lone_flow((update.side, update.peer), meta, &update.ct_state)?,
         };

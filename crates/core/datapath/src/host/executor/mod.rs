@@ -142,10 +142,13 @@ impl Executor {
     }
 
     #[inline]
-    pub fn set_time(&mut self, now: Time) {
+    pub fn set_time(&mut self, now: Time, sink: &mut dyn Sink) {
         (self.now, self.fragments_made) = (self.now.max(now), 0);
         self.renewals.expire(self.now);
-        self.queues.expire(self.now, &mut self.output.stats.drops);
+        for (entry, mut bytes, reason) in self.queues.take_expired(self.now) {
+            self.output.stats.drops.count(reason);
+            self.log_denial((&entry, &Frame::parse(&mut bytes)), reason, sink);
+        }
     }
 
     /// When [`on_timer`](Self::on_timer) has something to do.
@@ -375,6 +378,9 @@ impl Executor {
             && let Some(limits) = self.limits_on(action, &mut frame, sink)
         {
             if !self.has_turns(limits, *entry, bytes, sink)? {
+                if let Some((update, _)) = &action.flow {
+                    self.let_fragments_queue(update, bytes);
+                }
                 return Ok(Next::Done);
             }
             (shaped, frame) = (Some((limits, self.output.admission.tail())), self.parse(bytes));
@@ -453,6 +459,21 @@ impl Executor {
         Ok(Next::Done)
     }
 
+    /// For a frame that waits for its turn. If it is a first fragment, the others must queue right behind it:
+    /// Linux gives a datagram up once 64 fragments of others have come between its own.
+    #[cold]
+    fn let_fragments_queue(&mut self, update: &FlowUpdate, bytes: &mut [u8]) {
+        // A balancer's later fragments need the flow itself.
+        let lacks_flow =
+            matches!(update.ct_state, CtState::New(flow) if flow.nat == Some(NatKind::Balanced));
+        let frame = Frame::parse(bytes);
+        if let Some(packet) = frame.packet().filter(|it| is_first_fragment(it) && !lacks_flow) {
+            let number = update.number(&packet, &mut self.fragments, self.now);
+            update.remember_fragment((&packet, number), &mut self.fragments, self.now);
+            self.queues.retry_fragments(update.port);
+        }
+    }
+
     /// Conntrack takes a burst for one long segment. To all else it is as long as its head.
     #[inline]
     fn parse<'a>(&self, bytes: &'a mut [u8]) -> Frame<'a> {
@@ -525,7 +546,7 @@ impl Executor {
             update.remember_fragment((packet, number), &mut self.fragments, now);
             self.queues.retry_fragments(port);
         }
-        if matches!(update.ct_state, CtState::New(_) | CtState::Untracked) && self.has_logs(port) {
+        if self.has_logs(port) {
             self.log_acceptance(update, &packet.meta(), sink);
         }
         let Some(flow) = changed else { return Ok(()) };

@@ -30,7 +30,7 @@ use super::{
 use crate::{
     DropReason,
     fragments::Datagram,
-    pipeline::View,
+    pipeline::{Sender, View},
     tables::{RemoteEndpoint, Service, Tenant},
 };
 
@@ -197,12 +197,9 @@ pub fn check_receiver(
     (link, frame): (Ethernet, &Frame),
 ) -> Result<(), DropReason> {
     let (tenant, source) = (view.tenant, header.source.port);
-    let sender = tenant.ports.get(source).ok_or(DropReason::UnknownSource)?;
+    let sender = Sender::of(tenant, source)?.port;
     if sender.network() != view.port.network || source == view.id {
         return Err(DropReason::NoRoute);
-    }
-    if !sender.is_up() {
-        return Err(DropReason::AdminDown);
     }
     check_tag(view, link)?;
     view.check_community(source)?;
@@ -233,9 +230,7 @@ pub fn check_receiver(
             }
             let groups = &view.groups_of(source, meta.key.source);
             let other = RemoteEndpoint { address: meta.key.source, groups };
-            let is_allowed = !is_secured
-                || tenant.rules.allow(&view.port.groups, Direction::Ingress, other, service);
-            if is_allowed { Ok(()) } else { Err(DropReason::IngressDenied) }
+            view.firewall().require(Direction::Ingress, other, service)
         }
         // A later fragment is of no use without its first.
         Traffic::LaterFragment(_) => Ok(()),

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr, num::NonZeroU32, time::Duration};
 
-use meshgate_datapath::{DropReason, Guest, Host, Sink, Wire};
+use meshgate_datapath::{DropReason, FirewallEvent, Guest, Host, Sink, Wire};
 use meshgate_model::{HostTag, Life, ObjectRef, RangeRequest, Run, RunName, Start, Version};
 use meshgate_testkit::Outputs;
 use meshgate_wire::{stream::Want, tunnel::Outgoing};
@@ -25,6 +25,7 @@ pub struct Hypervisor {
     ended: Vec<(ObjectRef, Option<Run>)>,
     /// The agent has something to look at.
     pub has_news: bool,
+    pub firewall_log: Vec<FirewallEvent>,
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +89,9 @@ impl Sink for Agent<'_> {
     }
     fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
         self.0.tunnel(to, packet);
+    }
+    fn log_firewall(&mut self, event: FirewallEvent) {
+        self.1.firewall_log.push(event);
     }
     fn send_to_wire(&mut self, wire: Wire, frame: &[u8]) -> Result<(), DropReason> {
         self.0.send_to_wire(wire, frame)

@@ -44,3 +44,13 @@ fn later_packets_have_consecutive_sequences_and_later_sessions_no_date() {
     });
     assert!(!first.is_dated && second.sequence == first.sequence + 1);
 }
+
+#[test]
+fn it_gets_no_mark_that_it_would_take_for_another() {
+    use crate::tunnel::{BetweenHosts, Marks};
+    let answer = Header { marks: Marks::BetweenHosts(BetweenHosts::Answer), ..Header::default() };
+    let mut sender = Agent::new(1, 4, WALL_CLOCK, 0);
+    assert_eq!(sender.seal(HostId(3), answer.into()).header.marks, Marks::None);
+    assert!(lets_first_packet_in(&mut sender, 60 * SECOND, 1 << 40));
+    assert_eq!(sender.seal(HostId(2), answer.into()).header.marks, Marks::None);
+}

@@ -1,0 +1,80 @@
+//! A host has missed a change that took something from its own port, or from nobody that it talks to.
+
+use meshgate_model::{FixedIp, Id, Object, Rule};
+
+use crate::{stale_routes::behind_its_back, world::*};
+
+#[test]
+fn a_stale_servers_answers_need_only_its_ingress_rule_whatever_its_client_is() {
+    for (is_secured, protocol) in [(true, TCP), (true, UDP), (false, TCP), (false, UDP)] {
+        let mut world = World::new();
+        let (server, client) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+        let [own, unused] = world.edit(|cloud| {
+            cloud.port(server).groups = [Id(9)][..].into();
+            (cloud.port(client).port_security, cloud.port(client).is_stateless) =
+                (is_secured, is_secured);
+            [Id(9), Id(10)]
+                .map(|group| cloud.add(0, Object::Rule(Rule { group, ..Rule::default() })))
+        });
+        let open = world.connect(client, "10.0.0.5:5432", protocol).unwrap();
+        behind_its_back(&mut world, |cloud| cloud.delete(unused));
+        world.wait(20_000);
+        assert!(world.server_speaks(&open), "{is_secured} {protocol:?}");
+        behind_its_back(&mut world, |cloud| cloud.delete(own));
+        assert!(!world.server_speaks(&open), "{is_secured} {protocol:?}");
+    }
+}
+
+#[test]
+fn a_port_that_has_lost_its_binding_reaches_nobody() {
+    for is_bound_elsewhere in [false, true] {
+        let mut world = World::new();
+        let ghost = world.vm(0, "10.0.0.5");
+        world.vm(1, "10.0.0.6");
+        let open = ["10.0.0.6:7", SERVER].map(|to| world.connect(ghost, to, TCP).unwrap());
+        behind_its_back(&mut world, |cloud| cloud.port(ghost).binding = None);
+        if is_bound_elsewhere {
+            world.edit(|cloud| {
+                cloud.bind(ghost, 2);
+                cloud.runs_on.insert(ghost, 0);
+                cloud.rebound.clear();
+            });
+            world.wait(5_000);
+        }
+        for connection in open {
+            world.arrived.clear();
+            let frame = world.frame(ghost, &connection.request.bytes());
+            world.hosts[0].send(ghost, frame, world.now);
+            assert_eq!(world.arrival(), None, "{is_bound_elsewhere}");
+        }
+    }
+}
+
+#[test]
+fn nothing_leaves_for_the_outside_from_an_address_that_the_port_has_lost() {
+    for kind in [Kind::Udp, Kind::tcp("S", 1, 0)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.edit(|cloud| {
+            cloud.allow_pair(vm, "10.0.0.64/28");
+            cloud.allow_pair(vm, "10.0.0.128/28");
+            let port = cloud.port(vm);
+            for address in ["10.0.0.6", "10.0.0.7"] {
+                port.fixed_ips.push(FixedIp { address: ip(address).into(), ..port.fixed_ips[0] });
+            }
+        });
+        let leaving = |world: &mut World| {
+            ["10.0.0.5", "10.0.0.6", "10.0.0.7", "10.0.0.65", "10.0.0.129"].map(|source| {
+                let mut packet = world.packet(vm, SERVER, kind.clone());
+                packet.from.set_ip(ip(source));
+                world.send(vm, &packet).is_some()
+            })
+        };
+        assert_eq!(leaving(&mut world), [true; 5]);
+        behind_its_back(&mut world, |cloud| {
+            cloud.port(vm).fixed_ips.pop();
+            cloud.port(vm).address_pairs.pop();
+        });
+        assert_eq!(leaving(&mut world), [true, true, false, true, false], "{kind:?}");
+    }
+}
