@@ -432,3 +432,25 @@ fn a_nic_that_joins_a_running_guest_takes_balanced_datagrams_at_once() {
     crate::late_nics::find_run(&mut site.world, site.members[0].1);
     assert!(site.world.connect(site.client, VIP, UDP).is_some());
 }
+
+#[test]
+fn a_networks_owner_is_in_no_guests_group_by_way_of_that_guests_balancer() {
+    let mut site = Site::new(true, 1);
+    let (world, owner, server) = (&mut site.world, site.client, site.members[0].1);
+    let (friend, group) = (world.vm(1, "10.0.2.6"), Id(70));
+    world.edit(|cloud| {
+        let remote = meshgate_model::Remote::Group(group);
+        cloud.add(0, Object::Rule(meshgate_model::Rule { group, remote, ..Default::default() }));
+        let direction = meshgate_model::Direction::Egress;
+        cloud.add(0, Object::Rule(meshgate_model::Rule { group, direction, ..Default::default() }));
+        for vm in [server, friend] {
+            (cloud.port(vm).groups, cloud.detail(vm).guest) =
+                ([group][..].into(), Some(TenantId(2)));
+        }
+        let (cidr, mac) = (net("0.0.0.0/0"), cloud.read(owner).mac);
+        cloud.port(owner).address_pairs.push(meshgate_model::AddressPair { cidr, mac });
+    });
+    assert!(world.connect(friend, VIP, UDP).is_some());
+    let forged = world.packet(friend, VIP, Kind::Udp);
+    assert_eq!((world.send(owner, &forged), world.drops(DropReason::IngressDenied)), (None, 1));
+}
