@@ -79,6 +79,21 @@ fn a_packet_costs_the_same_with_an_address_group_of_10_or_10_000() {
     });
 }
 
+#[test]
+fn a_vms_move_and_boot_cost_the_same_however_many_flows_its_neighbour_has() {
+    assert_work_is_flat([100, 3_000], |size| {
+        let mut world = World::new();
+        let [vm, busy, _] = [(0, "10.0.0.4"), (0, "10.0.0.5"), (2, "10.0.0.6")]
+            .map(|(host, address)| world.vm(host, address));
+        let open = world.connect(vm, SERVER, UDP).unwrap();
+        (0..size).for_each(|_| _ = world.connect(busy, "10.0.0.6:80", UDP).unwrap());
+        measure("a boot", || world.boot(vm));
+        measure("a copy ahead", || world.edit(|cloud| cloud.prepare(vm, 1)));
+        measure("a move", || world.move_to(vm, 1));
+        assert!(world.works(&open));
+    });
+}
+
 fn packets(world: &mut World, [client, ..]: [ObjectRef; 3]) {
     let first = call(world, "the first connection", client, "10.0.0.6:80");
     assert!(measure("a standing connection", || world.works(&first)));

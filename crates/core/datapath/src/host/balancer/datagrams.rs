@@ -50,12 +50,11 @@ pub fn list(
     let Some(view) = view.filter(|it| it.flows.balanced_so_far(it.port_index) > 0) else {
         return Some(listed);
     };
-    for (read, Found { slot, flow }) in view.flows.iter_from(first).enumerate() {
+    for (read, Found { slot, flow }) in view.flows.of_from(view.port_index, first).enumerate() {
         if read == MAX_READ || listed.connections.len() == Listed::MAX_CONNECTIONS {
             return Some(Listed { next: Some(slot), ..listed });
         }
-        if flow.port_index == view.port_index
-            && is_from(client.map_or(End::OUTSIDE.port, |it| it.port), &flow)
+        if is_from(client.map_or(End::OUTSIDE.port, |it| it.port), &flow)
             && !flow.is_expired(view.now)
             && view.member_of(&flow).is_some_and(|it| it.1 == member)
         {

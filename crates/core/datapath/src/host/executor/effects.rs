@@ -144,7 +144,9 @@ impl Executor {
         } else if pull.freeze.is_none() {
             let holding = Holding { host: Some(self.config.tag), ..Holding::default() };
             let cursor = Cursor { sync_epoch: 0, time: self.now };
-            for chunk in migration::chunks(&pull, holding, |_| false, &self.flows, cursor) {
+            for chunk in
+                migration::chunks(&pull, holding, |_| false, |_| std::iter::empty(), cursor)
+            {
                 self.output.state_message(
                     &self.config,
                     pull.asker,

@@ -1,0 +1,15 @@
+# T3: preparing an evacuation overloaded the old host
+
+**Found by** an outside stress test of the agent.
+
+**How it showed.** A host had 500,000 flows, and 22 idle VMs got prepared bindings. Another tenant lost 40% of its packets, and its rules took up to 12.7 s.
+
+**Cause.** Each pull read every flow of the host under the workers' lock, and a late answer caused more pulls. Boots and handovers read the whole table too.
+
+**Fix.** The table keeps a sparse bitmap of each port's slots, by which everything that is done for one port reads. One pull reads 131,072 flows at most: a bound of 8,192 added 7 round trips to the last pull of 100,000.
+
+**Test.** `a_vms_move_and_boot_cost_the_same_however_many_flows_its_neighbour_has`. Beside 3,000 flows a move took 4.6 times the instructions that it took beside 100.
+
+**Cost.** One look-up in a B-tree for each flow that opens or ends.
+
+**Not taken.** A dense bitmap would take 128 KiB for each port with one flow at the table's end.
