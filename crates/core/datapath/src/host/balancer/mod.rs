@@ -24,7 +24,7 @@ use super::{
     Host,
     executor::Executor,
     queue::Wait,
-    verdict::{SideEffect, Verdict},
+    verdict::{Reply, SideEffect, Verdict},
     view::HostView,
 };
 use crate::{
@@ -128,6 +128,12 @@ pub fn answer(
         (Message::Seek(seek), _) => {
             let (member, connection) = (seek.member, seek.connection);
             let view = local.and_then(|it| host.of_port(it).ok());
+            // Old numbers give no answer. The gateway asks again, once the guest has corrected them.
+            if let Some(frame) =
+                view.and_then(|it| keepalive(&it, &connection.key(), seek.transport()))
+            {
+                return Some(SideEffect::ReportToVm(Reply { port, frame: frame.into() }));
+            }
             let is_here = view
                 .is_some_and(|it| it.has_connection(member, &connection.key(), seek.transport()));
             Some(SideEffect::Send(asker, port, Message::Sought { member, connection, is_here }))

@@ -13,7 +13,7 @@ use std::{
 
 use meshgate_model::{Generation, Id, Monitor, ObjectRef};
 use meshgate_wire::packet::{
-    Ethernet, FlowKey, IpHeader, PacketMeta, TCP_BYTES, TcpFlags, Transport, protocol,
+    Ethernet, FlowKey, IpHeader, TCP_BYTES, TcpFlags, Transport, protocol,
 };
 use meshgate_wire::proxy::{CLIENT_PORTS, Check};
 
@@ -83,12 +83,21 @@ impl Target {
     }
 }
 
-/// A frame without data. A datagram has no use for the flags and the sequence number.
-fn frame(link: Ethernet, key: FlowKey, flags: TcpFlags, sequence: u32) -> Vec<u8> {
+/// A frame without data. A datagram has no use for the flags and the numbers.
+fn frame(
+    link: Ethernet,
+    key: FlowKey,
+    flags: TcpFlags,
+    [sequence, acknowledgement]: [u32; 2],
+) -> Vec<u8> {
     let FlowKey { source, destination, protocol, .. } = key;
     let ports = [key.source_port, key.destination_port].map(u16::to_be_bytes);
-    let tcp =
-        [sequence.to_be_bytes(), [0; 4], [(TCP_BYTES as u8 / 4) << 4, flags.0, 0xff, 0xff], [0; 4]];
+    let tcp = [
+        sequence.to_be_bytes(),
+        acknowledgement.to_be_bytes(),
+        [(TCP_BYTES as u8 / 4) << 4, flags.0, 0xff, 0xff],
+        [0; 4],
+    ];
     let rest = if protocol == protocol::TCP { tcp.as_flattened() } else { &[0; 4] };
     let mut frame = link.to_bytes().to_vec();
     IpHeader { source, destination, protocol, ttl: TTL }
@@ -98,9 +107,12 @@ fn frame(link: Ethernet, key: FlowKey, flags: TcpFlags, sequence: u32) -> Vec<u8
 
 /// A copy of a flow may have old numbers. So a member is asked for its own with a keepalive, and the client's
 /// retransmission is judged by the answer.
-pub fn keepalive(view: &View, refused: &PacketMeta) -> Option<Vec<u8>> {
-    let (flow, link) = view.flow_with_old_numbers(refused)?;
-    Some(frame(link, flow.translated(Side::Peer), TcpFlags::ACK, flow.keepalive_sequence()))
+pub fn keepalive(view: &View, key: &FlowKey, refused: Transport) -> Option<Vec<u8>> {
+    let Transport::Tcp(tcp) = refused else { return None };
+    let (flow, link) = view.flow_with_old_numbers(key, refused)?;
+    // The guest's own firewall may drop a segment that acknowledges what it has never sent.
+    let numbers = [flow.keepalive_sequence(), tcp.acknowledgement];
+    Some(frame(link, flow.translated(Side::Peer), TcpFlags::ACK, numbers))
 }
 
 fn source_port(number: u32) -> u16 {
@@ -161,7 +173,7 @@ impl Executor {
             destination,
             destination_port,
         };
-        self.output.deliver(target.port, &frame(link, key, TcpFlags::SYN, number), sink);
+        self.output.deliver(target.port, &frame(link, key, TcpFlags::SYN, [number, 0]), sink);
         if protocol != protocol::TCP {
             self.monitors.awaiting_guest.insert((target.port, member.id));
             sightings::probe(local).inspect(|it| sink.probe_guest(target.port, it));
@@ -204,7 +216,7 @@ impl Executor {
                             link.reversed(),
                             key.reversed(),
                             TcpFlags::RST,
-                            tcp.acknowledgement,
+                            [tcp.acknowledgement, 0],
                         );
                         self.output.deliver(port, &reset, sink);
                     }

@@ -83,12 +83,16 @@ impl<'a> View<'a> {
     }
 
     /// The flow that has refused a client's segment by numbers that may be old, and the Ethernet header for its member.
-    pub fn flow_with_old_numbers(&self, meta: &PacketMeta) -> Option<(Flow, Ethernet)> {
-        let flow = self.balanced_flow(&meta.key, meta.transport)?.flow;
+    pub fn flow_with_old_numbers(
+        &self,
+        key: &FlowKey,
+        segment: Transport,
+    ) -> Option<(Flow, Ethernet)> {
+        let flow = self.balanced_flow(key, segment)?.flow;
         let link = self.link_from(of_flow(self, &flow).ok()?.0.balancer, flow.reply.source).ok()?;
         let may_be_old = flow.proto.has_answered(Side::Peer)
             && flow.changed <= self.flows.exact_since(self.port_index);
-        (may_be_old && !fits(&flow, meta.transport)).then_some((flow, link))
+        (may_be_old && !fits(&flow, segment)).then_some((flow, link))
     }
 
     /// The listener and the member that have a balanced flow of this port, unless the config has ended that.

@@ -38,7 +38,7 @@ fn a_moved_member_gets_a_segment_that_does_not_fit_only_once_its_guest_expects_t
     site.world.move_to(site.members[0].1, 2);
     site.world.wait(100);
     open.request.kind = Kind::tcp("A", 1 << 30, 1 << 30);
-    let keepalive = Packet::new(open.response.to, open.response.from, Kind::tcp("A", 109, 0));
+    let keepalive = Packet::new(open.response.to, open.response.from, Kind::tcp("A", 109, 1 << 30));
     assert_eq!(site.world.send(open.client, &open.request), Some((open.server, keepalive)));
     // By the guest's answer, the segment is another connection's.
     assert!(site.world.server_speaks(&open));
@@ -157,4 +157,40 @@ fn a_datagram_of_a_client_that_has_fallen_back_gets_no_member_on_the_other_host(
     let datagram = site.world.packet(site.client, VIP, Kind::Udp);
     assert_eq!(site.world.send(site.client, &datagram), None);
     assert_eq!(site.world.drops(DropReason::NoFlow), 1);
+}
+
+#[test]
+fn every_connection_that_was_busy_while_a_move_was_prepared_comes_with_its_numbers() {
+    let mut site = Site::new(false, 1);
+    let (world, vm) = (&mut site.world, site.members[0].1);
+    let mut all = Vec::from_iter((0..300).map(|_| world.connect(site.client, VIP, TCP).unwrap()));
+    assert!(all.iter().all(|it| world.works(it)));
+    world.edit(|cloud| cloud.prepare(vm, 2));
+    world.wait(1_500);
+    for open in &mut all {
+        let far = Kind::tcp("A", 1 << 25, 1 << 25);
+        (open.request.kind, open.response.kind) = (far.clone(), far);
+        assert!(world.server_speaks(open));
+    }
+    world.wait(5_000);
+    world.move_to(vm, 2);
+    for open in &all {
+        assert_eq!(world.send(open.client, &open.request).unwrap().1.data, open.request.data);
+    }
+}
+
+#[test]
+fn a_gateways_question_has_a_member_asked_for_numbers_that_may_be_old() {
+    let mut site = Site::new(false, 1);
+    let mut open = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap();
+    site.world.move_to(site.members[0].1, 2);
+    site.world.gateways[1].restart(site.world.now);
+    site.wait(100);
+    open.request.kind = Kind::tcp("A", 1 << 30, 1 << 30);
+    let (_, keepalive) = site.world.send(open.client, &open.request).unwrap();
+    assert_eq!(keepalive.kind, Kind::tcp("A", 109, 1 << 30), "a guest's firewall must admit it");
+    open.response.kind = open.request.kind.clone();
+    assert!(site.world.server_speaks(&open));
+    site.wait(1_000);
+    assert!(site.world.client_speaks(&open));
 }
