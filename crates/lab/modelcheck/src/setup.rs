@@ -46,12 +46,14 @@ pub enum Clause {
     NoNameNoNat,
     /// A report is used up before its table serves
     ReportOnce,
-    /// A handover begins at the guest's first frame, never sooner
+    /// A handover begins only once the guest has left its parent
     GuestFirst,
     /// The parent opens nothing once it has given its table
     Freeze,
     /// The taker's own flows go first
     NewerFirst,
+    /// A table that has had no room for one of its parent's flows inherits nothing else
+    Room,
     /// A guest that speaks in a frozen run has fallen back, so the run forgets its datagram flows
     Thaw,
     /// A second child shows a fall back too
@@ -97,7 +99,7 @@ impl Clause {
                 tcp(1, [2, 1, 1, 0, 0])
             }
             RunEnds => tcp(1, [3, 0, 0, 0, 0]),
-            BootReport | Freeze | Thaw | Grant | Whole | NoGap | Disputes | Fence
+            BootReport | Room | Freeze | Thaw | Grant | Whole | NoGap | Disputes | Fence
             | FenceInStore => SMALL[0],
             ActiveOnly => SMALL[1],
             OneTaker => udp(1, [3, 0, 1, 1, 0]),

@@ -70,7 +70,7 @@ impl World {
                 break;
             }
             world.freeze(id, setup);
-            world.take(id, setup);
+            world.take(id, None, setup);
         }
         let table = *world.at(id);
         let has = |it: usize| {

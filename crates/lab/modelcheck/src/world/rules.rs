@@ -47,11 +47,20 @@ impl World {
     }
 
     /// Rule 3, the taker: it inherits the flows, what they are known to be, and what the giver lacked.
-    pub(super) fn take(&mut self, asker: u8, setup: &Setup) {
+    /// The flow of the `refused` socket finds no room.
+    pub(super) fn take(&mut self, asker: u8, refused: Option<u8>, setup: &Setup) {
         let Some((parent, child)) = self.at(asker).lacks else { return };
-        let Some(old) = self.tables[parent as usize].filter(|it| it.given == Some(child)) else {
+        let Some(mut old) = self.tables[parent as usize].filter(|it| it.given == Some(child))
+        else {
             return;
         };
+        if let Some(socket) = refused {
+            old.flows[socket as usize] = NONE;
+            if setup.has(Room) {
+                (old.lacks, old.term, old.complete) = (None, None, false);
+                old.forget_datagrams(setup);
+            }
+        }
         let own = self.at(asker);
         own.lacks = old.lacks;
         // Under any other term, datagrams may have left that neither table has.

@@ -24,8 +24,11 @@ pub enum Step {
     SourceEnds,
     FallBack,
     GuestSpeaks,
+    ActivateSilentGuest,
     Freeze { asker: u8 },
     Take { asker: u8 },
+    TakeWithoutRoom { asker: u8, socket: u8 },
+    ReopenAfterBoot { socket: u8 },
     Grant { run: u8 },
     Query { run: u8 },
     Connect { socket: u8, port: u8 },
@@ -105,6 +108,14 @@ impl World {
                 let flows = old.flows.map(|port| if port == BARRED { NONE } else { port });
                 w.table_of(0, setup).into_iter().for_each(|table| table.flows = flows);
             });
+            // The guest's socket needs another translation, and only the public port of its old one stays.
+            for socket in (0..setup.sockets).filter(|&it| old.flows[it as usize] < BARRED) {
+                moved(Step::ReopenAfterBoot { socket }, &|w| {
+                    *w = World { left: w.left, gap: w.gap, ..World::new(setup) };
+                    let barred = 1 << old.flows[socket as usize];
+                    w.table_of(0, setup).into_iter().for_each(|table| table.barred = barred);
+                });
+            }
         }
         moved(Step::RebootFromWithin, &|w| w.end_connections());
         if self.paused != NONE {
@@ -180,13 +191,21 @@ impl World {
 
     fn agent_steps(&self, setup: &Setup, step: &mut impl Try) {
         step(Step::GuestSpeaks, &|w| w.meet_guest(w.running, setup));
+        // The activation stops the old host, so the table is taken without a frame.
+        step(Step::ActivateSilentGuest, &|w| _ = w.table_of(w.running, setup));
         for id in 0..self.run_count {
             let Some(table) = self.tables[id as usize].filter(|it| it.given.is_none()) else {
                 continue;
             };
             if table.lacks.is_some() {
                 step(Step::Freeze { asker: id }, &|w| w.freeze(id, setup));
-                step(Step::Take { asker: id }, &|w| w.take(id, setup));
+                step(Step::Take { asker: id }, &|w| w.take(id, None, setup));
+                for socket in (0..setup.sockets).filter(|_| self.left.faults > 0) {
+                    step(Step::TakeWithoutRoom { asker: id, socket }, &|w| {
+                        (w.left.faults, w.is_excused) = (w.left.faults - 1, true);
+                        w.take(id, Some(socket), setup);
+                    });
+                }
             }
             // Nova activates a binding only once the migration's source has ended.
             let is_prepared = self.paused != NONE && id == self.running;
