@@ -5,7 +5,7 @@ use meshgate_wire::packet::protocol;
 
 use crate::{
     Counter,
-    conntrack::{Coverage, Flow, NatTable, Past, PortIndex, RunTag, UNNAMED},
+    conntrack::{Coverage, Flow, NatTable, Origin, Past, PortIndex, RunTag, UNNAMED},
     effects::{Context, Effect},
     time::Millis,
 };
@@ -34,7 +34,7 @@ pub fn boot(new: NatTable, cx: &mut Context) {
 /// The same for the flows of the port's last host. A table that is whole can take any that fit beside its own.
 pub fn keep_last_life(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
     if cx.serving().is_some_and(|it| it.is_booted && it.past.datagrams == Coverage::Whole) {
-        _ = import(flows.filter(|it| it.belongs_to_run() && it.protocol() != protocol::TCP), cx);
+        import(flows.filter(|it| it.belongs_to_run() && it.protocol() != protocol::TCP), cx);
     }
 }
 
@@ -75,17 +75,27 @@ pub fn remove_datagrams(index: PortIndex, cx: &mut Context) {
     cx.invalidate_copies();
 }
 
-/// Takes the table that the serving one lacks. With `None`, its host no longer has that.
-pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow>, cx: &mut Context) {
-    let Some(own) = cx.serving() else { return };
+/// Takes the table that the attached one lacks, out of all the `flows` that its host has for the port. With `None`, that
+/// host no longer has the table.
+pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow> + Clone, cx: &mut Context) {
+    let Some((own, lacked)) = cx.ownership().table.and_then(|it| Some((it, it.past.lacks?))) else {
+        return;
+    };
+    // The others need no proof, but they become the guest's own only with the table of the run that had them.
+    let adopt = |flow: Flow| match lacked.run == UNNAMED || RunTag::of(lacked.run) == flow.run {
+        true => Flow { run: RunTag::of(own.run), ..flow },
+        false => flow,
+    };
+    let refused = import(flows.clone().filter(|it| !it.belongs_to_run()).map(adopt), cx);
     // What was copied ahead of its other flows is then all that is left of them.
-    if let Some(lost) = own.past.lacks.filter(|_| parent.is_none()) {
-        succeed(lost.run, cx);
+    if parent.is_none() {
+        succeed(lacked.run, cx);
     }
     let is_taken = |parent: &Handover| {
         let takes_datagrams = own.past.takes_datagrams_of(&parent.past);
         let is_wanted = |it: &Flow| takes_datagrams || it.protocol() == protocol::TCP;
-        import(flows.filter(Flow::belongs_to_run).filter(is_wanted), cx)
+        import(flows.filter(Flow::belongs_to_run).filter(is_wanted), cx).max(refused)
+            < Refused::Translation
     };
     // A flow that found no room is later than any of an older table, which must not stand in for it.
     let (parent, now, uptime) = (parent.filter(is_taken), cx.host.now, cx.host.uptime);
@@ -93,6 +103,7 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow>, cx: &mu
         table.past.lacks = None;
         let Some(Handover { past, whole_in }) = parent else { return };
         table.past.inherit(&past);
+        table.past.has_forgotten |= refused > Refused::Nothing;
         if own.past.term.is_none() {
             let is_waiting = table.past.datagrams == Coverage::Partial;
             table.whole_at = whole_in.filter(|_| is_waiting).map(|it| uptime.saturating_add(it));
@@ -108,18 +119,41 @@ pub fn succeed(run: u64, cx: &mut Context) {
     cx.invalidate_copies();
 }
 
-/// Puts flows into the port's table, behind its own. Returns whether all found room.
-#[must_use]
-pub fn import(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> bool {
-    let (mut has_room, lineage) = (true, cx.ownership().lineage());
+/// Takes those that belong to no run from any copy that is at hand. The table claims nothing by that, so a refusal is no loss to it.
+pub fn merge_other_flows(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
+    import(flows.filter(|it| !it.belongs_to_run()), cx);
+}
+
+/// Call it before taking the whole past from the run's own parent. What that has not listed has ended since an earlier visit.
+pub fn forget_earlier_visits(cx: &mut Context) {
+    // A flow that a peer has opened before the run was reported has the tag of the binding.
+    let (lineage, binding) = (cx.ownership().lineage(), RunTag::of(cx.ownership().holds.0));
+    let is_current = |it: &Flow| lineage.origin(it) != Origin::Other || it.run == binding;
+    cx.host.flows.retain(cx.index, |it| it.belongs_to_run() || is_current(it));
+}
+
+/// The worst that has found no room.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Refused {
+    Nothing,
+    Flow,
+    /// One that a table without it might translate in another way.
+    Translation,
+}
+
+/// Puts flows into the port's table, behind its own.
+fn import(flows: impl Iterator<Item = Flow>, cx: &mut Context) -> Refused {
+    let (mut refused, lineage) = (Refused::Nothing, cx.ownership().lineage());
     for flow in flows {
         if let Err(reason) =
             cx.host.flows.import(&Flow { port_index: cx.index, ..flow }, lineage, cx.host.now)
         {
             cx.emit(Effect::CountDrop(reason));
-            has_room = false;
+            let is_translation = flow.belongs_to_run() || flow.is_translated_datagram();
+            refused =
+                refused.max(if is_translation { Refused::Translation } else { Refused::Flow });
         }
     }
     cx.invalidate_copies();
-    has_room
+    refused
 }

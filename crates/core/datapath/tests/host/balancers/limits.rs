@@ -152,3 +152,17 @@ fn statistics_count_each_listeners_connections_and_bytes() {
     site.world.wait(200_000);
     assert_eq!([0, 1].map(|it| site.traffic(it).active_connections), [3, 0]);
 }
+
+#[test]
+fn connections_that_have_closed_elsewhere_do_not_count_when_their_member_returns() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(4));
+    let vm = site.members[0].1;
+    let open = [(); 4].map(|()| site.world.connect(site.client, VIP, TCP).unwrap());
+    site.world.move_to(vm, 1);
+    site.world.restart(0, Disk::Kept);
+    open.iter().for_each(|it| site.world.close(it));
+    site.world.wait(200_000);
+    site.world.move_to(vm, 0);
+    assert_eq!((site.traffic(0).active_connections, site.syns(2)), (0, 4));
+}
