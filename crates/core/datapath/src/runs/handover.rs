@@ -26,7 +26,7 @@ pub struct Handover {
 pub fn boot(new: NatTable, cx: &mut Context) {
     cx.drop_aside();
     cx.update_table(cx.index, |table| *table = table.lost());
-    cx.host.flows.retain(cx.index, |it| !it.belongs_to_run() || it.protocol() != protocol::TCP);
+    cx.host.flows.end_life(cx.index);
     cx.update_ownership(|it| it.table = Some(new));
     cx.invalidate_copies();
 }
@@ -34,7 +34,8 @@ pub fn boot(new: NatTable, cx: &mut Context) {
 /// The same for the flows of the port's last host. A table that is whole can take any that fit beside its own.
 pub fn keep_last_life(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
     if cx.serving().is_some_and(|it| it.is_booted && it.past.datagrams == Coverage::Whole) {
-        import(flows.filter(|it| it.belongs_to_run() && it.protocol() != protocol::TCP), cx);
+        let kept = flows.filter(|it| it.belongs_to_run() && it.protocol() != protocol::TCP);
+        import(kept.map(Flow::after_boot), cx);
     }
 }
 
@@ -121,7 +122,9 @@ pub fn succeed(run: u64, cx: &mut Context) {
 
 /// Takes those that belong to no run from any copy that is at hand. The table claims nothing by that, so a refusal is no loss to it.
 pub fn merge_other_flows(flows: impl Iterator<Item = Flow>, cx: &mut Context) {
-    import(flows.filter(|it| !it.belongs_to_run()), cx);
+    let has_booted = cx.serving().is_some_and(|it| it.is_booted && it.child.is_none());
+    let others = flows.filter(|it| !it.belongs_to_run());
+    import(others.map(|it| if has_booted { it.after_boot() } else { it }), cx);
 }
 
 /// Call it before taking the whole past from the run's own parent. What that has not listed has ended since an earlier visit.

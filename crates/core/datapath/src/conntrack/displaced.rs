@@ -1,0 +1,49 @@
+//! What is left of a translated flow of datagrams when another needs one of its two tuples.
+//!
+//! No datagram shows that it opens a flow. So the other tuple stays taken until the flow would have expired: the VM's, or
+//! its socket would get a second translation, and a source NAT port, or the server's stream would reach another socket.
+
+use meshgate_wire::packet::protocol;
+
+use super::{Flow, NatKind, Side, proto_state::flag};
+
+impl Flow {
+    /// Whether it only holds a tuple. It translates that to itself, which no config allows.
+    pub fn is_reservation(&self) -> bool {
+        self.is_translated() && self.proto.is_cut() && self.reply == self.original.reversed()
+    }
+
+    /// What takes its place when `new` displaces it.
+    pub(super) fn reservation_beside(&self, new: &Self) -> Option<Self> {
+        let kind =
+            self.nat.filter(|_| self.protocol() != protocol::TCP && !self.is_reservation())?;
+        let shares = |side| self.sent_by(side) == new.sent_by(side);
+        let (kept, kind) = match kind {
+            _ if shares(Side::Vm) && shares(Side::Peer) => return None,
+            NatKind::Source if shares(Side::Vm) => (Side::Peer, kind),
+            _ if shares(Side::Vm) => return None,
+            // It uses no range any more.
+            NatKind::Source => (Side::Vm, NatKind::Floating),
+            _ => (Side::Vm, kind),
+        };
+        let original = if kept == self.opener { self.original } else { self.reply.reversed() };
+        let mut left = Self { original, reply: original.reversed(), nat: Some(kind), ..*self };
+        left.proto.set_cut(true);
+        Some(left)
+    }
+
+    /// Whether the guest has booted since it last sent in this flow. Its socket is then a new one, and may need another translation.
+    #[inline]
+    pub fn is_from_last_life(&self) -> bool {
+        self.proto.has(flag::LAST_LIFE) && self.protocol() != protocol::TCP
+    }
+
+    /// The same flow, once its guest has booted.
+    #[must_use]
+    pub fn after_boot(mut self) -> Self {
+        if self.is_translated_datagram() {
+            self.proto.bits |= flag::LAST_LIFE;
+        }
+        self
+    }
+}
