@@ -46,6 +46,9 @@ pub struct NatTable {
     /// The run began with a boot.
     #[schema(11)]
     pub is_booted: bool,
+    /// It has taken a table before its guest came, and has yet to serve.
+    #[schema(12)]
+    pub is_early: bool,
 }
 
 /// In place of a run's id, for a guest that release 0.2.0 has served.
@@ -172,6 +175,12 @@ impl NatTable {
     /// Whether its guest runs here, as far as this host can know. Only then is it used, or added to.
     pub fn is_serving(&self) -> bool {
         self.is_attached && self.has_met_guest && !self.is_frozen
+    }
+
+    /// Whether it has named its parent, and its guest has yet to send a frame. A paused one never does.
+    pub fn awaits_guest(&self) -> bool {
+        let has_parent = self.past.lacks.is_some_and(|it| it.run != UNNAMED);
+        self.is_attached && !self.has_met_guest && !self.is_frozen && (has_parent || self.is_early)
     }
 
     /// Rule 8: whether a flow is from before a time in which the guest may have run elsewhere.

@@ -40,7 +40,7 @@ pub struct Attachment {
     /// The store has confirmed the config since then.
     is_older_than_config: bool,
     /// The run that the attached one came from.
-    parent: Option<u64>,
+    parent: Option<Parent>,
     /// A guest without a table has sent a frame.
     is_nameless: bool,
     /// When the attached run's table was last frozen.
@@ -62,10 +62,13 @@ impl Attachment {
         self.is_older_than_config
     }
 
-    /// A NIC that is attached late finds its run only by such config.
+    /// Only by such config does a NIC that is attached late find its run, or a silent guest's run take its table.
     pub fn poll(&mut self, cx: &mut Context) {
         self.is_older_than_config = self.since().is_some_and(|it| it < cx.host.config_current_at);
-        if !self.is_older_than_config && self.guest.is_some_and(|it| it.run.is_none()) {
+        let may_take =
+            || cx.is_activated() && cx.ownership().table.is_some_and(|it| it.awaits_guest());
+        if !self.is_older_than_config && self.guest.is_some_and(|it| it.run.is_none() || may_take())
+        {
             cx.emit(Effect::ConfirmConfigAfter(self.attached_at));
         }
     }
@@ -76,7 +79,7 @@ impl Attachment {
 
     /// Whether the attached run has the memory of that one, and so may send its last frames.
     pub fn follows(&self, run: u64) -> bool {
-        self.parent.is_some_and(|parent| parent == run || run == UNNAMED)
+        self.parent.is_some_and(|parent| parent.run == run || run == UNNAMED)
     }
 
     pub fn attach(&mut self, guest @ Guest { device, run, .. }: Guest, cx: &mut Context) {
@@ -150,7 +153,7 @@ impl Attachment {
         if table.past == Past::default() && cx.ownership().expects_guest {
             table.past.lacks = Some(Parent { child: table.run, ..Parent::default() });
         }
-        self.parent = table.past.lacks.map(|parent| parent.run);
+        self.parent = table.past.lacks;
         if table.is_booted {
             let has_moved = cx.switchover().is_none_or(|it| it.previous().next().is_some());
             if has_moved || !cx.ownership().expects_guest {
@@ -160,6 +163,19 @@ impl Attachment {
             return handover::boot(table, cx);
         }
         replace(table, None, cx);
+    }
+
+    /// The port has been bound elsewhere. If its table was taken early, the guest may have gone on in the parent.
+    pub fn take_again(&self, cx: &mut Context) {
+        let Some(table) = cx.ownership().table.filter(|it| it.is_early && !it.is_frozen) else {
+            return;
+        };
+        let lacks = self.parent.filter(|it| it.child == table.run);
+        cx.update_table(cx.index, |it| *it = it.lost());
+        // A restart has forgotten the parent's name. The TCP flows then go on as after a fall back.
+        cx.host.flows.retain(cx.index, |it| !it.belongs_to_run() || lacks.is_none());
+        handover::remove_datagrams(cx.index, cx);
+        cx.update_table(cx.index, |it| (it.past.lacks, it.is_early) = (lacks, false));
     }
 
     pub fn note_freeze(&mut self, now: Time) {

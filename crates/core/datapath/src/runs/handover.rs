@@ -102,6 +102,7 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow> + Clone,
     let (parent, now, uptime) = (parent.filter(is_taken), cx.host.now, cx.host.uptime);
     cx.update_table(cx.index, |table| {
         table.past.lacks = None;
+        table.is_early |= !table.has_met_guest;
         let Some(Handover { past, whole_in }) = parent else { return };
         table.past.inherit(&past);
         table.past.has_forgotten |= refused > Refused::Nothing;

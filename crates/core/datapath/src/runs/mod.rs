@@ -9,7 +9,7 @@
 //! |---|---|---|
 //! | 1 | A run without a name gets no NAT. | [`attachment`] |
 //! | 2 | A boot begins a table that lacks nothing. | [`NatTable::of`], [`handover`] |
-//! | 3 | At its guest's first frame a run pulls its parent's table, which first freezes. | [`handover`] |
+//! | 3 | At its guest's first frame, or once its move is activated, a run pulls its parent's table, which first freezes. | [`handover`] |
 //! | 4 | A guest that falls back keeps its TCP flows, and forgets its datagrams. | [`handover`], [`attachment`] |
 //! | 5 | Only a **term** from the store lets a table go on without its past. | [`term`] |
 //! | 6 | It then opens datagram flows once the gateways have reported, or after a wait. | [`crate::recovery`] |

@@ -42,7 +42,7 @@ impl TermRequests {
             return begin(table, latest, cx);
         }
         // Until the activation the guest may fall back, and only a table that was frozen would notice that.
-        let is_activated = port.binding.is_some_and(|it| it.generation == cx.ownership().holds);
+        let is_activated = cx.is_activated();
         let has_frozen_parent = table.past.datagrams >= Coverage::Partial;
         let may_ask = port.is_public() && (is_activated || has_frozen_parent) && !expects_parent;
         if may_ask && table.needs_term(latest, cx.epoch()) {

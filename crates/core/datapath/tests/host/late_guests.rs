@@ -10,8 +10,7 @@ use crate::{
 
 /// The guest comes to host 1, and may go on to host 2, before host 0 answers.
 fn come_late(world: &mut World, vm: ObjectRef, last: usize, meanwhile: impl Fn(&mut World)) {
-    world.edit(|cloud| cloud.bind(vm, 1));
-    world.wait(2_000);
+    world.bind_unconfirmed(vm, 1, 2_000);
     world.hosts[0].kill();
     resume(world, vm, 1);
     meanwhile(world);

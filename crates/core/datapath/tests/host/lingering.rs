@@ -66,8 +66,7 @@ fn linger(world: &mut World, vm: ObjectRef, hosts: &[usize], reboots: bool) {
     world.network =
         Box::new(move |it| (usize::from(reboots || it.from == 0 || it.to < HOSTS), false));
     for &host in hosts {
-        world.edit(|cloud| cloud.bind(vm, host));
-        world.wait(2_000);
+        world.bind_unconfirmed(vm, host, 2_000);
     }
     if reboots {
         world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
@@ -99,15 +98,14 @@ fn a_lingering_guest_whose_host_has_forgotten_it_opens_nothing_until_it_has_move
     }
 }
 
-/// No table is taken before its guest has come, so TCP then needs the old host.
+/// Without the store, no table is taken before its guest has come, so TCP then needs the old host.
 #[test]
 fn a_guest_that_comes_late_has_udp_from_its_old_host_or_the_gateways_and_tcp_once_that_host_answers()
  {
     for is_host_dead in [false, true] {
         let (mut world, vm, all) = talking();
         world.network = Box::new(move |it| (usize::from(is_host_dead || it.to != HOSTS), false));
-        world.edit(|cloud| cloud.bind(vm, 1));
-        world.wait(60_000);
+        world.bind_unconfirmed(vm, 1, 60_000);
         if is_host_dead {
             world.hosts[0].kill();
         }

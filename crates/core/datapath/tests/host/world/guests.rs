@@ -138,7 +138,19 @@ impl World {
         self.start_process(vm, host, Start::From);
     }
 
-    /// The same on the host where it is to run, unless a process there has yet to run it.
+    /// A process on that host awaits the guest, which runs on where it is.
+    pub fn start_incoming(&mut self, vm: ObjectRef, host: usize) {
+        let home = self.places[&vm].host;
+        self.migrate(vm, host);
+        self.place(vm, home, None);
+    }
+
+    /// The guest goes on in that process.
+    pub fn enter_incoming(&mut self, vm: ObjectRef, host: usize) {
+        self.place(vm, host, Some(self.places[&vm].host));
+    }
+
+    /// As [`migrate`](Self::migrate), on the host where it is to run, unless a process there has yet to run it.
     pub fn resume(&mut self, vm: ObjectRef) {
         let (host, last) = (self.cloud.runs_on[&vm], self.places[&vm].host);
         if host != last || self.hosts[host].hypervisor.processes[&vm].has_spoken {
@@ -184,6 +196,14 @@ impl World {
     pub fn move_to(&mut self, vm: ObjectRef, host: usize) {
         self.edit(|cloud| cloud.bind(vm, host));
         self.send_rarp(vm);
+    }
+
+    /// The port is bound to that host, whose guest stays silent for so long. No relay confirms that binding meanwhile, so its run takes no table.
+    pub fn bind_unconfirmed(&mut self, vm: ObjectRef, host: usize, millis: u64) {
+        let was_down = std::mem::replace(&mut self.store_down, true);
+        self.edit(|cloud| cloud.bind(vm, host));
+        self.wait(millis);
+        self.store_down = was_down;
     }
 
     /// The guest's new process is destroyed, and its paused copy runs on.

@@ -1,0 +1,49 @@
+//! A guest that is migrated while it is paused sends no frame on its new host.
+
+use crate::{
+    moves::{assert_intact, talking},
+    world::*,
+};
+
+fn move_silently(world: &mut World, vm: meshgate_model::ObjectRef, host: usize) {
+    world.edit(|cloud| cloud.prepare(vm, host));
+    world.edit(|cloud| cloud.bind(vm, host));
+    world.wait(2_000);
+}
+
+#[test]
+fn a_paused_guest_needs_nothing_from_the_hosts_that_it_has_left() {
+    for last in [1, 2] {
+        let (mut world, vm, all) = talking();
+        world.answers_probes = false;
+        for host in 1..=last {
+            move_silently(&mut world, vm, host);
+            world.restart(host - 1, Disk::Blank);
+        }
+        world.restart(last, Disk::Kept);
+        world.store_down = true;
+        world.send_rarp(vm);
+        assert_intact(&mut world, vm, &all);
+    }
+}
+
+/// The move is activated too early and taken back, and the same process then gets the guest after all.
+#[test]
+fn a_table_that_was_taken_before_its_guest_came_is_taken_again_if_the_port_has_been_away() {
+    let (mut world, vm, mut all) = talking();
+    world.answers_probes = false;
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.start_incoming(vm, 1);
+    for host in [1, 0] {
+        world.edit(|cloud| {
+            cloud.bind(vm, host);
+            cloud.runs_on.insert(vm, 0);
+        });
+        world.wait(3_000);
+    }
+    world.send_rarp(vm);
+    all.extend([TCP, UDP].map(|it| world.connect(vm, SERVER, it).unwrap()));
+    world.enter_incoming(vm, 1);
+    world.move_to(vm, 1);
+    assert_intact(&mut world, vm, &all);
+}
