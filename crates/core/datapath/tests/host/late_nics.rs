@@ -80,3 +80,50 @@ fn a_port_behind_two_routers_gets_its_first_range_after_a_loss_of_state() {
         assert!((0..3).any(call), "{protocol:?}");
     }
 }
+
+/// Bound to host 0, with a move to host 1 prepared.
+fn add_moving_subport(world: &mut World, parent: ObjectRef) -> ObjectRef {
+    world.edit(|cloud| {
+        let subport = cloud.boot(0, 0, "10.0.1.5");
+        cloud.runs_on.remove(&subport);
+        cloud.prepare(subport, 1);
+        cloud.detail(subport).trunk =
+            Some(meshgate_model::TrunkMember { parent: parent.id, vlan: 7 });
+        subport
+    })
+}
+
+#[test]
+fn a_subport_that_joins_between_a_move_and_its_activation_is_reached_on_the_new_host() {
+    let mut world = World::new();
+    let (parent, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(2, "10.0.1.6"));
+    world.edit(|cloud| cloud.prepare(parent, 1));
+    world.migrate(parent, 1);
+    world.send_rarp(parent);
+    let subport = add_moving_subport(&mut world, parent);
+    let call = world.packet(neighbour, "10.0.1.5:80", Kind::Udp);
+    world.inject(neighbour, &call.bytes());
+    world.settle();
+    world.wait(600);
+    assert_eq!(world.arrived.pop().map(|it| (it.0, it.1)), Some((subport.into(), 1)));
+}
+
+#[test]
+fn a_subport_that_joins_while_its_guests_memory_is_copied_keeps_its_connections() {
+    let mut world = World::new();
+    let parent = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.prepare(parent, 1));
+    world.start_incoming(parent, 1);
+    let subport = add_moving_subport(&mut world, parent);
+    let syn = world.packet(subport, SERVER, Kind::tcp("S", 1, 0));
+    let seen = [0, 1].map(|host| {
+        if host == 1 {
+            world.enter_incoming(parent, 1);
+            world.send_rarp(parent);
+        }
+        let frame = world.frame(subport, &syn.bytes());
+        world.send_frame(host, subport, frame);
+        world.arrival().map(|it| it.1.from)
+    });
+    assert!(seen[0].is_some() && seen[1] == seen[0], "{seen:?}");
+}

@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{ObjectRef, Port, Run};
+use meshgate_model::{ObjectRef, Port, Run, RunName, Start};
 use meshgate_wire::packet::{Ethernet, vlan};
 use smallvec::SmallVec;
 
 use super::Executor;
 use crate::{
     Guest, Host, Sink,
+    conntrack::UNNAMED,
     host::{recovery, verdict::SideEffect},
     ports::Event,
     time::{Millis, Time},
@@ -90,9 +91,21 @@ impl Executor {
         if has_guest {
             self.lose_guest(port, sink);
         }
-        let guest = self.ports.find(parent?)?.attachment().guest()?;
-        // As for a NIC that is plugged in late: the guest may have had this port before, and its table is gone.
-        Some(Guest { run: guest.run.map(Run::without_report), ..guest })
+        let parent = self.ports.find(parent?)?;
+        let guest = parent.attachment().guest()?;
+        let source = parent
+            .table()
+            .filter(|it| !it.has_met_guest && !it.is_early)
+            .and_then(|it| it.past.lacks);
+        let report = |run: Run| match source.filter(|it| it.run != UNNAMED) {
+            // The guest is still in its last run, and uses this port there.
+            Some(it) => {
+                Run { start: Start::From(RunName { host: it.host, id: it.run, ..run.name }), ..run }
+            }
+            // As for a NIC that is plugged in late: the guest may have had this port before, and its table is gone.
+            None => run.without_report(),
+        };
+        Some(Guest { run: guest.run.map(report), ..guest })
     }
 
     /// What a frame has shown about the guest of `port`, which is in `effects`, holds for the whole trunk. QEMU
