@@ -157,7 +157,9 @@ impl Attachment {
         if table.is_booted {
             let has_moved = cx.switchover().is_none_or(|it| it.previous().next().is_some());
             if has_moved || !cx.ownership().expects_guest {
-                table.term_since = cx.host.now;
+                // The flows that outlast a boot are still here, unless the last table had lost some.
+                let last = cx.ownership().table.filter(|_| presumption::has_last_table(cx));
+                table.term_since = last.map_or(cx.host.now, |it| it.term_since);
             }
             cx.update_ownership(|it| it.expects_guest = false);
             return handover::boot(table, cx);

@@ -7,6 +7,7 @@ use crate::{
     Counter,
     conntrack::{Coverage, Flow, NatTable, Origin, Past, PortIndex, RunTag, UNNAMED},
     effects::{Context, Effect},
+    recovery::WHOLE_AFTER,
     time::Millis,
 };
 
@@ -19,6 +20,9 @@ pub struct Handover {
     /// What is left of the wait of rule 6, if that has begun.
     #[schema(2)]
     pub whole_in: Option<Millis>,
+    /// The time since its [`NatTable::term_since`], if it has a term.
+    #[schema(3)]
+    pub term_age: Option<Millis>,
 }
 
 /// Makes `new` the port's table. It keeps the last life's flows of datagrams, as a reboot from within the guest
@@ -47,12 +51,14 @@ pub fn give((index, table): (PortIndex, NatTable), child: u64, cx: &mut Context)
         forget_datagrams(index, cx);
         cx.host.flows.renew_untranslated(cx.index, cx.host.now);
     }
-    let (mut handover, uptime) = (Handover::default(), cx.host.uptime);
+    let (mut handover, now, uptime) = (Handover::default(), cx.host.now, cx.host.uptime);
     cx.update_table(index, |table| {
         (table.child, table.is_frozen) = (Some(child), true);
         let lacks = table.past.lacks.filter(|it| it.run != UNNAMED);
         let whole_in = table.whole_at.map(|at| at.since(uptime));
-        handover = Handover { past: Past { lacks, ..table.past }, whole_in };
+        let has_term = table.past.datagrams >= Coverage::Partial;
+        let term_age = has_term.then(|| now.since(table.term_since).min(WHOLE_AFTER));
+        handover = Handover { past: Past { lacks, ..table.past }, whole_in, term_age };
     });
     handover
 }
@@ -103,12 +109,15 @@ pub fn take(parent: Option<Handover>, flows: impl Iterator<Item = Flow> + Clone,
     cx.update_table(cx.index, |table| {
         table.past.lacks = None;
         table.is_early |= !table.has_met_guest;
-        let Some(Handover { past, whole_in }) = parent else { return };
+        let Some(Handover { past, whole_in, term_age }) = parent else { return };
         table.past.inherit(&past);
         table.past.has_forgotten |= refused > Refused::Nothing;
         if own.past.term.is_none() {
             let is_waiting = table.past.datagrams == Coverage::Partial;
             table.whole_at = whole_in.filter(|_| is_waiting).map(|it| uptime.saturating_add(it));
+            table.term_since = now.saturating_sub(term_age.unwrap_or_default().min(WHOLE_AFTER));
+        }
+        if refused > Refused::Nothing {
             table.term_since = now;
         }
     });

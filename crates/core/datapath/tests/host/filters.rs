@@ -591,3 +591,19 @@ fn a_vm_that_has_moved_calls_through_a_filter_whose_host_lags() {
         assert!(first.is_some() && repeat == first, "{is_tcp} {is_floating}: {first:?} {repeat:?}");
     }
 }
+
+#[test]
+fn a_vm_that_has_lost_no_flow_forwards_a_neighbours_datagrams_after_its_boot_or_move() {
+    let mut world = World::new();
+    let (forwarder, neighbour) = (world.vm(0, "10.0.0.9"), world.vm(3, "10.0.0.5"));
+    world.edit(|cloud| cloud.port(forwarder).port_security = false);
+    let forwards = |world: &mut World| {
+        let call = world.packet(neighbour, SERVER, Kind::Udp);
+        world.send(forwarder, &call).is_some()
+    };
+    assert!(forwards(&mut world));
+    world.boot(forwarder);
+    let after_boot = forwards(&mut world);
+    world.move_to(forwarder, 1);
+    assert_eq!([after_boot, forwards(&mut world)], [true; 2]);
+}
