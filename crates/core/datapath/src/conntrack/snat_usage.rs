@@ -23,6 +23,9 @@ pub struct SnatUsage {
     /// The public port of each UDP socket, so that its next flow can have the same (RFC 4787's
     /// endpoint-independent mapping). It has several, oldest first, where the first could not be used.
     by_socket: HashMap<Socket, SmallVec<[Mapping; 1]>, FixedState>,
+    /// How many flows of sockets that may go on to other destinations each public port has, and how many such ports each VM has.
+    by_public: HashMap<(PortIndex, SocketAddrV4), u32, FixedState>,
+    mapped: HashMap<PortIndex, u32, FixedState>,
     /// The flows on each block of public ports, so that no question about a range reads the table.
     by_block: BTreeMap<BlockKey, Block>,
 }
@@ -51,6 +54,8 @@ impl SnatUsage {
         Self {
             by_destination: HashMap::with_hasher(FixedState::with_seed(seed)),
             by_socket: HashMap::with_hasher(FixedState::with_seed(seed)),
+            by_public: HashMap::with_hasher(FixedState::with_seed(seed)),
+            mapped: HashMap::with_hasher(FixedState::with_seed(seed)),
             by_block: BTreeMap::new(),
         }
     }
@@ -61,6 +66,16 @@ impl SnatUsage {
         let count =
             key.ipv4().and_then(|tuple| self.by_destination.get(&destination(port_index, tuple)));
         count.copied().unwrap_or(0)
+    }
+
+    /// Whether a UDP socket has this public port for all its destinations. One that has only asked DNS or NTP does not count.
+    pub fn is_mapped(&self, port_index: PortIndex, public: SocketAddrV4) -> bool {
+        self.by_public.contains_key(&(port_index, public))
+    }
+
+    /// How many of a VM's ports are.
+    pub fn mapped_ports(&self, port_index: PortIndex) -> u32 {
+        self.mapped.get(&port_index).copied().unwrap_or(0)
     }
 
     /// How the outside already sees the UDP socket that sends this packet.
@@ -127,6 +142,11 @@ impl SnatUsage {
             Block { flows: block.flows + 1, epoch: block.epoch.max(Some(flow.validated.epoch())) };
         *self.by_destination.entry(destination(flow.port_index, tuple)).or_default() += 1;
         if let Some(socket) = socket(flow.port_index, tuple) {
+            if !flow.is_short_service() {
+                let flows = self.by_public.entry((flow.port_index, public)).or_default();
+                *self.mapped.entry(flow.port_index).or_default() += u32::from(*flows == 0);
+                *flows += 1;
+            }
             let all = self.by_socket.entry(socket).or_default();
             match all.iter_mut().find(|mapping| mapping.public == public) {
                 Some(mapping) => mapping.flows += 1,
@@ -147,8 +167,14 @@ impl SnatUsage {
             }
         }
         let entry = self.by_destination.entry(destination(flow.port_index, tuple));
-        entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
+        entry.and_replace_entry_with(one_less);
         if let Some(socket) = socket(flow.port_index, tuple) {
+            if !flow.is_short_service() {
+                self.by_public.entry((flow.port_index, public)).and_replace_entry_with(one_less);
+                if !self.is_mapped(flow.port_index, public) {
+                    self.mapped.entry(flow.port_index).and_replace_entry_with(one_less);
+                }
+            }
             self.by_socket.entry(socket).and_replace_entry_with(|_, mut all| {
                 all.retain(|mapping| {
                     mapping.flows -= u32::from(mapping.public == public);
@@ -158,6 +184,10 @@ impl SnatUsage {
             });
         }
     }
+}
+
+fn one_less<K>(_: &K, count: u32) -> Option<u32> {
+    (count > 1).then(|| count - 1)
 }
 
 /// What the VM sends, and the public address and port that it gets.
