@@ -217,7 +217,7 @@ impl Executor {
             self.address_event(port, AddressEvent::Reviewed(review), sink);
         }
         self.follow_wire(port, sink);
-        new_guest.into_iter().for_each(|guest| self.follow_guest(port, guest, sink));
+        new_guest.into_iter().for_each(|guest| self.join_guest(port, guest, sink));
     }
 
     /// Keeps what the API servers are told of a port's prepared move up to date.

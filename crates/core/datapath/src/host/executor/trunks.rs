@@ -108,6 +108,21 @@ impl Executor {
         Some(Guest { run: guest.run.map(report), ..guest })
     }
 
+    /// Attaches a new subport to its parent's guest. The frame that has completed that guest's move may be past.
+    pub(super) fn join_guest(&mut self, port: ObjectRef, guest: Guest, sink: &mut dyn Sink) {
+        self.follow_guest(port, guest, sink);
+        let host = self.view();
+        let switchover = |port| host.switchover(self.ports.find(port)?);
+        let has_come = switchover(self.subports.device_of(port))
+            .is_some_and(|it| it.unrecorded().and(it.here()).is_some());
+        if let Some(own) = switchover(port).filter(|_| has_come)
+            && let Some(to) = own.incoming().filter(|it| own.ownership.fence() < it.generation)
+        {
+            self.tell_port(port, Event::GuestArrived(to.generation), sink);
+            self.tell_port(port, Event::Reconcile, sink);
+        }
+    }
+
     /// What a frame has shown about the guest of `port`, which is in `effects`, holds for the whole trunk. QEMU
     /// announces only the parent, and a subport may stay quiet.
     #[cold]
