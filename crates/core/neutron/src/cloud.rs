@@ -43,6 +43,9 @@ pub trait Cloud {
         self.tenants().into_iter().filter(|it| it.copy_of(source).is_some()).collect()
     }
 
+    /// At least the floating IPs of which this tenant has a [stale](crate::sharing::is_stale) copy, or lacks one.
+    fn stale_copies(&self, holder: TenantId) -> Vec<ObjectRef>;
+
     /// The resource that has kept this id of Neutron's.
     fn imported(&self, uuid: Uuid) -> Option<ObjectRef> {
         self.tenants().iter().find_map(|it| Some(it.object_ref(it.imported_id(uuid)?)))
@@ -173,6 +176,21 @@ pub enum Whereabouts {
     Unheard,
 }
 
+/// Something of one tenant's that other tenants' writes rely on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shared {
+    /// The external networks, with their subnets and policies.
+    ExternalNetworks,
+    /// A lender's groups, address groups, floating IPs and QoS policies.
+    Originals(TenantId),
+    /// The addresses, interfaces and gateways by which floating IPs reach other projects' ports in this tenant.
+    Ways(TenantId),
+    /// That the project of this tenant is open for edits, and no import is writing it.
+    Openness(TenantId),
+    /// That this host is enrolled.
+    Host(HostId),
+}
+
 /// What tenants compete for: public addresses, ranges of shared pools, and the use of shared groups.
 ///
 /// Claims and releases made for a request that then fails must be undone by the implementer.
@@ -227,14 +245,12 @@ pub trait Claims {
         Ok(())
     }
 
-    /// Has this write saved only if `lender` has changed no group or floating IP meanwhile.
-    fn rely_on(&mut self, _lender: TenantId) {}
+    /// For a write that begins to use something. It is saved only if that has not changed meanwhile.
+    fn begin_use(&self, of: Shared);
 
-    /// Has this write saved only if none has meanwhile [relied on](Self::rely_on) this tenant.
-    fn rely_on_holders(&mut self) {}
-
-    /// Has this write saved only if nothing has meanwhile begun to use an external network.
-    fn rely_on_external_users(&self) {}
+    /// For a write that changes something, and has looked at who uses it. It is saved only if no other
+    /// has [begun to](Self::begin_use) meanwhile.
+    fn exclude_new_users(&self, of: Shared);
 
     /// Takes a range of a shared subnet pool for the subnet `holder`.
     fn claim_prefix(

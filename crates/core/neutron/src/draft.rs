@@ -1,13 +1,17 @@
 //! Many writes to one tenant, which become one stored change.
 
-use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use meshgate_model::{
     Change, Epoch, Format, Head, Id, Keyring, Object, ObjectRef, Record, Secret, TenantId, Version,
 };
 
 use crate::{
-    Caller, Claims, Cloud, Error, Request, Resource, Response, Tenant, directory,
+    Caller, Claims, Cloud, Error, Request, Resource, Response, Shared, Steps, Tenant, directory,
     state::{Entry, Key, Stored, bootstrap},
 };
 
@@ -23,6 +27,8 @@ pub struct Draft {
     replaced: Vec<Option<Arc<Entry>>>,
     /// What the write in hand has put in that log. It needs only the first of each.
     logged: BTreeSet<Id>,
+    /// What it has changed since [`Edit::settle`] last ran, each with what it held then.
+    unsettled: BTreeMap<Id, Option<Arc<Entry>>>,
 }
 
 /// A [`Draft`] as it once was.
@@ -37,8 +43,8 @@ pub struct Savepoint {
 impl Draft {
     /// Starts from `tenant`, in the store's present `epoch`.
     pub fn begin(tenant: Tenant, epoch: Epoch) -> Self {
-        let (touched, replaced, logged) = Default::default();
-        Self { before: tenant.clone(), tenant, epoch, touched, replaced, logged }
+        let (touched, replaced, logged, unsettled) = Default::default();
+        Self { before: tenant.clone(), tenant, epoch, touched, replaced, logged, unsettled }
     }
 
     /// The tenant with the writes so far.
@@ -73,16 +79,18 @@ impl Draft {
         self.attempt(cloud, claims, |edit| request.write(edit)).unwrap_or_else(Response::from)
     }
 
-    /// Runs `work`, and undoes its edits if it fails.
-    pub fn attempt<T, E>(
+    /// Runs `work` and then the pass of `invariants` over its edits, and undoes those if either fails.
+    pub fn attempt<T>(
         &mut self,
         cloud: &dyn Cloud,
         claims: &mut dyn Claims,
-        work: impl FnOnce(&mut Edit<'_>) -> Result<T, E>,
-    ) -> Result<T, E> {
-        let savepoint = self.savepoint();
+        work: impl FnOnce(&mut Edit<'_>) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let (savepoint, steps) = (self.savepoint(), Steps::from_now());
         self.logged.clear();
-        let result = work(&mut Edit { draft: self, cloud, claims, is_import: false });
+        self.unsettled.clear();
+        let mut edit = Edit { draft: self, cloud, claims, is_import: false, steps };
+        let result = work(&mut edit).and_then(|done| edit.settle().map(|()| done));
         if result.is_err() {
             self.roll_back(savepoint);
         }
@@ -113,6 +121,7 @@ impl Draft {
 
     fn set(&mut self, id: Id, resource: Option<Resource>) {
         let old = self.tenant.replace(id, resource.map(Entry::new));
+        self.unsettled.entry(id).or_insert_with(|| old.clone());
         if self.logged.insert(id) {
             self.replaced.push(old);
             self.touched.push(id);
@@ -148,6 +157,8 @@ pub struct Edit<'a> {
     pub claims: &'a mut dyn Claims,
     /// An import grants no NAT ranges. For those a router might take an address that Neutron has given out.
     pub(crate) is_import: bool,
+    /// The work that it has taken.
+    pub(crate) steps: Steps,
 }
 
 impl std::ops::Deref for Edit<'_> {
@@ -212,7 +223,21 @@ impl Edit<'_> {
         self.log().map(|(id, entry)| (id, entry.map(Entry::resource)))
     }
 
-    /// Those of them that are new, or take more room than they did.
+    /// The same since [`settle`](Self::settle) last ran.
+    pub(crate) fn unsettled(&self) -> impl Iterator<Item = (Id, Option<&Resource>)> {
+        self.draft.unsettled.iter().map(|(&id, old)| (id, old.as_deref().map(Entry::resource)))
+    }
+
+    /// Those again, to go through while writing.
+    pub(crate) fn copy_unsettled(&self) -> BTreeMap<Id, Option<Arc<Entry>>> {
+        self.draft.unsettled.clone()
+    }
+
+    pub(crate) fn mark_settled(&mut self) {
+        self.draft.unsettled.clear();
+    }
+
+    /// The [written](Self::written) ids that are new, or take more room than they did.
     pub(crate) fn grown(&self) -> impl Iterator<Item = Id> {
         let has_grown = |(id, old): &(Id, Option<&Entry>)| {
             old.is_none_or(|old| self.bytes_to_write(*id) > old.stored_bytes)
@@ -232,6 +257,27 @@ impl Edit<'_> {
             true => Some(Cow::Borrowed(&self.draft.tenant)),
             false => self.cloud.tenant(id).map(Cow::Owned),
         }
+    }
+
+    /// Every tenant, to look for the users of external networks. No further one can come unseen.
+    pub(crate) fn external_users(&self) -> Vec<Tenant> {
+        self.claims.exclude_new_users(Shared::ExternalNetworks);
+        self.with_others(self.cloud.tenants())
+    }
+
+    /// The tenants that have a copy of one of this tenant's resources. No further one can come unseen.
+    pub(crate) fn holders(&self, id: Id) -> Vec<Tenant> {
+        if self.is_lender() {
+            self.claims.exclude_new_users(Shared::Originals(self.id()));
+        }
+        self.cloud.holders(self.object_ref(id))
+    }
+
+    /// This tenant as edited, after the `stored` ones but for itself.
+    pub(crate) fn with_others(&self, mut stored: Vec<Tenant>) -> Vec<Tenant> {
+        stored.retain(|it| it.id() != self.id());
+        stored.push(Tenant::clone(self));
+        stored
     }
 
     /// An id that the tenant has never used.
@@ -284,16 +330,6 @@ impl Edit<'_> {
     /// Deletes a resource.
     pub fn remove(&mut self, id: Id) {
         self.draft.set(id, None);
-    }
-
-    /// Raises a resource's `revision_number`.
-    pub(crate) fn touch(&mut self, id: Id) {
-        let Some(mut resource) = self.resource(id).cloned() else { return };
-        if let Some(common) = resource.common_mut() {
-            common.revision += 1;
-            common.updated_at = self.cloud.now();
-        }
-        self.put(id, resource);
     }
 
     /// A copy to edit of something that another resource names, and that therefore exists.

@@ -11,7 +11,7 @@
 //! access      who may do what with a resource              directory  whose a UUID is
 //! sharing     one project's groups and floating IPs in another's tenant
 //! import      resources that come from Neutron, and keep their ids
-//! draft, cloud
+//! draft, cloud                                         invariants  the pass that ends every write
 //! state       a tenant and its indexes                     http     fields, queries, errors
 //! ```
 
@@ -21,6 +21,7 @@ mod directory;
 mod draft;
 mod http;
 pub mod import;
+mod invariants;
 pub mod ranges;
 mod resources;
 mod serve;
@@ -32,7 +33,7 @@ mod vlan_range;
 
 pub use cloud::{
     Agent, ClaimError, ClaimLimits, Claims, Cloud, Ipv6Request, PrefixRequest, PublicSubnet,
-    Reusable, Whereabouts, Withheld,
+    Reusable, Shared, Whereabouts, Withheld,
 };
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};

@@ -2,7 +2,10 @@
 
 use imbl::OrdSet;
 use meshgate_model::{Change, Id, ObjectRef, TenantId};
-use meshgate_neutron::{Resource, sharing};
+use meshgate_neutron::{
+    Resource, sharing,
+    state::{FloatingIp, Key},
+};
 
 use crate::{IdempotencyKey, View, Work, Write};
 
@@ -22,6 +25,10 @@ pub(crate) struct Ties {
 impl Ties {
     pub fn concerning(&self, guest: TenantId) -> impl Iterator<Item = TenantId> {
         self.concerned.range((guest, TenantId(0))..=(guest, LAST)).map(|it| it.1)
+    }
+
+    pub fn stale_in(&self, holder: TenantId) -> impl Iterator<Item = ObjectRef> {
+        self.stale.iter().filter(move |it| it.1 == holder).map(|it| it.0)
     }
 
     pub fn holders(&self, source: ObjectRef) -> impl Iterator<Item = TenantId> {
@@ -48,6 +55,11 @@ impl Touched {
             let Some(resource) = tenant.resource(id) else { continue };
             self.concerned.extend(resource.concerns().map(|guest| (guest, own)));
             self.copies.extend(resource.source().map(|source| (source, own)));
+            // A floating IP may lead to a port that has no copy of it yet.
+            if let Some(home) = resource.guest().and_then(|it| view.tenant(it)) {
+                let floating = home.find::<FloatingIp>(Key::PartOf(tenant.object_ref(id)));
+                self.copies.extend(floating.map(|(id, _)| (home.object_ref(id), own)));
+            }
             let needs_one = match resource {
                 Resource::FloatingIp(it) => it.remote.map(|it| it.tenant),
                 Resource::DeletedFloatingIp(_) => Some(own),
@@ -82,8 +94,15 @@ impl Touched {
                     Some(Resource::DeletedFloatingIp(_)) => {
                         view.ties.holders(source).next().is_none()
                     }
-                    Some(Resource::FloatingIp(it)) => (view.tenant(it.public.network.tenant))
-                        .is_some_and(|owner| sharing::is_recalled(owner, own, source)),
+                    Some(Resource::FloatingIp(it)) => {
+                        let (owner, holder) = (
+                            view.tenant(it.public.network.tenant),
+                            it.remote.and_then(|it| view.tenant(it.tenant)),
+                        );
+                        owner.is_some_and(|it| sharing::is_recalled(it, own, source))
+                            || holder
+                                .is_some_and(|it| sharing::has_lost_its_port(it, own, source.id))
+                    }
                     _ => false,
                 });
             set(&mut view.ties.stale, (source, source.tenant), is_due);

@@ -1,13 +1,14 @@
-//! Keeps an import from destroying what a client has made in Meshgate.
+//! Keeps an import from destroying what a client has made or changed in Meshgate.
 //!
 //! Deleting a resource takes others along, as a group does its rules. So this judges what a write has
 //! done, whatever its steps were, and needs no list of what depends on what.
 
 use meshgate_model::Id;
 
+use super::inventory;
 use crate::resources::COLLECTIONS;
 use crate::state::{Key, keys};
-use crate::{Edit, Error, Resource, directory, http::Result};
+use crate::{Edit, Error, Resource, Shared, directory, http::Result};
 
 const MAX_NAMED: usize = 10;
 
@@ -40,4 +41,27 @@ pub(super) fn require_no_loss(edit: &Edit<'_>) -> Result<()> {
         lost.join(", ")
     );
     lost.is_empty().then_some(()).ok_or_else(|| Error::conflict("MadeInMeshgate", message))
+}
+
+/// Fails if a client's request has changed what an unfinished import has brought. The rest of that import
+/// could not tell this from its own work, and would undo it.
+pub fn require_finished(edit: &Edit<'_>) -> Result<()> {
+    for (id, old) in edit.written() {
+        let Some((old, common)) = old.and_then(|it| Some((it, it.common()?))) else { continue };
+        let revision = || Some(edit.resource(id)?.common()?.revision);
+        if common.imported.is_none() || revision() == Some(common.revision) {
+            continue;
+        }
+        let guest = inventory::imported_with(old);
+        guest.into_iter().for_each(|it| edit.claims.begin_use(Shared::Openness(it)));
+        let home = edit.tenant(guest.unwrap_or(edit.id()));
+        if let Some(home) = home.filter(|it| inventory::is_unfinished(it)) {
+            let message = format!(
+                "The import of the project {} is unfinished. Try again once `meshgate import` has ended.",
+                home.head().project
+            );
+            return Err(Error::conflict("ImportInProgress", message));
+        }
+    }
+    Ok(())
 }

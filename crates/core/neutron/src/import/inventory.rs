@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr};
 
 use ipnet::IpNet;
-use meshgate_model::Id;
+use meshgate_model::{Id, TenantId};
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 use uuid::Uuid;
@@ -123,13 +123,16 @@ pub(super) fn fingerprint(cloud: &dyn Cloud, home: &Tenant) -> u64 {
     sum
 }
 
-/// A subnet, a rule or a policy is imported with the project that holds it, and anything else with its own.
+/// The tenant of the project that a resource is imported with, if that does not hold it. A subnet, a rule or a
+/// policy comes with the project that does.
+pub(super) fn imported_with(resource: &Resource) -> Option<TenantId> {
+    resource
+        .guest()
+        .filter(|_| !matches!(resource.kind(), Kind::Subnet | Kind::Rule | Kind::Policy))
+}
+
 fn for_each(cloud: &dyn Cloud, home: &Tenant, mut visit: impl FnMut(&Tenant, Id)) {
-    let is_guests = |tenant: &Tenant, id| {
-        tenant.resource(id).is_some_and(|it| {
-            it.guest().is_some() && !matches!(it.kind(), Kind::Subnet | Kind::Rule | Kind::Policy)
-        })
-    };
+    let is_guests = |tenant: &Tenant, id| tenant.resource(id).and_then(imported_with).is_some();
     home.imported_ids().filter(|&id| !is_guests(home, id)).for_each(|id| visit(home, id));
     for holder in cloud.tenants_concerning(home.id()) {
         let own = holder.ids(Key::Guest(home.id())).filter(|&id| is_guests(&holder, id));

@@ -12,6 +12,7 @@ mod steps;
 
 use std::borrow::Cow;
 
+pub(crate) use guard::require_finished;
 pub use inventory::{Held, Project, Standing, inventory, is_unfinished};
 pub use rehearsal::{Finding, Flaw, rehearse, without};
 use serde::{Deserialize, Serialize};

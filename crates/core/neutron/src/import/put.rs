@@ -12,7 +12,8 @@ use crate::resources::{
     subnets::SUBNETS,
 };
 use crate::state::{
-    Common, Group, Key, Kind, Network, Port, Subnet, bootstrap::DEFAULT_GROUP, lbaas::Balancer,
+    Common, Group, Key, Kind, Network, Policy, Port, Subnet, bootstrap::DEFAULT_GROUP,
+    lbaas::Balancer,
 };
 use crate::{Caller, Edit, Error, Request, Tenant, directory};
 
@@ -112,10 +113,9 @@ fn create(
         return replace_default_group(edit, id, common, call);
     }
     (of.create)(edit, id, common, call)?;
-    // Rules and policies come by themselves, with their own ids. Any that came unasked could allow too much.
     match of.kind {
+        // Rules come by themselves, with their own ids.
         Kind::Group => remove_all(edit, Key::Names(id, Kind::Rule)),
-        Kind::Network if edit.copy::<Network>(id)?.external => rbac::store_policies(edit, id)?,
         Kind::Port if is_interface(all) => join_router(edit, id, Fields::new(all))?,
         // Octavia names a port that it has made after its load balancer, and deletes the two together.
         Kind::Balancer => {
@@ -126,7 +126,18 @@ fn create(
         }
         _ => {}
     }
-    rbac::remove_all(edit, id, None);
+    remove_unasked_policies(edit, id)
+}
+
+/// Policies come by themselves, with their own ids. Any that a step has brought along could allow too much.
+fn remove_unasked_policies(edit: &mut Edit<'_>, id: Id) -> Result<()> {
+    if edit.get(id).is_some_and(|it: &Network| it.external) {
+        rbac::store_policies(edit, id)?;
+    }
+    let new = edit.unsettled().filter(|&(id, old)| {
+        old.is_none() && edit.get(id).is_some_and(|it: &Policy| it.common.imported.is_none())
+    });
+    Vec::from_iter(new.map(|it| it.0)).into_iter().for_each(|it| edit.remove(it));
     Ok(())
 }
 
@@ -137,7 +148,6 @@ fn update(
     call: Call<'_>,
     all: &Attributes,
 ) -> Result<()> {
-    let before = edit.resource(id).cloned();
     if of.update.is_some() {
         Request::update(edit, of, id, call)?;
     }
@@ -150,10 +160,7 @@ fn update(
     if let Some(tags) = all.get("tags") {
         Request::set_common(edit, of, id, Fields::new(&one("tags", tags.clone())))?;
     }
-    if edit.resource(id) != before.as_ref() {
-        edit.touch(id);
-    }
-    Ok(())
+    remove_unasked_policies(edit, id)
 }
 
 /// Every project starts with one, which gives way unless somebody has used it.

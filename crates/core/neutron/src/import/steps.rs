@@ -31,7 +31,6 @@ pub(crate) fn write(edit: &mut Edit<'_>, batch: &Batch<'_>) -> Result<Response> 
 
 /// Ends a write. No quota applies but the size of a tenant: a project may be over its own in Neutron.
 pub(super) fn settle(edit: &mut Edit<'_>) -> Result<()> {
-    sharing::settle(edit)?;
     super::guard::require_no_loss(edit)?;
     require_size(edit)
 }
@@ -75,10 +74,11 @@ pub(super) fn carry_out(edit: &mut Edit<'_>, batch: &Batch<'_>, step: &Step<'_>)
             Ok(())
         }
     };
-    done.map_err(|error| sharing::explain(edit, caller, error))
+    done.and_then(|()| edit.settle()).map_err(|error| sharing::explain(edit, caller, error))
 }
 
 fn begin(edit: &mut Edit<'_>, overwrite: bool) -> Result<()> {
+    edit.claims.exclude_new_users(crate::Shared::Openness(edit.id()));
     let standing = inventory::standing(edit.cloud, edit);
     let is_first_of_templates = standing.is_none() && edit.head().project == CLOUD_PROJECT;
     // The cloud's own tenant is stored only once an admin has changed the default rules.

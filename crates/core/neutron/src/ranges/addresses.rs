@@ -130,7 +130,6 @@ fn add(
     })?;
     let id = edit.take_id();
     edit.put(id, NatAddress { router, public, unknown: Default::default() });
-    edit.touch(router);
     Some(())
 }
 
@@ -165,11 +164,10 @@ fn surplus(tenant: &Tenant, router: Id) -> Vec<IpAddr> {
 
 /// Releases the further addresses that `key` finds.
 fn give_back(edit: &mut Edit<'_>, key: Key) {
-    let further = edit.find::<NatAddress>(key).map(|(id, it)| (id, it.router, it.public.address));
-    for (id, router, address) in further.collect::<Vec<_>>() {
+    let further = edit.find::<NatAddress>(key).map(|(id, it)| (id, it.public.address));
+    for (id, address) in further.collect::<Vec<_>>() {
         edit.claims.release(address);
         edit.remove(id);
-        edit.touch(router);
     }
 }
 

@@ -104,9 +104,8 @@ fn remove(edit: &mut Edit<'_>, id: Id, given: Arguments<'_>) -> Result<()> {
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
-    edit.claims.rely_on_holders();
     let is_named = edit.ids(Key::RemoteGroup(id)).next().is_some();
-    if is_named || !edit.cloud.holders(edit.object_ref(id)).is_empty() {
+    if is_named || !edit.holders(id).is_empty() {
         let message = format!(
             "Address group {} is in use on one or more security group rules.",
             edit.uuid(id)

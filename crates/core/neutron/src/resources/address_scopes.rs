@@ -122,8 +122,8 @@ pub(super) fn parts_of<T: Stored>(
         edit.claims.lock_pools();
         others = edit.cloud.tenants();
     }
-    let tenants = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
-    let parts = tenants.flat_map(|tenant| {
+    let tenants = edit.with_others(others);
+    let parts = tenants.iter().flat_map(|tenant| {
         tenant.find::<T>(Key::PartOf(whole)).map(|(id, part)| (tenant.object_ref(id), part.clone()))
     });
     parts.collect()

@@ -178,6 +178,8 @@ impl Collection {
         // Octavia writes no zone, and Go's clients refuse one.
         let zone = |it| it == 'Z' && self.is_octavias();
         let time = |seconds| json!(timestamp(seconds).trim_end_matches(zone));
+        let has_changed_abroad = self.kind == Kind::FloatingIp
+            && crate::sharing::floating::names_lost_port(view.cloud, view.tenant, id);
         let standard = [
             json!(view.tenant.uuid(id)),
             json!(project),
@@ -186,7 +188,7 @@ impl Collection {
             json!(common.tags),
             time(common.created_at),
             time(common.updated_at),
-            json!(common.revision),
+            json!(common.revision + u64::from(has_changed_abroad)),
         ];
         let map = shown.as_object_mut()?;
         for (&name, value) in self.standard().iter().zip(standard) {

@@ -1,18 +1,21 @@
 //! Floating IPs. Hosts learn of one through the port that it leads to.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::{
+    borrow::Cow,
+    net::{IpAddr, Ipv4Addr},
+};
 
 use meshgate_model::{FixedIp, Floating, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
-    Call, Collection, View, forwardings, lbaas,
+    Call, Collection, View, forwardings,
     ports::{self, PORTS},
     public::{External, Wish},
     qos,
 };
 use crate::{
-    Caller, Edit, Error, Tenant,
+    Caller, Cloud, Edit, Error, Tenant,
     access::Operation,
     http::{Field, Result},
     ranges, sharing,
@@ -47,6 +50,19 @@ pub static FLOATING_IPS: Collection = Collection {
     delete,
     show,
 };
+
+/// The port that a floating IP is wholly associated with, and that port's tenant.
+pub(crate) fn leads_to<'a>(
+    cloud: &dyn Cloud,
+    tenant: &'a Tenant,
+    id: Id,
+) -> Option<(Cow<'a, Tenant>, Association)> {
+    match tenant.get::<FloatingIp>(id)?.association {
+        Some(to) => Some((Cow::Borrowed(tenant), to)),
+        None => sharing::floating::association(cloud, tenant, id)
+            .map(|(holder, to)| (Cow::Owned(holder), to)),
+    }
+}
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
@@ -114,9 +130,7 @@ fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<
         let reason = format!("Port {uuid} is not a port of a VM of the floating IP's project");
         return Err(Error::senseless("floatingip", reason));
     }
-    let remote = sharing::floating::association(edit.cloud, edit, id);
-    let remote = remote.filter(|it| it.0.id() == holder.id()).map(|it| it.1);
-    let old = if is_remote { remote } else { floating.association };
+    let old = leads_to(edit.cloud, edit, id).filter(|it| it.0.id() == holder.id()).map(|it| it.1);
     let kept = old.filter(|old| old.port == port).map(|old| old.address);
     let address = call.fields.optional("fixed_ip_address", Field::address)?.or(kept);
     let association = reach(&holder, floating.public, port, address)?;
@@ -135,7 +149,7 @@ fn associate(edit: &mut Edit<'_>, id: Id, uuid: &str, call: Call<'_>) -> Result<
     target.detail_mut().floating.push(translation(floating.public, association));
     edit.put(port, target);
     edit.put(id, FloatingIp { association: Some(association), remote: None, ..floating });
-    lbaas::ports::follow_vip(edit, port)
+    Ok(())
 }
 
 /// Fails if a public address other than this one leads to the private one.
@@ -185,7 +199,7 @@ fn disassociate(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     port.detail_mut().floating.retain(|via| via.public != floating.public.address);
     edit.put(old.port, port);
     edit.put(id, floating);
-    lbaas::ports::follow_vip(edit, old.port)
+    Ok(())
 }
 
 pub(crate) fn translation(public: PublicAddress, to: Association) -> Floating {
@@ -242,7 +256,6 @@ pub fn any_names(tenant: &Tenant, id: Id) -> bool {
 pub fn release_port(edit: &mut Edit<'_>, port: Id) -> Result<()> {
     for id in edit.ids(Key::Names(port, Kind::FloatingIp)).collect::<Vec<_>>() {
         disassociate(edit, id)?;
-        edit.touch(id);
     }
     sharing::floating::release_port(edit, port);
     forwardings::delete_all_naming(edit, port)
@@ -274,10 +287,9 @@ pub(crate) fn release(edit: &mut Edit<'_>, id: Id, address: Ipv4Addr) {
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let tenant = view.tenant;
-    let FloatingIp { public, association, qos_policy, .. } = tenant.get(id)?;
-    let remote = sharing::floating::association(view.cloud, tenant, id);
-    let association = association.or(remote.as_ref().map(|it| it.1));
-    let holder = remote.as_ref().map_or(tenant, |it| &it.0);
+    let FloatingIp { public, qos_policy, .. } = tenant.get(id)?;
+    let (holder, association) = leads_to(view.cloud, tenant, id).unzip();
+    let holder = holder.as_deref().unwrap_or(tenant);
     let forwardings = || tenant.naming::<PortForwarding>(id);
     let forwarder = forwardings().next().map(|(_, forwarding)| forwarding.forward.via.router);
     let router = association.map(|to| to.router).or(forwarder);

@@ -134,7 +134,7 @@ fn read_range(field: Field<'_>) -> Result<Ports> {
 }
 
 fn add(edit: &mut Edit<'_>, id: Id, new: PortForwarding) -> Result<()> {
-    if edit.copy::<FloatingIp>(new.floating_ip)?.association.is_some() {
+    if floating_ips::leads_to(edit.cloud, edit, new.floating_ip).is_some() {
         let message = "The floating IP is wholly associated with a port. Disassociate it first.";
         return Err(Error::conflict("FloatingIPPortAlreadyAssociated", message));
     }
@@ -148,8 +148,6 @@ fn add(edit: &mut Edit<'_>, id: Id, new: PortForwarding) -> Result<()> {
     check_neighbours(edit, new.port, &new)?;
     detail.forwards.push(new.forward);
     edit.put(new.port, port);
-    super::lbaas::ports::follow_vip(edit, new.port)?;
-    edit.touch(new.floating_ip);
     edit.put(id, new);
     Ok(())
 }
@@ -182,7 +180,6 @@ fn remove(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let mut port: Port = edit.copy(old.port)?;
     port.detail_mut().forwards.retain(|forward| *forward != old.forward);
     edit.put(old.port, port);
-    edit.touch(old.floating_ip);
     edit.remove(id);
     Ok(())
 }

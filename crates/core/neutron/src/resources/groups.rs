@@ -1,7 +1,5 @@
 //! Security groups.
 
-use std::collections::BTreeSet;
-
 use meshgate_model::{Format, Id};
 use serde_json::{Value, json};
 
@@ -11,7 +9,7 @@ use crate::{
     http::{Field, Fields, Result},
     sharing,
     state::{
-        Common, Group, Key, Kind, Rule,
+        Common, Group, Key, Kind,
         bootstrap::{self, DEFAULT_GROUP},
     },
 };
@@ -93,11 +91,9 @@ fn check(fields: Fields<'_>, is_default: bool) -> Result<()> {
     }
 }
 
-fn require_no_ports(edit: &mut Edit<'_>, id: Id) -> Result<()> {
-    if edit.is_lender() {
-        edit.claims.rely_on_holders();
-    }
-    if sharing::groups::has_ports(edit, id) || !sharing::groups::users(edit, id).is_empty() {
+fn require_no_ports(edit: &Edit<'_>, id: Id) -> Result<()> {
+    let uses_it = |holder| sharing::groups::is_used_in(holder, edit.object_ref(id));
+    if sharing::groups::has_ports(edit, id) || edit.holders(id).iter().any(uses_it) {
         let message = format!("Security Group {} in use. Take its ports out first.", edit.uuid(id));
         return Err(Error::conflict("SecurityGroupInUse", message));
     }
@@ -122,10 +118,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
 
 /// As in Neutron, other groups lose their rules about one that is deleted. So do their copies.
 pub fn remove_rules_about(edit: &mut Edit<'_>, id: Id) {
-    let key = Key::RemoteGroup(id);
-    let groups = BTreeSet::from_iter(edit.find::<Rule>(key).map(|(_, rule)| rule.object.group));
-    Vec::from_iter(edit.ids(key)).into_iter().for_each(|rule| edit.remove(rule));
-    groups.into_iter().for_each(|group| edit.touch(group));
+    Vec::from_iter(edit.ids(Key::RemoteGroup(id))).into_iter().for_each(|rule| edit.remove(rule));
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {

@@ -30,7 +30,6 @@ pub static LOGS: Collection = Collection {
     create,
     update: Some(update),
     delete: |edit, id, _| {
-        sharing::logs::outdate(edit, &edit.copy::<Log>(id)?.object);
         edit.remove(id);
         Ok(())
     },
@@ -76,7 +75,6 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut log: Log = edit.copy(id)?;
     call.fields.assign("enabled", &mut log.object.enabled, Field::boolean)?;
-    sharing::logs::outdate(edit, &log.object);
     edit.put(id, log);
     Ok(())
 }

@@ -153,7 +153,8 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     // As in Neutron, floating IPs that lead nowhere go with it.
     let is_external = edit.copy::<Network>(id)?.external;
     let idle = (edit.all::<FloatingIp>().take_while(|_| is_external))
-        .filter(|(_, it)| it.public.network == edit.object_ref(id) && it.association.is_none());
+        .filter(|(_, it)| it.public.network == edit.object_ref(id))
+        .filter(|it| super::floating_ips::leads_to(edit.cloud, edit, it.0).is_none());
     for floating in Vec::from_iter(idle.map(|(id, _)| id)) {
         (FLOATING_IPS.delete)(edit, floating, caller)?;
     }
@@ -173,7 +174,7 @@ fn require_unused(edit: &Edit<'_>, id: Id, except: &dyn Fn(Ipv4Addr) -> bool) ->
     let has_ports = edit.ids(Key::Names(id, Kind::Port)).next().is_some();
     let routers = Key::PartOf(edit.object_ref(id));
     let has_routers = edit.get::<Network>(id).is_some_and(|it| it.external)
-        && edit.cloud.tenants().iter().any(|it| it.ids(routers).next().is_some());
+        && edit.external_users().iter().any(|it| it.ids(routers).next().is_some());
     if has_ports
         || has_routers
         || edit

@@ -27,7 +27,6 @@ pub fn assign_network(
         for (id, mut port) in Vec::from_iter(apart.map(|(id, it)| (id, it.clone()))) {
             port.object.community = None;
             edit.put(id, port);
-            edit.touch(id);
         }
     }
     let is_physical = network.provider.as_ref().is_some_and(|it| it.physical_network.is_some());

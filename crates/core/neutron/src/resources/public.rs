@@ -101,7 +101,7 @@ impl External {
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
         let wish = Wish { owner: "network:router_gateway", ..wish };
-        let (space, limits) = (edit.nat_space.clone(), limits_for(edit, caller));
+        let (space, limits) = (edit.nat_space.clone(), limits_for(edit, edit, caller));
         let has_room = |address: Ipv4Addr| space.of(address.into()).free > 0;
         let holder = edit.object_ref(router);
         for subnet in self.subnets_for(caller, wish)?.iter().filter(|_| wish.address.is_none()) {
@@ -123,7 +123,7 @@ impl External {
         holder: Id,
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
-        let (holder, limits) = (edit.object_ref(holder), limits_for(edit, caller));
+        let (holder, limits) = (edit.object_ref(holder), limits_for(edit, edit, caller));
         self.claim_by(caller, wish, |subnet| {
             edit.claims.claim(subnet, wish.address, holder, limits)
         })
@@ -138,10 +138,7 @@ impl External {
         wish: Wish<'_>,
     ) -> Result<FixedIp> {
         let home = directory::tenant(edit.cloud, project);
-        let limits = match caller.is_admin() {
-            true => ClaimLimits::default(),
-            false => edit.cloud.default_quotas().public_addresses(&home),
-        };
+        let limits = limits_for(edit, &home, caller);
         let holder = (home.id(), edit.object_ref(port));
         let public = self.claim_by(caller, wish, |subnet| {
             edit.claims.claim_for_port(subnet, wish.address, holder, limits)
@@ -294,10 +291,12 @@ fn outside_pools(address: IpAddr) -> Error {
     Error::new(400, "InvalidIpForNetwork", message)
 }
 
-fn limits_for(edit: &Edit<'_>, caller: &Caller) -> ClaimLimits {
-    match caller.is_admin() {
-        true => ClaimLimits::default(),
-        false => edit.cloud.default_quotas().public_addresses(edit),
+/// Those of the project of `home`. An admin is stopped only by a number that was set for it, and an import by none.
+fn limits_for(edit: &Edit<'_>, home: &Tenant, caller: &Caller) -> ClaimLimits {
+    let mut set = home.all::<crate::state::QuotaOverrides>().flat_map(|it| &it.1.limits);
+    match !caller.is_admin() || !edit.is_import && set.any(|it| it.0 == "public_address") {
+        true => edit.cloud.default_quotas().public_addresses(home),
+        false => ClaimLimits::default(),
     }
 }
 

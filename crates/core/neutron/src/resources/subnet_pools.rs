@@ -186,9 +186,7 @@ fn read_length(field: Field<'_>) -> Result<u8> {
 }
 
 fn any_default(edit: &Edit<'_>, version: u8) -> Option<Origin> {
-    let others = edit.cloud.external_tenants();
-    let others = others.iter().filter(|it| it.id() != edit.id());
-    others.chain([&**edit]).find_map(|owner| {
+    edit.with_others(edit.cloud.external_tenants()).iter().find_map(|owner| {
         let mut pools = owner.find::<SubnetPool>(Key::CloudWide);
         let (id, pool) = pools.find(|(_, it)| it.is_default && it.ip_version() == version)?;
         Some((owner.object_ref(id), pool.clone()))

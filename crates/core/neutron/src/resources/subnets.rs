@@ -139,7 +139,6 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     }
     check_pools(&subnet)?;
     save(edit, id, subnet);
-    edit.touch(network);
     addresses::join_automatic(edit, id)
 }
 
@@ -176,7 +175,6 @@ fn check_modes(subnet: &model::Subnet) -> Result<()> {
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let mut subnet: Subnet = edit.copy(id)?;
-    edit.touch(subnet.object.network);
     let old_gateway = subnet.object.gateway;
     assign(edit, &mut subnet, call)?;
     check_pools(&subnet)?;
@@ -323,17 +321,11 @@ pub fn is_claimed_except(edit: &Edit<'_>, id: Id, except: &dyn Fn(Ipv4Addr) -> b
     if !public::is_external(edit, id) {
         return false;
     }
-    edit.claims.rely_on_external_users();
+    edit.claims.exclude_new_users(crate::Shared::ExternalNetworks);
     let routers = Key::PartOf(edit.object_ref(id));
     match public::subnet(edit, id) {
         Some(ipv4) => edit.claims.in_use(&ipv4, except),
-        None => edit
-            .cloud
-            .tenants()
-            .iter()
-            .filter(|it| it.id() != edit.id())
-            .chain([&**edit])
-            .any(|it| it.ids(routers).next().is_some()),
+        None => edit.external_users().iter().any(|it| it.ids(routers).next().is_some()),
     }
 }
 
@@ -347,7 +339,6 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
         );
         return Err(Error::conflict("SubnetInUse", message));
     }
-    edit.touch(edit.copy::<Subnet>(id)?.object.network);
     remove(edit, id);
     Ok(())
 }

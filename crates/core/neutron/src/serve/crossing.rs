@@ -19,6 +19,9 @@ use crate::{
     state::{Access, Key, Kind},
 };
 
+/// The attributes that may name another project's security group.
+const GROUP_NAMES: [&str; 3] = ["security_groups", "remote_group_id", "resource_id"];
+
 impl Request {
     /// The tenant of the caller's project, whose rates a member's write counts against.
     pub fn payer(&self) -> TenantId {
@@ -36,23 +39,23 @@ impl Request {
             |uuid: &str| directory::locate(cloud, uuid).is_some_and(|it| it.tenant != target);
         let crosses = |fields: Fields<'_>| {
             let gateway = fields.given("external_gateway_info");
-            [
-                "security_groups",
-                "remote_group_id",
-                "remote_address_group_id",
-                "port_id",
-                "qos_policy_id",
-            ]
-            .into_iter()
-            .flat_map(|name| uuids(fields, name))
-            .chain(gateway.and_then(|it| it.value["qos_policy_id"].as_str()))
-            .any(is_others)
+            ["remote_address_group_id", "port_id", "qos_policy_id"]
+                .into_iter()
+                .chain(GROUP_NAMES)
+                .flat_map(|name| uuids(fields, name))
+                .chain(gateway.and_then(|it| it.value["qos_policy_id"].as_str()))
+                .any(is_others)
                 || self.caller.is_admin()
                     && uuids(fields, "binding:host_id")
                         .any(|it| !it.is_empty() && cloud.host(it).is_none())
                 || self.guest_of(cloud, target, fields).is_some()
         };
-        self.named_holder().is_some() || self.resources().into_iter().any(crosses)
+        let may_lead_abroad =
+            self.route.owner().is_some_and(|it| it.collection.kind == Kind::FloatingIp)
+                && cloud.tenant(target).is_some_and(|it| it.is_lender());
+        may_lead_abroad
+            || self.named_holder().is_some()
+            || self.resources().into_iter().any(crosses)
     }
 
     /// The other tenant's resource that a member's write is to, or the parent of its new port, trunk or part of a load balancer.
@@ -92,7 +95,7 @@ impl Request {
         let (mut projects, mut groups) = (BTreeSet::new(), BTreeSet::new());
         for fields in self.resources() {
             projects.extend(self.guest_of(cloud, target, fields).map(String::from));
-            groups.extend(uuids(fields, "security_groups"));
+            groups.extend(GROUP_NAMES.into_iter().flat_map(|name| uuids(fields, name)));
         }
         let owners = groups
             .into_iter()
@@ -104,15 +107,16 @@ impl Request {
         projects
     }
 
-    /// The project of a new port, unless it is that of the tenant `target`.
+    /// The project of a new resource, unless it is that of the tenant `target`.
     fn guest_of<'a>(
         &'a self,
         cloud: &dyn Cloud,
         target: TenantId,
         fields: Fields<'a>,
     ) -> Option<&'a str> {
-        let Route::Collection(of @ Collection { kind: Kind::Port, .. }, _) = self.route else {
-            return None;
+        let of = match self.route {
+            Route::Collection(of, _) if of.may_be_guests() => of,
+            _ => return None,
         };
         let project = match named_project(fields).ok()?.filter(|_| self.caller.is_admin()) {
             Some(project) => project,

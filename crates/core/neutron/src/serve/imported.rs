@@ -21,6 +21,11 @@ impl Request {
         Ok(Self::internal(caller, Route::Import(Arc::new(batch))))
     }
 
+    /// Whether it is such a write.
+    pub fn is_import(&self) -> bool {
+        matches!(self.route, Route::Import(_))
+    }
+
     /// Looks up the ids of Neutron's that may decide its [`target`](Self::target). Returns whether it found all.
     /// One that the cloud lacks leads to the tenant `otherwise`, where the write may have deleted it.
     pub fn resolve(&mut self, cloud: &dyn Cloud, otherwise: Option<TenantId>) -> bool {

@@ -25,7 +25,7 @@ const ROOM_FACTOR: usize = 4;
 const BLOCK_BYTES: usize = 16 << 10;
 
 /// Refuses a write that added to something of which the tenant now has too much.
-/// An admin is stopped only by a count that was set for this project. Public addresses are counted as they are claimed.
+/// An admin is stopped only by a limit that was set for this project. Public addresses are counted as they are claimed.
 pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
     let after = edit.totals();
     if after.stored_bytes > before.stored_bytes {
@@ -103,7 +103,12 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
         + named.into_iter().map(|it| edit.bytes_to_write(it)).sum::<usize>();
     let groups = BTreeSet::from_iter(rules().map(|it| it.object.group));
     let lists = edit.grown().filter(|&id| edit.get::<crate::state::AddressGroup>(id).is_some());
-    let holders = groups.into_iter().flat_map(|it| sharing::groups::users(edit, it));
+    let holders = groups.into_iter().map(|it| edit.object_ref(it)).flat_map(|group| {
+        edit.cloud
+            .holders(group)
+            .into_iter()
+            .filter(move |it| sharing::groups::is_used_in(it, group))
+    });
     let holders = holders.chain(lists.flat_map(|id| edit.cloud.holders(edit.object_ref(id))));
     BTreeMap::from_iter(holders.map(|it| (it.id(), it)))
         .values()
@@ -111,7 +116,7 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
 }
 
 /// Applies the quotas of the project of `home`. `grown` gives what it now uses of each that has grown.
-/// Unless `all_bind`, only the counts that were set for that project do.
+/// Unless `all_bind`, only the limits that were set for that project do.
 fn require_within(
     all_bind: bool,
     cloud: &dyn Cloud,
@@ -122,12 +127,10 @@ fn require_within(
     if !all_bind && set().next().is_none() {
         return Ok(());
     }
-    let binds = |quota, name: &str| {
-        all_bind || matches!(quota, Quota::Count(_)) && set().any(|it| it.0 == name)
-    };
+    let binds = |name: &str| all_bind || set().any(|it| it.0 == name);
 
     let over = |&(quota, name, limit): &(Quota, &str, i64)| {
-        binds(quota, name) && grown(quota).is_some_and(|used| (0..used).contains(&limit))
+        binds(name) && grown(quota).is_some_and(|used| (0..used).contains(&limit))
     };
     let quotas = cloud.default_quotas().of(home);
     let names: Vec<_> =

@@ -18,7 +18,7 @@ use crate::{
         action::{Action, Run},
     },
     services::{Endpoint, Serve},
-    state::Key,
+    state::{Key, Kind},
 };
 
 /// Answers a request that is not a write.
@@ -46,7 +46,8 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
             .find(item)
             .map_or(0, |(tenant, id)| weight(item.collection, &tenant, id, COSTLY_WEIGHT)),
         Route::Quotas(QuotaRoute::All) | Route::Service(..) => COSTLY_WEIGHT,
-        _ if request.needs_statistics() => COSTLY_WEIGHT,
+        // Only a port's bindings are known to be few.
+        Route::Action(item, ..) if item.collection.kind != Kind::Port => COSTLY_WEIGHT,
         _ => 0,
     };
     cost >= COSTLY_WEIGHT

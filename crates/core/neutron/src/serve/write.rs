@@ -10,7 +10,7 @@ use super::{
     tags,
 };
 use crate::{
-    Edit, Error, Response, Steps, Tenant,
+    Edit, Error, Response, Tenant,
     access::Operation,
     http::{Field, Fields, Method, Result, excerpt, to_json},
     resources::{
@@ -38,13 +38,17 @@ impl Request {
         if self.needs_default_group() && !edit.head().project.is_empty() {
             groups::ensure_default(edit);
         }
+        edit.settle()?;
         let before = edit.totals();
         let response =
             self.dispatch(edit).map_err(|it| sharing::explain(edit, &self.caller, it))?;
-        sharing::settle(edit)?;
+        edit.settle()?;
+        sharing::require_lenders(edit)?;
+        crate::import::require_finished(edit)?;
         // A deletion can add a little, such as the record of NAT ranges that must rest.
         // No limit refuses a move, or a full project could keep its hosts from being emptied.
-        if !self.is_delete() && !self.is_only_move() {
+        let is_bookkeeping = matches!(self.route, Route::Quotas(_) | Route::Lender(_));
+        if !self.is_delete() && !self.is_only_move() && !is_bookkeeping {
             quotas::enforce(&self.caller, before, edit)?;
             quotas::enforce_shares(&self.caller, before, edit)?;
         }
@@ -125,18 +129,13 @@ impl Request {
         edit.require_format(of.since, of.plural, &self.caller)?;
         let (items, bulk) = self.new_resources(of)?;
         let before = edit.totals();
-        let steps = Steps::from_now();
         let create = |fields| {
-            if steps.taken() > MAX_BULK_STEPS && !self.caller.is_admin() {
-                let message = "This request takes too much work, and changed nothing. Split it up.";
-                return Err(Error::new(413, "ChangeTooLarge", message));
-            }
             let id = Self::create(edit, of, Call { caller: &self.caller, fields, under })?;
             // Now as well as at the end, so that a request far over its quota costs little.
-            quotas::enforce(&self.caller, before, edit)?;
-            quotas::enforce_for_new(&self.caller, edit, of, id).map(|()| id)
+            quotas::enforce(&self.caller, before, edit).map(|()| id)
         };
         let ids = items.into_iter().map(create).collect::<Result<Vec<_>>>()?;
+        edit.settle()?;
         let view = View::of(edit, &self.caller);
         let created = ids.iter().map(|&id| edit.uuid(id)).collect();
         let mut shown =
@@ -151,7 +150,8 @@ impl Request {
 
     pub(crate) fn create(edit: &mut Edit<'_>, of: &Collection, call: Call<'_>) -> Result<Id> {
         let (id, common) = Self::begin_create(edit, of, call)?;
-        (of.create)(edit, id, common, call).map(|()| id)
+        (of.create)(edit, id, common, call)?;
+        quotas::enforce_for_new(call.caller, edit, of, id).map(|()| id)
     }
 
     /// The id and the standard attributes of a new resource.
@@ -160,6 +160,10 @@ impl Request {
         of: &Collection,
         call: Call<'_>,
     ) -> Result<(Id, Common)> {
+        if edit.steps.taken() > MAX_BULK_STEPS && !call.caller.is_admin() {
+            let message = "This request takes too much work, and changed nothing. Split it up.";
+            return Err(Error::new(413, "ChangeTooLarge", message));
+        }
         let fields = call.fields;
         check_names(of, fields, &[of.fixed, &["project_id", "tenant_id", "tags"]], |name| {
             format!("Attribute '{name}' not allowed in POST")
@@ -248,24 +252,22 @@ impl Request {
         Ok(found)
     }
 
-    /// Runs `work` if `If-Match` allows, and raises the resource's revision if that changed it.
+    /// Runs `work` if `If-Match` allows, and settles it.
     fn revise<T>(
         &self,
         edit: &mut Edit<'_>,
         id: Id,
         work: impl FnOnce(&mut Edit<'_>) -> Result<T>,
     ) -> Result<T> {
-        let before = edit.resource(id).cloned();
-        let revision = before.as_ref().and_then(|r| r.common()).map_or(0, |c| c.revision);
+        sharing::floating::forget_lost_port(edit, id);
+        edit.settle()?;
+        let revision = edit.resource(id).and_then(|r| r.common()).map_or(0, |c| c.revision);
         if self.if_match.as_ref().is_some_and(|accepted| !accepted.contains(&revision)) {
             let message = format!("If-Match does not hold: the revision_number is {revision}.");
             return Err(Error::new(412, "RevisionNumberConstraintFailed", message));
         }
         let result = work(edit)?;
-        if edit.resource(id) != before.as_ref() {
-            edit.touch(id);
-        }
-        Ok(result)
+        edit.settle().map(|()| result)
     }
 
     /// The resource as it now is, if it still exists.

@@ -3,7 +3,7 @@
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Edit, Resource, Tenant,
+    Caller, Edit, Resource, Shared, Tenant,
     access::Operation,
     http::Result,
     resources::address_groups::ADDRESS_GROUPS,
@@ -23,7 +23,7 @@ pub fn local_id(edit: &mut Edit<'_>, source: ObjectRef) -> Option<Id> {
         return edit.get::<AddressGroup>(source.id).map(|_| source.id);
     }
     // A write that edits, unshares or deletes it meanwhile would not know of this use.
-    edit.claims.rely_on(source.tenant);
+    edit.claims.begin_use(Shared::Originals(source.tenant));
     edit.copy_of(source).or_else(|| {
         let copy = copy_of(&edit.cloud.tenant(source.tenant)?, source)?;
         let id = edit.take_id();
@@ -37,7 +37,7 @@ pub fn settle(edit: &mut Edit<'_>) {
     if edit.count(Kind::AddressCopy) == 0 {
         return;
     }
-    let named = edit.written().filter_map(|(_, old)| match old? {
+    let named = edit.unsettled().filter_map(|(_, old)| match old? {
         Resource::Rule(rule) => rule.object.remote.addresses(),
         _ => None,
     });

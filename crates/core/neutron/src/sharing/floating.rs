@@ -1,13 +1,16 @@
 //! Floating IPs whose ports are in another tenant, behind that tenant's router.
+//!
+//! The lender alone decides an association, and the holder's refresh only copies it. In between, the holder
+//! takes away nothing that it needs.
 
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Cloud, Edit, Tenant,
+    Caller, Cloud, Edit, Error, Resource, Shared, Tenant,
     http::Result,
-    resources::floating_ips::{already_associated, reach, require_no_translation, translation},
+    resources::floating_ips::{already_associated, require_no_translation, translation},
     state::{
-        Association, DeletedFloatingIp, FloatingCopy, FloatingIp, Key, Kind, Port,
+        Association, DeletedFloatingIp, FloatingCopy, FloatingIp, Key, Kind, Port, PublicAddress,
         RemoteAssociation,
     },
 };
@@ -20,6 +23,7 @@ pub fn associate(
     (holder, to): (&Tenant, Association),
 ) -> Result<()> {
     super::become_lender(edit, caller)?;
+    edit.claims.begin_use(Shared::Ways(holder.id()));
     let floating: FloatingIp = edit.copy(id)?;
     // Its copy may not have been made yet.
     let is_rival = |&(other, _): &(Id, &FloatingIp)| {
@@ -36,14 +40,83 @@ pub fn associate(
     Ok(())
 }
 
-/// Where a floating IP leads in another tenant, unless its port is gone or its copy could not be applied.
+/// Where a floating IP leads in another tenant.
 pub fn association(cloud: &dyn Cloud, lender: &Tenant, id: Id) -> Option<(Tenant, Association)> {
-    let holder = cloud.tenant(lender.get::<FloatingIp>(id)?.remote?.tenant)?;
+    let remote = lender.get::<FloatingIp>(id)?.remote?;
+    let holder = cloud.tenant(remote.tenant)?;
+    (!has_lost_its_port(&holder, lender, id)).then_some((holder, remote.to))
+}
+
+/// Whether the port that a floating IP names in `holder` is gone, or release 0.3.0 has taken away its way there.
+pub fn has_lost_its_port(holder: &Tenant, lender: &Tenant, id: Id) -> bool {
     let source = lender.object_ref(id);
-    let remote = wanted(&holder, lender, source)?;
-    let has_failed =
-        copy_in(&holder, source).is_some_and(|(_, it)| it.of == remote && !it.is_applied);
-    (!has_failed).then_some((holder, remote.to))
+    wanted(holder, lender, source).is_none_or(|remote| {
+        copy_in(holder, source)
+            .is_some_and(|(_, it)| it.of.serial == remote.serial && !it.is_applied)
+    })
+}
+
+/// Whether this is such a floating IP. It is shown as it will be once it has [forgotten](forget_lost_port) that port.
+pub fn names_lost_port(cloud: &dyn Cloud, lender: &Tenant, id: Id) -> bool {
+    lender.get(id).is_some_and(|it: &FloatingIp| it.remote.is_some())
+        && association(cloud, lender, id).is_none()
+}
+
+pub fn forget_lost_port(edit: &mut Edit<'_>, id: Id) {
+    if names_lost_port(edit.cloud, edit, id)
+        && let Ok(floating) = edit.copy(id)
+    {
+        edit.put(id, FloatingIp { remote: None, ..floating });
+    }
+}
+
+/// Ends a holder's write: fails if it has taken away what an association needs that has no copy here yet.
+pub(super) fn settle(edit: &Edit<'_>) -> Result<()> {
+    if edit.guests.is_empty() || !edit.unsettled().any(|(id, old)| closes_a_way(edit, id, old)) {
+        return Ok(());
+    }
+    edit.claims.exclude_new_users(Shared::Ways(edit.id()));
+    for source in edit.cloud.stale_copies(edit.id()) {
+        if let Some(lender) = edit.cloud.tenant(source.tenant)
+            && let Some(&FloatingIp { public, remote: Some(remote), .. }) = lender.get(source.id)
+            && !has_lost_its_port(edit, &lender, source.id)
+        {
+            require_way(edit, public, remote.to)?;
+        }
+    }
+    Ok(())
+}
+
+fn closes_a_way(holder: &Tenant, id: Id, old: Option<&Resource>) -> bool {
+    let is_guests = |port| holder.project_of(port) != holder.head().project;
+    match (old, holder.resource(id)) {
+        (Some(Resource::Port(old)), None) => old.object.router.is_some(),
+        (Some(Resource::Port(old)), Some(Resource::Port(new))) => {
+            old.object.fixed_ips.iter().any(|it| !new.object.fixed_ips.contains(it))
+        }
+        (Some(Resource::Router(old)), Some(Resource::Router(new))) => old.gateway != new.gateway,
+        (_, Some(Resource::FloatingIp(new))) => {
+            new.association.is_some_and(|it| is_guests(it.port))
+        }
+        _ => false,
+    }
+}
+
+/// Fails unless an association still works. Its router need not be the one that would be chosen now.
+fn require_way(holder: &Tenant, public: PublicAddress, to: Association) -> Result<()> {
+    let refusal = |kind, what| {
+        Error::conflict(kind, format!("A floating IP needs that {what}. Disassociate it first."))
+    };
+    let mut ips = holder.get::<Port>(to.port).into_iter().flat_map(|it| &it.object.fixed_ips);
+    let ip = ips.find(|it| it.address == to.address);
+    let subnet = ip.ok_or_else(|| refusal("FixedIpInUseByFloatingIP", "address"))?.subnet;
+    let router = holder.routers_on(subnet).find(|it| it.0 == to.router);
+    let (_, router) =
+        router.ok_or_else(|| refusal("RouterInterfaceInUseByFloatingIP", "interface"))?;
+    if router.gateway.is_none_or(|it| it.network != public.network) {
+        return Err(refusal("RouterExternalGatewayInUseByFloatingIp", "gateway"));
+    }
+    require_no_translation(holder, public, to)
 }
 
 fn wanted(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> Option<RemoteAssociation> {
@@ -63,23 +136,27 @@ pub(super) fn refresh(edit: &mut Edit<'_>, lender: &Tenant, source: ObjectRef) {
     if !is_stale(edit, lender, source) {
         return;
     }
-    if let Some((old, _)) = copy_in(edit, source) {
-        remove_copy(edit, old);
-    }
+    let old = copy_in(edit, source).map(|it| it.0);
+    old.into_iter().for_each(|it| remove_copy(edit, it));
     let Some((of, &FloatingIp { public, .. })) =
         wanted(edit, lender, source).zip(lender.get(source.id))
     else {
         return;
     };
     // Or a server that was paused could give the port an address that has had another owner since.
-    edit.claims.rely_on(source.tenant);
-    let is_applied = reach(edit, public, of.to.port, Some(of.to.address)) == Ok(of.to)
-        && require_no_translation(edit, public, of.to).is_ok();
+    edit.claims.begin_use(Shared::Originals(source.tenant));
+    // The lender may have made room for it by a write whose own refresh has yet to come.
+    let before = edit.naming::<FloatingCopy>(of.to.port).filter(|(_, it)| {
+        it.source.tenant == lender.id()
+            && wanted(edit, lender, it.source).is_none_or(|new| new.to != it.of.to)
+    });
+    Vec::from_iter(before.map(|it| it.0)).into_iter().for_each(|it| remove_copy(edit, it));
+    let is_applied = require_way(edit, public, of.to).is_ok();
     if let Some(mut port) = edit.get::<Port>(of.to.port).filter(|_| is_applied).cloned() {
         port.detail_mut().floating.push(translation(public, of.to));
-        put_port(edit, of.to.port, port);
+        edit.put(of.to.port, port);
     }
-    let (id, address) = (edit.take_id(), public.address);
+    let (id, address) = (old.unwrap_or_else(|| edit.take_id()), public.address);
     let qos_policy =
         of.qos_policy.filter(|_| is_applied).and_then(|it| super::qos::local_id(edit, it));
     edit.put(
@@ -92,15 +169,9 @@ fn remove_copy(edit: &mut Edit<'_>, id: Id) {
     let Some(&FloatingCopy { address, of, .. }) = edit.get(id) else { return };
     if let Some(mut port) = edit.get::<Port>(of.to.port).cloned() {
         port.detail_mut().floating.retain(|via| via.public != address);
-        put_port(edit, of.to.port, port);
+        edit.put(of.to.port, port);
     }
     edit.remove(id);
-}
-
-fn put_port(edit: &mut Edit<'_>, id: Id, port: Port) {
-    edit.put(id, port);
-    // It refuses only changes to a port's binding, addresses and forwardings.
-    _ = crate::resources::lbaas::ports::follow_vip(edit, id);
 }
 
 /// For a port that is being deleted.

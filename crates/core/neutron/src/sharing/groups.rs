@@ -6,7 +6,7 @@ use meshgate_model::{self as model, Format, Id, ObjectRef, Remote};
 
 use super::address_groups;
 use crate::{
-    Caller, Edit, Error, Resource, Tenant,
+    Caller, Edit, Error, Resource, Shared, Tenant,
     access::Operation,
     http::Result,
     resources::{
@@ -25,7 +25,7 @@ pub fn find(edit: &mut Edit<'_>, caller: &Caller, uuid: &str) -> Result<Id> {
         edit.require_format(Format::THIRD, "another project's security group", caller)?;
         if !is_callers {
             // Its owner may be taking the share away.
-            edit.claims.rely_on(source.tenant);
+            edit.claims.begin_use(Shared::Originals(source.tenant));
         }
     }
     Ok(local_id(edit, source))
@@ -48,12 +48,9 @@ pub fn has_ports(tenant: &Tenant, group: Id) -> bool {
     tenant.ids(Key::Names(group, Kind::Port)).next().is_some()
 }
 
-/// The other tenants that have ports in one of this tenant's groups.
-pub fn users(edit: &Edit<'_>, group: Id) -> Vec<Tenant> {
-    let source = edit.object_ref(group);
-    let mut holders = if edit.is_lender() { edit.cloud.holders(source) } else { Vec::new() };
-    holders.retain(|it| it.copy_of(source).is_some_and(|copy| has_ports(it, copy)));
-    holders
+/// Whether a tenant has ports in another's group.
+pub fn is_used_in(holder: &Tenant, group: ObjectRef) -> bool {
+    holder.copy_of(group).is_some_and(|copy| has_ports(holder, copy))
 }
 
 /// Ends a request: fills the copies that have got their first port, and empties those that have lost their last.
@@ -62,7 +59,8 @@ pub fn settle(edit: &mut Edit<'_>) -> Result<()> {
         return Ok(());
     }
     let mut named = BTreeSet::new();
-    for resource in edit.written().flat_map(|(id, old)| old.into_iter().chain(edit.resource(id))) {
+    for resource in edit.unsettled().flat_map(|(id, old)| old.into_iter().chain(edit.resource(id)))
+    {
         match resource {
             Resource::Port(port) => {
                 named.extend(security::as_given(port).object.groups.iter().copied())
@@ -80,7 +78,7 @@ pub fn settle(edit: &mut Edit<'_>) -> Result<()> {
             let lender = edit.cloud.tenant(source.tenant).filter(Tenant::is_lender);
             let lender = lender.ok_or_else(not_ready)?;
             // A write that deletes a rule meanwhile would find no copy to wait for.
-            edit.claims.rely_on(source.tenant);
+            edit.claims.begin_use(Shared::Originals(source.tenant));
             set_rules(edit, id, source, Some(&lender));
         }
     }

@@ -25,10 +25,10 @@ pub(super) fn copy(edit: &mut Edit<'_>, id: Id, group: Id, lender: Option<&Tenan
     unwanted.into_values().for_each(|it| edit.remove(it));
 }
 
-/// For a log that is made, edited or deleted: makes the copies of the groups that it selects stale.
-pub fn outdate(edit: &mut Edit<'_>, log: &model::Log) {
-    if edit.is_lender() && log.port.is_none() {
-        let all = || Vec::from_iter(edit.ids(Key::Kind(Kind::Group)));
-        log.group.map_or_else(all, |it| vec![it]).into_iter().for_each(|it| edit.touch(it));
+/// The groups whose copies have this log, and so are stale once it is made, edited or deleted.
+pub fn groups_with(lender: &Tenant, log: &model::Log) -> Vec<Id> {
+    if !lender.is_lender() || log.port.is_some() {
+        return Vec::new();
     }
+    log.group.map_or_else(|| lender.ids(Key::Kind(Kind::Group)).collect(), |it| vec![it])
 }

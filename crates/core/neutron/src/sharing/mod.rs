@@ -12,6 +12,7 @@ pub(crate) mod logs;
 pub(crate) mod qos;
 pub(crate) mod recalls;
 
+pub use floating::has_lost_its_port;
 use meshgate_model::{Format, ObjectRef};
 pub use recalls::is_recalled;
 
@@ -21,7 +22,7 @@ use crate::{
     directory,
     http::Result,
     resources::COLLECTIONS,
-    state::Lender,
+    state::{GroupCopy, Key, Lender, RuleCopy},
 };
 
 /// Whether `holder` has another copy of `source` than it should, or lacks one. `lender` is the tenant of `source`.
@@ -34,9 +35,10 @@ pub fn is_stale(holder: &Tenant, lender: &Tenant, source: ObjectRef) -> bool {
 }
 
 /// Brings this tenant's copy of `source` up to date. In the lender itself, it releases the address of a
-/// deleted floating IP that has no copy left, or deletes one that is recalled.
+/// deleted floating IP that has no copy left, deletes one that is recalled, or has one forget a port that is gone.
 pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
     if source.tenant == edit.id() {
+        floating::forget_lost_port(edit, source.id);
         floating::release_if_unused(edit, source.id);
         recalls::obey(edit, source.id);
     } else if let Some(lender) = edit.cloud.tenant(source.tenant) {
@@ -45,16 +47,32 @@ pub fn refresh(edit: &mut Edit<'_>, source: ObjectRef) {
         address_groups::refresh(edit, &lender, source);
         qos::refresh(edit, &lender, source);
         recalls::refresh(edit, &lender, source);
-        qos::settle(edit);
     }
 }
 
 /// Ends a write: deletes the copies that it has left without a user.
 pub(crate) fn settle(edit: &mut Edit<'_>) -> Result<()> {
+    floating::settle(edit)?;
     groups::settle(edit)?;
     qos::settle(edit);
     address_groups::settle(edit);
     Ok(())
+}
+
+/// Fails if a request has made a copy from a tenant that is no lender. That tenant's writes would guard nothing.
+pub(crate) fn require_lenders(edit: &Edit<'_>) -> Result<()> {
+    let new = edit.written().take_while(|_| !edit.guests.is_empty()).filter(|it| it.1.is_none());
+    let mut sources =
+        new.filter_map(|(id, _)| edit.get::<GroupCopy>(id)).filter(|it| is_named_here(edit, it));
+    let is_ready = sources.all(|it| edit.tenant(it.source.tenant).is_some_and(|it| it.is_lender()));
+    is_ready.then_some(()).ok_or_else(groups::not_ready)
+}
+
+/// Whether the request has named it itself, and not by way of another tenant's rule.
+fn is_named_here(holder: &Tenant, copy: &GroupCopy) -> bool {
+    holder
+        .copy_of(copy.source)
+        .is_some_and(|id| holder.find::<RuleCopy>(Key::RemoteGroup(id)).next().is_none())
 }
 
 /// Lets other tenants make copies of this one's resources, once this write is saved.

@@ -3,7 +3,7 @@
 use meshgate_model::{Id, ObjectRef};
 
 use crate::{
-    Caller, Edit, Tenant,
+    Caller, Edit, Shared, Tenant,
     access::Operation,
     http::Result,
     resources::qos::POLICIES,
@@ -24,7 +24,7 @@ pub fn local_id(edit: &mut Edit<'_>, source: ObjectRef) -> Option<Id> {
         return Some(source.id);
     }
     // A write that edits, unshares or deletes it meanwhile would not know of this use.
-    edit.claims.rely_on(source.tenant);
+    edit.claims.begin_use(Shared::Originals(source.tenant));
     let id = edit.copy_of(source).unwrap_or_else(|| edit.take_id());
     edit.put(id, copy);
     Some(id)
@@ -48,9 +48,8 @@ pub fn find_user<T>(
             .filter(|&it| tenant.original(it).tenant == tenant.id())
             .find_map(|user| check(tenant, user))
     };
-    search(edit, policy).or_else(|| {
-        edit.cloud.holders(source).iter().find_map(|it| search(it, it.copy_of(source)?))
-    })
+    search(edit, policy)
+        .or_else(|| edit.holders(policy).iter().find_map(|it| search(it, it.copy_of(source)?)))
 }
 
 /// Ends a request: deletes the copies that have lost their last user.
@@ -58,7 +57,7 @@ pub fn settle(edit: &mut Edit<'_>) {
     if edit.count(Kind::QosCopy) == 0 {
         return;
     }
-    for id in Vec::from_iter(edit.written().filter_map(|(_, old)| old?.qos_policy())) {
+    for id in Vec::from_iter(edit.unsettled().filter_map(|(_, old)| old?.qos_policy())) {
         if edit.get::<QosCopy>(id).is_some() && users(edit, id).next().is_none() {
             edit.remove(id);
         }

@@ -17,7 +17,7 @@ use crate::{
 /// Other tenants' floating IPs on one of this tenant's networks.
 pub fn foreign(edit: &Edit<'_>, network: Id) -> BTreeMap<Ipv4Addr, ObjectRef> {
     let (network, mut found) = (edit.object_ref(network), BTreeMap::new());
-    for tenant in edit.cloud.tenants().iter().filter(|it| it.id() != edit.id()) {
+    for tenant in edit.external_users().iter().filter(|it| it.id() != edit.id()) {
         let on_it = tenant.all::<FloatingIp>().filter(|(_, it)| it.public.network == network);
         found.extend(on_it.map(|(id, it)| (it.public.address, tenant.object_ref(id))));
     }
@@ -58,6 +58,5 @@ pub(super) fn obey(edit: &mut Edit<'_>, id: Id) {
         edit.get(id).and_then(|it: &FloatingIp| edit.cloud.tenant(it.public.network.tenant));
     if owner.is_some_and(|it| is_recalled(&it, edit, edit.object_ref(id))) {
         floating_ips::delete_idle(edit, id);
-        super::qos::settle(edit);
     }
 }

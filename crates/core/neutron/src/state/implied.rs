@@ -33,8 +33,10 @@ pub fn is_counterpart(id: Id) -> bool {
 
 /// What the resource `id` implies.
 pub(super) fn by(id: Id, resource: &Resource) -> Option<Resource> {
-    let port =
-        |of: &Common| ServicePort { common: Common::new(of.created_at), ..Default::default() };
+    let port = |&Common { created_at, updated_at, revision, .. }| ServicePort {
+        common: Common { updated_at, revision, ..Common::new(created_at) },
+        ..Default::default()
+    };
     match resource {
         Resource::Router(it) if it.gateway.is_some() || it.ipv6_address.is_some() => {
             Some(port(&it.common).into())

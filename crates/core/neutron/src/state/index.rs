@@ -206,8 +206,11 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
         Resource::Member(member) => {
             let model::Member { pool, address, protocol_port, port, .. } = member.object;
             keys.extend([names(pool), Key::MemberIn(pool, address, protocol_port)]);
-            keys.extend(port.map(names));
-            keys.extend(member.subnet.map(|subnet| Key::MemberAt(subnet, address)));
+            keys.extend(port.into_iter().chain(member.named_subnet).map(names));
+            keys.push(Key::MemberAt(
+                member.subnet.unwrap_or(super::lbaas::Member::NO_SUBNET),
+                address,
+            ));
         }
         Resource::Monitor(monitor) => keys.push(names(monitor.object.pool)),
         Resource::Trunk(trunk) => keys.push(names(trunk.parent)),

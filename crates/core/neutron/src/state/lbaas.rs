@@ -103,6 +103,11 @@ pub struct Member {
     pub unknown: Unknown,
 }
 
+impl Member {
+    /// In the index, the subnet of those whose address is on none.
+    pub(crate) const NO_SUBNET: Id = Id(0);
+}
+
 /// A pool's health monitor.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Monitor {

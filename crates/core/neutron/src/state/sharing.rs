@@ -145,7 +145,7 @@ pub struct FloatingCopy {
     /// What it copies.
     #[schema(3)]
     pub of: RemoteAssociation,
-    /// `false` if the port had lost its address or its router, or got another floating IP, before this was made.
+    /// `false` if a server of release 0.3.0 has taken away the port's address or router before this was made.
     #[schema(4)]
     pub is_applied: bool,
     /// This tenant's id for the policy in `of`.

@@ -47,7 +47,8 @@ fn a_batch_writes_only_the_members_that_differ() {
     let ids = |api: &mut Api| column(&api.get(&format!("{pool}/members"))["members"], "id");
     let (before, line) = (ids(&mut api), format!("PUT {pool}/members"));
     api.ok(&line, json!({"members": Value::from_iter((11..211).map(member))}));
-    assert_eq!((api.records(), &ids(&mut api)[0]), (2, &before[1]));
+    // The third is their pool's revision.
+    assert_eq!((api.records(), &ids(&mut api)[0]), (3, &before[1]));
     api.ok(&format!("{line}?additive_only=true"), json!({"members": [member(5)]}));
     assert_eq!(ids(&mut api).as_array().unwrap().len(), 201);
     api.refused(&line, json!({"members": [member(6), member(6)]}), 409, "Duplicate");
@@ -144,4 +145,37 @@ fn a_balancer_has_one_vip_of_each_version_and_members_of_those() {
         409,
         "has the VIP",
     );
+}
+
+#[test]
+fn a_status_tree_that_would_be_too_large_is_refused_before_it_is_made() {
+    let mut api = Api::new();
+    let subnet = api.routed("10.1.0.0/24").subnet;
+    let members =
+        Vec::from_iter((1..=400).map(|it| json!({"address": "10.1.0.9", "protocol_port": it})));
+    let pool =
+        json!({"name": "p", "protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": members});
+    let listener =
+        |it| json!({"protocol": "TCP", "protocol_port": it, "default_pool": {"name": "p"}});
+    let listeners = Vec::from_iter((1..=1000).map(listener));
+    let tree = json!({"vip_subnet_id": subnet, "pools": [pool], "listeners": listeners});
+    let id = text(&crate::invariants::balancer(&mut api, tree)["id"]);
+    let steps = meshgate_neutron::Steps::from_now();
+    assert_eq!(api.send(&format!("GET lbaas/loadbalancers/{id}/status"), &Value::Null).0, 400);
+    assert!(steps.taken() < 50_000);
+}
+
+#[test]
+fn a_tree_far_over_its_quota_is_given_up_early() {
+    let mut api = Api::new();
+    let subnet = api.routed("10.1.0.0/24").subnet;
+    let pool =
+        |it: u16| json!({"name": it.to_string(), "protocol": "TCP", "lb_algorithm": "ROUND_ROBIN"});
+    let listener =
+        |it| json!({"protocol": "TCP", "protocol_port": it, "default_pool": {"name": "2000"}});
+    let tree = json!({"vip_subnet_id": subnet, "pools": Vec::from_iter((1..=2000).map(pool)),
+                      "listeners": Vec::from_iter((1..=8000).map(listener))});
+    let steps = meshgate_neutron::Steps::from_now();
+    api.refused("POST lbaas/loadbalancers", json!({"loadbalancer": tree}), 409, "OverQuota");
+    assert!(steps.taken() < 1_000_000, "{}", steps.taken());
 }

@@ -42,6 +42,11 @@ impl Cloud for Memory {
         self.tenants.values().filter(|tenant| tenant.concerns_all()).cloned().collect()
     }
 
+    /// The harness refreshes them before the next request.
+    fn stale_copies(&self, _: TenantId) -> Vec<ObjectRef> {
+        Vec::new()
+    }
+
     fn overlay_mtu(&self) -> Option<u16> {
         self.overlay_mtu
     }
@@ -145,6 +150,10 @@ impl Claims for Addresses {
     }
 
     fn lock_pools(&mut self) {}
+
+    fn begin_use(&self, _: meshgate_neutron::Shared) {}
+
+    fn exclude_new_users(&self, _: meshgate_neutron::Shared) {}
 
     fn release(&mut self, address: Ipv4Addr) {
         assert!(self.0.remove(&address).is_some(), "{address} was not held");

@@ -81,3 +81,34 @@ fn forwardings_may_not_overlap_and_go_with_their_port() {
     api.delete(&format!("ports/{port}"));
     assert_eq!(api.get(&path)["port_forwardings"], json!([]));
 }
+
+#[test]
+fn a_floating_ip_that_leads_abroad_takes_no_forwarding() {
+    let (mut api, abroad, _) = crate::sharing::shared();
+    let home = api.sign_in("bob").routed("10.7.0.0/24");
+    let [far, near] = [abroad, home].map(|it| api.port(&it.network));
+    let ip = api.create("floatingip", json!({"floating_network_id": api.public, "port_id": far}));
+    let body = json!({"port_forwarding": {"internal_port_id": near, "external_port": 1, "internal_port": 1}});
+    api.refused(&format!("POST floatingips/{ip}/port_forwardings"), body, 409, "AlreadyAssociated");
+}
+
+#[test]
+fn a_guests_floating_ip_keeps_its_router_when_it_gets_a_qos_policy() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let (subnet, side) = (api.subnet(&network, "10.1.0.0/24"), api.port(&network));
+    api.share("network", &network, "bob");
+    let connect = |api: &mut Api, end| {
+        let gateway = json!({"external_gateway_info": {"network_id": api.public}});
+        let router = api.sign_in("alice").create("router", gateway);
+        api.ok(&format!("PUT routers/{router}/add_router_interface"), end);
+    };
+    connect(&mut api, json!({"port_id": side}));
+    let port = api.sign_in("bob").port(&network);
+    let ip = api.create("floatingip", json!({"floating_network_id": api.public, "port_id": port}));
+    connect(&mut api, json!({"subnet_id": subnet}));
+    let policy = crate::invariants::qos_policy(&mut api);
+    api.sign_in("bob").set("floatingip", &ip, json!({"qos_policy_id": policy}));
+    assert_eq!(api.show("floatingip", &ip)["port_id"], json!(port));
+    assert_eq!(api.sent(&port).1.floating.len(), 1);
+}

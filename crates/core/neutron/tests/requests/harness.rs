@@ -108,6 +108,7 @@ impl Api {
                 Kind::GroupCopy,
                 Kind::FloatingCopy,
                 Kind::DeletedFloatingIp,
+                Kind::FloatingIp,
             ];
             let own = kinds
                 .into_iter()
@@ -122,7 +123,7 @@ impl Api {
                 self.edit(holder, source, |draft, cloud, claims| {
                     let refresh = |edit: &mut Edit<'_>| {
                         sharing::refresh(edit, source);
-                        Ok::<_, ()>(Response::empty(204))
+                        Ok(Response::empty(204))
                     };
                     draft.attempt(cloud, claims, refresh).unwrap()
                 });

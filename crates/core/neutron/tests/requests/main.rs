@@ -16,6 +16,7 @@ mod generated;
 mod groups;
 mod guest_balancers;
 mod harness;
+mod invariants;
 mod isolation;
 mod like_neutron;
 mod lists;

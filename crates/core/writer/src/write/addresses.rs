@@ -13,8 +13,8 @@ use imbl::OrdMap;
 use ipnet::IpNet;
 use meshgate_model::{Id, ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
-    ClaimError, ClaimLimits, Claims, Ipv6Request, PrefixRequest, PublicSubnet, Reusable, Tenant,
-    Withheld,
+    ClaimError, ClaimLimits, Claims, Ipv6Request, PrefixRequest, PublicSubnet, Reusable, Shared,
+    Tenant, Withheld,
     ranges::RangeSizes,
     state::{Ipv4Pool, Port},
 };
@@ -324,17 +324,12 @@ impl Claims for Addresses<'_> {
         Ok(())
     }
 
-    fn rely_on(&mut self, lender: TenantId) {
-        self.facts.get_mut().rely_on(Fact::Originals(lender));
-        self.facts.get_mut().change(Fact::Copies(lender));
+    fn begin_use(&self, of: Shared) {
+        self.facts.borrow_mut().begin_use(of);
     }
 
-    fn rely_on_holders(&mut self) {
-        self.facts.get_mut().rely_on(Fact::Copies(self.tenant));
-    }
-
-    fn rely_on_external_users(&self) {
-        self.facts.borrow_mut().rely_on(Fact::ExternalUsers);
+    fn exclude_new_users(&self, of: Shared) {
+        self.facts.borrow_mut().exclude_new_users(of);
     }
 
     fn claim_prefix(

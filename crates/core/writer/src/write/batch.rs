@@ -145,7 +145,10 @@ impl<'a> Batch<'a> {
         }
         let saved_reply = write.key.as_ref().map(|key| key.saved_reply(&response));
         let event = |(id, old)| saved::caused_by(id, old, self.draft.tenant());
-        self.events.extend(self.draft.replaced(touched).filter_map(event));
+        // Nova would unplug a NIC that Neutron still serves. Of a real change, Neutron has told it.
+        if !matches!(&write.work, Work::Request(it) if it.is_import()) {
+            self.events.extend(self.draft.replaced(touched).filter_map(event));
+        }
         for (id, old) in self.draft.replaced(touched) {
             if let Resource::Port(old) = old {
                 self.addresses.on_port_change(self.draft.tenant(), id, old);
@@ -153,6 +156,7 @@ impl<'a> Batch<'a> {
         }
         let written = &self.draft.touched()[touched..];
         let facts = self.addresses.facts.get_mut();
+        facts.add_placements((&self.base, self.draft.tenant()), written);
         // No quota applies to a move, so no other write may hold it up.
         if !write.work.is_only_move() {
             facts.add_edits(self.context.view, (&self.base, self.draft.tenant()), written);

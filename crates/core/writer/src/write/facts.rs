@@ -8,7 +8,10 @@ use std::collections::BTreeSet;
 
 use imbl::{OrdSet, Vector};
 use meshgate_model::{Id, TenantId, Transaction};
-use meshgate_neutron::{Resource, Tenant, state::Network};
+use meshgate_neutron::{
+    Resource, Shared, Tenant,
+    state::{Network, Port},
+};
 
 use crate::{
     RequestContext, View,
@@ -51,8 +54,33 @@ impl Facts {
 
     /// Something begins to use an external network.
     pub fn use_external_network(&mut self) {
-        self.rely_on(Fact::ExternalNetworks);
-        self.change(Fact::ExternalUsers);
+        self.begin_use(Shared::ExternalNetworks);
+    }
+
+    pub fn begin_use(&mut self, of: Shared) {
+        let (itself, users) = facts_of(of);
+        itself.into_iter().for_each(|it| self.rely_on(it));
+        self.change(users);
+    }
+
+    pub fn exclude_new_users(&mut self, of: Shared) {
+        let (itself, users) = facts_of(of);
+        itself.into_iter().for_each(|it| self.change(it));
+        self.rely_on(users);
+    }
+
+    /// Adds the hosts that one write's `ids` have come to.
+    pub fn add_placements(&mut self, (before, after): (&Tenant, &Tenant), ids: &[Id]) {
+        for &id in ids {
+            for host in after.get::<Port>(id).iter().flat_map(|it| it.object.placed_on()) {
+                if !before
+                    .get(id)
+                    .is_some_and(|it: &Port| it.object.placed_on().any(|it| it == host))
+                {
+                    self.begin_use(Shared::Host(host));
+                }
+            }
+        }
     }
 
     /// Adds what follows from one write's `ids`. `before` is the tenant as stored, and `after` as edited.
@@ -111,6 +139,18 @@ impl Facts {
         transaction.globals.extend(values.iter().map(write));
         values.retain(|(fact, _)| matches!(fact, Fact::QuotaRoom(_)));
         values
+    }
+}
+
+/// The fact of a shared thing itself, and that of who uses it. Two users change only the second, and so never conflict.
+fn facts_of(shared: Shared) -> (Option<Fact>, Fact) {
+    match shared {
+        Shared::ExternalNetworks => (Some(Fact::ExternalNetworks), Fact::ExternalUsers),
+        Shared::Originals(of) => (Some(Fact::Originals(of)), Fact::Copies(of)),
+        Shared::Ways(of) => (Some(Fact::Ways(of)), Fact::Associations(of)),
+        Shared::Openness(of) => (Some(Fact::Openness(of)), Fact::EditsAbroad(of)),
+        // Whatever places a port guards the fleet's version.
+        Shared::Host(host) => (None, Fact::Placements(host)),
     }
 }
 

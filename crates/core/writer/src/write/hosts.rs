@@ -203,6 +203,9 @@ pub(super) fn remove(
     force: bool,
 ) -> Result<Response, Error> {
     let (id, _) = host_named(edit, name).ok_or_else(|| not_enrolled(name))?;
+    if !force {
+        edit.claims.exclude_new_users(meshgate_neutron::Shared::Host(id));
+    }
     let ports: usize = view.tenants().map(|tenant| tenant.ids(Key::Host(id)).count()).sum();
     if ports > 0 && !force {
         let message = format!("{name} still has {ports} ports. Evacuate it, or add ?force=true.");

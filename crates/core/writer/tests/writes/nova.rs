@@ -339,6 +339,26 @@ fn a_port_that_gets_its_server_and_is_deleted_in_one_batch_saves_its_event() {
 }
 
 #[test]
+fn an_import_that_deletes_a_port_does_not_have_nova_unplug_it() {
+    let mut vm = Vm::bound();
+    vm.rig.confirm(&GATEWAYS);
+    vm.progress(Progress {
+        format: meshgate_model::Formats::SUPPORTED.newest,
+        ..Progress::default()
+    });
+    let [network, port] = [1, 2].map(|it| format!("00000000-0000-4000-8000-00000000000{it}"));
+    let attributes = json!({"id": port, "network_id": network, "device_id": SERVER, "device_owner": "compute:nova"});
+    for step in [
+        json!({"put": {"kind": "networks", "attributes": {"id": network}}}),
+        json!({"put": {"kind": "ports", "attributes": attributes}}),
+        json!({"delete": port}),
+    ] {
+        assert_eq!(vm.rig.run(0, import("b", "b", json!([step]))).response.status, 204);
+    }
+    assert_eq!(vm.told(), NOTHING);
+}
+
+#[test]
 fn no_plug_of_the_old_host_is_sent_while_a_move_waits_for_its_new_one() {
     let causes: [fn(&mut Vm); 3] = [
         |vm| {

@@ -1,6 +1,8 @@
 //! Writes to different tenants that decide on one fact.
 
-use meshgate_writer::{Step, Write};
+use meshgate_model::TenantId;
+use meshgate_neutron::state::FloatingIp;
+use meshgate_writer::{Step, Work, Write};
 use serde_json::{Value, json};
 
 use crate::{
@@ -136,5 +138,187 @@ fn an_ipv6_only_external_network_is_not_deleted_under_a_new_router() {
         ];
         let expected = if is_reversed { [204, 404] } else { [201, 409] };
         assert_eq!(race(&mut rig, writes, is_reversed), expected);
+    }
+}
+
+/// Associates a floating IP of `a` with its port on a shared network. Each other write takes away what that needs.
+fn association_and_rivals() -> (Rig, String, Write, [Write; 3]) {
+    let (mut rig, network) = shared();
+    let port = rig.make("a", "port", json!({"network_id": network}));
+    let floating = rig.make("a", "floatingip", json!({"floating_network_id": rig.public}));
+    let router = format!("routers/{}", rig.get("owner", "routers")[0]["id"].as_str().unwrap());
+    let subnet =
+        json!({"subnet_id": rig.get("owner", &format!("networks/{network}"))["subnets"][0]});
+    let put = |project, path: &str, body| write(project, "PUT", path, body, None);
+    let rivals = [
+        put("a", &format!("ports/{port}"), json!({"port": {"fixed_ips": []}})),
+        put("owner", &format!("{router}/remove_router_interface"), subnet),
+        put("owner", &router, json!({"router": {"external_gateway_info": null}})),
+    ];
+    let associate =
+        put("a", &format!("floatingips/{floating}"), json!({"floatingip": {"port_id": port}}));
+    (rig, port, associate, rivals)
+}
+
+#[test]
+fn an_association_and_the_loss_of_its_address_interface_or_gateway_never_both_succeed() {
+    for (rival, refusal) in [400, 404, 404].into_iter().enumerate() {
+        for is_reversed in [false, true] {
+            let (mut rig, port, associate, rivals) = association_and_rivals();
+            let statuses = race(&mut rig, [associate, rivals[rival].clone()], is_reversed);
+            rig.keep_up();
+            let expected = if is_reversed { ([200, refusal], 0) } else { ([200, 409], 1) };
+            assert_eq!((statuses, rig.floating_ips_of(&port)), expected);
+        }
+    }
+}
+
+#[test]
+fn a_floating_ip_forgets_a_port_abroad_that_is_deleted_before_or_after_its_copy_is_made() {
+    for has_copy in [false, true] {
+        let (mut rig, port, associate, _) = association_and_rivals();
+        rig.run(0, associate);
+        if has_copy {
+            rig.keep_up();
+        }
+        rig.send("a", "DELETE", &format!("ports/{port}"), Value::Null);
+        let shown = rig.get("a", "floatingips");
+        rig.keep_up();
+        assert!(rig.refreshes(0).is_empty());
+        let home = rig.servers[0].cache.view().tenant(TenantId::of_project("a")).unwrap();
+        assert!(home.all::<FloatingIp>().all(|it| it.1.remote.is_none()));
+        assert_eq!(
+            (&shown[0]["revision_number"], &shown),
+            (&json!(3), &rig.get("a", "floatingips"))
+        );
+    }
+}
+
+fn share(rig: &mut Rig, owner: &str, (kind, id): (&str, &str), action: &str) -> Write {
+    let policy =
+        json!({"object_type": kind, "object_id": id, "action": action, "target_tenant": "a"});
+    let policy = rig.send(owner, "POST", "rbac-policies", json!({"rbac_policy": policy})).1;
+    write(
+        owner,
+        "DELETE",
+        &format!("rbac-policies/{}", policy["id"].as_str().unwrap()),
+        Value::Null,
+        None,
+    )
+}
+
+/// A group of `b`, the end of its share, and a rule of `a` that names it.
+fn remote_group(rig: &mut Rig) -> (String, Write, Write) {
+    let [own, remote] = ["a", "b"].map(|it| rig.make(it, "security_group", json!({})));
+    let unshare = share(rig, "b", ("security_group", &remote), "access_as_shared");
+    let rule = json!({"security_group_id": own, "direction": "ingress", "remote_group_id": remote});
+    (remote, unshare, post("a", "security_group_rule", rule))
+}
+
+#[test]
+fn a_groups_share_is_not_ended_under_a_new_rule_that_names_it() {
+    for (is_reversed, expected) in [(false, [201, 409]), (true, [204, 404])] {
+        let mut rig = shared().0;
+        let (_, unshare, rule) = remote_group(&mut rig);
+        assert_eq!(race(&mut rig, [rule, unshare], is_reversed), expected);
+    }
+}
+
+#[test]
+fn a_groups_deletion_is_answered_only_once_other_projects_rules_about_it_are_gone() {
+    let mut rig = shared().0;
+    let (group, _, rule) = remote_group(&mut rig);
+    let rule = rig.prepare(0, rule);
+    assert_eq!(rig.run(0, rule).response.status, 201);
+    assert_eq!(rig.send("b", "DELETE", &format!("security-groups/{group}"), Value::Null).0, 204);
+    assert_eq!(rig.get("a", &format!("security-group-rules?remote_group_id={group}")), json!([]));
+}
+
+#[test]
+fn an_external_network_without_a_subnet_is_neither_deleted_nor_unshared_under_a_new_router() {
+    for (is_reversed, expected) in [(false, [201, 409]), (true, [204, 404])] {
+        for deletes in [false, true] {
+            let mut rig = shared().0;
+            let network = rig.create("admin", "network", json!({}));
+            let unshare = share(&mut rig, "admin", ("network", &network), "access_as_external");
+            let delete =
+                write("admin", "DELETE", &format!("networks/{network}"), Value::Null, None);
+            let router =
+                post("a", "router", json!({"external_gateway_info": {"network_id": network}}));
+            let writes = [router, if deletes { delete } else { unshare }];
+            assert_eq!(race(&mut rig, writes, is_reversed), expected);
+        }
+    }
+}
+
+#[test]
+fn an_external_network_is_not_deleted_under_a_router_of_the_same_batch() {
+    let mut rig = shared().0;
+    let network = rig.create("admin", "network", json!({"router:external": true}));
+    rig.submit(
+        0,
+        post("admin", "router", json!({"external_gateway_info": {"network_id": network}})),
+    );
+    let delete = write("admin", "DELETE", &format!("networks/{network}"), Value::Null, None);
+    assert_eq!(rig.run(0, delete).response.status, 409);
+}
+
+#[test]
+fn balancers_on_two_owners_networks_share_one_quota_of_ports() {
+    for is_reversed in [false, true] {
+        let (mut rig, abroad) = shared();
+        let home = rig.create("a", "network", json!({}));
+        rig.create(
+            "a",
+            "subnet",
+            json!({"network_id": home, "cidr": "10.1.0.0/24", "ip_version": 4}),
+        );
+        set_quota(&mut rig, json!({"port": 1}));
+        let writes = [abroad, home].map(|it| {
+            write(
+                "a",
+                "POST",
+                "lbaas/loadbalancers",
+                json!({"loadbalancer": {"vip_network_id": it}}),
+                None,
+            )
+        });
+        assert_eq!(race(&mut rig, writes, is_reversed), [201, 409]);
+    }
+}
+
+#[test]
+fn a_binding_and_its_hosts_retirement_never_both_succeed() {
+    for (is_reversed, expected) in [(false, [200, 409]), (true, [204, 400])] {
+        let (mut rig, network) = shared();
+        let port = rig.make(
+            "owner",
+            "port",
+            json!({"network_id": network, "device_owner": "compute:nova"}),
+        );
+        let bind = write(
+            "admin",
+            "PUT",
+            &format!("ports/{port}"),
+            json!({"port": {"binding:host_id": "host-1"}}),
+            None,
+        );
+        let retire = plain(Work::Remove { name: "host-1".into(), force: false });
+        assert_eq!(race(&mut rig, [bind, retire], is_reversed), expected);
+    }
+}
+
+#[test]
+fn a_quota_of_public_addresses_or_bytes_that_was_set_stops_an_admin_too() {
+    let mut rig = shared().0;
+    set_quota(&mut rig, json!({"public_address": 1, "store_mib": 0}));
+    let network = json!({"network": {"project_id": "a"}});
+    assert_eq!(rig.send("admin", "POST", "networks", network).0, 409);
+    set_quota(&mut rig, json!({"store_mib": 1}));
+    let port = json!({"project_id": "a", "network_id": rig.public});
+    rig.make("admin", "port", port.clone());
+    let floating = json!({"project_id": "a", "floating_network_id": rig.public});
+    for (kind, fields) in [("port", port), ("floatingip", floating)] {
+        assert_eq!(rig.send("admin", "POST", &format!("{kind}s"), json!({kind: fields})).0, 409);
     }
 }

@@ -46,6 +46,12 @@ pub fn write(project: &str, method: &str, path: &str, body: Value, key: Option<&
     Write { work: Work::Request(request), key, limited: project != "admin" }
 }
 
+/// Steps of the import of `project`, in the tenant of `holder`.
+pub fn import(project: &str, holder: &str, steps: Value) -> Write {
+    let batch = json!({"project": project, "holder": holder, "steps": steps});
+    plain(Work::Request(Request::import(serde_json::from_value(batch).unwrap()).unwrap()))
+}
+
 pub fn plain(work: Work) -> Write {
     Write { work, key: None, limited: false }
 }

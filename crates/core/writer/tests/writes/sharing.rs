@@ -41,7 +41,7 @@ impl Rig {
     }
 
     /// A whole write through server 0, with its copies.
-    fn send(&mut self, project: &str, method: &str, path: &str, body: Value) -> (u16, Value) {
+    pub fn send(&mut self, project: &str, method: &str, path: &str, body: Value) -> (u16, Value) {
         let write = self.prepare(0, write(project, method, path, body, None));
         let answer = self.run(0, write);
         for _ in 0..if answer.awaits_copies { 2 } else { 0 } {
@@ -50,13 +50,13 @@ impl Rig {
         (answer.response.status, member(&answer.response.body))
     }
 
-    fn make(&mut self, project: &str, kind: &str, fields: Value) -> String {
+    pub fn make(&mut self, project: &str, kind: &str, fields: Value) -> String {
         let (status, made) = self.send(project, "POST", &format!("{kind}s"), json!({kind: fields}));
         assert_eq!(status, 201, "{made}");
         made["id"].as_str().unwrap().to_owned()
     }
 
-    fn refreshes(&mut self, server: usize) -> Vec<Write> {
+    pub fn refreshes(&mut self, server: usize) -> Vec<Write> {
         self.feed(server);
         self.servers[server].cache.view().refreshes(None).collect()
     }
@@ -71,7 +71,7 @@ impl Rig {
         self.owner().count(Kind::RuleCopy) - 2
     }
 
-    fn floating_ips_of(&mut self, port: &str) -> usize {
+    pub fn floating_ips_of(&mut self, port: &str) -> usize {
         let id = ObjectRef::from_uuid(port.parse().unwrap()).unwrap().id;
         self.owner().get::<Port>(id).unwrap().object.detail.as_ref().unwrap().floating.len()
     }

@@ -16,7 +16,7 @@ fn bulk(kind: &str, items: impl IntoIterator<Item = Value>) -> Write {
     write("a", "POST", kind, json!({kind: Value::from_iter(items)}), None)
 }
 
-/// A group that takes 51 KB, all of which is copied for each new rule.
+/// A group that takes 51 KB.
 fn large_group(rig: &mut Rig) -> String {
     let tags: Vec<_> = (0..50).map(|n| format!("{n}{}", "😀".repeat(250))).collect();
     rig.create("a", "security_group", json!({"tags": tags}))
@@ -29,6 +29,17 @@ fn rules(group: &str, count: u16) -> impl Iterator<Item = Value> {
             "protocol": "tcp", "port_range_min": n, "port_range_max": n,
         })
     })
+}
+
+/// Makes so many forwardings, each of which copies a port of 51 KB, and is then refused.
+fn costly_refusal(rig: &mut Rig, network: &str, count: u16) -> Write {
+    let tags: Vec<_> = (0..50).map(|n| format!("{n}{}", "😀".repeat(250))).collect();
+    let port = rig.create("a", "port", json!({"network_id": network, "tags": tags}));
+    let floating = rig.create("a", "floatingip", json!({"floating_network_id": rig.public}));
+    let one = |n| json!({"internal_port_id": port, "external_port": n, "internal_port": n});
+    let body =
+        json!({"port_forwardings": Value::from_iter((1..=count).map(one).chain([json!({})]))});
+    write("a", "POST", &format!("floatingips/{floating}/port_forwardings"), body, None)
 }
 
 #[test]
@@ -63,10 +74,9 @@ fn a_new_port_costs_no_more_behind_thousands_of_full_pools() {
 fn refused_writes_count_as_work_and_keep_no_move_waiting() {
     let mut rig = Rig::new("198.18.0.0/24");
     let (network, _) = rig.routed_network("a");
-    let (vm, group) = (rig.vm(&network), large_group(&mut rig));
+    let (vm, refused) = (rig.vm(&network), costly_refusal(&mut rig, &network, 100));
     rig.feed(0);
-    let refused = || bulk("security_group_rules", rules(&group, 200).chain([json!({})]));
-    let numbers: Vec<_> = (0..100).map(|_| rig.submit(0, refused())).collect();
+    let numbers: Vec<_> = (0..100).map(|_| rig.submit(0, refused.clone())).collect();
     // It stops after the first, so a move that comes now goes before the second.
     let (steps, asked) = steps_of(|| rig.poll(0));
     assert!(steps < 1_000_000, "one poll took {steps} steps");
@@ -87,12 +97,12 @@ fn refused_writes_count_as_work_and_keep_no_move_waiting() {
 #[test]
 fn a_bulk_request_is_given_up_when_it_takes_too_much_work_but_no_ordinary_one_is() {
     let mut rig = Rig::new("198.18.0.0/24");
-    let group = large_group(&mut rig);
-    let (steps, costly) =
-        steps_of(|| rig.run(0, bulk("security_group_rules", rules(&group, 9000))));
+    let (network, _) = rig.routed_network("a");
+    let costly = costly_refusal(&mut rig, &network, 1000);
+    let (steps, costly) = steps_of(|| rig.run(0, costly));
     assert!([413, 429].contains(&costly.response.status) && steps < 6_000_000, "{steps} steps");
 
-    rig.pass(5000);
+    let mut rig = Rig::new("198.18.0.0/24");
     let (network, _) = rig.routed_network("a");
     let ports = bulk("ports", vec![json!({"network_id": network}); 9999]);
     rig.submit(0, ports);

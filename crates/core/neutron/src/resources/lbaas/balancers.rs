@@ -137,7 +137,6 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
             ..Default::default()
         },
     );
-    super::ports::follow_vip(edit, port_id)?;
     update(edit, id, call)?;
     create_parts(edit, &POOLS, id, call)?;
     create_parts(edit, &LISTENERS, id, call)
@@ -254,10 +253,14 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     }
     let Balancer { object, owns_port, .. } = edit.copy(id)?;
     edit.remove(id);
+    // Release 0.3.0 let a router take the port, and delete it.
+    let Ok(port) = edit.copy::<Port>(object.port) else { return Ok(()) };
+    if port.object.router.is_some() {
+        return Ok(());
+    }
     if owns_port {
         return (PORTS.delete)(edit, object.port, caller);
     }
-    let port: Port = edit.copy(object.port)?;
     edit.put(object.port, Port { device_id: String::new(), device_owner: String::new(), ..port });
     Ok(())
 }
@@ -276,6 +279,8 @@ pub(super) fn delete_with_parts(edit: &mut Edit<'_>, id: Id, caller: &Caller) ->
 fn show(view: View<'_>, id: Id) -> Option<Value> {
     let tenant = view.tenant;
     let Balancer { object, subnet, additional_subnet, provider, .. } = tenant.get(id)?;
+    let network = (tenant.get(object.port).map(|it: &Port| it.object.network))
+        .or_else(|| Some(tenant.get::<Subnet>(*subnet)?.object.network));
     let show_vip =
         |(address, subnet)| json!({"ip_address": address, "subnet_id": tenant.uuid(subnet)});
     Some(json!({
@@ -289,7 +294,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "provider": provider,
         "provisioning_status": status::ACTIVE,
         "vip_address": object.address,
-        "vip_network_id": tenant.uuid(tenant.get::<Port>(object.port)?.object.network),
+        "vip_network_id": network.map(|it| tenant.uuid(it)),
         "vip_port_id": tenant.uuid(object.port),
         "vip_qos_policy_id": null,
         "vip_sg_ids": [],

@@ -108,7 +108,8 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     // In a whole tree, a name alone stands for a pool that is described elsewhere.
     let name = pool.fields.given("name").filter(|_| pool.fields.given("protocol").is_none());
     let named = name.and_then(|name| {
-        edit.naming::<MemberPool>(balancer).find(|it| *name.value == it.1.common.name)
+        let mut pools = edit.find::<MemberPool>(Key::named(name.value.as_str()?));
+        pools.find(|(_, it)| it.object.balancer == balancer && *name.value == it.common.name)
     });
     let pool = named.map(|it| it.0).map_or_else(|| Request::create(edit, &POOLS, pool), Ok)?;
     set_pool(edit, id, Some(pool))

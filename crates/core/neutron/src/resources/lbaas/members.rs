@@ -75,12 +75,8 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     }
     let mut pool: MemberPool = edit.copy(pool_id)?;
     let common = guests::inherit(edit, pool_id, common, call)?;
-    let named_subnet = call
-        .fields
-        .filled("subnet_id")
-        .map(|it| guests::find(edit, &SUBNETS, call, it))
-        .transpose()?;
-    let subnet = find_subnet(edit, &edit.copy(pool.object.balancer)?, named_subnet, address)?;
+    let named_subnet = read_subnet(edit, call)?;
+    let subnet = find_subnet(edit, pool_id, named_subnet, address)?;
 
     let sizes = &mut pool.block_sizes;
     let block = sizes.iter().position(|&size| size < model::Member::BLOCK).unwrap_or(sizes.len());
@@ -102,17 +98,22 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         ..Default::default()
     };
     edit.put(id, Member { common, object, named_subnet, subnet, ..Default::default() });
-    ports::resolve(edit, id)?;
     update(edit, id, call)
 }
 
+fn read_subnet(edit: &Edit<'_>, call: Call<'_>) -> Result<Option<Id>> {
+    call.fields.filled("subnet_id").map(|it| guests::find(edit, &SUBNETS, call, it)).transpose()
+}
+
 /// The subnet that has a member's address. One that is set aside for documentation needs none: no provider reaches it.
-fn find_subnet(
+pub(super) fn find_subnet(
     tenant: &Tenant,
-    balancer: &Balancer,
+    pool: Id,
     named: Option<Id>,
     address: IpAddr,
 ) -> Result<Option<Id>> {
+    let balancer = tenant.get(pool).and_then(|it: &MemberPool| tenant.get(it.object.balancer));
+    let balancer: &Balancer = balancer.ok_or_else(Error::no_such_path)?;
     let has_it =
         |id: &Id| tenant.get::<Subnet>(*id).is_some_and(|it| it.object.cidr.contains(&address));
     let own = || [balancer.subnet].into_iter().chain(balancer.additional_subnet);
@@ -169,6 +170,7 @@ fn is_for_documents(address: IpAddr) -> bool {
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     let (fields, mut member) = (call.fields, edit.copy::<Member>(id)?);
+    let port = ports::port_of(edit, id, &member).and_then(|port| edit.get::<Port>(port));
     let object = &mut member.object;
     assign_up(fields, &mut object.up)?;
     assign_or(fields, "weight", (&mut object.weight, 1), |it| it.integer_in(0..=256))?;
@@ -176,7 +178,6 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     assign_or(fields, "monitor_port", (&mut object.monitor_port, None), |it| {
         it.integer_in(1..=u16::MAX).map(Some)
     })?;
-    let port = object.port.and_then(|port| edit.get::<Port>(port));
     assign_or(fields, "monitor_address", (&mut object.monitor_address, None), |field| {
         let address = read_address(field)?;
         match address.is_ipv4() == object.address.is_ipv4()
@@ -207,7 +208,6 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     }
     edit.put(object.pool, pool);
     edit.remove(id);
-    object.port.into_iter().for_each(|port| ports::mark(edit, port));
     Ok(())
 }
 
@@ -230,6 +230,13 @@ pub(super) fn add_all(edit: &mut Edit<'_>, pool: Id, given: Arguments<'_>) -> Re
         };
         call.fields
             .only(&[MEMBERS.fixed, MEMBERS.editable, &["project_id", "tenant_id"]].concat())?;
+        let member: Member = edit.copy(id)?;
+        if let named_subnet @ Some(_) = read_subnet(edit, call)?
+            && named_subnet != member.named_subnet
+        {
+            let subnet = find_subnet(edit, pool, named_subnet, member.object.address)?;
+            edit.put(id, Member { named_subnet, subnet, ..member });
+        }
         // As in Octavia, what the batch leaves out goes back to its default, but for the name and the tags.
         let value = |name: &str| {
             call.fields
@@ -242,11 +249,7 @@ pub(super) fn add_all(edit: &mut Edit<'_>, pool: Id, given: Arguments<'_>) -> Re
             .iter()
             .filter_map(|&name| Some((name.to_owned(), value(name)?)))
             .collect();
-        let before = edit.copy::<Member>(id)?;
         Request::update(edit, &MEMBERS, id, Call { fields: Fields::new(&changes), ..call })?;
-        if edit.get(id) != Some(&before) {
-            edit.touch(id);
-        }
     }
     Ok(Response::empty(202))
 }

@@ -149,7 +149,6 @@ fn read_persistence(field: Field<'_>) -> Result<Option<u32>> {
 fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     for listener in children(edit, id, Kind::Listener) {
         listeners::set_pool(edit, listener, None)?;
-        edit.touch(listener);
     }
     for of in [&MEMBERS, &MONITORS] {
         children(edit, id, of.kind).into_iter().try_for_each(|it| (of.delete)(edit, it, caller))?;

@@ -1,54 +1,114 @@
 //! Keeps load balancers in step with the ports that have their VIPs and their members' addresses.
 
-use meshgate_model::{FixedIp, HealthReport, Id};
+use std::net::{Ipv4Addr, Ipv6Addr};
 
-use super::{children, unsupported};
+use meshgate_model::{self as model, FixedIp, HealthReport, Id};
+
+use super::{children, members, unsupported};
 use crate::{
-    Edit, Error, Tenant,
+    Edit, Error, Resource, Tenant,
     http::Result,
     state::{
-        Key, Kind, Port,
+        Key, Kind, Port, Stored, Subnet,
         lbaas::{Balancer, Member},
     },
 };
 
-/// Call it once a request has written or deleted a port.
-pub fn follow(edit: &mut Edit<'_>, id: Id) -> Result<()> {
-    if edit.count(Kind::Balancer) == 0 {
-        return Ok(());
+/// The balancers' part of [`Edit::settle`], for a resource that was `old` before.
+pub fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()> {
+    match (old, edit.resource(id)) {
+        (Some(Resource::Member(old)), None) => {
+            old.object.port.into_iter().for_each(|it| mark(edit, it))
+        }
+        _ if edit.count(Kind::Balancer) == 0 => {}
+        (_, Some(Resource::Member(_))) => resolve(edit, id),
+        (None, Some(Resource::Balancer(new))) => {
+            let port = new.object.port;
+            check_vip(edit, port, None)?;
+            copy_floating_ip(edit, port);
+        }
+        (Some(Resource::Subnet(_)), None) => {
+            let members = [members_on(edit, id), children(edit, id, Kind::Member)];
+            members.concat().into_iter().for_each(|it| resolve(edit, it));
+        }
+        (Some(Resource::Port(_)), _) | (_, Some(Resource::Port(_))) => {
+            let old = old.and_then(Port::of);
+            check_vip(edit, id, old)?;
+            copy_floating_ip(edit, id);
+            members_near(edit, id, old).into_iter().for_each(|it| resolve(edit, it));
+        }
+        _ => {}
     }
-    let addresses = edit.get::<Port>(id).into_iter().flat_map(|port| &port.object.fixed_ips);
-    let mut members = children(edit, id, Kind::Member);
-    members.extend(addresses.flat_map(|ip| edit.ids(Key::MemberAt(ip.subnet, ip.address))));
-    members.into_iter().try_for_each(|member| resolve(edit, member))?;
-    follow_vip(edit, id)
+    Ok(())
 }
 
-/// Gives the balancer on a port that port's floating IP. Fails if the port can no longer have a VIP.
-pub fn follow_vip(edit: &mut Edit<'_>, port: Id) -> Result<()> {
-    let Some(&id) = children(edit, port, Kind::Balancer).first() else { return Ok(()) };
-    let mut balancer: Balancer = edit.copy(id)?;
-    let vips = Vec::from_iter(balancer.object.vips());
-    let serves = |it: &&Port| {
-        !it.has_any_binding()
-            && vips.iter().all(|&vip| it.object.fixed_ips.iter().any(|ip| ip.address == vip))
+/// Fails if a VIP's port has become unfit for that.
+fn check_vip(tenant: &Tenant, port: Id, old: Option<&Port>) -> Result<()> {
+    let Some((id, balancer)) = tenant.naming::<Balancer>(port).next() else { return Ok(()) };
+    let in_use = || {
+        let port = old.and_then(|it| it.common.imported).unwrap_or_else(|| tenant.uuid(port));
+        let id = tenant.uuid(id);
+        let message = format!("Port {port} has the VIP of load balancer {id}. Delete that first.");
+        Error::conflict("ServicePortInUse", message)
     };
-    let Some(detail) = edit.get(port).filter(serves).and_then(|it| it.object.detail.as_ref())
-    else {
-        let message = format!(
-            "Port {} has the VIP of load balancer {}. Delete that first.",
-            edit.uuid(port),
-            edit.uuid(id)
-        );
-        return Err(Error::conflict("ServicePortInUse", message));
+    let new = tenant.get::<Port>(port).ok_or_else(in_use)?;
+    let has_become = |test: &dyn Fn(&Port) -> bool| test(new) && !old.is_some_and(test);
+    let has_got = |test: fn(&model::PortDetail) -> bool| {
+        has_become(&|it| it.object.detail.as_deref().is_some_and(test))
     };
-    if !detail.forwards.is_empty() {
-        return Err(unsupported("a port forwarding to a VIP", "Give its port a floating IP"));
+    let has_lost = |vip| has_become(&|it| it.object.fixed_ips.iter().all(|ip| ip.address != vip));
+    if has_become(&Port::has_any_binding)
+        || has_become(&|it| it.object.router.is_some())
+        || balancer.object.vips().any(has_lost)
+    {
+        Err(in_use())
+    } else if has_got(|it| !it.forwards.is_empty()) {
+        Err(unsupported("a port forwarding to a VIP", "Give its port a floating IP"))
+    } else if has_got(|it| it.qos_policy.is_some()) {
+        Err(unsupported("a QoS policy on a VIP's port", "Give one to each member's port"))
+    } else if has_become(&|it| it.object.community.is_some()) {
+        Err(unsupported("a VIP's port that is not promiscuous", "Use the listeners' allowed_cidrs"))
+    } else if old.is_some() && has_become(&|it| !it.object.up) {
+        // As in Octavia, a port that is down already may be given a VIP.
+        Err(unsupported("taking a VIP's port down", "Set the load balancer's admin_state_up"))
+    } else {
+        Ok(())
     }
-    balancer.object.floating =
-        detail.floating.iter().find(|it| vips.contains(&it.private)).copied();
+}
+
+/// Gives the balancer on a port that port's floating IP.
+fn copy_floating_ip(edit: &mut Edit<'_>, port: Id) {
+    let Some((id, balancer)) = edit.naming::<Balancer>(port).next() else { return };
+    let detail = edit.get::<Port>(port).and_then(|it| it.object.detail.as_ref());
+    let mut all = detail.iter().flat_map(|it| &it.floating).copied();
+    let floating = all.find(|it| balancer.object.vips().any(|vip| vip == it.private));
+    let mut balancer = balancer.clone();
+    balancer.object.floating = floating;
     edit.put(id, balancer);
-    Ok(())
+}
+
+/// The members that may have gained or lost a port by this change of one.
+fn members_near(tenant: &Tenant, id: Id, old: Option<&Port>) -> Vec<Id> {
+    let new = tenant.get::<Port>(id);
+    let [before, after] =
+        [old, new].map(|it| it.map(|it| (&it.object.fixed_ips, &it.device_id, &it.device_owner)));
+    if before == after {
+        return Vec::new();
+    }
+    let mut members = children(tenant, id, Kind::Member);
+    for ip in new.iter().flat_map(|it| &it.object.fixed_ips) {
+        let keys = [ip.subnet, Member::NO_SUBNET].map(|it| Key::MemberAt(it, ip.address));
+        members.extend(keys.into_iter().flat_map(|key| tenant.ids(key)));
+    }
+    if new.is_some_and(|it| it.object.router.is_some()) {
+        members.extend(members_on(tenant, Member::NO_SUBNET));
+    }
+    members
+}
+
+fn members_on(tenant: &Tenant, subnet: Id) -> Vec<Id> {
+    let (first, last) = (Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::from_bits(u128::MAX).into());
+    tenant.scan(Key::MemberAt(subnet, first)..=Key::MemberAt(subnet, last)).map(|it| it.1).collect()
 }
 
 /// Never another project's port, because health checks need not pass a member's security groups.
@@ -56,23 +116,34 @@ pub(super) fn owner(tenant: &Tenant, project: &str, ip: FixedIp) -> Option<Id> {
     tenant.ids(Key::Address(ip.subnet, ip.address)).find(|&id| tenant.project_of(id) == project)
 }
 
-/// Gives a member the port that has its address.
-pub(super) fn resolve(edit: &mut Edit<'_>, id: Id) -> Result<()> {
-    let mut member: Member = edit.copy(id)?;
-    let port = member.subnet.and_then(|subnet| {
-        owner(edit, edit.project_of(id), FixedIp { subnet, address: member.object.address })
-    });
+/// The port that has a member's address, unless that is a router's or a VIP's.
+pub(super) fn port_of(tenant: &Tenant, id: Id, member: &Member) -> Option<Id> {
+    let ip = FixedIp { subnet: member.subnet?, address: member.object.address };
+    owner(tenant, tenant.project_of(id), ip).filter(|&port| {
+        tenant.get(port).is_some_and(|it: &Port| it.object.router.is_none())
+            && children(tenant, port, Kind::Balancer).is_empty()
+    })
+}
+
+/// Gives a member the subnet and the port that have its address.
+fn resolve(edit: &mut Edit<'_>, id: Id) {
+    let Ok(mut member) = edit.copy::<Member>(id) else { return };
+    let exists = |&subnet: &Id| edit.get::<Subnet>(subnet).is_some();
+    member.named_subnet = member.named_subnet.filter(exists);
+    let model::Member { pool, address, .. } = member.object;
+    member.subnet = (member.subnet.filter(exists))
+        .or_else(|| members::find_subnet(edit, pool, member.named_subnet, address).ok()?);
+    let port = port_of(edit, id, &member);
     let old = std::mem::replace(&mut member.object.port, port);
+    member.object.is_healthy = member.object.is_healthy.filter(|_| old == port);
+    edit.put(id, member);
     if old != port {
-        member.object.is_healthy = None;
-        edit.put(id, member);
         old.into_iter().chain(port).for_each(|port| mark(edit, port));
     }
-    Ok(())
 }
 
 /// Has a port sent to the gateways for as long as it has a member.
-pub(super) fn mark(edit: &mut Edit<'_>, id: Id) {
+fn mark(edit: &mut Edit<'_>, id: Id) {
     let is_member = edit.ids(Key::Names(id, Kind::Member)).next().is_some();
     if let Some(mut port) = edit.get::<Port>(id).cloned() {
         port.detail_mut().is_member = is_member;

@@ -1,12 +1,13 @@
 //! `operating_status`, which is worked out for each read from what the members' hosts have reported.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{self as model, Id};
 use serde_json::{Value, json};
 
 use super::{children, monitors};
 use crate::{
+    Error,
     http::{Method, Result},
     resources::{
         View,
@@ -20,6 +21,11 @@ use crate::{
 
 /// The only `provisioning_status`. A write that is answered is saved, and nothing is left to provision.
 pub const ACTIVE: &str = "ACTIVE";
+
+/// A tree shows a pool again for each of its listeners, and takes four times its length while it is made.
+const MAX_TREE_BYTES: usize = 16 << 20;
+/// A member in that tree, without its name.
+const MEMBER_BYTES: usize = 200;
 
 const ONLINE: &str = "ONLINE";
 const OFFLINE: &str = "OFFLINE";
@@ -97,6 +103,16 @@ fn health(view: View<'_>, member: &model::Member) -> &'static str {
 /// The statuses of a balancer and of all its parts.
 pub fn tree(view: View<'_>, id: Id, _: &str) -> Result<Value> {
     let tenant = view.tenant;
+    let used = || tenant.naming::<Listener>(id).filter_map(|it| it.1.object.pool);
+    let bytes =
+        |pool| tenant.naming::<Member>(pool).map(|it| MEMBER_BYTES + it.1.common.name.len()).sum();
+    let mut sizes = BTreeMap::<Id, usize>::new();
+    if used().map(|it| *sizes.entry(it).or_insert_with(|| bytes(it))).sum::<usize>()
+        > MAX_TREE_BYTES
+    {
+        let message = "This status tree would take over 16 MiB. List each pool's members instead.";
+        return Err(Error::new(400, "StatusTreeTooLarge", message));
+    }
     let node = |id, status: &str, mut more: Value| {
         let name = tenant.resource(id).and_then(|it| it.common()).map(|it| &it.name);
         (more["id"], more["name"]) = (json!(tenant.uuid(id)), json!(name));
@@ -119,11 +135,12 @@ pub fn tree(view: View<'_>, id: Id, _: &str) -> Result<Value> {
         tenant.naming(id).for_each(|it| shown["health_monitor"] = monitor(it));
         shown
     };
+    let pools = BTreeMap::from_iter(sizes.into_keys().map(|id| (id, pool(id))));
     let listener = |(id, Listener { object, .. }): (Id, &Listener)| {
         node(
             id,
             of_listener(view, object),
-            json!({"pools": Value::from_iter(object.pool.map(pool))}),
+            json!({"pools": Vec::from_iter(object.pool.and_then(|it| pools.get(&it)))}),
         )
     };
     let listeners = Value::from_iter(tenant.naming(id).map(listener));

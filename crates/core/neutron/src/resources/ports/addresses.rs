@@ -102,15 +102,15 @@ fn follow_mac(tenant: &Tenant, id: Id, port: &mut Port) -> Result<()> {
 
 /// Gives each VM's port on a network its address on a new automatic subnet.
 pub fn join_automatic(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
-    let object = edit.copy::<Subnet>(subnet)?.object;
+    let new @ Subnet { object, .. } = &edit.copy(subnet)?;
     let ports = edit.naming::<Port>(object.network).take_while(|_| object.is_automatic());
-    let ports = ports.filter(|(_, it)| it.object.router.is_none());
+    let ports = ports
+        .filter(|(_, it)| it.object.router.is_none() && new.rank_for(&it.device_owner).is_some());
     for id in Vec::from_iter(ports.map(|it| it.0)) {
         let mut port: Port = edit.copy(id)?;
         port.object.fixed_ips.push(FixedIp { subnet, address: object.cidr.network() });
         follow_mac(edit, id, &mut port)?;
         edit.put(id, port);
-        edit.touch(id);
     }
     Ok(())
 }
@@ -123,7 +123,6 @@ pub fn leave_automatic(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
         if port.object.router.is_none() {
             port.object.fixed_ips.retain(|ip| ip.subnet != subnet);
             edit.put(id, port);
-            edit.touch(id);
         }
     }
     Ok(())

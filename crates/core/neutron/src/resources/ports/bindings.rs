@@ -85,7 +85,6 @@ pub fn rebind(edit: &mut Edit<'_>, id: Id) -> Result<()> {
         placement::bind(edit, &mut port, name, host);
         placement::require_own_device_name(edit, id, &port)?;
         settle(edit, id, port);
-        edit.touch(id);
     }
     Ok(())
 }
@@ -107,7 +106,6 @@ pub fn end_move(edit: &mut Edit<'_>, id: Id, generation: Generation) -> Result<(
         Whereabouts::Unknown | Whereabouts::Unheard => return Ok(()),
     }
     settle(edit, id, port);
-    edit.touch(id);
     Ok(())
 }
 

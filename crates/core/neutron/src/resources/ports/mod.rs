@@ -191,7 +191,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
         ranges::release(edit, &mut port);
     }
     settle(edit, id, port);
-    lbaas::ports::follow(edit, id)
+    Ok(())
 }
 
 fn has_new_guest(old: &Port, new: &Port) -> bool {
@@ -207,13 +207,7 @@ pub fn settle(edit: &mut Edit<'_>, id: Id, mut port: Port) {
 
 fn assign_qos(edit: &mut Edit<'_>, port: &mut Port, call: Call<'_>) -> Result<()> {
     let old = port.object.detail.as_ref().and_then(|it| it.qos_policy);
-    let new = super::qos::read(edit, old, call)?;
-    if new != old {
-        if new.is_some() && port.object.router.is_some() {
-            return Err(Error::invalid("qos_policy_id", "Only a VM's port can have one"));
-        }
-        port.detail_mut().qos_policy = new;
-    }
+    port.detail_mut().qos_policy = super::qos::read(edit, old, call)?;
     Ok(())
 }
 
@@ -249,10 +243,8 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     }
     external::release(edit, &port.object.fixed_ips);
     ranges::release(edit, &mut port);
-    super::logs::remove_those_of(edit, id);
     edit.remove(id);
-    super::uplink::remove_if_unused(edit, port.object.network)?;
-    lbaas::ports::follow(edit, id)
+    super::uplink::remove_if_unused(edit, port.object.network)
 }
 
 pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {

@@ -29,7 +29,6 @@ pub fn join(edit: &mut Edit<'_>, id: Id, member: TrunkMember, caller: &Caller) -
     ranges::release(edit, &mut port);
     (port.device_owner, port.detail_mut().trunk) = (OWNER.into(), Some(member));
     place(edit, id, port, &parent);
-    edit.touch(id);
     Ok(())
 }
 
@@ -38,7 +37,6 @@ pub fn leave(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     ranges::release(edit, &mut port);
     (port.device_owner, port.detail_mut().trunk) = (String::new(), None);
     place(edit, id, port, &Port::default());
-    edit.touch(id);
     Ok(())
 }
 

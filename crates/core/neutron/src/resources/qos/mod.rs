@@ -79,7 +79,6 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
-    edit.claims.rely_on_holders();
     if let Some(user) = sharing::qos::find_user(edit, id, |tenant, user| Some(tenant.uuid(user))) {
         let message = format!("QoS policy {} is used by {user}.", edit.uuid(id));
         return Err(Error::conflict("QosPolicyInUse", message));

@@ -176,7 +176,6 @@ fn add_up(edit: &mut Edit<'_>, policy: Id) -> Result<()> {
         }
     }
     edit.put(policy, QosPolicy { object, ..edit.copy(policy)? });
-    edit.touch(policy);
     Ok(())
 }
 

@@ -116,7 +116,6 @@ fn put(edit: &mut Edit<'_>, id: Id, policy: Policy) -> Result<()> {
     }
     subnet_pools::share(edit, resource, target)?;
     edit.put(id, policy);
-    edit.touch(resource);
     Ok(())
 }
 
@@ -155,7 +154,6 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     let old = take(edit, id, caller)?;
     users::require_none(edit, &old)?;
-    edit.touch(old.resource);
     let is_external = |policy: &Policy| policy.access == Access::External;
     if is_external(&old) && !edit.naming(old.resource).any(|(_, it)| is_external(it)) {
         networks::set_external(edit, old.resource, false, caller)?;
@@ -178,7 +176,6 @@ pub fn set_for_everyone(
             let policy =
                 Policy { common, resource, target: EVERYONE.into(), access, ..Policy::default() };
             edit.put(id, policy);
-            edit.touch(resource);
             Ok(())
         }
         (Some(id), false) => {

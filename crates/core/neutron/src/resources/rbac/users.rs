@@ -3,12 +3,10 @@
 use meshgate_model::{Id, ObjectRef, TenantId};
 
 use crate::{
-    Edit, Error, Resource, Tenant, directory,
+    Edit, Error, Resource, Shared, Tenant, directory,
     http::Result,
-    resources::{ports::security, subnets},
-    state::{
-        Access, EVERYONE, FloatingIp, Key, Kind, Network, Policy, Port, QosPolicy, Router, Rule,
-    },
+    resources::ports::security,
+    state::{Access, EVERYONE, FloatingIp, Key, Network, Policy, Port, QosPolicy, Router, Rule},
 };
 
 /// Fails if some project needs the policy `old`, which this write has deleted or given another target.
@@ -48,10 +46,14 @@ pub fn require_none(edit: &mut Edit<'_>, old: &Policy) -> Result<()> {
 /// Has the write saved only if no other tenant has begun to use the resource meanwhile.
 fn exclude_new_users(edit: &mut Edit<'_>, resource: Id) {
     match edit.resource(resource) {
-        Some(it) if it.may_be_copied() => edit.claims.rely_on_holders(),
-        Some(Resource::Network(_)) => {
-            edit.ids(Key::Names(resource, Kind::Subnet)).any(|it| subnets::is_claimed(edit, it));
+        Some(it) if it.may_be_copied() => {
+            edit.claims.exclude_new_users(Shared::Originals(edit.id()))
         }
+        Some(Resource::Network(it)) if it.external => {
+            edit.claims.exclude_new_users(Shared::ExternalNetworks)
+        }
+        // Its users are in this tenant.
+        Some(Resource::Network(_)) => {}
         _ => edit.claims.lock_pools(),
     }
 }
@@ -60,7 +62,7 @@ fn exclude_new_users(edit: &mut Edit<'_>, resource: Id) {
 fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
     let at = edit.object_ref(policy.resource);
     let at_home = |uses: &dyn Fn(&Tenant) -> bool| {
-        edit.cloud.tenant(guest).filter(|it| uses(it)).map(|it| it.head().project.clone())
+        edit.tenant(guest).filter(|it| uses(it)).map(|it| it.head().project.clone())
     };
     let has_own_rule = |home: &Tenant| {
         home.copy_of(at).is_some_and(|it| home.find::<Rule>(Key::RemoteGroup(it)).next().is_some())
@@ -85,10 +87,9 @@ fn user(edit: &Edit<'_>, guest: TenantId, policy: &Policy) -> Option<String> {
                 let mut ports = home.copy_of(at).into_iter().flat_map(|it| home.naming::<Port>(it));
                 ports.any(|(_, port)| port.common.project.is_empty())
             };
-            let others = edit.cloud.tenants_concerning(guest);
-            let mut holders = others.iter().filter(|it| it.id() != edit.id()).chain([&**edit]);
+            let holders = edit.with_others(edit.cloud.tenants_concerning(guest));
             at_home(&|home| has_own_port(home) || has_own_rule(home))
-                .or_else(|| holders.find_map(|it| with_member(it, guest, at)))
+                .or_else(|| holders.iter().find_map(|it| with_member(it, guest, at)))
         }
         _ => at_home(&|home| home.ids(Key::PartOf(at)).next().is_some()),
     }

@@ -48,7 +48,6 @@ pub fn add(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value>
     security::set_aside(&mut port);
     let reply = describe(edit, router, id, &port, ip);
     edit.put(id, port);
-    edit.touch(router);
     ips.iter().for_each(|&ip| settle_if_snat(edit, router, ip));
     Ok(reply)
 }
@@ -66,9 +65,7 @@ pub fn remove(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Val
         edit.remove(id);
     } else {
         edit.put(id, kept);
-        edit.touch(id);
     }
-    edit.touch(router);
     lost.object.fixed_ips.iter().for_each(|&ip| settle_if_snat(edit, router, ip));
     Ok(reply)
 }
@@ -99,8 +96,6 @@ fn unused_port(edit: &mut Edit<'_>, id: Id) -> Result<Port> {
     }
     port.active = HostBinding::default();
     crate::ranges::release(edit, &mut port);
-    port.common.revision += 1;
-    port.common.updated_at = edit.cloud.now();
     Ok(port)
 }
 

@@ -72,14 +72,11 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         return Err(Error::conflict("SecurityGroupRuleExists", message));
     }
     edit.put(id, rule);
-    edit.touch(group);
     Ok(())
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
-    let group = edit.copy::<Rule>(id)?.object.group;
     edit.remove(id);
-    edit.touch(group);
     Ok(())
 }
 

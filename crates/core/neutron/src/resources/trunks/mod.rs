@@ -142,7 +142,6 @@ pub fn release_port(edit: &mut Edit<'_>, port: Id, caller: &Caller) -> Result<()
             let mut trunk = trunk.clone();
             trunk.subports.retain(|&it| it != port);
             edit.put(id, trunk);
-            edit.touch(id);
         }
         None => {}
     }

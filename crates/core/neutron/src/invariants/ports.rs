@@ -1,0 +1,38 @@
+//! What must hold of a port, whatever has written it.
+
+use meshgate_model::{Format, Id};
+
+use crate::{
+    Caller, Edit, Error, Resource, Role,
+    http::Result,
+    resources::logs,
+    state::{Port, Stored},
+};
+
+pub(super) fn follow(edit: &mut Edit<'_>, id: Id, old: Option<&Resource>) -> Result<()> {
+    let old = old.and_then(Port::of);
+    let Some(new) = edit.get::<Port>(id) else {
+        if old.is_some() {
+            logs::remove_those_of(edit, id);
+        }
+        return Ok(());
+    };
+    let has_become = |test: fn(&Port) -> bool| test(new) && !old.is_some_and(test);
+    if has_become(is_limited_interface) {
+        return Err(Error::invalid("qos_policy_id", "Only a VM's port can have one"));
+    }
+    if has_become(has_ipv6_settings) {
+        let anybody = Caller { project: String::new(), role: Role::Member };
+        edit.require_format(Format::THIRD, "IPv6 address pairs and DHCP options", &anybody)?;
+    }
+    Ok(())
+}
+
+fn is_limited_interface(Port { object, .. }: &Port) -> bool {
+    object.router.is_some() && object.detail.as_ref().is_some_and(|it| it.qos_policy.is_some())
+}
+
+fn has_ipv6_settings(port: &Port) -> bool {
+    !port.dhcpv6_options.is_empty()
+        || port.object.address_pairs.iter().any(|it| it.cidr.addr().is_ipv6())
+}

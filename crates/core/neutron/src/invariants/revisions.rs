@@ -1,0 +1,114 @@
+//! Raises the `revision_number` of whatever now reads differently.
+//!
+//! A status does not count, nor does an attribute that only repeats one of a resource above, such as a
+//! port's `qos_network_policy_id`. Or one edit of a network would write all of its ports.
+
+use std::collections::BTreeSet;
+
+use meshgate_model::Id;
+
+use crate::{
+    Edit, Resource, sharing,
+    state::{Port, Stored},
+};
+
+pub(super) fn raise(edit: &mut Edit<'_>) {
+    let mut changed = BTreeSet::new();
+    for (id, old) in edit.unsettled() {
+        let new = edit.resource(id);
+        if old.zip(new).is_some_and(|(old, new)| look_alike(old, new)) {
+            continue;
+        }
+        changed.extend(old.and(new).map(|_| id));
+        for resource in old.into_iter().chain(new) {
+            changed.extend(whole_of(resource));
+            if let Resource::Log(log) = resource {
+                changed.extend(sharing::logs::groups_with(edit, &log.object));
+            }
+        }
+        let [before, after] = [old, new].map(|it| it.map_or([None; 2], listed_by));
+        let is_relisted = old.zip(new).is_some_and(|(old, new)| has_new_entry(old, new));
+        for (before, after) in before.into_iter().zip(after) {
+            if before != after || is_relisted {
+                changed.extend(before.into_iter().chain(after));
+            }
+        }
+    }
+    for (new, _) in edit.unsettled().filter(|(_, old)| old.is_none()) {
+        changed.remove(&new);
+    }
+    for id in changed {
+        let Some(mut resource) = edit.resource(id).cloned() else { continue };
+        if let Some(common) = resource.common_mut() {
+            (common.revision, common.updated_at) = (common.revision + 1, edit.cloud.now());
+            edit.put(id, resource);
+        }
+    }
+}
+
+/// The resource that counts as changed whenever this part of it does.
+fn whole_of(part: &Resource) -> Option<Id> {
+    match part {
+        Resource::Subnet(it) => Some(it.object.network),
+        Resource::Rule(it) => Some(it.object.group),
+        Resource::PortForwarding(it) => Some(it.floating_ip),
+        Resource::Policy(it) => Some(it.resource),
+        Resource::NatAddress(it) => Some(it.router),
+        _ => Some(part.qos_terms()?.policy),
+    }
+}
+
+/// The resources that count as changed when this one joins or leaves them.
+fn listed_by(part: &Resource) -> [Option<Id>; 2] {
+    match part {
+        Resource::Port(it) => [it.object.router, it.object.as_subport().map(|it| it.parent)],
+        Resource::Listener(it) => [Some(it.object.balancer), it.object.pool],
+        Resource::Pool(it) => [Some(it.object.balancer), None],
+        Resource::Member(it) => [Some(it.object.pool), None],
+        Resource::Monitor(it) => [Some(it.object.pool), None],
+        _ => [None; 2],
+    }
+}
+
+/// A router has its interfaces' addresses, and a trunk's parent shows its subports' MACs.
+fn has_new_entry(old: &Resource, new: &Resource) -> bool {
+    Port::of(old).zip(Port::of(new)).is_some_and(|(old, new)| match new.object.router {
+        Some(_) => old.object.fixed_ips != new.object.fixed_ips,
+        None => old.object.mac != new.object.mac,
+    })
+}
+
+fn look_alike(old: &Resource, new: &Resource) -> bool {
+    match (old, new) {
+        (Resource::Port(old), Resource::Port(new)) => shown_of(old) == shown_of(new),
+        _ if old.common().is_none() => old == new,
+        _ => old.common() == new.common() && without_unshown(old) == without_unshown(new),
+    }
+}
+
+/// Most of a port is for hosts, who also change that.
+fn shown_of(port: &Port) -> impl PartialEq {
+    let (it, detail) = (&port.object, port.object.detail.as_deref());
+    (
+        (&port.common, &port.device_id, &port.device_owner, it.up, it.mac, &it.fixed_ips, &it.dns),
+        (&port.active, &port.inactive, &port.failed_host, it.binding, it.prepared),
+        (it.port_security, &it.groups, &port.unenforced, &it.community),
+        (&it.address_pairs, &port.pair_addresses, &port.pair_macs),
+        (&port.dhcp_options, &port.dhcpv6_options, detail.map(|it| (it.qos_policy, it.trunk))),
+    )
+}
+
+fn without_unshown(resource: &Resource) -> Resource {
+    let mut resource = resource.clone();
+    match &mut resource {
+        Resource::Network(it) => it.uplink = None,
+        Resource::Subnet(it) => it.uplink_port = None,
+        Resource::Router(it) => it.object.public_address = None,
+        Resource::Balancer(it) => it.object.floating = None,
+        Resource::Member(it) => {
+            (it.subnet, it.object.port, it.object.is_healthy) = (None, None, None)
+        }
+        _ => {}
+    }
+    resource
+}

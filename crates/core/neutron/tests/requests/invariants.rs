@@ -1,0 +1,163 @@
+//! What must hold after any write, whichever way that has reached a resource.
+
+use meshgate_model::Format;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Api, Routed, text},
+    sharing::shared,
+};
+
+pub fn slaac(network: &str) -> Value {
+    json!({"network_id": network, "cidr": "fd00:1::/64", "ip_version": 6,
+           "ipv6_address_mode": "slaac", "ipv6_ra_mode": "slaac"})
+}
+
+pub fn balancer(api: &mut Api, fields: Value) -> Value {
+    api.ok("POST lbaas/loadbalancers", json!({"loadbalancer": fields}))["loadbalancer"].take()
+}
+
+pub fn qos_policy(api: &mut Api) -> Value {
+    let body = json!({"policy": {"shared": true}});
+    api.sign_in("admin").ok("POST qos/policies", body)["policy"]["id"].take()
+}
+
+fn with_vip() -> (Api, String) {
+    let mut api = Api::new();
+    let subnet = api.routed("10.1.0.0/24").subnet;
+    let port = text(&balancer(&mut api, json!({"vip_subnet_id": subnet}))["vip_port_id"]);
+    (api, port)
+}
+
+#[test]
+fn an_automatic_subnet_is_not_deleted_under_a_vip() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let subnet = api.create("subnet", slaac(&network));
+    balancer(&mut api, json!({"vip_subnet_id": subnet}));
+    api.refused(&format!("DELETE subnets/{subnet}"), Value::Null, 409, "has the VIP");
+}
+
+#[test]
+fn a_vips_port_becomes_no_routers_interface() {
+    let (mut api, port) = with_vip();
+    api.set("port", &port, json!({"device_id": ""}));
+    let line = format!("PUT routers/{}/add_router_interface", api.create("router", json!({})));
+    api.refused(&line, json!({"port_id": port}), 409, "has the VIP");
+}
+
+#[test]
+fn a_vips_port_gets_no_binding() {
+    let (mut api, port) = with_vip();
+    let binding = json!({"binding": {"host": "host-1"}});
+    api.sign_in("admin").refused(
+        &format!("POST ports/{port}/bindings"),
+        binding,
+        409,
+        "has the VIP",
+    );
+}
+
+#[test]
+fn a_vips_port_takes_no_setting_that_nothing_enforces() {
+    let (mut api, port) = with_vip();
+    for fields in [json!({"qos_policy_id": qos_policy(&mut api)}), json!({"admin_state_up": false})]
+    {
+        api.refused(&format!("PUT ports/{port}"), json!({"port": fields}), 501, "VIP");
+    }
+}
+
+#[test]
+fn a_routers_interface_brings_no_qos_policy_and_leaves_no_log() {
+    let mut api = Api::new();
+    let (network, router) = (api.routed("10.1.0.0/24").network, api.create("router", json!({})));
+    let (port, policy) = (api.port(&network), qos_policy(&mut api));
+    api.ok("POST log/logs", json!({"log": {"resource_type": "security_group", "target_id": port}}));
+    api.set("port", &port, json!({"qos_policy_id": policy}));
+    let line = |verb| format!("PUT routers/{router}/{verb}_router_interface");
+    api.refused(&line("add"), json!({"port_id": port}), 400, "qos_policy_id");
+    api.set("port", &port, json!({"qos_policy_id": null}));
+    for verb in ["add", "remove"] {
+        api.ok(&line(verb), json!({"port_id": port}));
+    }
+    assert_eq!(api.get("log/logs")["logs"], json!([]));
+}
+
+#[test]
+fn a_member_finds_its_subnet_when_that_is_made_again() {
+    for names_it in [false, true] {
+        let mut api = Api::new();
+        let (Routed { subnet: front, router, .. }, back) =
+            (api.routed("10.1.0.0/24"), api.create("network", json!({})));
+        let line = |verb| format!("PUT routers/{router}/{verb}_router_interface");
+        let old = api.subnet(&back, "10.2.0.0/24");
+        api.ok(&line("add"), json!({"subnet_id": old}));
+        let member =
+            |subnet| json!([{"address": "10.2.0.9", "protocol_port": 80, "subnet_id": subnet}]);
+        let pool = json!({"protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": member(names_it.then_some(&old))});
+        let made = balancer(&mut api, json!({"vip_subnet_id": front, "pools": [pool]}));
+        let path = format!("lbaas/pools/{}/members", text(&made["pools"][0]["id"]));
+
+        api.ok(&line("remove"), json!({"subnet_id": old}));
+        api.delete(&format!("subnets/{old}"));
+        assert_eq!(api.get(&path)["members"][0]["subnet_id"], Value::Null);
+        let new = api.subnet(&back, "10.2.0.0/24");
+        let port = api
+            .create("port", json!({"network_id": back, "fixed_ips": [{"ip_address": "10.2.0.9"}]}));
+        api.ok(&line("add"), json!({"subnet_id": new}));
+        assert!(api.sent(&port).1.is_member);
+        api.ok(&format!("PUT {path}"), json!({"members": member(Some(&new))}));
+        assert_eq!(api.get(&path)["members"][0]["subnet_id"], json!(new));
+    }
+}
+
+#[test]
+fn a_new_automatic_subnet_serves_only_its_service_types() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let ports = ["compute:nova", "compute:other"]
+        .map(|it| api.create("port", json!({"network_id": network, "device_owner": it})));
+    let mut subnet = slaac(&network);
+    subnet["service_types"] = json!(["compute:other"]);
+    api.create("subnet", subnet);
+    assert_eq!(ports.map(|it| api.sent(&it).0.fixed_ips.len()), [0, 1]);
+}
+
+#[test]
+fn a_subport_that_follows_its_parent_has_a_new_revision() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let [parent, subport] = [(); 2].map(|()| api.port(&network));
+    let entry = json!({"port_id": subport, "segmentation_type": "vlan", "segmentation_id": 7});
+    api.create("trunk", json!({"port_id": parent, "sub_ports": [entry]}));
+    let before = api.show("port", &subport)["revision_number"].as_u64();
+    api.sign_in("admin").set("port", &parent, json!({"binding:host_id": "host-1"}));
+    assert!(api.show("port", &subport)["revision_number"].as_u64() > before);
+}
+
+#[test]
+fn a_floating_ip_that_loses_a_port_abroad_has_a_new_revision() {
+    let (mut api, Routed { network, .. }, _) = shared();
+    let port = api.sign_in("bob").port(&network);
+    let floating =
+        api.create("floatingip", json!({"floating_network_id": api.public, "port_id": port}));
+    api.delete(&format!("ports/{port}"));
+    assert_eq!(api.show("floatingip", &floating)["revision_number"], 2);
+}
+
+#[test]
+fn a_port_gets_nothing_of_ipv6_during_an_upgrade() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    api.cloud.old_format = Some(Format::SECOND);
+    for (name, entry) in [
+        ("allowed_address_pairs", json!({"ip_address": "fd00::5"})),
+        (
+            "extra_dhcp_opts",
+            json!({"opt_name": "dns-server", "opt_value": "fd00::5", "ip_version": 6}),
+        ),
+    ] {
+        let port = json!({"port": {"network_id": network, name: [entry]}});
+        api.refused("POST ports", port, 409, "UpgradeInProgress");
+    }
+}
