@@ -1,13 +1,13 @@
 //! The kinds of resource that are imported, and how each is read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use meshgate_neutron::import::Attributes;
 use serde_json::json;
 
-use super::{neutron::Service, source::text};
+use super::{neutron::Service, plan::Inventory, source::text};
 
 /// Each comes after those that it may name.
 pub const KINDS: [&str; 24] = [
@@ -51,32 +51,29 @@ const LOGS: &str = "logs";
 pub const BALANCERS: &str = "loadbalancers";
 const MEMBERS: &str = "members";
 
-/// Every Neutron has these.
-const CORE: [&str; 9] = [
-    "subnetpools",
-    "networks",
-    "security_groups",
-    POLICIES,
-    "subnets",
-    RULES,
-    ROUTERS,
-    PORTS,
-    FLOATING_IPS,
+/// The kinds that not every Neutron has, each with the extension that brings it.
+const OPTIONAL: [(&str, &str); 6] = [
+    (TEMPLATES, "security-groups-default-rules"),
+    (QOS[0], "qos"),
+    (ADDRESS_GROUPS, "address-group"),
+    ("address_scopes", "address-scope"),
+    (TRUNKS, "trunk"),
+    (LOGS, "logging"),
 ];
 
-/// What Neutron may have and is not imported: its path, and what wraps its list.
-pub const UNSUPPORTED: &[(&str, &str)] = &[
-    ("metering/metering-labels", "metering_labels"),
-    ("local_ips", "local_ips"),
-    ("ndp_proxies", "ndp_proxies"),
-    ("fwaas/firewall_groups", "firewall_groups"),
-    ("vpn/vpnservices", "vpnservices"),
-    ("bgpvpn/bgpvpns", "bgpvpns"),
-    ("sfc/port_chains", "port_chains"),
-    ("taas/tap_services", "tap_services"),
-    ("taas/tap_mirrors", "tap_mirrors"),
-    ("fwaas/firewall_policies", "firewall_policies"),
-    ("bgp-speakers", "bgp_speakers"),
+/// What Neutron may have and is not imported: its path, what wraps its list, and its extension.
+const UNSUPPORTED: &[(&str, &str, &str)] = &[
+    ("metering/metering-labels", "metering_labels", "metering"),
+    ("local_ips", "local_ips", "local_ip"),
+    ("ndp_proxies", "ndp_proxies", "l3-ndp-proxy"),
+    ("fwaas/firewall_groups", "firewall_groups", "fwaas_v2"),
+    ("vpn/vpnservices", "vpnservices", "vpnaas"),
+    ("bgpvpn/bgpvpns", "bgpvpns", "bgpvpn"),
+    ("sfc/port_chains", "port_chains", "sfc"),
+    ("taas/tap_services", "tap_services", "taas"),
+    ("taas/tap_mirrors", "tap_mirrors", "tap-mirror"),
+    ("fwaas/firewall_policies", "firewall_policies", "fwaas_v2"),
+    ("bgp-speakers", "bgp_speakers", "bgp"),
 ];
 
 /// The attributes that may name the resource in whose tenant one of this kind is.
@@ -103,11 +100,19 @@ pub fn rank(kind: &str) -> usize {
 /// By kind. That includes the kinds of QoS rules that Meshgate lacks.
 pub type Lists = BTreeMap<String, Vec<Attributes>>;
 
+/// A 404 stands for an empty list only if Neutron does not name that extension, and no import has had one of that kind.
 pub async fn read(
     neutron: &Service,
     octavia: Option<&Service>,
+    inventory: &Inventory,
     progress: &ProgressBar,
 ) -> Result<Lists> {
+    let extensions = neutron.list("extensions", "extensions", progress).await?.unwrap_or_default();
+    let lacks = |alias| extensions.iter().all(|it| text(it, "alias") != alias);
+    let held =
+        BTreeSet::from_iter(inventory.values().flat_map(|it| &it.resources).map(|it| &*it.kind));
+    let missing =
+        |service: &Service, path: &str| format!("{} has no {path}; try again", service.url());
     let mut lists = Lists::new();
     // Both may be in use. What is read later is named by what was read earlier, and so is seldom missing.
     for kind in KINDS.into_iter().rev() {
@@ -123,8 +128,10 @@ pub async fn read(
         };
         let rows =
             service.list(&path, if kind == QOS[0] { "policies" } else { kind }, progress).await?;
-        let rows = rows.or_else(|| (!is_octavias && !CORE.contains(&kind)).then(Vec::new));
-        let mut rows = rows.with_context(|| format!("{} has no {path}", service.url()))?;
+        let is_absent =
+            !held.contains(kind) && OPTIONAL.iter().any(|it| it.0 == kind && lacks(it.1));
+        let mut rows =
+            rows.or(is_absent.then(Vec::new)).with_context(|| missing(service, &path))?;
         if let Some(inner) =
             [(FLOATING_IPS, FORWARDINGS), ("pools", MEMBERS)].iter().find(|it| it.0 == kind)
         {
@@ -144,6 +151,10 @@ pub async fn read(
             }
         }
         lists.insert(kind.into(), rows);
+    }
+    for &(path, key, alias) in UNSUPPORTED {
+        let rows = neutron.list(path, key, progress).await?.or(lacks(alias).then(Vec::new));
+        lists.insert(path.replace(['/', '-'], "_"), rows.with_context(|| missing(neutron, path))?);
     }
     Ok(lists)
 }

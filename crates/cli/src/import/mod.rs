@@ -73,9 +73,8 @@ pub async fn run(args: Args) -> Result<bool> {
     // Asked twice, so that a wrong flag shows before the many minutes that Neutron may take.
     let (mut inventory, mut source) = (list().await?, Source::default());
     if let [Some(neutron), octavia] = args.neutron.connect()? {
-        source =
-            Source::read(&neutron, octavia.as_ref(), &progress("Reading Neutron: {human_pos}", 0)?)
-                .await?;
+        let reading = progress("Reading Neutron: {human_pos}", 0)?;
+        source = Source::read(&neutron, octavia.as_ref(), &inventory, &reading).await?;
         inventory = list().await?;
     }
     let projects = fates(&args, &source, &inventory)?;

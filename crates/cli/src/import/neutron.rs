@@ -68,8 +68,12 @@ impl Service {
         progress: &ProgressBar,
     ) -> Result<Option<Vec<Attributes>>> {
         let cannot = || format!("cannot read {}/v2.0/{path}", self.url());
-        // Neither has pages of quotas.
-        let first = if key == "quotas" { String::new() } else { format!("?limit={PAGE_SIZE}") };
+        // Neither has pages of these.
+        let first = if ["quotas", "extensions"].contains(&key) {
+            String::new()
+        } else {
+            format!("?limit={PAGE_SIZE}")
+        };
         let (mut all, mut query) = (Vec::new(), first.clone());
         loop {
             let mut page: Value =

@@ -10,9 +10,7 @@ use meshgate_neutron::import::{Attributes, CLOUD_PROJECT};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use super::kinds::{
-    self, BALANCERS, KINDS, POLICIES, PORTS, RULES, TEMPLATES, TRUNKS, UNSUPPORTED,
-};
+use super::kinds::{self, BALANCERS, KINDS, POLICIES, PORTS, RULES, TEMPLATES, TRUNKS};
 use super::neutron::Service;
 use super::simplify::{INTERFACES, part_from_amphorae, part_from_trunk, simplify};
 
@@ -74,13 +72,14 @@ impl Source {
     pub async fn read(
         neutron: &Service,
         octavia: Option<&Service>,
+        inventory: &super::plan::Inventory,
         progress: &ProgressBar,
     ) -> Result<Self> {
         let mut source = Self::default();
         // Only an admin may list these. Anybody else would be shown a cloud without the other projects.
         let quotas = neutron.list("quotas", "quotas", progress).await?;
         let mut quotas = quotas.context("--from is not Neutron's endpoint: it has no quotas")?;
-        let mut lists = kinds::read(neutron, octavia, progress).await?;
+        let mut lists = kinds::read(neutron, octavia, inventory, progress).await?;
         let all = |kind| lists.get(kind).into_iter().flatten();
         let vips = HashSet::<Value>::from_iter(
             all(BALANCERS).filter_map(|it| it.get("vip_port_id").cloned()),
@@ -109,10 +108,6 @@ impl Source {
         for limits in quotas {
             let project = source.project(owner(&limits));
             project.quotas.extend(limits.into_iter().filter(|it| it.1.is_number()));
-        }
-        for (path, key) in UNSUPPORTED {
-            let rows = neutron.list(path, key, progress).await?;
-            lists.insert(path.replace(['/', '-'], "_"), rows.unwrap_or_default());
         }
         for (kind, row) in
             lists.iter().flat_map(|(kind, rows)| rows.iter().map(move |it| (kind, it)))

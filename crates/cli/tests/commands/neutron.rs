@@ -45,6 +45,12 @@ impl Neutron {
         self.edit(path, |rows| rows.iter().find(|it| is_named(it, name)).unwrap().clone())
     }
 
+    /// Has this path answered with 404.
+    #[allow(dead_code, reason = "not every test program needs it")]
+    pub fn withhold(&self, path: &str) {
+        self.lists.lock().unwrap().as_object_mut().unwrap().remove(path);
+    }
+
     pub fn edit<T>(&self, path: &str, edit: impl FnOnce(&mut Vec<Value>) -> T) -> T {
         let mut lists = self.lists.lock().unwrap();
         edit(

@@ -3,7 +3,7 @@
 use super::*;
 
 /// Also returns the flag for Octavia.
-fn start() -> (Move, String) {
+pub(super) fn start() -> (Move, String) {
     let both =
         Move::out_of(Neutron::serving(include_str!("../../../../../tests/neutron/services.json")));
     let octavia = format!("--octavia {}", both.neutron.import().split(' ').nth(2).unwrap());
