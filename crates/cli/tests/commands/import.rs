@@ -1,5 +1,6 @@
 //! `meshgate import`. tests/neutron/test_import.py runs it against a real Neutron.
 
+mod histories;
 mod repeated;
 mod services;
 

@@ -37,7 +37,10 @@ pub use cloud::{
 };
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
-pub use resources::ports::bindings::{end_move, rebind};
+pub use resources::{
+    endpoints,
+    ports::bindings::{end_move, rebind},
+};
 pub use serve::{Request, Target, is_costly, read};
 pub use state::{Quotas, Resource, Tenant};
 pub use steps::Steps;

@@ -45,3 +45,101 @@ fn a_network_that_has_become_external_for_one_project_is_so_for_no_other() {
     both.import("").expect(0, &[]);
     both.assert_alike();
 }
+
+#[test]
+fn a_subnet_that_neutron_routes_to_the_outside_untranslated_is_a_loss() {
+    let both = Move::new();
+    let gateway = both.neutron.named("routers", "red")["external_gateway_info"].take();
+    both.set(
+        "routers",
+        "red",
+        json!({"external_gateway_info": changed(&gateway, json!({"enable_snat": false}))}),
+    );
+    both.import("--dry-run").expect(1, &["routed_subnets (1)"]);
+    both.set("routers", "red", json!({"external_gateway_info": gateway}));
+    let scope = json!({"ipv4_address_scope": new_id()});
+    both.set("networks", "public", scope.clone());
+    both.import("--dry-run").expect(0, &[]);
+    both.set("networks", "red", scope);
+    both.import("--dry-run").expect(1, &["routed_subnets (1)"]);
+}
+
+#[test]
+fn an_amphora_loses_its_vip_only_with_a_listed_loss() {
+    let both = Move::new();
+    let vip = both.neutron.named("ports", "red-0")["fixed_ips"][0]["ip_address"].take();
+    let pair = json!({"ip_address": vip, "mac_address": "fa:16:3e:00:00:01"});
+    both.set(
+        "ports",
+        "red-1",
+        json!({"name": "octavia-lb-vrrp-1", "allowed_address_pairs": [pair]}),
+    );
+    both.import("--dry-run").expect(1, &["loadbalancers (1)"]);
+}
+
+#[test]
+fn a_vips_port_names_its_balancer_by_the_id_that_was_kept() {
+    let (both, octavia) = services::start();
+    both.import(&octavia).expect(0, &[]);
+    let id = both.named("lbaas/loadbalancers", "blue")["id"].take();
+    assert_eq!(both.list(&format!("ports?device_id=lb-{}", id.as_str().unwrap())).len(), 1);
+}
+
+#[test]
+fn an_attribute_whose_loss_is_accepted_does_not_keep_its_old_value() {
+    let both = Move::new();
+    both.set("ports", "red-1", json!({"binding:host_id": "host-0", "binding:vif_type": "ovs"}));
+    both.import("").expect(0, &[]);
+    both.set("ports", "red-1", json!({"binding:host_id": "host-9"}));
+    both.import("--accept binding:host_id").expect(0, &[]);
+    assert_eq!(both.named("ports", "red-1")["binding:host_id"], "");
+}
+
+#[test]
+fn a_dhcp_option_that_is_gone_from_neutron_goes() {
+    let both = Move::new();
+    for options in
+        [json!([{"opt_name": "dns-server", "opt_value": "10.1.0.9", "ip_version": 4}]), json!([])]
+    {
+        both.set("ports", "red-1", json!({"extra_dhcp_opts": options}));
+        both.import("").expect(0, &[]);
+        assert_eq!(both.named("ports", "red-1")["extra_dhcp_opts"], options);
+    }
+}
+
+#[test]
+fn what_was_deleted_and_made_again_in_neutron_takes_the_place_of_its_twin() {
+    let both = Move::new();
+    both.import("").expect(0, &[]);
+    for path in ["rbac-policies", "routers", "security-groups"] {
+        let rules = if path == "security-groups" { "security-group-rules" } else { "none" };
+        for old in [path, rules].map(|it| both.neutron.edit(it, |rows| rows.clone())).concat() {
+            let (old, new) = (old["id"].to_string(), json!(new_id()).to_string());
+            for path in PATHS {
+                both.neutron.edit(path, |rows| {
+                    *rows =
+                        serde_json::from_str(&json!(rows).to_string().replace(&old, &new)).unwrap();
+                });
+            }
+        }
+        both.import("").expect(0, &[]);
+        both.assert_alike();
+    }
+}
+
+#[test]
+fn a_shared_pool_comes_after_its_shared_scope_whatever_their_policies_ids() {
+    let both = Move::new();
+    let (admin, scope, pool) = (both.project("public"), new_id(), new_id());
+    both.neutron.edit("address-scopes", |rows| {
+        rows.push(json!({"id": scope, "project_id": admin, "ip_version": 4}))
+    });
+    let row = json!({"id": pool, "project_id": admin, "prefixes": ["10.8.0.0/16"], "address_scope_id": scope, "shared": true});
+    both.neutron.edit("subnetpools", |rows| rows.push(row));
+    for (number, kind, id) in [(1, "subnetpool", pool), (2, "address_scope", scope)] {
+        let policy = json!({"id": format!("00000000-0000-4000-8000-00000000000{number}"), "project_id": admin,
+            "object_type": kind, "object_id": id, "action": "access_as_shared", "target_tenant": "*"});
+        both.neutron.edit("rbac-policies", |rows| rows.push(policy));
+    }
+    both.import("").expect(0, &[]);
+}

@@ -57,6 +57,30 @@ pub static COLLECTIONS: &[&Collection] = &[
     &lbaas::monitors::MONITORS,
 ];
 
+/// The method and the path of each endpoint of every collection, with `*` for an id.
+pub fn endpoints() -> Vec<String> {
+    let mut all = Vec::new();
+    for of in COLLECTIONS {
+        let outer = COLLECTIONS
+            .iter()
+            .find(|it| of.nested.as_ref().is_some_and(|own| own.under == it.kind));
+        let path = outer.map(|it| format!("{}/*/", it.path)).unwrap_or_default() + of.path;
+        all.extend([format!("GET {path}"), format!("POST {path}"), format!("DELETE {path}/*")]);
+        all.extend(of.update.map(|_| format!("PUT {path}/*")));
+        for action in of.actions {
+            let method = format!("{:?}", action.method).to_uppercase();
+            let (path, flag) =
+                (format!("{path}/*/{}", action.path), action.flag.map(|it| format!("?{it}")));
+            all.push(format!(
+                "{method} {}{}",
+                path.trim_end_matches('/'),
+                flag.unwrap_or_default()
+            ));
+        }
+    }
+    all
+}
+
 /// What a project can have in another's tenant.
 pub const GUEST_KINDS: [Kind; 10] = [
     Kind::Port,

@@ -8,6 +8,7 @@ use meshgate_neutron::{
     state::{
         AddressCopy, AddressGroup, FloatingCopy, FloatingIp, Group, GroupCopy, Network, Policy,
         Port, PortForwarding, Router, Rule, RuleCopy, Subnet, SubnetPool, Trunk,
+        lbaas::{Balancer, Member},
     },
 };
 
@@ -17,6 +18,7 @@ pub fn check(tenant: &Tenant, addresses: &Addresses) {
     check_layout(tenant);
     check_ports(tenant);
     check_trunks(tenant);
+    check_balancers(tenant);
     check_public(tenant, addresses);
     for (_, Rule { object, .. }) in tenant.all() {
         assert!(tenant.get::<Group>(object.group).is_some());
@@ -42,6 +44,24 @@ fn check_trunks(tenant: &Tenant) {
         }
     }
     assert_eq!(tenant.all::<Port>().filter_map(|it| it.1.object.trunk()).count(), count);
+}
+
+/// A VIP has an unused port, and a member has the port with its address.
+fn check_balancers(tenant: &Tenant) {
+    for (_, Balancer { object, .. }) in tenant.all() {
+        let port = &tenant.get::<Port>(object.port).unwrap().object;
+        assert!(port.router.is_none() && port.placed_on().count() == 0);
+        assert!(object.vips().all(|vip| port.fixed_ips.iter().any(|it| it.address == vip)));
+        let mut floating = port.detail.as_ref().unwrap().floating.iter().copied();
+        assert_eq!(object.floating, floating.find(|it| object.vips().any(|vip| vip == it.private)));
+    }
+    let members = || tenant.all::<Member>().map(|it| it.1);
+    assert!(members().filter_map(|it| it.object.port).all(|it| tenant.get::<Port>(it).is_some()));
+    for (id, Port { object, .. }) in tenant.all() {
+        let mut own = members().filter(|it| it.object.port == Some(id)).peekable();
+        assert_eq!(object.detail.as_ref().unwrap().is_member, own.peek().is_some());
+        assert!(own.all(|it| object.fixed_ips.iter().any(|ip| ip.address == it.object.address)));
+    }
 }
 
 fn is_group(tenant: &Tenant, id: Id) -> bool {

@@ -9,9 +9,13 @@ use meshgate_model::{ObjectRef, TenantId};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
 
-use crate::harness::{Api, Routed};
+use crate::{
+    audit::{self, Lists},
+    harness::{Api, Routed},
+};
 
 const SEEDS: u64 = 200;
+const AUDITED_SEEDS: u64 = 30;
 const STEPS: usize = 600;
 
 /// A request a line. `<kind>` is an id of that kind; `#` is a small number.
@@ -96,6 +100,20 @@ impl Generator {
         *value = junk.as_array().unwrap().choose(&mut self.random).unwrap().clone();
     }
 
+    /// Takes the ids from the lists, and so also has those of VIPs' ports, interfaces and nested resources.
+    fn remember_all(&mut self, lists: &Lists) {
+        self.ids.clear();
+        for (path, row) in lists.rows() {
+            let kind =
+                path.rsplit('/').next().unwrap().replace('-', "_").replace("policies", "policys");
+            let project = if row["project_id"] == "bob" { "bob" } else { "alice" };
+            if row["project_id"] != "admin" && row["project_id"] != "" {
+                let key = (project.into(), kind.strip_suffix('s').unwrap().into());
+                self.ids.entry(key).or_default().push(row["id"].as_str().unwrap().into());
+            }
+        }
+    }
+
     fn remember(&mut self, line: &str, reply: &Value) {
         for (kind, made) in
             reply.as_object().into_iter().flatten().filter(|_| line.starts_with("POST"))
@@ -111,7 +129,7 @@ fn other(project: &str) -> &'static str {
     if project == "bob" { "alice" } else { "bob" }
 }
 
-fn ids_in(text: &str) -> BTreeSet<ObjectRef> {
+pub fn ids_in(text: &str) -> BTreeSet<ObjectRef> {
     let words = text.split(|c: char| !c.is_ascii_hexdigit() && c != '-');
     words.filter_map(|word| ObjectRef::from_uuid(word.parse().ok()?)).collect()
 }
@@ -220,4 +238,81 @@ fn run_all(seeds: u64, templates: &[&'static str], shares: bool) {
         .filter(|it| !succeeded.contains(*it) && (!shares || SHARING.contains(*it)))
         .collect();
     assert!(never.is_empty(), "these were always refused, so they tested little: {never:#?}");
+}
+
+fn all_templates() -> Vec<&'static str> {
+    let lines =
+        [TEMPLATES, SHARING, include_str!("templates.txt")].into_iter().flat_map(str::lines);
+    lines.filter(|line| line.starts_with(char::is_uppercase)).collect()
+}
+
+#[test]
+fn every_write_and_every_action_has_a_template() {
+    let shape = |template: &str| {
+        let line =
+            template.split(" {").next().unwrap().trim_end_matches(" !").split('=').next().unwrap();
+        let (path, flag) = line.split_at(line.find('?').unwrap_or(line.len()));
+        let blank =
+            |it| if str::starts_with(it, '<') || str::ends_with(it, '#') { "*" } else { it };
+        Vec::from_iter(path.split('/').map(blank)).join("/") + flag
+    };
+    let (known, mut all) = (
+        BTreeSet::from_iter(all_templates().into_iter().map(shape)),
+        meshgate_neutron::endpoints(),
+    );
+    // The audit reads each list that has a POST.
+    all.retain(|it| !known.contains(it) && !known.contains(&it.replace("GET", "POST")));
+    assert_eq!(all, [""; 0]);
+}
+
+#[test]
+fn after_any_requests_the_answers_agree_with_each_other_and_all_can_be_deleted() {
+    let templates = all_templates();
+    let mut unused = BTreeSet::from_iter(templates.iter().filter(|it| !it.ends_with('!')));
+    let posts = Vec::from_iter(templates.iter().filter(|it| it.starts_with("POST")));
+    for seed in 0..AUDITED_SEEDS {
+        let (mut api, random) = (Api::new(), StdRng::seed_from_u64(seed));
+        let mut generator = Generator { random, shares: true, ids: BTreeMap::new() };
+        for project in ["alice", "bob"] {
+            generator.furnish(api.sign_in(project), project);
+        }
+        let (mut lists, public) = (Lists::default(), api.public.clone());
+        api.sign_in("admin").share("network", &public, "*");
+        for step in 0..posts.len() + STEPS {
+            let random = &mut generator.random;
+            // First one of everything.
+            let (template, project, caller) = match posts.get(step) {
+                Some(&post) => (post, "alice", "admin"),
+                None => {
+                    let project = *["alice", "alice", "bob"].choose(random).unwrap();
+                    (
+                        templates.choose(random).unwrap(),
+                        project,
+                        *[project, "admin"].choose(random).unwrap(),
+                    )
+                }
+            };
+            let request = generator.fill(template.trim_end_matches(" !"), project, &public);
+            let request = request.replace("$project", project).replace("$other", other(project));
+            let (line, body) = request.split_once(" {").unwrap_or((&request, "}"));
+            let body = serde_json::from_str(&format!("{{{body}")).unwrap();
+            let mut status = api.sign_in(project).send(line, &body).0;
+            if status >= 400 && !request.contains(&public) {
+                status = api.sign_in(caller).send(line, &body).0;
+            }
+            assert!(status < 500 || status == 501, "seed {seed}: {request}");
+            if status < 300 {
+                unused.remove(template);
+            }
+            if api.change.is_some() {
+                let before = std::mem::replace(&mut lists, Lists::read(&mut api));
+                lists.check(&before, &format!("seed {seed}: {request}"));
+                generator.remember_all(&lists);
+            }
+        }
+        lists.check_queries(&mut api);
+        audit::delete_all(&mut api);
+    }
+    unused.retain(|it| !TEMPLATES.contains(**it) && !SHARING.contains(**it));
+    assert!(unused.is_empty(), "these were always refused, so they tested little: {unused:#?}");
 }

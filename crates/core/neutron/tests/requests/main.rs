@@ -8,6 +8,8 @@
 
 mod address_groups;
 mod allocation;
+mod answers;
+mod audit;
 mod balancers;
 mod cloud;
 mod consistency;

@@ -175,3 +175,16 @@ fn a_host_that_has_just_come_back_is_not_blamed_for_its_silence() {
     rig.pass(2_000);
     assert_eq!(blamed(rig), all);
 }
+
+#[test]
+fn a_tenant_that_an_older_relay_has_sent_comes_whole_once() {
+    use meshgate_wire::stream::{Batch, Update, UpdateKind};
+
+    let mut rig = large_tenant();
+    let follower = &mut rig.agents.entry(3).or_default().follower;
+    let (revision, version) = (follower.revision(), follower.held()[&TENANT]);
+    let updates =
+        vec![Update { tenant: TENANT, kind: UpdateKind::Delta(version), version, entries: &[] }];
+    follower.advance(&Batch { revision, updates, format: Format::THIRD, ..Batch::default() });
+    assert_eq!([(); 2].map(|()| catch_up(&mut rig).1), [1, 0]);
+}

@@ -8,6 +8,7 @@ mod hold_down;
 mod limits;
 mod nova;
 mod outcomes;
+mod pairs;
 mod pipeline;
 mod ports;
 mod prefixes;

@@ -429,3 +429,56 @@ fn a_deletion_of_an_external_network_that_loses_a_race_misses_no_floating_ip_and
         assert_eq!(floating_ips_and_recalls(&mut rig), left);
     }
 }
+
+#[test]
+fn a_projects_ports_come_oldest_first_from_all_owners_networks() {
+    let (mut rig, abroad) = shared();
+    let networks = [rig.make("a", "network", json!({})), abroad];
+    let ids = [0, 1, 2, 3].map(|at| {
+        rig.unix_seconds += 1;
+        rig.make("a", "port", json!({"network_id": networks[at % 2], "name": at.to_string()}))
+    });
+    let names = |rig: &mut Rig, query: &str| -> String {
+        let list = rig.get("a", &format!("ports?{query}"));
+        list.as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap()).collect()
+    };
+    assert_eq!(names(&mut rig, ""), "0123");
+    assert_eq!(names(&mut rig, &format!("marker={}", ids[1])), "23");
+    assert_eq!(names(&mut rig, &format!("marker={}&page_reverse=true", ids[2])), "01");
+    // A page may repeat a row after a marker that is gone, but it skips none.
+    rig.send("a", "DELETE", &format!("ports/{}", ids[1]), Value::Null);
+    assert!(names(&mut rig, &format!("marker={}", ids[1])).ends_with("23"));
+    assert!(names(&mut rig, &format!("marker={}&page_reverse=true", ids[1])).starts_with('0'));
+}
+
+#[test]
+fn a_replay_shows_an_unwrapped_trunk_and_a_port_whose_id_was_in_capitals() {
+    let (mut rig, network) = shared();
+    let ports = [(); 12].map(|()| rig.make("owner", "port", json!({"network_id": network})));
+    let trunk = rig.make("owner", "trunk", json!({"port_id": ports[0]}));
+    let entry = |at: usize| json!({"port_id": ports[at], "segmentation_type": "vlan", "segmentation_id": at});
+    for (path, body) in [
+        (
+            format!("trunks/{trunk}/add_subports"),
+            json!({"sub_ports": Value::from_iter((1..12).map(entry))}),
+        ),
+        (format!("ports/{}", ports[0].to_uppercase()), json!({"port": {"name": "x"}})),
+    ] {
+        let [first, again] =
+            [(); 2].map(|()| rig.run(0, write("owner", "PUT", &path, body.clone(), Some(&path))));
+        assert!(again.replayed && first.response == again.response, "{path}");
+    }
+}
+
+#[test]
+fn a_waiting_router_gets_its_address_although_the_server_that_made_the_subnet_does_no_more() {
+    let mut rig = shared().0;
+    let network = rig.create("admin", "network", json!({"router:external": true}));
+    let router =
+        rig.create("a", "router", json!({"external_gateway_info": {"network_id": network}}));
+    let subnet = json!({"network_id": network, "cidr": "198.19.0.0/24", "ip_version": 4});
+    rig.run(1, post("admin", "subnet", subnet));
+    rig.keep_up();
+    let shown = rig.get("a", &format!("routers/{router}"));
+    assert_eq!(shown["external_gateway_info"]["external_fixed_ips"].as_array().unwrap().len(), 1);
+}

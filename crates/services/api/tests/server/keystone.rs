@@ -32,6 +32,10 @@ fn token(name: &str) -> Option<Value> {
             let rule = json!({"service": "network", "method": "GET", "path": "/v2.0/networks"});
             token["application_credential"] = json!({"access_rules": [rule]});
         }
+        "network" | "load-balancer" => {
+            let rule = json!({"service": name, "method": "GET", "path": "/**"});
+            token["application_credential"] = json!({"access_rules": [rule]});
+        }
         _ => return None,
     }
     if name == "system" {
@@ -119,4 +123,20 @@ async fn a_slow_keystone_delays_requests_and_is_asked_once() {
         .collect();
     assert!(requests.join_all().await.iter().all(|reply| reply.status == 201));
     assert_eq!(calls.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_credential_for_networks_or_for_load_balancers_does_not_work_for_the_other() {
+    let site = Site::new().await;
+    let (api, _) = behind_keystone(&site).await;
+    for (path, expected) in [
+        ("/v2.0/networks", [200, 401]),
+        ("/load-balancer/v2/lbaas/pools", [401, 200]),
+        ("/v2.0/lbaas/pools", [401, 200]),
+        ("/v2.0//%6cbaas/pools", [401, 200]),
+    ] {
+        let statuses =
+            [api.get("network", path).await.status, api.get("load-balancer", path).await.status];
+        assert_eq!(statuses, expected, "{path}");
+    }
 }

@@ -227,3 +227,41 @@ async fn a_body_is_read_while_its_login_waits() {
     let replies = tokio::join!(post("no"), post("no"), post("pw"));
     assert_eq!([replies.0.status, replies.1.status, replies.2.status], [401, 401, 201]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn octavias_paths_work_without_their_lbaas_too() {
+    let site = Site::new().await;
+    let request =
+        site.server(&[]).await.request("admin", Method::PUT, "/load-balancer/v2.0/quotas/a");
+    let reply = send(request.json(&json!({"quota": {"listener": 7}}))).await;
+    assert_eq!(reply.body["quota"]["listener"], 7, "{reply:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wait_includes_the_copies_that_a_dead_server_has_left_stale() {
+    use meshgate_model::{Change, Head, Id, ObjectRef, Outcome, TenantId, Transaction, Version};
+    use meshgate_neutron::{Resource, state::GroupCopy};
+
+    let site = Site::new().await;
+    let (api, store) =
+        (site.server(&[]).await, meshgate_store::Store::connect(&site.etcd.args()).await.unwrap());
+    api.create("a", "network", json!({})).await;
+    let awaited = async || {
+        let reply = api.get("admin", "/meshgate/v1/wait?timeout_ms=0").await;
+        serde_json::from_value::<meshgate_model::Revision>(reply.body["revision"].clone()).unwrap()
+    };
+    let (basis, deleted) =
+        (awaited().await, ObjectRef { tenant: TenantId::of_project("a"), id: Id(999) });
+    let copy = Resource::from(GroupCopy { source: deleted, ..GroupCopy::default() });
+    let head =
+        Head { version: Version::ZERO.next(basis.epoch()), project: "b".into(), ..Head::default() };
+    let change = Change {
+        tenant: TenantId::of_project("b"),
+        head,
+        records: vec![(Id(99), Some(copy.to_record()))],
+    };
+    let outcome =
+        store.commit(&Transaction { basis, changes: vec![change], ..Transaction::default() }).await;
+    let Outcome::Saved(stale_since) = outcome else { panic!("{outcome:?}") };
+    assert!(awaited().await > stale_since);
+}
