@@ -92,7 +92,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     Some(json!({
         "enabled": enabled,
         "event": EVENTS.into_iter().find(|it| it.1 == (accepted, dropped))?.0,
-        "resource_id": group.map(|it| view.tenant.uuid(it)),
+        "resource_id": group.map(|it| view.uuid(view.tenant.original(it))),
         "resource_type": "security_group",
         "target_id": port.map(|it| view.tenant.uuid(it)),
     }))

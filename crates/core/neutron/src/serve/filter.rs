@@ -1,7 +1,7 @@
 //! Filters and sort order. They look at a resource as the caller would see it, so they
 //! reveal no hidden attribute by accident.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, net::Ipv6Addr};
 
 use serde_json::Value;
 use uuid::Uuid;
@@ -44,6 +44,16 @@ const NUMBERS: [&str; 11] = [
     "revision_number",
 ];
 
+const ADDRESSES: [&str; 7] = [
+    "address",
+    "fixed_ip_address",
+    "floating_ip_address",
+    "gateway_ip",
+    "internal_ip_address",
+    "monitor_address",
+    "vip_address",
+];
+
 const ADDRESS_KEYS: [&str; 3] = ["ip_address", "ip_address_substr", "subnet_id"];
 
 /// A resource must pass all of them.
@@ -65,7 +75,11 @@ enum Filter<'a> {
 
 impl<'a> Filters<'a> {
     /// Refuses an unknown filter: ignoring one would hand a script more than it meant to act on.
-    pub fn parse(query: &'a Query, is_attribute: impl Fn(&str) -> bool) -> Result<Self> {
+    pub fn parse(
+        query: &'a Query,
+        is_octavias: bool,
+        is_attribute: impl Fn(&str) -> bool,
+    ) -> Result<Self> {
         let read = |(name, values): (&'a str, &'a [String])| {
             let tags = |all, wanted| {
                 let tags: Vec<_> = values.iter().flat_map(|list| list.split(',')).collect();
@@ -87,6 +101,10 @@ impl<'a> Filters<'a> {
                 "target_project" => {
                     Ok(Filter::OneOf("target_tenant", values.iter().cloned().map(Some).collect()))
                 }
+                "protocol" if is_octavias => Ok(Filter::OneOf(
+                    name,
+                    values.iter().map(|it| Some(it.to_uppercase())).collect(),
+                )),
                 "fixed_ips" => read_addresses(values).map(Filter::Addresses),
                 _ => {
                     let spellings = values.iter().map(|text| spellings(name, text));
@@ -115,6 +133,7 @@ impl Filter<'_> {
     fn accepts(&self, resource: &Value) -> bool {
         match self {
             Self::OneOf(name, values) => values.iter().any(|value| match value {
+                Some(text) if ADDRESSES.contains(name) => is_address(&resource[name], text),
                 Some(text) => equals(&resource[name], text),
                 None => resource[name].is_null(),
             }),
@@ -129,7 +148,7 @@ impl Filter<'_> {
                 *wanted == if *all { tags.iter().all(has) } else { tags.iter().any(has) }
             }
             Self::ChangedSince(since) => (resource["updated_at"].as_str())
-                .and_then(|text| text.parse::<jiff::Timestamp>().ok())
+                .and_then(parse_time)
                 .is_some_and(|updated| updated >= *since),
         }
     }
@@ -147,7 +166,8 @@ fn spellings(name: &str, text: &str) -> Result<Vec<Option<String>>> {
         "cidr" | "normalized_cidr" => field.any_prefix()?.trunc().to_string(),
         "remote_ip_prefix" if !text.is_empty() => {
             let prefix = field.any_prefix()?;
-            let bare = (prefix.prefix_len() == 32).then(|| prefix.addr().to_string());
+            let bare =
+                (prefix.prefix_len() == prefix.max_prefix_len()).then(|| prefix.addr().to_string());
             return Ok([prefix.to_string()].into_iter().chain(bare).map(Some).collect());
         }
         "device_id" | "project_id" | "tenant_id" | "binding:host_id" => text.into(),
@@ -159,9 +179,13 @@ fn spellings(name: &str, text: &str) -> Result<Vec<Option<String>>> {
     Ok(vec![Some(shown)])
 }
 
-/// Neutron also takes a time without a zone, as UTC.
+/// A time without a zone is in UTC. Neutron takes such a one, and Octavia shows it.
+fn parse_time(text: &str) -> Option<jiff::Timestamp> {
+    text.parse().or_else(|_| format!("{text}Z").parse()).ok()
+}
+
 fn read_time(values: &[String]) -> Result<jiff::Timestamp> {
-    let time = values.last().and_then(|text| text.parse().or(format!("{text}Z").parse()).ok());
+    let time = values.last().and_then(|text| parse_time(text));
     time.ok_or_else(|| Error::invalid("changed_since", "Write it as 2027-01-31T12:00:00Z"))
 }
 
@@ -177,8 +201,15 @@ fn read_addresses(values: &[String]) -> Result<Vec<(&str, &str)>> {
 fn address_has(ip: &Value, (key, text): (&str, &str)) -> bool {
     match key {
         "ip_address_substr" => ip["ip_address"].as_str().is_some_and(|ip| ip.contains(text)),
+        "ip_address" => is_address(&ip[key], text),
         _ => ip[key].as_str().is_some_and(|value| value.eq_ignore_ascii_case(text)),
     }
+}
+
+fn is_address(shown: &Value, text: &str) -> bool {
+    shown.as_str().is_some_and(|shown| {
+        shown == text || shown.parse::<Ipv6Addr>().is_ok_and(|it| text.parse() == Ok(it))
+    })
 }
 
 fn items(list: &Value) -> impl Iterator<Item = &Value> {

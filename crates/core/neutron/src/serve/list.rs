@@ -5,10 +5,11 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use meshgate_model::{Id, TenantId};
+use meshgate_model::{Id, ObjectRef, TenantId};
 use serde_json::Value;
 
 use super::{
+    Request,
     filter::Filters,
     page::{Page, Row},
     read::{Reader, weight},
@@ -52,7 +53,7 @@ pub fn read(
     under: Option<(Tenant, Id)>,
 ) -> Result<Response> {
     let query = &reader.request.query;
-    let filters = Filters::parse(query, |name| of.has_attribute(name))?;
+    let filters = Filters::parse(query, of.is_octavias(), |name| of.has_attribute(name))?;
     let page = Page::parse(
         query,
         |name| of.has_attribute(name),
@@ -72,9 +73,20 @@ pub fn read(
         .collect();
     if page.order.is_empty() {
         // The default order needs no attributes, so only one page has to be rendered.
-        let marker = page.marker.as_ref().map(|marker| marker.0);
+        let is_merged = has_several_owners(reader, &tenants, of);
+        let place = |&(tenant, id): &(&Tenant, Id)| {
+            let common = is_merged.then(|| tenant.resource(id)?.common()).flatten();
+            (common.map_or(0, |it| it.created_at), tenant.object_ref(id))
+        };
+        let marker = page.marker.as_ref().map(|&(at, _)| match is_merged {
+            true => (age_of_marker(&tenants, of, at, page.backwards), at),
+            false => (0, at),
+        });
         let onwards = if page.backwards { Ordering::Less } else { Ordering::Greater };
-        candidates.retain(|(t, id)| marker.is_none_or(|m| t.object_ref(*id).cmp(&m) == onwards));
+        candidates.retain(|it| marker.is_none_or(|marker| place(it).cmp(&marker) == onwards));
+        if is_merged {
+            candidates.sort_by_cached_key(place);
+        }
         if page.backwards {
             candidates.reverse();
         }
@@ -97,6 +109,35 @@ pub fn read(
         _ => of.path.to_owned(),
     };
     Ok(page.respond(reader, &path, of.plural, candidates.iter().filter_map(row)))
+}
+
+/// Whether a project has some of this kind in another's tenant. Ids give their order only within one.
+fn has_several_owners(reader: Reader<'_>, tenants: &[Tenant], of: &Collection) -> bool {
+    let Request { caller, query, .. } = reader.request;
+    let own = Some(&caller.project).filter(|_| !caller.is_admin());
+    let mut projects = query.all("project_id").iter().chain(query.all("tenant_id")).chain(own);
+    projects.any(|project| {
+        let guest = directory::tenant_id(project);
+        tenants
+            .iter()
+            .filter_map(|it| it.guests.get(&guest))
+            .any(|it| it.counts[of.kind as usize] > 0)
+    })
+}
+
+/// When a marker was created. For one that is gone, a time from which a page skips no row: that of its neighbour.
+fn age_of_marker(tenants: &[Tenant], of: &Collection, marker: ObjectRef, backwards: bool) -> u64 {
+    let neighbour = |tenant: &Tenant| {
+        let mut ids = tenant.ids(Key::Kind(of.kind));
+        let id = match tenant.resource(marker.id) {
+            Some(_) => marker.id,
+            None if backwards => ids.find(|&it| it > marker.id)?,
+            None => ids.rfind(|&it| it < marker.id)?,
+        };
+        Some(tenant.resource(id)?.common()?.created_at)
+    };
+    let own = tenants.iter().find(|it| it.id() == marker.tenant);
+    own.and_then(neighbour).unwrap_or(if backwards { u64::MAX } else { 0 })
 }
 
 /// The [`weight`] of all that a list looks at. It stops counting at `most`.
@@ -129,7 +170,7 @@ pub fn cost(
 
 /// A short list that takes only filters and `fields`.
 pub fn plain(query: &Query, name: &str, items: Vec<Value>) -> Result<Response> {
-    let filters = Filters::parse(query, |_| true)?;
+    let filters = Filters::parse(query, false, |_| true)?;
     let items = items.into_iter().filter(|item| filters.accept(item));
     Ok(Response::list(200, name, items.map(|item| to_json(&query.select(item))), None))
 }

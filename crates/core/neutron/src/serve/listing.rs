@@ -9,7 +9,8 @@ use crate::{
 
 pub fn read(reader: Reader<'_>, path: &str, of: &Listing, asked: Asked<'_>) -> Result<Response> {
     let is_shown = |name: &str| of.attributes.contains(&name);
-    let filters = Filters::parse(asked.query, |name| is_shown(name) || of.hidden.contains(&name))?;
+    let filters =
+        Filters::parse(asked.query, false, |name| is_shown(name) || of.hidden.contains(&name))?;
     let mut rows = (of.rows)(asked);
     let page = Page::parse(asked.query, is_shown, |marker, _| {
         let uuid = marker.parse().ok();

@@ -46,10 +46,14 @@ static LISTING: Listing = Listing {
 
 fn rows(asked: Asked<'_>) -> Vec<(ObjectRef, Value)> {
     let tenants = if asked.caller.is_admin() { asked.cloud.tenants() } else { Vec::new() };
+    let versions = asked.query.all("ip_version");
+    let counts = |subnet: &Subnet| {
+        versions.is_empty() || versions.iter().any(|it| it.parse() == Ok(ip_version(subnet)))
+    };
     let mut rows = Vec::new();
     for tenant in &tenants {
         for (id, network) in tenant.all::<Network>() {
-            let mut shown = show(asked.cloud, tenant, id, network);
+            let mut shown = show(asked.cloud, tenant, (id, network), &counts);
             let versions = tenant.naming(id).map(|(_, subnet)| ip_version(subnet));
             shown["ip_version"] = json!(BTreeSet::from_iter(versions));
             rows.push((tenant.object_ref(id), shown));
@@ -63,7 +67,7 @@ fn read(asked: Asked<'_>) -> Result<Response> {
     let found = directory::locate(asked.cloud, asked.segment).filter(|_| asked.caller.is_admin());
     let ObjectRef { tenant, id } = found.ok_or_else(missing)?;
     let tenant = asked.cloud.tenant(tenant).ok_or_else(missing)?;
-    let shown = show(asked.cloud, &tenant, id, tenant.get(id).ok_or_else(missing)?);
+    let shown = show(asked.cloud, &tenant, (id, tenant.get(id).ok_or_else(missing)?), &|_| true);
     Ok(Response::wrapping(200, "network_ip_availability", asked.query.select(shown)))
 }
 
@@ -124,9 +128,14 @@ fn ip_version(subnet: &Subnet) -> u8 {
     if matches!(subnet.object.cidr, IpNet::V4(_)) { 4 } else { 6 }
 }
 
-fn show(cloud: &dyn Cloud, tenant: &Tenant, id: Id, network: &Network) -> Value {
+fn show(
+    cloud: &dyn Cloud,
+    tenant: &Tenant,
+    (id, network): (Id, &Network),
+    counts: &dyn Fn(&Subnet) -> bool,
+) -> Value {
     let (mut sum, mut subnets) = (Counts::default(), Vec::new());
-    for (id, subnet) in tenant.naming::<Subnet>(id) {
+    for (id, subnet) in tenant.naming::<Subnet>(id).filter(|it| counts(it.1)) {
         let used: Vec<_> = match subnet.object.cidr {
             IpNet::V4(cidr) if network.external => cloud
                 .held_addresses(cidr.network(), cidr.broadcast())

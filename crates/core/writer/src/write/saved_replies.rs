@@ -71,6 +71,9 @@ impl IdempotencyKey {
         let status = saved_reply.status;
         let response = match &saved_reply.body {
             KeptBody::Whole(body) => Response::raw(status, body.clone()),
+            KeptBody::One(name, id) if name.is_empty() => {
+                Response::json(status, &self.show(id, cloud))
+            }
             KeptBody::One(name, id) => Response::json(status, &json!({name: self.show(id, cloud)})),
             KeptBody::Many(name, ids) => {
                 let all: Vec<_> = ids.iter().map(|id| self.show(id, cloud)).collect();
@@ -82,8 +85,8 @@ impl IdempotencyKey {
 
     /// One resource that the request made or edited; only its id, if it has since been deleted.
     fn show(&self, id: &Uuid, cloud: &dyn Cloud) -> Value {
-        let id = id.to_string();
-        let collection = self.path.split(&id).next().unwrap_or_default();
+        let is_other = |segment: &&str| segment.trim_end_matches(".json").parse() != Ok(*id);
+        let collection = Vec::from_iter(self.path.split('/').take_while(is_other)).join("/");
         let path = format!("{}/{id}", collection.trim_end_matches('/').trim_end_matches(".json"));
         let request = Request::parse(self.caller.clone(), "GET", &path, "", &[], None).ok();
         let found = request.map(|request| meshgate_neutron::read(&request, cloud));
@@ -106,6 +109,16 @@ fn ids_in(body: &[u8]) -> Option<KeptBody> {
     #[derive(Deserialize)]
     struct Resource {
         id: Uuid,
+    }
+    /// Other replies have an `id` too.
+    #[derive(Deserialize)]
+    struct Unwrapped {
+        id: Uuid,
+        #[serde(rename = "revision_number")]
+        _revision: u64,
+    }
+    if let Ok(Unwrapped { id, .. }) = serde_json::from_slice(body) {
+        return Some(KeptBody::One(String::new(), id));
     }
     if let Some((name, Resource { id })) = only_member(body) {
         return Some(KeptBody::One(name, id));

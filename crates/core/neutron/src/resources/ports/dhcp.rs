@@ -91,8 +91,8 @@ const IPV6_OPTIONS: [(&str, u8, Format); 9] = [
 /// One of those two.
 type Known = &'static [(&'static str, u8, Format)];
 
-/// As in Neutron, an empty value withholds the router or the routes, and is an error elsewhere.
-const MAY_BE_EMPTY: [u8; 2] = [3, 121];
+/// An empty value withholds the router, the domain or the routes, and is an error elsewhere.
+const MAY_BE_EMPTY: [u8; 3] = [3, 15, 121];
 
 /// As in Neutron, options that are not named stay, and a null value removes one.
 pub fn assign(port: &mut Port, fields: Fields<'_>) -> Result<()> {

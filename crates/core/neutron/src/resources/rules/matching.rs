@@ -192,7 +192,7 @@ fn read_prefix(field: Field<'_>, ethertype: Ethertype) -> Result<(Remote, Option
         return Err(Error::new(400, "SecurityGroupRuleParameterConflict", message));
     }
     // Neutron adds "/32" to an address, and Terraform then replaces the rule at every run.
-    let is_bare = ethertype == Ethertype::Ipv4 && !field.str()?.contains('/');
+    let is_bare = !field.str()?.contains('/');
     let shown = if is_bare { prefix.addr().to_string() } else { prefix.to_string() };
     Ok((Remote::Cidr(prefix.trunc()), Some(shown)))
 }
