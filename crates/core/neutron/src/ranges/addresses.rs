@@ -21,7 +21,7 @@ fn gateway(tenant: &Tenant, router: Id) -> Option<PublicAddress> {
 }
 
 /// Whether the tenant has fixed the router's addresses, for others' allow-lists.
-pub(super) fn are_fixed(tenant: &Tenant, router: Id) -> bool {
+pub(crate) fn are_fixed(tenant: &Tenant, router: Id) -> bool {
     tenant.get::<Router>(router).is_some_and(|it| it.snat_address_count.is_some())
 }
 
@@ -145,10 +145,13 @@ pub fn reclaim(edit: &mut Edit<'_>, most: usize) {
     }
     records.into_iter().for_each(|id| edit.remove(id));
     routers.retain(|&router| !are_fixed(edit, router));
-    for router in routers {
-        for address in surplus(edit, router) {
-            give_back(edit, Key::NatAddress(router, address));
-        }
+    routers.into_iter().for_each(|router| give_back_surplus(edit, router));
+}
+
+/// Releases the addresses that a router can do without.
+pub(crate) fn give_back_surplus(edit: &mut Edit<'_>, router: Id) {
+    for address in surplus(edit, router) {
+        give_back(edit, Key::NatAddress(router, address));
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{
     http::{Field, Method, Result},
     resources::{Collection, GUEST_KINDS},
     sharing,
-    state::{Kind, Quota, QuotaOverrides, Totals},
+    state::{Kind, Quota, QuotaOverrides, Subnet, Totals},
 };
 
 /// No quota and no admin can make a tenant larger. Relays send none of over 192 MiB, and what they
@@ -77,11 +77,14 @@ pub fn enforce_shares(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Resul
     if edit.guests.is_empty() && !edit.is_lender() {
         return Ok(());
     }
-    let grown = edit.grown().filter_map(|id| edit.resource(id)?.charged_to());
-    BTreeSet::from_iter(grown).into_iter().try_for_each(|guest| require_room(edit, guest, 0))?;
+    // The address that a new subnet gives each port is not its project's doing.
+    let is_subnet = |id| edit.get::<Subnet>(id).is_some();
+    let adds_subnet = edit.written().any(|(id, old)| old.is_none() && is_subnet(id));
+    let grown = || edit.grown().filter(|&id| !adds_subnet || is_subnet(id));
+    let guests = grown().filter_map(|id| edit.resource(id)?.charged_to());
+    BTreeSet::from_iter(guests).into_iter().try_for_each(|guest| require_room(edit, guest, 0))?;
 
-    let projects =
-        edit.grown().map(|id| edit.project_of(id)).filter(|&it| it != edit.head().project);
+    let projects = grown().map(|id| edit.project_of(id)).filter(|&it| it != edit.head().project);
     for project in BTreeSet::from_iter(projects) {
         let home = directory::tenant(edit.cloud, project);
         let made =

@@ -395,6 +395,9 @@ pub struct Router {
     /// Its `availability_zone_hints`.
     #[schema(10)]
     pub zone_hints: Vec<String>,
+    /// A client has chosen its `gateway`, and expects no further one in the list that it has written.
+    #[schema(11)]
+    pub is_gateway_chosen: bool,
     /// In place of `gateway`, on an external network without IPv4.
     #[schema(1001, must_understand)]
     pub ipv6_gateway: Option<Ipv6Gateway>,

@@ -15,6 +15,7 @@ use crate::{
     },
 };
 
+/// A port may have as many automatic ones besides, or a guest could keep the owner from adding such a subnet.
 const MAX_FIXED_IPS: usize = 32;
 
 /// After so many free addresses that a port may not have, the search goes on from a random one.
@@ -35,7 +36,7 @@ pub(super) fn assign(edit: &Edit<'_>, id: Id, port: &mut Port, fields: Fields<'_
     }
     if let Some(field) = fields.given("fixed_ips") {
         let mut wishes =
-            field.list(MAX_FIXED_IPS, |wish| read_wish(edit, port.object.network, wish))?;
+            field.list(2 * MAX_FIXED_IPS, |wish| read_wish(edit, port.object.network, wish))?;
         if port.object.router.is_none() {
             wishes.iter_mut().try_for_each(|wish| check_wish(edit, port, wish))?;
         }
@@ -84,8 +85,12 @@ fn check_wish(tenant: &Tenant, port: &Port, wish: &mut Wish) -> Result<()> {
 
 /// Brings a port's automatic addresses in line with its MAC.
 fn follow_mac(tenant: &Tenant, id: Id, port: &mut Port) -> Result<()> {
-    if port.object.fixed_ips.len() > MAX_FIXED_IPS {
-        let reason = format!("A port may have {MAX_FIXED_IPS} addresses, with the automatic ones");
+    let ips = &port.object.fixed_ips;
+    let automatic =
+        ips.iter().filter(|it| it.address.is_ipv6() && is_automatic(tenant, it.subnet)).count();
+    if automatic.max(ips.len() - automatic) > MAX_FIXED_IPS {
+        let reason =
+            format!("A port may have {MAX_FIXED_IPS} addresses, and as many automatic ones");
         return Err(Error::invalid("fixed_ips", reason));
     }
     let (mac, is_vms) = (port.object.mac, port.object.router.is_none());

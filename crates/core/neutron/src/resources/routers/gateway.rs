@@ -18,17 +18,25 @@ use crate::{
     state::{ExternalIpv6, Ipv6Gateway, NatAddress, PublicAddress, Router, Subnet},
 };
 
+/// Where a router shows the addresses that it took by itself, if its first was chosen. Clients may send it back.
+const FURTHER: &str = "further_fixed_ips";
+
 /// Applies `external_gateway_info`. Anything empty clears it.
 pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) -> Result<()> {
     if field.is_empty() {
         return clear(edit, id);
     }
-    let fields =
-        field.object(&["network_id", "enable_snat", "external_fixed_ips", "qos_policy_id"])?;
+    let fields = field.object(&[
+        "network_id",
+        "enable_snat",
+        "external_fixed_ips",
+        FURTHER,
+        "qos_policy_id",
+    ])?;
     let snat = fields.optional("enable_snat", Field::boolean)?.unwrap_or(true);
     let wishes = fields.optional("external_fixed_ips", |it| it.list(usize::MAX, read_wish))?;
     let external = External::named_by(edit, caller, fields.require("network_id")?)?;
-    let (mut ipv4, mut ipv6) = (Vec::new(), Vec::new());
+    let (mut ipv4, mut ipv6, count) = (Vec::new(), Vec::new(), wishes.as_ref().map(Vec::len));
     for (subnet, address) in wishes.unwrap_or_default() {
         match (external.ipv6_subnet(caller, subnet, address)?, address) {
             (Some(found), _) if subnet.is_some() || address.is_some() => {
@@ -56,7 +64,12 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
         let first = external.ipv6_subnet(caller, None, None)?.filter(|_| external.lacks_ipv4());
         ipv6.extend(held.or(first).map(|it| (it, None)));
     }
+    let is_chosen =
+        count.map(|it| ipv4.len() == 1 && it == 1 + ipv6.len()).filter(|_| !edit.is_import);
     assign_ipv4(edit, (id, caller), &external, ipv4.pop().unwrap_or_default(), snat)?;
+    if let Some(is_gateway_chosen) = is_chosen {
+        edit.put(id, Router { is_gateway_chosen, ..edit.copy(id)? });
+    }
     if !ipv6.is_empty() {
         edit.require_format(Format::THIRD, "a router's external IPv6 address", caller)?;
     }
@@ -177,6 +190,7 @@ fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) 
     let snat_changed = router.object.snat != snat;
     (router.gateway, router.ipv6_gateway) = (gateway, None);
     router.object.external = gateway.is_some();
+    router.is_gateway_chosen &= gateway.is_some();
     router.object.snat = snat;
     save(edit, id, router);
     if snat_changed {
@@ -204,9 +218,15 @@ pub fn show(view: View<'_>, id: Id, router: &Router) -> Option<Value> {
     let further = view.tenant.naming::<NatAddress>(id).map(|(_, further)| further.public);
     let show =
         |ip: PublicAddress| json!({"subnet_id": view.uuid(ip.subnet), "ip_address": ip.address});
-    Some(json!({
+    let (apart, beside): (Vec<_>, Vec<_>) =
+        further.map(show).partition(|_| router.is_gateway_chosen);
+    let mut shown = json!({
         "enable_snat": router.object.snat,
-        "external_fixed_ips": std::iter::once(own).chain(further).map(show).chain(ipv6).collect::<Value>(),
+        "external_fixed_ips": [vec![show(own)], beside, ipv6].concat(),
         "network_id": view.uuid(own.network),
-    }))
+    });
+    if !apart.is_empty() {
+        shown[FURTHER] = apart.into();
+    }
+    Some(shown)
 }

@@ -103,7 +103,11 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
             edit.require_format(Format::THIRD, "snat_address_count", call.caller)?;
         }
     }
+    let is_freed = router.snat_address_count.is_none() && ranges::are_fixed(edit, id);
     gateway::save(edit, id, router);
+    if is_freed {
+        ranges::give_back_surplus(edit, id);
+    }
     if let Some(field) = call.fields.get("external_gateway_info") {
         gateway::assign(edit, id, call.caller, field)?;
         gateway::assign_qos(edit, id, call, field)?;
