@@ -41,7 +41,7 @@ pub use resources::{
     endpoints,
     ports::bindings::{end_move, rebind},
 };
-pub use serve::{Request, Target, is_costly, read};
+pub use serve::{Request, Target, is_costly, is_octavias_path, read};
 pub use state::{Quotas, Resource, Tenant};
 pub use steps::Steps;
 pub use vlan_range::VlanRange;

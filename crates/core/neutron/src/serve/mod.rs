@@ -18,3 +18,4 @@ mod write;
 pub(crate) use quotas::require_size;
 pub use read::{is_costly, read};
 pub use request::{Request, Target};
+pub use route::is_octavias_path;

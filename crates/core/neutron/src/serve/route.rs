@@ -132,6 +132,11 @@ pub(super) fn require_under(tenant: &Tenant, item: &Item, id: Id, under: Option<
 }
 
 /// The segments after `/v2.0`.
+/// Whether a path under `/v2.0` is the Load Balancer service's, however it is spelled.
+pub fn is_octavias_path(path: &str) -> bool {
+    decode(path).is_some_and(|all| all.first().is_some_and(|it| it == "lbaas" || it == "octavia"))
+}
+
 fn decode(path: &str) -> Option<Vec<Cow<'_, str>>> {
     let rest =
         path.strip_prefix("/v2.0").filter(|rest| rest.is_empty() || rest.starts_with('/'))?;

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use meshgate_model::{Revision, TenantId};
 use meshgate_neutron::{Error, Request};
-use meshgate_writer::{ANSWER_TIME, Answer, Work, Write};
+use meshgate_writer::{ANSWER_TIME, Answer, Position, Work, Write};
 use tokio::{task::JoinSet, time::timeout};
 use uuid::Uuid;
 
@@ -33,8 +33,12 @@ impl Engine {
                 match answer.awaits_copies {
                     true => {
                         let left = (came + ANSWER_TIME).saturating_sub(self.now());
-                        let done = timeout(left, self.refresh_copies(lender, answer)).await;
-                        done.ok().flatten().unwrap_or_else(Answer::unknown)
+                        let saved_at = answer.position.map(|at| at.revision);
+                        let done = timeout(left, self.refresh_copies(lender, saved_at)).await;
+                        done.ok().flatten().map_or_else(Answer::unknown, |revision| Answer {
+                            position: answer.position.map(|at| Position { revision, ..at }),
+                            ..answer
+                        })
                     }
                     false => answer,
                 }
@@ -100,17 +104,17 @@ impl Engine {
         }
     }
 
-    /// Returns the answer once every copy of the lender's resources has the write, with the revision that it did.
+    /// Returns a revision at which every copy of the lender's resources has what was saved by `revision`, or else by now.
     /// Without a lender, it waits for those of all.
-    async fn refresh_copies(
+    pub async fn refresh_copies(
         self: &Arc<Self>,
         lender: Option<TenantId>,
-        mut answer: Answer,
-    ) -> Option<Answer> {
+        mut revision: Option<Revision>,
+    ) -> Option<Revision> {
         // A deleted floating IP's address is released only after its last copy is gone.
         for is_own_turn in [false, true] {
-            let view = match answer.position {
-                Some(at) => self.view_when(|view| view.revision() >= at.revision).await,
+            let view = match revision {
+                Some(revision) => self.view_when(|view| view.revision() >= revision).await,
                 None => self.current().await.ok()?,
             };
             let mut refreshes = JoinSet::new();
@@ -121,12 +125,11 @@ impl Engine {
                     engine.submit(write, Effort::Light, engine.now(), || ()).await
                 });
             }
-            let mut revision = view.revision();
+            revision = Some(view.revision());
             while let Some(refreshed) = refreshes.join_next().await {
-                revision = revision.max(refreshed.ok()?.position?.revision);
+                revision = revision.max(Some(refreshed.ok()?.position?.revision));
             }
-            answer.position.iter_mut().for_each(|at| at.revision = revision);
         }
-        Some(answer)
+        revision
     }
 }

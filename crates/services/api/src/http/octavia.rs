@@ -57,5 +57,8 @@ async fn handle(server: State<Arc<Server>>, mut request: Request) -> Reply {
 fn inner_path(path: &str) -> Option<String> {
     let rest = path.strip_prefix(PATH)?;
     let rest = rest.strip_prefix("/v2/").or(rest.strip_prefix("/v2.0/"))?;
-    (rest.starts_with("lbaas/") || rest.starts_with("octavia/")).then(|| format!("/v2.0/{rest}"))
+    // Octavia serves each collection with and without this, and Terraform leaves it out for quotas.
+    let prefix =
+        if rest.starts_with("lbaas/") || rest.starts_with("octavia/") { "" } else { "lbaas/" };
+    Some(format!("/v2.0/{prefix}{rest}"))
 }

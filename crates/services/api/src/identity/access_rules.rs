@@ -2,8 +2,6 @@
 
 use serde::Deserialize;
 
-/// Meshgate's type in the catalog.
-const SERVICE: &str = "network";
 /// A tenant chooses both the rules and the path. A request is denied once matching has taken this many steps.
 const MAX_STEPS: usize = 1 << 20;
 
@@ -15,9 +13,10 @@ pub struct AccessRule {
     path: String,
 }
 
-pub fn allow(rules: &[AccessRule], method: &str, path: &str) -> bool {
+/// `service` is a type in the catalog.
+pub fn allow(rules: &[AccessRule], service: &str, method: &str, path: &str) -> bool {
     let mut steps = MAX_STEPS;
-    let mut rules = rules.iter().filter(|rule| rule.service == SERVICE && rule.method == method);
+    let mut rules = rules.iter().filter(|rule| rule.service == service && rule.method == method);
     rules.any(|rule| matches(rule.path.as_bytes(), path.as_bytes(), &mut steps).unwrap_or(false))
 }
 
@@ -68,6 +67,10 @@ fn next_piece(pattern: &[u8]) -> Option<(Piece, &[u8])> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn allow(rules: &[AccessRule], method: &str, path: &str) -> bool {
+        super::allow(rules, "network", method, path)
+    }
 
     fn rule(service: &str, path: &str) -> AccessRule {
         AccessRule { service: service.into(), method: "GET".into(), path: path.into() }

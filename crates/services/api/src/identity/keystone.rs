@@ -94,9 +94,11 @@ impl Token {
         self.roles.iter().any(|role| role.name == "service")
     }
 
-    fn allows(&self, method: &str, path: &str) -> bool {
+    fn allows(&self, request: &Presented<'_>) -> bool {
         let rules = self.application_credential.as_ref().and_then(|it| it.access_rules.as_ref());
-        rules.is_none_or(|rules| access_rules::allow(rules, method, path))
+        rules.is_none_or(|rules| {
+            access_rules::allow(rules, request.service, request.method, request.path)
+        })
     }
 
     /// As in Neutron, roles count only within a project: a system's or a domain's admin has no rights.
@@ -144,9 +146,8 @@ impl Keystone {
         // A service goes on with a user's task, and checked the user's token when that began.
         let is_delegated = request.service_token.is_some();
         let found = self.validate(request.token, request.service_token, source).await?;
-        let is_good = |token: &Arc<Token>| {
-            is_delegated || !token.has_expired() && token.allows(request.method, request.path)
-        };
+        let is_good =
+            |token: &Arc<Token>| is_delegated || !token.has_expired() && token.allows(&request);
         Ok(found.filter(is_good).map(|token| token.principal()))
     }
 

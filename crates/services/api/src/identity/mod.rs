@@ -82,7 +82,10 @@ pub struct Presented<'a> {
     /// That of a service which acts for the user, such as Nova.
     service_token: Option<&'a str>,
     method: &'a str,
+    /// As the client has sent it.
     path: &'a str,
+    /// The type in the catalog of the service that this leads to.
+    service: &'a str,
 }
 
 /// What a request's headers offer as proof.
@@ -96,9 +99,13 @@ impl<'a> Credentials<'a> {
     pub fn of(parts: &'a Parts) -> Option<Self> {
         let text = |name: &str| parts.headers.get(name)?.to_str().ok().filter(|it| !it.is_empty());
         if let Some(token) = text("X-Auth-Token").or(text("X-Storage-Token")) {
-            let (method, path) = (parts.method.as_str(), parts.uri.path());
+            let sent =
+                parts.extensions.get::<axum::extract::OriginalUri>().map_or(&parts.uri, |it| &it.0);
+            let (method, path) = (parts.method.as_str(), sent.path());
+            let is_octavias = meshgate_neutron::is_octavias_path(parts.uri.path());
+            let service = if is_octavias { "load-balancer" } else { "network" };
             let service_token = text("X-Service-Token");
-            return Some(Self::Token(Presented { token, service_token, method, path }));
+            return Some(Self::Token(Presented { token, service_token, method, path, service }));
         }
         let basic = text(header::AUTHORIZATION.as_str())?.strip_prefix("Basic ")?;
         let pair = BASE64_STANDARD.decode(basic).ok()?;

@@ -21,7 +21,16 @@ pub(super) async fn wait(operator: Operator) -> Result<Json<Wait>, Reply> {
     let deadline = Instant::now() + Duration::from_millis(patience.into());
     let revision = match operator.parameter("revision")? {
         Some(number) => Revision(number),
-        None => engine.current().await?.revision(),
+        None => {
+            // A server that has died may have left copies without a write that reads show already.
+            let now = engine.current().await?.revision();
+            let refreshed = engine.refresh_copies(None, Some(now)).await;
+            refreshed.ok_or_else(|| {
+                meshgate_neutron::Error::unavailable(
+                    "A change has yet to reach a shared network. Try again.",
+                )
+            })?
+        }
     };
     server.links.hurry(revision);
     loop {
