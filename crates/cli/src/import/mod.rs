@@ -1,6 +1,7 @@
 //! `meshgate import`.
 
 mod kinds;
+mod losses;
 mod neutron;
 mod plan;
 mod report;

@@ -3,7 +3,7 @@
 //! A project that names nothing of another's but its public network is one write. Otherwise it has four
 //! stages, so that two projects can each have a port on the other's network:
 //!
-//! 1. Its ports leave other projects' networks, if they are gone or have changed. If one of its public
+//! 1. Its floating IPs leave other projects' networks, and so do its ports that are gone or have changed. If one of its public
 //!    addresses has a new holder, all else that it gives up goes now too. QoS policies and address groups that others use come now.
 //! 2. Its own tenant is written.
 //! 3. Its ports join other projects' networks, and then comes whatever names those ports, or others' groups.
@@ -138,10 +138,13 @@ fn stages<'a>(
     let earlier = users_first(held.unwrap_or_default());
     let linked =
         earlier.iter().filter(|it| [FORWARDINGS, FLOATING_IPS, ROUTERS].contains(&&*it.kind));
-    second.steps.extend(linked.map(|it| (project, Step::Unlink(it.id))));
+    for it in linked {
+        let stage = if it.leads_abroad { &mut first } else { &mut second };
+        stage.steps.push((project, Step::Unlink(it.id)));
+    }
     let is_lent = |kind: &str| wanted.lends && (QOS.contains(&kind) || kind == ADDRESS_GROUPS);
     let mut goes_first = false;
-    for Held { kind, id, holder, public } in earlier {
+    for Held { kind, id, holder, public, .. } in earlier {
         let is_kept = |prefix| by_id.get(id).is_some_and(|it| it.public.contains(prefix));
         let has_passed_on = public.iter().any(|it| !is_kept(it) && source.has_passed_on(*id, *it));
         goes_first |= has_passed_on;

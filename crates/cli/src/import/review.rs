@@ -80,19 +80,20 @@ impl Reviewer<'_> {
         let projects = BTreeSet::from_iter(batches.iter().map(|batch| &batch.project));
         let projects = projects.into_iter().filter_map(|it| self.source.projects.get_key_value(it));
         let all = projects.flat_map(|(id, it)| it.unsupported.iter().map(move |it| (id, it)));
-        let describe = |(project, (kind, id)): (&String, &(String, String))| Loss {
+        let describe = |(project, (kind, id)): (&String, &(String, String))| {
+            Loss {
             project: project.clone(),
             subject: Some(kind.clone()),
             kind: kind.clone(),
             id: id.clone(),
             name: String::new(),
-            message: if kind == super::kinds::BALANCERS {
-                "Only --octavia imports these."
-            } else {
-                "Meshgate has none of these."
-            }
-            .into(),
+            message: match kind.as_str() {
+super::kinds::BALANCERS => "Only --octavia imports these.",
+super::losses::ROUTED_SUBNETS => "Neutron routes it to the outside under its own addresses, and Meshgate would not.",
+_ => "Meshgate has none of these.",
+}.into(),
             accepted: self.accepts(kind, id),
+        }
         };
         all.map(describe).collect()
     }

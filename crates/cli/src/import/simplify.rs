@@ -126,11 +126,26 @@ fn simplify_octavias(kind: &str, row: &mut Attributes) {
 /// Takes from a port what it has only so that an amphora can serve a VIP, which Meshgate is to serve itself.
 pub fn part_from_amphorae(port: &mut Attributes, is_vips: bool) {
     if is_vips {
-        port.retain(|name, _| !["admin_state_up", "device_id", "device_owner"].contains(&&**name));
+        port.retain(|name, _| {
+            !["admin_state_up", "device_id", "device_owner", "qos_policy_id"].contains(&&**name)
+        });
         port.insert("security_groups".into(), json!([]));
-    } else if text(port, "name").starts_with("octavia-lb-vrrp-") {
+    } else if is_amphoras(port) {
         port.insert("allowed_address_pairs".into(), json!([]));
     }
+}
+
+pub fn is_amphoras(port: &Attributes) -> bool {
+    text(port, "name").starts_with("octavia-lb-vrrp-")
+}
+
+/// The load balancer that a port was made for.
+pub fn named_balancer(port: &Attributes) -> Option<&str> {
+    let after = |(name, prefix)| text(port, name).strip_prefix(prefix);
+    [("device_id", "lb-"), ("name", "ovn-lb-vip-")]
+        .into_iter()
+        .find_map(after)
+        .filter(|_| port.contains_key("device_id"))
 }
 
 /// A subport gets these from its trunk.

@@ -10,9 +10,9 @@ use meshgate_neutron::import::{Attributes, CLOUD_PROJECT};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use super::kinds::{self, BALANCERS, KINDS, POLICIES, PORTS, RULES, TEMPLATES, TRUNKS};
+use super::kinds::{self, BALANCERS, KINDS, POLICIES, PORTS, ROUTERS, RULES, TEMPLATES, TRUNKS};
 use super::neutron::Service;
-use super::simplify::{INTERFACES, part_from_amphorae, part_from_trunk, simplify};
+use super::simplify::{INTERFACES, named_balancer, part_from_amphorae, part_from_trunk, simplify};
 
 /// The `device_owner`s of the ports that Neutron's own DHCP, metadata and routers need.
 const NEUTRONS_OWN: [&str; 8] = [
@@ -37,6 +37,8 @@ pub struct Source {
     scopes: HashMap<String, Value>,
     /// The external networks and the shared pools.
     public_sources: HashSet<String>,
+    /// The gateway and the interfaces of each router.
+    ways: HashMap<String, Vec<Value>>,
 }
 
 #[derive(Clone)]
@@ -56,6 +58,9 @@ pub struct Project {
     pub lends: bool,
     /// The kind and the id of each resource that Meshgate has nothing for.
     pub unsupported: Vec<(String, String)>,
+    /// Those of the other projects' routers that its floating IPs use. It must let go of one that changes.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    ways: BTreeMap<String, Vec<Value>>,
 }
 
 #[derive(serde::Serialize)]
@@ -80,6 +85,12 @@ impl Source {
         let quotas = neutron.list("quotas", "quotas", progress).await?;
         let mut quotas = quotas.context("--from is not Neutron's endpoint: it has no quotas")?;
         let mut lists = kinds::read(neutron, octavia, inventory, progress).await?;
+        for (project, word, id) in
+            super::losses::find(&lists).into_iter().filter(|it| !it.0.is_empty())
+        {
+            source.project(&project).unsupported.push((word.into(), id));
+        }
+        note_limited_vips(&mut lists);
         let all = |kind| lists.get(kind).into_iter().flatten();
         let vips = HashSet::<Value>::from_iter(
             all(BALANCERS).filter_map(|it| it.get("vip_port_id").cloned()),
@@ -95,7 +106,13 @@ impl Source {
         }
         for kind in KINDS {
             let mut rows = lists.remove(kind).unwrap_or_default();
-            rows.sort_by_cached_key(|row| [text(row, "created_at"), text(row, "id")].concat());
+            // A pool can be shared only once its scope is.
+            rows.sort_by_cached_key(|row| {
+                (
+                    text(row, "object_type") == "subnetpool",
+                    [text(row, "created_at"), text(row, "id")].concat(),
+                )
+            });
             rows.into_iter().try_for_each(|row| source.add(kind, row))?;
         }
         // Octavia's list ends after one page.
@@ -145,6 +162,26 @@ impl Source {
         }
     }
 
+    fn note_ways(&mut self, kind: &str, row: &Attributes) {
+        let mut add =
+            |router, way| self.ways.entry(text(row, router).into()).or_default().push(way);
+        if kind == ROUTERS {
+            add("id", json!(row.get("external_gateway_info")));
+        } else if INTERFACES.contains(&text(row, "device_owner")) {
+            add("device_id", json!(["id", "mac_address", "fixed_ips"].map(|it| row.get(it))));
+        } else if row
+            .get("router_id")
+            .and_then(|it| self.place(it))
+            .is_some_and(|it| it.project != owner(row))
+        {
+            let way = self
+                .ways
+                .get_key_value(text(row, "router_id"))
+                .map(|(id, it)| (id.clone(), it.clone()));
+            self.project(owner(row)).ways.extend(way);
+        }
+    }
+
     fn find_public(&mut self, row: &Attributes) -> Vec<IpNet> {
         let get = |name| row.get(name).unwrap_or(&Value::Null);
         if get("router:external") == true || get("shared") == true {
@@ -183,6 +220,7 @@ impl Source {
             self.project(&router.project).unsupported.push(entry);
         }
         self.check_scopes(kind, &row);
+        self.note_ways(kind, &row);
         simplify(kind, &mut row);
         let own = if kind == TEMPLATES { CLOUD_PROJECT } else { owner(&row) };
         let parent = kinds::parents(kind).iter().find_map(|&name| self.place(row.get(name)?));
@@ -206,7 +244,9 @@ impl Source {
         let lent = groups
             .chain(row.get("external_gateway_info").map(|it| &it["qos_policy_id"]))
             .chain(
-                ["qos_policy_id", "remote_address_group_id"].iter().filter_map(|&it| row.get(it)),
+                ["qos_policy_id", "remote_address_group_id", "remote_group_id"]
+                    .iter()
+                    .filter_map(|&it| row.get(it)),
             )
             .filter_map(|it| self.place(it));
         for lender in
@@ -215,18 +255,26 @@ impl Source {
             self.project(&lender).lends = true;
         }
         // Neutron knows only each balancer's port.
-        let vip = |(name, prefix)| {
-            text(&row, name).strip_prefix(prefix).filter(|_| row.contains_key("device_id"))
-        };
-        if let Some(balancer) =
-            [("device_id", "lb-"), ("name", "ovn-lb-vip-")].into_iter().find_map(vip)
-        {
+        if let Some(balancer) = named_balancer(&row) {
             self.project(&place.project).unsupported.push((BALANCERS.into(), balancer.into()));
         }
         let public = self.find_public(&row);
         self.project(&place.project).resources.push(Resource { kind, id, attributes: row, public });
         self.places.insert(id, place);
         Ok(())
+    }
+}
+
+/// A VIP's port comes without its QoS policy, which is listed as a loss of its load balancer's.
+fn note_limited_vips(lists: &mut kinds::Lists) {
+    let ports =
+        lists.get(PORTS).into_iter().flatten().filter(|it| !text(it, "qos_policy_id").is_empty());
+    let policies = HashMap::<String, Value>::from_iter(
+        ports.map(|it| (text(it, "id").into(), text(it, "qos_policy_id").into())),
+    );
+    for balancer in lists.get_mut(BALANCERS).into_iter().flatten() {
+        let policy = policies.get(text(balancer, "vip_port_id")).cloned();
+        balancer.extend(policy.map(|it| ("vip_qos_policy_id".into(), it)));
     }
 }
 
@@ -242,6 +290,6 @@ pub fn text<'a>(row: &'a Attributes, name: &str) -> &'a str {
     row.get(name).and_then(Value::as_str).unwrap_or_default()
 }
 
-fn owner(row: &Attributes) -> &str {
+pub fn owner(row: &Attributes) -> &str {
     Some(text(row, "project_id")).filter(|it| !it.is_empty()).unwrap_or(text(row, "tenant_id"))
 }

@@ -10,7 +10,7 @@ use siphasher::sip::SipHasher13;
 use uuid::Uuid;
 
 use super::put::{collection_of, kind_name};
-use crate::state::{ImportRecord, Key, Kind, QuotaOverrides};
+use crate::state::{FloatingIp, ImportRecord, Key, Kind, QuotaOverrides};
 use crate::{Cloud, Resource, Tenant};
 
 /// A project that an import has written.
@@ -51,6 +51,9 @@ pub struct Held {
     /// What it has of an external network or a shared pool.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public: Vec<IpNet>,
+    /// It is a floating IP that leads to another project's network.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub leads_abroad: bool,
 }
 
 /// Every project that an import has written.
@@ -62,7 +65,14 @@ pub fn inventory(cloud: &dyn Cloud) -> BTreeMap<String, Project> {
             let kind = collection_of(tenant, id).map(|it| kind_name(it).to_owned());
             let public =
                 tenant.resource(id).map(|it| public_prefixes(tenant, it)).unwrap_or_default();
-            resources.extend(kind.map(|kind| Held { kind, id: tenant.uuid(id), holder, public }));
+            let leads_abroad = tenant.get(id).is_some_and(|it: &FloatingIp| it.remote.is_some());
+            resources.extend(kind.map(|kind| Held {
+                kind,
+                id: tenant.uuid(id),
+                holder,
+                public,
+                leads_abroad,
+            }));
         });
         let digest = record(&home)?.1.digest.clone();
         Some((home.head().project.clone(), Project { standing, digest, resources }))

@@ -1,15 +1,15 @@
 //! Creates or updates one resource as Neutron shows it.
 
 use meshgate_model::{FixedIp, Id};
-use serde_json::json;
+use serde_json::{Value, json};
 use uuid::Uuid;
 
 use super::steps::{one, remove_all};
 use super::{Attributes, ROUTER_INTERFACE};
 use crate::http::{Field, Fields, Result};
 use crate::resources::{
-    COLLECTIONS, Call, Collection, groups::GROUPS, rbac, routers::ROUTERS, routers::interfaces,
-    subnets::SUBNETS,
+    COLLECTIONS, Call, Collection, View, groups::GROUPS, rbac, routers::ROUTERS,
+    routers::interfaces, subnets::SUBNETS,
 };
 use crate::state::{
     Common, Group, Key, Kind, Network, Policy, Port, Subnet, bootstrap::DEFAULT_GROUP,
@@ -19,6 +19,25 @@ use crate::{Caller, Edit, Error, Request, Tenant, directory};
 
 /// What makes a port a router's. The API sets these only by `add_router_interface`.
 const OF_INTERFACES: [&str; 3] = ["device_id", "device_owner", "fixed_ips"];
+
+/// What a new resource has for each attribute that an import may leave out. An update would keep the old value.
+fn defaults() -> [(&'static str, Value); 13] {
+    [
+        ("mtu", json!(0)),
+        ("binding:host_id", json!("")),
+        ("binding:profile", json!({})),
+        ("dns_name", json!("")),
+        ("dns_domain", json!("")),
+        ("dns_nameservers", json!([])),
+        ("allowed_address_pairs", json!([])),
+        ("host_routes", json!([])),
+        ("service_types", json!([])),
+        ("stateful", json!(true)),
+        ("qos_policy_id", Value::Null),
+        ("is_default", json!(false)),
+        ("session_persistence", Value::Null),
+    ]
+}
 
 pub(super) fn collection_of(tenant: &Tenant, id: Id) -> Option<&'static Collection> {
     let kind = tenant.resource(id)?.kind();
@@ -71,8 +90,11 @@ pub(super) fn put(
         Attributes::from_iter(taken.map(|(name, value)| (name.clone(), value.clone())))
     };
     if edit.imported_id(uuid).is_some() {
-        let (id, given) =
+        let (id, mut given) =
             (of.find(edit, &uuid.to_string())?, only(&[of.editable, &["description"]]));
+        for (name, value) in defaults().into_iter().filter(|it| of.editable.contains(&it.0)) {
+            given.entry(name).or_insert(value);
+        }
         return update(
             edit,
             of,
@@ -112,6 +134,9 @@ fn create(
     if of.kind == Kind::Group && common.name == DEFAULT_GROUP {
         return replace_default_group(edit, id, common, call);
     }
+    if of.kind == Kind::Policy {
+        remove_twin(edit, call.caller, all);
+    }
     (of.create)(edit, id, common, call)?;
     match of.kind {
         // Rules come by themselves, with their own ids.
@@ -127,6 +152,21 @@ fn create(
         _ => {}
     }
     remove_unasked_policies(edit, id)
+}
+
+/// Neutron has no two policies alike, so an imported one that is like this new one has been deleted there.
+fn remove_twin(edit: &mut Edit<'_>, caller: &Caller, new: &Attributes) {
+    let object = new.get("object_id").and_then(|it| directory::locate_in(edit, it.as_str()?));
+    let target = new.get("target_tenant").and_then(Value::as_str).map(directory::tenant_id);
+    let Some(key) = object.zip(target).map(|(object, target)| Key::Policy(object, target)) else {
+        return;
+    };
+    let twin = edit.ids(key).filter(|&id| edit.imported_as(id).is_some()).find(|&id| {
+        rbac::POLICIES
+            .render(View::of(edit, caller), id)
+            .is_some_and(|it| it.get("action") == new.get("action"))
+    });
+    twin.into_iter().for_each(|it| edit.remove(it));
 }
 
 /// Policies come by themselves, with their own ids. Any that a step has brought along could allow too much.
@@ -148,6 +188,13 @@ fn update(
     call: Call<'_>,
     all: &Attributes,
 ) -> Result<()> {
+    // A PUT would merge them.
+    if let Ok(mut port) = edit.copy::<Port>(id) {
+        (port.dhcp_options, port.dhcpv6_options) = Default::default();
+        let detail = port.detail_mut();
+        (detail.dhcp_options, detail.dhcpv6_options) = Default::default();
+        edit.put(id, port);
+    }
     if of.update.is_some() {
         Request::update(edit, of, id, call)?;
     }
@@ -171,7 +218,10 @@ fn replace_default_group(
     call: Call<'_>,
 ) -> Result<()> {
     let old = edit.find::<Group>(Key::DefaultGroup).next().map(|(id, it)| (id, it.common.clone()));
-    if let Some((old, Common { revision, imported, .. })) = old {
+    if let Some((old, Common { imported: Some(_), .. })) = old {
+        // Neutron has deleted it. A later step does that here, once its ports have left.
+        edit.put(old, Group { is_default: false, ..edit.copy(old)? });
+    } else if let Some((old, Common { revision, .. })) = old {
         let message = format!(
             "The project uses another default group in Meshgate, {}. Delete that first.",
             edit.uuid(old)
@@ -179,8 +229,7 @@ fn replace_default_group(
         let is_named = edit.ids(Key::RemoteGroup(old)).any(|rule| {
             edit.get::<crate::state::Rule>(rule).is_none_or(|it| it.object.group != old)
         });
-        let is_wanted = imported.is_none() && (revision > 1 || is_named);
-        if is_wanted || (GROUPS.delete)(edit, old, call.caller).is_err() {
+        if revision > 1 || is_named || (GROUPS.delete)(edit, old, call.caller).is_err() {
             return Err(Error::conflict("SecurityGroupDefaultAlreadyExists", message));
         }
     }

@@ -94,7 +94,8 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
     provider::assign(edit, id, &mut network, call)?;
     assign_mtu(edit, id, &mut network, call)?;
     super::private_vlans::assign_network(edit, id, &mut network, call)?;
-    let default = super::qos::default(edit).filter(|_| edit.resource(id).is_none());
+    let default =
+        super::qos::default(edit).filter(|_| edit.resource(id).is_none() && !edit.is_import);
     network.object.qos_policy =
         super::qos::read(edit, network.object.qos_policy, call)?.or(default);
     let is_external = network.external;

@@ -114,7 +114,8 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     if additional.is_some_and(|it| it.address.is_ipv4() == address.is_ipv4()) {
         return Err(too_many_vips());
     }
-    (port.device_owner, port.device_id) = (OWNER.into(), format!("lb-{}", edit.uuid(id)));
+    let uuid = common.imported.unwrap_or_else(|| edit.uuid(id));
+    (port.device_owner, port.device_id) = (OWNER.into(), format!("lb-{uuid}"));
     edit.put(port_id, port);
 
     let object = model::Balancer {
