@@ -10,6 +10,7 @@
 //! resources   what each kind of resource means             ranges   NAT port ranges
 //! access      who may do what with a resource              directory  whose a UUID is
 //! sharing     one project's groups and floating IPs in another's tenant
+//! mending     records that are not as they should be
 //! import      resources that come from Neutron, and keep their ids
 //! draft, cloud                                         invariants  the pass that ends every write
 //! state       a tenant and its indexes                     http     fields, queries, errors
@@ -22,6 +23,7 @@ mod draft;
 mod http;
 pub mod import;
 mod invariants;
+pub mod mending;
 pub mod ranges;
 mod resources;
 mod serve;

@@ -31,6 +31,11 @@ impl Ties {
         self.stale.iter().filter(move |it| it.1 == holder).map(|it| it.0)
     }
 
+    pub fn has_copies_from(&self, lender: TenantId) -> bool {
+        let first = (ObjectRef { tenant: lender, id: Id(0) }, TenantId(0));
+        self.copies.range(first..).next().is_some_and(|it| it.0.tenant == lender)
+    }
+
     pub fn holders(&self, source: ObjectRef) -> impl Iterator<Item = TenantId> {
         self.copies.range((source, TenantId(0))..=(source, LAST)).map(|it| it.1)
     }
@@ -111,7 +116,7 @@ impl Touched {
 }
 
 /// A persistent set copies a path even for a write that changes nothing.
-fn set<T: Ord + Clone>(set: &mut OrdSet<T>, item: T, is_in: bool) {
+pub(crate) fn set<T: Ord + Clone>(set: &mut OrdSet<T>, item: T, is_in: bool) {
     match (is_in, set.contains(&item)) {
         (true, false) => _ = set.insert(item),
         (false, true) => _ = set.remove(&item),

@@ -150,6 +150,12 @@ impl Request {
             && matches!(&self.route, Route::Item(it, _) if it.collection.kind == Kind::Network)
     }
 
+    /// Whether it may make the first subnet of an external network, for which [routers wait](crate::mending::waiting_routers).
+    pub fn may_add_public_subnets(&self) -> bool {
+        self.caller.is_admin()
+            && matches!(self.route, Route::Collection(of, _) if of.kind == Kind::Subnet)
+    }
+
     /// Each resource that the body creates or edits.
     pub(super) fn resources(&self) -> Vec<Fields<'_>> {
         match (&self.route, self.method) {

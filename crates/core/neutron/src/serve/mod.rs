@@ -12,7 +12,6 @@ mod read;
 mod request;
 mod route;
 mod tags;
-mod waiting_routers;
 mod write;
 
 pub(crate) use quotas::require_size;

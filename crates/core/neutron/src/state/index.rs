@@ -59,6 +59,8 @@ pub enum Key {
     /// The subnets of this shared pool, the pools of this address scope, the routers without an address on this
     /// external network, or the remote floating IPs of this port. That may be another tenant's.
     PartOf(model::ObjectRef),
+    /// The routers that have a gateway, and no address there.
+    Unaddressed,
     /// The default security group.
     DefaultGroup,
     /// The default QoS policy.
@@ -167,6 +169,8 @@ pub(crate) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
             let next_hops = router.object.routes.iter().map(|it| Key::NextHop(it.nexthop));
             keys.extend(BTreeSet::from_iter(next_hops));
             keys.extend(router.ipv6_address.map(|it| Key::PartOf(it.subnet)));
+            let waits = router.ipv6_gateway.is_some() && router.ipv6_address.is_none();
+            keys.extend(waits.then_some(Key::Unaddressed));
             keys.extend(router.ipv6_gateway.map(|it| Key::PartOf(it.network)))
         }
         Resource::QosPolicy(policy) if policy.is_default => keys.push(Key::DefaultQos),

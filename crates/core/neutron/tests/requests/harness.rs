@@ -2,7 +2,7 @@
 
 use meshgate_model::{self as model, Change, Epoch, ObjectRef, TenantId};
 use meshgate_neutron::{
-    Caller, Cloud, Draft, Edit, Request, Response, Role, Tenant, read, sharing,
+    Caller, Cloud, Draft, Edit, Request, Response, Role, Tenant, mending, read, sharing,
     state::{FloatingIp, Key, Kind, Port},
 };
 use serde_json::{Value, json};
@@ -88,9 +88,14 @@ impl Api {
             draft.write(request, cloud, claims)
         });
         let change = self.change.take();
-        for &subnet in response.created.iter().filter(|_| request.may_add_public_subnets()) {
-            for next in Request::for_waiting_routers(&self.cloud, subnet) {
-                self.write(&next);
+        let tenants =
+            if request.may_add_public_subnets() { self.cloud.tenants() } else { Vec::new() };
+        for tenant in tenants {
+            for id in mending::waiting_routers(&tenant, |id| self.cloud.tenants.get(&id)) {
+                self.edit(tenant.id(), id, |draft, cloud, claims| {
+                    let done = draft.attempt(cloud, claims, |edit| mending::mend(edit, id));
+                    done.map_or_else(Response::from, |()| Response::empty(204))
+                });
             }
         }
         while self.refresh_copies() {}

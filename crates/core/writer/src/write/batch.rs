@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Change, Head, Id, TenantId, Transaction, Version, tap_number};
-use meshgate_neutron::{Draft, Error, Resource, Response, Tenant, ranges, rebind, state::Port};
+use meshgate_neutron::{Draft, Error, Resource, Response, Tenant, mending, ranges, rebind, state::Port};
 
 use super::{
     Answer, Work, Write,
@@ -237,6 +237,25 @@ impl<'a> Batch<'a> {
                     }
                 }
                 Ok(Response::empty(204))
+            }
+            Work::Mend(_) => {
+                let (view, tenant) = (context.view, draft.tenant());
+                let routers = mending::waiting_routers(tenant, |id| view.tenant(id));
+                for id in [routers, mending::leftovers(tenant)].concat() {
+                    // One that is refused, as by a quota, is tried again in the next round.
+                    let before = addresses.clone();
+                    if draft.attempt(context, addresses, |edit| mending::mend(edit, id)).is_err() {
+                        *addresses = before;
+                    }
+                    if draft.touched().len() >= UPKEEP_RECORDS {
+                        break;
+                    }
+                }
+                match view.is_unmarked_lender(draft.tenant()) {
+                    true => draft.attempt(context, addresses, mending::mark_lender),
+                    false => Ok(()),
+                }
+                .map(|()| Response::empty(204))
             }
             Work::Rotate(_, from) => draft.attempt(context, addresses, |edit| {
                 keys::rotate(edit, context.view, *from);

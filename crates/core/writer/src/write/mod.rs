@@ -51,6 +51,8 @@ pub enum Work {
     Reclaim(TenantId),
     /// Binds the ports of retired hosts to the hosts that have those names now.
     Rebind(TenantId),
+    /// [Mends](meshgate_neutron::mending) the records that are not as they should be.
+    Mend(TenantId),
     /// Ends a port's prepared move of this generation, as the hosts say that it went.
     EndMove(ObjectRef, Generation),
     /// Brings a tenant's copy of another's group or floating IP up to date.
@@ -86,6 +88,7 @@ impl Work {
             Self::EndMove(port, _) => port.tenant,
             Self::Reclaim(tenant)
             | Self::Rebind(tenant)
+            | Self::Mend(tenant)
             | Self::Refresh(tenant, _)
             | Self::Rotate(tenant, _)
             | Self::TakeBack(tenant, _) => *tenant,

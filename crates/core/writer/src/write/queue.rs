@@ -344,6 +344,7 @@ impl<T> WriteQueue<T> {
                     job.write.work,
                     Work::Reclaim(_)
                         | Work::Rebind(_)
+                        | Work::Mend(_)
                         | Work::Refresh(..)
                         | Work::EndMove(..)
                         | Work::Rotate(..)

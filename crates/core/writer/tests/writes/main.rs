@@ -6,6 +6,7 @@ mod addresses;
 mod device_names;
 mod hold_down;
 mod limits;
+mod mending;
 mod nova;
 mod outcomes;
 mod pairs;

@@ -6,7 +6,6 @@ use meshgate_model::{Revision, TenantId};
 use meshgate_neutron::{Error, Request};
 use meshgate_writer::{ANSWER_TIME, Answer, Position, Work, Write};
 use tokio::{task::JoinSet, time::timeout};
-use uuid::Uuid;
 
 use super::{Effort, Engine, with_effort};
 
@@ -27,8 +26,7 @@ impl Engine {
                     matches!(&write.work, Work::Request(it) if it.may_add_public_subnets());
                 let answer = self.submit(write, effort, came, on_busy).await;
                 if adds_subnets && let Some(at) = answer.position {
-                    let subnets = answer.response.created.clone();
-                    tokio::spawn(self.clone().address_waiting_routers(subnets, at.revision));
+                    tokio::spawn(self.clone().address_waiting_routers(at.revision));
                 }
                 match answer.awaits_copies {
                     true => {
@@ -92,15 +90,12 @@ impl Engine {
         Ok(())
     }
 
-    /// A router for which this fails goes on showing no address, until its gateway is set again.
-    async fn address_waiting_routers(self: Arc<Self>, subnets: Vec<Uuid>, saved_at: Revision) {
-        let view = self.view_when(|view| view.revision() >= saved_at).await;
-        for subnet in subnets {
-            let requests = Request::for_waiting_routers(&self.context(&view, ""), subnet);
-            for request in requests {
-                let write = Write { work: Work::Request(request), key: None, limited: false };
-                self.submit(write, Effort::Heavy, self.now(), || ()).await;
-            }
+    /// This only saves them the second until the next round of upkeep.
+    async fn address_waiting_routers(self: Arc<Self>, saved_at: Revision) {
+        for tenant in
+            self.view_when(|view| view.revision() >= saved_at).await.with_waiting_routers()
+        {
+            self.write_unattended(Write { work: Work::Mend(tenant), key: None, limited: false });
         }
     }
 

@@ -79,12 +79,17 @@ fn check_vip(tenant: &Tenant, port: Id, old: Option<&Port>) -> Result<()> {
 /// Gives the balancer on a port that port's floating IP.
 fn copy_floating_ip(edit: &mut Edit<'_>, port: Id) {
     let Some((id, balancer)) = edit.naming::<Balancer>(port).next() else { return };
-    let detail = edit.get::<Port>(port).and_then(|it| it.object.detail.as_ref());
-    let mut all = detail.iter().flat_map(|it| &it.floating).copied();
-    let floating = all.find(|it| balancer.object.vips().any(|vip| vip == it.private));
     let mut balancer = balancer.clone();
-    balancer.object.floating = floating;
+    balancer.object.floating = floating_ip_of(edit, &balancer);
     edit.put(id, balancer);
+}
+
+pub fn floating_ip_of(
+    tenant: &Tenant,
+    Balancer { object, .. }: &Balancer,
+) -> Option<model::Floating> {
+    let detail = tenant.get::<Port>(object.port)?.object.detail.as_ref()?;
+    detail.floating.iter().copied().find(|it| object.vips().any(|vip| vip == it.private))
 }
 
 /// The members that may have gained or lost a port by this change of one.
@@ -117,7 +122,7 @@ pub(super) fn owner(tenant: &Tenant, project: &str, ip: FixedIp) -> Option<Id> {
 }
 
 /// The port that has a member's address, unless that is a router's or a VIP's.
-pub(super) fn port_of(tenant: &Tenant, id: Id, member: &Member) -> Option<Id> {
+pub fn port_of(tenant: &Tenant, id: Id, member: &Member) -> Option<Id> {
     let ip = FixedIp { subnet: member.subnet?, address: member.object.address };
     owner(tenant, tenant.project_of(id), ip).filter(|&port| {
         tenant.get(port).is_some_and(|it: &Port| it.object.router.is_none())
@@ -126,7 +131,7 @@ pub(super) fn port_of(tenant: &Tenant, id: Id, member: &Member) -> Option<Id> {
 }
 
 /// Gives a member the subnet and the port that have its address.
-fn resolve(edit: &mut Edit<'_>, id: Id) {
+pub fn resolve(edit: &mut Edit<'_>, id: Id) {
     let Ok(mut member) = edit.copy::<Member>(id) else { return };
     let exists = |&subnet: &Id| edit.get::<Subnet>(subnet).is_some();
     member.named_subnet = member.named_subnet.filter(exists);

@@ -1,0 +1,113 @@
+//! Finds records that are not as they should be, and mends them. Every API server does that unasked.
+//!
+//! Nothing here waits for an event, so no fault can lose the work.
+
+use meshgate_model::{Id, TenantId};
+use serde_json::json;
+
+use crate::{
+    Caller, Edit, Resource, Role, Tenant,
+    http::{Field, Result},
+    ranges,
+    resources::{lbaas, rbac, routers::gateway},
+    sharing,
+    state::{
+        Access, Key, Log, Network, Policy, Port, Router, Subnet,
+        lbaas::{Balancer, Member},
+    },
+};
+
+/// The routers whose external network had no subnet, and has one now. As in Neutron, they get an address there.
+pub fn waiting_routers<'a>(
+    tenant: &Tenant,
+    others: impl Fn(TenantId) -> Option<&'a Tenant>,
+) -> Vec<Id> {
+    let has_subnet = |(_, router): &(Id, &Router)| {
+        router.ipv6_gateway.is_some_and(|gateway| {
+            let owner = others(gateway.network.tenant);
+            owner.is_some_and(|it| it.naming::<Subnet>(gateway.network.id).next().is_some())
+        })
+    };
+    tenant.find(Key::Unaddressed).filter(has_subnet).map(|it| it.0).collect()
+}
+
+/// The records that release 0.3.0 has left wrong. No write of this release does.
+pub fn leftovers(tenant: &Tenant) -> Vec<Id> {
+    let is_gone = |id| tenant.resource(id).is_none();
+    let logs = tenant.all::<Log>().filter(|(_, it)| it.object.port.is_some_and(is_gone));
+    let networks = tenant.find(Key::External).filter(|&(id, it)| is_open_unasked(tenant, id, it));
+    let balancers = tenant.all::<Balancer>().filter(|&(id, it)| {
+        it.additional_subnet.is_some_and(is_gone)
+            || it.object.floating != lbaas::ports::floating_ip_of(tenant, it)
+            || tenant.get(it.object.port).is_some_and(|port| names_by_inner_id(tenant, port, id))
+    });
+    let members = tenant.all::<Member>().filter(|&(id, it)| {
+        it.subnet.into_iter().chain(it.named_subnet).any(is_gone)
+            || it.object.port != lbaas::ports::port_of(tenant, id, it)
+    });
+    let ids = logs.map(|it| it.0).chain(networks.map(|it| it.0));
+    ids.chain(balancers.map(|it| it.0)).chain(members.map(|it| it.0)).collect()
+}
+
+/// Whether an import has made a network external for every project, beside the policies that it brought.
+fn is_open_unasked(tenant: &Tenant, id: Id, network: &Network) -> bool {
+    let mut policies = tenant.naming::<Policy>(id);
+    !network.has_stored_policies
+        && policies.any(|(_, it)| it.access == Access::External && it.common.imported.is_some())
+}
+
+fn names_by_inner_id(tenant: &Tenant, port: &Port, balancer: Id) -> bool {
+    let named = port.device_id.strip_prefix("lb-").and_then(|it| it.parse().ok());
+    tenant.imported_as(balancer).is_some()
+        && named.and_then(crate::directory::decode) == Some(tenant.object_ref(balancer))
+}
+
+/// Mends one of the [`waiting_routers`] or the [`leftovers`].
+pub fn mend(edit: &mut Edit<'_>, id: Id) -> Result<()> {
+    match edit.resource(id).cloned() {
+        Some(Resource::Router(router)) if let Some(old) = router.ipv6_gateway => {
+            let value = &json!({"network_id": edit.cloud.uuid(old.network), "enable_snat": old.enable_snat});
+            gateway::assign(
+                edit,
+                id,
+                &member_of(edit),
+                Field { name: "external_gateway_info", value },
+            )?;
+            ranges::match_count(edit, id)?;
+        }
+        Some(Resource::Log(_)) => edit.remove(id),
+        Some(Resource::Network(_)) => {
+            rbac::store_policies(edit, id)?;
+            // A new revision would make the next import take this for a client's edit.
+            edit.mark_settled();
+        }
+        Some(Resource::Member(_)) => lbaas::ports::resolve(edit, id),
+        Some(Resource::Balancer(mut balancer)) => {
+            if balancer.additional_subnet.take_if(|it| edit.resource(*it).is_none()).is_some() {
+                balancer.object.additional = None;
+            }
+            balancer.object.floating = lbaas::ports::floating_ip_of(edit, &balancer);
+            let port = edit.get(balancer.object.port).filter(|it| names_by_inner_id(edit, it, id));
+            if let Some(port) = port.cloned() {
+                edit.put(
+                    balancer.object.port,
+                    Port { device_id: format!("lb-{}", edit.uuid(id)), ..port },
+                );
+                edit.mark_settled();
+            }
+            edit.put(id, *balancer);
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Marks a tenant of which others hold something already.
+pub fn mark_lender(edit: &mut Edit<'_>) -> Result<()> {
+    sharing::become_lender(edit, &member_of(edit))
+}
+
+/// So that the project's quotas hold.
+fn member_of(tenant: &Tenant) -> Caller {
+    Caller { project: tenant.head().project.clone(), role: Role::Member }
+}

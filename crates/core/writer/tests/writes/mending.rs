@@ -1,0 +1,95 @@
+//! What release 0.3.0 could leave in a store.
+
+use meshgate_model::{Change, Head, Id, ObjectRef, TenantId, Transaction};
+use meshgate_neutron::{
+    Resource, Tenant,
+    state::{Key, Kind, Network, lbaas::Member},
+};
+use serde_json::{Value, json};
+
+use crate::{rig::*, sharing::shared};
+
+fn tenant(rig: &mut Rig, project: &str) -> Tenant {
+    rig.feed(0);
+    rig.servers[0].cache.view().tenant(TenantId::of_project(project)).unwrap().clone()
+}
+
+/// Stores records that no request could, and starts the server again.
+fn damage(rig: &mut Rig, project: &str, records: Vec<(Id, Option<Resource>)>) {
+    let (old, basis) = (tenant(rig, project), rig.store.revision);
+    let head = Head { version: old.head().version.next(basis.epoch()), ..old.head().clone() };
+    let records = records.into_iter().map(|(id, it)| (id, it.map(|it| it.to_record()))).collect();
+    let changes = vec![Change { tenant: old.id(), head, records }];
+    rig.store.commit(&Transaction { basis, changes, ..Transaction::default() });
+    rig.servers[0] = rig.boot(0);
+    rig.pass(50);
+    rig.confirm(&GATEWAYS);
+}
+
+fn mend(rig: &mut Rig) {
+    rig.keep_up();
+    assert!(rig.servers[0].cache.reclaims().is_empty());
+}
+
+fn gone(uuid: &str) -> (Id, Option<Resource>) {
+    (ObjectRef::from_uuid(uuid.parse().unwrap()).unwrap().id, None)
+}
+
+#[test]
+fn a_balancer_and_a_log_that_name_what_is_gone_are_mended_or_can_be_deleted() {
+    let (mut rig, network) = shared();
+    let subnet =
+        |cidr, version| json!({"network_id": network, "cidr": cidr, "ip_version": version});
+    let [front, back, six] = [("172.16.0.0/24", 4), ("172.17.0.0/24", 4), ("fd00::/64", 6)]
+        .map(|(cidr, version)| rig.make("owner", "subnet", subnet(cidr, version)));
+    let member = json!({"address": "172.17.0.9", "protocol_port": 80, "subnet_id": back});
+    let pool = json!({"protocol": "TCP", "lb_algorithm": "ROUND_ROBIN", "members": [member]});
+    let tree =
+        json!({"vip_subnet_id": front, "additional_vips": [{"subnet_id": six}], "pools": [pool]});
+    let made = rig.call("owner", "POST", "lbaas/loadbalancers", json!({"loadbalancer": tree}));
+    let port = made["vip_port_id"].as_str().unwrap();
+    rig.call(
+        "admin",
+        "POST",
+        "log/logs",
+        json!({"log": {"resource_type": "security_group", "target_id": port}}),
+    );
+
+    damage(&mut rig, "owner", vec![gone(&back), gone(&six), gone(port)]);
+    mend(&mut rig);
+    assert_eq!(rig.get("admin", "log/logs"), json!([]));
+    assert!(tenant(&mut rig, "owner").all::<Member>().all(|it| it.1.subnet.is_none()));
+    let path = format!("lbaas/loadbalancers/{}", made["id"].as_str().unwrap());
+    assert_eq!(rig.get("owner", &path)["additional_vips"], json!([]));
+    rig.call("owner", "DELETE", &format!("{path}?cascade=true"), Value::Null);
+}
+
+#[test]
+fn the_owner_of_a_group_that_has_a_copy_becomes_a_lender() {
+    let (mut rig, network) = shared();
+    rig.make("a", "port", json!({"network_id": network}));
+    let mark = tenant(&mut rig, "a").ids(Key::Kind(Kind::Lender)).next().unwrap();
+    damage(&mut rig, "a", vec![(mark, None)]);
+    mend(&mut rig);
+    assert!(tenant(&mut rig, "a").is_lender());
+}
+
+#[test]
+fn a_network_that_an_import_has_opened_to_all_is_closed_again() {
+    let mut rig = shared().0;
+    let [network, policy] = [1, 2].map(|it| format!("00000000-0000-4000-8000-00000000000{it}"));
+    let policy = json!({"id": policy, "object_type": "network", "object_id": network, "action": "access_as_external", "target_tenant": "a"});
+    let steps = json!([{"put": {"kind": "networks", "attributes": {"id": network}}}, {"put": {"kind": "rbac_policies", "attributes": policy}}]);
+    rig.run(0, import("b", "b", steps));
+    let imported = tenant(&mut rig, "b");
+    let (id, sound) = imported.all::<Network>().next().unwrap();
+    damage(
+        &mut rig,
+        "b",
+        vec![(id, Some(Network { has_stored_policies: false, ..sound.clone() }.into()))],
+    );
+    let path = format!("networks?id={network}");
+    assert_ne!(rig.get("c", &path), json!([]));
+    mend(&mut rig);
+    assert_eq!((rig.get("c", &path), tenant(&mut rig, "b").get(id)), (json!([]), Some(sound)));
+}
