@@ -1,6 +1,6 @@
 //! Keeps a host's versions in order, whatever a relay sends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{
     ClearedEpochs, Formats, Id, Keyring, Object, Receipt, Revision, TenantId, Version,
@@ -28,6 +28,8 @@ pub enum Rejected {
 pub struct Follower {
     revision: Revision,
     held: BTreeMap<TenantId, Version>,
+    /// See [`Resume::outdated`].
+    pub(super) outdated: BTreeSet<TenantId>,
     objects: HeldObjects,
     /// Those of its keyrings, and the mark of the fleet's.
     receipts: BTreeMap<TenantId, Receipt>,
@@ -146,6 +148,7 @@ impl Follower {
             receipts,
             takes_long_batches: true,
             waits_after_boot: true,
+            outdated: self.outdated.iter().copied().collect(),
         };
         FromAgent::Hello { formats: Formats::SUPPORTED, resume }
     }
@@ -180,12 +183,16 @@ impl Follower {
             if !matches!(update.kind, UpdateKind::Delta(_)) {
                 self.revoked.remove(&update.tenant);
                 self.held.remove(&update.tenant);
+                self.outdated.remove(&update.tenant);
                 self.objects.forget(update.tenant);
                 self.receipts.remove(&update.tenant);
             }
             if update.kind != UpdateKind::Leave {
                 self.held.insert(update.tenant, update.version);
                 self.revoked.insert(update.tenant, revoked);
+                if batch.format < Formats::SUPPORTED.newest {
+                    self.outdated.insert(update.tenant);
+                }
                 let mut keyring = None;
                 for entry in update.entries() {
                     self.objects.set(update.tenant, entry.id, !entry.is_delete());
