@@ -19,6 +19,7 @@ pub fn check(tenant: &Tenant, addresses: &Addresses) {
     check_ports(tenant);
     check_trunks(tenant);
     check_balancers(tenant);
+    assert_eq!(meshgate_neutron::mending::leftovers(tenant), []);
     check_public(tenant, addresses);
     for (_, Rule { object, .. }) in tenant.all() {
         assert!(tenant.get::<Group>(object.group).is_some());
