@@ -49,7 +49,8 @@ pub const ADDRESS_GROUPS: &str = "address_groups";
 pub const TRUNKS: &str = "trunks";
 const LOGS: &str = "logs";
 pub const BALANCERS: &str = "loadbalancers";
-const MEMBERS: &str = "members";
+pub const MEMBERS: &str = "members";
+const STATEFULNESS: &str = "security_groups_default_statefulness";
 
 /// The kinds that not every Neutron has, each with the extension that brings it.
 const OPTIONAL: [(&str, &str); 6] = [
@@ -156,6 +157,10 @@ pub async fn read(
         let rows = neutron.list(path, key, progress).await?.or(lacks(alias).then(Vec::new));
         lists.insert(path.replace(['/', '-'], "_"), rows.with_context(|| missing(neutron, path))?);
     }
+    let defaults = neutron.list(&STATEFULNESS.replace('_', "-"), STATEFULNESS, progress).await?;
+    let stateless =
+        defaults.into_iter().flatten().filter(|it| it.get("stateful") == Some(&json!(false)));
+    lists.insert(STATEFULNESS.into(), stateless.collect());
     Ok(lists)
 }
 

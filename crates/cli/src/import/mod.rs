@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use meshgate_client::{Client, Method, Request};
-use meshgate_neutron::import::{Batch, Standing};
+use meshgate_neutron::import::{Batch, CLOUD_PROJECT, Standing};
 
 use self::plan::Inventory;
 use self::report::{Fate, Report};
@@ -135,8 +135,11 @@ fn fates<'a>(
             None => Fate::Imported,
         }
     };
-    let chosen =
-        known.into_iter().filter(|id| args.project.is_empty() || args.project.contains(id));
+    // Every project's new groups need the cloud's default rules.
+    let is_needed = |id: &str| id == CLOUD_PROJECT && source.projects.contains_key(id);
+    let chosen = known
+        .into_iter()
+        .filter(|id| args.project.is_empty() || args.project.contains(id) || is_needed(id));
     Ok(chosen.map(|id| (id.as_str(), fate(id))).collect())
 }
 

@@ -1,13 +1,7 @@
 //! The writes that make Meshgate's projects like Neutron's.
 //!
-//! A project that names nothing of another's but its public network is one write. Otherwise it has four
-//! stages, so that two projects can each have a port on the other's network:
-//!
-//! 1. Its floating IPs leave other projects' networks, and so do its ports that are gone or have changed. If one of its public
-//!    addresses has a new holder, all else that it gives up goes now too. QoS policies and address groups that others use come now.
-//! 2. Its own tenant is written.
-//! 3. Its ports join other projects' networks, and then comes whatever names those ports, or others' groups.
-//! 4. What it no longer has to share is deleted, once every project has let go of it.
+//! A project that names nothing of another's but its public network is one write. Otherwise it has
+//! stages, so that two projects can each have a port on the other's network. All projects pass one before any begins the next.
 
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -30,10 +24,11 @@ const MAX_BYTES: usize = 3 << 20;
 const DELETED_LAST: &[&str] =
     &[QOS[0], ADDRESS_GROUPS, POLICIES, "security_groups", "subnetpools", "address_scopes"];
 
-/// What names another project's resource by one of these waits for the third stage.
+/// What names another project's resource by one of these waits until all ports are there.
 const LATE_NAMES: &[&str] = &["target_id", "port_id", "internal_port_id", "remote_group_id"];
 
-const PORT_IDENTITY: [&str; 5] = ["id", "mac_address", "fixed_ips", "device_owner", "device_id"];
+const PORT_IDENTITY: [&str; 6] =
+    ["id", "security_groups", "mac_address", "fixed_ips", "device_owner", "device_id"];
 
 pub type Inventory = BTreeMap<String, import::Project>;
 
@@ -43,16 +38,31 @@ type Steps<'a> = Vec<(&'a str, Step<'a>)>;
 #[derive(Default)]
 struct Stage<'a> {
     steps: Steps<'a>,
-    /// The projects whose second stages must come first.
+    /// The projects whose own tenants must be written first.
     needs: BTreeSet<&'a str>,
 }
 
 #[derive(Default)]
+struct Stages<'a> {
+    /// The project is closed before another's steps can look like edits of it. Its floating IPs let go of others' ports and routers.
+    opening: Stage<'a>,
+    /// Its ports on other projects' networks give up what they no longer have. If one of its public addresses has a new
+    /// holder, all else that it gives up goes now too. QoS policies and address groups that others use come now.
+    leaving: Stage<'a>,
+    /// Its own tenant is written.
+    home: Stage<'a>,
+    /// Its ports join other projects' networks.
+    joining: Stage<'a>,
+    /// Whatever names such ports, or others' groups.
+    naming: Stage<'a>,
+    /// What it no longer has to share is deleted, once every project has let go of it.
+    closing: Stage<'a>,
+}
+
+#[derive(Default)]
 struct Plan<'a> {
-    /// The second and third stages of the projects that are not in a batch yet.
-    waiting: BTreeMap<&'a str, [Stage<'a>; 2]>,
-    /// The third stages whose second ones are.
-    begun: Vec<(&'a str, Stage<'a>)>,
+    /// The [`home`](Stages::home) stages that are not in a batch yet.
+    waiting: BTreeMap<&'a str, Stage<'a>>,
     batches: Vec<Batch<'a>>,
     /// Of the last batch.
     bytes: usize,
@@ -64,22 +74,21 @@ pub fn import<'a>(
     projects: &BTreeSet<&'a str>,
     overwrite: bool,
 ) -> Vec<Batch<'a>> {
-    let (mut plan, mut fourths) = (Plan::default(), Vec::new());
+    let (mut plan, mut others) = (Plan::default(), <[Vec<_>; 5]>::default());
     for &project in projects {
-        let held = inventory.get(project).map(|it| &it.resources[..]);
-        let [first, second, third, fourth] = stages(source, project, held, overwrite);
-        plan.add(project, first.steps);
-        plan.waiting.insert(project, [second, third]);
-        fourths.push((project, fourth));
-    }
-    for &project in projects {
-        plan.begin(project);
-        while let Some((project, third)) = plan.begun.pop() {
-            third.needs.iter().for_each(|other| plan.begin(other));
-            plan.add(project, third.steps);
+        let Stages { opening, leaving, home, joining, naming, closing } =
+            stages(source, project, inventory.get(project), overwrite);
+        plan.waiting.insert(project, home);
+        for (all, stage) in others.iter_mut().zip([opening, leaving, joining, naming, closing]) {
+            all.push((project, stage.steps));
         }
     }
-    fourths.into_iter().for_each(|(project, fourth)| plan.add(project, fourth.steps));
+    let [opening, leaving, after @ ..] = others;
+    // Any other project's first write makes its default group from these rules.
+    plan.begin(import::CLOUD_PROJECT);
+    opening.into_iter().chain(leaving).for_each(|(project, steps)| plan.add(project, steps));
+    projects.iter().for_each(|project| plan.begin(project));
+    after.into_iter().flatten().for_each(|(project, steps)| plan.add(project, steps));
     plan.batches
 }
 
@@ -124,22 +133,22 @@ fn users_first(held: &[Held]) -> Vec<&Held> {
     held
 }
 
-/// `held` is what an earlier import has left, if there was one.
+/// `before` is what an earlier import has left, if there was one.
 fn stages<'a>(
     source: &'a Source,
     project: &'a str,
-    held: Option<&'a [Held]>,
+    before: Option<&'a import::Project>,
     overwrite: bool,
-) -> [Stage<'a>; 4] {
-    let wanted = &source.projects[project];
+) -> Stages<'a> {
+    let (wanted, held) = (&source.projects[project], before.map(|it| &it.resources[..]));
     let by_id: HashMap<_, _> = wanted.resources.iter().map(|it| (it.id, it)).collect();
-    let ([mut first, mut second, mut third], mut last) = (<[Stage<'_>; 3]>::default(), Vec::new());
+    let (mut all, mut last) = (Stages::default(), Vec::new());
 
     let earlier = users_first(held.unwrap_or_default());
     let linked =
         earlier.iter().filter(|it| [FORWARDINGS, FLOATING_IPS, ROUTERS].contains(&&*it.kind));
     for it in linked {
-        let stage = if it.leads_abroad { &mut first } else { &mut second };
+        let stage = if it.leads_abroad { &mut all.opening } else { &mut all.home };
         stage.steps.push((project, Step::Unlink(it.id)));
     }
     let is_lent = |kind: &str| wanted.lends && (QOS.contains(&kind) || kind == ADDRESS_GROUPS);
@@ -157,17 +166,17 @@ fn stages<'a>(
             Some(_) => continue,
         };
         match holder {
-            Some(holder) => first.steps.push((holder, step)),
+            Some(holder) => all.leaving.steps.push((holder, step)),
             None if DELETED_LAST.contains(&&**kind) => last.push(step),
-            None if is_lent(kind) => first.steps.push((project, step)),
-            None => second.steps.push((project, step)),
+            None if is_lent(kind) => all.leaving.steps.push((project, step)),
+            None => all.home.steps.push((project, step)),
         }
     }
     if goes_first {
-        first.steps.append(&mut second.steps);
+        all.leaving.steps.append(&mut all.home.steps);
     }
 
-    second.steps.extend(wanted.lends.then_some((project, Step::Lend)));
+    all.home.steps.extend(wanted.lends.then_some((project, Step::Lend)));
     for resource in &wanted.resources {
         let Resource { kind, id, attributes, public } = resource;
         let holder = source.places[id].holder.as_str();
@@ -176,12 +185,14 @@ fn stages<'a>(
             named.is_some_and(|it| it.holder != project || it.project != project)
         };
         let is_late = holder != project || LATE_NAMES.iter().copied().any(is_abroad);
-        let stage = if is_late {
-            &mut third
+        let stage = if is_late && *kind == PORTS {
+            &mut all.joining
+        } else if is_late {
+            &mut all.naming
         } else if is_lent(kind) {
-            &mut first
+            &mut all.leaving
         } else {
-            &mut second
+            &mut all.home
         };
         attributes.iter().for_each(|(name, value)| find_needs(source, name, value, stage));
 
@@ -195,20 +206,26 @@ fn stages<'a>(
             stage.steps.push((holder, put(Cow::Borrowed(attributes))));
         }
     }
-    let opening = if first.steps.is_empty() { &mut second } else { &mut first };
-    opening.steps.insert(0, (project, Step::Begin { overwrite }));
-    third.steps.sort_by_key(|&(holder, _)| (holder == project, holder));
+    for stage in [&mut all.joining, &mut all.naming] {
+        stage.steps.sort_by_key(|&(holder, _)| (holder == project, holder));
+    }
     if held.is_some() || !wanted.quotas.is_empty() {
         last.push(Step::Quotas(Cow::Borrowed(&wanted.quotas)));
     }
     last.push(Step::Finish { digest: wanted.digest(), is_whole: true });
-    let may_have_lent =
-        held.unwrap_or_default().iter().any(|it| [POLICIES, QOS[0]].contains(&&*it.kind));
-    let waits = may_have_lent && last.iter().any(|it| matches!(it, Step::Delete(_)));
-    let mut fourth = Stage::default();
-    let closing = if waits { &mut fourth } else { &mut third };
-    closing.steps.extend(last.into_iter().map(|step| (project, step)));
-    [first, second, third, fourth]
+
+    let shares = held.unwrap_or_default().iter().any(|it| it.kind == POLICIES);
+    let waits = (shares || before.is_some_and(|it| it.is_lender))
+        && last.iter().any(|it| matches!(it, Step::Delete(_)));
+    let is_staged = waits
+        || [&all.opening, &all.leaving, &all.joining, &all.naming]
+            .iter()
+            .any(|it| !it.steps.is_empty());
+    let first = if is_staged { &mut all.opening } else { &mut all.home };
+    first.steps.insert(0, (project, Step::Begin { overwrite }));
+    let end = if is_staged { &mut all.closing } else { &mut all.home };
+    end.steps.extend(last.into_iter().map(|step| (project, step)));
+    all
 }
 
 fn find_needs<'a>(source: &'a Source, name: &str, value: &Value, stage: &mut Stage<'a>) {
@@ -228,14 +245,9 @@ fn only(attributes: &Attributes, names: &[&str]) -> Attributes {
 
 impl<'a> Plan<'a> {
     fn begin(&mut self, project: &'a str) {
-        let Some([second, third]) = self.waiting.remove(project) else { return };
-        second.needs.iter().for_each(|other| self.begin(other));
-        self.add(project, second.steps);
-        if third.needs.iter().all(|&other| other == project) {
-            self.add(project, third.steps);
-        } else {
-            self.begun.push((project, third));
-        }
+        let Some(home) = self.waiting.remove(project) else { return };
+        home.needs.iter().for_each(|other| self.begin(other));
+        self.add(project, home.steps);
     }
 
     fn add(&mut self, project: &str, steps: Steps<'a>) {

@@ -90,6 +90,7 @@ impl Reviewer<'_> {
             message: match kind.as_str() {
 super::kinds::BALANCERS => "Only --octavia imports these.",
 super::losses::ROUTED_SUBNETS => "Neutron routes it to the outside under its own addresses, and Meshgate would not.",
+super::losses::UNREACHED_MEMBERS => "It is a virtual IP, or its security groups do not admit its load balancer's VIP.",
 _ => "Meshgate has none of these.",
 }.into(),
             accepted: self.accepts(kind, id),

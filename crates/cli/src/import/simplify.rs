@@ -152,3 +152,13 @@ pub fn named_balancer(port: &Attributes) -> Option<&str> {
 pub fn part_from_trunk(port: &mut Attributes) {
     port.retain(|name, _| !name.starts_with("binding:") && !name.starts_with("device_"));
 }
+
+/// What is kept of the port of one of Neutron's servers: enough that no other project gets its addresses.
+pub fn reservation(port: &Attributes) -> Attributes {
+    let names = ["id", "created_at", "network_id", "mac_address", "fixed_ips", "device_owner"];
+    let kept = port
+        .iter()
+        .filter(|it| names.contains(&it.0.as_str()))
+        .map(|(name, value)| (name.clone(), value.clone()));
+    kept.chain([("admin_state_up".into(), false.into())]).collect()
+}

@@ -6,13 +6,15 @@ use std::net::IpAddr;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use ipnet::IpNet;
-use meshgate_neutron::import::{Attributes, CLOUD_PROJECT};
+use meshgate_neutron::import::{Attributes, CLOUD_PROJECT, SERVERS};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
 use super::kinds::{self, BALANCERS, KINDS, POLICIES, PORTS, ROUTERS, RULES, TEMPLATES, TRUNKS};
 use super::neutron::Service;
-use super::simplify::{INTERFACES, named_balancer, part_from_amphorae, part_from_trunk, simplify};
+use super::simplify::{
+    INTERFACES, named_balancer, part_from_amphorae, part_from_trunk, reservation, simplify,
+};
 
 /// The `device_owner`s of the ports that Neutron's own DHCP, metadata and routers need.
 const NEUTRONS_OWN: [&str; 8] = [
@@ -37,7 +39,9 @@ pub struct Source {
     scopes: HashMap<String, Value>,
     /// The external networks and the shared pools.
     public_sources: HashSet<String>,
-    /// The gateway and the interfaces of each router.
+    /// What has an RBAC policy.
+    shared: HashSet<String>,
+    /// What a router or a port cannot change in place: its gateway and interfaces, or its MAC.
     ways: HashMap<String, Vec<Value>>,
 }
 
@@ -58,7 +62,7 @@ pub struct Project {
     pub lends: bool,
     /// The kind and the id of each resource that Meshgate has nothing for.
     pub unsupported: Vec<(String, String)>,
-    /// Those of the other projects' routers that its floating IPs use. It must let go of one that changes.
+    /// Those of the other projects' routers and ports that it names. It must let go of one that changes.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     ways: BTreeMap<String, Vec<Value>>,
 }
@@ -169,16 +173,21 @@ impl Source {
             add("id", json!(row.get("external_gateway_info")));
         } else if INTERFACES.contains(&text(row, "device_owner")) {
             add("device_id", json!(["id", "mac_address", "fixed_ips"].map(|it| row.get(it))));
-        } else if row
-            .get("router_id")
-            .and_then(|it| self.place(it))
-            .is_some_and(|it| it.project != owner(row))
-        {
-            let way = self
-                .ways
-                .get_key_value(text(row, "router_id"))
-                .map(|(id, it)| (id.clone(), it.clone()));
-            self.project(owner(row)).ways.extend(way);
+        } else if kind == PORTS {
+            add("id", json!(row.get("mac_address")));
+        }
+        for name in ["router_id", "port_id", "target_id"] {
+            if row
+                .get(name)
+                .and_then(|it| self.place(it))
+                .is_some_and(|it| !["", &it.project].contains(&owner(row)))
+            {
+                let way = self
+                    .ways
+                    .get_key_value(text(row, name))
+                    .map(|(id, it)| (id.clone(), it.clone()));
+                self.project(owner(row)).ways.extend(way);
+            }
         }
     }
 
@@ -221,11 +230,14 @@ impl Source {
         }
         self.check_scopes(kind, &row);
         self.note_ways(kind, &row);
+        self.shared.extend((kind == POLICIES).then(|| text(&row, "object_id").into()));
         simplify(kind, &mut row);
         let own = if kind == TEMPLATES { CLOUD_PROJECT } else { owner(&row) };
         let parent = kinds::parents(kind).iter().find_map(|&name| self.place(row.get(name)?));
         let holder = parent.map_or(own, |it| &it.holder);
-        if NEUTRONS_OWN.contains(&text(&row, "device_owner")) {
+        let is_reserved = SERVERS.contains(&text(&row, "device_owner"))
+            && self.shared.contains(text(&row, "network_id"));
+        if NEUTRONS_OWN.contains(&text(&row, "device_owner")) && !is_reserved {
             *self.left_behind.entry(text(&row, "device_owner").into()).or_default() += 1;
             return Ok(());
         }
@@ -233,13 +245,17 @@ impl Source {
         if holder.is_empty() {
             return Ok(());
         }
-        let project = if own.is_empty() || ["subnets", RULES, POLICIES].contains(&kind) {
-            holder
-        } else {
-            own
-        };
+        let project =
+            if own.is_empty() || is_reserved || ["subnets", RULES, POLICIES].contains(&kind) {
+                holder
+            } else {
+                own
+            };
         let place = Place { project: project.to_owned(), holder: holder.to_owned() };
 
+        if is_reserved {
+            row = reservation(&row);
+        }
         let groups = row.get("security_groups").and_then(Value::as_array).into_iter().flatten();
         let lent = groups
             .chain(row.get("external_gateway_info").map(|it| &it["qos_policy_id"]))

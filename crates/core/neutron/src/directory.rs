@@ -16,6 +16,11 @@ pub fn decode(uuid: Uuid) -> Option<ObjectRef> {
     ObjectRef::from_uuid(uuid).filter(|object| object.tenant != TenantId::FLEET)
 }
 
+/// The inverse of [`decode`]. Clients know an imported object by another [`uuid()`].
+pub fn encode(object: ObjectRef) -> Uuid {
+    object.uuid()
+}
+
 /// Whether Meshgate cannot have made a UUID. Only an index finds the imported resource that has one.
 pub fn is_foreign(uuid: Uuid) -> bool {
     ObjectRef::from_uuid(uuid).is_none()

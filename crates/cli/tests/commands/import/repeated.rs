@@ -143,3 +143,95 @@ fn a_shared_pool_comes_after_its_shared_scope_whatever_their_policies_ids() {
     }
     both.import("").expect(0, &[]);
 }
+
+#[test]
+fn the_address_of_neutrons_dhcp_server_goes_to_no_port_of_a_shared_network() {
+    let both = Move::new();
+    let (network, subnet) = (json!(new_id()), json!(new_id()));
+    both.add("networks", "red", json!({"id": network, "name": "lent"}));
+    both.add("subnets", "red", json!({"id": subnet, "network_id": network}));
+    let address = both.neutron.named("subnets", "red")["allocation_pools"][0]["start"].take();
+    let ips = json!([{"subnet_id": subnet, "ip_address": address}]);
+    both.add(
+        "ports",
+        "red-0",
+        json!({"network_id": network, "fixed_ips": ips, "device_owner": "network:dhcp"}),
+    );
+    let policy = json!({"id": new_id(), "object_type": "network", "object_id": network, "action": "access_as_shared", "target_tenant": "*"});
+    both.neutron.edit("rbac-policies", |rows| rows.push(policy));
+    both.import("").expect(0, &[]);
+    both.cloud.create(
+        "port",
+        json!({"network_id": network, "name": "next", "project_id": both.project("red")}),
+    );
+    let next = both.named("ports", "next");
+    assert_ne!(next["fixed_ips"], ips);
+    for path in [url("ports", &next), url("networks", &json!({"id": network}))] {
+        assert_eq!(both.cloud.call_for_status(Request::delete(path), "admin"), 204);
+    }
+}
+
+#[test]
+fn the_clouds_default_rules_come_first_in_every_run() {
+    let both = Move::new();
+    both.neutron.edit("default-security-group-rules", |rows| rows.truncate(1));
+    both.neutron.edit("quotas", |rows| rows.insert(0, json!({"project_id": "0", "port": 5})));
+    both.import("--project 0").expect(0, &[]);
+    assert_eq!(both.list("security-group-rules?project_id=0").len(), 1);
+}
+
+#[test]
+fn an_owners_floating_ip_follows_a_guests_port() {
+    let both = Move::new();
+    for (owner, name, last) in [("red", "blue-abroad", 201), ("blue", "red-abroad", 202)] {
+        let (like, port) =
+            (both.neutron.named("floatingips", "abroad"), both.neutron.named("ports", name));
+        let address = format!(
+            "{}.{last}",
+            like["floating_ip_address"].as_str().unwrap().rsplit_once('.').unwrap().0
+        );
+        let changes = json!({"description": owner, "project_id": both.project(owner), "floating_ip_address": address,
+            "port_id": port["id"], "fixed_ip_address": port["fixed_ips"][0]["ip_address"], "router_id": null});
+        both.add("floatingips", "abroad", changes);
+    }
+    both.neutron.edit("floatingips", |rows| rows.retain(|it| !is_named(it, "abroad")));
+    both.import("").expect(0, &[]);
+    both.set("ports", "blue-abroad", json!({"mac_address": "fa:16:3e:00:00:07"}));
+    both.import("").expect(0, &[]);
+    both.assert_alike();
+}
+
+#[test]
+fn a_member_that_the_vip_cannot_reach_is_a_loss() {
+    let (both, octavia) = services::start();
+    let group = both.neutron.named("security-groups", "web");
+    let rule = json!({"id": new_id(), "security_group_id": group["id"], "direction": "ingress", "remote_ip_prefix": "192.0.2.0/24"});
+    both.neutron.edit("security-group-rules", |rows| *rows = vec![rule]);
+    both.set("ports", "red", json!({"security_groups": [group["id"]]}));
+    both.import(&format!("{octavia} --dry-run")).expect(1, &["unreached_members"]);
+}
+
+#[test]
+fn an_automatic_network_stays_one_and_a_stateless_default_is_a_loss() {
+    let both = Move::new();
+    let (red, network) = (both.project("red"), both.neutron.named("networks", "red"));
+    both.set("networks", "red", json!({"name": "auto_allocated_network"}));
+    both.set("routers", "red", json!({"name": "auto_allocated_router"}));
+    both.import("").expect(0, &[]);
+    let shown = both.cloud.call(Request::get(format!("/v2.0/auto-allocated-topology/{red}")));
+    assert_eq!(shown["auto_allocated_topology"]["id"], network["id"]);
+    let setting = json!({"id": new_id(), "project_id": red, "stateful": false});
+    both.neutron.edit("security-groups-default-statefulness", |rows| rows.push(setting));
+    both.import("").expect(1, &["security_groups_default_statefulness (1)"]);
+}
+
+#[test]
+fn a_link_to_the_next_page_outlasts_its_imported_marker() {
+    let both = Move::new();
+    both.import("").expect(0, &[]);
+    let all = both.list("security-group-rules");
+    let page = both.cloud.call(Request::get("/v2.0/security-group-rules?limit=2"));
+    both.cloud.call_for_status(Request::delete(url("security-group-rules", &all[1])), "admin");
+    let next = page["security_group_rules_links"][0]["href"].as_str().unwrap();
+    assert_eq!(both.list(next.split_once("/v2.0/").unwrap().1), all[2..4]);
+}

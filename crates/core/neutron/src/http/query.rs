@@ -83,12 +83,12 @@ impl Query {
     }
 
     /// The same query for the page after `marker`, or the one before it. Without one, for the first or the last.
-    pub fn for_page(&self, marker: Option<String>, before: bool) -> String {
+    pub fn for_page(&self, markers: Vec<String>, before: bool) -> String {
         let mut text = form_urlencoded::Serializer::new(String::new());
         for (name, values) in self.iter().filter(|(n, _)| !["marker", "page_reverse"].contains(n)) {
             text.extend_pairs(values.iter().map(|value| (name, value)));
         }
-        text.extend_pairs(marker.map(|marker| ("marker", marker)));
+        text.extend_pairs(markers.into_iter().map(|marker| ("marker", marker)));
         text.extend_pairs(before.then_some(("page_reverse", "True")));
         text.finish()
     }

@@ -22,6 +22,9 @@ pub struct Project {
     pub digest: String,
     /// What it still has of that.
     pub resources: Vec<Held>,
+    /// Whether other projects may use its groups, address groups or QoS policies.
+    #[serde(default)]
+    pub is_lender: bool,
 }
 
 /// What has become of an imported project.
@@ -51,7 +54,7 @@ pub struct Held {
     /// What it has of an external network or a shared pool.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public: Vec<IpNet>,
-    /// It is a floating IP that leads to another project's network.
+    /// It is a floating IP that leads to another project's network or port.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leads_abroad: bool,
 }
@@ -65,7 +68,12 @@ pub fn inventory(cloud: &dyn Cloud) -> BTreeMap<String, Project> {
             let kind = collection_of(tenant, id).map(|it| kind_name(it).to_owned());
             let public =
                 tenant.resource(id).map(|it| public_prefixes(tenant, it)).unwrap_or_default();
-            let leads_abroad = tenant.get(id).is_some_and(|it: &FloatingIp| it.remote.is_some());
+            let leads_abroad = tenant.get(id).is_some_and(|it: &FloatingIp| {
+                it.remote.is_some()
+                    || it
+                        .association
+                        .is_some_and(|it| tenant.project_of(it.port) != home.head().project)
+            });
             resources.extend(kind.map(|kind| Held {
                 kind,
                 id: tenant.uuid(id),
@@ -75,7 +83,10 @@ pub fn inventory(cloud: &dyn Cloud) -> BTreeMap<String, Project> {
             }));
         });
         let digest = record(&home)?.1.digest.clone();
-        Some((home.head().project.clone(), Project { standing, digest, resources }))
+        Some((
+            home.head().project.clone(),
+            Project { standing, digest, resources, is_lender: home.is_lender() },
+        ))
     };
     cloud.tenants().into_iter().filter_map(describe).collect()
 }

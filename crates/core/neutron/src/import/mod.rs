@@ -23,6 +23,10 @@ use uuid::Uuid;
 pub use crate::directory::CLOUD_PROJECT;
 pub use crate::resources::ports::ROUTER_INTERFACE;
 
+/// The `device_owner`s of Neutron's DHCP, DNS and metadata servers. Guests go on calling their addresses, so on a
+/// shared network their ports are kept.
+pub const SERVERS: [&str; 2] = ["network:dhcp", "network:distributed"];
+
 /// A resource as Neutron shows it.
 pub type Attributes = Map<String, Value>;
 
@@ -49,7 +53,7 @@ pub enum Step<'a> {
     Lend,
     /// Parts a router from its routes, and a floating IP from its port or its forwardings.
     Unlink(Uuid),
-    /// Deletes this port if it has other addresses or another router, which others may be about to take.
+    /// Takes from this port the addresses and groups that it no longer has. With another MAC or router, it is deleted.
     Vacate(Attributes),
     /// Has a router give up its public address.
     ClearGateway(Uuid),

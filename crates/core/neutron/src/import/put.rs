@@ -8,11 +8,11 @@ use super::steps::{one, remove_all};
 use super::{Attributes, ROUTER_INTERFACE};
 use crate::http::{Field, Fields, Result};
 use crate::resources::{
-    COLLECTIONS, Call, Collection, View, groups::GROUPS, rbac, routers::ROUTERS,
+    COLLECTIONS, Call, Collection, View, groups::GROUPS, qos, rbac, routers::ROUTERS,
     routers::interfaces, subnets::SUBNETS,
 };
 use crate::state::{
-    Common, Group, Key, Kind, Network, Policy, Port, Subnet, bootstrap::DEFAULT_GROUP,
+    Common, Group, Key, Kind, Network, Policy, Port, QosPolicy, Subnet, bootstrap::DEFAULT_GROUP,
     lbaas::Balancer,
 };
 use crate::{Caller, Edit, Error, Request, Tenant, directory};
@@ -89,6 +89,7 @@ pub(super) fn put(
         let taken = all.iter().filter(|(name, _)| is_taken(name));
         Attributes::from_iter(taken.map(|(name, value)| (name.clone(), value.clone())))
     };
+    make_way(edit, caller, (of, uuid), all)?;
     if edit.imported_id(uuid).is_some() {
         let (id, mut given) =
             (of.find(edit, &uuid.to_string())?, only(&[of.editable, &["description"]]));
@@ -134,9 +135,6 @@ fn create(
     if of.kind == Kind::Group && common.name == DEFAULT_GROUP {
         return replace_default_group(edit, id, common, call);
     }
-    if of.kind == Kind::Policy {
-        remove_twin(edit, call.caller, all);
-    }
     (of.create)(edit, id, common, call)?;
     match of.kind {
         // Rules come by themselves, with their own ids.
@@ -152,6 +150,38 @@ fn create(
         _ => {}
     }
     remove_unasked_policies(edit, id)
+}
+
+/// Undoes what an earlier import has brought, if Neutron cannot have it beside this resource. Its own step may come later.
+fn make_way(
+    edit: &mut Edit<'_>,
+    caller: &Caller,
+    (of, uuid): (&Collection, Uuid),
+    all: &Attributes,
+) -> Result<()> {
+    let (known, flag) = (edit.imported_id(uuid), |name| all.get(name).and_then(Value::as_bool));
+    match (of.kind, known) {
+        (Kind::Policy, None) => remove_twin(edit, caller, all),
+        (Kind::QosPolicy, _) if flag("is_default") == Some(true) => {
+            if let Some(old) = qos::default(edit).filter(|&it| edit.imported_as(it).is_some()) {
+                edit.put(old, QosPolicy { is_default: false, ..edit.copy(old)? });
+            }
+        }
+        // Its ports have left it meanwhile. Those that have joined again do so by their own steps.
+        (Kind::Group, Some(group))
+            if flag("stateful") == Some(edit.copy::<Group>(group)?.is_stateless) =>
+        {
+            let own = edit
+                .naming::<Port>(group)
+                .filter(|(_, it)| it.common.imported.is_some() && it.common.project.is_empty());
+            for (id, mut port) in Vec::from_iter(own.map(|(id, it)| (id, it.clone()))) {
+                port.object.groups.retain(|it| *it != group);
+                edit.put(id, port);
+            }
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 /// Neutron has no two policies alike, so an imported one that is like this new one has been deleted there.
@@ -252,6 +282,13 @@ fn join_router(edit: &mut Edit<'_>, id: Id, all: Fields<'_>) -> Result<()> {
         fits.then_some(FixedIp { subnet, address }).ok_or_else(|| field.is_not("on its network"))
     })?;
     (port.object.fixed_ips, port.is_unaddressed) = (ips.into(), false);
+    // Only by these names does Neutron show a project's automatic topology.
+    let network: Network = edit.copy(port.object.network)?;
+    if network.common.name == "auto_allocated_network"
+        && edit.copy::<crate::state::Router>(router)?.common.name == "auto_allocated_router"
+    {
+        edit.put(port.object.network, Network { auto_router: Some(router), ..network });
+    }
     edit.put(id, port);
     interfaces::add(edit, router, Fields::new(&one("port_id", json!(edit.uuid(id))))).map(drop)
 }

@@ -21,7 +21,7 @@ use crate::state::{
 use crate::{Caller, Edit, Error, Request, Response, Role, Tenant, sharing};
 
 /// What a port cannot change while it is in use.
-const IDENTITY: [&str; 2] = ["mac_address", "fixed_ips"];
+const IDENTITY: [&str; 1] = ["mac_address"];
 const ROUTERS_IDENTITY: [&str; 4] = ["mac_address", "fixed_ips", "device_owner", "device_id"];
 
 pub(crate) fn write(edit: &mut Edit<'_>, batch: &Batch<'_>) -> Result<Response> {
@@ -176,7 +176,20 @@ fn vacate(edit: &mut Edit<'_>, caller: &Caller, wanted: &Attributes) -> Result<(
     let is_routers = put::is_interface(wanted) || shown.as_object().is_some_and(put::is_interface);
     let names: &[&str] = if is_routers { &ROUTERS_IDENTITY } else { &IDENTITY };
     let is_kept = |&name: &&str| wanted.get(name).is_some_and(|it| are_alike(it, &shown[name]));
-    if names.iter().all(is_kept) { Ok(()) } else { delete(edit, caller, id) }
+    if !names.iter().all(is_kept) {
+        return delete(edit, caller, id);
+    }
+    let shortened = |name: &str| {
+        let (held, wanted) = (shown[name].as_array()?, wanted.get(name)?.as_array()?);
+        let kept = Vec::from_iter(held.iter().filter(|it| wanted.contains(it)));
+        (kept.len() < held.len()).then(|| (name.to_owned(), json!(kept)))
+    };
+    let changes =
+        Attributes::from_iter(["fixed_ips", "security_groups"].into_iter().filter_map(shortened));
+    if changes.is_empty() {
+        return Ok(());
+    }
+    Request::update(edit, &PORTS, id, Call { caller, fields: Fields::new(&changes), under: None })
 }
 
 fn delete(edit: &mut Edit<'_>, caller: &Caller, id: Id) -> Result<()> {

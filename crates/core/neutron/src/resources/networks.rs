@@ -151,6 +151,7 @@ pub fn require_room(network: &Network, subnet: ipnet::IpNet) -> Result<()> {
 }
 
 fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    super::ports::dismiss_servers(edit, id, None, caller)?;
     // As in Neutron, floating IPs that lead nowhere go with it.
     let is_external = edit.copy::<Network>(id)?.external;
     let idle = (edit.all::<FloatingIp>().take_while(|_| is_external))

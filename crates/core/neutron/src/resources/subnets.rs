@@ -329,7 +329,9 @@ pub fn is_claimed_except(edit: &Edit<'_>, id: Id, except: &dyn Fn(Ipv4Addr) -> b
     }
 }
 
-fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    let network = edit.copy::<Subnet>(id)?.object.network;
+    super::ports::dismiss_servers(edit, network, Some(id), caller)?;
     addresses::leave_automatic(edit, id)?;
     if edit.ports_on(id).next().is_some() || is_claimed(edit, id) {
         let message = format!(

@@ -319,7 +319,10 @@ fn ids(
 
 /// In the default order a marker's id is its place, so it may have been deleted meanwhile.
 fn read_marker(reader: Reader<'_>, of: &'static Collection, id: &str, by_id: bool) -> Result<Row> {
-    let place = directory::locate(reader.cloud, id).ok_or_else(|| of.not_found(id))?;
+    let mut markers = reader.request.query.all("marker").iter().rev();
+    let place = markers
+        .find_map(|it| directory::locate(reader.cloud, it))
+        .ok_or_else(|| of.not_found(id))?;
     if by_id {
         return Ok((place, Value::Null));
     }

@@ -136,8 +136,15 @@ fn read_order<'a>(
 }
 
 fn link(reader: Reader<'_>, path: &str, relation: &str, marker: Option<ObjectRef>) -> Value {
-    let marker = marker.map(|marker| reader.cloud.uuid(marker).to_string());
-    let query = reader.request.query.for_page(marker, relation == "previous");
+    // The last counts. An id of Neutron's has no place once its resource is gone, so Meshgate's own goes before it.
+    let mut markers = Vec::from_iter(
+        marker
+            .into_iter()
+            .flat_map(|it| [crate::directory::encode(it), reader.cloud.uuid(it)])
+            .map(|it| it.to_string()),
+    );
+    markers.dedup();
+    let query = reader.request.query.for_page(markers, relation == "previous");
     let href = format!("{}/v2.0/{path}?{query}", reader.cloud.base_url());
     json!({"rel": relation, "href": href})
 }

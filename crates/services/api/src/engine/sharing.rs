@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use meshgate_model::{Revision, TenantId};
-use meshgate_neutron::{Error, Request};
+use meshgate_neutron::Error;
 use meshgate_writer::{ANSWER_TIME, Answer, Position, Work, Write};
 use tokio::{task::JoinSet, time::timeout};
 

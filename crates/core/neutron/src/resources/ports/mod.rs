@@ -247,6 +247,35 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     super::uplink::remove_if_unused(edit, port.object.network)
 }
 
+/// As in Neutron, the ports of [its servers](crate::import::SERVERS) go with their network, or leave a `subnet` of it.
+pub fn dismiss_servers(
+    edit: &mut Edit<'_>,
+    network: Id,
+    subnet: Option<Id>,
+    caller: &Caller,
+) -> Result<()> {
+    let ports = edit.naming::<Port>(network).take_while(|_| edit.imported_as(network).is_some());
+    let servers = ports.filter(|(_, it)| {
+        it.common.imported.is_some() && crate::import::SERVERS.contains(&&*it.device_owner)
+    });
+    for (id, mut port) in Vec::from_iter(servers.map(|(id, it)| (id, it.clone()))) {
+        let (lost, kept): (Vec<_>, Vec<_>) = port
+            .object
+            .fixed_ips
+            .iter()
+            .copied()
+            .partition(|ip| subnet.is_none_or(|it| it == ip.subnet));
+        if kept.is_empty() {
+            delete(edit, id, caller)?;
+        } else {
+            external::release(edit, &lost);
+            port.object.fixed_ips = kept.into();
+            edit.put(id, port);
+        }
+    }
+    Ok(())
+}
+
 pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {
     let live =
         || port.object.binding.is_some() && view.cloud.is_active(view.tenant.object_ref(id), port);

@@ -220,9 +220,10 @@ pub fn show(view: View<'_>, id: Id, router: &Router) -> Option<Value> {
         |ip: PublicAddress| json!({"subnet_id": view.uuid(ip.subnet), "ip_address": ip.address});
     let (apart, beside): (Vec<_>, Vec<_>) =
         further.map(show).partition(|_| router.is_gateway_chosen);
+    let listed = [vec![show(own)], beside, ipv6].concat();
     let mut shown = json!({
         "enable_snat": router.object.snat,
-        "external_fixed_ips": [vec![show(own)], beside, ipv6].concat(),
+        "external_fixed_ips": listed,
         "network_id": view.uuid(own.network),
     });
     if !apart.is_empty() {
