@@ -64,7 +64,7 @@ MEANT = {
     "Every attribute is a filter and a sort key": [r"^GET \S+\?\S+ => 400 -> 200$"],
     "Further attributes are shown": [r' => (\w+\.\S+|tenant_id): "absent" -> '],
     "A rule's bare address and whole port range read back as written": [
-        r'remote_ip_prefix: "([\d.]+)/32" -> "\1"',
+        r'remote_ip_prefix: "([\da-f.:]+)/(32|128)" -> "\1"',
         r'"port_range_max": 65535}+ => (409|.*port_range_m\w+: null)',
     ],
     "A marker and page_reverse work without a limit": [r"^GET networks\?(?!.*limit=[1-9]).*(marker=[<x]|page_reverse)"],

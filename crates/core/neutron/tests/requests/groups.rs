@@ -106,7 +106,7 @@ fn a_rule_reads_back_as_from_neutron() {
         ("IPv4", "remote_ip_prefix", json!("10.0.0.1/255.0.0.0"), json!("10.0.0.1/8")),
         ("IPv4", "remote_ip_prefix", json!("10.0.0.0/8"), json!("10.0.0.0/8")),
         ("IPv6", "remote_ip_prefix", json!(""), json!(null)),
-        ("IPv6", "remote_ip_prefix", json!("FD00:0::1"), json!("fd00::1/128")),
+        ("IPv6", "remote_ip_prefix", json!("FD00:0::1"), json!("fd00::1")),
         ("IPv6", "remote_group_id", json!(group), json!(group)),
         ("IPv6", "protocol", json!("icmp"), json!("ipv6-icmp")),
     ] {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Change, Head, Id, TenantId, Transaction, Version, tap_number};
-use meshgate_neutron::{Draft, Error, Resource, Response, Tenant, mending, ranges, rebind, state::Port};
+use meshgate_neutron::{
+    Draft, Error, Resource, Response, Tenant, mending, ranges, rebind, state::Port,
+};
 
 use super::{
     Answer, Work, Write,
