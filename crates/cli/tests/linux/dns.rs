@@ -79,6 +79,20 @@ fn a_guest_resolves_its_own_tenants_ports_and_no_others_also_with_the_store_down
 }
 
 #[test]
+fn names_resolve_beside_relays_that_have_restarted_without_a_store() {
+    let Some(mut site) = Sealed::start() else { return };
+    let tenant = Tenant::new(&site.cloud, "a");
+    let guest = site.boot(&tenant, ("10.1.0.5", "host-0"), json!({"dns_name": "web"}));
+    ["store-0", "relay-0", "relay-1"].into_iter().for_each(|name| site.cloud.kill(name));
+    ["relay-0", "relay-1"].into_iter().for_each(|name| site.cloud.restart(name));
+    // The host takes a few seconds to settle for such a relay.
+    for _ in 0..16 {
+        assert_eq!(resolve(&guest, "+tries=1 web"), "NOERROR 10.1.0.5");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
+#[test]
 fn outside_names_are_forwarded_by_udp_and_tcp_and_questions_about_the_underlay_are_not() {
     let Some(mut site) = Sealed::start() else { return };
     let guest = site.boot(&Tenant::new(&site.cloud, "a"), ("10.1.0.5", "host-0"), json!({}));
