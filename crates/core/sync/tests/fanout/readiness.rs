@@ -262,3 +262,13 @@ fn a_storm_goes_to_16_hosts_at_a_time_and_silent_ones_soon_give_up_their_places(
         assert!(rig.current(TENANT).len() >= 49);
     }
 }
+
+#[test]
+fn an_agent_that_falls_silent_in_a_quiet_cloud_is_gone_within_four_seconds() {
+    let (mut rig, mut known) = (Rig::new(4), Presence::default());
+    rig.pass(5000);
+    assert_eq!(rig.fanout.progress(&mut known, rig.now).presence.len(), 4);
+    rig.agents.get_mut(&2).unwrap().mute = true;
+    rig.pass(4000);
+    assert_eq!(rig.fanout.progress(&mut known, rig.now).presence, [(HostId(2), false)]);
+}
