@@ -234,3 +234,21 @@ async fn a_command_whose_reader_has_left_ends_with_its_own_verdict() {
         assert_eq!(command.status().await.unwrap().code(), Some(code), "{words:?}");
     }
 }
+
+#[tokio::test]
+async fn a_store_that_is_over_half_full_begins_a_new_epoch() {
+    let mut members = Members::new(3);
+    members.flags = vec!["--quota-mib=8".into()];
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    writer.record_bytes = 100_000;
+    writer.save(50).await;
+    // If the members' restart interrupts it, their supervisors finish it.
+    let args = NewEpochArgs { retire: false, fleet: None, epoch: Some(1), store: members.args() };
+    eprintln!("{:?}", new_epoch(args).await);
+    eventually("a new epoch is open", async || {
+        writer.store.revision().await.is_ok_and(|it| it.epoch() > Epoch(0))
+    })
+    .await;
+    writer.check().await;
+}

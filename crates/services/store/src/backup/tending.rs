@@ -42,6 +42,10 @@ impl Tender {
         Self { store, claim_seen: None, sealing: JoinSet::new(), milestones: Milestones::default() }
     }
 
+    pub async fn is_closed(&self) -> anyhow::Result<bool> {
+        Ok(self.store.client.tip().await?.epoch_key.closure.is_some())
+    }
+
     /// See [`milestone`].
     pub async fn note(&mut self, log_end: impl Fn() -> Option<LogEnd>) -> anyhow::Result<()> {
         self.milestones.note(&self.store.client, log_end).await

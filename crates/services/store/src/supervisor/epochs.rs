@@ -64,6 +64,9 @@ pub(super) async fn tend(supervisor: Arc<Supervisor>) {
         if tenders.address.replace(supervisor.own_address()) != Some(supervisor.own_address()) {
             (tenders.store, tenders.by_prefix) = Default::default();
         }
+        if let Some(status) = status.as_ref().filter(|_| !supervisor.is_on_probation()) {
+            _ = tenders.make_room(&supervisor, status).await;
+        }
         // A database that is not checked yet must not be copied into a new epoch.
         let leads = |it: &Status| it.is_leader() && !supervisor.is_on_probation();
         if status.as_ref().is_some_and(|it| forced.is_some() || leads(it)) {
@@ -122,6 +125,33 @@ impl Tenders {
         Ok(self.prefixes.list(read).await?)
     }
 
+    /// The old epoch stays until the new one is whole, and nobody can delete anything from a closed store.
+    /// Every member applies its own quota, so each does this.
+    async fn make_room(&mut self, own: &Supervisor, status: &Status) -> anyhow::Result<()> {
+        if status.used_bytes * 5 / 2 <= own.config.quota_bytes() {
+            return Ok(());
+        }
+        for prefix in self.list_prefixes(own).await? {
+            if self.tender(own, prefix).await?.is_closed().await? {
+                own.raise_quota(
+                    own.config.quota_bytes().max(status.used_bytes) * 3,
+                    "a new epoch needs room",
+                );
+            }
+        }
+        Ok(())
+    }
+
+    async fn tender(&mut self, own: &Supervisor, prefix: String) -> anyhow::Result<&mut Tender> {
+        Ok(match self.by_prefix.entry(prefix) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let store = connect(own, entry.key()).await?;
+                entry.insert(Tender::new(store))
+            }
+        })
+    }
+
     async fn round(
         &mut self,
         own: &Arc<Supervisor>,
@@ -132,13 +162,7 @@ impl Tenders {
         let given_at = listed.as_ref().and_then(|it| it.given_at);
         for prefix in self.list_prefixes(own).await? {
             let listed = listed.as_ref().filter(|it| it.prefix.trim_end_matches('/') == prefix);
-            let tender = match self.by_prefix.entry(prefix) {
-                Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => {
-                    let store = connect(own, entry.key()).await?;
-                    entry.insert(Tender::new(store))
-                }
-            };
+            let tender = self.tender(own, prefix).await?;
             match &forced {
                 Some(_)
                     if let Some(at) = given_at

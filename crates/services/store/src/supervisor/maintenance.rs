@@ -154,7 +154,7 @@ impl Maintenance<'_> {
         if size > self.supervisor.quota_bytes() / 10 * 9 {
             // The records themselves fill it, and a full etcd refuses even to delete them.
             if has_disk {
-                self.supervisor.raise_quota(size + size / 8);
+                self.supervisor.raise_quota(size + size / 8, "the records exceed --quota-mib");
             }
             return Ok(());
         }

@@ -124,12 +124,11 @@ impl Supervisor {
     }
 
     /// Only once, so that whatever ignores the API servers' limits cannot go on to fill the disk.
-    pub fn raise_quota(&self, bytes: u64) {
+    pub fn raise_quota(&self, bytes: u64, why: &str) {
         if self.raised_quota.set(bytes).is_ok() {
-            let mib = bytes >> 20;
             tracing::warn!(
-                mib,
-                "the records exceed --quota-mib; raising it so that some can be deleted"
+                mib = bytes >> 20,
+                "{why}; raising the quota until this supervisor ends"
             );
         }
     }
