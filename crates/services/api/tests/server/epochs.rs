@@ -296,3 +296,15 @@ fn a_server_starts_and_ends_although_its_disk_hangs_or_cannot_be_written() {
         Err(RecvTimeoutError::Disconnected)
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_write_of_an_earlier_epoch_is_called_live() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    api.create("a", "network", json!({})).await;
+    let store = site.etcd.args();
+    new_epoch(NewEpochArgs { retire: false, fleet: None, epoch: Some(1), store }).await.unwrap();
+    until(async || api.get("a", "/v2.0/networks").await.status == 200).await;
+    let reply = api.get("admin", "/meshgate/v1/wait?revision=3&timeout_ms=1").await;
+    assert!(reply.status == 409 && reply.body.to_string().contains("undone"), "{reply:?}");
+}

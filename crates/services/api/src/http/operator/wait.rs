@@ -37,6 +37,12 @@ pub(super) async fn wait(operator: Operator) -> Result<Json<Wait>, Reply> {
         let live = engine.view_when(|view| view.live_revision() >= revision);
         let live = timeout_at(deadline, live).await.is_ok();
         let view = engine.latest().unwrap_or_default();
+        if revision > Revision::ZERO && revision.epoch() < view.revision().epoch() {
+            let message = format!(
+                "The store has begun a new epoch since revision {revision}, so that write may have been undone."
+            );
+            return Err(meshgate_neutron::Error::conflict("EpochEnded", message).into());
+        }
         let (agents, closed) = (server.agents(&view).await, view.why_closed());
         let (connected, absent): (Vec<_>, _) = agents.into_iter().partition(|a| a.connected);
         let stragglers: Vec<_> = connected.into_iter().filter(|a| a.applied < revision).collect();
