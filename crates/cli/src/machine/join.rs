@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::net::{IpAddr, UdpSocket};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use meshgate_issuer::{Failure, JoinRequest, Kind, OwnAddress, Role, Settings, Token};
@@ -58,7 +59,8 @@ pub async fn run(Args { mut token, name, address, services }: Args) -> Result<()
 
     let _lock = folder.lock()?;
     let was_interrupted = folder.has(JOINING_FILE);
-    if has_joined(folder, &token, &name, was_interrupted)? {
+    if has_joined(folder, &token, &name, roles(kind, &settings, address).ok())? && !was_interrupted
+    {
         // Only an issuer knows whether it has been retired since.
         let agent =
             roles(kind, &settings, address)?.into_iter().find(|it| it.listed_in().is_none());
@@ -102,7 +104,12 @@ fn roles(kind: Kind, settings: &Settings, address: IpAddr) -> Result<Vec<Role>> 
 }
 
 /// Whether the machine has what the token would give it. Fails if it has something that does not go with that.
-fn has_joined(folder: &Folder, token: &Token, name: &str, was_interrupted: bool) -> Result<bool> {
+fn has_joined(
+    folder: &Folder,
+    token: &Token,
+    name: &str,
+    roles: Option<Vec<Role>>,
+) -> Result<bool> {
     let load = |credentials: &str| Credentials::load(folder.path.join(credentials)).ok();
     ensure!(
         folder.fleet_credentials().filter_map(|it| load(&it)).all(|it| token.is_for(&it)),
@@ -114,7 +121,10 @@ fn has_joined(folder: &Folder, token: &Token, name: &str, was_interrupted: bool)
         Kind::Host => (Role::Host, Role::Gateway),
         Kind::Gateway => (Role::Gateway, Role::Host),
         Kind::Control => {
-            return Ok(!was_interrupted && (has(Role::Store) || has(Role::Relay) || has(Role::Api)));
+            let now = UNIX_EPOCH.elapsed()?.as_secs();
+            let is_valid =
+                |role: Role| load(&role.credentials()).is_some_and(|it| now < it.expires_at());
+            return Ok(roles.is_some_and(|all| all.into_iter().all(is_valid)));
         }
     };
     ensure!(
@@ -125,7 +135,7 @@ fn has_joined(folder: &Folder, token: &Token, name: &str, was_interrupted: bool)
         folder.path.join(other.name()).display()
     );
     let turn = load(&role.credentials()).map(|it| it.retirements());
-    Ok(!was_interrupted && turn.as_ref() == token.grant.names.get(name))
+    Ok(turn.as_ref() == token.grant.names.get(name))
 }
 
 fn own_name(token: &Token, given: Option<&str>) -> Result<String> {

@@ -51,6 +51,19 @@ fn three_control_machines_and_a_host_make_a_healthy_cloud() {
 }
 
 #[test]
+fn a_control_machine_that_lacks_a_roles_credentials_gets_them_with_a_replace_token() {
+    let [mut first, second] = [(); 2].map(|()| Machine::new());
+    first.found(&[&second], "--stores control-0 --no-wait").expect(0, &[]);
+    first.start(&["issuer"]);
+    second.join(&first.token("control-1 --role control")).expect(0, &["has joined, at"]);
+    fs::remove_dir_all(second.path("relay")).unwrap();
+    let token = first.token("control-1 --role control --replace");
+    second.join(&token).expect(0, &["has joined, at"]);
+    assert!(second.path("relay/credentials/cert.pem").exists());
+    second.join(&token).expect(0, &["has joined already"]);
+}
+
+#[test]
 fn the_units_start_on_ipv6_addresses() {
     // The units' ports are fixed, and there is only one such loopback address.
     #[allow(deprecated, reason = "only unsharing the table of files is unsound")]

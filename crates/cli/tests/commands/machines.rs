@@ -69,6 +69,7 @@ impl Machine {
         for unit in units {
             let text = fs::read_to_string(format!("{ROOT}/deploy/systemd/meshgate-{unit}.service"));
             let text = text.unwrap().replace("\\\n", "");
+            let text = text.replace("=/run/meshgate", &format!("={here}/run"));
             let line = text.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
             let line = (line.replace("/etc/meshgate", &here))
                 .replace(" /var/lib/meshgate", &format!(" {here}/state"))
