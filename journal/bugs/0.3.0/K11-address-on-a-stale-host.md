@@ -8,3 +8,5 @@
 - **Cost:** one put and one deletion for each such address. A dead host withholds the addresses of every port that has ever been on it. Each API server looks at every host five times a second.
 
 A record in the tenant would have needed a new format, and would have gone to relays. Older releases ignore a global key, but during an upgrade their API servers neither write nor heed it.
+
+At first a request that had waited in vain got a 409 that was not saved under its key. The simulator found that: a retry got 201.

@@ -21,7 +21,7 @@ Example:
 pub struct Args {
     /// The host or gateway
     name: String,
-    /// Even if ports are still bound to it
+    /// Even if ports are still bound to it, or it is a gateway that still runs
     #[arg(long)]
     force: bool,
     #[command(flatten)]

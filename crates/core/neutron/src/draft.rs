@@ -187,6 +187,11 @@ impl Edit<'_> {
         if since <= common {
             return Ok(());
         }
+        if !self.cloud.is_upgrading_to(since) {
+            return Err(Error::unavailable(format!(
+                "No relay has yet told this server whether the cloud supports '{feature}'. Try again."
+            )));
+        }
         let oldest = self.cloud.format_held_back_by().filter(|_| caller.is_admin());
         let oldest = oldest.unwrap_or("the processes that `meshgate status` names");
         let message = format!(

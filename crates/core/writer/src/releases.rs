@@ -18,7 +18,7 @@ use meshgate_neutron::{
 };
 use meshgate_schema::Schema;
 
-use crate::{View, tap_names::Doubts, view::Watermark};
+use crate::{View, view::Watermark};
 
 /// An address, its network, and the tenant of the project that had it.
 pub(crate) type ReleaseKey = (IpAddr, ObjectRef, TenantId);
@@ -134,12 +134,6 @@ impl View {
         lacking
             .min_by_key(|&(id, _)| self.is_present(id))
             .map(|(id, host)| (id, host.name.as_str().into()))
-    }
-
-    pub(crate) fn doubts(&self) -> Doubts {
-        self.tap_names.doubts(
-            (!self.releases.is_empty() || self.restore_awaits.is_some()).then_some(&self.applied),
-        )
     }
 
     pub(crate) fn is_in_quarantine(&self, key: &ReleaseKey, release: &Release) -> bool {

@@ -5,7 +5,7 @@ use imbl::{OrdMap, OrdSet};
 use meshgate_model::{Change, GlobalWrite, HostId, ObjectRef, Revision, tap_number};
 use meshgate_neutron::{Tenant, state::Port};
 
-use crate::{global::GlobalKey, releases::Applied};
+use crate::global::GlobalKey;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct TapNames {
@@ -27,10 +27,6 @@ pub(crate) struct TapNames {
     /// If names are known to have been shared, those of them that have yet to apply that revision.
     behind: OrdSet<HostId>,
 }
-
-/// Changes when a host is heard for which a write may be waiting.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Doubts(Revision, [usize; 3], Option<(Revision, usize)>);
 
 impl TapNames {
     /// The store has been loaded, with these hosts.
@@ -105,9 +101,9 @@ impl TapNames {
             || (was_shared || !was_unique) && self.unheard.contains(&host)
     }
 
-    pub fn doubts(&self, applied: Option<&Applied>) -> Doubts {
-        let applied = applied.map(|it| (it.by_most.revision, it.by_the_rest.len()));
-        Doubts(self.loaded, [self.awaited.len(), self.behind.len(), self.unheard.len()], applied)
+    /// Changes when a host is heard for which a binding may be waiting.
+    pub fn doubts(&self) -> (Revision, [usize; 3]) {
+        (self.loaded, [self.awaited.len(), self.behind.len(), self.unheard.len()])
     }
 
     /// The mark that a number needs, if it has been shared and has none.

@@ -105,6 +105,11 @@ impl Request {
         self.method == Method::Delete
     }
 
+    /// Whether it is an action such as `remove_subports`, which a deletion may need first.
+    pub fn is_removal(&self) -> bool {
+        matches!(self.route, Route::Action(_, action, _) if action.path.starts_with("remove_"))
+    }
+
     /// Whether it is an admin's write that puts an existing port on a host, or a step of a live
     /// migration. A VM is waiting for each of those.
     pub fn is_move(&self) -> bool {

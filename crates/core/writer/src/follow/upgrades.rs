@@ -85,7 +85,7 @@ impl Upgrades {
         let enrolled = self.current(view).from;
         let (format, names) = match &self.connected {
             Some((format, names)) if *format <= enrolled => (*format, Some(names)),
-            None if enrolled > Formats::SUPPORTED.oldest => (Format::default(), None),
+            None if self.stored.is_none() => (Format::default(), None),
             _ => (enrolled, Some(&self.names)),
         };
         let names = Vec::from_iter(names.into_iter().flatten().map(String::as_str));

@@ -121,12 +121,12 @@ impl<'a> Batch<'a> {
 
     /// Adds a write, if the decision is [`Made`](Decision::Made). `confirmed` says whether the view is
     /// known to be as new as the write.
-    pub fn decide(&mut self, write: &Write, confirmed: bool) -> Decision {
+    pub fn decide(&mut self, write: &Write, confirmed: bool, is_patient: bool) -> Decision {
         let (savepoint, addresses) = (self.draft.savepoint(), self.addresses.clone());
         let (touched, bytes) = (self.draft.touched().len(), self.draft.tenant().stored_bytes());
         let response = self.carry_out(&write.work);
         let changes = self.draft.touched().len() > touched;
-        let awaits_host = self.addresses.awaits_host.take();
+        let awaits_host = self.addresses.awaits_host.take() && is_patient;
         if !changes {
             self.addresses = addresses.clone();
             if !confirmed {
@@ -137,9 +137,8 @@ impl<'a> Batch<'a> {
             }
         }
         let frees =
-            changes && (write.work.is_delete() || self.draft.tenant().stored_bytes() < bytes);
-        let cannot_wait = write.work.is_only_move() || matches!(write.work, Work::TakeBack(..));
-        let needs_room = (changes || write.key.is_some()) && !frees && !cannot_wait;
+            changes && (write.work.takes_away() || self.draft.tenant().stored_bytes() < bytes);
+        let needs_room = (changes || write.key.is_some()) && !frees && !write.work.cannot_wait();
         if needs_room && let Err(refusal) = self.check_room(write) {
             self.draft.roll_back(savepoint);
             self.addresses = addresses;
@@ -191,7 +190,8 @@ impl<'a> Batch<'a> {
 
     fn check_room(&self, write: &Write) -> Result<(), Answer> {
         let view = self.context.view;
-        if !write.limited {
+        // A host asks for ranges for a VM that exists already.
+        if !write.limited || matches!(write.work, Work::Ranges(..)) {
             return Ok(view.space.admit_admin()?);
         }
         let saved = view.saved_reply_bytes.get(&self.base.id()).copied().unwrap_or_default();
@@ -282,6 +282,13 @@ impl<'a> Batch<'a> {
             Work::Join(host, retirements) => draft.attempt(context, addresses, |edit| {
                 hosts::join(edit, context.view, host, *retirements)
             }),
+            Work::Remove { name, force: false }
+                if let Err(error) = hosts::require_stopped(context.view, name) =>
+            {
+                // It may have been stopped just now.
+                addresses.awaits_host.set(true);
+                Err(error)
+            }
             Work::Remove { name, force } => draft.attempt(context, addresses, |edit| {
                 hosts::remove(edit, context.view, name, *force)
             }),

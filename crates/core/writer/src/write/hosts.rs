@@ -196,6 +196,16 @@ pub(super) fn change(edit: &mut Edit<'_>, change: &HostChange) -> Result<Respons
     Ok(Response::empty(204))
 }
 
+/// Nothing waits for a retired gateway, so one that runs on could deliver an address to its former tenant.
+pub(super) fn require_stopped(view: &View, name: &str) -> Result<(), Error> {
+    if view.host(name).is_some_and(|(id, it)| it.role == HostRole::Gateway && view.is_present(id)) {
+        let message =
+            format!("{name} is still running. Stop it first, or add ?force=true if it was stolen.");
+        return Err(Error::conflict("GatewayRunning", message));
+    }
+    Ok(())
+}
+
 pub(super) fn remove(
     edit: &mut Edit<'_>,
     view: &View,

@@ -20,6 +20,8 @@ pub(super) struct Job<T> {
     pub client: Option<T>,
     pub came: Duration,
     pub confirmed: bool,
+    /// A conflict that a host may be about to end is not yet its answer.
+    pub is_patient: bool,
     /// Its batch was too large for the store, so it is tried in a transaction of its own.
     pub alone: bool,
     /// What its last decision relied on, and the value that each had.

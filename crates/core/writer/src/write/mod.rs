@@ -3,6 +3,7 @@
 mod addresses;
 mod batch;
 mod cost;
+mod doubts;
 mod facts;
 mod fleet_file;
 mod group_commit;
@@ -115,6 +116,22 @@ impl Work {
     fn is_only_move(&self) -> bool {
         matches!(self, Self::Request(request) if request.is_only_move())
             || matches!(self, Self::EndMove(..) | Self::Refresh(..))
+    }
+
+    /// Whether even a full store takes it. It adds little, and a VM's traffic or the fleet's safety depends on it.
+    fn cannot_wait(&self) -> bool {
+        match self {
+            Self::Request(request) => request.is_only_move(),
+            Self::Ranges(_, ask) => {
+                ask.term.is_some() || ask.claim.is_some() || ask.health.is_some()
+            }
+            Self::Enrol(_) | Self::Join(..) => false,
+            _ => true,
+        }
+    }
+
+    fn takes_away(&self) -> bool {
+        self.is_delete() || matches!(self, Self::Request(request) if request.is_removal())
     }
 
     fn is_delete(&self) -> bool {

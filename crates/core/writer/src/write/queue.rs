@@ -9,6 +9,7 @@ use super::{
     ANSWER_TIME, Answer, Position, Scope, Work, Write,
     addresses::Written,
     batch::{Batch, Decision, Finished},
+    doubts::Doubts,
     jobs::{Job, Jobs},
     pace::Pace,
     rates::Payers,
@@ -17,11 +18,12 @@ use super::{
 use crate::{
     RequestContext, Settings, View,
     global::{GlobalKey, SavedReply, Ticket},
-    tap_names::Doubts,
 };
 
 /// A write that has waited this long is refused, rather than sent with no time left to hear back.
 const QUEUE_TIME: Duration = Duration::from_millis(4000);
+/// A write waits this long for a host to end a conflict. That leaves time to save its refusal under its key.
+const PATIENCE: Duration = Duration::from_millis(3000);
 /// After this many conflicts in a row, the server takes a ticket and waits for its turn.
 const LOSSES_BEFORE_TICKET: u32 = 2;
 /// A [pipelined](WriteQueue::pipelined) queue has at most this many transactions in flight.
@@ -148,6 +150,7 @@ impl<T> WriteQueue<T> {
             client,
             came,
             confirmed: false,
+            is_patient: true,
             alone: false,
             relied_on: Vec::new(),
             contested: None,
@@ -209,7 +212,7 @@ impl<T> WriteQueue<T> {
 
     /// The same, for a turn that a [`Scheduler`](super::Scheduler) has given.
     pub fn poll_within(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
-        self.doubts = context.view.doubts();
+        self.doubts = Doubts::of(context.view);
         let step = self.in_flight.is_empty().then(|| self.next_batch(scope, context)).flatten();
         step.or_else(|| self.ask_to_confirm())
     }
@@ -350,7 +353,7 @@ impl<T> WriteQueue<T> {
                         | Work::Rotate(..)
                         | Work::TakeBack(..)
                 );
-            let decision = batch.decide(&job.write, job.confirmed || seen);
+            let decision = batch.decide(&job.write, job.confirmed || seen, job.is_patient);
             // No answer may rest on a change in flight, unless it waits for one that follows that.
             let waits = match decision {
                 Decision::Made(_) => batch.is_dirty(),
@@ -540,7 +543,9 @@ impl<T> WriteQueue<T> {
         }
         let is_late = |job: &Job<T>| now >= job.came + QUEUE_TIME;
         for (job, response, doubts) in std::mem::take(&mut self.postponed) {
-            if is_late(&job) {
+            if response.status == 409 && now >= job.came + PATIENCE {
+                self.queue.push_back(Job { is_patient: false, ..job });
+            } else if is_late(&job) {
                 self.answer(job, response.into());
             } else if doubts == self.doubts {
                 self.postponed.push((job, response, doubts));

@@ -22,7 +22,9 @@ pub fn rehearse_import<'a>(
         // First the copies in other tenants, and then the addresses that those have let go.
         for _ in 0..2 {
             for refresh in Vec::from_iter(copy.view().refreshes(Some(steps.tenant()))) {
-                write(&mut copy, context, refresh.work.tenant(), |it| it.decide(&refresh, true))?;
+                write(&mut copy, context, refresh.work.tenant(), |it| {
+                    it.decide(&refresh, true, false)
+                })?;
             }
         }
         Ok(findings)

@@ -117,6 +117,12 @@ fn a_claim_and_the_deletion_of_its_network_never_both_succeed() {
     for first in [0, 1] {
         let mut rig = Rig::new("198.18.0.0/24");
         rig.pass(50);
+        // In a later format the network takes an idle floating IP with it.
+        let old = meshgate_wire::stream::Progress {
+            format: meshgate_model::Format::SECOND,
+            ..Default::default()
+        };
+        rig.servers.iter_mut().for_each(|it| it.cache.on_progress(0, &old, rig.now));
         let delete =
             write("admin", "DELETE", &format!("networks/{}", rig.public), Value::Null, None);
         let numbers = [rig.submit(0, claim(&rig, "a", None)), rig.submit(1, delete)];

@@ -148,6 +148,14 @@ fn a_full_store_takes_the_note_with_which_nova_begins_a_live_migration() {
 }
 
 #[test]
+fn a_full_store_retires_a_host() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    report_size(&mut rig, 10 * MIB - 1);
+    let retire = plain(Work::Remove { name: "host-0".into(), force: true });
+    assert_eq!(rig.run(0, retire).response.status, 204);
+}
+
+#[test]
 fn a_full_store_refuses_other_updates_that_name_a_host() {
     assert_eq!(in_a_full_store(json!({"binding:host_id": "host-1"})), 200);
     assert_eq!(in_a_full_store(json!({"binding:host_id": "host-0", "name": "longer"})), 503);

@@ -444,6 +444,15 @@ fn a_move_to_a_host_that_is_gone_is_named_and_ends_when_the_port_is_bound_where_
     assert_eq!(vm.after(0), ("host-0".into(), false));
 }
 
+#[test]
+fn a_server_that_hears_no_relay_calls_off_no_move() {
+    let mut vm = Vm::moved();
+    vm.rig.servers[0].cache.on_link_lost(0);
+    vm.rig.pass(20_000);
+    vm.edit(json!({"binding:host_id": "host-0"}));
+    assert!(vm.record().object.prepared.is_some());
+}
+
 /// Each server sends each plug, so one that has fallen behind must not send it late.
 #[test]
 fn a_server_that_was_behind_sends_no_plug_from_before_the_move() {

@@ -118,6 +118,24 @@ fn a_request_for_an_address_waits_for_a_host_that_is_connected() {
 }
 
 #[test]
+fn a_refusal_after_that_wait_is_saved_under_its_key() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let address = released(rig, "red", network);
+    let body = json!({"port": {"network_id": network, "fixed_ips": [{"ip_address": address}]}});
+    let keyed = || write("admin", "POST", "ports", body.clone(), Some("key"));
+    let number = rig.submit(0, keyed());
+    for _ in 0..45 {
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+        rig.pass(100);
+    }
+    assert_eq!(rig.answer(number).unwrap().response.status, 409);
+    hear(rig, &BOTH);
+    assert_eq!(run(rig, keyed()).0, 409);
+}
+
+#[test]
 fn a_ports_public_address_outlasts_its_quarantine_while_its_host_is_cut_off() {
     let rig = &mut start();
     let public = &rig.public.clone();

@@ -345,3 +345,22 @@ fn a_name_that_is_enrolled_in_a_later_epoch_revokes_the_certificates_that_the_st
     assert_eq!(u64::from(rig.servers[0].cache.view().retirements("stolen")), new);
     assert_eq!(enrol(rig, "stolen"), new, "a renewal revokes nothing");
 }
+
+#[test]
+fn a_gateway_that_is_connected_is_retired_only_by_force_or_once_it_has_left() {
+    for (force, leaves, status) in [(false, false, 409), (false, true, 204), (true, false, 204)] {
+        let rig = &mut Rig::new("198.18.0.0/24");
+        let gateway = rig.agent("gateway-0");
+        let number = rig.submit(0, plain(Work::Remove { name: "gateway-0".into(), force }));
+        for round in 0..50 {
+            let presence = vec![(gateway, !leaves || round < 5)];
+            let progress =
+                Progress { revision: rig.store.revision, presence, ..Progress::default() };
+            rig.servers[0].cache.on_progress(0, &progress, rig.now);
+            let steps = rig.poll(0);
+            rig.execute(0, steps);
+            rig.pass(100);
+        }
+        assert_eq!(rig.answer(number).unwrap().response.status, status);
+    }
+}

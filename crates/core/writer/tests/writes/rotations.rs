@@ -102,7 +102,7 @@ fn a_retired_agent_is_listed_until_no_key_is_left_that_it_had_a_share_of() {
     let rig = &mut Rig::new("198.18.0.0/24");
     let retire = |rig: &mut Rig, name: &str| {
         let id = rig.agent(name);
-        rig.run(0, plain(Work::Remove { name: name.into(), force: false }));
+        rig.run(0, plain(Work::Remove { name: name.into(), force: true }));
         rig.feed(0);
         id
     };

@@ -128,3 +128,12 @@ fn a_restore_repeats_no_terms_number() {
     restore(&mut rig, backup);
     assert!(draw(&mut rig, &vm, 7, 71).number > erased.number);
 }
+
+#[test]
+fn a_full_store_grants_a_term() {
+    let (mut rig, _, vm) = vm_behind_a_router("198.18.0.0/24");
+    crate::limits::report_size(&mut rig, (10 << 20) - 1);
+    let work = term_request(&rig, &vm, 7, 70);
+    rig.run(0, meshgate_writer::Write { work, key: None, limited: true });
+    assert_eq!(port(&rig, &vm).term().nonce, 70);
+}

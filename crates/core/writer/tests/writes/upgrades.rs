@@ -25,6 +25,13 @@ fn upgrade(rig: &Rig) -> Option<(Format, &str)> {
     rig.servers[0].cache.view().upgrade()
 }
 
+/// Makes the store an earlier release's, and restarts the server.
+fn forget_the_format(rig: &mut Rig) {
+    let (basis, globals) = (rig.store.revision, vec![("upgrade".into(), None)]);
+    rig.store.commit(&Transaction { basis, globals, ..Transaction::default() });
+    rig.servers[0] = rig.boot(0);
+}
+
 /// The last old host has just left its relay.
 fn without_the_old_host() -> Rig {
     let mut rig = Rig::new("198.18.0.0/24");
@@ -69,10 +76,26 @@ fn a_host_that_dies_after_the_upgrade_holds_nothing_back() {
 #[test]
 fn an_earlier_releases_host_that_is_down_throughout_is_taken_to_be_old() {
     let mut rig = Rig::new("198.18.0.0/24");
-    let (basis, globals) = (rig.store.revision, vec![("upgrade".into(), None)]);
-    rig.store.commit(&Transaction { basis, globals, ..Transaction::default() });
-    rig.servers[0] = rig.boot(0);
+    forget_the_format(&mut rig);
     report(&mut rig, 0, NEWEST, &AGENTS[1..], true);
     assert_eq!(upgrade(&rig), Some((Format::THIRD, OLD_HOST)));
     assert_eq!(use_feature(&mut rig), 201);
+}
+
+#[test]
+fn a_server_that_has_heard_no_relay_goes_by_the_store() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    assert_eq!(use_feature(&mut rig), 201);
+    forget_the_format(&mut rig);
+    let group = json!({"address_group": {}});
+    let number = rig.submit(0, write("red", "POST", "address-groups", group, Some("key")));
+    for _ in 0..5 {
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+    }
+    assert_eq!(rig.answer(number), None, "nobody knows the format");
+    report(&mut rig, 0, NEWEST, &AGENTS, true);
+    rig.poll(0);
+    rig.pass(50);
+    assert_eq!(rig.finish(0, number).response.status, 201);
 }
