@@ -472,3 +472,20 @@ fn a_migrating_guest_keeps_its_physical_connections_and_gets_no_frame_twice() {
         assert!(log.contains(&format!("from {address}")) && !log.contains("DUP"), "{log}");
     }
 }
+
+#[test]
+fn a_flat_network_reaches_no_socket_of_a_host() {
+    let Some(site) = Site::start() else { return };
+    site.cloud.fleet.run("echo 0 > /proc/sys/net/ipv4/conf/all/rp_filter");
+    let guest = site.boot(&site.network(None), HOSTS[0], json!({}));
+    let (in_host, in_guest) = (listen(&site.cloud.fleet, OPEN_PORT), listen(&guest, OPEN_PORT));
+    site.switch.run("ip route add default dev lan");
+    let machine = listen(&site.switch, 0);
+    in_guest.set_nonblocking(true).unwrap();
+    eventually("the broadcast has passed the host's device", || {
+        machine.send_to(b"from the wire", (Ipv4Addr::BROADCAST, OPEN_PORT)).unwrap();
+        in_guest.recv(&mut [0; 64]).is_ok()
+    });
+    in_host.send_to(b"own", (Ipv4Addr::LOCALHOST, OPEN_PORT)).unwrap();
+    assert_eq!(in_host.recv(&mut [0; 64]).unwrap(), b"own".len());
+}

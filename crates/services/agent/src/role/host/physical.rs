@@ -8,7 +8,7 @@ use meshgate_sys::tun;
 use meshgate_wire::offload::Framing;
 use mio::Registry;
 
-use crate::net::{Device, DeviceFile, Outbound, Source};
+use crate::net::{Device, DeviceFile, Outbound, Source, reverse_path};
 
 /// Their numbers as a [`Source::Device`] begin here, far above any TAP's.
 const FIRST_NUMBER: usize = 1 << 48;
@@ -59,6 +59,9 @@ impl PhysicalDevices {
             if device.is_none()
                 && let Some(file) = tun::attach_promiscuous(name)?
             {
+                if let Err(error) = reverse_path::enable_filter(name) {
+                    tracing::error!(device = name, %error, "cannot keep this network from the host's kernel; set its rp_filter to 2");
+                }
                 Source::Device(FIRST_NUMBER + at).watch(&file, registry)?;
                 *device = Some(
                     Device { offers_ufo: false, ..Device::new(file, Framing::Ethernet) }.into(),
