@@ -1,66 +1,25 @@
-//! An address group, compiled so that a lookup costs about the same for 10 addresses or 10,000.
+//! An address group, compiled so that a lookup is one binary search.
 
-use std::{
-    hash::BuildHasher,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
-};
+use std::net::IpAddr;
 
-use foldhash::fast::FixedState;
-use hashbrown::HashSet;
 use ipnet::IpNet;
 use meshgate_model::AddressGroup;
 
-use super::prefixes::{Address, Lengths, any_length};
-
+/// Sorted prefixes that do not overlap.
 #[derive(Debug)]
-pub struct AddressSet {
-    v4: Family<Ipv4Addr>,
-    v6: Family<Ipv6Addr>,
-}
-
-/// A lookup takes one probe for each prefix length in use.
-#[derive(Debug)]
-struct Family<A> {
-    prefixes: HashSet<(A, u8), FixedState>,
-    lengths: Lengths,
-}
+pub struct AddressSet(Box<[IpNet]>);
 
 impl AddressSet {
     pub fn new(group: &AddressGroup) -> Self {
-        // The seed follows from all the prefixes, so a tenant cannot choose them to collide.
-        let seed = foldhash::quality::FixedState::default().hash_one(&group.prefixes);
-        let mut set = Self { v4: Family::new(seed), v6: Family::new(seed) };
-        for prefix in &group.prefixes {
-            match prefix {
-                IpNet::V4(it) => set.v4.insert(it.network(), it.prefix_len()),
-                IpNet::V6(it) => set.v6.insert(it.network(), it.prefix_len()),
-            }
-        }
-        set
+        let mut prefixes = Vec::from_iter(group.prefixes.iter().map(IpNet::trunc));
+        prefixes.sort_unstable();
+        prefixes.dedup_by(|next, kept| kept.contains(&*next));
+        Self(prefixes.into())
     }
 
     pub fn contains(&self, address: IpAddr) -> bool {
-        match address {
-            IpAddr::V4(address) => self.v4.contains(address),
-            IpAddr::V6(address) => self.v6.contains(address),
-        }
-    }
-}
-
-impl<A: Address> Family<A> {
-    fn new(seed: u64) -> Self {
-        let prefixes = HashSet::with_hasher(FixedState::with_seed(seed));
-        Self { prefixes, lengths: Lengths::default() }
-    }
-
-    fn insert(&mut self, network: A, length: u8) {
-        self.prefixes.insert((network, length));
-        self.lengths.insert(length);
-    }
-
-    fn contains(&self, address: A) -> bool {
-        let mut lengths = self.lengths.longest_first(any_length(address.into()));
-        lengths.any(|length| self.prefixes.contains(&(address.network(length), length)))
+        let after = self.0.partition_point(|it| it.addr() <= address);
+        self.0[..after].last().is_some_and(|it| it.contains(&address))
     }
 }
 

@@ -376,3 +376,39 @@ fn ipv6_multicast_is_sorted_by_who_may_send_and_receive_it() {
         assert_eq!(receivers_of(&mut world, from, &frame), expected, "{what}");
     }
 }
+
+/// Each port is in 64 of 66 groups, which all name 64 address groups with so many prefix lengths.
+#[test]
+fn a_multicast_that_nobody_admits_reads_each_group_and_address_group_once() {
+    meshgate_testkit::assert_work_grows_by_at_most(300, [1, 60], |size| {
+        let (mut world, [sender]) = network([0]);
+        world.edit(|cloud| {
+            let prefix = |n| net(&format!("172.{n}.0.0/{}", 16 + n % 17));
+            for _ in 0..64 {
+                let addresses = AddressGroup {
+                    prefixes: (0..size).map(prefix).collect(),
+                    ..AddressGroup::default()
+                };
+                let remote = Remote::Addresses(cloud.add(0, Object::AddressGroup(addresses)));
+                for group in (1000..1066).map(Id) {
+                    let direction = Direction::Ingress;
+                    cloud
+                        .add(0, Object::Rule(Rule { group, direction, remote, ..Rule::default() }));
+                }
+            }
+            for n in 0..size as u64 {
+                let vm = cloud.boot(0, 1, &format!("10.0.0.{}", 10 + n));
+                cloud.port(vm).groups = (0..64).map(|k| Id(1000 + (n + k) % 66)).collect();
+            }
+        });
+        receivers(&mut world, sender, "239.1.2.3:1");
+        assert_eq!(
+            meshgate_testkit::measure("a multicast", || receivers(
+                &mut world,
+                sender,
+                GROUP_ADDRESS
+            )),
+            []
+        );
+    });
+}
