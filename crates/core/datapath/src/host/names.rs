@@ -6,13 +6,21 @@ use meshgate_model::{Id, ObjectRef, TenantId, dns};
 use meshgate_wire::proxy::{Found, Owner, Question};
 
 use super::Host;
-use crate::tables::{Destination, NameKey, NamedPort, Tenant, is_private};
+use crate::tables::{
+    Destination, NameKey, NamedPort, RouteLookup, Start, Tenant, is_private, unspecified,
+};
 
 /// How many addresses an answer has at most.
 const MAX_ADDRESSES: usize = 128;
 
 /// A `dns_name` with more labels than this is found only without a domain. It bounds a lookup's work.
 const MAX_LABELS: usize = 8;
+
+/// So many of a network's router interfaces are asked where they lead.
+const MAX_INTERFACES: usize = 8;
+
+/// They are asked about so many addresses of the namesakes on each network.
+const MAX_ROUTED: usize = 8;
 
 impl Host {
     /// Whether a [simple name](dns::PortName::is_simple) that this host has yet to hear of could change the answer.
@@ -31,7 +39,7 @@ impl Host {
         let host = self.executor.view();
         let Ok(view) = host.active_view(port) else { return Found::default() };
         let (tenant, network) = (view.tenant, view.port.network);
-        let guest = view.port.detail.as_ref().and_then(|it| it.guest);
+        let guest = view.port.project().guest();
         let asker =
             Asker { tenant, network, guest, cloud_domain: &host.config.settings.dns_domain };
         let mut found = Found { mtu: tenant.mtu(network).unwrap_or(0), ..Found::default() };
@@ -117,26 +125,43 @@ impl<'a> Asker<'a> {
         }
         let all = on(self.guest, None);
         let is_routed = |ports: &&[&NamedPort]| {
-            let first = ports[0].addresses.first();
-            first.is_some_and(|&it| self.network_of(it) == Some(ports[0].network))
+            let mut addresses = ports.iter().flat_map(|it| &it.addresses).take(MAX_ROUTED);
+            addresses.any(|&address| self.leads_to(ports[0].network, address))
         };
         let routed = all.chunk_by(|a, b| a.network == b.network).filter(is_routed);
         let routed = Vec::from_iter(routed.flatten().copied());
         if routed.is_empty() { all } else { routed }
     }
 
-    /// The network of the bound port, or of the asker's router, that the asker reaches at this fixed IP.
+    /// Whether the asker's routers send `address` to that network, even if nobody has it there just now.
+    fn leads_to(&self, network: Id, address: IpAddr) -> bool {
+        let interfaces = self.tenant.interfaces.on_network(self.network, unspecified(address));
+        interfaces.take(MAX_INTERFACES).any(|interface| {
+            let start = Start::Network(self.network, interface.mac);
+            self.tenant.last_network(RouteLookup { start, destination: address, ttl: u8::MAX })
+                == Some(network)
+        })
+    }
+
+    /// The network of the bound port, or of the asker's router, that the asker reaches at this fixed IP. `None` if that
+    /// is another project's, but for the private addresses of the owner's on the asker's network.
     fn network_of(&self, address: IpAddr) -> Option<Id> {
-        let Tenant { ports, interfaces, .. } = self.tenant;
-        let has_it = |network: &Id| ports.with_address(*network, address).is_some();
-        if has_it(&self.network) || interfaces.with_address(self.network, address).is_some() {
-            return Some(self.network);
-        }
-        let paths = self.tenant.routed_paths(self.network, address, None);
-        let mut networks = paths.filter_map(|path| match path.destination {
-            Destination::Port(port) => Some(port.network()),
-            _ => None,
-        });
-        networks.find(has_it)
+        let Tenant { ports, interfaces, private_ranges, .. } = self.tenant;
+        let on =
+            |network: Id| Some((network, ports.with_address(network, address)?.project().guest()));
+        let routers =
+            || interfaces.with_address(self.network, address).map(|_| (self.network, None));
+        let routed = || {
+            self.tenant.routed_paths(self.network, address, None).find_map(|path| {
+                match path.destination {
+                    Destination::Port(port) => on(port.network()),
+                    _ => None,
+                }
+            })
+        };
+        let (network, guest) = on(self.network).or_else(routers).or_else(routed)?;
+        let is_shared =
+            guest.is_none() && network == self.network && private_ranges.contains(address);
+        (guest == self.guest || is_shared).then_some(network)
     }
 }

@@ -301,6 +301,15 @@ impl Tenant {
         Some((self.interface_towards(last?, address)?.network, address))
     }
 
+    /// The network on which the last router of a path looks for the destination itself.
+    pub fn last_network(&self, lookup: RouteLookup) -> Option<Id> {
+        let mut last = None;
+        self.lookup_route(lookup, &mut |hop| last = Some(hop)).ok();
+        let Hop { router, route } = last?;
+        route.filter(|it| it.1 == lookup.destination)?;
+        Some(self.interface_towards(router, lookup.destination)?.network)
+    }
+
     /// Whether a router or a port on a network has this MAC, for packets of `destination`'s family.
     pub fn has_mac(&self, network: Id, mac: Mac, destination: IpAddr) -> bool {
         self.interfaces.with_mac(network, mac, destination).is_some()

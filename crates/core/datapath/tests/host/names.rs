@@ -135,3 +135,34 @@ fn the_proxys_frame_reaches_only_the_run_that_it_is_for() {
     world.boot(vm);
     assert_eq!(delivered(&mut world), 0);
 }
+
+#[test]
+fn an_unbound_ports_name_stands_for_the_one_that_the_askers_routers_lead_to() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.add_network(0, 9, 1400));
+    for (address, public) in [("10.0.1.100", "198.19.0.1"), ("10.0.9.100", "198.19.0.2")] {
+        let port = crate::virtual_ips::reserve(&mut world, address, public);
+        world.edit(|cloud| name(cloud, port, "db"));
+    }
+    assert_eq!(ask(&world, vm, "db"), "Tenant 10.0.1.100");
+}
+
+#[test]
+fn no_name_is_made_up_for_another_projects_address() {
+    let mut world = World::dual_stack();
+    world.edit_subnet(World::IPV6_SUBNET, |it| it.is_routed = true);
+    let vm = world.vm_of(GREEN, 0, "10.0.0.5");
+    for (project, address, private, public) in [
+        (GREEN, "10.0.0.6", "Tenant", "Tenant"),
+        (BLUE, "10.0.0.7", "Tenant", "Outside"),
+        (RED, "10.0.0.8", "Nobody", "Outside"),
+    ] {
+        world.vm_of(project, 1, address);
+        assert!(
+            ask(&world, vm, &meshgate_testkit::ipv6_for(ip(address)).to_string())
+                .starts_with(public)
+        );
+        assert!(ask(&world, vm, address).starts_with(private));
+    }
+}

@@ -24,7 +24,7 @@ pub(super) struct Impact {
     pub common_bytes: usize,
     /// Whether it edits a rule, a route or a membership.
     pub policy: bool,
-    /// Whether it gives, changes or removes a port's name.
+    /// Whether it gives, changes or removes a port's name. Each address of a bound port has one.
     pub renames: bool,
     /// Whether it adds, moves or edits a port that is on a host.
     pub places: bool,
@@ -41,8 +41,8 @@ pub(super) struct Impact {
 impl Impact {
     pub fn add_names(&mut self, old: Option<&Object>, new: Option<&Object>) {
         let [old, new] = [old, new].map(|it| match it {
-            Some(Object::Port(port)) => port.dns.as_ref(),
-            _ => None,
+            Some(Object::Port(port)) => (port.dns.as_ref(), port.binding.map(|_| &port.fixed_ips)),
+            _ => (None, None),
         });
         self.renames |= old != new;
     }

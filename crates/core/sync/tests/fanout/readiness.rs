@@ -272,3 +272,14 @@ fn an_agent_that_falls_silent_in_a_quiet_cloud_is_gone_within_four_seconds() {
     rig.pass(4000);
     assert_eq!(rig.fanout.progress(&mut known, rig.now).presence, [(HostId(2), false)]);
 }
+
+#[test]
+fn a_port_without_a_name_waits_for_the_hosts_that_watch_names_too() {
+    let mut rig = large_tenant();
+    let stream = rig.agents[&3].stream.unwrap();
+    rig.fanout.want(stream, Want { tenant: TENANT, what: Wanted::Names }, rig.now);
+    rig.pump();
+    rig.agents.get_mut(&3).unwrap().mute = true;
+    rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
+    assert!(ready(&rig) < rig.revision && !rig.agents[&3].watched_names[&TENANT]);
+}
