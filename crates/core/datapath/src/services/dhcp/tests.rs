@@ -232,3 +232,16 @@ fn no_length_of_options_makes_a_reply_too_long() {
         }
     }
 }
+
+#[test]
+fn a_ports_router_option_replaces_a_default_route_of_its_subnet() {
+    let other = [8, 172, 10, 0, 0, 2];
+    for (router, default) in [(&[][..], &[][..]), (&[10, 0, 0, 9], &[0, 10, 0, 0, 9])] {
+        let setup = Setup::new(|it| {
+            it.subnet.host_routes = vec![route("172.0.0.0/8", 2), route("0.0.0.0/0", 1)];
+            it.set(ROUTER, router);
+        });
+        let options = setup.answer(&DISCOVER).unwrap().options;
+        assert_eq!(options[&CLASSLESS_ROUTES], [&other, default].concat());
+    }
+}
