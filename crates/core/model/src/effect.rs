@@ -138,6 +138,7 @@ impl Object {
                 up,
                 mtu: _,
                 dns_domain: _,
+                former_subnets: _,
                 qos_policy: _,
                 segment: _,
                 unknown: _,

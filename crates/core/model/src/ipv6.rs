@@ -2,12 +2,36 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 
-use meshgate_schema::Schema;
+use ipnet::IpNet;
+use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 
 use crate::{Mac, Port, Subnet};
 
 const LINK_LOCAL: Ipv6Addr = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, 0);
+
+/// How long a router advertisement holds: the longest that RFC 8319 allows a router.
+pub const ADVERTISED_SECONDS: u16 = u16::MAX;
+
+/// What a subnet advertised until it was edited or deleted. Guests believe that until they are told otherwise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct FormerSubnet {
+    /// Its prefix.
+    #[schema(1)]
+    pub cidr: IpNet,
+    /// Its gateway.
+    #[schema(2)]
+    pub gateway: Option<IpAddr>,
+    /// Its name servers.
+    #[schema(3)]
+    pub dns: Vec<IpAddr>,
+    /// When the last of its advertisements has run out, in Unix seconds.
+    #[schema(4)]
+    pub until: u64,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
 
 /// Neutron's `ipv6_address_mode` and `ipv6_ra_mode`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]

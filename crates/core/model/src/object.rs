@@ -103,6 +103,9 @@ pub struct Network {
     /// A further domain of its ports' names, without the final dot. Empty for none.
     #[schema(20)]
     pub dns_domain: String,
+    /// What hosts must withdraw from its guests, oldest first.
+    #[schema(21)]
+    pub former_subnets: Vec<crate::FormerSubnet>,
     /// The policy of each of its ports that has none of its own.
     #[schema(60)]
     pub qos_policy: Option<Id>,

@@ -2,18 +2,22 @@
 //!
 //! A guest asks only when its link comes up. So it is told of each change at once, and again after ever longer
 //! gaps, in case its device missed that. A restart or a move begins those gaps anew.
+//!
+//! Whatever has ended is withdrawn as often, for as long as a guest could believe it. The network's config lists what
+//! its subnets have ended, so any host can do that. What a port's own edit has ended, only its host at the time knows.
 
 use std::collections::BTreeMap;
 
 use ipnet::IpNet;
-use meshgate_model::{Mac, ObjectRef, Port, TenantId};
+use meshgate_model::{ADVERTISED_SECONDS, Ipv6Mode, Mac, ObjectRef, Port, TenantId};
 
 use super::{Settings, executor::Executor};
 use crate::{
     Sink,
-    host::local::dhcpv6::name_servers,
+    host::local::dhcpv6::dns_settings,
+    pipeline::View,
     ports::Phase,
-    services::ndp::RouterAdvertisement,
+    services::ndp::{DnsSettings, RouterAdvertisement},
     tables::Tenant,
     time::{Millis, Time},
 };
@@ -21,6 +25,9 @@ use crate::{
 /// RFC 4861's shortest gap, and its default for the longest.
 const FIRST_GAP: Millis = Millis(3_000);
 const LONGEST_GAP: Millis = Millis(600_000);
+
+/// A host remembers so many of a port's earlier advertisements.
+const MAX_FORMER: usize = 16;
 
 /// One for each of a port's IPv6 subnets that has DHCP on. A physical network has its own routers.
 pub fn advertisements(
@@ -51,10 +58,71 @@ pub fn advertisements(
             is_preferred: true,
             mode,
             mtu,
-            name_servers: name_servers(port, subnet, settings),
+            dns: dns_settings(tenant, port, &subnet.dns, settings),
+            former_dns: DnsSettings::default(),
         });
     }
     all
+}
+
+/// What the former subnets of a port's network may have advertised to it. `unix_time` is in seconds.
+fn of_former_subnets(
+    id: ObjectRef,
+    view: &View,
+    settings: &Settings,
+    unix_time: u64,
+) -> Vec<RouterAdvertisement> {
+    let View { tenant, port, .. } = *view;
+    let all = tenant.former_subnets.get(&port.network).into_iter().flatten();
+    let all = all.filter(|it| unix_time <= it.until).filter_map(|former| {
+        let IpNet::V6(prefix) = former.cidr else { return None };
+        let gateway = former.gateway.unwrap_or(former.cidr.network());
+        Some(RouterAdvertisement {
+            sender: Mac::of_gateway(ObjectRef { id: port.network, ..id }, gateway),
+            is_default: false,
+            prefix,
+            is_preferred: true,
+            mode: Ipv6Mode::Slaac,
+            mtu: tenant.mtu(port.network)?,
+            dns: dns_settings(tenant, port, &former.dns, settings),
+            former_dns: DnsSettings::default(),
+        })
+    });
+    all.collect()
+}
+
+/// The advertisement that ends whatever of `old` is not in the `current` ones, if anything.
+fn withdrawal(
+    view: &View,
+    old: &RouterAdvertisement,
+    current: &[RouterAdvertisement],
+) -> Option<RouterAdvertisement> {
+    let same = current.iter().find(|it| it.prefix == old.prefix);
+    // A guest may advertise a subnet that the host no longer does.
+    let is_preferred =
+        view.tenant.ipv6_subnets(view.port).any(|it| it.1.cidr == IpNet::V6(old.prefix));
+    let of_sender = || current.iter().filter(|it| it.sender == old.sender);
+    let is_default = of_sender().any(|it| it.is_default);
+    let mut former_dns = old.dns.clone();
+    former_dns.servers.retain(|server| current.iter().all(|it| !it.dns.servers.contains(server)));
+    if current.iter().any(|it| it.dns.search_list == former_dns.search_list) {
+        former_dns.search_list.clear();
+    }
+    let has_ended = !is_preferred
+        || of_sender().next().is_none()
+        || old.is_default && !is_default
+        || former_dns != DnsSettings::default();
+    let (mode, mtu) = (same.unwrap_or(old).mode, view.tenant.mtu(view.port.network)?);
+    let dns = DnsSettings::default();
+    has_ended.then_some(RouterAdvertisement {
+        is_default,
+        is_preferred,
+        mode,
+        mtu,
+        dns,
+        former_dns,
+        ..*old
+    })
 }
 
 /// The local ports that have any.
@@ -67,6 +135,10 @@ pub struct Advertiser {
 #[derive(Debug)]
 struct Schedule {
     current: Vec<RouterAdvertisement>,
+    /// Earlier ones, each with when it has run out.
+    former: Vec<(RouterAdvertisement, Time)>,
+    /// Whether the port was active and up at the last review.
+    was_listening: bool,
     due: Time,
     gap: Millis,
 }
@@ -84,8 +156,11 @@ impl Advertiser {
 
 impl Executor {
     /// Call it after each update to a tenant.
-    pub(super) fn review_advertisements(&mut self, tenant_id: TenantId, sink: &mut dyn Sink) {
-        let tenant = self.config.tenant(tenant_id).filter(|it| it.has_ipv6());
+    pub(super) fn review_advertisements(&mut self, tenant_id: TenantId) {
+        let tenant = self
+            .config
+            .tenant(tenant_id)
+            .filter(|it| it.has_ipv6() || !it.former_subnets.is_empty());
         if tenant.is_none() && !self.advertiser.has_port_of(tenant_id) {
             return;
         }
@@ -94,26 +169,46 @@ impl Executor {
             let current =
                 tenant.zip(port).map(|it| advertisements(it.0, (id, it.1), &self.config.settings));
             let current = current.unwrap_or_default();
-            let told = self.advertiser.ports.get(&id).map_or(&[][..], |it| &it.current);
-            if told == current {
+            let is_listening = local.phase() == Phase::Active && self.view().of_port(local).is_ok();
+            let old = self.advertiser.ports.get(&id);
+            let has_former =
+                tenant.zip(port).is_some_and(|it| it.0.former_subnets.contains_key(&it.1.network));
+            let is_same = |it: &Schedule| it.current == current && it.was_listening == is_listening;
+            if old.map_or(current.is_empty() && !has_former, is_same) {
                 continue;
             }
-            // A port that is down or has left is told nothing, so its guest keeps its addresses.
-            if local.phase() == Phase::Active && self.view().of_port(local).is_ok() {
-                for old in told {
-                    let is_default =
-                        current.iter().any(|it| it.sender == old.sender && it.is_default);
-                    let is_preferred = current.iter().any(|it| it.prefix == old.prefix);
-                    if old.is_default && !is_default || !is_preferred {
-                        let withdrawal =
-                            RouterAdvertisement { is_default, is_preferred, ..old.clone() };
-                        self.output.deliver(id, &withdrawal.to_frame(), sink);
-                    }
-                }
-            }
-            self.advertiser.ports.insert(id, Schedule { current, due: self.now, gap: FIRST_GAP });
+            let old = self.advertiser.ports.remove(&id);
+            let (told, mut former) = old.map(|it| (it.current, it.former)).unwrap_or_default();
+            let until = self.now + Millis(u64::from(ADVERTISED_SECONDS) * 1_000);
+            former.extend(told.into_iter().map(|it| (it, until)));
+            former.retain(|it| !current.contains(&it.0));
+            former.drain(..former.len().saturating_sub(MAX_FORMER));
+            let schedule = Schedule {
+                current,
+                former,
+                was_listening: is_listening,
+                due: self.now,
+                gap: FIRST_GAP,
+            };
+            self.advertiser.ports.insert(id, schedule);
             self.advertiser.due = Some(self.now);
         }
+    }
+
+    /// Withdrawals come first, so that a guest ends up with the flags of a current one.
+    fn advertise(&mut self, id: ObjectRef, schedule: &Schedule, sink: &mut dyn Sink) {
+        let (host, settings) = (self.view(), &self.config.settings);
+        let Ok(view) = host.active_view(id) else { return };
+        let unix_time =
+            settings.clock_origin.map_or(0, |it| (it + self.output.admission.now()).as_secs());
+        let listed = of_former_subnets(id, &view, settings, unix_time);
+        let former = listed.iter().chain(schedule.former.iter().map(|it| &it.0));
+        let mut all =
+            Vec::from_iter(former.filter_map(|it| withdrawal(&view, it, &schedule.current)));
+        all.dedup();
+        all.iter()
+            .chain(&schedule.current)
+            .for_each(|it| self.output.deliver(id, &it.to_frame(), sink));
     }
 
     pub(super) fn send_due_advertisements(&mut self, sink: &mut dyn Sink) {
@@ -121,15 +216,11 @@ impl Executor {
             return;
         }
         let mut ports = std::mem::take(&mut self.advertiser.ports);
-        ports.retain(|&id, it| !it.current.is_empty() && self.ports.find(id).is_some());
-        for (&id, schedule) in ports.iter_mut().filter(|it| it.1.due <= self.now) {
-            let active = self.ports.find(id).filter(|it| it.phase() == Phase::Active);
-            if active.is_some_and(|it| self.view().of_port(it).is_ok()) {
-                schedule
-                    .current
-                    .iter()
-                    .for_each(|it| self.output.deliver(id, &it.to_frame(), sink));
-            }
+        ports.retain(|&id, _| self.ports.find(id).is_some());
+        let now = self.now;
+        for (&id, schedule) in ports.iter_mut().filter(|it| it.1.due <= now) {
+            schedule.former.retain(|it| self.now < it.1);
+            self.advertise(id, schedule, sink);
             schedule.due = self.now + schedule.gap;
             schedule.gap = Millis(schedule.gap.0 * 3).min(LONGEST_GAP);
         }

@@ -13,6 +13,8 @@ pub const ALL_SERVERS: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 1, 2);
 
 /// The option that lists name servers.
 pub const NAME_SERVERS: u16 = 23;
+/// The option that lists the domains to search.
+pub const SEARCH_LIST: u16 = 24;
 
 const SOLICIT: u8 = 1;
 const ADVERTISE: u8 = 2;
@@ -55,7 +57,7 @@ pub struct Offer<'a> {
     /// Its fixed IPs on subnets whose addresses come by DHCPv6.
     pub addresses: Vec<Ipv6Addr>,
     /// In place of any among `options`.
-    pub name_servers: Vec<Ipv6Addr>,
+    pub dns: super::ndp::DnsSettings,
     /// The port's own.
     pub options: &'a [DhcpOption],
 }
@@ -95,11 +97,16 @@ impl Offer<'_> {
         if kind != INFORMATION_REQUEST {
             self.put_associations(&mut out, rest, matches!(kind, RENEW | REBIND))?;
         }
-        if !self.name_servers.is_empty() {
-            let servers = Vec::from_iter(self.name_servers.iter().flat_map(Ipv6Addr::octets));
+        if !self.dns.servers.is_empty() {
+            let servers = Vec::from_iter(self.dns.servers.iter().flat_map(Ipv6Addr::octets));
             put(&mut out, NAME_SERVERS, &servers);
         }
-        for option in self.options.iter().filter(|it| u16::from(it.code) != NAME_SERVERS) {
+        if !self.dns.search_list.is_empty() {
+            put(&mut out, SEARCH_LIST, &self.dns.search_list);
+        }
+        for option in
+            self.options.iter().filter(|it| !matches!(it.code.into(), NAME_SERVERS | SEARCH_LIST))
+        {
             put(&mut out, option.code.into(), &option.value);
         }
         Some(out)

@@ -3,7 +3,7 @@
 use std::net::Ipv6Addr;
 
 use ipnet::Ipv6Net;
-use meshgate_model::{Ipv6Mode, Mac};
+use meshgate_model::{ADVERTISED_SECONDS, Ipv6Mode, Mac};
 use meshgate_wire::packet::{Ethernet, Ip, IpHeader, icmpv6, protocol};
 
 /// No packet with this hop limit has passed a router.
@@ -14,13 +14,11 @@ const TARGET_MAC: u8 = 2;
 const PREFIX: u8 = 3;
 const MTU: u8 = 5;
 const NAME_SERVERS: u8 = 25;
+const SEARCH_LIST: u8 = 31;
 
 const FROM_ROUTER: u8 = 0x80;
 const SOLICITED: u8 = 0x40;
 const OVERRIDE: u8 = 0x20;
-
-/// The longest that a router may be advertised for (RFC 8319). Prefixes and name servers get as long.
-const LIFETIME_SECONDS: u16 = u16::MAX;
 
 /// A station's or a group's addresses.
 pub type Station = (Mac, Ipv6Addr);
@@ -114,8 +112,32 @@ pub struct RouterAdvertisement {
     pub mode: Ipv6Mode,
     /// The network's.
     pub mtu: u16,
-    /// RFC 8106.
-    pub name_servers: Vec<Ipv6Addr>,
+    /// What the guest is to use.
+    pub dns: DnsSettings,
+    /// What it is to stop using.
+    pub former_dns: DnsSettings,
+}
+
+/// RFC 8106's.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DnsSettings {
+    /// The name servers.
+    pub servers: Vec<Ipv6Addr>,
+    /// The domains to search, encoded as in DNS.
+    pub search_list: Vec<u8>,
+}
+
+impl DnsSettings {
+    fn put(&self, message: &mut Vec<u8>, seconds: u16) {
+        let servers = Vec::from_iter(self.servers.iter().flat_map(Ipv6Addr::octets));
+        for (kind, value) in [(NAME_SERVERS, &servers), (SEARCH_LIST, &self.search_list)] {
+            if !value.is_empty() {
+                message.extend([kind, 1 + value.len().div_ceil(8) as u8, 0, 0, 0, 0]);
+                message.extend(seconds.to_be_bytes().iter().chain(value));
+                message.resize(message.len().next_multiple_of(8), 0);
+            }
+        }
+    }
 }
 
 impl RouterAdvertisement {
@@ -130,7 +152,7 @@ impl RouterAdvertisement {
             Ipv6Mode::Dhcpv6Stateless => (OTHER_SETTINGS, ON_LINK | AUTONOMOUS),
             Ipv6Mode::Dhcpv6Stateful => (MANAGED | OTHER_SETTINGS, ON_LINK),
         };
-        let seconds = |is_alive| if is_alive { LIFETIME_SECONDS } else { 0 };
+        let seconds = |is_alive| if is_alive { ADVERTISED_SECONDS } else { 0 };
         let lifetime = u32::from(seconds(self.is_preferred)).to_be_bytes();
         let mut message = vec![icmpv6::ROUTER_ADVERTISEMENT, 0, 0, 0, super::TTL, flags];
         message.extend(seconds(self.is_default).to_be_bytes());
@@ -140,11 +162,8 @@ impl RouterAdvertisement {
         message.extend([PREFIX, 4, self.prefix.prefix_len(), prefix_flags]);
         message.extend([lifetime, lifetime, [0; 4]].as_flattened());
         message.extend(self.prefix.network().octets());
-        if !self.name_servers.is_empty() {
-            let length = (1 + 2 * self.name_servers.len()) as u8;
-            message.extend([NAME_SERVERS, length, 0, 0].iter().chain(&lifetime));
-            message.extend(self.name_servers.iter().flat_map(Ipv6Addr::octets));
-        }
+        self.dns.put(&mut message, ADVERTISED_SECONDS);
+        self.former_dns.put(&mut message, 0);
         frame((self.sender, self.sender.link_local()), ALL_NODES, &[&message])
     }
 }

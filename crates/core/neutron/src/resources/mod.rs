@@ -6,6 +6,7 @@ pub mod address_scopes;
 mod collection;
 mod dns;
 pub mod floating_ips;
+mod former_subnets;
 pub mod forwardings;
 pub mod groups;
 pub mod lbaas;

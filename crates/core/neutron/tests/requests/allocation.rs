@@ -102,3 +102,25 @@ fn an_unknown_host_fails_the_binding_of_an_unused_port_and_is_refused_for_any_ot
         );
     }
 }
+
+#[test]
+fn a_network_keeps_what_its_last_ipv6_subnets_have_advertised() {
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    let id = meshgate_model::ObjectRef::from_uuid(network.parse().unwrap()).unwrap();
+    let former = |api: &Api| {
+        let stored = api.cloud.tenants[&id.tenant].get::<meshgate_neutron::state::Network>(id.id);
+        let all = stored.unwrap().object.former_subnets.iter();
+        Vec::from_iter(all.map(|it| format!("{} {:?}", it.cidr, it.dns)))
+    };
+    for n in 1..=20 {
+        let cidr = format!("fd00:{n}::/64");
+        let fields = json!({"network_id": network, "ip_version": 6, "cidr": cidr, "dns_nameservers": ["fd00::1"]});
+        let subnet = api.create("subnet", fields);
+        api.set("subnet", &subnet, json!({"dns_nameservers": ["fd00::2"]}));
+        assert_eq!(former(&api).last(), Some(&format!("{cidr} [fd00::1]")));
+        api.delete(&format!("subnets/{subnet}"));
+        assert_eq!(former(&api).last(), Some(&format!("{cidr} [fd00::2]")));
+    }
+    assert_eq!(former(&api).len(), 16);
+}

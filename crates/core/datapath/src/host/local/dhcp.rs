@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use meshgate_model::{Mac, ObjectRef};
+use meshgate_model::{Mac, ObjectRef, Port};
 use meshgate_wire::packet::{Ip, Ipv4};
 use meshgate_wire::proxy::{RESOLVER, is_service_address};
 
@@ -15,6 +15,7 @@ use crate::{
     },
     pipeline::View,
     services::dhcp::{self, Defaults, Lease},
+    tables::Tenant,
 };
 
 pub const SERVICE: Service = Service { name: "dhcp", answer };
@@ -63,16 +64,21 @@ fn spare_mac(request: &Request, address: Ipv4Addr) -> Mac {
     Mac::of_gateway(ObjectRef { id: request.view.port.network, ..request.port }, address.into())
 }
 
+/// The `dns_domain` of a port, or else of its network.
+pub fn own_domain<'a>(tenant: &'a Tenant, port: &'a Port) -> Option<&'a str> {
+    let of_port = port.dns.as_deref().map(|dns| dns.domain.as_str()).filter(|it| !it.is_empty());
+    of_port.or_else(|| tenant.names.as_ref()?.domain_of(port.network))
+}
+
 /// That of the port's first address with DHCP on.
 fn lease<'a>(Request { view, settings, .. }: &Request<'a>) -> Option<Lease<'a>> {
     let (port, mtu) = (view.port, view.tenant.mtu(view.port.network)?);
-    let of_port = port.dns.as_deref().map(|dns| dns.domain.as_str()).filter(|it| !it.is_empty());
     let defaults = Defaults {
         resolvers: match settings.has_proxy && settings.resolvers.is_empty() {
             true => &[RESOLVER.0],
             false => &settings.resolvers,
         },
-        own_domain: of_port.or_else(|| view.tenant.names.as_ref()?.domain_of(port.network)),
+        own_domain: own_domain(view.tenant, port),
         cloud_domain: &settings.dns_domain,
         has_proxy: settings.has_proxy,
         is_bridged: view.tenant.wire(port.network).is_some(),

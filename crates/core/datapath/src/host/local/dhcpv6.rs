@@ -1,22 +1,23 @@
 //! Answers a VM's DHCPv6 requests.
 
-use std::net::Ipv6Addr;
+use std::net::{IpAddr, Ipv6Addr};
 
-use meshgate_model::{DhcpOption, Ipv6Mode, Mac, ObjectRef, Port, Subnet};
+use meshgate_model::{DhcpOption, Ipv6Mode, Mac, ObjectRef, Port};
 use meshgate_wire::{
     packet::{Ethernet, IpHeader, Ipv6, Transport, protocol},
     proxy::RESOLVER,
 };
 
-use super::{Request, Service};
+use super::{Request, Service, dhcp};
 use crate::{
     DropReason,
     host::{
         Settings,
         verdict::{SideEffect, Verdict},
     },
-    services::dhcpv6::{ALL_SERVERS, CLIENT_PORT, NAME_SERVERS, Offer, SERVER_PORT},
-    tables::v6,
+    services::dhcpv6::{ALL_SERVERS, CLIENT_PORT, NAME_SERVERS, Offer, SEARCH_LIST, SERVER_PORT},
+    services::ndp::DnsSettings,
+    tables::{Tenant, v6},
 };
 
 pub const SERVICE: Service = Service { name: "dhcpv6", answer };
@@ -31,17 +32,30 @@ pub fn takes(request: &Request, packet: Ipv6<&[u8]>) -> bool {
         && offer(request).is_some()
 }
 
-/// The port's own list, or else the subnet's, or else the host's resolver.
-pub fn name_servers(port: &Port, subnet: &Subnet, settings: &Settings) -> Vec<Ipv6Addr> {
-    let mut all: Vec<Ipv6Addr> =
-        match options(port).iter().find(|it| u16::from(it.code) == NAME_SERVERS) {
-            Some(own) => own.value.as_chunks::<16>().0.iter().map(|&it| it.into()).collect(),
-            None if subnet.dns.is_empty() && settings.has_proxy => vec![RESOLVER.1],
-            None => subnet.dns.iter().copied().filter_map(v6).collect(),
-        };
+/// The port's own name servers, or else those `of_subnet`, or else the host's resolver. The domain is that of an IPv4 lease.
+pub fn dns_settings(
+    tenant: &Tenant,
+    port: &Port,
+    of_subnet: &[IpAddr],
+    settings: &Settings,
+) -> DnsSettings {
+    let own =
+        |code: u16| options(port).iter().find(|it| code == u16::from(it.code)).map(|it| &it.value);
+    let mut servers: Vec<Ipv6Addr> = match own(NAME_SERVERS) {
+        Some(own) => own.as_chunks::<16>().0.iter().map(|&it| it.into()).collect(),
+        None if of_subnet.is_empty() && settings.has_proxy => vec![RESOLVER.1],
+        None => of_subnet.iter().copied().filter_map(v6).collect(),
+    };
     // In Neutron, `::` stands for none.
-    all.retain(|it| !it.is_unspecified());
-    all
+    servers.retain(|it| !it.is_unspecified());
+    let of_cloud = servers.contains(&RESOLVER.1).then_some(&*settings.dns_domain);
+    let domain = dhcp::own_domain(tenant, port).or(of_cloud).filter(|it| !it.is_empty());
+    let labels = domain.into_iter().flat_map(|it| it.split('.').chain([""]));
+    let encoded = labels.flat_map(|it| [it.len() as u8].into_iter().chain(it.bytes()));
+    DnsSettings {
+        servers,
+        search_list: own(SEARCH_LIST).cloned().unwrap_or_else(|| encoded.collect()),
+    }
 }
 
 fn options(port: &Port) -> &[DhcpOption] {
@@ -56,7 +70,7 @@ fn offer<'a>(Request { view, port: id, settings, .. }: &Request<'a>) -> Option<O
     options.iter().all(|it| it.code != DhcpOption::DISABLED).then(|| Offer {
         server: Mac::of_gateway(ObjectRef { id: port.network, ..*id }, ALL_SERVERS.into()),
         addresses: leased.map(|it| it.0).collect(),
-        name_servers: name_servers(port, first, settings),
+        dns: dns_settings(view.tenant, port, &first.dns, settings),
         options,
     })
 }
