@@ -273,3 +273,19 @@ fn a_lease_on_a_wire_needs_no_router_for_its_renewal_or_the_hosts_services() {
     assert!(has(&[54, 4, 169, 254, 169, 254]));
     assert!(world.ask(red, "169.254.169.254").is_some());
 }
+
+#[test]
+fn a_restarted_host_finds_a_silent_nested_vm_whose_address_is_in_no_subnet() {
+    let mut world = World::with_wire();
+    let outer = world.open_vm_of(BLUE, 0, "10.0.0.5");
+    let packet = udp_frame((MACHINE, NESTED_MAC), "172.16.0.1:9", "172.16.0.2:9", b"");
+    let mut probe = services::arp_request((MACHINE, ip("172.16.0.1")), ip("172.16.0.2")).to_vec();
+    probe[..6].copy_from_slice(&NESTED_MAC.0);
+    for first in [&packet, &probe] {
+        world.restart(0, Disk::Kept);
+        world.wait(100);
+        world.emit_on_wire(first);
+        assert_eq!(answer_arp(&mut world, outer, "172.16.0.2", NESTED_MAC), 1);
+        assert_eq!(world.emit_on_wire(&packet), [outer]);
+    }
+}

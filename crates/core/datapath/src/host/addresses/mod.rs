@@ -270,7 +270,7 @@ impl Addresses {
         let Some(new) = tables.get(port.id).filter(|&it| tables.may_use_mac(it, mac)) else {
             return;
         };
-        let old = tables.owner_of_mac(new.network(), mac).map(|it| it.id());
+        let old = tables.holder_of_mac(new.network(), mac);
         let mut claims =
             old.filter(|&it| it != port.id).map_or_else(Vec::new, |it| tables.claims_of(it));
         claims.retain(|it| {

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{Direction, Id, ObjectRef, has_link_scope};
+use meshgate_model::{Direction, Id, ObjectRef, Project, has_link_scope};
 use meshgate_wire::packet::{Ethernet, Ip, Transport};
 
 use super::{port_with, verdict};
@@ -37,10 +37,9 @@ pub fn decide(
     let (taker, sender) = (taker(view, link, frame), port_with(view, link.source));
     let is_addressed = taker == Some(port.id);
     if !(is_addressed || link.destination.is_group()) {
-        let missed = frame
-            .packet()
-            .map(|it| it.destination())
-            .filter(|&it| taker.is_none() && may_be_behind(view, it));
+        let missed =
+            (!is_secured && taker.is_none()).then(|| wanted_address(link, frame)).flatten();
+        let missed = missed.filter(|&it| may_be_behind(view, it, sender));
         effects.extend(missed.map(|it| SideEffect::Address(port, AddressEvent::Missed(it))));
         return Ok(Some(NOT_FOR_IT));
     }
@@ -127,12 +126,20 @@ fn taker(view: &View, link: Ethernet, frame: &Frame) -> Option<Id> {
     switched.or_else(|| ports.owner_of_mac(network, mac)).map(|it| it.id())
 }
 
+fn wanted_address(link: Ethernet, frame: &Frame) -> Option<IpAddr> {
+    match Discovery::of(link, frame).ok()? {
+        Some(Discovery { kind: Kind::Question(target), .. }) => Some(target),
+        _ => frame.packet().map(|it| it.destination()),
+    }
+}
+
 /// Whether a packet for a MAC that this host has not seen may be for a guest of the port's guest. That is only asked,
 /// since the packet may as well be another project's.
-fn may_be_behind(view: &View, address: IpAddr) -> bool {
+fn may_be_behind(view: &View, address: IpAddr, sender: Option<Id>) -> bool {
     let (tenant, network) = (view.tenant, view.port.network);
-    !view.port.port_security
-        && tenant.subnet_holding(network, address).is_some()
+    // A VM's packets for other subnets are for its router. A guest project is not told where anybody's go.
+    let may_be_unlisted = sender.is_none() && view.port.project() == Project::Owner;
+    (may_be_unlisted || tenant.subnet_holding(network, address).is_some())
         && !tenant.is_first_hop(network, address)
         && tenant.ports.get(view.id).is_some_and(|it| tenant.ports.may_hold(it, address))
 }

@@ -103,7 +103,7 @@ impl Ports {
 
     /// A virtual MAC goes with the last address that was claimed with it.
     #[inline]
-    pub(super) fn holder_of_mac(&self, network: Id, mac: Mac) -> Option<Id> {
+    pub fn holder_of_mac(&self, network: Id, mac: Mac) -> Option<Id> {
         let mut claimants = self.live(ranks(&self.claims.as_ref()?.by_mac, network, mac));
         claimants.find(|&port| self.may_use_mac(port, mac)).map(PortEntry::id)
     }

@@ -49,12 +49,11 @@ impl Ports {
         Some((port, claimed.unwrap_or(port.mac())))
     }
 
-    /// The bound port that takes a frame for this MAC, whatever the frame holds.
+    /// The bound port that takes a frame for this MAC, whatever the frame holds. One that no pair has follows its frames, even away from a claim.
     pub fn owner_of_mac(&self, network: Id, mac: Mac) -> Option<PortEntry<'_>> {
         self.bound_with_mac(network, mac).or_else(|| {
-            let claimed = self.holder_of_mac(network, mac);
-            let paired = claimed.or_else(|| self.oldest_with_mac(network, mac));
-            self.get(paired.or_else(|| self.port_before(network, mac))?)
+            let known = self.port_before(network, mac).or_else(|| self.holder_of_mac(network, mac));
+            self.get(known.or_else(|| self.oldest_with_mac(network, mac))?)
         })
     }
 
