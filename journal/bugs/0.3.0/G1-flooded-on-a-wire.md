@@ -6,4 +6,4 @@
 - **Fix:** A host learns which MACs are behind its ports, and floods nothing. For an unknown MAC it asks the guest by ARP.
 - **Test:** `provider::a_port_without_port_security_gets_only_the_unicast_for_macs_behind_it`.
 - **Cost:** after an agent's restart, a silent nested VM loses its first packet.
-- **Tried or rejected:** Flooding within the network owner's project: a frame from the wire does not show whose it is.
+- **Tried or rejected:** Flooding within the network owner's project: a frame from the wire does not show whose it is. The first fix asked only for addresses in subnets, which left out networks that have none.

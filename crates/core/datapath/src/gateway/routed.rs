@@ -16,13 +16,24 @@ impl Gateway {
     pub(super) fn check_routed_sender(
         &self,
         port: ObjectRef,
-        source: IpAddr,
+        (source, destination): (IpAddr, IpAddr),
     ) -> Result<(Claim, ObjectRef), DropReason> {
         let topology = self.config.topology(port.tenant).ok_or(DropReason::UnknownSource)?;
         topology.check_sender(port.id, source)?;
+        if topology.poses_as_port(port.id, source, destination) {
+            return Err(DropReason::Spoofed);
+        }
         let found = self.config.claims.prefix_with(source).filter(|it| it.1.tenant == port.tenant);
         let (claim, subnet) = found.ok_or(DropReason::NotOwner)?;
         self.hold_down.check_claim(claim, subnet).map(|()| (claim, port))
+    }
+
+    /// Whether it is the public IPv6 address of a bound port of any tenant.
+    pub(super) fn is_ports_address(&self, address: IpAddr) -> bool {
+        let subnet = self.config.claims.prefix_with(address);
+        subnet
+            .and_then(|it| self.config.topology(it.1.tenant))
+            .is_some_and(|it| it.has_port_at(address))
     }
 
     /// The port that takes packets for `destination`. `None` if that is a router's own address.

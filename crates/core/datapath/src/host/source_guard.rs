@@ -111,7 +111,9 @@ impl Guard<'_> {
         // VRRP with a virtual MAC sends its advertisements from that and the port's own address.
         let is_listed = view.may_send_as(link.source, source)
             || link.destination.is_group() && view.may_send_as(view.port.mac, source);
-        if is_listed && !(self.is_guests() && self.is_foreign(source)) {
+        // No reverse path filter keeps a broadcast from no address out of the hosts' own kernels.
+        let is_anonymous = source.is_unspecified() && view.tenant.wire(network).is_some();
+        if is_listed && !is_anonymous && self.may_forward(source, packet.destination()) {
             return Ok(Scope::Network);
         }
         let is_for_servers = matches!(Traffic::of_packet(view, &packet), Traffic::ForServers);
@@ -164,11 +166,20 @@ impl Guard<'_> {
                 || Mac::of_link_local(address).is_some_and(is_anothers))
     }
 
-    /// Whether it is a router's, or another project's.
-    fn is_foreign(self, address: IpAddr) -> bool {
-        let network = self.port.network();
-        self.ports.project_of(network, address).is_some_and(|it| it != self.port.project())
-            || self.view.tenant.interfaces.with_address(network, address).is_some()
+    /// Only the network's owner passes on the packets of routers and of other projects. None needs that within one subnet.
+    fn may_forward(self, source: IpAddr, destination: IpAddr) -> bool {
+        let (tenant, network) = (self.view.tenant, self.port.network());
+        let is_anothers =
+            self.ports.project_of(network, source).is_some_and(|it| it != self.port.project());
+        match self.is_guests() {
+            true => !is_anothers && tenant.interfaces.with_address(network, source).is_none(),
+            false => {
+                !is_anothers
+                    || tenant
+                        .subnet_holding(network, source)
+                        .is_none_or(|it| !it.contains(&destination))
+            }
+        }
     }
 
     fn is_other_projects(self, mac: Mac) -> bool {

@@ -3,6 +3,7 @@
 use std::{borrow::Cow, net::IpAddr};
 
 use meshgate_model::{Id, Project, has_link_scope};
+use meshgate_wire::tunnel::End;
 
 use super::{PortEntry, Tenant, is_private, routing::SHORTEST_INSIDE_ROUTE, unspecified};
 
@@ -23,7 +24,12 @@ impl Tenant {
     }
 
     fn forwarded_groups(&self, judge: Id, peer: Id, address: IpAddr) -> Option<Cow<'_, [Id]>> {
-        let (peer, judge) = (self.ports.get(peer)?, self.ports.get(judge)?);
+        let judge = self.ports.get(judge)?;
+        if peer == End::OUTSIDE.port {
+            let port = self.public_port(address).filter(|_| self.wire(judge.network()).is_none());
+            return Some(port?.groups().into());
+        }
+        let peer = self.ports.get(peer)?;
         let pair = self.ports.pair_length(peer.id(), address);
         if peer.has_port_security() && pair.is_none() {
             return None;
@@ -51,6 +57,12 @@ impl Tenant {
             || self.ports.is_external(network, address)
             || interfaces.take(MAX_INTERFACES).any(|it| self.routes_inside(it.router, address));
         if is_inside { 0 } else { shortest }
+    }
+
+    /// The bound port whose public IPv6 address this is. Behind another router, its packets come by way of a gateway,
+    /// which takes none from that address from the real outside.
+    pub fn public_port(&self, address: IpAddr) -> Option<PortEntry<'_>> {
+        self.ports.with_address(self.routed_network(address)?, address)
     }
 
     /// The network of the routed subnet that holds an address.

@@ -3,10 +3,10 @@
 
 use std::{collections::BTreeMap, net::IpAddr};
 
-use meshgate_model::{Balancer, Id, Object, Port};
+use meshgate_model::{Balancer, Id, Object, Port, Project};
 use meshgate_wire::tunnel::End;
 
-use super::{Destination, Hosts, Ports, RouteError, RouteLookup, Start, Tenant};
+use super::{Destination, Hosts, PortEntry, Ports, RouteError, RouteLookup, Start, Tenant};
 use crate::{DropReason, pipeline::Sender};
 
 #[derive(Debug)]
@@ -70,6 +70,21 @@ impl Topology {
     /// Whether a port may send from a routed IPv6 address.
     pub fn check_sender(&self, id: Id, source: IpAddr) -> Result<(), DropReason> {
         Sender::of(&self.tables, id)?.at(source).map(drop).or(Err(DropReason::NotOwner))
+    }
+
+    /// Whether a packet that turns round here would pass for another port's. Only the owner's ports may do that to each other.
+    pub fn poses_as_port(&self, sender: Id, source: IpAddr, destination: IpAddr) -> bool {
+        let is_guests =
+            |port: Option<PortEntry>| port.is_none_or(|it| it.project() != Project::Owner);
+        let Some(network) = self.tables.routed_network(destination) else { return false };
+        let receiver = || Some(self.ports().exact_owner(network, destination)?.0);
+        let other = self.tables.public_port(source).filter(|it| it.id() != sender);
+        other.is_some() && [other, self.ports().get(sender), receiver()].into_iter().any(is_guests)
+    }
+
+    /// Whether it is a bound port's public IPv6 address.
+    pub fn has_port_at(&self, address: IpAddr) -> bool {
+        self.tables.public_port(address).is_some()
     }
 
     /// The port that a packet from the outside for such an address goes to. `None` if it is a router's own.

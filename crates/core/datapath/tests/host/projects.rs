@@ -11,7 +11,7 @@ use crate::{
 
 const NESTED_MAC: Mac = Mac([0x0a, 1, 2, 3, 4, 5]);
 
-fn admit_only_the_group(world: &mut World) {
+pub fn admit_only_the_group(world: &mut World) {
     world.edit(|cloud| {
         for object in cloud.objects(TenantId(1)).values_mut() {
             if let Object::Rule(rule @ Rule { direction: Direction::Ingress, .. }) = object {
@@ -208,4 +208,15 @@ fn guests_are_told_when_an_address_leaves_a_port_whose_pair_still_covers_it() {
     world.edit(|cloud| cloud.port(old).fixed_ips.pop());
     let new = world.vm(2, "10.0.0.9");
     assert_eq!(world.told_mac(client, "10.0.0.9"), Some(world.mac(new)));
+}
+
+#[test]
+fn a_networks_owner_poses_as_no_guest_to_its_neighbours_on_the_subnet() {
+    let mut world = World::new();
+    let owners = world.open_vm_of(BLUE, 0, "10.0.0.5");
+    let [red, _] = ["10.0.0.6", "10.0.0.7"].map(|it| world.vm_of(RED, 1, it));
+    for (from, passes) in [("10.0.0.7:9", false), ("203.0.113.7:9", true)] {
+        let frame = udp_frame((world.mac(owners), world.mac(red)), from, "10.0.0.6:9", b"");
+        assert_eq!(world.emit(owners, &frame) == [red], passes, "{from}");
+    }
 }

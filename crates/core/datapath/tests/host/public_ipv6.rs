@@ -1,0 +1,116 @@
+//! Public IPv6 addresses behind two routers of one tenant, between which packets turn round at a gateway.
+
+use std::net::IpAddr;
+
+use meshgate_model::*;
+use meshgate_wire::packet::{IpHeader, protocol};
+
+use crate::{broadcast::unsecure, projects::admit_only_the_group, world::*};
+
+fn address(subnet: u16, last: u16) -> IpAddr {
+    [0x2001, 0xdb8, 0x100, subnet, 0, 0, 0, last].into()
+}
+
+fn router_mac(subnet: u16) -> Mac {
+    Mac([2, 9, 9, 9, 9, subnet as u8])
+}
+
+/// Network 0 has subnets 1 and 2, each with a router and with a VM at `::5`.
+fn two_routers() -> (World, [ObjectRef; 2]) {
+    let mut world = World::dual_stack();
+    let vms = [1, 2].map(|n| {
+        let vm = world.vm(n.into(), &format!("10.0.0.{}", 4 + n));
+        world.edit(|cloud| {
+            let (network, gateway) = (Id(100), address(n, 1));
+            let cidr = net(&format!("{}/64", address(n, 0)));
+            let subnet = Subnet {
+                network,
+                cidr,
+                gateway: Some(gateway),
+                is_routed: true,
+                ..Subnet::default()
+            };
+            let subnet = cloud.add(0, Object::Subnet(subnet));
+            let router = Router { up: true, external: true, ..Router::default() };
+            let router = Some(cloud.add(0, Object::Router(router)));
+            let fixed_ips = [FixedIp { subnet, address: gateway }].into();
+            cloud.add(
+                0,
+                Object::Port(Port {
+                    network,
+                    mac: router_mac(n),
+                    fixed_ips,
+                    up: true,
+                    router,
+                    ..Port::default()
+                }),
+            );
+            cloud.port(vm).fixed_ips.push(FixedIp { subnet, address: address(n, 5) });
+        });
+        vm
+    });
+    (world, vms)
+}
+
+/// Whether a datagram from the first VM's address reaches the second VM.
+fn reaches(world: &mut World, from: ObjectRef, to: ObjectRef) -> bool {
+    world.last_port += 1;
+    let [source, destination] = [1, 2].map(|n| format!("[{}]:{}", address(n, 5), world.last_port));
+    world.emit(from, &udp_frame((world.mac(from), router_mac(1)), &source, &destination, b"call"));
+    world.frames_at(to).any(|it| it.ends_with(b"call"))
+}
+
+#[test]
+fn isolated_ports_do_not_reach_each_other_by_way_of_a_gateway() {
+    let (mut world, [a, b]) = two_routers();
+    for (community, is_reached) in [("web", true), ("", false)] {
+        world.edit(|cloud| [a, b].map(|vm| cloud.port(vm).community.replace(community.into())));
+        assert_eq!(reaches(&mut world, a, b), is_reached);
+    }
+}
+
+#[test]
+fn a_remote_group_matches_its_member_behind_another_router_and_nobody_who_poses_as_that() {
+    let (mut world, [a, b]) = two_routers();
+    world.edit(|cloud| [a, b].into_iter().for_each(|vm| cloud.detail(vm).guest = GREEN));
+    admit_only_the_group(&mut world);
+    assert!(reaches(&mut world, a, b));
+    let owners = world.vm(0, "10.0.0.9");
+    unsecure(&mut world, owners);
+    assert!(!reaches(&mut world, owners, b));
+
+    let [source, destination] = [1, 2].map(|n| format!("[{}]:9", address(n, 5)));
+    world.inject(
+        Party::Outside,
+        &udp_frame((MACHINE, MACHINE), &source, &destination, b"call")[14..],
+    );
+    world.settle();
+    assert!(!world.frames_at(b).any(|it| it.ends_with(b"call")));
+}
+
+#[test]
+fn an_error_that_needs_no_flow_comes_from_no_address_of_the_tenant() {
+    for is_stateless in [true, false] {
+        let (mut world, [a, _]) = two_routers();
+        match is_stateless {
+            true => world.edit(|cloud| cloud.port(a).is_stateless = true),
+            false => unsecure(&mut world, a),
+        }
+        let (destination, far) = (address(1, 5), "2001:db9::1".parse().unwrap());
+        let quoted = udp_frame(
+            (MACHINE, MACHINE),
+            &format!("[{destination}]:9"),
+            &format!("[{far}]:9"),
+            b"cause",
+        );
+        for (source, passes) in [(far, true), (address(1, 6), false), (address(2, 5), false)] {
+            let (mut packet, too_big) = (Vec::new(), [2, 0, 0, 0, 0, 0, 5, 0]);
+            IpHeader { source, destination, protocol: protocol::ICMPV6, ttl: 64 }
+                .write(&mut packet, &[&too_big, &quoted[14..]]);
+            world.forget_frames();
+            world.inject(Party::Outside, &packet);
+            world.settle();
+            assert_eq!(world.frames_at(a).any(|it| it.ends_with(b"cause")), passes, "{source}");
+        }
+    }
+}
