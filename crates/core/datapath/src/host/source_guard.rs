@@ -72,6 +72,7 @@ struct Guard<'a> {
 impl Guard<'_> {
     #[inline(never)]
     fn check(self, link: Ethernet, frame: &Frame) -> Result<Scope, DropReason> {
+        segment::check_tag(self.view, link)?;
         if self.port.has_port_security()
             && frame.packet().is_some_and(|it| segment::configures(&it))
         {

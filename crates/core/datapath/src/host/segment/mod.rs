@@ -120,7 +120,6 @@ pub fn learn_source(
 
 pub fn audience_of(host: &HostView, request: &Request) -> Result<Option<Audience>, DropReason> {
     let Request { port, view, link, frame, .. } = *request;
-    check_tag(view, link)?;
     let (is_secured, traffic) = (view.port.port_security, Traffic::of(view, link, frame)?);
     let port_with =
         |mac| Some(Audience::of_mac(view, mac)).filter(|it| matches!(it, Audience::Port(_)));
@@ -150,7 +149,7 @@ pub fn audience_of(host: &HostView, request: &Request) -> Result<Option<Audience
 }
 
 /// Guests have VLANs of their own only where a tag stands for no other network.
-fn check_tag(view: &View, link: Ethernet) -> Result<(), DropReason> {
+pub fn check_tag(view: &View, link: Ethernet) -> Result<(), DropReason> {
     match vlan::is_tag(link.ether_type)
         && (view.port.is_trunk_parent() || view.tenant.wire(view.port.network).is_some())
     {
