@@ -59,6 +59,8 @@ reasons! {
     UnreadableConfig = "unreadable_config",
     /// This agent has rebooted or was erased by a restore, and its config may allow what the tenant forbids.
     Outdated = "outdated",
+    /// It would open a flow, and this host lacks a change that may have taken its permission away.
+    LacksChange = "lacks_change",
     /// The port is not bound here.
     NotHere = "not_here",
     /// The port that sent it is unknown, or has been deleted.

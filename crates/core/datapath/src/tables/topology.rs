@@ -63,6 +63,10 @@ impl Topology {
         self.tables.ports.take_moved_addresses();
     }
 
+    pub fn mtu(&self, network: Id) -> Option<u16> {
+        self.tables.mtu(network)
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.tables.has_layout()
     }

@@ -114,7 +114,9 @@ impl Run {
         let mut trips = BTreeMap::<_, Vec<_>>::new();
         let is_data = |datagram: &&Datagram| datagram.is_data();
         for datagram in self.world.capture.iter().filter(is_data) {
-            if let Ok(mark) = <[u8; 8]>::try_from(Packet::parse([&datagram.open().1[14..]]).data) {
+            let frame = datagram.open().1;
+            let packet = &frame[14..][..u16::from_be_bytes([frame[16], frame[17]]).into()];
+            if let Ok(mark) = <[u8; 8]>::try_from(Packet::parse([packet]).data) {
                 trips.entry(mark).or_default().push((datagram.from, datagram.to));
             }
         }

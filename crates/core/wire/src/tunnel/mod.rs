@@ -21,6 +21,7 @@
 //! | file | its job |
 //! |---|---|
 //! | `marks` | what the header's marks mean in each direction |
+//! | `trailer` | what follows a packet that may open a flow |
 //! | `names` | which ports a replicated frame is for |
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `burst` | lets a worker seal and open consecutive packets by itself |
@@ -55,6 +56,7 @@ mod session_tests;
 mod stamp;
 mod table;
 mod timestamps;
+mod trailer;
 
 use std::net::SocketAddrV4;
 
@@ -72,6 +74,7 @@ pub use peers::{Peers, Refusal, Reply};
 pub use sequence::sequence_lead;
 pub use stamp::{Stamp, link_with_source, source_in};
 pub use timestamps::{PathSample, Timestamps};
+pub use trailer::Trailer;
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
 
