@@ -50,6 +50,8 @@ pub async fn run(Args { timeout, gateway }: Args) -> Result<bool> {
     let mut before = carried(&client, name).await.with_context(unseen)?;
     loop {
         tokio::time::sleep(QUIET).await;
+        // A gateway that has stalled answers before it reads what came meanwhile, so it is asked twice.
+        carried(&client, name).await.with_context(unseen)?;
         let now = carried(&client, name).await.with_context(unseen)?;
         if now == before {
             tell!("Drained {name}: it carries nothing. `meshgate undrain {name}` brings it back.");
@@ -86,11 +88,13 @@ async fn mark(client: &Client, name: &str, is_drained: bool) -> Result<()> {
     Ok(client.change_hosts(&change).await?)
 }
 
-/// How many packets it has taken from the outside, and from hosts.
-async fn carried(client: &Client, name: &str) -> Result<[u64; 2]> {
+/// How many packets it has taken from the outside and from hosts, and how many it was too late for.
+async fn carried(client: &Client, name: &str) -> Result<[u64; 3]> {
     let Answer::Counters(all) = lookup::ask(client, name, &Query::Counters).await? else {
         bail!("{name} did not answer with counters")
     };
     let count = |name: &str| all.counters.get(name).copied().unwrap_or_default();
-    Ok([count("inbound"), count("outbound") + count("hairpinned")])
+    let late =
+        ["overdue", "too_old", "overloaded"].into_iter().flat_map(|it| all.drops.get(it)).sum();
+    Ok([count("inbound"), count("outbound") + count("hairpinned"), late])
 }
