@@ -71,14 +71,15 @@ pub async fn run(
     ];
     let request = Request::get_with("/meshgate/v1/usage", parameters);
     let first = async { client.with_timeout(PATIENCE).attempt(0, &request).await.into_result() };
-    let (reply, ()) = tokio::join!(first, read_hosts(&client, others));
+    let (reply, _) = tokio::join!(first, read_hosts(&client, others));
     output.print(&reply.context("cannot read the first API server's ledger")?.json()?, render)
 }
 
-/// Has those of these API servers that answer read the hosts' counts now.
-pub(super) async fn read_hosts(client: &Client, servers: std::ops::Range<usize>) {
+/// Has those of these API servers that answer read the hosts' counts now. Returns the hosts that any did not hear.
+pub(super) async fn read_hosts(client: &Client, servers: std::ops::Range<usize>) -> Vec<String> {
     let request = Request::get(format!("/meshgate/v1/usage?port={}", Uuid::nil()));
-    join_all(servers.map(|server| client.attempt(server, &request))).await;
+    let ask = async |server| client.attempt(server, &request).await.into_result()?.json::<Usage>();
+    join_all(servers.map(ask)).await.into_iter().flatten().flat_map(|it| it.silent_hosts).collect()
 }
 
 fn render(Usage { from, to, counted_since, silent_hosts, rows }: &Usage) -> String {

@@ -16,6 +16,7 @@ use crate::{
     ipv6,
     namespace::Namespace,
     provider::{FAR, Site},
+    stalls::{pause, resume},
     tenant::{OPEN_PORT, Tenant, id},
 };
 
@@ -138,6 +139,79 @@ fn every_ledger_has_a_hosts_last_counts_after_a_planned_reboot_and_a_retirement(
         let has_ping = |n: usize| usage["rows"][n]["outside"]["sent_bytes"].as_u64() >= Some(84);
         assert!(has_ping(0) && has_ping(1), "{usage}");
     }
+}
+
+#[test]
+fn a_retirement_waits_for_a_paused_hosts_counts_or_the_bill_names_that_host() {
+    let Some(cloud) = Cloud::start() else { return };
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    guest.ping(SERVER, "");
+    cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&guest.port))));
+    let agent = cloud.pid("host-0");
+    pause(agent);
+    let going_on = thread::spawn(move || {
+        thread::sleep(Duration::from_secs(3));
+        resume(agent);
+    });
+    cloud.operate("retire host-0");
+    going_on.join().unwrap();
+    pause(cloud.pid("host-1"));
+    assert!(cloud.operate("retire host-1").contains("did not answer"));
+    resume(cloud.pid("host-1"));
+    let usage = ask(&cloud, "usage");
+    assert!(usage["rows"][0]["outside"]["sent_bytes"].as_u64() >= Some(84), "{usage}");
+    assert!(usage["silent_hosts"].as_array().unwrap().contains(&json!("host-1")), "{usage}");
+}
+
+#[test]
+fn ports_on_a_shared_network_that_a_server_never_saw_are_billed_to_their_projects() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let [owner, mut guest] = ["a", "b"].map(|it| Tenant::new(&cloud, it));
+    let path = format!("/v2.0/networks/{}", owner.networks[0].as_str().unwrap());
+    cloud.call(Request::put(path, &json!({"network": {"shared": true}})));
+    guest.networks.clone_from(&owner.networks);
+    cloud.kill("api-0");
+    let projects = [(owner, "10.1.0.10"), (guest, "10.1.0.11")].map(|(tenant, address)| {
+        let vm = tenant.boot(&cloud, address, "host-0");
+        vm.ping(SERVER, "");
+        cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&vm.port))));
+        vm.port["project_id"].clone()
+    });
+    cloud.restart("api-0");
+    let command = format!("usage --api {}", cloud.manifest["api"][0].as_str().unwrap());
+    eventually("it bills both", || {
+        let (_, text) = cloud.meshgate(&command);
+        projects.iter().all(|it| text.contains(it.as_str().unwrap()))
+    });
+}
+
+#[test]
+fn a_new_log_of_addresses_begins_with_all_that_are_held_and_guesses_no_private_one() {
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let pair = json!({"allowed_address_pairs": [{"ip_address": "10.1.0.99"}]});
+    let guest = Guest::new(tenant.port_with(&cloud, "10.1.0.10", "host-0", pair));
+    guest.plug_tap();
+    let seen = guest.call(SERVER, &cloud.internet).1;
+    let holder = || {
+        let mut holder = Value::Null;
+        eventually("it names the port", || {
+            let server = cloud.manifest["api"][0].as_str().unwrap();
+            holder = ask(&cloud, &format!("whois {seen} --within 0 --api {server}"))["holders"][0]
+                .clone();
+            holder["id"] == guest.port["id"]
+        });
+        holder
+    };
+    holder();
+    let files = std::fs::read_dir(format!("/proc/{}/fd", cloud.pid("api-0"))).unwrap().flatten();
+    let mut files = Vec::from_iter(files.flat_map(|it| it.path().read_link()));
+    files.retain(|it| it.to_string_lossy().contains("addresses.sqlite"));
+    // The database itself last, so that the new one's journal stays.
+    files.sort();
+    files.iter().rev().for_each(|it| std::fs::remove_file(it).unwrap());
+    assert!(!files.is_empty());
+    assert_eq!(holder()["private"], Value::Null);
 }
 
 #[test]

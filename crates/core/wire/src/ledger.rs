@@ -41,6 +41,8 @@ pub struct Meter {
     pub id: u64,
     /// Whose.
     pub port: Uuid,
+    /// The own tenant of that port's project, unless the meter has not counted since release 0.3.0.
+    pub payer: Option<u64>,
     /// With whom.
     pub scope: Scope,
     /// How long ago it began.
@@ -56,9 +58,9 @@ pub struct Usage {
     pub from: String,
     /// Its end, or the present if that is earlier.
     pub to: String,
-    /// This server has counted nothing from before then.
+    /// This server lacks counts from before then.
     pub counted_since: String,
-    /// The hosts that did not answer when last asked. Their counts are added when they do.
+    /// The hosts whose counts of this period are not all in. They are added if the host answers again.
     pub silent_hosts: Vec<String>,
     /// In order of project, port and address.
     pub rows: Vec<UsageRow>,
@@ -67,7 +69,7 @@ pub struct Usage {
 /// The traffic of a project, a port or a public address.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsageRow {
-    /// Empty if this server never saw the port, and its network is shared.
+    /// Empty until this server has heard of the port or of its project.
     pub project: String,
     /// With `by=port`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -100,7 +102,7 @@ pub struct Assignment {
     pub name: String,
     /// The port's server or load balancer.
     pub device_id: String,
-    /// The port's own address.
+    /// The port's own address, unless several may use it.
     pub private: Option<IpAddr>,
 }
 
@@ -121,7 +123,7 @@ pub struct Holder {
 pub struct Whois {
     /// The time that was asked about.
     pub at: String,
-    /// Whether this server was following the store then. If not, `holders` are those before and after
+    /// Whether this server was following the store for all of that window. If not, `holders` are those before and after
     /// its gap, and others may have come and gone.
     pub certain: bool,
     /// Oldest first.

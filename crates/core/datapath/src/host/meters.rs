@@ -26,17 +26,25 @@ use crate::{
     conntrack::{PortIndex, Side},
 };
 
-/// Room for 8,191 meters, which fit in one answer to a relay.
-pub const METER_BYTES: usize = 512 << 10;
+/// These fit in one answer to a relay.
+pub const MAX_METERS: usize = 8_191;
+
+/// The size of a table with that room.
+pub const METER_BYTES: usize = (MAX_METERS + 1) * PLACE_WORDS * 8;
 
 /// Until the host is lent that, as in a simulation.
-const HEAP_BYTES: usize = 4 << 10;
+const HEAP_BYTES: usize = 64 * PLACE_WORDS * 8;
 
 /// A meter that has counted nothing for this long is not reported, and its place may be taken.
 const KEPT_SECONDS: u64 = 7 * 86_400;
 
 /// A meter is one cache line. The first line is the header.
 type Line = [AtomicU64; 8];
+
+/// Who pays for a place's meter: that meter's birth, and its project's own tenant. These follow the last
+/// line, so a table without them only grows, and a release without them only cuts them off.
+type Payer = [AtomicU64; 2];
+const PLACE_WORDS: usize = (size_of::<Line>() + size_of::<Payer>()) / 8;
 
 /// When it began, in microseconds. Zero in a free place, and written last.
 const BORN: usize = 0;
@@ -103,7 +111,7 @@ impl Meters {
     }
 
     pub fn open(words: PersistentMemory, seed: u64) -> Self {
-        let fits = words[LAST_PLACE].load(Relaxed) < words.len() as u64 / 8;
+        let fits = words[LAST_PLACE].load(Relaxed) < (words.len() / PLACE_WORDS) as u64;
         if words[LAYOUT].load(Relaxed) != THIS_LAYOUT || !fits {
             for (word, value) in
                 [(LAST_PLACE, 0), (LAST_BORN, 0), (TABLE_ID, seed), (LAYOUT, THIS_LAYOUT)]
@@ -125,6 +133,7 @@ impl Meters {
         (scope, sender): (Scope, Side),
         (bytes, tail): (usize, Tail),
         now: Duration,
+        payer: impl FnOnce() -> Option<TenantId>,
     ) {
         let (scope, way) = match scope {
             Scope::Inside => (1 << 32, 0),
@@ -134,7 +143,7 @@ impl Meters {
         let mut place = self.hints.get(index.as_usize()).map_or(0, |hints| hints[way]);
         let mut line = self.line(place);
         if place == 0 || key_of(line) != (port, scope) {
-            place = self.find_or_add((port, scope), (index, way), now);
+            place = self.find_or_add((port, scope), (index, way), payer(), now);
             line = self.line(place);
         }
         line[SCOPE].store(scope << SECOND_BITS | now.as_secs() & SECONDS, Relaxed);
@@ -188,11 +197,13 @@ impl Meters {
 
     /// Those that have counted something in the last `idle_s`.
     pub fn read(&self, idle_s: Option<u64>, now: Duration) -> Vec<Meter> {
-        let describe = |(_, line): (u16, &Line)| {
+        let describe = |(place, line): (u16, &Line)| {
+            let [paid_for, payer] = self.payer(place).each_ref().map(|it| it.load(Relaxed));
             let (born, (port, scope)) = (line[BORN].load(Relaxed), key_of(line));
             Meter {
                 id: self.words[TABLE_ID].load(Relaxed).wrapping_add(born),
                 port: port.uuid(),
+                payer: (paid_for == born).then_some(payer),
                 scope: match scope >> 32 {
                     0 => Scope::Ipv4(Ipv4Addr::from_bits(scope as u32)),
                     1 => Scope::Inside,
@@ -212,6 +223,10 @@ impl Meters {
         &self.words.as_chunks().0[usize::from(place)]
     }
 
+    fn payer(&self, place: u16) -> &Payer {
+        &self.words[self.words.len() / PLACE_WORDS * 8..].as_chunks().0[usize::from(place)]
+    }
+
     fn in_use(&self) -> impl Iterator<Item = (u16, &Line)> {
         let all = (1..=self.words[LAST_PLACE].load(Relaxed) as u16).map(|it| (it, self.line(it)));
         all.filter(|(_, line)| line[BORN].load(Relaxed) != 0)
@@ -222,9 +237,15 @@ impl Meters {
         &mut self,
         key: (ObjectRef, u64),
         (index, way): (PortIndex, usize),
+        payer: Option<TenantId>,
         now: Duration,
     ) -> u16 {
         let place = self.place_of(key, now);
+        if let Some(payer) = payer {
+            let [born, tenant] = self.payer(place);
+            tenant.store(payer.0, Release);
+            born.store(self.line(place)[BORN].load(Relaxed), Release);
+        }
         self.hints.resize(self.hints.len().max(index.as_usize() + 1), [0; 4]);
         self.hints[index.as_usize()][way] = place;
         place
@@ -253,7 +274,7 @@ impl Meters {
         let expired = self.in_use().find(|(_, line)| idle_seconds(line, now) > KEPT_SECONDS);
         let place = match expired {
             Some((place, _)) => place,
-            None if next < self.words.len() / 8 => return next as u16,
+            None if next < self.words.len() / PLACE_WORDS => return next as u16,
             None => {
                 self.evictions += 1;
                 let all = Vec::from_iter(self.places.iter().map(|(key, &at)| (key.0.tenant, at)));
@@ -301,7 +322,21 @@ mod tests {
     /// Every port has the same index, as when one follows another.
     fn send(meters: &mut Meters, port: ObjectRef, scope: Scope, second: u64) {
         let (packet, now) = ((100, Tail::default()), Duration::from_secs(second));
-        meters.count((port, PortIndex::default()), (scope, Side::Vm), packet, now);
+        meters.count((port, PortIndex::default()), (scope, Side::Vm), packet, now, || {
+            Some(TenantId(9))
+        });
+    }
+
+    #[test]
+    fn a_meter_names_its_payer_and_a_table_without_payers_keeps_its_counts() {
+        let words = FlowMemory::heap_words(METER_BYTES);
+        let mut meters = Meters::open(PersistentMemory::Heap(words.clone()), 0);
+        send(&mut meters, port(1, 1), Scope::Inside, 5);
+        let bytes = Vec::from_iter(words.iter().flat_map(|it| it.load(Relaxed).to_ne_bytes()));
+        for (length, payer) in [(METER_BYTES, Some(9)), (512 << 10, None)] {
+            let meter = meters_in_copy(&bytes[..length])[0];
+            assert_eq!((meter.payer, meter.totals), (payer, [100, 1, 0, 0]));
+        }
     }
 
     #[test]

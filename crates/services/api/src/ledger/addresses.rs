@@ -1,9 +1,13 @@
 //! The log of who had which public address and ports, and when. Times are Unix milliseconds.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::{BTreeSet, HashMap},
     net::IpAddr,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -16,7 +20,10 @@ use meshgate_writer::View;
 use rusqlite::{Connection, OptionalExtension};
 use uuid::Uuid;
 
-use super::assignments;
+use super::{
+    assignments,
+    clock::{self, Reading, Time},
+};
 
 /// `coverage` has the times in which this server was following the store.
 pub const SCHEMA: &str = "
@@ -25,16 +32,18 @@ pub const SCHEMA: &str = "
     CREATE INDEX IF NOT EXISTS by_end ON assignments (until, holder);
     CREATE TABLE IF NOT EXISTS coverage (since INTEGER PRIMARY KEY, until INTEGER);
     CREATE TABLE IF NOT EXISTS deleted_ports (port TEXT PRIMARY KEY, project TEXT, until INTEGER);
-    CREATE INDEX IF NOT EXISTS by_deletion ON deleted_ports (until);";
+    CREATE INDEX IF NOT EXISTS by_deletion ON deleted_ports (until);
+    CREATE TABLE IF NOT EXISTS clock AS
+        SELECT ifnull(max(until), CAST(unixepoch('subsec') * 1000 AS INTEGER)) AS sure_ms FROM coverage;";
 
-/// Heartbeats that are further apart have a gap between them.
+/// Confirmations that are further apart have a gap between them.
 const MAX_SILENCE_MS: i64 = 4_000;
 
 pub struct Sample {
     pub view: Arc<View>,
-    pub at: Timestamp,
-    /// The store has just confirmed it.
-    pub is_current: bool,
+    pub clocks: Reading,
+    /// How long ago the store last confirmed that this server had every change, if that was asked.
+    pub stale: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +53,16 @@ pub struct Question {
     pub at: Timestamp,
     /// How wrong that time may be.
     pub within_s: u32,
+    pub asked: Timestamp,
+}
+
+impl Question {
+    /// The times that it is about. Nobody has had an address in the future.
+    fn window(&self) -> (i64, i64) {
+        let (time, slack) = (self.at.as_millisecond(), 1_000 * i64::from(self.within_s));
+        let latest = (time + slack).min(self.asked.as_millisecond());
+        ((time - slack).min(latest), latest)
+    }
 }
 
 /// `logged` is the view that the log stands at, if that is known.
@@ -53,30 +72,58 @@ pub fn log(
     samples: Vec<Sample>,
     days: u16,
 ) -> Result<()> {
-    for Sample { view, at, is_current } in samples {
-        let at = at.as_millisecond();
+    if logged.is_none() || clock::is_just_opened(db)? {
+        logged = None;
+        db.execute("UPDATE opening SET covered_until = NULL", [])?;
+    }
+    for Sample { view, clocks, stale } in samples {
+        let Time { present, sure } = clock::advance(db, clocks)?;
+        let at = present.as_millisecond();
+        take_back_future(db, at)?;
         if logged.is_none() {
             end_those_gone(db, &view, at)?;
         }
         log_changes(db, (&logged.unwrap_or_default(), &view), at)?;
         logged = Some(view);
-        if is_current {
-            let last = "UPDATE coverage SET until = ?1
-                WHERE since = (SELECT max(since) FROM coverage) AND ?1 - until BETWEEN 0 AND ?2";
-            if db.execute(last, (at, MAX_SILENCE_MS))? == 0 {
-                db.execute("INSERT OR IGNORE INTO coverage VALUES (?1, ?1)", [at])?;
-            }
+        if let Some(stale) = stale.filter(|_| present == clocks.time_of_day) {
+            cover(db, at - stale.as_millis() as i64, at)?;
+            let expired = sure.as_millisecond() - i64::from(days) * 86_400_000;
             for table in ["assignments", "coverage", "deleted_ports"] {
-                db.execute(
-                    &format!("DELETE FROM {table} WHERE until < ?"),
-                    [at - i64::from(days) * 86_400_000],
-                )?;
+                db.execute(&format!("DELETE FROM {table} WHERE until < ?"), [expired])?;
             }
-            db.execute(
-                "UPDATE coverage SET since = ?1 WHERE since < ?1",
-                [at - i64::from(days) * 86_400_000],
-            )?;
+            db.execute("UPDATE coverage SET since = ?1 WHERE since < ?1", [expired])?;
         }
+    }
+    Ok(())
+}
+
+/// After a gap the log is whole only from `now`, which is the time that it gives to what it had missed.
+fn cover(db: &Connection, confirmed: i64, now: i64) -> Result<()> {
+    let covered: Option<i64> =
+        db.query_row("SELECT covered_until FROM opening", [], |row| row.get(0))?;
+    let until = match covered {
+        Some(until) if confirmed <= until => return Ok(()),
+        Some(until) if confirmed - until <= MAX_SILENCE_MS => {
+            let last =
+                "UPDATE coverage SET until = ? WHERE since = (SELECT max(since) FROM coverage)";
+            db.execute(last, [confirmed]).map(|_| confirmed)?
+        }
+        _ if now - confirmed > MAX_SILENCE_MS => return Ok(()),
+        _ => db.execute("INSERT OR IGNORE INTO coverage VALUES (?1, ?1)", [now]).map(|_| now)?,
+    };
+    db.execute("UPDATE opening SET covered_until = ?", [until])?;
+    Ok(())
+}
+
+/// Once the time of day has been set back, what it had dated too late counts as having happened in a gap.
+fn take_back_future(db: &Connection, now: i64) -> Result<()> {
+    let last = "SELECT until FROM coverage ORDER BY since DESC LIMIT 1";
+    if db.query_row(last, [], |row| row.get(0)).optional()? > Some(now) {
+        db.execute("DELETE FROM coverage WHERE since >= ?", [now])?;
+        db.execute("UPDATE coverage SET until = ?1 - 1 WHERE until >= ?1", [now])?;
+        let redate = "UPDATE assignments SET since = min(since, ?1), until = min(until, ?1) WHERE since > ?1 OR until > ?1";
+        db.execute(redate, [now])?;
+        db.execute("UPDATE opening SET covered_until = NULL", [])?;
     }
     Ok(())
 }
@@ -106,8 +153,10 @@ fn log_changes(db: &Connection, (earlier, view): (&View, &View), at: i64) -> Res
             if old.get::<Port>(id).is_some() && new.resource(id).is_none() {
                 let mut insert =
                     db.prepare_cached("INSERT OR REPLACE INTO deleted_ports VALUES (?, ?, ?)")?;
-                // Under the id that its host's meters have, even if it was imported.
-                insert.execute((old.object_ref(id).uuid().to_string(), old.project_of(id), at))?;
+                // If it was imported, its host's meters have another id than the one that was shown.
+                for port in BTreeSet::from([old.object_ref(id).uuid(), old.uuid(id)]) {
+                    insert.execute((port.to_string(), old.project_of(id), at))?;
+                }
             }
         }
     }
@@ -146,19 +195,21 @@ pub fn projects_of_deleted(db: &Connection, ports: Vec<Uuid>) -> Result<HashMap<
     Ok(all)
 }
 
-pub fn whois(db: &Connection, Question { address, port, at, within_s }: Question) -> Result<Whois> {
-    let (time, slack) = (at.as_millisecond(), 1_000 * i64::from(within_s));
+/// Whether the log has come as far as the end of that window.
+pub fn has_reached(db: &Connection, question: Question) -> Result<bool> {
+    let any = "SELECT EXISTS (SELECT 1 FROM coverage WHERE until >= ?)";
+    Ok(db.query_row(any, [question.window().1], |row| row.get(0))?)
+}
+
+pub fn whois(db: &Connection, question: Question) -> Result<Whois> {
+    let (Question { address, port, at, .. }, (earliest, end)) = (question, question.window());
     let bound =
         |sql: &str, time: i64| db.query_row(sql, [time], |row| row.get::<_, Option<i64>>(0));
     let covered_until = |time| bound("SELECT max(until) FROM coverage WHERE since <= ?", time);
-    let resumed = |time| bound("SELECT min(since) FROM coverage WHERE until >= ?", time);
-    let is_ongoing = |until: i64| Timestamp::now().as_millisecond() <= until + MAX_SILENCE_MS;
-    let is_last = resumed(time)?.is_none();
-    let certain =
-        covered_until(time)?.is_some_and(|until| time <= until || is_last && is_ongoing(until));
+    let resumed = bound("SELECT min(since) FROM coverage WHERE until >= ?", end)?;
+    let certain = covered_until(earliest)? >= Some(end);
     // What began in a gap is logged with the time of the gap's end. Before the log began, nothing is known.
-    let gap_ends = covered_until(time + slack)?.and(resumed(time + slack)?);
-    let (earliest, latest) = (time - slack, gap_ends.unwrap_or_default().max(time + slack));
+    let latest = covered_until(end)?.and(resumed).unwrap_or_default().max(end);
 
     let mut find = db.prepare(
         "SELECT json, since, until FROM assignments
@@ -168,21 +219,17 @@ pub fn whois(db: &Connection, Question { address, port, at, within_s }: Question
     for prefix in std::iter::successors(Some(IpNet::from(address)), IpNet::supernet) {
         for row in find.query_map((prefix.to_string(), latest, earliest), |row| row.try_into())? {
             let (json, since, until): (String, i64, Option<i64>) = row?;
-            let assignment: Assignment = serde_json::from_str(&json)?;
-            if assignment
-                .ports
-                .zip(port)
-                .is_none_or(|((first, last), it)| (first..=last).contains(&it))
-            {
-                let text = |ms| Timestamp::from_millisecond(ms).map(|it| format!("{it:.3}"));
-                holders.push(Holder {
-                    assignment,
-                    since: text(since)?,
-                    until: until.map(text).transpose()?,
-                });
-            }
+            let text = |ms| Timestamp::from_millisecond(ms).map(|it| format!("{it:.3}"));
+            let (assignment, until) = (serde_json::from_str(&json)?, until.map(text).transpose()?);
+            holders.push(Holder { assignment, since: text(since)?, until });
         }
     }
+    // A pair counts on its physical network, and gives no right to what the gateways carry.
+    let is_carried = holders.iter().any(|it| assignments::passes_gateways(&it.assignment));
+    holders.retain(|Holder { assignment: it, .. }| {
+        it.ports.zip(port).is_none_or(|((first, last), port)| (first..=last).contains(&port))
+            && !(is_carried && it.kind == "address_pair")
+    });
     holders.sort_by(|a, b| a.since.cmp(&b.since));
     Ok(Whois { at: format!("{at:.3}"), certain, holders })
 }

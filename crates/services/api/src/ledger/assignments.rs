@@ -9,6 +9,10 @@ use meshgate_neutron::{
 };
 use meshgate_wire::ledger::Assignment;
 
+pub fn passes_gateways(it: &Assignment) -> bool {
+    it.private.is_some() || it.ports.is_some() || it.kind == "subnet"
+}
+
 pub fn of(tenant: &Tenant, id: Id) -> Vec<Assignment> {
     let whole = |kind: &str, prefix, name: &String| Assignment {
         prefix,
@@ -54,9 +58,14 @@ pub fn of(tenant: &Tenant, id: Id) -> Vec<Assignment> {
         protocol: Some(it.protocol),
         ..via("port_forwarding", &it.via)
     }));
+    // Every address that the port may send from shares its ranges.
+    let mut sources = fixed().map(|it| it.address).filter(IpAddr::is_ipv4);
+    let has_others = !port.object.port_security
+        || port.object.address_pairs.iter().any(|it| it.cidr.addr().is_ipv4());
+    let private = sources.next().filter(|_| sources.next().is_none() && !has_others);
     all.extend(detail.ranges.iter().map(|it| Assignment {
         ports: Some((it.first, it.last)),
-        private: fixed().map(|it| it.address).find(IpAddr::is_ipv4),
+        private,
         ..on("source_nat", it.address)
     }));
     all

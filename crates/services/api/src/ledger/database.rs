@@ -13,7 +13,11 @@ use tokio::sync::{mpsc, oneshot};
 
 /// Nothing is synced but at a checkpoint, so a power loss may undo the last transactions.
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL;
-    PRAGMA cache_size = -32768;";
+    PRAGMA cache_size = -32768; PRAGMA temp_store = MEMORY;";
+
+/// One row, which lasts only as long as the file is open.
+const OPENING: &str =
+    "CREATE TEMP TABLE opening AS SELECT NULL AS uptime_ms, NULL AS covered_until";
 
 const PAGES_PER_GIB: u64 = 1 << 18;
 const MAX_QUEUED_JOBS: usize = 16;
@@ -67,7 +71,9 @@ impl Database {
 fn open(path: &Path, schema: &str) -> Result<Connection> {
     DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(path))?;
     let connection = Connection::open(path)?;
-    connection.execute_batch(SETTINGS)?;
-    connection.execute_batch(schema)?;
-    Ok(connection)
+    prepare(&connection, schema).map(|()| connection)
+}
+
+pub fn prepare(connection: &Connection, schema: &str) -> Result<()> {
+    Ok([SETTINGS, OPENING, schema].iter().try_for_each(|it| connection.execute_batch(it))?)
 }

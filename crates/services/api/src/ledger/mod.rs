@@ -5,12 +5,13 @@
 
 mod addresses;
 mod assignments;
+mod clock;
 mod database;
 mod periods;
 mod usage;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashMap},
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -19,7 +20,7 @@ use std::{
 pub use addresses::Question;
 use anyhow::Result;
 use jiff::Timestamp;
-use meshgate_model::{HostId, HostRole, ObjectRef};
+use meshgate_model::{HostId, HostRole, ObjectRef, TenantId};
 use meshgate_wire::{
     admin::{Answer, Query},
     ledger::{Usage, Whois},
@@ -32,8 +33,9 @@ use tokio::{
     time::{interval, sleep},
 };
 pub use usage::{Grouping, Selection};
+use uuid::Uuid;
 
-use self::database::Database;
+use self::{clock::Reading, database::Database};
 use crate::{
     engine::{Effort, Engine, Event, with_effort},
     relays::Links,
@@ -42,8 +44,11 @@ use crate::{
 /// How often the address log notes that it is current.
 const HEARTBEAT: Duration = Duration::from_secs(1);
 
-/// A server whose copy of the store was confirmed longer ago may be missing changes.
-const MAX_STALE: Duration = Duration::from_secs(3);
+/// How long a question about the present waits for the log to get that far.
+const CATCH_UP: Duration = Duration::from_millis(2_500);
+
+/// A new ledger counts an older meter only from its first reading, so it tries for one at once.
+const FIRST_TRIES: usize = 10;
 
 /// While this many views wait for the disk, later changes are merged.
 const MAX_QUEUED_VIEWS: usize = 1_024;
@@ -69,6 +74,7 @@ pub struct Ledger {
     links: Arc<Links>,
     usage: Database,
     addresses: Database,
+    started: Instant,
     /// Held during a collection.
     last: Mutex<Option<Collection>>,
 }
@@ -77,7 +83,6 @@ pub struct Ledger {
 struct Collection {
     began: Instant,
     heard: BTreeSet<HostId>,
-    silent: Vec<String>,
 }
 
 impl Ledger {
@@ -90,15 +95,28 @@ impl Ledger {
         let usage = Database::start(dir.join("usage.sqlite"), usage::SCHEMA, args.ledger_file_gib)?;
         let addresses =
             Database::start(dir.join("addresses.sqlite"), addresses::SCHEMA, args.ledger_file_gib)?;
-        let ledger = Arc::new(Self { engine, links, usage, addresses, last: Mutex::default() });
+        let ledger = Arc::new(Self {
+            engine,
+            links,
+            usage,
+            addresses,
+            started: Instant::now(),
+            last: Mutex::default(),
+        });
         let (sender, views) = mpsc::channel(MAX_QUEUED_VIEWS);
-        tasks.spawn(watch_store(ledger.engine.clone(), sender));
+        tasks.spawn(watch_store(ledger.clone(), sender));
         tasks.spawn(ledger.clone().log_addresses(views, args.address_log_days));
         tasks.spawn(ledger.clone().keep_collecting(args.usage_interval_s));
         Ok(ledger)
     }
 
     pub async fn whois(&self, question: Question) -> Result<Whois> {
+        let asked = Instant::now();
+        while asked.elapsed() < CATCH_UP
+            && !self.addresses.run(move |db| addresses::has_reached(db, question)).await?
+        {
+            sleep(WRITE_GAP).await;
+        }
         self.addresses.run(move |db| addresses::whois(db, question)).await
     }
 
@@ -107,18 +125,15 @@ impl Ledger {
         if range.to > Timestamp::now() {
             self.collect().await?;
         }
-        let silent_hosts =
-            self.last.lock().await.as_ref().map(|it| it.silent.clone()).unwrap_or_default();
         let (from, to) = (range.from.to_string(), format!("{:.0}", range.to.min(Timestamp::now())));
         self.usage
             .run(move |db| {
-                let counted_since =
-                    format!("{:.0}", Timestamp::from_millisecond(usage::began_ms(db)?)?);
+                let counted_since = format!("{:.0}", usage::counted_since(db)?);
                 Ok(Usage {
                     from,
                     to,
                     counted_since,
-                    silent_hosts,
+                    silent_hosts: usage::silent_hosts(db, &range)?,
                     rows: usage::report(db, &range, &selection)?,
                 })
             })
@@ -127,7 +142,21 @@ impl Ledger {
 
     async fn keep_collecting(self: Arc<Self>, interval_s: u16) -> Result<()> {
         // This makes the file, and so begins the count.
-        self.note(self.usage.run(|_| Ok(())).await);
+        let since = self.usage.run(usage::counted_since).await;
+        if since
+            .as_ref()
+            .is_ok_and(|&it| it + self.started.elapsed() + HEARTBEAT >= Timestamp::now())
+        {
+            self.engine.view_when(|_| true).await;
+            for _ in 0..FIRST_TRIES {
+                sleep(HEARTBEAT).await;
+                self.note(self.collect().await);
+                if self.last.lock().await.as_ref().is_some_and(|it| !it.heard.is_empty()) {
+                    break;
+                }
+            }
+        }
+        self.note(since.map(drop));
         let period = 1_000 * i64::from(interval_s);
         loop {
             // Just before the hour, so that traffic counts for the hour that it belongs to.
@@ -145,7 +174,7 @@ impl Ledger {
         let Some(view) = self.engine.latest() else {
             anyhow::bail!("this server has yet to read the store")
         };
-        let (began, at) = (Instant::now(), Timestamp::now());
+        let (began, at) = (Instant::now(), self.clocks());
         let hosts = || view.hosts().filter(|(_, host)| host.role == HostRole::Host);
         let (known, others): (Vec<_>, _) = hosts()
             .map(|(id, _)| id)
@@ -154,41 +183,63 @@ impl Ledger {
         let idle_s = last.as_ref().map(|it| it.began.elapsed().as_secs() + 600);
         let mut answers = self.links.survey(known, &Query::Meters { idle_s }).await;
         answers.extend(self.links.survey(others, &Query::Meters { idle_s: None }).await);
-        let (mut heard, mut meters, read_by) = (BTreeSet::new(), Vec::new(), Timestamp::now());
+        let (mut heard, mut meters, took) = (BTreeSet::new(), Vec::new(), began.elapsed());
         for (host, answer) in answers {
             if let Some(Answer::Meters { meters: more }) = answer {
                 heard.insert(host);
                 meters.extend(more);
             }
         }
-        let silent =
-            Vec::from_iter(hosts().filter(|it| !heard.contains(&it.0)).map(|it| it.1.name.clone()));
+        let silences = Vec::from_iter(
+            hosts().map(|(id, host)| (id, (!heard.contains(&id)).then(|| host.name.clone()))),
+        );
+        self.engine.metrics.usage_silent_hosts.set((silences.len() - heard.len()) as i64);
+        let before = at.time_of_day - (began - last.as_ref().map_or(self.started, |it| it.began));
 
         let view = self.engine.latest().unwrap_or(view);
-        for meter in &mut meters {
-            meter.port = view.locate(meter.port).map_or(meter.port, |it| view.uuid(it));
-        }
-        let is_gone = |port: &uuid::Uuid| project_of(&view, *port).is_none();
-        let gone = with_effort(Effort::Heavy, || {
-            Vec::from_iter(meters.iter().map(|it| it.port).filter(is_gone))
+        let mut payers = HashMap::new();
+        with_effort(Effort::Heavy, || {
+            for meter in &mut meters {
+                meter.port = view.locate(meter.port).map_or(meter.port, |it| view.uuid(it));
+                payers.extend(meter.payer.map(|it| (meter.port, TenantId(it))));
+            }
         });
-        let deleted =
-            self.addresses.run(move |db| addresses::projects_of_deleted(db, gone)).await?;
-        self.usage
-            .run(move |db| {
-                let project = |port| {
-                    let own = || {
-                        let tenant = view.tenant(ObjectRef::from_uuid(port)?.tenant)?;
-                        (!tenant.has_ties()).then_some(tenant.head().project.as_str())
-                    };
-                    project_of(&view, port).or(deleted.get(&port).map(String::as_str)).or_else(own)
-                };
-                usage::add(db, meters, (at, read_by), project)
-            })
-            .await?;
-        self.engine.metrics.usage_silent_hosts.set(silent.len() as i64);
-        *last = Some(Collection { began, heard, silent });
+        let save = move |db: &_| {
+            usage::add(db, meters, at, took)?;
+            usage::note_silences(db, &silences, (before, at.time_of_day))?;
+            usage::ports_of_nobody(db)
+        };
+        let ports = self.usage.run(save).await?;
+        self.find_projects(ports, view, payers).await?;
+        *last = Some(Collection { began, heard });
         Ok(())
+    }
+
+    /// A port that nothing here knows yet is looked for again after each reading.
+    async fn find_projects(
+        &self,
+        ports: Vec<Uuid>,
+        view: Arc<View>,
+        payers: HashMap<Uuid, TenantId>,
+    ) -> Result<()> {
+        let find = move |db: &_| {
+            let (mut projects, mut unknown) = (HashMap::new(), Vec::new());
+            for port in ports {
+                let of_payer = || Some(view.tenant(*payers.get(&port)?)?.head().project.as_str());
+                match project_of(&view, port).or_else(of_payer) {
+                    Some(project) => _ = projects.insert(port, project.to_owned()),
+                    None => unknown.push(port),
+                }
+            }
+            projects.extend(addresses::projects_of_deleted(db, unknown)?);
+            Ok(projects)
+        };
+        let projects = self.addresses.run(find).await?;
+        self.usage.run(move |db| usage::set_projects(db, projects)).await
+    }
+
+    fn clocks(&self) -> Reading {
+        Reading { time_of_day: Timestamp::now(), uptime: self.started.elapsed() }
     }
 
     async fn log_addresses(
@@ -219,28 +270,29 @@ impl Ledger {
 }
 
 /// The project of a resource that exists.
-pub fn project_of(view: &View, resource: uuid::Uuid) -> Option<&str> {
+pub fn project_of(view: &View, resource: Uuid) -> Option<&str> {
     let ObjectRef { tenant, id } = view.locate(resource)?;
     view.tenant(tenant).filter(|it| it.resource(id).is_some()).map(|it| it.project_of(id))
 }
 
 /// Passes on every view that has a change, and the latest once a second.
-async fn watch_store(engine: Arc<Engine>, views: mpsc::Sender<addresses::Sample>) -> Result<()> {
+async fn watch_store(ledger: Arc<Ledger>, views: mpsc::Sender<addresses::Sample>) -> Result<()> {
+    let engine = &ledger.engine;
     let (mut view, mut heartbeats) = (engine.view_when(|_| true).await, interval(HEARTBEAT));
     loop {
-        let is_current = tokio::select! {
-            _ = engine.view_when(|it| it.revision() != view.revision()) => false,
+        let stale = tokio::select! {
+            _ = engine.view_when(|it| it.revision() != view.revision()) => None,
             _ = heartbeats.tick() => {
                 let (asker, report) = oneshot::channel();
                 _ = engine.events.send(Event::Report(asker)).await;
-                report.await.is_ok_and(|it| it.store_stale.is_some_and(|stale| stale < MAX_STALE))
+                report.await.ok().and_then(|it| it.store_stale)
             }
         };
         view = engine.latest().unwrap_or(view);
         // Gateways do not follow a store that has lost its history.
         if view.is_open() && !view.is_blank() && engine.why_unreadable().is_none() {
             _ = views
-                .send(addresses::Sample { view: view.clone(), at: Timestamp::now(), is_current })
+                .send(addresses::Sample { view: view.clone(), clocks: ledger.clocks(), stale })
                 .await;
         }
     }

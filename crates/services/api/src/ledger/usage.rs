@@ -3,18 +3,27 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
 use anyhow::Result;
 use jiff::Timestamp;
+use meshgate_model::HostId;
 use meshgate_wire::ledger::{Meter, Scope, UsageRow};
 use rusqlite::{Connection, OptionalExtension, Row};
 use uuid::Uuid;
 
-use super::periods::{Range, Unit};
+use super::{
+    clock::{self, Reading, Time},
+    periods::{Range, Unit},
+};
 
 /// A *series* is one port's traffic in one scope, on any host. Its address is empty for the inside.
-/// `meters` has the totals that have been added already.
+/// `meters` has the totals that have been added already. A project that is not known yet is empty.
+/// `late_starts` has the times at which meters older than the ledger were first read, and `silences` the
+/// hosts that have not answered since, also if they are retired.
 pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS ledger AS SELECT CAST(unixepoch('subsec') * 1000 AS INTEGER) AS began_ms;
     CREATE TABLE IF NOT EXISTS series (id INTEGER PRIMARY KEY, project TEXT, port TEXT, address TEXT, UNIQUE (port, address));
@@ -24,7 +33,11 @@ pub const SCHEMA: &str = "
         sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER);
     CREATE TABLE IF NOT EXISTS usage (unit INTEGER, start INTEGER, series INTEGER,
         sent_bytes INTEGER, sent_packets INTEGER, received_bytes INTEGER, received_packets INTEGER,
-        PRIMARY KEY (unit, start, series)) WITHOUT ROWID;";
+        PRIMARY KEY (unit, start, series)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS late_starts (ms INTEGER PRIMARY KEY);
+    CREATE TABLE IF NOT EXISTS silences (host INTEGER PRIMARY KEY, name TEXT, since INTEGER, until INTEGER);
+    CREATE TABLE IF NOT EXISTS clock AS
+        SELECT ifnull((SELECT max(changed) * 1000 FROM meters), began_ms) AS sure_ms FROM ledger;";
 
 const TOTALS: &str = "sent_bytes, sent_packets, received_bytes, received_packets";
 
@@ -45,7 +58,57 @@ pub struct Selection {
     pub address: Option<String>,
 }
 
-pub fn began_ms(db: &Connection) -> Result<i64> {
+/// Counts from before then are missing.
+pub fn counted_since(db: &Connection) -> Result<Timestamp> {
+    let start: Option<i64> =
+        db.query_row("SELECT max(ms) FROM late_starts", [], |row| row.get(0))?;
+    Ok(Timestamp::from_millisecond(start.unwrap_or(began_ms(db)?))?)
+}
+
+/// Notes which hosts have answered a reading, and which have not. `since` is the time of the reading before.
+pub fn note_silences(
+    db: &Connection,
+    hosts: &[(HostId, Option<String>)],
+    (since, until): (Timestamp, Timestamp),
+) -> Result<()> {
+    let mut end = db.prepare("DELETE FROM silences WHERE host = ?")?;
+    let mut extend = db.prepare(
+        "INSERT INTO silences VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE SET since = min(since, ?3), until = ?4",
+    )?;
+    for (host, silent) in hosts {
+        let host = host.0.cast_signed();
+        match silent {
+            Some(name) => extend.execute((host, name, since.as_second(), until.as_second()))?,
+            None => end.execute([host])?,
+        };
+    }
+    Ok(())
+}
+
+pub fn silent_hosts(db: &Connection, range: &Range) -> Result<Vec<String>> {
+    let mut find =
+        db.prepare("SELECT name FROM silences WHERE since < ? AND until >= ? ORDER BY host")?;
+    let names =
+        find.query_map([range.to, range.from].map(|it| it.as_second()), |row| row.get(0))?;
+    Ok(names.collect::<Result<_, _>>()?)
+}
+
+/// The ports whose project is not known yet.
+pub fn ports_of_nobody(db: &Connection) -> Result<Vec<Uuid>> {
+    let mut find = db.prepare("SELECT DISTINCT port FROM series WHERE project = ''")?;
+    let ports = find.query_map([], |row| row.get::<_, String>(0))?;
+    ports.map(|port| Ok(port?.parse()?)).collect()
+}
+
+pub fn set_projects(db: &Connection, projects: HashMap<Uuid, String>) -> Result<()> {
+    let mut set = db.prepare("UPDATE series SET project = ? WHERE port = ? AND +project = ''")?;
+    for (port, project) in projects {
+        set.execute((project, port.to_string()))?;
+    }
+    Ok(())
+}
+
+fn began_ms(db: &Connection) -> Result<i64> {
     Ok(db.query_row("SELECT began_ms FROM ledger", [], |row| row.get(0))?)
 }
 
@@ -54,38 +117,37 @@ fn series_and_totals(row: &Row<'_>) -> rusqlite::Result<(i64, [u64; 4])> {
     Ok((row.get(0)?, [row.get(1)?, row.get(2)?, row.get(3)?, row.get(4)?]))
 }
 
-/// The meters were read between the two times.
-pub fn add<'a>(
-    db: &Connection,
-    mut meters: Vec<Meter>,
-    (at, read_by): (Timestamp, Timestamp),
-    project_of: impl Fn(Uuid) -> Option<&'a str>,
-) -> Result<()> {
-    let forgotten = Unit::Day.kept_since(at);
+/// Reading the meters began at `began`, and `took` so long. A new series has no project yet.
+pub fn add(db: &Connection, mut meters: Vec<Meter>, began: Reading, took: Duration) -> Result<()> {
+    let Time { present: at, sure } = clock::advance(db, began)?;
+    let (forgotten, read_by) = (Unit::Day.kept_since(sure), at + took);
+    let ledger_age_ms = read_by.as_millisecond() - began_ms(db)?;
     let known_for_ms = read_by.as_millisecond() - began_ms(db)?.max(forgotten.as_millisecond());
     let mut find = db.prepare(&format!("SELECT series, {TOTALS} FROM meters WHERE id = ?"))?;
     let mut save = db.prepare("INSERT OR REPLACE INTO meters VALUES (?, ?, ?, ?, ?, ?, ?)")?;
     let mut find_series = db.prepare("SELECT id FROM series WHERE port = ? AND address = ?")?;
-    let mut add_series = db.prepare("INSERT INTO series VALUES (NULL, ?, ?, ?)")?;
+    let mut add_series = db.prepare("INSERT INTO series VALUES (NULL, '', ?, ?)")?;
     let mut rises = Vec::new();
     // Each table is walked in the order of its key.
     meters.sort_unstable_by_key(|it| it.id);
-    for Meter { id, port, scope, age_ms, totals } in meters {
+    for Meter { id, port, scope, age_ms, totals, .. } in meters {
         let (id, totals @ [a, b, c, d]) = (id.cast_signed(), totals.map(|it| it.min(MAX_TOTAL)));
         let (series, before) = match find.query_row([id], series_and_totals).optional()? {
             Some((_, before)) if (0..4).all(|at| totals[at] <= before[at]) => continue,
             Some(known) => known,
             None => {
                 let key = (port.to_string(), address_of(scope));
-                let series = match find_series
-                    .query_row((&key.0, &key.1), |row| row.get(0))
-                    .optional()?
-                {
-                    Some(series) => series,
-                    None => {
-                        add_series.insert((project_of(port).unwrap_or_default(), key.0, key.1))?
-                    }
-                };
+                let series =
+                    match find_series.query_row((&key.0, &key.1), |row| row.get(0)).optional()? {
+                        Some(series) => series,
+                        None => add_series.insert(key)?,
+                    };
+                if age_ms.cast_signed() > ledger_age_ms {
+                    db.execute(
+                        "INSERT OR IGNORE INTO late_starts VALUES (?)",
+                        [read_by.as_millisecond()],
+                    )?;
+                }
                 // What an older meter shows may have been billed already, from a ledger that is lost.
                 (series, if age_ms.cast_signed() <= known_for_ms { [0; 4] } else { totals })
             }
@@ -105,10 +167,16 @@ pub fn add<'a>(
     for unit in Unit::ALL {
         let expired = db.execute(
             "DELETE FROM usage WHERE unit = ? AND start < ?",
-            (unit as u8, unit.kept_since(at).as_second()),
+            (unit as u8, unit.kept_since(sure).as_second()),
         )?;
         let start = unit.around(at)?.0.as_second();
-        for &(series, [a, b, c, d]) in &rises {
+        // What a wrong time of day has filed in the future counts now.
+        let mut take = db.prepare(&format!(
+            "DELETE FROM usage WHERE unit = ? AND start > ? RETURNING series, {TOTALS}"
+        ))?;
+        let early: Vec<_> =
+            take.query_map((unit as u8, start), series_and_totals)?.collect::<Result<_, _>>()?;
+        for &(series, [a, b, c, d]) in rises.iter().chain(&early) {
             raise.execute((unit as u8, start, series, a, b, c, d))?;
         }
         if unit == Unit::Month && expired > 0 {

@@ -12,7 +12,7 @@ use meshgate_wire::{
 
 use super::Executor;
 use crate::{
-    conntrack::Side,
+    conntrack::{PortIndex, Side},
     host::{commit::FlowUpdate, meters::outside, queue::Entry, verdict::Target, view::Frame},
 };
 
@@ -61,9 +61,8 @@ impl Executor {
             Target::Wire(..) => (self.scope_on_wire(update.port, packet.source()), Side::Vm),
             _ => (arrival, update.side),
         };
-        let admission = &self.output.admission;
-        let size = (packet.bytes().len(), admission.tail());
-        self.meters.count((update.port, update.port_index), way, size, admission.now());
+        let size = (packet.bytes().len(), self.output.admission.tail());
+        self.count_on_meter((update.port, update.port_index), way, size);
     }
 
     /// Counts a frame that a port gets without a flow: a copy, or any from the wire if it has no port security.
@@ -73,9 +72,8 @@ impl Executor {
         match (entry, frame.packet(), self.ports.index_of(port)) {
             (Entry::Wire { .. }, Some(packet), Some(index)) if is_unicast => {
                 let way = (self.scope_on_wire(port, packet.destination()), Side::Peer);
-                let admission = &self.output.admission;
-                let size = (packet.bytes().len(), admission.tail());
-                self.meters.count((port, index), way, size, admission.now());
+                let size = (packet.bytes().len(), self.output.admission.tail());
+                self.count_on_meter((port, index), way, size);
             }
             _ => self.meter_copy(port, Side::Peer, bytes),
         }
@@ -85,11 +83,20 @@ impl Executor {
     pub(super) fn meter_copy(&mut self, port: ObjectRef, sender: Side, frame: &[u8]) {
         let Some(index) = self.ports.index_of(port) else { return };
         let size = (frame.len().saturating_sub(ETHERNET_BYTES), Tail::default());
-        self.meters.count(
-            (port, index),
-            (Scope::Inside, sender),
-            size,
-            self.output.admission.now(),
-        );
+        self.count_on_meter((port, index), (Scope::Inside, sender), size);
+    }
+
+    #[inline(always)]
+    fn count_on_meter(
+        &mut self,
+        (port, index): (ObjectRef, PortIndex),
+        way: (Scope, Side),
+        size: (usize, Tail),
+    ) {
+        let payer = || {
+            let project = self.config.tenant(port.tenant)?.ports.get(port.id)?.project();
+            Some(project.guest().unwrap_or(port.tenant))
+        };
+        self.meters.count((port, index), way, size, self.output.admission.now(), payer);
     }
 }

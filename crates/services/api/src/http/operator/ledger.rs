@@ -85,7 +85,8 @@ pub(super) async fn whois(operator: Operator) -> Result<Json<Whois>, Reply> {
             Error::invalid("at", format_args!("{at} is in the future; check its offset")).into()
         );
     }
-    let question = Question { address: address.to_canonical(), port, at, within_s };
+    let question =
+        Question { address: address.to_canonical(), port, at, within_s, asked: Timestamp::now() };
     Ok(Json(ledger.whois(question).await.map_err(unusable)?))
 }
 

@@ -3,7 +3,7 @@ use std::time::Instant;
 use jiff::SignedDuration;
 
 use super::*;
-use crate::ledger::database::Database;
+use crate::ledger::database::{Database, prepare};
 
 /// So many hours after the ledger began.
 fn hour(hours: i64) -> Timestamp {
@@ -11,8 +11,19 @@ fn hour(hours: i64) -> Timestamp {
 }
 
 fn begin(db: &Connection) {
-    db.execute_batch(SCHEMA).unwrap();
     db.execute("UPDATE ledger SET began_ms = ?", [hour(0).as_millisecond()]).unwrap();
+    db.execute("UPDATE clock SET sure_ms = ?", [hour(0).as_millisecond()]).unwrap();
+}
+
+fn clocks(time_of_day: i64, uptime: i64) -> Reading {
+    Reading { time_of_day: hour(time_of_day), uptime: Duration::from_hours(uptime as u64) }
+}
+
+fn read(db: &Connection, clocks: Reading, (id, born, bytes): (u64, i64, u64)) {
+    let age_ms = (clocks.uptime.as_millis() as i64 - born * 3_600_000) as u64;
+    let totals = [bytes, 0, 0, 0];
+    let meter = Meter { id, port: Uuid::max(), payer: None, scope: Scope::Ipv6, age_ms, totals };
+    add(db, vec![meter], clocks, Duration::ZERO).unwrap();
 }
 
 fn all(by: Grouping) -> Selection {
@@ -22,12 +33,10 @@ fn all(by: Grouping) -> Selection {
 /// Each reading is an hour, a meter's id, the hour of its birth, and its bytes.
 fn ledger_of(readings: &[(i64, u64, i64, u64)]) -> Connection {
     let db = Connection::open_in_memory().unwrap();
+    prepare(&db, SCHEMA).unwrap();
     begin(&db);
     for &(at, id, born, bytes) in readings {
-        let age_ms = (at - born) as u64 * 3_600_000;
-        let meter =
-            Meter { id, port: Uuid::max(), scope: Scope::Ipv6, age_ms, totals: [bytes, 0, 0, 0] };
-        add(&db, vec![meter], (hour(at), hour(at)), |_| Some("a")).unwrap();
+        read(&db, clocks(at, at), (id, born, bytes));
     }
     db
 }
@@ -70,10 +79,39 @@ fn a_meter_that_is_older_than_what_the_ledger_knows_counts_only_from_its_first_r
 fn a_port_is_forgotten_with_its_last_month() {
     let db = ledger_of(&[(1, 7, 0, 100)]);
     let left = [3_000, 10_000].map(|at| {
-        add(&db, Vec::new(), (hour(at), hour(at)), |_| None).unwrap();
+        add(&db, Vec::new(), clocks(at, at), Duration::ZERO).unwrap();
         db.query_row("SELECT count(*) FROM series", [], |row| row.get::<_, u8>(0)).unwrap()
     });
     assert_eq!(left, [1, 0]);
+}
+
+#[test]
+fn a_wrong_time_of_day_loses_no_byte() {
+    for wrong in [20_000, -20_000] {
+        let db = ledger_of(&[(1, 7, 0, 100), (2, 7, 0, 100)]);
+        read(&db, clocks(wrong, 3), (7, 0, 120));
+        read(&db, clocks(4, 4), (7, 0, 123));
+        assert_eq!([sent(&db, 0, 5, 5), sent(&db, 4, 5, 5) % 10], [123, 3]);
+    }
+}
+
+#[test]
+fn a_ledger_does_not_claim_the_time_before_it_first_read_an_older_meter() {
+    for (born, since) in [(-1, 2), (1, 0)] {
+        assert_eq!(counted_since(&ledger_of(&[(2, 7, born, 100)])).unwrap(), hour(since));
+    }
+}
+
+#[test]
+fn a_host_that_never_answers_again_is_named_for_the_time_of_its_silence() {
+    let db = ledger_of(&[]);
+    let hosts = [1, 2].map(|it| (HostId(it), Some(it.to_string())));
+    note_silences(&db, &hosts, (hour(3), hour(4))).unwrap();
+    note_silences(&db, &[(HostId(2), None)], (hour(4), hour(5))).unwrap();
+    for (from, named) in [(1, &[][..]), (3, &["1"]), (5, &[])] {
+        let range = Range::new(Some(hour(from)), Some(hour(from + 1)), hour(9)).unwrap();
+        assert_eq!(silent_hosts(&db, &range).unwrap(), named);
+    }
 }
 
 #[test]
@@ -106,14 +144,18 @@ async fn times_of_a_ledger_with_90_000_ports() {
                 Scope::Ipv4((n as u32 / 8).into())
             },
             age_ms: 0,
+            payer: None,
             totals: [1 << 33, 1 << 23, 1 << 33, 1 << 23]
                 .map(|most| day as u64 * (1 + random(n) % most)),
         };
         let (meters, began, at) =
-            (Vec::from_iter((0..180_000).map(meter)), Instant::now(), hour(24 * day));
+            (Vec::from_iter((0..180_000).map(meter)), Instant::now(), clocks(24 * day, 24 * day));
         let projects = Vec::from_iter((0..5_000).map(|it| format!("{it:032}")));
         db.run(move |db| {
-            add(db, meters, (at, at), |it| Some(&projects[it.as_u64_pair().1 as usize % 5_000]))
+            add(db, meters, at, Duration::ZERO)?;
+            let with_project =
+                |it: Uuid| (it, projects[it.as_u64_pair().1 as usize % 5_000].clone());
+            set_projects(db, ports_of_nobody(db)?.into_iter().map(with_project).collect())
         })
         .await
         .unwrap();

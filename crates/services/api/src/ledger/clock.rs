@@ -1,0 +1,42 @@
+//! A ledger's own time, so that a wrong time of day deletes nothing.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use jiff::Timestamp;
+use rusqlite::Connection;
+
+/// What this server's clocks say.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    pub time_of_day: Timestamp,
+    /// Since the process began.
+    pub uptime: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub struct Time {
+    /// What happens now is filed under this. It may be too late.
+    pub present: Timestamp,
+    /// It is at least this late. Only this decides what has expired.
+    pub sure: Timestamp,
+}
+
+/// The sure time follows the time of day, but never backwards, and no faster than the uptime.
+pub fn advance(db: &Connection, Reading { time_of_day, uptime }: Reading) -> Result<Time> {
+    let uptime = uptime.as_millis() as i64;
+    let sure = db.query_row(
+        "UPDATE clock SET sure_ms = max(sure_ms, min(?1, sure_ms + ?2 - ifnull((SELECT uptime_ms FROM opening), ?2)))
+         RETURNING sure_ms",
+        (time_of_day.as_millisecond(), uptime),
+        |row| row.get(0),
+    )?;
+    db.execute("UPDATE opening SET uptime_ms = ?", [uptime])?;
+    let sure = Timestamp::from_millisecond(sure)?;
+    Ok(Time { present: time_of_day.max(sure), sure })
+}
+
+/// Whether nothing has been written since the file was opened. It may be another file than before.
+pub fn is_just_opened(db: &Connection) -> Result<bool> {
+    Ok(db.query_row("SELECT uptime_ms IS NULL FROM opening", [], |row| row.get(0))?)
+}
