@@ -170,6 +170,8 @@ fn ports_on_a_shared_network_that_a_server_never_saw_are_billed_to_their_project
     let path = format!("/v2.0/networks/{}", owner.networks[0].as_str().unwrap());
     cloud.call(Request::put(path, &json!({"network": {"shared": true}})));
     guest.networks.clone_from(&owner.networks);
+    let command = format!("usage --api {}", cloud.manifest["api"][0].as_str().unwrap());
+    eventually("its ledger has begun", || cloud.meshgate(&command).0 == 0);
     cloud.kill("api-0");
     let projects = [(owner, "10.1.0.10"), (guest, "10.1.0.11")].map(|(tenant, address)| {
         let vm = tenant.boot(&cloud, address, "host-0");
@@ -178,7 +180,6 @@ fn ports_on_a_shared_network_that_a_server_never_saw_are_billed_to_their_project
         vm.port["project_id"].clone()
     });
     cloud.restart("api-0");
-    let command = format!("usage --api {}", cloud.manifest["api"][0].as_str().unwrap());
     eventually("it bills both", || {
         let (_, text) = cloud.meshgate(&command);
         projects.iter().all(|it| text.contains(it.as_str().unwrap()))

@@ -25,7 +25,7 @@ use super::{
     clock::{self, Reading, Time},
 };
 
-/// `coverage` has the times in which this server was following the store.
+/// `coverage` has the times in which this server was following the store, and `covered` the revision at their end.
 pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS assignments (prefix TEXT, holder TEXT, json TEXT, since INTEGER, until INTEGER);
     CREATE INDEX IF NOT EXISTS by_prefix ON assignments (prefix, since);
@@ -33,6 +33,7 @@ pub const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS coverage (since INTEGER PRIMARY KEY, until INTEGER);
     CREATE TABLE IF NOT EXISTS deleted_ports (port TEXT PRIMARY KEY, project TEXT, until INTEGER);
     CREATE INDEX IF NOT EXISTS by_deletion ON deleted_ports (until);
+    CREATE TABLE IF NOT EXISTS covered AS SELECT NULL AS revision, NULL AS until;
     CREATE TABLE IF NOT EXISTS clock AS
         SELECT ifnull(max(until), CAST(unixepoch('subsec') * 1000 AS INTEGER)) AS sure_ms FROM coverage;";
 
@@ -79,14 +80,14 @@ pub fn log(
     for Sample { view, clocks, stale } in samples {
         let Time { present, sure } = clock::advance(db, clocks)?;
         let at = present.as_millisecond();
-        take_back_future(db, at)?;
+        take_back_future(db, sure.as_millisecond(), at)?;
         if logged.is_none() {
             end_those_gone(db, &view, at)?;
         }
-        log_changes(db, (&logged.unwrap_or_default(), &view), at)?;
-        logged = Some(view);
+        log_changes(db, (&logged.take().unwrap_or_default(), &view), at)?;
+        let revision = logged.insert(view).revision().0;
         if let Some(stale) = stale.filter(|_| present == clocks.time_of_day) {
-            cover(db, at - stale.as_millis() as i64, at)?;
+            cover(db, revision, at - stale.as_millis() as i64, at)?;
             let expired = sure.as_millisecond() - i64::from(days) * 86_400_000;
             for table in ["assignments", "coverage", "deleted_ports"] {
                 db.execute(&format!("DELETE FROM {table} WHERE until < ?"), [expired])?;
@@ -98,31 +99,36 @@ pub fn log(
 }
 
 /// After a gap the log is whole only from `now`, which is the time that it gives to what it had missed.
-fn cover(db: &Connection, confirmed: i64, now: i64) -> Result<()> {
+/// But a time in which the store has not changed is no gap.
+fn cover(db: &Connection, revision: u64, confirmed: i64, now: i64) -> Result<()> {
     let covered: Option<i64> =
         db.query_row("SELECT covered_until FROM opening", [], |row| row.get(0))?;
-    let until = match covered {
-        Some(until) if confirmed <= until => return Ok(()),
-        Some(until) if confirmed - until <= MAX_SILENCE_MS => {
-            let last =
-                "UPDATE coverage SET until = ? WHERE since = (SELECT max(since) FROM coverage)";
-            db.execute(last, [confirmed]).map(|_| confirmed)?
-        }
-        _ if now - confirmed > MAX_SILENCE_MS => return Ok(()),
-        _ => db.execute("INSERT OR IGNORE INTO coverage VALUES (?1, ?1)", [now]).map(|_| now)?,
+    let same = "SELECT revision IS ? AND until IS (SELECT until FROM coverage ORDER BY since DESC) FROM covered";
+    let is_unchanged: bool = db.query_row(same, [revision], |row| row.get(0))?;
+    if covered >= Some(confirmed) || now - confirmed > MAX_SILENCE_MS {
+        return Ok(());
+    }
+    let until: i64 = if is_unchanged || covered >= Some(confirmed - MAX_SILENCE_MS) {
+        let extend = "UPDATE coverage SET until = max(until, ?)
+            WHERE since = (SELECT max(since) FROM coverage) RETURNING until";
+        db.query_row(extend, [confirmed], |row| row.get(0))?
+    } else {
+        db.execute("INSERT OR IGNORE INTO coverage VALUES (?1, ?1)", [now]).map(|_| now)?
     };
     db.execute("UPDATE opening SET covered_until = ?", [until])?;
+    db.execute("UPDATE covered SET revision = ?, until = ?", (revision, until))?;
     Ok(())
 }
 
 /// Once the time of day has been set back, what it had dated too late counts as having happened in a gap.
-fn take_back_future(db: &Connection, now: i64) -> Result<()> {
+fn take_back_future(db: &Connection, sure: i64, now: i64) -> Result<()> {
     let last = "SELECT until FROM coverage ORDER BY since DESC LIMIT 1";
     if db.query_row(last, [], |row| row.get(0)).optional()? > Some(now) {
         db.execute("DELETE FROM coverage WHERE since >= ?", [now])?;
-        db.execute("UPDATE coverage SET until = ?1 - 1 WHERE until >= ?1", [now])?;
         let redate = "UPDATE assignments SET since = min(since, ?1), until = min(until, ?1) WHERE since > ?1 OR until > ?1";
-        db.execute(redate, [now])?;
+        let end = if db.execute(redate, [now])? > 0 { sure - 1 } else { now };
+        db.execute("UPDATE coverage SET until = max(since, ?1 - 1) WHERE until >= ?1", [end])?;
+        db.execute("UPDATE covered SET until = ? - 1", [now])?;
         db.execute("UPDATE opening SET covered_until = NULL", [])?;
     }
     Ok(())

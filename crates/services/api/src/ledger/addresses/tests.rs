@@ -24,7 +24,9 @@ fn run(db: &Connection, beats: impl IntoIterator<Item = (i64, i64)>) {
     log(db, None, (0..).zip(beats).map(sample).collect(), 180).unwrap();
 }
 
+/// The store has changed since the last process.
 fn follow(db: &Connection, seconds: std::ops::RangeInclusive<i64>) {
+    db.execute("UPDATE covered SET revision = -1", []).unwrap();
     run(db, seconds.map(|it| (it, it)));
 }
 
@@ -54,6 +56,14 @@ fn an_answer_is_certain_only_if_its_whole_window_has_no_gap_however_short() {
         questions.map(|(at, within)| ask(&db, at, within).0),
         [true, false, false, false, true, false]
     );
+}
+
+#[test]
+fn an_outage_in_which_the_store_has_not_changed_is_no_gap() {
+    let db = ledger();
+    follow(&db, 0..=20);
+    run(&db, [(30, 30)]);
+    assert!(ask(&db, 25, 5).0);
 }
 
 #[test]
