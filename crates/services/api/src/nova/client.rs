@@ -1,8 +1,8 @@
 //! Nova's `os-server-external-events` call.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use meshgate_writer::NovaEvent;
 use reqwest::StatusCode;
 use serde::Deserialize;
@@ -51,7 +51,26 @@ impl Nova {
     }
 
     /// Sends the events, and returns the HTTP status that Nova gave each.
+    ///
+    /// Nova fails a whole request over one server whose cell is down. So one that fails is split, for a while.
     pub async fn send(&mut self, events: &[NovaEvent]) -> anyhow::Result<Vec<u16>> {
+        let (began, mut parts, mut statuses) = (Instant::now(), vec![events], Vec::new());
+        while let Some(part) = parts.pop() {
+            let answers = self.send_together(part).await?;
+            if part.len() > 1
+                && answers.iter().all(|&it| it == 500)
+                && began.elapsed() < REQUEST_TIME
+            {
+                let (first, second) = part.split_at(part.len() / 2);
+                parts.extend([second, first]);
+            } else {
+                statuses.extend(answers);
+            }
+        }
+        Ok(statuses)
+    }
+
+    async fn send_together(&mut self, events: &[NovaEvent]) -> anyhow::Result<Vec<u16>> {
         let had_token = self.token.is_some();
         let mut response = self.post(events).await?;
         // Tokens expire, which is no refusal.
@@ -59,6 +78,12 @@ impl Nova {
             self.forget_token();
             response = self.post(events).await?;
         }
+        // Nova says these of one event, inside a 207. Of a whole request they come from a proxy, or a wrong path.
+        let status = response.status();
+        ensure!(
+            !matches!(status.as_u16(), 404 | 422),
+            "the request got {status}; check --nova-url"
+        );
         if response.status() != StatusCode::MULTI_STATUS {
             return Ok(vec![response.status().as_u16(); events.len()]);
         }

@@ -7,5 +7,6 @@ mod fleet;
 mod identity;
 mod keystone;
 mod links;
+mod nova;
 mod site;
 mod writes;

@@ -1,0 +1,56 @@
+//! Saved events reach Nova although whole requests fail.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use axum::{Json, Router, http::StatusCode, routing::post};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use uuid::Uuid;
+
+use crate::site::*;
+
+/// One write concerns the servers 0 to 5, and Nova must hear of the last five.
+/// `status` is given each request's number, and whether it names server 0.
+async fn five_servers_get_their_event(status: fn(usize, bool) -> u16) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let seen = Arc::new(Mutex::new((0, BTreeSet::new())));
+    let nova = seen.clone();
+    let events = post(async move |Json(body): Json<Value>| {
+        let server =
+            |it: &Value| Uuid::try_parse(it["server_uuid"].as_str().unwrap()).unwrap().as_u128();
+        let servers = Vec::from_iter(body["events"].as_array().unwrap().iter().map(server));
+        let (requests, taken) = &mut *nova.lock();
+        let status = status(*requests, servers.contains(&0));
+        *requests += 1;
+        taken.extend(servers.into_iter().filter(|_| status == 200));
+        StatusCode::from_u16(status).unwrap()
+    });
+    tokio::spawn(
+        axum::serve(listener, Router::new().route("/os-server-external-events", events))
+            .into_future(),
+    );
+    let site = Site::new().await;
+    let api =
+        site.server(&["--nova-url", &url, "--nova-auth", &site.file("nova", "token = 'x'")]).await;
+    let network = api.create("a", "network", json!({})).await;
+    for server in (0..6).map(Uuid::from_u128) {
+        let port =
+            json!({"network_id": network, "device_id": server, "device_owner": "compute:nova"});
+        api.create("a", "port", port).await;
+    }
+    let subnet = json!({"network_id": network, "ip_version": 6, "cidr": "fd00::/64", "ipv6_address_mode": "slaac"});
+    api.create("a", "subnet", subnet).await;
+    until(async || (1..6).all(|it| seen.lock().1.contains(&it))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_404_for_a_whole_request_makes_no_event_obsolete() {
+    five_servers_get_their_event(|request, _| if request == 0 { 404 } else { 200 }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_in_a_dead_cell_holds_back_no_others_event() {
+    five_servers_get_their_event(|_, is_hit| if is_hit { 500 } else { 200 }).await;
+}
