@@ -45,6 +45,7 @@ fn a_guest_resolves_its_own_tenants_ports_and_no_others_also_with_the_store_down
     let db = json!({"dns_name": "old", "dns_domain": "corp.example."});
     let db = tenant.port_with(cloud, "10.2.0.7", "host-2", db);
     assert_eq!(resolve(&guest, "web"), "NOERROR 10.1.0.5 10.1.0.6");
+    assert_eq!(resolve(&guest, "web. DS"), resolve(&guest, "dev. DS"), "a port has hidden a zone");
     cloud.call(Request::delete(format!("/v2.0/ports/{}", crate::tenant::id(&twin))));
     site.edit(&db, json!({"dns_name": "db"}));
 

@@ -192,6 +192,17 @@ fn metadata_is_served_after_each_process_has_failed_and_status_names_a_dead_prox
 }
 
 #[test]
+fn pipelined_requests_end_with_the_proxys_first_refusal() {
+    let Some(site) = Sealed::start() else { return };
+    let guest = site.boot(&Tenant::new(&site.cloud, "a"), ("10.1.0.5", "host-0"), json!({}));
+    let mut stream = guest.inside(|| TcpStream::connect("169.254.169.254:80").unwrap());
+    stream.write_all(b"X / HTTP/1.1\r\n\r\nX / HTTP/1.0\r\n\r\n").unwrap();
+    stream.set_read_timeout(Some(PATIENCE)).unwrap();
+    let text = std::io::read_to_string(stream).unwrap();
+    assert_eq!(text.matches(" 405 ").count(), 1, "{text}");
+}
+
+#[test]
 fn a_late_answer_from_nova_or_a_name_server_does_not_reach_the_ports_next_guest() {
     let Some(site) = Sealed::start() else { return };
     let tenant = Tenant::new(&site.cloud, "a");

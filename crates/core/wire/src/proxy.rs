@@ -54,6 +54,8 @@ pub mod metadata {
     pub const SERVER_HEADER: &str = "meshgate-server";
     /// The guest's source address.
     pub const SOURCE_HEADER: &str = "meshgate-source";
+    /// On a refusal that may be due to this API server alone. The request has had no effect.
+    pub const ASK_ANOTHER_HEADER: &str = "meshgate-ask-another";
     /// Those that are passed on.
     pub const METHODS: [&str; 4] = ["GET", "HEAD", "POST", "PUT"];
     /// The longest body of a request. Nova takes a password of 1,020 bytes.

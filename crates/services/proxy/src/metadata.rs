@@ -5,16 +5,17 @@ use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{
-    Request, Response, StatusCode,
+    Method, Request, Response, StatusCode,
     body::{Bytes, Incoming},
-    header::CONTENT_TYPE,
+    header::{CONNECTION, CONTENT_TYPE, HeaderValue},
     server::conn::http1,
     service::service_fn,
 };
 use hyper_util::rt::{TokioIo, TokioTimer};
 use meshgate_pki::{CONTROL_NAME, Credentials};
 use meshgate_wire::proxy::metadata::{
-    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, METHODS, PORT_HEADER, SERVER_HEADER, SOURCE_HEADER,
+    ASK_ANOTHER_HEADER, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, METHODS, PORT_HEADER, SERVER_HEADER,
+    SOURCE_HEADER,
 };
 use tokio::{net::TcpStream, time::sleep};
 
@@ -46,6 +47,17 @@ pub struct ApiServer {
 
 type Reply = Response<Full<Bytes>>;
 
+/// What has come of asking one API server.
+enum Outcome {
+    Answer(Reply),
+    /// The guest gets this unless another server does better.
+    Refusal(Reply),
+    /// It has had no effect.
+    Nothing,
+    /// Nova may have acted on it.
+    Lost,
+}
+
 impl ApiServer {
     fn new(address: SocketAddr, credentials: &Credentials) -> anyhow::Result<Self> {
         let client = reqwest::Client::builder()
@@ -62,8 +74,7 @@ impl ApiServer {
         Ok(Self { client: client.build()?, url })
     }
 
-    /// `None` if another server should be asked.
-    async fn ask(&self, peer: Peer, request: &Request<Bytes>) -> Option<Reply> {
+    async fn ask(&self, peer: Peer, request: &Request<Bytes>) -> Outcome {
         let mut url = self.url.clone();
         url.set_path(request.uri().path());
         let mut sent = (self.client.request(request.method().clone(), url))
@@ -73,16 +84,25 @@ impl ApiServer {
         if let Some(server) = peer.occupant.server {
             sent = sent.header(SERVER_HEADER, server.to_string());
         }
-        let answer = sent.send().await.inspect_err(|error| tracing::debug!(?error)).ok();
-        let answer = answer.filter(|it| it.status() != StatusCode::MISDIRECTED_REQUEST)?;
+        let answer = match sent.send().await.inspect_err(|error| tracing::debug!(?error)) {
+            Ok(answer) if answer.status() != StatusCode::MISDIRECTED_REQUEST => answer,
+            Err(error) if !error.is_connect() => return Outcome::Lost,
+            _ => return Outcome::Nothing,
+        };
         let (head, body) = Response::from(answer).into_parts();
         // All of it is read at once, so that a slow guest holds up no other's stream.
-        let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.ok()?;
+        let Ok(body) = Limited::new(body, MAX_RESPONSE_BYTES).collect().await else {
+            return Outcome::Lost;
+        };
         let mut reply = reply(head.status, body.to_bytes());
         reply
             .headers_mut()
             .extend(head.headers.get(CONTENT_TYPE).map(|it| (CONTENT_TYPE, it.clone())));
-        Some(reply)
+        if head.headers.contains_key(ASK_ANOTHER_HEADER) {
+            Outcome::Refusal(reply)
+        } else {
+            Outcome::Answer(reply)
+        }
     }
 
     async fn answers(&self) -> bool {
@@ -111,9 +131,13 @@ impl Metadata {
             let reply = match this.read(request).await {
                 Ok(request) => {
                     let _awaited = unanswered.add(ends);
-                    this.answer(peer, request).await
+                    answer(&this.servers, request.method(), |it| it.ask(peer, &request)).await
                 }
-                Err(refusal) => refusal,
+                // One frame can hold a hundred requests, and these are the ones that no share counts.
+                Err(mut refusal) => {
+                    refusal.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                    refusal
+                }
             };
             let status = [("status", reply.status().as_u16())];
             this.metrics.metadata_responses.get_or_create(&status).inc();
@@ -145,28 +169,85 @@ impl Metadata {
         };
         Ok(Request::from_parts(head, body.to_bytes()))
     }
+}
 
-    async fn answer(&self, peer: Peer, request: Request<Bytes>) -> Reply {
-        for pause in ROUND_PAUSES_MS {
-            if pause > 0 {
-                sleep(Duration::from_millis(pause)).await;
-            }
-            for (number, server) in self.servers.in_order() {
-                if let Some(reply) = server.ask(peer, &request).await {
-                    self.servers.prefer(number);
+async fn answer<'a, T, F: Future<Output = Outcome>>(
+    servers: &'a Servers<T>,
+    method: &Method,
+    ask: impl Fn(&'a T) -> F,
+) -> Reply {
+    for pause in ROUND_PAUSES_MS {
+        if pause > 0 {
+            sleep(Duration::from_millis(pause)).await;
+        }
+        let mut refusal = None;
+        for (number, server) in servers.in_order() {
+            match ask(server).await {
+                Outcome::Answer(reply) => {
+                    let has_failed = [StatusCode::BAD_GATEWAY, StatusCode::GATEWAY_TIMEOUT]
+                        .contains(&reply.status());
+                    servers.prefer(number + usize::from(has_failed));
                     return reply;
                 }
+                Outcome::Refusal(reply) => refusal = Some(reply),
+                Outcome::Lost if !method.is_safe() => {
+                    servers.prefer(number + 1);
+                    let text =
+                        "The API server has failed, and Nova may or may not have done this.\n";
+                    return reply(StatusCode::SERVICE_UNAVAILABLE, text);
+                }
+                Outcome::Lost | Outcome::Nothing => {}
             }
         }
-        self.servers.suspect();
-        let text =
-            "No API server has confirmed that this server has this port on this host. Try again.\n";
-        reply(StatusCode::SERVICE_UNAVAILABLE, text)
+        if let Some(refusal) = refusal {
+            return refusal;
+        }
     }
+    servers.suspect();
+    let text =
+        "No API server has confirmed that this server has this port on this host. Try again.\n";
+    reply(StatusCode::SERVICE_UNAVAILABLE, text)
 }
 
 fn reply(status: StatusCode, body: impl Into<Bytes>) -> Reply {
     let mut reply = Response::new(Full::new(body.into()));
     *reply.status_mut() = status;
     reply
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_leaves_a_server_that_cannot_serve_it_unless_it_may_have_had_an_effect() {
+        let with = |status| reply(StatusCode::from_u16(status).unwrap(), "");
+        let ask = |name: &&str| {
+            std::future::ready(match *name {
+                "well" => Outcome::Answer(with(200)),
+                "slow" => Outcome::Answer(with(504)),
+                "stale" => Outcome::Refusal(with(404)),
+                "dying" => Outcome::Lost,
+                _ => Outcome::Nothing,
+            })
+        };
+        for (names, method, statuses) in [
+            (["stale", "well"], Method::POST, [200, 200]),
+            (["stale", "dead"], Method::GET, [404, 404]),
+            (["slow", "well"], Method::GET, [504, 200]),
+            (["dying", "well"], Method::GET, [200, 200]),
+            (["dying", "well"], Method::POST, [503, 200]),
+            (["dead", "well"], Method::POST, [200, 200]),
+        ] {
+            let servers = Servers::new(names.into());
+            servers.prefer(0);
+            for status in statuses {
+                assert_eq!(
+                    answer(&servers, &method, ask).await.status(),
+                    status,
+                    "{method} by {names:?}"
+                );
+            }
+        }
+    }
 }

@@ -34,8 +34,9 @@ impl<T> Servers<T> {
         all
     }
 
+    /// The first follows the last.
     pub fn prefer(&self, number: usize) {
-        self.preferred.store(number, Relaxed);
+        self.preferred.store(number % self.all.len(), Relaxed);
     }
 
     /// None has answered a request. That may be the request's fault, so it only brings a check about.

@@ -14,12 +14,12 @@ use std::{
 use axum::{
     body::{Body, to_bytes},
     http::{HeaderMap, Request, StatusCode},
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use meshgate_model::ObjectRef;
 use meshgate_neutron::state::Port;
 use meshgate_wire::proxy::metadata::{
-    MAX_REQUEST_BYTES, METHODS, PORT_HEADER, SERVER_HEADER, SOURCE_HEADER,
+    ASK_ANOTHER_HEADER, MAX_REQUEST_BYTES, METHODS, PORT_HEADER, SERVER_HEADER, SOURCE_HEADER,
 };
 
 pub use self::listener::listen;
@@ -56,6 +56,11 @@ type Refusal = (StatusCode, &'static str);
 const NOT_THERE: Refusal =
     (StatusCode::MISDIRECTED_REQUEST, "That server has no such port on this host.\n");
 
+/// Another server may have a newer copy of the store, a way to Nova, or the right secret.
+fn ask_another(refusal: impl IntoResponse) -> Response {
+    ([(ASK_ANOTHER_HEADER, "yes")], refusal).into_response()
+}
+
 struct Service {
     engine: Arc<Engine>,
     nova: Nova,
@@ -63,7 +68,10 @@ struct Service {
 
 impl Service {
     async fn answer(&self, caller: &Caller, request: Request<Body>) -> Result<Response, Refusal> {
-        let instance = self.identify(caller, request.headers())?;
+        let instance = match self.identify(caller, request.headers()) {
+            Ok(instance) => instance,
+            Err(refusal) => return Ok(ask_another(refusal)),
+        };
         if !METHODS.contains(&request.method().as_str()) {
             return Err((StatusCode::METHOD_NOT_ALLOWED, "Use GET, or POST for a password.\n"));
         }

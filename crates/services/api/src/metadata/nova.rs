@@ -21,7 +21,7 @@ use ring::hmac;
 use tokio::{sync::Semaphore, time::timeout};
 use uuid::Uuid;
 
-use super::Refusal;
+use super::{Refusal, ask_another};
 use crate::gate::Gate;
 
 /// How many requests this server has Nova work on, and how many of those may be one tenant's.
@@ -120,9 +120,14 @@ impl Nova {
         let _waiting = self.join_queue(of.tenant).ok_or(busy)?;
         let in_turn = async {
             let _turn = (self.turns.enter(of.tenant).await, self.at_work.acquire().await);
-            self.send(of, url, request).await.map_err(|error| {
+            self.send(of, url, request).await.or_else(|error| {
                 self.complain(&format!("{error:#}"));
-                (StatusCode::BAD_GATEWAY, "Nova's metadata API cannot be reached. Try again.\n")
+                let refusal = (
+                    StatusCode::BAD_GATEWAY,
+                    "Nova's metadata API cannot be reached. Try again.\n",
+                );
+                let is_unsent = error.downcast_ref().is_some_and(reqwest::Error::is_connect);
+                if is_unsent { Ok(ask_another(refusal)) } else { Err(refusal) }
             })
         };
         let late = (StatusCode::GATEWAY_TIMEOUT, "Nova's metadata API is too slow. Try again.\n");
@@ -170,14 +175,15 @@ impl Nova {
         };
         let (head, body) =
             hyper::Response::from(answer.map_err(reqwest::Error::without_url)?).into_parts();
-        if head.status == StatusCode::FORBIDDEN {
-            self.complain("it refuses the signature; check --nova-metadata-secret");
-        }
         let mut response =
             Response::new(to_bytes(Body::new(body), MAX_RESPONSE_BYTES).await?.into());
         *response.status_mut() = head.status;
         let kind = head.headers.get(CONTENT_TYPE).map(|it| (CONTENT_TYPE, it.clone()));
         response.headers_mut().extend(kind);
+        if head.status == StatusCode::FORBIDDEN {
+            self.complain("it refuses the signature; check --nova-metadata-secret");
+            return Ok(ask_another(response));
+        }
         Ok(response)
     }
 }

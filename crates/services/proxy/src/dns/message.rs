@@ -76,6 +76,12 @@ impl GuestQuery {
         self.query.name.iter().len() == 1 && matches!(self.query.query_type, A | AAAA | ANY)
     }
 
+    /// Whether it asks about a top-level zone as such, which no port's name hides.
+    pub fn is_for_top_level_zone(&self) -> bool {
+        use RecordType::{DNSKEY, DS, NS, SOA};
+        self.query.name.iter().len() == 1 && matches!(self.query.query_type, DNSKEY | DS | NS | SOA)
+    }
+
     /// The longest UDP answer that the guest takes, and that reaches it in one piece.
     pub fn udp_limit(&self, mtu: u16) -> u16 {
         let asked = self.edns.as_ref().map_or(0, Edns::max_payload);

@@ -131,7 +131,8 @@ impl Resolver {
         let found = self.link.look_up(port, query.question()).await.unwrap_or_default();
         let (udp_limit, failure) =
             (query.udp_limit(found.mtu), || query.error(ResponseCode::ServFail));
-        let (outcome, response) = match found.owner {
+        let is_namesake = matches!(found.owner, Owner::Tenant) && query.is_for_top_level_zone();
+        let (outcome, response) = match if is_namesake { Owner::Outside } else { found.owner } {
             Owner::Undecided => (Outcome::Shed, failure()),
             Owner::Tenant | Owner::Nobody => (Outcome::Local, query.answer(&found)),
             Owner::Outside if query.is_for_bare_name() => (Outcome::Local, query.answer(&found)),
