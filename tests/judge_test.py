@@ -66,6 +66,13 @@ class Excuses(unittest.TestCase):
         for guest, count in ("green", 1), ("red", 0):
             self.assertEqual(breaches(judge.present_owner, *story, *packet, arrived(40, at=guest)), count)
 
+    def test_a_restore_ends_the_claim_that_it_erases_once_the_gateways_can_know(self):
+        story = claim(1, "red"), claim(10, "green"), event("restore", 30, end=31, backup=(5, 6))
+        packet = flow(source="outside", target=None, ip=PUBLIC), sent(40), arrived(40, at="green")
+        cut = event("fault", 20, end=50, node="g0", others=["r0"]) | {"kind": "cut"}
+        self.assertEqual(breaches(judge.present_owner, *story, *packet), 1)
+        self.assertEqual(breaches(judge.present_owner, *story, *packet, cut), 0)
+
     def test_a_backup_may_hold_what_an_earlier_restore_gave_back(self):
         restores = event("restore", 30, end=31, backup=(5, 6)), event("restore", 60, end=61, backup=(35, 36))
         claims = claim(1, "red"), claim(10, "green"), claim(50, "green")
@@ -76,7 +83,7 @@ class Excuses(unittest.TestCase):
         first = flow(), sent(1), arrived(1), event("ok", 1, flow=1, n=0, sent=1)
         second = sent(200, 2), arrived(200, 2, source=[PUBLIC, 2])
         self.assertEqual(breaches(judge.one_translation, *first, sent(100, 1), *second), 1)
-        self.assertEqual(breaches(judge.one_translation, *first, *second), 0)
+        self.assertEqual(breaches(judge.one_translation, *first, sent(100, 1, pushed=True), *second), 0)
 
     def test_a_replay_excuses_no_loop_and_no_late_packet(self):
         story = flow(), event("replay", 200), sent(1, length=600)

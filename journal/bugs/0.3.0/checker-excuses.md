@@ -13,6 +13,14 @@
 | A refused claim gave a guest that address. A host could lack a whole tenant. A reply needed no rule, and could come from any port. | Not checked. | Checked. |
 | `stateless_groups` raised a false alarm. | It counted a repeated TCP reply, which a remaining egress rule allows. | It counts the requests, whose rules were deleted. |
 
-**Test.** `tests/judge_test.py`: eight of its nine tests failed before, and the ninth guards against a false alarm. The early stop has no forgery; `make smoke` takes that path in every episode that it cuts short.
+**Test.** `tests/judge_test.py`: eight of its tests failed before, one guards against a false alarm, and one came from the review below. The early stop has no forgery; `make smoke` takes that path in every episode that it cuts short.
+
+**The first attempt was not enough.** A review by somebody who had not written it planted a delivery to a guest whose claim a restore had erased, and that passed.
+It made `bad_requests` and a connection limit fail by stalls alone, and found wrong answers among the facts that were marked as deadlines: another exchange's bytes, another tenant's DHCP offer, a rate above its limit.
+So a fact now says which *values* a stall explains. These repairs have not been reviewed in turn.
+
+**What it now finds.** `lost_with_gateway_dead` breaks rows 5, 7 and 16: a UDP flow whose guest never stopped sending gets a second translation after the wait.
+
+**Left.** Some openings reach no fault in their 12 s. `bad_packets` still gives a retirement 3.5 s and a control 3 s, so a stall that long fails it.
 
 **Cost.** `make smoke` adds some minutes to CI. It judges no deadline, since a busy machine would fail it by chance.
