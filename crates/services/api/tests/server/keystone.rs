@@ -24,7 +24,7 @@ fn token(name: &str) -> Option<Value> {
     let mut token = json!({"expires_at": "2999-01-01T00:00:00Z", "project": {"id": "a"},
         "roles": [{"name": "member"}], "user": {"name": name}});
     match name {
-        "member" | "slow" | "trust" => {}
+        "member" | "slow" | "stuck" | "trust" => {}
         "expired" => token["expires_at"] = json!("2020-01-01T00:00:00Z"),
         "service" | "system" => token["roles"] = json!([{"name": "admin"}, {"name": name}]),
         "creator" => token["roles"] = json!([{"name": name}]),
@@ -50,7 +50,7 @@ async fn validate(
     RawQuery(query): RawQuery,
     headers: HeaderMap,
 ) -> Result<Json<Value>, StatusCode> {
-    calls.fetch_add(1, Ordering::Relaxed);
+    let is_first = calls.fetch_add(1, Ordering::Relaxed) == 0;
     let [asker, subject] =
         ["X-Auth-Token", "X-Subject-Token"].map(|it| headers[it].to_str().unwrap());
     token(asker).filter(|_| asker != "expired").ok_or(StatusCode::UNAUTHORIZED)?;
@@ -62,6 +62,9 @@ async fn validate(
         "restricted" => !headers.contains_key("OpenStack-Identity-Access-Rules"),
         _ => false,
     };
+    if subject == "stuck" && is_first {
+        std::future::pending::<()>().await;
+    }
     if subject == "slow" {
         tokio::time::sleep(Duration::from_secs(6)).await;
     }
@@ -138,5 +141,21 @@ async fn a_credential_for_networks_or_for_load_balancers_does_not_work_for_the_o
         let statuses =
             [api.get("network", path).await.status, api.get("load-balancer", path).await.status];
         assert_eq!(statuses, expected, "{path}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_stuck_check_holds_up_only_its_own_request() {
+    let site = Site::new().await;
+    let (api, calls) = behind_keystone(&site).await;
+    let ask = |_| tokio::spawn(api.request("stuck", Method::GET, "/v2.0/networks").send());
+    let requests = Vec::from_iter((0..40).map(ask));
+    until(async || calls.load(Ordering::Relaxed) > 0).await;
+    let other = tokio::spawn(send(api.request("member", Method::GET, "/v2.0/networks")));
+    until(async || other.is_finished()).await;
+    assert_eq!(other.await.unwrap().status, 200);
+    until(async || requests.iter().filter(|it| it.is_finished()).count() >= 39).await;
+    for request in requests.into_iter().filter(|it| it.is_finished()) {
+        assert_eq!(request.await.unwrap().unwrap().status(), 200);
     }
 }

@@ -10,7 +10,7 @@ use uuid::Uuid;
 
 use crate::site::*;
 
-/// One write concerns the servers 0 to 5, and Nova must hear of the last five.
+/// The store has an event for each of the servers 0 to 5, and Nova must hear of the last five.
 /// `status` is given each request's number, and whether it names server 0.
 async fn five_servers_get_their_event(status: fn(usize, bool) -> u16) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -32,16 +32,16 @@ async fn five_servers_get_their_event(status: fn(usize, bool) -> u16) {
             .into_future(),
     );
     let site = Site::new().await;
-    let api =
-        site.server(&["--nova-url", &url, "--nova-auth", &site.file("nova", "token = 'x'")]).await;
+    let api = site.server(&[]).await;
     let network = api.create("a", "network", json!({})).await;
     for server in (0..6).map(Uuid::from_u128) {
         let port =
             json!({"network_id": network, "device_id": server, "device_owner": "compute:nova"});
-        api.create("a", "port", port).await;
+        let path = format!("/v2.0/ports/{}", api.create("a", "port", port).await);
+        assert_eq!(send(api.request("a", reqwest::Method::DELETE, &path)).await.status, 204);
     }
-    let subnet = json!({"network_id": network, "ip_version": 6, "cidr": "fd00::/64", "ipv6_address_mode": "slaac"});
-    api.create("a", "subnet", subnet).await;
+    let _sender =
+        site.server(&["--nova-url", &url, "--nova-auth", &site.file("nova", "token = 'x'")]).await;
     until(async || (1..6).all(|it| seen.lock().1.contains(&it))).await;
 }
 
