@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use meshgate_client::{Client, Error, StatusCode};
-use meshgate_model::HostRole;
+use meshgate_client::{Client, Error, Request, StatusCode};
+use meshgate_model::{HostRole, Revision};
 use meshgate_wire::operator::{Agent, Hosts};
 use serde::Serialize;
 use uuid::Uuid;
@@ -72,9 +72,15 @@ struct Move {
     error: Option<String>,
 }
 
+struct Plan {
+    sources: Vec<Agent>,
+    targets: Vec<String>,
+    moves: Vec<Move>,
+}
+
 pub async fn run(args: Args) -> Result<bool> {
     let (client, began) = (args.connection.client()?, Instant::now());
-    let (sources, mut moves) = plan(&client, &args).await?;
+    let Plan { sources, targets, mut moves } = plan(&client, &args).await?;
     if args.dry_run {
         moves.extend(incoming(&client, &sources).await?);
         args.output.print(&moves, |moves| listing(moves.iter()))?;
@@ -84,7 +90,7 @@ pub async fn run(args: Args) -> Result<bool> {
     ensure!(args.force || novas == 0, "nothing was moved: {}", refusal(novas));
     let bar = ProgressBar::new(moves.len() as u64).with_style(ProgressStyle::with_template(BAR)?);
     let carry_out = async |one: &mut Move| {
-        one.error = migrate(&client, one).await.err().map(|error| format!("{error:#}"));
+        one.error = migrate(&client, one, &targets).await.err().map(|error| format!("{error:#}"));
         bar.inc(1);
     };
     stream::iter(&mut moves).for_each_concurrent(usize::from(args.parallel), carry_out).await;
@@ -122,8 +128,7 @@ fn refusal(novas: usize) -> String {
     )
 }
 
-/// The hosts to empty, and the moves that do it.
-async fn plan(client: &Client, args: &Args) -> Result<(Vec<Agent>, Vec<Move>)> {
+async fn plan(client: &Client, args: &Args) -> Result<Plan> {
     let Hosts { mut hosts, first_after_gap, .. } = client.hosts().await?;
     hosts.retain(|agent| agent.role == HostRole::Host);
     let sources = match args.rack {
@@ -145,10 +150,10 @@ async fn plan(client: &Client, args: &Args) -> Result<(Vec<Agent>, Vec<Move>)> {
         .retain(|target| target.connected && sources.iter().all(|source| source.id != target.id));
     ensure!(!targets.is_empty(), "no other host is connected, so there is nowhere to move to");
 
-    let (mut moves, mut targets) = (Vec::new(), targets.iter().cycle());
+    let (mut moves, mut turns) = (Vec::new(), targets.iter().cycle());
     for source in &sources {
         let ports = client.ports_with("binding:host_id", &source.name).await?;
-        moves.extend(ports.into_iter().filter(|it| !it.is_subport()).zip(&mut targets).map(
+        moves.extend(ports.into_iter().filter(|it| !it.is_subport()).zip(&mut turns).map(
             |(port, target)| Move {
                 port: port.id,
                 nova: port.is_novas(),
@@ -159,7 +164,8 @@ async fn plan(client: &Client, args: &Args) -> Result<(Vec<Agent>, Vec<Move>)> {
             },
         ));
     }
-    Ok((sources.into_iter().cloned().collect(), moves))
+    let targets = targets.iter().map(|it| it.name.clone()).collect();
+    Ok(Plan { sources: sources.into_iter().cloned().collect(), targets, moves })
 }
 
 fn matching<'a>(hosts: &'a [Agent], patterns: &[String]) -> Result<Vec<&'a Agent>> {
@@ -174,13 +180,32 @@ fn matching<'a>(hosts: &'a [Agent], patterns: &[String]) -> Result<Vec<&'a Agent
     Ok(hosts.iter().filter(|host| patterns.iter().any(|pattern| matches(pattern, host))).collect())
 }
 
-async fn migrate(client: &Client, Move { port, from, to, .. }: &Move) -> Result<()> {
-    let prepared = match client.prepare_binding(*port, to).await {
-        // An interrupted run has prepared it. If the conflict is another, activation fails.
-        Err(Error::Refused { status: StatusCode::CONFLICT, .. }) => None,
-        reply => reply?.stamp,
-    };
-    client.wait(prepared.map(|stamp| stamp.revision), PREPARE_PATIENCE).await?;
+/// A host may be unable to take the port, for lack of its physical network. The next one is then tried.
+async fn prepare(client: &Client, one: &mut Move, targets: &[String]) -> Result<Option<Revision>> {
+    let first = targets.iter().position(|it| *it == one.to).unwrap_or_default();
+    let mut others = targets[first + 1..].iter().chain(&targets[..first]);
+    loop {
+        let conflict = match client.prepare_binding(one.port, &one.to).await {
+            Err(error @ Error::Refused { status: StatusCode::CONFLICT, .. }) => error,
+            reply => return Ok(reply?.stamp.map(|stamp| stamp.revision)),
+        };
+        let listed: serde_json::Value = client
+            .call(Request::get(format!("/v2.0/ports/{}/bindings", one.port)))
+            .await?
+            .json()?;
+        let mut bindings = listed["bindings"].as_array().into_iter().flatten();
+        match (bindings.find(|it| it["host"] != one.from), others.next()) {
+            // An interrupted run has prepared it.
+            (Some(binding), _) if binding["host"] == one.to => return Ok(None),
+            (None, Some(next)) => one.to.clone_from(next),
+            _ => return Err(conflict.into()),
+        }
+    }
+}
+
+async fn migrate(client: &Client, one: &mut Move, targets: &[String]) -> Result<()> {
+    client.wait(prepare(client, one, targets).await?, PREPARE_PATIENCE).await?;
+    let Move { port, from, to, .. } = one;
     client.activate_binding(*port, to).await?;
     client.delete_binding(*port, from).await.context("moved, but its old binding remains")?;
     Ok(())

@@ -22,6 +22,9 @@ Examples:
 const HOSTS_SHOWN: usize = 12;
 const PORTS_SHOWN: usize = 12;
 
+/// Longer than an election.
+const STALE_MS: u64 = 3_000;
+
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -44,7 +47,7 @@ pub async fn run(args: Args) -> Result<bool> {
 async fn ask_every_server(client: &Client) -> Result<Status> {
     let ask = || join_all((0..client.urls().len()).map(|server| client.status_at(server)));
     let mut answers = ask().await;
-    let mut status = match answers.iter().flatten().next() {
+    let mut status = match answers.iter().flatten().min_by_key(|it| unheard(it)) {
         Some(status) => status.clone(),
         None => {
             let status = client.status().await?;
@@ -52,9 +55,15 @@ async fn ask_every_server(client: &Client) -> Result<Status> {
             status
         }
     };
-    let is_well = status.problems.is_empty();
+    let (is_well, best) = (status.problems.is_empty(), unheard(&status));
     for (url, answer) in client.urls().iter().zip(answers) {
         let problem = match answer {
+            Ok(other) if unheard(&other) > best => {
+                let what = if unheard(&other).0 == best.0 { "every relay" } else { "the store" };
+                Some(format!(
+                    "it does not reach {what} that another server does; check its network"
+                ))
+            }
             Ok(other) => other.problems.into_iter().next().filter(|_| is_well),
             Err(Error::Unknown(_)) => Some("it does not answer".to_owned()),
             Err(error) => Some(error.to_string()),
@@ -62,6 +71,12 @@ async fn ask_every_server(client: &Client) -> Result<Status> {
         status.problems.extend(problem.map(|problem| format!("API server {url}: {problem}")));
     }
     Ok(status)
+}
+
+/// Whether that server lacks the store, and how many relays. One that is cut off would blame them.
+fn unheard(status: &Status) -> (bool, usize) {
+    let lacks_store = status.stale_ms.is_none_or(|it| it > STALE_MS);
+    (lacks_store, status.relays.iter().filter(|it| !it.connected).count())
 }
 
 fn render(status: &Status, all: bool) -> String {

@@ -1,8 +1,10 @@
 //! `meshgate wait`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use futures_util::future::join_all;
+use meshgate_client::Client;
 use meshgate_model::{Epoch, Revision};
 use meshgate_wire::operator::Wait;
 
@@ -35,14 +37,34 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<bool> {
-    let client = args.connection.client()?;
+    let (client, began) = (args.connection.client()?, Instant::now());
     let mut wait = client.wait(args.revision, args.timeout).await?;
+    // An agent also looks absent to a server that does not reach its relay.
+    for server in servers_that_hear(&client, &wait.absent).await {
+        if wait.done {
+            let absent = wait.absent;
+            wait = server
+                .wait(Some(wait.revision), args.timeout.saturating_sub(began.elapsed()))
+                .await?;
+            wait.absent.retain(|it| absent.contains(it));
+        }
+    }
     if !wait.done && client.status().await?.revision < wait.revision {
         // No agent is to blame for lacking what the store lacks.
         wait.stragglers.clear();
     }
     args.output.print(&wait, render)?;
     Ok(wait.done)
+}
+
+async fn servers_that_hear(client: &Client, names: &[String]) -> Vec<Client> {
+    let ask = async |server| {
+        let status = client.status_at(server).await.ok()?;
+        let mut agents = status.hosts.iter().chain(&status.gateways);
+        agents.any(|it| it.connected && names.contains(&it.name)).then(|| client.only(server))
+    };
+    let servers = (0..client.urls().len()).filter(|_| !names.is_empty());
+    join_all(servers.map(ask)).await.into_iter().flatten().collect()
 }
 
 fn render(Wait { revision, done, stragglers, absent, closed }: &Wait) -> String {

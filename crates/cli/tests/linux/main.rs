@@ -36,6 +36,7 @@ mod migration;
 mod namespace;
 mod nat;
 mod offloads;
+mod operators;
 mod overload;
 mod pauses;
 mod private_vlans;

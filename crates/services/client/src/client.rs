@@ -29,6 +29,11 @@ impl Client {
         Self { transport, urls: urls.into(), token: token.into(), timeout: ATTEMPT_TIMEOUT }
     }
 
+    /// A client of one of those servers alone.
+    pub fn only(&self, server: usize) -> Self {
+        Self { urls: self.urls[server..=server].into(), ..self.clone() }
+    }
+
     /// The same client as another user.
     pub fn with_token(&self, token: &str) -> Self {
         Self { token: token.into(), ..self.clone() }

@@ -82,6 +82,10 @@ fn reconcile(fleet: &mut Edit<'_>, view: &View, agents: &[Host]) -> Result<Fleet
         retired.push(name);
     }
     let listed = Vec::from_iter(missing.values().copied().cloned());
+    // The file does not say in which order they first came. A gap in their ids keeps racks from being counted.
+    if listed.iter().any(|it| it.role == meshgate_model::HostRole::Host) {
+        fleet.take_id();
+    }
     hosts::enrol(fleet, view, &listed, hosts::Earlier::Good)?;
     Ok(FleetChanges { enrolled: missing.into_keys().map(str::to_owned).collect(), retired })
 }

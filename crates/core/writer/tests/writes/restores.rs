@@ -77,7 +77,9 @@ fn restore_with(rig: &mut Rig, backup: Store, agents: &[Host]) -> FleetChanges {
     rig.store = backup.restored_over(None);
     let (mut tenants, epoch) = (rig.store.snapshot().tenants, rig.store.revision.epoch());
     // The epoch's first version is the one that this makes.
-    tenants[0].head.version = Version::ZERO;
+    if let Some(fleet) = tenants.first_mut() {
+        fleet.head.version = Version::ZERO;
+    }
     let changes = set_fleet(&mut tenants, agents, epoch, (1, 0)).unwrap();
     let Change { tenant, head, records } = tenants.swap_remove(0);
     let records = records.into_iter().map(|(id, record)| (id, record.unwrap()));
@@ -318,6 +320,16 @@ fn a_backup_of_the_first_release_leaves_a_receipt_for_a_second_restore() {
         hand_back(rig, tenant, &receipt);
         assert_eq!(keys(rig, tenant).sending, sending);
     }
+}
+
+#[test]
+fn hosts_from_a_fleet_file_have_no_known_place_in_the_order_of_enrolment() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let fleet = in_service(rig);
+    restore_with(rig, Store::default(), &fleet);
+    let view = rig.servers[0].cache.view();
+    let first = view.first_host_after_gap().unwrap();
+    assert!(view.hosts().all(|(id, _)| id.serial() >= first.serial()));
 }
 
 #[test]
