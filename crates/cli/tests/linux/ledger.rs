@@ -156,8 +156,9 @@ fn a_retirement_waits_for_a_paused_hosts_counts_or_the_bill_names_that_host() {
     cloud.operate("retire host-0");
     going_on.join().unwrap();
     pause(cloud.pid("host-1"));
-    assert!(cloud.operate("retire host-1").contains("did not answer"));
+    let (code, text) = cloud.meshgate("retire host-1");
     resume(cloud.pid("host-1"));
+    assert!(code == 0 && text.contains("did not answer"), "{text}");
     let usage = ask(&cloud, "usage");
     assert!(usage["rows"][0]["outside"]["sent_bytes"].as_u64() >= Some(84), "{usage}");
     assert!(usage["silent_hosts"].as_array().unwrap().contains(&json!("host-1")), "{usage}");
