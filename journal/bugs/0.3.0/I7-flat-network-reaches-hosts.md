@@ -3,8 +3,8 @@
 - **Found by** an outside test of isolation.
 - **Seen:** A socket on a host's underlay address got 20 of 20 datagrams.
 - **Cause:** The agent only listened on the device, and the kernel's default `rp_filter` is 0.
-- **Fix:** The agent turns that filter on for the device. Packets from no address, which it would pass, leave a VM only for DHCP and the like.
+- **Fix:** A tc filter drops untagged IP and ARP while the device has no address. The agent also turns `rp_filter` on, for a device that has only IPv6. Packets from no address, which it would pass, leave a VM only for DHCP and the like.
 - **Test:** `provider::a_flat_network_reaches_no_socket_of_a_host`.
 - **Cost:** none that was measured.
-- **Tried or rejected:** A tc filter, as on TAPs. It would cut off a host whose device gets its address later, or carries a macvlan.
+- **Tried or rejected:** `rp_filter` alone, since a tc filter can cut a host off. The case still failed: it sets `rp_filter` to 0 afterwards, as a reload of the host's settings does.
 - **Remains:** IPv6 must still be turned off on that device, as documented. DHCP broadcasts still reach a server that runs on a host.

@@ -476,16 +476,33 @@ fn a_migrating_guest_keeps_its_physical_connections_and_gets_no_frame_twice() {
 #[test]
 fn a_flat_network_reaches_no_socket_of_a_host() {
     let Some(site) = Site::start() else { return };
-    site.cloud.fleet.run("echo 0 > /proc/sys/net/ipv4/conf/all/rp_filter");
-    let guest = site.boot(&site.network(None), HOSTS[0], json!({}));
-    let (in_host, in_guest) = (listen(&site.cloud.fleet, OPEN_PORT), listen(&guest, OPEN_PORT));
+    let (fleet, guest) = (&site.cloud.fleet, site.boot(&site.network(None), HOSTS[0], json!({})));
     site.switch.run("ip route add default dev lan");
-    let machine = listen(&site.switch, 0);
-    in_guest.set_nonblocking(true).unwrap();
-    eventually("the broadcast has passed the host's device", || {
-        machine.send_to(b"from the wire", (Ipv4Addr::BROADCAST, OPEN_PORT)).unwrap();
-        in_guest.recv(&mut [0; 64]).is_ok()
+    let (machine, mut port) = (listen(&site.switch, 0), 20_000);
+    let in_guest = listen(&guest, OPEN_PORT);
+    in_guest.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    let mut reaches_host = || {
+        port += 1;
+        let in_host = listen(fleet, port);
+        eventually("a later broadcast has passed the host's device", || {
+            let (sent, mut got) = (port.to_be_bytes(), [0; 2]);
+            for to in [port, OPEN_PORT] {
+                machine.send_to(&sent, (Ipv4Addr::BROADCAST, to)).unwrap();
+            }
+            std::iter::from_fn(|| in_guest.recv(&mut got).ok().map(|_| got)).any(|it| it == sent)
+        });
+        in_host.send_to(b"own", (Ipv4Addr::LOCALHOST, port)).unwrap();
+        in_host.recv(&mut [0; 64]).unwrap() != b"own".len()
+    };
+    assert!(!reaches_host());
+
+    for name in HOSTS {
+        fleet.run(&format!("echo 1 > /proc/sys/net/ipv6/conf/{name}/disable_ipv6"));
+    }
+    eventually("a reload of the host's settings changes nothing", || {
+        fleet.run("for it in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $it; done");
+        !reaches_host()
     });
-    in_host.send_to(b"own", (Ipv4Addr::LOCALHOST, OPEN_PORT)).unwrap();
-    assert_eq!(in_host.recv(&mut [0; 64]).unwrap(), b"own".len());
+    fleet.run(&format!("ip address add 192.0.2.250/24 dev {}", HOSTS[0]));
+    eventually("a device with an address is the host's too", &mut reaches_host);
 }

@@ -1,7 +1,7 @@
 //! Keeps a physical network's IPv4 from the host's kernel, which sees each frame that the agent does.
 //!
-//! With a reverse path filter, a device that has no address takes no packet and answers no ARP question. One that has
-//! an address works as before, so unlike a filter of our own, this cannot cut a host off.
+//! With a reverse path filter, a device that has no IPv4 address takes no packet and answers no ARP question. One that has
+//! an address works as before.
 
 use std::{fs, io};
 

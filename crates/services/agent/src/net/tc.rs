@@ -23,6 +23,8 @@ const TCA_TBF_PARMS: u16 = 1;
 const TBF_RATE_AT: usize = 8;
 const TCA_TBF_RATE64: u16 = 4;
 
+const OWN_HANDLE: u32 = 77;
+
 const ETH_P_ALL: u16 = 3;
 
 /// Its code, its jump if true, its jump if false, and its operand.
@@ -32,6 +34,8 @@ pub type Instruction = (u16, u8, u8, u32);
 #[derive(Clone, Copy)]
 pub enum Hook {
     Ingress,
+    /// The same, beside any filter that the device's operator has there.
+    SharedIngress,
     Egress,
 }
 
@@ -45,7 +49,7 @@ pub fn install(
     program: &[Instruction],
 ) -> io::Result<()> {
     let kind = match hook {
-        Hook::Ingress => "ingress",
+        Hook::Ingress | Hook::SharedIngress => "ingress",
         Hook::Egress => "clsact",
     };
     let qdisc = Message::NewQueueDiscipline(message(ifindex, kind, QDISC, TcHandle::INGRESS));
@@ -105,10 +109,11 @@ fn filter(ifindex: u32, hook: Hook, program: &[Instruction]) -> Message {
     let options = options.map(|(kind, value)| TcOption::Other(DefaultNla::new(kind, value)));
     // The first of these suits an `ingress` qdisc and a `clsact` one alike.
     let minor = match hook {
-        Hook::Ingress => TcHandle::MIN_INGRESS,
+        Hook::Ingress | Hook::SharedIngress => TcHandle::MIN_INGRESS,
         Hook::Egress => TcHandle::MIN_EGRESS,
     };
-    let mut filter = message(ifindex, "bpf", TcHandle::from(1), TcHandle { minor, ..QDISC });
+    let handle = if matches!(hook, Hook::SharedIngress) { OWN_HANDLE } else { 1 };
+    let mut filter = message(ifindex, "bpf", TcHandle::from(handle), TcHandle { minor, ..QDISC });
     // The first priority, for every protocol.
     filter.header.info = 1 << 16 | u32::from(ETH_P_ALL.to_be());
     filter.attributes.push(TcAttribute::Options(options.into()));

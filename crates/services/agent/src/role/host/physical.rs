@@ -1,6 +1,6 @@
 //! A host's devices on physical networks.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use meshgate_datapath::{DropReason, PhysicalNetwork, Wire};
@@ -8,7 +8,7 @@ use meshgate_sys::tun;
 use meshgate_wire::offload::Framing;
 use mio::Registry;
 
-use crate::net::{Device, DeviceFile, Outbound, Source, reverse_path};
+use crate::net::{Device, DeviceFile, Outbound, Source, physical_filter::PhysicalFilter};
 
 /// Their numbers as a [`Source::Device`] begin here, far above any TAP's.
 const FIRST_NUMBER: usize = 1 << 48;
@@ -20,6 +20,8 @@ pub struct PhysicalDevices {
     pub names: Arc<[(String, String)]>,
     /// In the same order.
     devices: Vec<(PhysicalNetwork, Option<Arc<Device>>)>,
+    /// By the same numbers.
+    filters: BTreeMap<usize, PhysicalFilter>,
     /// The first worker's, if there is anything for it to read.
     registry: Option<Registry>,
     pub retry_at: Option<Duration>,
@@ -36,6 +38,7 @@ impl PhysicalDevices {
             names: names.into(),
             devices: names.iter().map(|it| (PhysicalNetwork::named(&it.0), None)).collect(),
             registry: (!names.is_empty()).then(|| registry.try_clone()).transpose()?,
+            filters: BTreeMap::new(),
             retry_at: None,
         };
         all.attach(Duration::ZERO)
@@ -59,9 +62,7 @@ impl PhysicalDevices {
             if device.is_none()
                 && let Some(file) = tun::attach_promiscuous(name)?
             {
-                if let Err(error) = reverse_path::enable_filter(name) {
-                    tracing::error!(device = name, %error, "cannot keep this network from the host's kernel; set its rp_filter to 2");
-                }
+                self.filters.insert(at, PhysicalFilter::start(name.clone())?);
                 Source::Device(FIRST_NUMBER + at).watch(&file, registry)?;
                 *device = Some(
                     Device { offers_ufo: false, ..Device::new(file, Framing::Ethernet) }.into(),
