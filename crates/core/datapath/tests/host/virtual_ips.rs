@@ -579,3 +579,16 @@ fn a_public_ipv6_address_that_no_config_names_is_claimed_by_its_announcement() {
     world.settle();
     assert!(world.frames_at(vm).any(|it| it.ends_with(b"call")));
 }
+
+#[test]
+fn an_old_master_stands_in_for_a_holder_whose_host_answers_nobody() {
+    let mut it = Cluster::new();
+    [0, 1].into_iter().for_each(|master| it.announce(master));
+    it.run(20_000, &[0, 1]);
+    it.world.hosts[1].kill();
+    it.run(15_000, &[0]);
+    it.assert_holder(0);
+    it.world.restart(1, Disk::Kept);
+    it.run(3_000, &[0, 1]);
+    it.assert_holder(1);
+}

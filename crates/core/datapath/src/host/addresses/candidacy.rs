@@ -27,6 +27,9 @@ pub const ROUND: Millis = Millis(250);
 /// A guest that leaves so many questions of its own host unanswered does not have the address.
 pub const SILENT_ROUNDS: u32 = 3;
 
+/// The gateways are asked about a holder whose host has left so many rounds unanswered. An agent restarts sooner.
+const ROUNDS_BEFORE_WITNESS: u32 = 32;
+
 pub struct Candidacy {
     /// The MAC that it would claim with.
     pub mac: Mac,
@@ -41,6 +44,8 @@ pub struct Candidacy {
     writes_clear_at: Time,
     saved_number: u64,
     contest: Option<Contest>,
+    /// [`ROUNDS_BEFORE_WITNESS`], doubled each time that it has stood in for a silent holder, until one answers.
+    patience: u32,
     pub used_at: Time,
 }
 
@@ -53,6 +58,8 @@ struct Contest {
     is_running: bool,
     /// How many questions this port's guest has left unanswered.
     own_silence: u32,
+    /// The same for the holder's host.
+    holder_silence: u32,
     /// The holder whose host has said, in this round, that its guest lacks the address.
     given_up_by: Option<Id>,
 }
@@ -68,6 +75,7 @@ impl Candidacy {
             writes_clear_at: now,
             saved_number: 0,
             contest: None,
+            patience: ROUNDS_BEFORE_WITNESS,
             used_at: now,
         }
     }
@@ -135,8 +143,13 @@ impl Candidacy {
 
     /// One that is under way goes on, and gives this port's guest its full time to answer.
     pub fn begin_contest(&mut self, now: Time) {
-        let new =
-            Contest { round_at: Time::NEVER, is_running: false, own_silence: 1, given_up_by: None };
+        let new = Contest {
+            round_at: Time::NEVER,
+            is_running: false,
+            own_silence: 1,
+            holder_silence: 0,
+            given_up_by: None,
+        };
         let contest = self.contest.get_or_insert(new);
         (contest.round_at, contest.is_running) = (contest.round_at.min(now + ROUND), false);
         contest.own_silence = contest.own_silence.min(1);
@@ -165,6 +178,25 @@ impl Candidacy {
         self.contest.as_mut().map(|it| it.given_up_by = Some(holder)).is_some()
     }
 
+    pub fn hear_holder(&mut self) {
+        if let Some(contest) = &mut self.contest {
+            (contest.holder_silence, self.patience) = (0, ROUNDS_BEFORE_WITNESS);
+        }
+    }
+
+    pub fn needs_witness(&self) -> bool {
+        self.contest.as_ref().is_some_and(|it| it.holder_silence > self.patience)
+    }
+
+    /// A gateway gets no answer from the holder either. Returns whether that counts as the holder's lack.
+    pub fn hear_witness(&mut self, holder: Id) -> bool {
+        let counts = self.needs_witness() && self.hear_lack(holder);
+        if counts {
+            self.patience = self.patience.saturating_mul(2);
+        }
+        counts
+    }
+
     pub fn is_given_up_by(&self, holder: Id) -> bool {
         self.contest.as_ref().is_some_and(|it| it.given_up_by == Some(holder))
     }
@@ -185,6 +217,7 @@ impl Candidacy {
         }
         let own_silence = contest.own_silence.saturating_add(1);
         *contest = Contest { round_at: now + ROUND, own_silence, given_up_by: None, ..*contest };
+        contest.holder_silence = contest.holder_silence.saturating_add(1);
         self.used_at = now;
         true
     }

@@ -11,6 +11,7 @@ use crate::{
     Counter, DropReason,
     claim_file::WITHDRAWN,
     host::output::Hint,
+    migration::Message,
     tables::{Holder, Ports},
     time::Time,
 };
@@ -140,13 +141,19 @@ impl Addresses {
         }
     }
 
-    /// A port's own host says that its guest lacks an address. A local guest that still answers for it then gets it.
-    pub(super) fn hear_lack(&mut self, port: ObjectRef, address: IpAddr, host: &mut Parts) {
+    /// Gives news of a port's address to the local ports that want it. Where `hear` says so, their guests are asked again:
+    /// if that port lacks the address, one that still answers for it then gets it.
+    pub(super) fn tell_rivals(
+        &mut self,
+        (port, address): (ObjectRef, IpAddr),
+        host: &mut Parts,
+        hear: impl Fn(&mut Candidacy) -> bool,
+    ) {
         let network = host.tables(port.tenant).and_then(|it| Some(it.get(port.id)?.network()));
         for guest in network.map(|it| host.guests_on(port.tenant, it)).unwrap_or_default() {
             let candidacy =
                 self.ports.get_mut(&guest).and_then(|it| it.candidacies.get_mut(&address));
-            if candidacy.is_some_and(|it| it.hear_lack(port.id)) {
+            if candidacy.is_some_and(&hear) {
                 host.ask_guest(guest, address);
             }
         }
@@ -283,14 +290,23 @@ impl Addresses {
             let holder = tables.holder(network, address);
             let has_precedence = holder.is_some_and(|it| has_precedence(tables, port.id, it));
             if candidacy.poll_contest(has_precedence, host.now) {
-                rounds.push((address, holder.filter(|_| !has_precedence).map(|it| it.port)));
+                rounds.push((
+                    address,
+                    holder.filter(|_| !has_precedence).map(|it| it.port),
+                    candidacy.needs_witness(),
+                ));
             } else if candidacy.awaits_frame() {
                 self.silent.insert(port);
             }
         }
-        for (address, holder) in rounds {
+        for (address, holder, needs_witness) in rounds {
             host.ask_guest(port, address);
-            holder.into_iter().for_each(|it| self.ask(port, &[it], address, host));
+            let Some(id) = holder else { continue };
+            self.ask(port, &[id], address, host);
+            let holder = ObjectRef { id, ..port };
+            if needs_witness && host.network_of_guest(holder).is_none() {
+                host.tell_gateways(holder, &Message::WhoHas { address });
+            }
         }
     }
 

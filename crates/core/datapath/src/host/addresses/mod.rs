@@ -80,6 +80,8 @@ pub enum AddressEvent {
     WhoHas(HostRef, IpAddr),
     /// Its own host says that its guest does not answer for this address.
     Lacks(IpAddr),
+    /// A gateway says that its host does not answer for this address.
+    Unanswered(IpAddr),
     /// It has sent a frame from this MAC, which is not its own.
     Bridged(Mac),
     /// A VM with this MAC has moved in behind it.
@@ -181,10 +183,21 @@ impl Addresses {
     pub fn handle(&mut self, port: ObjectRef, event: AddressEvent, host: &mut Parts) {
         match event {
             AddressEvent::Stated(statement) => self.hear_guest(port, statement, host),
-            AddressEvent::Reported(statement) => self.hear_of_guest(port, statement, host),
+            AddressEvent::Reported(statement) => {
+                self.tell_rivals((port, statement.address), host, |it| {
+                    it.hear_holder();
+                    false
+                });
+                self.hear_of_guest(port, statement, host)
+            }
+            AddressEvent::Unanswered(address) => {
+                self.tell_rivals((port, address), host, |it| it.hear_witness(port.id))
+            }
             AddressEvent::Claims(from, claims) => self.hear_claims((from, port), claims, host),
             AddressEvent::WhoHas(asker, address) => self.ask_for((asker, port), address, host),
-            AddressEvent::Lacks(address) => self.hear_lack(port, address, host),
+            AddressEvent::Lacks(address) => {
+                self.tell_rivals((port, address), host, |it| it.hear_lack(port.id))
+            }
             AddressEvent::Bridged(mac) => {
                 host.tables_mut(port.tenant).into_iter().for_each(|it| it.learn_mac(port.id, mac));
             }
@@ -353,7 +366,7 @@ impl Addresses {
             return;
         }
         if Some(asker.id) == host.config.id() {
-            self.hear_lack(port, address, host);
+            self.tell_rivals((port, address), host, |it| it.hear_lack(port.id));
         } else {
             host.send(asker, port, &Message::Lacks { address });
         }

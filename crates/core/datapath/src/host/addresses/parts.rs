@@ -111,18 +111,22 @@ impl Parts<'_> {
         self.send_to_each(about, receivers.collect(), message);
     }
 
+    pub(super) fn tell_gateways(&mut self, about: ObjectRef, message: &Message) {
+        for (&id, &tunnel) in &self.config.fleet.gateways {
+            self.output.state_message(
+                self.config,
+                HostRef { id, tunnel },
+                about,
+                message,
+                self.sink,
+            );
+        }
+    }
+
     pub(super) fn spread(&mut self, port: ObjectRef, claims: &[AddressClaim]) {
         for claims in claims.chunks(CLAIMS_PER_MESSAGE) {
             let message = Message::Claims { claims: claims.to_vec() };
-            for (&id, &tunnel) in &self.config.fleet.gateways {
-                self.output.state_message(
-                    self.config,
-                    HostRef { id, tunnel },
-                    port,
-                    &message,
-                    self.sink,
-                );
-            }
+            self.tell_gateways(port, &message);
             self.tell_hosts(port, message);
         }
     }

@@ -1,0 +1,35 @@
+//! Asks for a virtual IP on behalf of a host that gets no answer from its holder's host.
+//!
+//! That host alone cannot tell a dead holder from a cut between the two, in which the address must stay where it is.
+
+use std::net::IpAddr;
+
+use meshgate_model::ObjectRef;
+
+use crate::{
+    fragments::FragmentTable,
+    time::{Millis, Time},
+};
+
+/// A holder counts as silent after questions for this long.
+const SILENCE: Millis = Millis(2_000);
+
+/// With more, the tenant that has the most loses its oldest.
+const MAX_QUESTIONS: usize = 4_096;
+
+/// Since when each has been unanswered. One that is not repeated is forgotten.
+#[derive(Debug, Default)]
+pub struct Witness(FragmentTable<(ObjectRef, IpAddr), Time, MAX_QUESTIONS>);
+
+impl Witness {
+    /// Notes a question, and returns whether the port's host is silent.
+    pub fn ask(&mut self, port: ObjectRef, address: IpAddr, now: Time) -> bool {
+        let since = self.0.get((port, address), now).unwrap_or(now);
+        self.0.insert(port.tenant, (port, address), since, now);
+        now >= since + SILENCE
+    }
+
+    pub fn hear_answer(&mut self, port: ObjectRef, address: IpAddr, now: Time) {
+        self.0.insert(port.tenant, (port, address), now, now);
+    }
+}
