@@ -15,7 +15,7 @@ use crate::{
     balancer::{Service, link_to},
     conntrack::{Flow, Found, NatKind, Origin, Side, State},
     pipeline::{
-        CtState, Firewall, Plan, Rejection, Sender, View,
+        CtState, Firewall, FollowUp, Plan, Rejection, Sender, View,
         conntrack::{self, Packet, Peer},
         established, route, stateless,
     },
@@ -145,6 +145,16 @@ pub fn reply<'a>(
             || !tcp.flags.has(TcpFlags::SYN) && is_left_over(tcp))
         && !flow.is_answered_by(tcp)
     {
+        // Such a port has no flow for a direct connection from the same socket address, which the reset would end.
+        if !view.port.is_stateful()
+            && flow.reply.destination == flow.original.source
+            && !flow.proto.has_answered(Side::Vm)
+        {
+            return Err(Rejection {
+                reason: DropReason::TupleTaken,
+                follow_up: FollowUp::Forget(found.slot),
+            });
+        }
         if tcp.payload_len > 0 || tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN) {
             return Err(DropReason::NoFlow.into());
         }

@@ -454,3 +454,16 @@ fn a_networks_owner_is_in_no_guests_group_by_way_of_that_guests_balancer() {
     let forged = world.packet(friend, VIP, Kind::Udp);
     assert_eq!((world.send(owner, &forged), world.drops(DropReason::IngressDenied)), (None, 1));
 }
+
+#[test]
+fn a_balanced_call_from_the_port_of_a_direct_connection_leaves_an_untracked_member_that_one() {
+    let mut site = Site::new(true, 1);
+    let (world, vm) = (&mut site.world, site.members[0].1);
+    world.edit(|cloud| cloud.port(vm).port_security = false);
+    let direct = world.connect(site.client, "10.0.0.101:8080", TCP).unwrap();
+    let syn = Packet::new(direct.request.from, VIP.parse().unwrap(), Kind::tcp("S", 1 << 30, 0));
+    world.send(site.client, &syn).unwrap();
+    let challenge = Packet { data: Vec::new(), ..direct.response.clone() };
+    assert_eq!(world.send(vm, &challenge), None, "the new socket would answer with a reset");
+    assert!(world.works(&direct));
+}
