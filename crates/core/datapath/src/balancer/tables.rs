@@ -5,7 +5,7 @@ use std::{
     net::IpAddr,
 };
 
-use meshgate_model::{Balancer, Id, Listener, Member, Object};
+use meshgate_model::{Balancer, Id, Listener, Member, Object, Version};
 use meshgate_wire::packet::FlowKey;
 
 use super::{Health, pool::PoolTable};
@@ -43,10 +43,14 @@ pub struct Balancers {
     by_address: Ids<IpAddr>,
     /// Listeners, by balancer, protocol and port.
     by_service: Ids<(Id, u8, u16)>,
+    /// Listeners that have a connection limit, by protocol and port.
+    limited: Ids<(u8, u16)>,
     /// Listeners, by their pool.
     by_pool: Ids<Id>,
     /// Members, by their port and their pool.
     by_port: Ids<(Id, Id)>,
+    /// The version of their last edit. Each clears it, and a host then sets it.
+    pub edited_at: Option<Version>,
 }
 
 /// A listener that carries connections, with its balancer and its pool.
@@ -99,7 +103,16 @@ impl Balancers {
         self.service_of(id, None).ok()
     }
 
-    /// Those that use this pool.
+    pub fn has_limits(&self) -> bool {
+        !self.limited.0.is_empty()
+    }
+
+    /// Whether a client's tuple may be for one with a connection limit, even if its address has gone.
+    pub fn may_limit(&self, key: &FlowKey) -> bool {
+        self.limited.get((key.protocol, key.destination_port)).next().is_some()
+    }
+
+    /// The listeners that use this pool.
     pub fn listeners_of(&self, pool: Id) -> impl Iterator<Item = Service<'_>> {
         self.by_pool.get(pool).filter_map(|id| self.listener(id))
     }
@@ -177,6 +190,7 @@ impl Balancers {
     }
 
     fn put(&mut self, id: Id, object: Object) {
+        self.edited_at = None;
         match object {
             Object::Balancer(balancer) => self.set_balancer(id, Some(balancer)),
             Object::Listener(listener) => self.set_listener(id, Some(listener)),
@@ -195,6 +209,12 @@ impl Balancers {
 
     /// A delete does not say which kind it is of.
     fn remove(&mut self, id: Id) {
+        if self.balancers.contains_key(&id)
+            || self.listeners.contains_key(&id)
+            || self.pool_ids.contains_key(&id)
+        {
+            self.edited_at = None;
+        }
         self.set_balancer(id, None);
         self.set_listener(id, None);
         let pool_id = self.pool_ids.remove(&id).unwrap_or(id);
@@ -217,6 +237,9 @@ impl Balancers {
         let service = |it: &Listener| (it.balancer, it.protocol, it.protocol_port);
         let old = self.listeners.remove(&id);
         self.by_service.replace(id, [&old, &new].map(|it| it.as_ref().map(service)));
+        let limited =
+            |it: &Listener| it.connection_limit.and(Some((it.protocol, it.protocol_port)));
+        self.limited.replace(id, [&old, &new].map(|it| it.as_ref().and_then(limited)));
         self.by_pool.replace(id, [&old, &new].map(|it| it.as_ref().and_then(|it| it.pool)));
         self.listeners.extend(new.map(|it| (id, it)));
     }

@@ -13,6 +13,11 @@ use crate::slab::Slot;
 pub struct SlotSet(BTreeMap<Slot, u64>);
 
 impl SlotSet {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn insert(&mut self, slot: Slot) {
         *self.0.entry(slot / u64::BITS).or_default() |= 1 << (slot % u64::BITS);
     }

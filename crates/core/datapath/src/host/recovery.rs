@@ -147,6 +147,11 @@ pub fn after(
         Err(_) => return None,
     };
     let flow = ct_state.flow()?;
+    if flow.proto.is_cut()
+        && let Some(verdict) = balancer::check_return(host, local, flow, effects)
+    {
+        return Some(verdict);
+    }
     let refusal = match source {
         _ if !local.may_use(flow) => DropReason::Unconfirmed,
         Source::Peer(header) => {

@@ -281,3 +281,18 @@ fn a_member_of_a_remote_group_can_be_called_by_way_of_a_router_vm() {
     world.edit(|cloud| cloud.port(member).groups.clear());
     assert_eq!(reached(&mut world, "10.0.0.5:53"), None);
 }
+
+#[test]
+fn a_connection_whose_keepalive_met_a_missing_rule_outlasts_that_rules_return() {
+    let mut world = World::new();
+    let (client, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let all = ["10.0.0.6:80", SERVER].map(|to| world.connect(client, to, TCP).unwrap());
+    let rules = world.edit(|cloud| {
+        [Cloud::INGRESS, Cloud::EGRESS].map(|id| cloud.objects(client.tenant).remove(&id).unwrap())
+    });
+    assert!(all.iter().all(|it| world.is_dead(it)));
+    world.wait(2_000);
+    world.edit(|cloud| rules.map(|rule| cloud.add(0, rule)));
+    world.wait(75_000);
+    assert!(all.iter().all(|it| world.works(it)));
+}

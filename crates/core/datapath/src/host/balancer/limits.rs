@@ -12,6 +12,7 @@ use super::Event;
 use crate::{
     DropReason, Sink,
     balancer::{ASK_GAP, AskShare, HeldShare, RollCall, Service},
+    conntrack::{Flow, NatKind},
     host::{
         executor::Executor,
         queue::Wait,
@@ -19,7 +20,7 @@ use crate::{
         view::HostView,
     },
     migration::Message,
-    ports::Phase,
+    ports::{LocalPort, Phase},
     time::{Millis, Time},
 };
 
@@ -119,6 +120,19 @@ pub fn check(
     }
     let wait = Verdict::Defer(Wait::Member(port.tenant), port, DropReason::ConnectionLimit);
     (!has_room).then_some(wait)
+}
+
+/// The same for any flow that was cut, and so has not counted.
+#[cold]
+pub fn check_return(
+    host: &HostView,
+    local: &LocalPort,
+    flow: &Flow,
+    effects: &mut Vec<SideEffect>,
+) -> Option<Verdict> {
+    let view = host.of_port(local).ok().filter(|_| flow.nat == Some(NatKind::Balanced))?;
+    let (service, member) = view.member_of(flow)?;
+    check(host, (local.id(), service, member), host.now, effects)
 }
 
 impl Executor {

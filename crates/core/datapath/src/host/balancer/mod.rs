@@ -10,7 +10,7 @@ mod traffic;
 use std::time::Duration;
 
 pub use datagrams::await_lists;
-pub use limits::check as check_limit;
+pub use limits::{check as check_limit, check_return};
 use meshgate_model::{HostRef, Id, ObjectRef, TenantId};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},

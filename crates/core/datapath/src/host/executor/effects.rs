@@ -21,7 +21,7 @@ use crate::{
 
 impl Executor {
     #[inline]
-    pub(super) fn apply_side_effects(
+    pub(in crate::host) fn apply_side_effects(
         &mut self,
         effects: &mut Vec<SideEffect>,
         sink: &mut dyn Sink,

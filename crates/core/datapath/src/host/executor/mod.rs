@@ -92,6 +92,7 @@ pub struct Executor {
     pub qos: Qos,
     pub monitors: Monitors,
     pub listeners: Listeners,
+    pub cuts: super::cuts::Cuts,
     pub advertiser: Advertiser,
     /// No port needs to be reconciled before this.
     ports_due: Time,
@@ -135,6 +136,7 @@ impl Executor {
             qos: Qos::default(),
             monitors: Monitors::default(),
             listeners: Listeners::default(),
+            cuts: Default::default(),
             advertiser: Advertiser::default(),
             ports_due: now,
             side_effects: Vec::new(),
@@ -160,6 +162,7 @@ impl Executor {
         self.ports_due
             .min(self.addresses.due())
             .min(self.monitors.due())
+            .min(self.cuts.due(&self.flows).max(self.now))
             .min(self.gateways.due())
             .min(config.max(self.now))
     }
@@ -178,6 +181,7 @@ impl Executor {
             self.send_copies(tenant, sink);
             self.drain(sink);
         }
+        self.run_cuts(sink);
         self.run_monitors(sink);
         self.send_due_advertisements(sink);
         self.end_gateway_check(sink);
