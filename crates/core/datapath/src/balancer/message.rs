@@ -112,7 +112,7 @@ impl Listed {
 }
 
 /// One member's question to another: how much of a listener's connection limit do you hold?
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct AskShare {
     #[schema(1)]
@@ -130,10 +130,16 @@ pub struct AskShare {
     /// First give up what you do not use.
     #[schema(6)]
     pub reclaims: bool,
+    /// The most that the asker will hold. Release 0.3.0 does not say.
+    #[schema(7)]
+    pub claim: Option<u32>,
+    /// Silent members of which the asker has heard nothing.
+    #[schema(8)]
+    pub unknown: Vec<Id>,
 }
 
 /// The answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct HeldShare {
     #[schema(1)]
@@ -143,6 +149,9 @@ pub struct HeldShare {
     /// The most that it will have open before it has asked all others. It is at least `open`.
     #[schema(3)]
     pub held: u32,
+    /// The most that each of the question's unknown members may hold, as far as this one knows.
+    #[schema(4)]
+    pub bounds: Vec<(Id, u32)>,
 }
 
 /// A gateway's question whether a member has a connection.

@@ -105,6 +105,10 @@ impl PoolTable {
         self.members.len()
     }
 
+    pub fn newest_member(&self) -> Id {
+        self.members.last_key_value().map_or(Id(0), |it| *it.0)
+    }
+
     /// Oldest first.
     pub fn members_after(&self, id: Id) -> impl Iterator<Item = Id> {
         self.members.range((Bound::Excluded(id), Bound::Unbounded)).map(|it| *it.0)

@@ -26,7 +26,7 @@ pub struct RollCall<T> {
     reached: Id,
     open: BTreeMap<Id, Question<T>>,
     is_over: bool,
-    has_passed_over: bool,
+    passed_over: Vec<Id>,
 }
 
 impl<T: Copy + Default> RollCall<T> {
@@ -34,16 +34,16 @@ impl<T: Copy + Default> RollCall<T> {
         self.is_over
     }
 
-    /// Whether any member has stayed silent.
-    pub fn has_passed_over(&self) -> bool {
-        self.has_passed_over
+    /// The members that have stayed silent.
+    pub fn passed_over(&self) -> &[Id] {
+        &self.passed_over
     }
 
     /// The questions to send now. `after` gives the member that follows an id.
     pub fn poll(&mut self, after: impl Fn(Id) -> Option<Id>, now: Time) -> Vec<(Id, T)> {
         let silent =
             self.open.extract_if(.., |_, it| it.unanswered >= MAX_UNANSWERED && it.ask_at <= now);
-        self.has_passed_over |= silent.count() > 0;
+        self.passed_over.extend(silent.map(|it| it.0));
         self.insist(after, now)
     }
 

@@ -3,12 +3,16 @@
 //! Each member holds a *share* of the limit, and its host opens connections within that without asking. To get more
 //! it *counts*: it first raises its own claim, and then asks every other member what that holds. So of two members
 //! that count at once, at least one sees the other's claim. Nothing is saved, since a share that is lost is none.
+//! A silent member keeps what it [may hold](super::bounds).
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use meshgate_model::{Generation, Id, ObjectRef, TenantId, TokenBucket};
+use meshgate_model::{Generation, Id, Member, ObjectRef, TenantId, TokenBucket, Version};
 
-use super::Event;
+use super::{Event, bounds::Bounds};
 use crate::{
     DropReason, Sink,
     balancer::{ASK_GAP, AskShare, HeldShare, RollCall, Service},
@@ -24,11 +28,17 @@ use crate::{
     time::{Millis, Time},
 };
 
-/// A member that was passed over may still use its share. So new connections have the count repeated this often, without waiting.
+/// A member that was passed over may have less than it is taken to. So new connections have the count repeated this often, without waiting.
 const RECOUNT_GAP: Millis = Millis(1_000);
 
 /// For one tenant on one host. Beyond that, new connections wait.
 const QUESTIONS_PER_S: usize = 20_000;
+
+/// The most silent members that one count asks the others about.
+const MAX_UNKNOWN: usize = 32;
+
+/// So many of a tenant's members make their first count at a time.
+const FIRST_COUNTS: usize = 64;
 
 /// A listener, and a member of its pool on this host.
 pub type Holder = (ObjectRef, Id);
@@ -46,6 +56,10 @@ struct Share {
     /// No count starts before this.
     count_at: Time,
     recount_at: Option<Time>,
+    has_counted: bool,
+    bounds: Bounds,
+    /// The silent members of the last count that have none.
+    unknown: Vec<Id>,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +68,8 @@ struct Count {
     nonce: u64,
     started: Time,
     claim: u32,
+    /// A connection has started it.
+    is_awaited: bool,
     /// The sums of the answers.
     open: u32,
     held: u32,
@@ -63,13 +79,26 @@ struct Count {
 pub struct Limits {
     shares: BTreeMap<Holder, Share>,
     budgets: BTreeMap<TenantId, TokenBucket>,
+    /// These count before any connection comes, so as to have their bounds when a host falls silent.
+    uncounted: BTreeSet<Holder>,
 }
 
 impl Limits {
     /// Shares are parts of one limit and one pool, so they end with any edit of their listener.
     pub(super) fn forget(&mut self, listener: ObjectRef) {
         let own = (listener, Id(0))..=(listener, Id(u64::MAX));
-        self.shares.extract_if(own, |_, _| true).for_each(drop);
+        for (_, share) in self.shares.range_mut(own) {
+            let Share { generation, bounds, .. } = std::mem::take(share);
+            *share = Share { generation, bounds, ..Share::default() };
+        }
+    }
+
+    fn share_under(&mut self, holder: Holder, generation: Generation) -> &mut Share {
+        let share = self.shares.entry(holder).or_default();
+        if share.generation != generation {
+            *share = Share { generation, ..Share::default() };
+        }
+        share
     }
 
     pub(super) fn len(&self) -> usize {
@@ -83,17 +112,35 @@ impl Limits {
 }
 
 impl Share {
-    fn end_count(&mut self, (limit, open): (u32, u32), now: Time) {
+    fn end_count(&mut self, (service, version): (Service, Version), open: u32, now: Time) {
         let Some(count) = self.count.take() else { return };
-        self.allowed = count.claim.min(limit.saturating_sub(count.held));
-        self.full_at = (open.saturating_add(count.open) >= limit).then_some(count.started);
-        self.recount_at = count.call.has_passed_over().then_some(now + RECOUNT_GAP);
-        let has_failed = self.allowed <= open;
+        let (limit, even, silent) = (
+            service.listener.connection_limit.unwrap_or_default(),
+            even_share(service),
+            count.call.passed_over(),
+        );
+        self.bounds.note_even_share(even, silent.is_empty());
+        self.bounds.note_complete_after(service.pool.newest_member());
+        let strangers = self.bounds.follow_pool(version, |id| service.pool.member(id).is_some());
+        let bounds = silent.iter().map(|&it| self.bounds.of(it).unwrap_or(limit));
+        let held = bounds.chain([strangers]).fold(count.held, u32::saturating_add);
+        let room = count.claim.min(limit.saturating_sub(held));
+        self.allowed = if silent.is_empty() { room } else { room.min(even).max(self.allowed) };
+        let unknown = silent.iter().copied().filter(|&it| self.bounds.of(it).is_none());
+        (self.unknown, self.has_counted) = (unknown.take(MAX_UNKNOWN).collect(), true);
+        self.full_at =
+            (count.is_awaited && open.saturating_add(count.open) >= limit).then_some(count.started);
+        self.recount_at = (!silent.is_empty()).then_some(now + RECOUNT_GAP);
+        let has_failed = count.is_awaited && self.allowed <= open;
         if has_failed && (self.reclaims || self.full_at.is_some()) {
             self.count_at = now + ASK_GAP;
         }
         self.reclaims = has_failed;
     }
+}
+
+fn even_share(service: Service) -> u32 {
+    service.listener.connection_limit.unwrap_or_default() / service.pool.len().max(1) as u32
 }
 
 /// The verdict on a new connection for a member on `port`, unless it may be opened. It first `came` at that time.
@@ -136,21 +183,94 @@ pub fn check_return(
 }
 
 impl Executor {
+    /// Follows an object that an update has written: a listener, a member or a member's port.
+    pub(super) fn update_limits(
+        &mut self,
+        written @ ObjectRef { tenant, id }: ObjectRef,
+    ) -> Option<()> {
+        self.listeners.limits.forget(written);
+        let balancers =
+            self.config.tenant(tenant)?.balancers.as_ref().filter(|it| it.has_limits())?;
+        let (limits, has_limit) =
+            (&mut self.listeners.limits, |it: &Service| it.listener.connection_limit.is_some());
+        if let Some(service) = balancers.listener(id).filter(has_limit) {
+            for local in self.ports.iter().filter(|it| it.id().tenant == tenant) {
+                for holder in
+                    balancers.members_on(local.id().id, service.pool_id).map(|it| (written, it))
+                {
+                    // The limit is new, and any claim to it will come here.
+                    if local.phase() == Phase::Active
+                        && !limits.shares.contains_key(&holder)
+                        && !limits.uncounted.contains(&holder)
+                    {
+                        limits
+                            .share_under(holder, local.ownership().holds)
+                            .bounds
+                            .note_complete_after(Id(0));
+                    }
+                    limits.uncounted.insert(holder);
+                }
+            }
+        }
+        for id in balancers.members_of(id) {
+            let is_here = |it: &&Member| {
+                it.port.is_some_and(|id| self.ports.index_of(ObjectRef { tenant, id }).is_some())
+            };
+            let services = balancers
+                .member(id)
+                .filter(is_here)
+                .into_iter()
+                .flat_map(|it| balancers.listeners_of(it.pool));
+            for service in services.filter(has_limit) {
+                let holder = (ObjectRef { tenant, id: service.listener_id }, id);
+                // Nobody asks a member that is down, so the others take its share.
+                if service.member(id).is_none() {
+                    limits.shares.remove(&holder);
+                }
+                limits.uncounted.insert(holder);
+            }
+        }
+        if !limits.uncounted.is_empty() {
+            self.monitors.retry_at(tenant, self.now);
+        }
+        Some(())
+    }
+
+    /// Goes on with the counts that no connection waits for.
+    pub(super) fn make_first_counts(&mut self, tenant: TenantId, sink: &mut dyn Sink) {
+        let [first, last] = [0, u64::MAX].map(|it| (ObjectRef { tenant, id: Id(it) }, Id(it)));
+        let due = self.listeners.limits.uncounted.range(first..=last).take(FIRST_COUNTS);
+        for holder in Vec::from_iter(due.copied()) {
+            let share = self.listeners.limits.shares.get(&holder).filter(|it| it.has_counted);
+            let needs_count = |(service, local): &(Service, &LocalPort)| {
+                service.listener.connection_limit.is_some()
+                    && share.is_none_or(|it| it.generation != local.ownership().holds)
+            };
+            match self.view().holder(holder).filter(needs_count).map(|it| it.1.phase()) {
+                Some(Phase::Active) => self.count(holder, false, sink),
+                Some(_) => self.monitors.retry_at(tenant, self.now + ASK_GAP),
+                None => _ = self.listeners.limits.uncounted.remove(&holder),
+            }
+        }
+    }
+
     /// Starts a member's count if it may, or goes on with it.
-    pub(super) fn count(&mut self, holder @ (listener, member): Holder, sink: &mut dyn Sink) {
+    pub(super) fn count(
+        &mut self,
+        holder @ (listener, member): Holder,
+        is_awaited: bool,
+        sink: &mut dyn Sink,
+    ) {
         self.monitors.retry_at(listener.tenant, self.now + ASK_GAP);
         let (host, now) = (self.view(), self.now);
         let Some((service, local)) = host.holder(holder) else { return };
         let open = host.open_connections(listener.tenant, service, member);
         let (generation, members) = (local.ownership().holds, service.pool.len());
         // Half of an even share leaves room for members that need more, and those double theirs.
-        let even = service.listener.connection_limit.unwrap_or_default() / members as u32;
-        let claim = open.saturating_add((even / 2).max(open).max(1));
-        let Limits { shares, budgets } = &mut self.listeners.limits;
+        let claim = open.saturating_add((even_share(service) / 2).max(open).max(is_awaited.into()));
+        self.listeners.limits.share_under(holder, generation);
+        let Limits { shares, budgets, .. } = &mut self.listeners.limits;
         let share = shares.entry(holder).or_default();
-        if share.generation != generation {
-            *share = Share { generation, ..Share::default() };
-        }
         let (budget, clock) =
             (budgets.entry(listener.tenant).or_default(), Duration::from_millis(now.0));
         if share.count.is_none()
@@ -158,7 +278,8 @@ impl Executor {
             && budget.take(members - 1, QUESTIONS_PER_S, QUESTIONS_PER_S, clock)
         {
             let nonce = self.nonces.draw();
-            share.count = Some(Count { nonce, started: now, claim, ..Count::default() });
+            share.count =
+                Some(Count { nonce, started: now, claim, is_awaited, ..Count::default() });
         }
         self.ask_for_shares(holder, sink);
     }
@@ -171,14 +292,16 @@ impl Executor {
     ) -> Option<()> {
         let (asker, tenant, now) = (self.config.fleet.me?, listener.tenant, self.now);
         loop {
-            let service = self.config.tenant(tenant)?.balancers.as_ref()?.listener(listener.id)?;
+            let config = self.config.tenant(tenant)?;
+            let service = config.balancers.as_ref()?.listener(listener.id)?;
             let open = self.view().open_connections(tenant, service, from);
             let share = self.listeners.limits.shares.get_mut(&holder)?;
             let (count, reclaims) = (share.count.as_mut()?, share.reclaims);
             let other_after = |id| service.pool.members_after(id).find(|&it| it != from);
             let (due, nonce) = (count.call.poll(other_after, now), count.nonce);
+            let (claim, unknown) = (Some(count.claim.max(share.allowed)), share.unknown.clone());
             if count.call.is_over() {
-                share.end_count((service.listener.connection_limit?, open), now);
+                share.end_count((service, config.version), open, now);
                 // A packet that has started the count is held only after this.
                 self.monitors.retry_at(tenant, now);
                 self.queues.retry_waiting_for(Wait::Member(tenant));
@@ -188,40 +311,64 @@ impl Executor {
             }
             let port_of = |id| service.member(id).map(|it| ObjectRef { tenant, id: it.1 });
             for (to, port) in Vec::from_iter(due.into_iter().map(|(id, ())| (id, port_of(id)))) {
-                let question = AskShare { asker, listener: listener.id, from, to, nonce, reclaims };
+                let question = AskShare {
+                    asker,
+                    listener: listener.id,
+                    from,
+                    to,
+                    nonce,
+                    reclaims,
+                    claim,
+                    unknown: unknown.clone(),
+                };
                 let host = port.and_then(|it| self.view().location(it)).map(|it| it.host);
                 if let Some((host, port)) = host.filter(|it| it.id != asker.id).zip(port) {
                     let message = Message::AskShare(question.into());
                     self.output.state_message(&self.config, host, port, &message, sink);
-                } else if let Some(answer) = self.held_share(tenant, question) {
+                } else if let Some(answer) = self.held_share(tenant, question, Version::ZERO) {
                     self.add_share(tenant, answer);
                 }
             }
         }
     }
 
-    /// The answer to a question, unless the member's flows are on their way here.
-    pub(super) fn held_share(&mut self, tenant: TenantId, question: AskShare) -> Option<HeldShare> {
+    /// The answer to a question from config of that `version`, unless the member's flows are on their way here.
+    pub(super) fn held_share(
+        &mut self,
+        tenant: TenantId,
+        question: AskShare,
+        version: Version,
+    ) -> Option<HeldShare> {
         let (host, holder) =
             (self.view(), (ObjectRef { tenant, id: question.listener }, question.to));
         let Some((service, local)) = host.holder(holder) else {
             self.listeners.limits.shares.remove(&holder);
-            return Some(HeldShare { question, open: 0, held: 0 });
+            return Some(HeldShare { question, open: 0, held: 0, bounds: Vec::new() });
         };
         if local.phase() == Phase::Importing {
             return None;
         }
         let open = host.open_connections(tenant, service, question.to);
-        let held = self.listeners.limits.shares.get_mut(&holder).map_or(0, |share| {
-            if question.reclaims {
-                share.allowed = share.allowed.min(open);
-                // Of two that want the last room, the older member gets it.
-                let yielding = share.count.as_mut().filter(|_| question.from < question.to);
-                yielding.into_iter().for_each(|it| it.claim = it.claim.min(open));
-            }
-            share.allowed.max(share.count.as_ref().map_or(0, |it| it.claim))
-        });
-        Some(HeldShare { question, open, held: held.max(open) })
+        let (generation, even) = (local.ownership().holds, even_share(service));
+        let is_stranger = service.pool.member(question.from).is_none();
+        let share = self.listeners.limits.share_under(holder, generation);
+        share.bounds.note_even_share(even, false);
+        // An earlier question may have been overtaken.
+        let since = self.now.saturating_sub(ASK_GAP);
+        share.bounds.hear(question.from, question.claim.unwrap_or(u32::MAX), since, self.now);
+        if is_stranger {
+            share.bounds.note_stranger(question.from, version);
+        }
+        if question.reclaims {
+            share.allowed = share.allowed.min(open);
+            // Of two that want the last room, the older member gets it.
+            let yielding = share.count.as_mut().filter(|_| question.from < question.to);
+            yielding.into_iter().for_each(|it| it.claim = it.claim.min(open));
+        }
+        let held = share.allowed.max(share.count.as_ref().map_or(0, |it| it.claim)).max(open);
+        let unknown = question.unknown.iter().take(MAX_UNKNOWN);
+        let bounds = unknown.filter_map(|&id| Some((id, share.bounds.of(id)?))).collect();
+        Some(HeldShare { question, open, held, bounds })
     }
 
     pub(super) fn hear_share(&mut self, tenant: TenantId, answer: HeldShare, sink: &mut dyn Sink) {
@@ -234,13 +381,17 @@ impl Executor {
     fn add_share(
         &mut self,
         tenant: TenantId,
-        HeldShare { question, open, held }: HeldShare,
+        HeldShare { question, open, held, bounds }: HeldShare,
     ) -> Option<Holder> {
         let holder = (ObjectRef { tenant, id: question.listener }, question.from);
-        let count = self.listeners.limits.shares.get_mut(&holder)?.count.as_mut()?;
+        let share = self.listeners.limits.shares.get_mut(&holder)?;
+        let count = share.count.as_mut()?;
         (count.nonce == question.nonce && count.call.hear(question.to, ())).then(|| {
             (count.open, count.held) =
                 (count.open.saturating_add(open), count.held.saturating_add(held));
+            for (member, held) in bounds.into_iter().chain([(question.to, held)]) {
+                share.bounds.hear(member, held, count.started, self.now);
+            }
             holder
         })
     }

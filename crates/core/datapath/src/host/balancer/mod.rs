@@ -1,5 +1,6 @@
 //! What a host tells choosers about its members, and what it asks as a chooser.
 
+mod bounds;
 mod datagrams;
 mod limits;
 mod monitors;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 pub use datagrams::await_lists;
 pub use limits::{check as check_limit, check_return};
-use meshgate_model::{HostRef, Id, ObjectRef, TenantId};
+use meshgate_model::{HostRef, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     packet::{FlowKey, PacketMeta, protocol},
     tunnel::Header,
@@ -51,8 +52,8 @@ pub enum Event {
     Checking(ObjectRef, Id),
     /// A member needs to count its listener's connections.
     Count(limits::Holder),
-    /// Another does, and asks about the one on this port.
-    AskedShare(ObjectRef, Box<AskShare>),
+    /// Another does, and asks about the one on this port, by config of that version.
+    AskedShare(ObjectRef, Box<AskShare>, Version),
     /// The answer.
     HeldShare(TenantId, Box<HeldShare>),
     /// A datagram from this port waits for that pool's members to list its flows.
@@ -147,7 +148,9 @@ pub fn answer(
             let listed = datagrams::list(host, local, (member, first), client)?;
             Some(SideEffect::Send(asker, port, Message::Listed(listed)))
         }
-        (Message::AskShare(ask), _) => Some(SideEffect::Balancer(Event::AskedShare(port, ask))),
+        (Message::AskShare(ask), _) => {
+            Some(SideEffect::Balancer(Event::AskedShare(port, ask, header.version)))
+        }
         (Message::AskHealth { member, .. }, _) => {
             Some(SideEffect::Balancer(Event::Asked(asker, ObjectRef { id: member, ..port })))
         }
@@ -177,10 +180,11 @@ impl Executor {
         else {
             return;
         };
-        let written = written.inspect(|&id| self.listeners.limits.forget(ObjectRef { tenant, id }));
-        for id in Vec::from_iter(written.flat_map(|id| balancers.members_of(id))) {
+        let written = Vec::from_iter(written);
+        for id in Vec::from_iter(written.iter().flat_map(|&id| balancers.members_of(id))) {
             self.update_monitor(ObjectRef { tenant, id });
         }
+        written.into_iter().for_each(|id| _ = self.update_limits(ObjectRef { tenant, id }));
     }
 
     pub fn balancer_event(&mut self, event: Event, sink: &mut dyn Sink) {
@@ -196,11 +200,12 @@ impl Executor {
             Event::Asked(asker, member) => self.answer_health(asker, member, sink),
             Event::List(port, pool, key) => _ = self.ask_for_lists(port, pool, &key, sink),
             Event::Listed(tenant, listed) => _ = self.hear_list(tenant, *listed),
-            Event::Count(holder) => self.count(holder, sink),
-            Event::AskedShare(port, ask) => {
-                if let Some(held) = self.held_share(port.tenant, *ask) {
+            Event::Count(holder) => self.count(holder, true, sink),
+            Event::AskedShare(port, ask, version) => {
+                let asker = ask.asker;
+                if let Some(held) = self.held_share(port.tenant, *ask, version) {
                     let answer = Message::HeldShare(held.into());
-                    self.output.state_message(&self.config, ask.asker, port, &answer, sink);
+                    self.output.state_message(&self.config, asker, port, &answer, sink);
                 }
             }
             Event::HeldShare(tenant, held) => self.hear_share(tenant, *held, sink),

@@ -90,19 +90,87 @@ fn far_below_the_limit_members_ask_each_other_only_once() {
     assert_eq!((site.syns(200), site.world.count("state_messages_sent")), (400, before));
 }
 
-#[test]
-fn a_dead_hosts_share_goes_to_the_others_and_counts_again_when_it_is_back() {
-    let mut site = Site::new(false, 2);
-    site.limit(Some(20));
-    site.edit_member(1, |it| it.weight = 0);
+/// The first member has 16 connections and a dead host, and the others get the new ones.
+fn with_dead_host(members: usize, limit: u32) -> Site {
+    let mut site = Site::new(false, members);
+    site.limit(Some(limit));
+    (1..members).for_each(|at| site.edit_member(at, |it| it.weight = 0));
     assert_eq!(site.syns(8), 16);
-    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    (0..members).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
     site.world.hosts[0].kill();
-    assert_eq!(site.syns(3), 6);
-    site.world.restart(0, Disk::Kept);
-    site.wait(1_000);
-    site.syns(1);
-    assert_eq!(site.syns(5), 0);
+    site
+}
+
+#[test]
+fn a_dead_hosts_member_keeps_its_share_until_it_answers() {
+    for restarts in [false, true] {
+        let mut site = with_dead_host(2, 20);
+        if restarts {
+            site.world.restart(1, Disk::Kept);
+        }
+        let admitted = site.syns(5);
+        assert!(admitted <= 4, "{admitted}");
+        site.world.restart(0, Disk::Kept);
+        site.wait(1_000);
+        assert_eq!(admitted + site.syns(5), 4);
+    }
+}
+
+#[test]
+fn far_below_the_limit_a_dead_host_stops_no_other_member_although_that_is_new_or_restarted() {
+    let mut site = with_dead_host(3, 1_000);
+    assert_eq!(site.syns(20), 40);
+    site.world.restart(1, Disk::Kept);
+    assert_eq!(site.syns(20), 40);
+    (0..2).for_each(|_| site.add_member());
+    site.edit_member(3, |it| it.weight = 0);
+    assert_eq!(site.syns(20), 40);
+}
+
+#[test]
+fn a_host_that_has_yet_to_hear_of_a_member_leaves_it_its_share() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(20));
+    assert_eq!(site.syns(1), 2);
+    site.world.cut(0, true);
+    site.add_member();
+    site.edit_member(0, |it| it.weight = 0);
+    let admitted = site.syns(5);
+    (0..2).for_each(|at| site.edit_member(at, |it| it.weight ^= 1));
+    assert!(admitted == 10 && site.syns(20) <= 8);
+}
+
+#[test]
+fn connections_that_were_cut_come_back_only_within_the_limit() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(6));
+    let open = |site: &mut Site, count| {
+        Vec::from_iter((0..count).map(|_| site.world.connect(site.client, VIP, TCP).unwrap()))
+    };
+    let mut all = open(&mut site, 6);
+    site.add_member();
+    site.edit_member(0, |it| it.up = false);
+    all.extend(open(&mut site, 4));
+    site.edit_member(0, |it| it.up = true);
+    let works = |it: &&Connection| {
+        let works = site.world.works(it);
+        site.wait(1_000);
+        works
+    };
+    assert_eq!(all.iter().filter(works).count(), 6);
+}
+
+#[test]
+fn clients_that_are_shut_out_fill_no_limit() {
+    let mut site = Site::new(false, 1);
+    site.limit(Some(2));
+    (0..2).for_each(|_| _ = site.world.connect(Party::Outside, PUBLIC, TCP).unwrap());
+    site.edit(site.listeners[0], |it| {
+        if let Object::Listener(it) = it {
+            it.allowed = vec![net("10.0.2.0/24")]
+        }
+    });
+    assert!(site.world.connect(site.client, VIP, TCP).is_some());
 }
 
 #[test]

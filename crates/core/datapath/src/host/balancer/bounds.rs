@@ -1,0 +1,58 @@
+//! The most that each other member may hold of a listener's limit, for when its host is silent.
+//!
+//! A member gets more than an *even share* only if all others have answered, and so have heard its claim. So it holds no
+//! more than the last figure that was heard of it, or an even share. A member that has missed those figures asks the
+//! others for them. If nobody has them, the silent one may hold everything.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::{Id, Version};
+
+use crate::time::Time;
+
+#[derive(Debug, Default)]
+pub struct Bounds {
+    /// Each with when it came.
+    heard: BTreeMap<Id, (u32, Time)>,
+    /// No claim has been missed of the members after this one.
+    complete_after: Option<Id>,
+    /// The largest even share since all have answered. A silent host may lack later members, or a lower limit.
+    even: u32,
+    /// The members that have asked by a newer config than this host's, with its version.
+    strangers: BTreeMap<Id, Version>,
+}
+
+impl Bounds {
+    pub fn note_complete_after(&mut self, member: Id) {
+        self.complete_after.get_or_insert(member);
+    }
+
+    pub fn note_even_share(&mut self, even: u32, have_all_answered: bool) {
+        self.even = if have_all_answered { even } else { even.max(self.even) };
+    }
+
+    /// A figure that was true at some time `since`. Any that has come since then may be later.
+    pub fn hear(&mut self, member: Id, held: u32, since: Time, now: Time) {
+        let later = self.heard.get(&member).filter(|it| it.1 >= since).map_or(0, |it| it.0);
+        self.heard.insert(member, (held.max(later), now));
+    }
+
+    pub fn note_stranger(&mut self, member: Id, version: Version) {
+        self.strangers.insert(member, version);
+    }
+
+    pub fn of(&self, member: Id) -> Option<u32> {
+        let unheard = self.complete_after.filter(|&it| it < member).and(Some(0));
+        Some(self.heard.get(&member).map(|it| it.0).or(unheard)?.max(self.even))
+    }
+
+    /// Forgets the members that have left a pool of this version. Returns what those may hold that have yet to come.
+    pub fn follow_pool(&mut self, version: Version, has: impl Fn(Id) -> bool) -> u32 {
+        self.strangers.retain(|&id, since| version < *since && !has(id));
+        self.heard.retain(|&id, _| has(id) || self.strangers.contains_key(&id));
+        self.strangers
+            .keys()
+            .filter_map(|it| Some(self.heard.get(it)?.0))
+            .fold(0, u32::saturating_add)
+    }
+}
