@@ -29,6 +29,10 @@ pub const ASK_GAP: Millis = Millis(50);
 pub(super) const MAX_UNANSWERED: u8 = 4;
 const SILENT_GAP: Millis = Millis(1_000);
 
+/// How long a connection waits for the members that are left out, and how soon they may all be asked again.
+const RECALL_WAIT: Millis = Millis(200);
+const RECALL_GAP: Millis = Millis(400);
+
 /// How many members besides its own one new connection asks about.
 const MAX_FURTHER_ASKED: usize = 8;
 
@@ -44,8 +48,6 @@ enum Heard {
     Failed,
     /// Its host has not answered.
     Silent,
-    /// One of the last two, but too long ago to go by. A connection that draws it waits for its host.
-    Lapsed,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,6 +74,8 @@ pub struct PoolTable {
     doubtful: BTreeSet<(Time, Id)>,
     /// Those of them that no connection draws, by the end of their lease.
     left_out: BTreeSet<(Time, Id)>,
+    /// When those were last asked together, because leases had ended, and who has yet to answer.
+    recalled: (Time, BTreeSet<Id>),
     /// A gateway's question for the flows of datagrams that members had before it could be told of them.
     pub listing: RollCall<Slot>,
 }
@@ -150,17 +154,38 @@ impl PoolTable {
         let is_valid = |it: &Lease| it.heard == Heard::Healthy && now < it.until;
         let has_lease = |id| self.members.get(&id).is_some_and(|it| is_valid(&it.1));
         match self.goes_by_load() {
-            _ if self.lapsed_rival(picked, now).is_some() => false,
+            _ if (self.needs_recall(now) || self.awaits_recall(now)) && self.needs_all(picked) => {
+                false
+            }
             true => self.candidates(key).into_iter().flatten().all(has_lease),
             false => self.monitor().is_none() || has_lease(picked),
         }
     }
 
-    /// A member that is left out by a lease that has ended, and would make this pick wrong if it were back. A mere share of the hash can wait.
-    fn lapsed_rival(&self, picked: Id, now: Time) -> Option<Id> {
-        let &(_, rival) = self.left_out.first().filter(|it| it.0 <= now)?;
-        let pool = self.config.as_ref()?;
-        (pool.by_source || pool.by_load || self.member(picked)?.is_backup).then_some(rival)
+    /// Whether this pick would be wrong if a member that is left out were back. A mere share of the hash can wait.
+    fn needs_all(&self, picked: Id) -> bool {
+        self.config.as_ref().is_some_and(|it| it.by_source || it.by_load)
+            || self.member(picked).is_some_and(|it| it.is_backup)
+    }
+
+    fn needs_recall(&self, now: Time) -> bool {
+        self.left_out.first().is_some_and(|it| it.0 <= now) && now >= self.recalled.0 + RECALL_GAP
+    }
+
+    fn awaits_recall(&self, now: Time) -> bool {
+        !self.recalled.1.is_empty() && now < self.recalled.0 + RECALL_WAIT
+    }
+
+    /// The members that are left out by a lease that has ended. They stay out unless they answer.
+    fn recall(&mut self, now: Time) -> Vec<Id> {
+        let ended =
+            Vec::from_iter(self.left_out.iter().take_while(|it| it.0 <= now).map(|it| it.1));
+        for &id in &ended {
+            self.note_question(id, now);
+            self.edit_lease(id, |it| it.until = now + SILENT_GAP * 2);
+        }
+        self.recalled = (now, ended.iter().copied().collect());
+        ended
     }
 
     /// The one or two members that may get a new connection, among those of its IP version.
@@ -206,14 +231,10 @@ impl PoolTable {
         if !self.needs_leases() {
             return Vec::new();
         }
-        if let Some(picked) = member.is_none().then(|| self.pick(key)).flatten() {
-            while let Some(rival) = self.lapsed_rival(picked, now) {
-                self.edit_lease(rival, |it| {
-                    *it = Lease { heard: Heard::Lapsed, ..Lease::default() }
-                });
-            }
-        }
-        let mut asked = Vec::new();
+        let recalls = member.is_none()
+            && self.needs_recall(now)
+            && self.pick(key).is_some_and(|it| self.needs_all(it));
+        let mut asked = if recalls { self.recall(now) } else { Vec::new() };
         // Twice, because the first may find its member silent, and the connection then waits for another.
         for _ in 0..2 {
             for own in member.map_or_else(|| self.candidates(key), |it| [Some(it), None]) {
@@ -257,15 +278,17 @@ impl PoolTable {
                 *lease = Lease { heard, until, ask_at, unanswered: 0, open, ..*lease };
             });
         }
-        is_news
+        is_news | (self.recalled.1.remove(&member) && self.recalled.1.is_empty())
     }
 
-    /// The member's host is there, and has no verdict yet.
-    pub(super) fn hear_checking(&mut self, member: Id) {
-        self.edit_lease(member, |lease| match lease.heard {
-            Heard::Silent => *lease = Lease { heard: Heard::Lapsed, ..Lease::default() },
-            _ => lease.unanswered = 0,
-        });
+    /// The member's host is there, and has no verdict yet. Its guest may hang, so it is waited for only if no other member would be right.
+    pub(super) fn hear_checking(&mut self, id: Id) {
+        let Some(member) = self.member(id) else { return };
+        let is_last =
+            self.spreads[usize::from(member.address.is_ipv6())][0].pick_two(0) == Some((id, None));
+        if is_last || self.config.as_ref().is_some_and(|it| it.by_source) {
+            self.edit_lease(id, |lease| lease.unanswered = 0);
+        }
     }
 
     /// Whether a monitored member has had connections until now: it was last saved as healthy, or is older than its monitor.

@@ -103,11 +103,10 @@ impl Check {
         }
     }
 
-    /// A verdict outlasts an edit of its monitor's times and counts.
-    fn verdict_under(&self, (target, new): &(Target, Monitor)) -> Option<bool> {
-        let old = &self.monitor;
-        let is_same = (&self.target, old.protocol, &old.http) == (target, new.protocol, &new.http);
-        self.is_healthy.filter(|_| is_same)
+    /// Its results outlast an edit of its monitor's times and counts.
+    fn goes_on_under(&self, (target, new): &(Target, Monitor)) -> bool {
+        (&self.target, self.monitor.protocol, &self.monitor.http)
+            == (target, new.protocol, &new.http)
     }
 
     /// A first check decides alone, unless the host could not send it: the agent may have just started.
@@ -184,7 +183,13 @@ impl Monitors {
         if old.map(|it| (&it.target, &it.monitor)) == wanted.as_ref().map(|it| (&it.0, &it.1)) {
             return;
         }
-        let is_healthy = old.zip(wanted.as_ref()).and_then(|(old, new)| old.verdict_under(new));
+        if let Some((check, new)) = self.checks.get_mut(&member).zip(wanted.as_ref())
+            && check.goes_on_under(new)
+        {
+            check.monitor = new.1.clone();
+            check.next_at = check.next_at.min(now + check.delay());
+            return self.reschedule(member);
+        }
         if let Some(old) = self.checks.remove(&member) {
             self.by_target.remove(&place(&old.target));
             self.awaiting_guest.remove(&(old.target.port, member.id));
@@ -202,7 +207,7 @@ impl Monitors {
             target,
             monitor,
             running: VecDeque::new(),
-            is_healthy,
+            is_healthy: None,
             streak: 0,
             next_at: now,
             is_paid: false,
@@ -301,8 +306,11 @@ impl Executor {
     ) {
         let Some(check) = self.monitors.checks.get_mut(&member) else { return };
         let Some(at) = check.running.iter().position(|it| it.number == number) else { return };
+        // Results count in order, so a check that a later one has overtaken has failed.
+        if check.is_healthy.is_some() {
+            (0..at).for_each(|_| check.count(false, Stage::Sent));
+        }
         check.count(has_passed, check.running[at].stage);
-        // The result of an earlier check would now be outdated.
         check.running.drain(..=at);
         let (port, waiting) = (check.target.port, std::mem::take(&mut check.waiting));
         let report =
@@ -346,7 +354,7 @@ impl Executor {
             .map(LocalPort::id)
     }
 
-    /// Keeps a chooser from taking a slow first check for a dead host, unless the member has carried nothing so far.
+    /// Keeps a chooser from taking a slow first check for a dead host, if the member runs and has served so far.
     fn ask_to_wait(
         &mut self,
         asker: HostRef,
@@ -354,6 +362,7 @@ impl Executor {
         sink: &mut dyn Sink,
     ) -> Option<()> {
         let port = self.active_port_of(member)?;
+        self.ports.find(port)?.attachment().guest()?;
         let balancers = self.config.tenant(member.tenant)?.balancers.as_ref()?;
         balancers.pool(balancers.member(member.id)?.pool).filter(|it| it.was_serving(member.id))?;
         if Some(asker.id) == self.config.id() {

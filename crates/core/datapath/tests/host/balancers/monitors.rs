@@ -320,3 +320,58 @@ fn a_backup_gets_no_connection_during_a_healthy_members_slow_first_check() {
         assert_eq!(it.site.world.arrived.len(), 2, "they have waited");
     }
 }
+
+#[test]
+fn a_host_that_returns_with_a_stopped_or_hung_vm_stops_no_other_member() {
+    for is_stopped in [true, false] {
+        let mut it = if is_stopped { Monitored::with_backup() } else { Monitored::new(2, []) };
+        it.edit_monitor(|monitor| (monitor.delay_s, monitor.timeout_s) = (10, 10));
+        it.wait(100);
+        it.hung = Some(0);
+        if is_stopped {
+            it.site.world.hosts[0].hypervisor.end(it.site.members[0].1);
+        }
+        it.site.world.restart(0, Disk::Kept);
+        assert_eq!(it.syns(10, 300), [0, 20], "{is_stopped}");
+    }
+}
+
+#[test]
+fn after_a_pause_a_backups_connection_waits_only_once_for_all_dead_hosts() {
+    let mut it = Monitored::new(150, []);
+    (2..150).step_by(3).for_each(|at| it.site.edit_member(at, |member| member.is_backup = true));
+    (0..2).for_each(|host| it.site.world.hosts[host].kill());
+    (0..60).for_each(|_| _ = it.syns(1, 100));
+    for _ in 0..2 {
+        it.wait(3_000);
+        assert_eq!(it.syns(1, 300).iter().sum::<usize>(), 2);
+    }
+}
+
+#[test]
+fn an_edit_of_a_monitor_keeps_the_failures_so_far() {
+    let mut it = Monitored::with_backup();
+    it.edit_monitor(|monitor| (monitor.delay_s, monitor.fall) = (5, 3));
+    it.wait(1_100);
+    it.closed.insert(0);
+    it.wait(12_000);
+    it.edit_monitor(|monitor| monitor.rise = 2);
+    it.wait(4_100);
+    assert_eq!(it.syns(1, 20), [0, 2]);
+}
+
+#[test]
+fn a_member_that_answers_only_every_third_check_does_not_come_back() {
+    let mut it = Monitored::new(1, [0]);
+    it.edit_monitor(|monitor| (monitor.timeout_s, monitor.rise, monitor.fall) = (5, 3, 3));
+    it.closed.clear();
+    for _ in 0..5 {
+        it.hung = Some(0);
+        it.wait(3_000);
+        let checks = &mut it.site.world.diverted;
+        checks.drain(..checks.len() - 1);
+        it.hung = None;
+        it.wait(10);
+    }
+    assert_eq!(it.syns(1, 0), [0]);
+}
