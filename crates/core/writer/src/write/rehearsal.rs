@@ -44,12 +44,6 @@ fn write<T>(
     let result = work(&mut batch);
     let Transaction { changes, globals, .. } = batch.finish().transaction;
     let commit = Commit { revision: view.revision, changes, globals };
-    // No relay reports to the copy, so it cannot work out the format itself.
-    let (format, held_back_by) = (view.format, view.held_back_by.clone());
     copy.apply(&commit, Duration::ZERO).map_err(|why| Error::unavailable(why.to_string()))?;
-    *copy = StoreCache::starting_at(
-        crate::View { format, held_back_by, ..copy.view().clone() },
-        context.settings,
-    );
     Ok(result)
 }

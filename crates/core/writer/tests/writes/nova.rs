@@ -453,6 +453,15 @@ fn a_server_that_hears_no_relay_calls_off_no_move() {
     assert!(vm.record().object.prepared.is_some());
 }
 
+#[test]
+fn a_server_that_hears_no_relay_calls_no_running_vm_down() {
+    let mut vm = Vm::running();
+    vm.rig.servers[0].cache.on_link_lost(0);
+    vm.rig.pass(20_000);
+    let status = vm.rig.get("admin", &vm.path)["status"].take();
+    meshgate_testkit::expect_failure("an-api-server-without-relays", || assert_ne!(status, "DOWN"));
+}
+
 /// Each server sends each plug, so one that has fallen behind must not send it late.
 #[test]
 fn a_server_that_was_behind_sends_no_plug_from_before_the_move() {

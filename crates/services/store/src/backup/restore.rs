@@ -106,7 +106,11 @@ pub async fn new_epoch(args: NewEpochArgs) -> anyhow::Result<()> {
             if tip.closure.is_none() {
                 close(client, tip, listed.as_ref()).await?;
             }
-            carry_over(&claim, rule, listed.as_ref().map(|it| &it.fleet), say_waiting).await?
+            let begun = carry_over(&claim, rule, listed.as_ref().map(|it| &it.fleet), say_waiting);
+            begun.await.context(match tip.closure {
+                Some(Closure::WentBack(_)) => "no epoch has begun; run this again",
+                _ => "this command could not finish, so the store's supervisors do; see `meshgate wait`",
+            })?
         };
         tell!("The store goes on as epoch {}.", epoch.0);
         say_what_follows(&changes);
