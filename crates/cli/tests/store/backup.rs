@@ -143,45 +143,43 @@ async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow(
     eventually("the other prefix has a new epoch too", is_new).await;
 }
 
+/// Enrols the fleet's `nth` host, and waits until the leader's supervisor has noted that.
+async fn enrol(members: &Members, store: &Store, nth: u16) -> (Id, Option<Record>) {
+    let host = Host::new(format!("host-{nth}"), ([127, 0, 0, 1], nth).into(), HostRole::Host);
+    let record = Record { object: Some(Object::Host(host)), ..Record::default() };
+    let entry = (Id(900 + u64::from(nth)), Some(record));
+    let head = Head { version: Version::new(Epoch(0), nth.into()), ..Head::default() };
+    let join = Change { tenant: TenantId::FLEET, head, records: vec![entry.clone()] };
+    let write = Transaction { changes: vec![join], ..Transaction::default() };
+    eventually("a host joins", async || {
+        matches!(store.commit(&write).await, Outcome::Saved(_) | Outcome::Conflict)
+    })
+    .await;
+    let has_noted = |member| members.log(member).contains(&format!("agents={nth}"));
+    eventually("the leader notes that", async || members.all().any(has_noted)).await;
+    entry
+}
+
 /// The first member is forced to start, and dies before it has a majority. The others then go on without it.
-async fn with_a_stale_order() -> (Members, Writer) {
+#[tokio::test]
+async fn a_forced_start_that_the_store_has_outlived_retires_nobody() {
     let mut members = Members::started(3).await;
-    let mut writer = Writer::new(&members).await;
-    writer.save(3).await;
+    let writer = Writer::new(&members).await;
+    let early = enrol(&members, &writer.store, 1).await;
     members.kill_all();
     members.power_off(0);
     members.start(0);
     eventually("it is forced", async || members.vouch(0, &[]).await.status.success()).await;
     members.power_off(0);
-    for member in [1, 2] {
-        members.clear_log(member);
-        members.start(member);
-    }
-    writer.save(1).await;
-    (members, writer)
-}
-
-#[tokio::test]
-async fn a_forced_start_that_the_store_has_outlived_retires_nobody() {
-    let (mut members, writer) = with_a_stale_order().await;
-    let host = Host::new("late", ([127, 0, 0, 1], 1).into(), HostRole::Host);
-    let record = Record { object: Some(Object::Host(host)), ..Record::default() };
-    let head = Head { version: Version::new(Epoch(0), 1), ..Head::default() };
-    let join = Change { tenant: TenantId::FLEET, head, records: vec![(Id(900), Some(record))] };
-    let write = Transaction { changes: vec![join.clone()], ..Transaction::default() };
-    eventually("a host joins", async || {
-        matches!(writer.store.commit(&write).await, Outcome::Saved(_) | Outcome::Conflict)
-    })
-    .await;
-    let has_noted = |member| members.log(member).contains("the epoch or the fleet has changed");
-    eventually("the leader notes that", async || has_noted(1) || has_noted(2)).await;
+    [1, 2].into_iter().for_each(|member| members.start(member));
+    let hosts = vec![early, enrol(&members, &writer.store, 2).await];
 
     members.start(0);
     eventually("the order is over", async || !members.path("data-0/forced").exists()).await;
     members.serving(&[0]).await;
     let mut held = Snapshot::default();
     eventually("a read", async || writer.store.snapshot().await.map(|it| held = it).is_ok()).await;
-    assert_eq!((held.revision.epoch(), &held.tenants[0].records), (Epoch(0), &join.records));
+    assert_eq!((held.revision.epoch(), &held.tenants[0].records), (Epoch(0), &hosts));
     eventually("it is open", async || {
         writer.store.revision().await.inspect(|it| assert_eq!(it.epoch(), Epoch(0))).is_ok()
     })

@@ -19,7 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// An entry's term and index.
 pub(crate) type LogEnd = (u64, u64);
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Milestone {
     epoch: u32,
     /// A checksum of the enrolled agents' ids.
@@ -52,8 +52,11 @@ impl Milestones {
         let agents =
             enrolled.iter().fold(0, |sum, it| crc32c::crc32c_append(sum, &it.1.0.to_le_bytes()));
         let last = last(client).await?;
-        if (last.epoch, last.agents) != (epoch.0, agents) {
-            let Some(at) = log_end() else { return Ok(()) };
+        if last.as_ref().map_or((0, 0), |it| (it.epoch, it.agents)) != (epoch.0, agents) {
+            // The first note tells of no change: an earlier release kept none.
+            let Some(at) = last.map_or(Some(LogEnd::default()), |_| log_end()) else {
+                return Ok(());
+            };
             let value = serde_json::to_vec(&Milestone { epoch: epoch.0, agents, at })?;
             let writes = vec![Op::put(client.keys.milestone(), value)];
             client
@@ -73,13 +76,13 @@ impl Milestones {
 
 /// Whether an epoch has begun, or an agent has joined or left, after this entry.
 pub(super) async fn has_changed_since(client: &Client, end: LogEnd) -> anyhow::Result<bool> {
-    Ok(last(client).await?.at > end)
+    Ok(last(client).await?.is_some_and(|it| it.at > end))
 }
 
 /// A note that is damaged says nothing, and is written anew.
-async fn last(client: &Client) -> anyhow::Result<Milestone> {
+async fn last(client: &Client) -> anyhow::Result<Option<Milestone>> {
     let found = read(client, Range::key(client.keys.milestone())).await?;
-    Ok(found.and_then(|it| serde_json::from_slice(&it.value).ok()).unwrap_or_default())
+    Ok(found.and_then(|it| serde_json::from_slice(&it.value).ok()))
 }
 
 async fn read(client: &Client, key: Range) -> anyhow::Result<Option<KeyValue>> {
