@@ -5,4 +5,6 @@
 - **Cause:** the allocator took any address without a port.
 - **Fix:** `neutron/resources/ports/reserved.rs` says who else uses a free address: a route, a pair, a claim, a host route or a DNS server.
 - **Test:** `no_guest_is_given_an_address_that_the_owners_route_pair_or_subnet_names`.
-- **Cost:** a port for another project must be made before the route or pair that names it. Neutron takes either order.
+- **Cost:** none.
+
+At first such an address was refused by name too. A tester showed that this breaks plain use that Neutron allows, such as making a virtual IP's port again. Hosts guard that case.

@@ -8,3 +8,5 @@
 - **Cost:** after a restore, one dead host stops new VMs on those networks until it is retired.
 
 A floating IP can still get the address of an erased port on an external network, once the quarantine is over.
+So can the owner of a network whose sharing the restore has erased. To close that, every network would have to wait for every host, and the promise checker demands that VMs boot after a restore beside a host that is cut off.
+A forced start brings the same wait, since the store cannot tell that it has lost nothing.

@@ -52,6 +52,12 @@ pub(crate) struct Applied {
     pub by_the_rest: OrdMap<HostId, Arc<Watermark>>,
 }
 
+impl Applied {
+    fn by(&self, host: HostId) -> &Watermark {
+        self.by_the_rest.get(&host).unwrap_or(&self.by_most)
+    }
+}
+
 /// The releases of an address on one network, or on all.
 pub(crate) fn of(
     releases: &Releases,
@@ -63,15 +69,42 @@ pub(crate) fn of(
 }
 
 /// What the port `id`, which was `old`, has given up in `tenant`.
-pub(crate) fn given_up(
+pub(crate) fn of_port(
+    view: &View,
     tenant: &Tenant,
-    id: Id,
-    old: &Port,
+    (id, old): (Id, &Port),
     at: Version,
 ) -> Vec<(ReleaseKey, Release)> {
-    let (new, port) = (tenant.get::<Port>(id), &old.object);
-    let kept = BTreeSet::from_iter(new.into_iter().flat_map(addresses));
+    let kept = BTreeSet::from_iter(tenant.get::<Port>(id).into_iter().flat_map(addresses));
     let lost = Vec::from_iter(addresses(old).filter(|it| !kept.contains(it)));
+    // Its last hosts come first. Any other has let it go once it has the port's last placement.
+    let last = old.object.placed_on().count().max(1);
+    let may_have_it = |&(nth, host): &(usize, HostId)| {
+        nth < last || !view.applied.by(host).covers(tenant.id(), old.placed_at)
+    };
+    let hosts = old.object.own_hosts().enumerate().filter(may_have_it).map(|(_, host)| host);
+    given_up(tenant, &old.object, lost, hosts, at)
+}
+
+/// What a deleted load balancer on this port has given up. Every host of the tenant balances by itself.
+pub(crate) fn of_balancer(tenant: &Tenant, port: &Port, at: Version) -> Vec<(ReleaseKey, Release)> {
+    let first_from =
+        |id| match tenant.scan(Key::Host(HostId(id))..=Key::Host(HostId(u64::MAX))).next()? {
+            (Key::Host(host), _) => Some(host),
+            _ => None,
+        };
+    let hosts = std::iter::successors(first_from(0), |host| first_from(host.0.checked_add(1)?));
+    let lost = port.object.fixed_ips.iter().map(|it| it.address).collect();
+    given_up(tenant, &port.object, lost, hosts, at)
+}
+
+fn given_up(
+    tenant: &Tenant,
+    port: &meshgate_model::Port,
+    lost: Vec<IpAddr>,
+    hosts: impl Iterator<Item = HostId>,
+    at: Version,
+) -> Vec<(ReleaseKey, Release)> {
     if lost.is_empty() || port.router.is_some() {
         return Vec::new();
     }
@@ -79,11 +112,8 @@ pub(crate) fn given_up(
     let is_external = network.is_some_and(|it| it.external);
     let segment = network.and_then(|it| it.object.segment.as_ref());
     let guest = port.project().guest();
-    let is_shared = guest.is_some()
-        || is_external
-        || tenant.count(Kind::Policy) > 0
-        || tenant.scan(Key::Guest(TenantId(0))..=Key::Guest(TenantId(u64::MAX))).next().is_some();
-    let hosts = Vec::from_iter(port.own_hosts());
+    let is_shared = guest.is_some() || tenant.count(Kind::Policy) > 0;
+    let hosts = Vec::from_iter(hosts);
     let release = |address: IpAddr| {
         let subnet = port.fixed_ips.iter().find(|it| it.address == address);
         let subnet = subnet.and_then(|it| tenant.get::<Subnet>(it.subnet));
@@ -94,7 +124,8 @@ pub(crate) fn given_up(
             // On an external network, the address's claim sees to its quarantine.
             (_, true) => is_routed && is_shared && !is_external,
             (SEGMENT, false) => segment.is_some(),
-            (_, false) => is_routed || is_shared,
+            // Its network may be shared at any moment.
+            (_, false) => true,
         };
         let key = (address, tenant.object_ref(port.network), guest.unwrap_or(tenant.id()));
         is_needed.then(|| (key, Release { at, hosts: hosts.clone(), is_public, segment }))
@@ -113,23 +144,21 @@ impl View {
         key: &ReleaseKey,
         release: &Release,
     ) -> impl Iterator<Item = (HostId, &str)> {
-        let (fleet, Applied { by_most, by_the_rest }) =
-            (self.tenant(TenantId::FLEET), &self.applied);
+        let fleet = self.tenant(TenantId::FLEET);
         release.hosts.iter().filter_map(move |&id| {
             let Object::Host(host) = fleet?.get(Id(id.0))? else { return None };
-            let has = by_the_rest.get(&id).unwrap_or(by_most).covers(key.1.tenant, release.at);
+            let has = self.applied.by(id).covers(key.1.tenant, release.at);
             (!has).then_some((id, host.name.as_str()))
         })
     }
 
     /// An enrolled host that may not know that the store's epoch has begun; one that is away, if there is any.
     pub(crate) fn host_before_epoch(&self) -> Option<(HostId, Arc<str>)> {
-        let (epoch, Applied { by_most, by_the_rest }) = (self.revision.epoch(), &self.applied);
+        let epoch = self.revision.epoch();
         let is_awaited = self.confirmed_epoch < epoch || self.awaited_epoch.is_some();
         let hosts = is_awaited.then(|| self.hosts()).into_iter().flatten();
         let lacking = hosts.filter(move |(id, host)| {
-            host.role == HostRole::Host
-                && by_the_rest.get(id).unwrap_or(by_most).revision.epoch() < epoch
+            host.role == HostRole::Host && self.applied.by(*id).revision.epoch() < epoch
         });
         lacking
             .min_by_key(|&(id, _)| self.is_present(id))

@@ -11,10 +11,10 @@ use std::{
 
 use imbl::OrdMap;
 use ipnet::IpNet;
-use meshgate_model::{Id, ObjectRef, TenantId, Transaction, Version};
+use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
 use meshgate_neutron::{
-    ClaimError, ClaimLimits, Claims, Ipv6Request, PrefixRequest, PublicSubnet, Reusable, Shared,
-    Tenant, Withheld,
+    ClaimError, ClaimLimits, Claims, Draft, Ipv6Request, PrefixRequest, PublicSubnet, Resource,
+    Reusable, Shared, Withheld,
     ranges::RangeSizes,
     state::{Ipv4Pool, Port},
 };
@@ -108,11 +108,25 @@ impl<'a> Addresses<'a> {
         Written { claims: self.edits, prefixes, releases: self.released, facts }
     }
 
-    /// Notes what a write has taken from a port, which was `old`.
-    pub fn on_port_change(&mut self, tenant: &Tenant, id: Id, old: &Port) {
-        for (key, mut release) in releases::given_up(tenant, id, old, self.version) {
+    /// Notes what ports and load balancers have given up, by the draft's writes `from` that position on.
+    pub fn note_releases(&mut self, draft: &Draft, from: usize) {
+        let (view, tenant, at) = (self.context.view, draft.tenant(), self.version);
+        let deleted_port = |id| {
+            draft.replaced(from).find_map(|it| match it {
+                (other, Resource::Port(port)) if other == id => Some::<&Port>(port),
+                _ => None,
+            })
+        };
+        let given_up = draft.replaced(from).flat_map(|(id, old)| match old {
+            Resource::Port(old) => releases::of_port(view, tenant, (id, old), at),
+            Resource::Balancer(old) if tenant.resource(id).is_none() => {
+                let port = tenant.get(old.object.port).or_else(|| deleted_port(old.object.port));
+                port.map(|it| releases::of_balancer(tenant, it, at)).unwrap_or_default()
+            }
+            _ => Vec::new(),
+        });
+        for (key, mut release) in given_up {
             let earlier = self.releases.get(&key).into_iter();
-            let view = self.context.view;
             release
                 .hosts
                 .extend(earlier.flat_map(|it| view.hosts_without(&key, it)).map(|it| it.0));

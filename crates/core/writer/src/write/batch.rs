@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Change, Head, Id, TenantId, Transaction, Version, tap_number};
-use meshgate_neutron::{
-    Draft, Error, Resource, Response, Tenant, mending, ranges, rebind, state::Port,
-};
+use meshgate_neutron::{Draft, Error, Response, Tenant, mending, ranges, rebind, state::Port};
 
 use super::{
     Answer, Work, Write,
@@ -150,11 +148,7 @@ impl<'a> Batch<'a> {
         if !matches!(&write.work, Work::Request(it) if it.is_import()) {
             self.events.extend(self.draft.replaced(touched).filter_map(event));
         }
-        for (id, old) in self.draft.replaced(touched) {
-            if let Resource::Port(old) = old {
-                self.addresses.on_port_change(self.draft.tenant(), id, old);
-            }
-        }
+        self.addresses.note_releases(&self.draft, touched);
         let written = &self.draft.touched()[touched..];
         let facts = self.addresses.facts.get_mut();
         facts.add_placements((&self.base, self.draft.tenant()), written);

@@ -223,25 +223,68 @@ fn no_guest_is_given_an_address_that_the_owners_route_pair_or_subnet_names() {
 
     assert_eq!(vm(rig, "green", network).1, "10.0.0.6");
     for address in ["10.0.0.4", "10.0.0.5"].map(Value::from) {
-        assert_eq!(run(rig, port("green", network, Some(&address))).0, 409);
-        assert_eq!(run(rig, port("admin", network, Some(&address))).0, 201);
+        assert_eq!(run(rig, port("green", network, Some(&address))).0, 201, "an admin's choice");
     }
 }
 
 #[test]
-fn after_a_restore_a_shared_network_takes_no_port_until_every_host_has_caught_up() {
+fn a_balancers_address_waits_for_every_host_of_its_tenant() {
+    let rig = &mut start();
+    let (network, subnet) = &shared(rig, private());
+    vm(rig, "blue", network);
+    let body = json!({"loadbalancer": {"vip_subnet_id": subnet}});
+    let (_, made) = run(rig, write("red", "POST", "lbaas/loadbalancers", body, None));
+    delete(rig, "lbaas/loadbalancer", &made);
+    for (hosts, status) in [(&OTHER[..], 409), (&BOTH, 201)] {
+        hear(rig, hosts);
+        assert_eq!(run(rig, port("green", network, Some(&made["vip_address"]))).0, status);
+    }
+}
+
+fn unshared(rig: &mut Rig) -> String {
+    let (network, _) = shared(rig, private());
+    set_shared(rig, &network, false);
+    network
+}
+
+fn set_shared(rig: &mut Rig, network: &str, is_shared: bool) {
+    let body = json!({"network": {"shared": is_shared}});
+    rig.call("admin", "PUT", &format!("networks/{network}"), body);
+}
+
+#[test]
+fn an_address_that_was_released_before_its_network_was_shared_waits_too() {
+    let rig = &mut start();
+    let network = &unshared(rig);
+    let address = released(rig, "admin", network);
+    set_shared(rig, network, true);
+    hear(rig, &OTHER);
+    assert_ne!(vm(rig, "green", network).1, address);
+}
+
+#[test]
+fn a_host_that_knows_that_a_vm_has_left_it_withholds_nothing() {
     let rig = &mut start();
     let (network, _) = &shared(rig, private());
-    let (own, backup) = (rig.create("blue", "network", json!({})), rig.store.clone());
-    vm(rig, "green", network);
+    let (made, address) = vm(rig, "red", network);
+    let path = format!("ports/{}", made["id"].as_str().unwrap());
+    rig.call("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-1"}}));
+    hear(rig, &BOTH);
+    delete(rig, "port", &made);
+    hear(rig, &OTHER);
+    assert_eq!(run(rig, port("green", network, Some(&address))).0, 201);
+}
+
+#[test]
+fn a_restore_that_erases_a_networks_sharing_gives_no_erased_guests_address_away() {
+    let rig = &mut start();
+    let (network, backup) = (&unshared(rig), rig.store.clone());
+    set_shared(rig, network, true);
+    let (_, address) = vm(rig, "red", network);
     rig.store = backup.restored();
     (0..10).for_each(|_| hear(rig, &OTHER));
-    rig.servers[0] = rig.boot(0);
-    hear(rig, &OTHER);
-    assert_eq!(run(rig, port("blue", network, None)).0, 409);
-    vm(rig, "blue", &own);
-    hear(rig, &BOTH);
-    rig.servers[0] = rig.boot(0);
-    hear(rig, &OTHER);
-    vm(rig, "blue", network);
+    let (status, _) = run(rig, port("admin", network, Some(&address)));
+    meshgate_testkit::expect_failure("a-restore-erases-a-networks-sharing", || {
+        assert_eq!(status, 409)
+    });
 }

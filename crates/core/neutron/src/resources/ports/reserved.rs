@@ -9,47 +9,43 @@ use crate::{
     state::{Key, Kind, Network, Port, Subnet},
 };
 
-enum Use {
-    Route,
-    Pair,
-    Released(Withheld),
+/// Its subnet, unless that is external. Those addresses are claimed.
+fn subnet_of<'a>(edit: &'a Edit<'_>, ip: FixedIp) -> Option<&'a meshgate_model::Subnet> {
+    Some(&edit.get::<Subnet>(ip.subnet).filter(|_| !public::is_external(edit, ip.subnet))?.object)
 }
 
-fn use_of(
-    edit: &Edit<'_>,
-    project: Project,
-    FixedIp { subnet: id, address }: FixedIp,
-) -> Option<Use> {
-    // Those addresses are claimed.
-    let subnet = &edit.get::<Subnet>(id).filter(|_| !public::is_external(edit, id))?.object;
-    let is_on_subnet = |router| {
-        edit.find::<Port>(Key::InterfaceOn(id)).any(|(_, it)| it.object.router == Some(router))
-    };
-    if project != Project::Owner && edit.ids(Key::NextHop(address)).any(is_on_subnet) {
-        return Some(Use::Route);
-    }
-    let mut paired = edit.find::<Port>(Key::Paired(subnet.network, address));
-    if paired.any(|(_, it)| it.object.project() != project) {
-        return Some(Use::Pair);
-    }
+fn withheld(edit: &Edit<'_>, project: Project, ip: FixedIp) -> Option<Withheld> {
+    let subnet = subnet_of(edit, ip)?;
     let what = match subnet.is_routed {
-        true => Reusable::Public(address),
-        false => Reusable::Private(subnet.network, address),
+        true => Reusable::Public(ip.address),
+        false => Reusable::Private(subnet.network, ip.address),
     };
-    edit.claims.withheld(what, project.guest().unwrap_or(edit.id())).map(Use::Released)
+    edit.claims.withheld(what, project.guest().unwrap_or(edit.id()))
 }
 
-/// Whether a project that has not asked for it may be given a free address.
+/// Whether a route, a pair, a claim or the subnet itself names it for another project.
+fn is_named(edit: &Edit<'_>, project: Project, ip: FixedIp) -> bool {
+    let Some(subnet) = subnet_of(edit, ip) else { return false };
+    let is_on_subnet = |router| {
+        edit.find::<Port>(Key::InterfaceOn(ip.subnet))
+            .any(|(_, it)| it.object.router == Some(router))
+    };
+    let is_owners = || {
+        subnet.dns.contains(&ip.address)
+            || subnet.host_routes.iter().any(|it| it.nexthop == ip.address)
+            || edit.ids(Key::NextHop(ip.address)).any(is_on_subnet)
+    };
+    let mut paired = edit.find::<Port>(Key::Paired(subnet.network, ip.address));
+    project != Project::Owner && is_owners() || paired.any(|(_, it)| it.object.project() != project)
+}
+
+/// Whether a port may be given a free address that nobody has asked for. Only an admin or the network's owner
+/// can ask, and may know better than a route or a pair.
 pub(super) fn may_draw(edit: &Edit<'_>, project: Project, ip: FixedIp) -> bool {
-    let is_announced = |Subnet { object, .. }: &Subnet| {
-        object.dns.contains(&ip.address)
-            || object.host_routes.iter().any(|it| it.nexthop == ip.address)
-    };
-    (project == Project::Owner || !edit.get(ip.subnet).is_some_and(is_announced))
-        && use_of(edit, project, ip).is_none()
+    !is_named(edit, project, ip) && withheld(edit, project, ip).is_none()
 }
 
-/// Refuses a port that is about to get such an address.
+/// Refuses a port that is about to get an address which a host or the outside may still use for another.
 pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Result<()> {
     let (old, network) = (edit.get::<Port>(id), port.object.network);
     let is_new = |ip: &&FixedIp| old.is_none_or(|it| !it.object.fixed_ips.contains(ip));
@@ -63,19 +59,8 @@ pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Re
         return Err(Error::conflict("IpAddressGenerationFailure", why.explain(caller)));
     }
     for &ip in new {
-        let why = match use_of(edit, port.object.project(), ip) {
-            Some(Use::Released(why)) => why.explain(caller),
-            // Neutron may have had the port first.
-            Some(Use::Route) if !edit.is_import => {
-                "A route of the network's owner leads to it. Add that route after the port.".into()
-            }
-            Some(Use::Pair) if !edit.is_import => {
-                "Another project's port has an address pair for it. Add that pair after the port."
-                    .into()
-            }
-            _ => continue,
-        };
-        let message = format!("IP address {} is still in use. {why}", ip.address);
+        let Some(why) = withheld(edit, port.object.project(), ip) else { continue };
+        let message = format!("IP address {} is still in use. {}", ip.address, why.explain(caller));
         return Err(Error::conflict("IpAddressInUse", message));
     }
     Ok(())
