@@ -289,3 +289,25 @@ fn a_restarted_host_finds_a_silent_nested_vm_whose_address_is_in_no_subnet() {
         assert_eq!(world.emit_on_wire(&packet), [outer]);
     }
 }
+
+#[test]
+fn a_nested_router_that_its_host_has_not_seen_is_sent_a_packet_that_it_must_refuse() {
+    let (mut world, ..) = red_and_green();
+    let outer = world.open_vm_of(GREEN, 2, "10.0.0.7");
+    let frame = udp_frame((MACHINE, NESTED_MAC), "203.0.113.7:9", "10.99.0.5:9", b"secret");
+    assert_eq!(world.emit_on_wire(&frame), []);
+    let probe = world.frames_at(outer).find(|it| it[..6] == NESTED_MAC.0).unwrap();
+    let packet = Ip::parse_bare(&probe[14..]).unwrap();
+    assert!(packet.ttl() == 1 && packet.transport_payload().is_empty());
+    world.emit(outer, &services::arp_request((NESTED_MAC, ip(VIP)), ip("10.0.0.1")));
+    assert_eq!(world.emit_on_wire(&frame), [outer]);
+}
+
+#[test]
+fn a_guest_that_confirms_its_entry_for_a_virtual_ip_asks_the_wire_too() {
+    let (mut world, _) = vrrp_pair();
+    let client = world.vm_of(BLUE, 1, "10.0.0.7");
+    let question = services::arp_request((world.mac(client), ip("10.0.0.7")), ip(VIP));
+    world.emit(client, &[&VIRTUAL_MAC.0, &question[6..]].concat());
+    assert_eq!(world.wire, [(1, question.to_vec())]);
+}

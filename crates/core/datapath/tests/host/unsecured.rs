@@ -179,10 +179,29 @@ fn a_fixed_ip_goes_with_the_mac_that_its_guest_gives_it() {
     let (mut world, [bonded, _, client, routed]) = open_network();
     for mac in [NESTED_MAC, world.mac(bonded)] {
         world.emit(bonded, &services::arp_request((mac, ip("10.0.0.5")), ip("10.0.0.1")));
+        answer_arp(&mut world, bonded, "10.0.0.5", mac);
+        world.wait(300);
         assert_eq!(world.told_mac(client, "10.0.0.5"), Some(mac));
         assert_eq!(world.ask(client, "10.0.0.5"), Some(mac));
         assert_eq!(crate::projects::send(&mut world, client, mac, "10.0.0.5"), [bonded]);
         crate::projects::send(&mut world, routed, Cloud::mac_of(ip("10.0.1.1")), "10.0.0.5");
         assert!(world.frames_at(bonded).map(|it| &it[..6]).eq([mac.0]));
     }
+}
+
+#[test]
+fn a_fixed_ip_stays_with_its_ports_mac_while_the_guest_answers_from_that() {
+    let (mut world, [server, _, client, _]) = open_network();
+    let own = world.mac(server);
+    world.emit(server, &services::arp_request((NESTED_MAC, ip("10.0.0.5")), ip("10.0.0.1")));
+    answer_arp(&mut world, server, "10.0.0.5", own);
+    world.wait(300);
+    assert_eq!(world.ask(client, "10.0.0.5"), Some(own));
+
+    announce(&mut world, server, "10.0.0.5", NESTED_MAC);
+    world.restart(0, Disk::Kept);
+    assert_eq!(world.ask(client, "10.0.0.5"), Some(NESTED_MAC));
+    world.wait(1_100);
+    answer_arp(&mut world, server, "10.0.0.5", own);
+    assert_eq!(world.ask(client, "10.0.0.5"), Some(own));
 }

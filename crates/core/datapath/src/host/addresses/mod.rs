@@ -6,12 +6,14 @@
 //! ```text
 //! claims.rs      makes, spreads and saves the claims of local ports, and takes those of others
 //! candidacy.rs   the timers and the damping of one claim
+//! fixed.rs       a fixed IP that its guest uses with another MAC
 //! wire.rs        the addresses that physical machines have
 //! parts.rs       the frames and the messages
 //! ```
 
 mod candidacy;
 mod claims;
+mod fixed;
 mod parts;
 mod wire;
 
@@ -72,6 +74,8 @@ impl From<Statement> for Message {
 pub enum AddressEvent {
     /// By its guest, on this host.
     Stated(Statement),
+    /// The same, of one of its fixed IPs.
+    StatedFixed(Statement),
     /// The same, by way of its own host.
     Reported(Statement),
     /// That host says that it has made these.
@@ -88,6 +92,8 @@ pub enum AddressEvent {
     Arrived(Mac),
     /// Its wire has brought a packet for this address, and for a MAC that no port is known to have.
     Missed(IpAddr),
+    /// Its wire has brought a packet for another subnet, and for this MAC, which no port is known to have.
+    MissedRouter(Mac),
     /// On its wire.
     Overheard(Discovery),
     /// Its guest's DHCPv6 client has this address, or else the port's own.
@@ -134,6 +140,7 @@ struct PortState {
     candidacies: BTreeMap<IpAddr, Candidacy>,
     /// The hosts that wait for its guest's answer.
     askers: BTreeMap<(IpAddr, HostRef), Question>,
+    inquiries: BTreeMap<IpAddr, fixed::Inquiry>,
     news: TokenBucket,
     was_active: bool,
     /// What its guest could announce at the last review.
@@ -201,6 +208,8 @@ impl Addresses {
             AddressEvent::Bridged(mac) => {
                 host.tables_mut(port.tenant).into_iter().for_each(|it| it.learn_mac(port.id, mac));
             }
+            AddressEvent::StatedFixed(statement) => _ = self.hear_fixed(port, statement, host),
+            AddressEvent::MissedRouter(mac) => _ = wire::seek_router(port, mac, host),
             AddressEvent::Arrived(mac) => self.follow_nested(port, mac, host),
             AddressEvent::Missed(address) => {
                 if host.may_ask(port, address) {
@@ -214,7 +223,12 @@ impl Addresses {
                     .for_each(|it| it.set_alias(port.id, alias));
             }
             AddressEvent::Sought(network, address) => self.seek(port, (network, address), host),
-            AddressEvent::Reviewed(review) => self.review(port, review, host),
+            AddressEvent::Reviewed(review) => {
+                self.review(port, review, host);
+                if review != Review::Nothing {
+                    self.review_fixed(port, host);
+                }
+            }
             AddressEvent::Removed => {
                 self.silent.remove(&port);
                 if self.ports.contains_key(&port) {
@@ -228,6 +242,7 @@ impl Addresses {
     pub fn on_timer(&mut self, host: &mut Parts) {
         while let Some(&timer @ (_, port)) = self.timers.first().filter(|it| it.0 <= host.now) {
             self.timers.remove(&timer);
+            self.review_fixed(port, host);
             self.poll_claims(port, host);
         }
         if host.now >= self.sweep_at {

@@ -1,9 +1,32 @@
 //! What ARP and neighbour discovery on a wire show: its routers, and the virtual IPs that its machines have taken.
 
-use meshgate_model::ObjectRef;
+use std::net::{IpAddr, Ipv4Addr};
+
+use meshgate_model::{Mac, ObjectRef};
+use meshgate_wire::packet::{Ethernet, IpHeader, protocol};
 
 use super::Parts;
 use crate::host::discovery::{Discovery, Kind};
+
+/// RFC 7600's dummy address, which nobody has.
+const NOWHERE: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 0, 8));
+
+/// Makes a router with this MAC speak, if it is behind the port. Its address is unknown, so it is sent an empty datagram
+/// that it must refuse, and is asked for the link-local address that follows from its MAC.
+pub(super) fn seek_router(port: ObjectRef, mac: Mac, host: &mut Parts) -> Option<()> {
+    host.may_ask(port, mac.link_local().into())
+        .then(|| host.ask_guest(port, mac.link_local().into()))?;
+    let tenant = host.config.tenant(port.tenant)?;
+    let first_hop = tenant.first_hops(host.network_of_guest(port)?).next().filter(IpAddr::is_ipv4);
+    let own = tenant.ports.fixed_ips(port.id).find(IpAddr::is_ipv4);
+    for source in first_hop.into_iter().chain(own) {
+        let mut frame = Ethernet::ipv4(super::PROBE_MAC, mac).to_bytes().to_vec();
+        IpHeader { source, destination: NOWHERE, protocol: protocol::UDP, ttl: 1 }
+            .write(&mut frame, &[&[0, 9, 0, 9, 0, 0, 0, 0]]);
+        host.output.deliver(port, &frame, host.sink);
+    }
+    Some(())
+}
 
 pub(super) fn overhear(port: ObjectRef, message: Discovery, host: &mut Parts) -> Option<()> {
     let (Discovery { address, mac, kind }, network) = (message, host.network_of_guest(port)?);

@@ -39,6 +39,10 @@ pub fn decide(
     if !(is_addressed || link.destination.is_group()) {
         let missed =
             (!is_secured && taker.is_none()).then(|| wanted_address(link, frame)).flatten();
+        let is_routed = |it| view.tenant.subnet_holding(view.port.network, it).is_none();
+        if sender.is_none() && missed.is_some_and(is_routed) {
+            effects.push(SideEffect::Address(port, AddressEvent::MissedRouter(link.destination)));
+        }
         let missed = missed.filter(|&it| may_be_behind(view, it, sender));
         effects.extend(missed.map(|it| SideEffect::Address(port, AddressEvent::Missed(it))));
         return Ok(Some(NOT_FOR_IT));

@@ -5,16 +5,17 @@ use std::net::IpAddr;
 use meshgate_model::has_link_scope;
 use meshgate_wire::stream::Wanted;
 
-use super::{Request, arp};
+use super::{Request, arp, opaque};
 use crate::{
     DropReason,
     host::{
         addresses::{AddressEvent, PROBE_MAC, Statement},
         bridge,
         queue::Wait,
-        segment::Audience,
+        segment::{Audience, Replication},
         verdict::{SideEffect, Verdict},
     },
+    services,
 };
 
 /// For a question that the host cannot answer. A port may be about to get the address, or it may be
@@ -44,12 +45,25 @@ pub fn asked(request: &Request, asker: Statement, target: IpAddr, effects: &mut 
         stated(request, asker, effects);
     }
     let view = request.view;
-    if bridge::wire_for(view, request.link).is_some()
-        && view.tenant.ports.with_address(view.port.network, target).is_none()
-        && arp::resolve(view, target).is_some()
+    if view.tenant.wire(view.port.network).is_none()
+        || view.tenant.ports.with_address(view.port.network, target).is_some()
+        || arp::resolve(view, target).is_none()
     {
-        pass_on(request, effects);
+        return;
     }
+    // A guest that confirms its entry asks only the MAC that it has there.
+    let frame = match (asker.address, target) {
+        _ if !request.may_leave() => opaque::from_own_address(request),
+        (IpAddr::V4(own), IpAddr::V4(it)) => {
+            Some(services::arp_request((asker.mac, own), it).to_vec())
+        }
+        (IpAddr::V6(own), IpAddr::V6(it)) => {
+            Some(services::ndp::solicitation((asker.mac, own), it))
+        }
+        _ => None,
+    };
+    let replication = Replication::of(request, Audience::Unsecured);
+    effects.extend(frame.map(|it| SideEffect::ReplicateOnce(replication, it)));
 }
 
 /// For any message in which the guest says that it has an address.
@@ -57,13 +71,13 @@ pub fn asked(request: &Request, asker: Statement, target: IpAddr, effects: &mut 
 fn stated(request: &Request, statement: Statement, effects: &mut Vec<SideEffect>) -> bool {
     let (Statement { address, mac, .. }, view) = (statement, request.view);
     let (tenant, network) = (view.tenant, view.port.network);
-    let mut note = |it| effects.push(SideEffect::Address(request.port, AddressEvent::Stated(it)));
+    let mut note = |it| effects.push(SideEffect::Address(request.port, it));
     if !view.port.may_have_virtual_ips() {
         return false;
     }
-    if let Some((_, known)) = tenant.ports.fixed_owner(network, address) {
-        if known != mac && !view.port.port_security && !has_link_scope(address) {
-            note(Statement { is_announcement: true, ..statement });
+    if tenant.ports.with_address(network, address).is_some() {
+        if !view.port.port_security && !has_link_scope(address) {
+            note(AddressEvent::StatedFixed(statement));
         }
         return false;
     }
@@ -71,7 +85,7 @@ fn stated(request: &Request, statement: Statement, effects: &mut Vec<SideEffect>
         !(address.is_unspecified() || address.is_multicast() || address != address.to_canonical())
             && (tenant.ports.has_own_mac(view.id, mac) || tenant.wire(network).is_none());
     if is_free {
-        note(statement);
+        note(AddressEvent::Stated(statement));
     }
     is_free
 }
