@@ -1,8 +1,10 @@
 //! One tenant's balancers, in the shape that packets look them up.
 
 use std::{
+    cell::RefCell,
     collections::{BTreeMap, BTreeSet},
     net::IpAddr,
+    ops::Range,
 };
 
 use meshgate_model::{Balancer, Id, Listener, Member, Object, Version};
@@ -51,6 +53,8 @@ pub struct Balancers {
     by_port: Ids<(Id, Id)>,
     /// The version of their last edit. Each clears it, and a host then sets it.
     pub edited_at: Option<Version>,
+    /// The sorted ports of each balancer's members, once a packet has needed them.
+    member_ports: RefCell<BTreeMap<Id, Vec<Id>>>,
 }
 
 /// A listener that carries connections, with its balancer and its pool.
@@ -151,6 +155,29 @@ impl Balancers {
         self.pool(*self.pool_ids.get(&id)?)?.member(id)
     }
 
+    /// The IP identifications that no other member's port uses in answers from a balancer's `address`.
+    pub fn identifications(&self, address: IpAddr, port: Id) -> Option<Range<u32>> {
+        let mut known = self.member_ports.borrow_mut();
+        self.with_address(address).find_map(|(id, _)| {
+            let ports = known.entry(id).or_insert_with(|| self.ports_behind(id));
+            let (place, count) = (ports.binary_search(&port).ok()? as u32, ports.len() as u32);
+            let size = ((1 << u16::BITS) / count).max(1);
+            Some(place * size..(place + 1) * size)
+        })
+    }
+
+    fn ports_behind(&self, balancer: Id) -> Vec<Id> {
+        let listeners = self
+            .by_service
+            .0
+            .range(((balancer, 0, 0), Id(0))..)
+            .take_while(|it| it.0.0 == balancer);
+        let pools = BTreeSet::from_iter(listeners.filter_map(|it| self.listeners.get(&it.1)?.pool));
+        let members =
+            pools.into_iter().filter_map(|id| self.pool(id)).flat_map(|it| it.members_after(Id(0)));
+        Vec::from_iter(BTreeSet::from_iter(members.filter_map(|id| self.member(id)?.port)))
+    }
+
     pub fn members_on(&self, port: Id, pool: Id) -> impl Iterator<Item = Id> {
         self.by_port.get((port, pool))
     }
@@ -191,6 +218,7 @@ impl Balancers {
 
     fn put(&mut self, id: Id, object: Object) {
         self.edited_at = None;
+        self.member_ports.get_mut().clear();
         match object {
             Object::Balancer(balancer) => self.set_balancer(id, Some(balancer)),
             Object::Listener(listener) => self.set_listener(id, Some(listener)),
@@ -219,6 +247,7 @@ impl Balancers {
         self.set_listener(id, None);
         let pool_id = self.pool_ids.remove(&id).unwrap_or(id);
         let Some(pool) = self.pools.get_mut(&pool_id) else { return };
+        self.member_ports.get_mut().clear();
         pool.config.take_if(|_| pool_id == id);
         pool.set_monitor(id, None);
         self.set_member(pool_id, id, None);
@@ -236,6 +265,7 @@ impl Balancers {
     fn set_listener(&mut self, id: Id, new: Option<Listener>) {
         let service = |it: &Listener| (it.balancer, it.protocol, it.protocol_port);
         let old = self.listeners.remove(&id);
+        old.iter().for_each(|it| drop(self.member_ports.get_mut().remove(&it.balancer)));
         self.by_service.replace(id, [&old, &new].map(|it| it.as_ref().map(service)));
         let limited =
             |it: &Listener| it.connection_limit.and(Some((it.protocol, it.protocol_port)));

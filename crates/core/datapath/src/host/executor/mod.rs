@@ -408,7 +408,7 @@ impl Executor {
                 self.admit(update, target, view)?;
                 self.fragments_made += pieces;
                 self.choose_gateway(target)?;
-                let number = update.number(view, &mut self.fragments, self.now);
+                let number = update.number(view, (&self.config, &mut self.fragments), self.now);
                 self.commit(update, (view, number), sink)?;
                 number.into_iter().for_each(|number| packet.set_identification(number));
                 let scope = self.scope_on_arrival(update.port, entry, packet);
@@ -472,7 +472,7 @@ impl Executor {
             matches!(update.ct_state, CtState::New(flow) if flow.nat == Some(NatKind::Balanced));
         let frame = Frame::parse(bytes);
         if let Some(packet) = frame.packet().filter(|it| is_first_fragment(it) && !lacks_flow) {
-            let number = update.number(&packet, &mut self.fragments, self.now);
+            let number = update.number(&packet, (&self.config, &mut self.fragments), self.now);
             update.remember_fragment((&packet, number), &mut self.fragments, self.now);
             self.queues.retry_fragments(update.port);
         }

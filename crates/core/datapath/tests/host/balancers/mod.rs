@@ -3,6 +3,7 @@
 mod chaos;
 mod datagrams;
 mod earlier_picks;
+mod fragments;
 mod late_flows;
 mod least_connections;
 mod limits;
@@ -466,4 +467,20 @@ fn a_balanced_call_from_the_port_of_a_direct_connection_leaves_an_untracked_memb
     let challenge = Packet { data: Vec::new(), ..direct.response.clone() };
     assert_eq!(world.send(vm, &challenge), None, "the new socket would answer with a reset");
     assert!(world.works(&direct));
+}
+
+#[test]
+fn a_balancers_floating_ip_leads_to_the_middlebox_that_a_route_names() {
+    let Site { mut world, .. } = Site::new(true, 1);
+    let filter = world.vm(1, "10.0.0.200");
+    world.edit(|cloud| {
+        cloud.port(filter).port_security = false;
+        cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
+    });
+    let call = world.packet(Party::Outside, PUBLIC, Kind::tcp("S", 1, 0));
+    let receiver = world.send(Party::Outside, &call).map(|it| it.0);
+    assert!(receiver.is_none_or(|it| it == filter.into()));
+    meshgate_testkit::expect_failure("a-balancer-behind-a-middlebox", || {
+        assert!(receiver.is_some())
+    });
 }
