@@ -76,7 +76,7 @@ impl View<'_> {
         };
         // A filter's flow with the outside has for its peer the VM whose address it has.
         let is_filters = || {
-            let owner = tenant.ports.with_address(peer.network(), flow.sent_by(Side::Vm).source);
+            let owner = tenant.port_with(peer.network(), flow.sent_by(Side::Vm).source);
             owner.is_some_and(|it| it.id() == peer.id())
         };
         peer.network() == self.port.network && !flow.turns_at_router
@@ -94,10 +94,12 @@ pub fn keep_opener(view: &View, ct_state: &mut CtState, old: &Flow) -> Result<()
     if let CtState::New(new) = ct_state
         && new.opener != old.opener
         && !matches!(new.protocol(), protocol::TCP | protocol::ICMP | protocol::ICMPV6)
+        && !old.belongs_to_run()
         && is_same_party(view, old, new)
     {
+        // The outside knows a translated flow as another, which the VM has opened.
         if new.nat.is_some() {
-            return Err(DropReason::FlowCut);
+            return acl::check(view, old);
         }
         let proto = Flow::resumed_proto(timeouts::UDP_STREAM);
         let kept = Flow { proto, ..new.opened_by(old.opener) };

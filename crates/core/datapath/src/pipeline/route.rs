@@ -10,7 +10,7 @@ use meshgate_wire::packet::{Ethernet, PacketMeta, Transport};
 use super::{FollowUp, Rejection, View, conntrack::Packet, filters::is_routed_past};
 use crate::{
     DropReason,
-    conntrack::Side,
+    conntrack::{Flow, Side},
     services::IcmpError,
     tables::{Destination, PortEntry, RouteError, RouteLookup, RoutePath, Start, unspecified},
 };
@@ -80,6 +80,18 @@ pub fn leads_to(view: &View, address: IpAddr, peer: Id) -> bool {
     }
 }
 
+/// Whether a flow is with a port that the VM reached by a route, and no route leads there any more.
+pub fn has_lost_peer(view: &View, flow: &Flow) -> bool {
+    let (tenant, network, address) =
+        (view.tenant, view.port.network, flow.sent_by(Side::Vm).destination);
+    let is_routed = |peer: PortEntry| peer.network() != network || flow.turns_at_router;
+    flow.nat.is_none()
+        && tenant.ports.get(flow.peer).is_some_and(is_routed)
+        && !tenant
+            .router_entries(network, address)
+            .any(|it| tenant.has_route_to(it, address, flow.peer))
+}
+
 /// A new VM often gets a deleted one's address. On a real Ethernet its ARP requests would refresh
 /// its neighbours' caches, but here its own host answers them. So a frame for a MAC that nobody has
 /// goes to the port on this network that has its IP address.
@@ -138,7 +150,8 @@ pub fn check_stale(
         let taker = tenant.ports.switch(network, link.destination, destination);
         let may_be_senders =
             !sender.has_port_security() || tenant.ports.has_own_mac(sender.id(), link.source);
-        may_be_senders && taker.is_some_and(|port| port.id() == view.id)
+        let is_routed = tenant.interfaces.with_mac(network, link.source, destination).is_some();
+        may_be_senders && !is_routed && taker.is_some_and(|port| port.id() == view.id)
     };
     let pinned_to = may_be_pinned(meta).then_some(view.id);
     let is_same =

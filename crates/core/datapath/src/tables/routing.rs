@@ -322,9 +322,15 @@ impl Tenant {
         !port.has_port_security() || self.ports.has_address(port.id(), address)
     }
 
-    /// The port that has `address` as a fixed IP, on one of the router's own subnets.
+    /// The port that has `address` as a fixed or virtual IP, on one of the router's own subnets.
     pub fn connected_port(&self, router: Id, address: IpAddr) -> Option<PortEntry<'_>> {
-        self.ports.with_address(self.interface_towards(router, address)?.network, address)
+        self.port_with(self.interface_towards(router, address)?.network, address)
+    }
+
+    /// The port that has `address` as a fixed IP, or holds it for an unbound port that has.
+    pub fn port_with(&self, network: Id, address: IpAddr) -> Option<PortEntry<'_>> {
+        self.ports.reserving(network, address)?;
+        Some(self.ports.exact_owner(network, address)?.0)
     }
 
     /// `None` if the router has no gateway to the outside, and otherwise whether it does source NAT.

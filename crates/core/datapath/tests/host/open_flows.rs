@@ -64,14 +64,35 @@ fn after_a_failover_a_caller_connects_again_from_the_same_port() {
 }
 
 #[test]
-fn an_answer_without_its_route_stays_inside_and_the_caller_is_heard_once_that_is_back() {
+fn a_caller_is_heard_once_its_route_is_back_though_an_answer_has_left_meanwhile() {
     let (mut world, server, [first, _]) = site();
     let (call, answer) = (call(Kind::Udp), call(Kind::Udp).reply(Kind::Udp));
     assert!(world.send(first, &call).is_some() && world.send(server, &answer).is_some());
     route_by(&mut world, &[]);
-    assert_eq!(world.send(server, &answer), None);
+    assert_eq!(world.send(server, &answer).unwrap().0, Party::Outside);
     route_by(&mut world, &["10.0.1.30"]);
     assert!(world.send(first, &call).is_some() && world.send(server, &answer).is_some());
+}
+
+#[test]
+fn without_its_route_a_site_talks_between_the_same_ports_by_the_floating_ip() {
+    for site_begins in [false, true] {
+        let (mut world, server, [first, _]) = site();
+        let mut call = call(Kind::Udp);
+        call.from.set_ip(ip("203.0.113.7"));
+        world.edit(|cloud| {
+            cloud.float(server, "198.19.0.1");
+            cloud.allow_pair(first, "203.0.113.7/32");
+            cloud.route(ROUTER, "203.0.113.7/32", "10.0.1.30");
+        });
+        let answer = call.reply(Kind::Udp);
+        assert!(world.send(first, &call).is_some() && world.send(server, &answer).is_some());
+        route_by(&mut world, &[]);
+        call.to.set_ip(ip("198.19.0.1"));
+        let mut steps = [(server.into(), &answer), (Party::Outside, &call)];
+        steps.rotate_left(site_begins.into());
+        assert!(steps.iter().all(|&(from, it)| world.send(from, it).is_some()), "{site_begins}");
+    }
 }
 
 #[test]
@@ -122,4 +143,31 @@ fn a_caller_with_an_address_of_the_tenant_needs_the_rule_for_everyone_to_the_end
     world.edit(|cloud| cloud.delete(Cloud::INGRESS));
     assert!(world.connect(Party::Outside, "198.19.0.1:22", TCP).is_none());
     assert!(world.is_dead(&open));
+}
+
+#[test]
+fn a_virtual_ips_floating_ip_works_by_way_of_a_middlebox() {
+    for (call, answer) in [(Kind::Udp, Kind::Udp), (Kind::tcp("S", 1, 0), Kind::tcp("SA", 7, 2))] {
+        let mut world = World::new();
+        let (server, filter) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.200"));
+        world.edit(|cloud| {
+            let reserved = cloud.boot(0, 0, "10.0.0.100");
+            cloud.runs_on.remove(&reserved);
+            cloud.rebound.remove(&reserved);
+            (cloud.port(reserved).binding, cloud.detail(reserved).ranges) = (None, Vec::new());
+            cloud.float(reserved, "198.19.0.1");
+            cloud.allow_pair(server, "10.0.0.100/32");
+            cloud.port(filter).port_security = false;
+            cloud.route(ROUTER, "10.0.0.0/25", "10.0.0.200");
+        });
+        let call = world.packet(Party::Outside, "198.19.0.1:80", call);
+        let (at_filter, seen) = world.send(Party::Outside, &call).unwrap();
+        let frame =
+            meshgate_testkit::ethernet_frame(world.mac(filter), world.mac(server), &seen.bytes());
+        world.send_frame(1, filter, frame);
+        let (at_server, seen) = world.arrival().unwrap();
+        assert_eq!([at_filter, at_server], [filter, server].map(Party::Vm));
+        let (receiver, seen) = world.send(server, &seen.reply(answer)).unwrap();
+        assert_eq!((receiver, seen.from), (Party::Outside, call.to));
+    }
 }
