@@ -1,7 +1,7 @@
 //! Losses that no single resource shows, and that the rehearsal therefore cannot find.
 
-use std::collections::{HashMap, HashSet};
-use std::net::IpAddr;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_neutron::import::Attributes;
 use serde_json::Value;
@@ -12,6 +12,10 @@ use super::source::{owner, text};
 
 pub const ROUTED_SUBNETS: &str = "routed_subnets";
 pub const UNREACHED_MEMBERS: &str = "unreached_members";
+pub const CROWDED_ROUTERS: &str = "crowded_routers";
+
+/// How many VMs the NAT ranges of one public address serve, with a margin.
+const VMS_PER_ADDRESS: u64 = 100;
 
 /// The project, the word for `--accept` and the resource of each.
 pub fn find(lists: &Lists) -> Vec<(String, &'static str, String)> {
@@ -21,8 +25,24 @@ pub fn find(lists: &Lists) -> Vec<(String, &'static str, String)> {
     subnets
         .chain(vips)
         .chain(members)
+        .chain(crowded_routers(lists).into_iter().map(|it| (CROWDED_ROUTERS, it)))
         .map(|(word, it)| (owner(it).into(), word, text(it, "id").into()))
         .collect()
+}
+
+/// What is lost with a resource that is listed under `word`.
+pub fn explain(word: &str) -> &'static str {
+    match word {
+        BALANCERS => "Only --octavia imports these.",
+        ROUTED_SUBNETS => {
+            "Neutron routes it to the outside under its own addresses, and Meshgate would not."
+        }
+        UNREACHED_MEMBERS => {
+            "It is a virtual IP, or its security groups do not admit its load balancer's VIP."
+        }
+        CROWDED_ROUTERS => "It needs a public address for every 100 VMs, and too few are free.",
+        _ => "Meshgate has none of these.",
+    }
 }
 
 fn all<'a>(lists: &'a Lists, kind: &str) -> &'a [Attributes] {
@@ -74,6 +94,55 @@ fn routed_subnets(lists: &Lists) -> Vec<&Attributes> {
         found.extend(own.filter(|it| is_lost(text(port, "device_id"), it) == Some(true)));
     }
     found
+}
+
+/// Those whose VMs need further public addresses, for which the external network has no room.
+fn crowded_routers(lists: &Lists) -> Vec<&Attributes> {
+    fn subnets(port: &Attributes) -> impl Iterator<Item = &str> {
+        let ips =
+            entries(port, "fixed_ips", "subnet_id").zip(entries(port, "fixed_ips", "ip_address"));
+        ips.filter(|it| !it.1.contains(':')).map(|it| it.0)
+    }
+    let (mut on_subnet, mut on_router) = (HashMap::<_, u64>::new(), HashMap::<_, u64>::new());
+    let bound = all(lists, PORTS).iter().filter(|it| !text(it, "binding:host_id").is_empty());
+    for subnet in
+        bound.filter(|it| !text(it, "device_owner").starts_with("network:")).flat_map(subnets)
+    {
+        *on_subnet.entry(subnet).or_default() += 1;
+    }
+    for port in all(lists, PORTS).iter().filter(|it| INTERFACES.contains(&text(it, "device_owner")))
+    {
+        *on_router.entry(text(port, "device_id")).or_default() +=
+            subnets(port).filter_map(|it| on_subnet.get(it)).sum::<u64>();
+    }
+    let mut free = HashMap::new();
+    let mut is_short = |router| {
+        let further = on_router.get(text(router, "id"))?.checked_sub(1)? / VMS_PER_ADDRESS;
+        let gateway =
+            router.get("external_gateway_info").filter(|it| it["enable_snat"] != false)?;
+        let network = gateway["network_id"].as_str()?;
+        let free = free.entry(network).or_insert_with(|| free_addresses(lists, network));
+        Some(std::mem::replace(free, free.saturating_sub(further)) < further)
+    };
+    all(lists, ROUTERS).iter().filter(|&it| is_short(it) == Some(true)).collect()
+}
+
+/// In the IPv4 allocation pools of a network.
+fn free_addresses(lists: &Lists, network: &str) -> u64 {
+    let number = |it: &str| it.parse().ok().map(Ipv4Addr::to_bits);
+    let on_it = |kind| all(lists, kind).iter().filter(|it| text(it, "network_id") == network);
+    let gateways =
+        all(lists, ROUTERS).iter().filter_map(|it| it.get("external_gateway_info")?.as_object());
+    let used = (on_it(PORTS).flat_map(|it| entries(it, "fixed_ips", "ip_address")))
+        .chain(gateways.flat_map(|it| entries(it, "external_fixed_ips", "ip_address")))
+        .chain(all(lists, "floatingips").iter().map(|it| text(it, "floating_ip_address")));
+    let used = BTreeSet::from_iter(used.filter_map(number));
+    let ends = |subnet, end| entries(subnet, "allocation_pools", end).filter_map(number);
+    let pools = on_it("subnets").flat_map(|it| ends(it, "start").zip(ends(it, "end")));
+    let free = |(start, end): (u32, u32)| {
+        Some(u64::from(end.checked_sub(start)?) + 1 - used.range(start..=end).count() as u64)
+    };
+    pools.filter_map(free).sum()
 }
 
 /// The ports of the VIPs that an amphora serves, if they have no other sign of a load balancer and that is not imported.

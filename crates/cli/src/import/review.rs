@@ -80,21 +80,14 @@ impl Reviewer<'_> {
         let projects = BTreeSet::from_iter(batches.iter().map(|batch| &batch.project));
         let projects = projects.into_iter().filter_map(|it| self.source.projects.get_key_value(it));
         let all = projects.flat_map(|(id, it)| it.unsupported.iter().map(move |it| (id, it)));
-        let describe = |(project, (kind, id)): (&String, &(String, String))| {
-            Loss {
+        let describe = |(project, (kind, id)): (&String, &(String, String))| Loss {
             project: project.clone(),
             subject: Some(kind.clone()),
             kind: kind.clone(),
             id: id.clone(),
             name: String::new(),
-            message: match kind.as_str() {
-super::kinds::BALANCERS => "Only --octavia imports these.",
-super::losses::ROUTED_SUBNETS => "Neutron routes it to the outside under its own addresses, and Meshgate would not.",
-super::losses::UNREACHED_MEMBERS => "It is a virtual IP, or its security groups do not admit its load balancer's VIP.",
-_ => "Meshgate has none of these.",
-}.into(),
+            message: super::losses::explain(kind).into(),
             accepted: self.accepts(kind, id),
-        }
         };
         all.map(describe).collect()
     }

@@ -150,6 +150,60 @@ fn a_trace_on_a_shared_network_shows_only_the_callers_rules() {
 }
 
 #[test]
+fn a_guests_trace_finds_no_listener_and_no_private_address_of_another_project() {
+    let cloud = Cloud::up("--hosts 2 --store-replicas 1");
+    build_network(&cloud);
+    let web = cloud.call(Request::get("/v2.0/ports?name=web"))["ports"][0].take();
+    let (project, network) = (&web["project_id"], web["network_id"].as_str().unwrap());
+    cloud.call(Request::put(
+        format!("/v2.0/networks/{network}"),
+        &json!({"network": {"shared": true}}),
+    ));
+    let private = cloud.create("network", json!({"project_id": project}));
+    let subnet = json!({"project_id": project, "network_id": private, "cidr": "10.77.0.0/24", "ip_version": 4});
+    let subnet = json!({"subnet_id": cloud.create("subnet", subnet)});
+    let router = cloud.call(Request::get("/v2.0/routers"))["routers"][0]["id"].take();
+    cloud.call(Request::put(
+        format!("/v2.0/routers/{}/add_router_interface", router.as_str().unwrap()),
+        &subnet,
+    ));
+    let hidden = json!({"project_id": project, "network_id": private,
+        "fixed_ips": [{"ip_address": "10.77.0.9"}], "binding:host_id": "host-1"});
+    cloud.create("port", hidden);
+    let balancer = json!({"project_id": project, "vip_network_id": network, "vip_address": "10.0.0.99",
+        "listeners": [{"protocol": "TCP", "protocol_port": 80, "allowed_cidrs": ["10.9.9.0/24"]}]});
+    cloud.call(Request::post("/v2.0/lbaas/loadbalancers", &json!({"loadbalancer": balancer})));
+    let port = json!({"port": {"name": "a", "network_id": network}});
+    let port = cloud.call_as("demo", Request::post("/v2.0/ports", &port)).unwrap();
+    let edit = |fields: Value| {
+        let path = format!("/v2.0/ports/{}", port["port"]["id"].as_str().unwrap());
+        cloud.call(Request::put(path, &json!({"port": fields})));
+        cloud.run("wait --timeout 60").expect(0, &[]);
+    };
+    let token = cloud.manifest()["tokens"]["demo"].as_str().unwrap().to_owned();
+    let all_end_as = |outcome: Value| {
+        let hops = [
+            "10.77.0.9 --tcp 80",
+            "10.77.0.8 --tcp 80",
+            "10.0.0.99 --tcp 80",
+            "10.0.0.99 --tcp 81",
+        ]
+        .map(|to| {
+            cloud.run(&format!("trace a {to} --json --token {token}")).json()["hops"][0].take()
+        });
+        for hop in &hops {
+            let seen = [&hop["outcome"], &hop["steps"][1], &hop["steps"][2]];
+            assert_eq!(seen, [&outcome, &hops[0]["steps"][1], &Value::Null], "{hop}");
+        }
+    };
+    edit(json!({"binding:host_id": "host-0"}));
+    cloud.attach("a", "host-0");
+    all_end_as(json!({"result": "passed"}));
+    edit(json!({"security_groups": []}));
+    all_end_as(json!({"result": "dropped", "reason": "egress_denied"}));
+}
+
+#[test]
 fn a_trace_names_an_icmp_rules_type_and_code() {
     let cloud = Cloud::up("--hosts 2 --store-replicas 1");
     build_network(&cloud);

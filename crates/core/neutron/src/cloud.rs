@@ -389,6 +389,8 @@ pub struct PrefixRequest<'a> {
     pub quota: Option<u128>,
     /// After its first range, the tenant may have no more addresses than it leaves free.
     pub must_share: bool,
+    /// The prefix length of the pool's usual ranges, if the tenant must leave some of those whole.
+    pub block_length: Option<u8>,
 }
 
 impl PrefixRequest<'_> {

@@ -260,6 +260,11 @@ pub struct TraceStep {
     pub object: Option<Uuid>,
 }
 
+impl TraceStep {
+    /// The detail of a firewall's refusal.
+    pub const NO_RULE: &str = "no rule of the port's groups allows it";
+}
+
 /// How one agent's part of a trip ends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "result", rename_all = "snake_case")]

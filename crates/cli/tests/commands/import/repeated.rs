@@ -235,3 +235,27 @@ fn a_link_to_the_next_page_outlasts_its_imported_marker() {
     let next = page["security_group_rules_links"][0]["href"].as_str().unwrap();
     assert_eq!(both.list(next.split_once("/v2.0/").unwrap().1), all[2..4]);
 }
+
+#[test]
+fn a_router_whose_vms_need_more_public_addresses_than_are_free_is_a_loss() {
+    let both = Move::new();
+    let (mut port, subnet) =
+        (both.neutron.named("ports", "red-0"), both.neutron.named("subnets", "red"));
+    let cidr: ipnet::IpNet = subnet["cidr"].as_str().unwrap().parse().unwrap();
+    for (n, address) in cidr.hosts().enumerate().skip(100).take(120) {
+        port = changed(
+            &port,
+            json!({"id": new_id(), "mac_address": format!("02:00:00:00:00:{n:02x}"), "binding:host_id": "host-0",
+            "dns_name": "", "fixed_ips": [{"subnet_id": subnet["id"], "ip_address": address}]}),
+        );
+        both.neutron.edit("ports", |rows| rows.push(port.clone()));
+    }
+    both.import("--dry-run").expect(0, &[]);
+    let ip = both.neutron.named("routers", "red")["external_gateway_info"]["external_fixed_ips"][0]
+        .take();
+    both.neutron.edit("subnets", |rows| {
+        let public = rows.iter_mut().find(|it| it["id"] == ip["subnet_id"]).unwrap();
+        public["allocation_pools"] = json!([{"start": ip["ip_address"], "end": ip["ip_address"]}]);
+    });
+    both.import("--dry-run").expect(1, &["crowded_routers (1)"]);
+}

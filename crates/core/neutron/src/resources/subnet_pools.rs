@@ -97,8 +97,15 @@ pub fn share(edit: &mut Edit<'_>, id: Id, target: &str) -> Result<()> {
         let subnet: Subnet = edit.copy(subnet_id)?;
         let (cidr, holder) = (subnet.object.cidr, edit.object_ref(subnet_id));
         let (prefixes, wanted, length) = (&pool.prefixes[..], Some(cidr), cidr.prefix_len());
-        let request =
-            PrefixRequest { pool: at, prefixes, wanted, length, quota: None, must_share: false };
+        let request = PrefixRequest {
+            pool: at,
+            prefixes,
+            wanted,
+            length,
+            quota: None,
+            must_share: false,
+            block_length: None,
+        };
         edit.claims
             .claim_prefix(&request, holder)
             .map_err(|refusal| explain(refusal, edit.uuid(id)))?;
@@ -240,13 +247,15 @@ pub fn allocate(
         return Err(Error::invalid("prefixlen", reason));
     }
     let unit_bits = if pool.ip_version() == 4 { 0 } else { 64 };
+    let is_guest = !call.caller.is_admin() && at.tenant != edit.id();
     let request = PrefixRequest {
         pool: *at,
         prefixes: &pool.prefixes,
         wanted,
         length,
         quota: pool.quota.filter(|&it| it != 0).map(|it| u128::from(it) << unit_bits),
-        must_share: pool.quota.is_none() && !call.caller.is_admin() && at.tenant != edit.id(),
+        must_share: pool.quota.is_none() && is_guest,
+        block_length: is_guest.then_some(pool.default_length),
     };
     let holder = edit.object_ref(subnet);
     let found = match wanted {

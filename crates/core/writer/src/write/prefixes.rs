@@ -8,6 +8,7 @@
 //! So does a single address of an external IPv6 subnet, which is a range in that subnet's own space.
 
 use std::{
+    collections::BTreeSet,
     net::IpAddr,
     ops::Bound::{Excluded, Unbounded},
     time::Duration,
@@ -96,6 +97,10 @@ impl<'a> Prefixes<'a> {
             return Err(ClaimError::Restored(wait));
         }
         let prefix = self.choose(request)?;
+        if self.breaks_too_many_blocks(request, prefix) {
+            return Err(ClaimError::OverQuota(None));
+        }
+
         self.is_exclusive |= request.length != if is_routed { 64 } else { 24 };
         self.set(key(request.pool, prefix), Some(Claim::Held(holder)));
         Ok(prefix)
@@ -236,6 +241,31 @@ impl<'a> Prefixes<'a> {
         let skipped = self.context.random_u64() as usize % MAX_CANDIDATES.min(1 + count / 4);
         let soonest = || in_pool().filter_map(wait).take(MAX_CANDIDATES).min();
         free.take(skipped + 1).last().ok_or_else(|| ClaimError::Exhausted(soonest()))
+    }
+
+    /// Whether `prefix` breaks into a whole block, and the tenant would then have more blocks than its
+    /// addresses need and than it leaves whole. Its share in addresses would let it put a crumb in each.
+    fn breaks_too_many_blocks(&self, request: &PrefixRequest<'_>, prefix: IpNet) -> bool {
+        let PrefixRequest { pool, prefixes, block_length, .. } = *request;
+        let Some(length) = block_length.filter(|&it| it < prefix.prefix_len()) else {
+            return false;
+        };
+        let around = |it: IpNet| IpNet::new_assert(it.addr(), length.min(it.prefix_len())).trunc();
+        if self.overlapping(pool, around(prefix)).next().is_some() {
+            return false;
+        }
+        let size = size_of_range(around(prefix));
+        let blocks = |ranges: BTreeSet<IpNet>| {
+            ranges.into_iter().map(|it| size_of_range(it) / size).sum::<u128>()
+        };
+        let claims = || prefixes.iter().flat_map(|&it| self.overlapping(pool, it));
+        let own = || {
+            claims().filter(|it| it.1.tenant() == Some(self.tenant)).map(|it| it.0).chain([prefix])
+        };
+        let needed = own().map(size_of_range).fold(0, u128::saturating_add).div_ceil(size);
+        let broken = blocks(claims().map(|it| it.0).chain([prefix]).map(around).collect());
+        let whole = blocks(prefixes.iter().copied().collect()).saturating_sub(broken);
+        blocks(own().map(around).collect()) > needed.max(whole)
     }
 
     /// The claims that share an address with `range`, in order.

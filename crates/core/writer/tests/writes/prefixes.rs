@@ -220,3 +220,16 @@ fn upkeep_frees_an_ipv6_address_whose_holder_is_gone() {
     wait(&mut rig, &GATEWAYS);
     rig.create("b", "router", router);
 }
+
+#[test]
+fn a_project_cannot_block_a_pool_with_a_crumb_in_each_of_its_blocks() {
+    let (mut rig, _, networks) = start();
+    let pool = json!({"prefixes": ["10.1.0.0/20"], "default_prefixlen": 24, "default_quota": 1024, "shared": true});
+    let pool = rig.create("admin", "subnetpool", pool);
+    let mut take = |who: usize, cidr: Option<String>| {
+        let fields = json!({"network_id": networks[who].1, "subnetpool_id": pool, "ip_version": 4, "cidr": cidr});
+        rig.run(0, post(networks[who].0, "subnet", fields)).response.status == 201
+    };
+    assert_eq!((0..16).filter(|it| take(0, Some(format!("10.1.{it}.0/30")))).count(), 8);
+    assert!(take(0, Some("10.1.0.4/30".into())) && take(1, None));
+}

@@ -1,7 +1,7 @@
 //! What a tenant sees of a trace: the decisions of its own resources, and no sign of where they run.
 
 use meshgate_wire::{
-    admin::{Trace, TraceEntry, TraceOutcome},
+    admin::{Trace, TraceEntry, TraceOutcome, TraceStep},
     operator::Hop,
 };
 use uuid::Uuid;
@@ -38,6 +38,13 @@ pub fn for_tenant(hops: Vec<Hop>, is_own: impl Fn(Uuid) -> bool) -> Option<Trace
         }
     }
     match &outcome {
+        _ if steps
+            .last()
+            .is_some_and(|it| it.stage == "egress" && it.detail == TraceStep::NO_RULE) =>
+        {
+            outcome = TraceOutcome::Dropped { reason: "egress_denied".to_owned() }
+        }
+
         _ if !has_decided => outcome = TraceOutcome::Passed,
         // Its explanation is about hosts and gateways.
         TraceOutcome::Dropped { reason } if reason == "unconfirmed" => {
