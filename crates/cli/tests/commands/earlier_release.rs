@@ -169,6 +169,11 @@ fn assert_whole(cloud: &Cloud, folder: &Path) {
     for it in floating.iter_mut().flat_map(|it| it["port_forwardings"].as_array_mut().unwrap()) {
         *it = json!({"id": it["id"]});
     }
+    // Releases before 0.4.0 never raised the revision of a gateway's or a floating IP's port.
+    let ports = listings.get_mut("ports").unwrap()["ports"].as_array_mut().unwrap();
+    for port in ports.iter_mut().filter(|it| it["project_id"] == "") {
+        port.as_object_mut().unwrap().retain(|it, _| it != "revision_number" && it != "updated_at");
+    }
     // The cloud that a restore replaces has no router.
     eventually("the API has it", || get(cloud, "routers")["routers"] != json!([]));
     let compare = |(path, then): (&String, _)| differences(path, Some(&get(cloud, path)), then);
