@@ -607,3 +607,16 @@ fn a_vm_that_has_lost_no_flow_forwards_a_neighbours_datagrams_after_its_boot_or_
     world.move_to(forwarder, 1);
     assert_eq!([after_boot, forwards(&mut world)], [true; 2]);
 }
+
+#[test]
+fn a_vm_that_has_once_moved_forwards_a_neighbours_datagrams_after_its_boot() {
+    let mut world = World::new();
+    let (forwarder, neighbour) = (world.vm(0, "10.0.0.9"), world.vm(3, "10.0.0.5"));
+    world.edit(|cloud| cloud.port(forwarder).port_security = false);
+    world.move_to(forwarder, 1);
+    let [before, after] = [(); 2].map(|()| world.packet(neighbour, SERVER, Kind::Udp));
+    assert!(world.send(forwarder, &before).is_some());
+    world.boot(forwarder);
+    let arrives = world.send(forwarder, &after).is_some();
+    meshgate_testkit::expect_failure("forwarder-waits-after-a-boot", || assert!(arrives));
+}

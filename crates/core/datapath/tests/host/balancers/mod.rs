@@ -484,3 +484,30 @@ fn a_balancers_floating_ip_leads_to_the_middlebox_that_a_route_names() {
         assert!(receiver.is_some())
     });
 }
+
+#[test]
+fn a_member_that_leaves_a_pool_which_has_shrunk_moves_only_its_own_clients() {
+    let mut site = Site::new(false, 70);
+    site.edit(site.pool, |it| {
+        if let Object::Pool(it) = it {
+            it.by_source = true
+        }
+    });
+    let Site { world, members, .. } = &mut site;
+    let [before, after] = [60, 61].map(|gone| {
+        world.edit(|cloud| members[..gone].iter().for_each(|it| cloud.delete(it.0)));
+        Vec::from_iter((1..200).map(|client| {
+            let from = format!("203.0.113.{client}:{gone}").parse().unwrap();
+            let syn = Packet::new(from, PUBLIC.parse().unwrap(), Kind::tcp("S", 1, 0));
+            world.send(Party::Outside, &syn).unwrap().0
+        }))
+    });
+    let moved = before
+        .iter()
+        .zip(&after)
+        .filter(|(old, new)| old != new && **old != members[60].1.into())
+        .count();
+    meshgate_testkit::expect_failure("persistence-in-a-pool-that-has-shrunk", || {
+        assert_eq!(moved, 0)
+    });
+}
