@@ -321,7 +321,7 @@ fn status_names_a_host_that_reaches_no_gateway() {
 fn status_says_that_the_last_gateway_was_retired_although_no_vm_sends() {
     let Some(cloud) = Cloud::start() else { return };
     for gateway in ["gateway-0", "gateway-1"] {
-        cloud.call(Request::delete(format!("/meshgate/v1/hosts/{gateway}")));
+        cloud.call(Request::delete(format!("/meshgate/v1/hosts/{gateway}?force=true")));
     }
     assert!(!problems(&cloud).contains("no gateway"));
     Tenant::new(&cloud, "a").port(&cloud, "10.1.0.10", "host-0");

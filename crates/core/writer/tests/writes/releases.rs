@@ -242,8 +242,9 @@ fn a_balancers_address_waits_for_every_host_of_its_tenant() {
 }
 
 fn unshared(rig: &mut Rig) -> String {
-    let (network, _) = shared(rig, private());
-    set_shared(rig, &network, false);
+    let (network, mut subnet) = (rig.create("blue", "network", json!({})), private());
+    subnet["network_id"] = json!(network);
+    rig.create("blue", "subnet", subnet);
     network
 }
 
@@ -256,7 +257,7 @@ fn set_shared(rig: &mut Rig, network: &str, is_shared: bool) {
 fn an_address_that_was_released_before_its_network_was_shared_waits_too() {
     let rig = &mut start();
     let network = &unshared(rig);
-    let address = released(rig, "admin", network);
+    let address = released(rig, "blue", network);
     set_shared(rig, network, true);
     hear(rig, &OTHER);
     assert_ne!(vm(rig, "green", network).1, address);
@@ -283,7 +284,7 @@ fn a_restore_that_erases_a_networks_sharing_gives_no_erased_guests_address_away(
     let (_, address) = vm(rig, "red", network);
     rig.store = backup.restored();
     (0..10).for_each(|_| hear(rig, &OTHER));
-    let (status, _) = run(rig, port("admin", network, Some(&address)));
+    let (status, _) = run(rig, port("blue", network, Some(&address)));
     meshgate_testkit::expect_failure("a-restore-erases-a-networks-sharing", || {
         assert_eq!(status, 409)
     });
