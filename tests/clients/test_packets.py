@@ -152,6 +152,7 @@ def test_admin_state(cluster, demo, tenant):
 
 def test_a_vm_as_next_hop(cluster, demo, tenant):
     a, b = tenant.a, tenant.b
+    demo.network.update_port(b.id, allowed_address_pairs=[{"ip_address": "10.9.0.0/16"}])
     demo.network.update_router(
         tenant.router, routes=[{"destination": "10.9.0.0/16", "nexthop": b.ip}]
     )
