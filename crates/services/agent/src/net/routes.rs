@@ -51,6 +51,7 @@ pub struct Link {
     /// Whether it is a port of a bridge, Linux's or Open vSwitch's.
     pub is_bridged: bool,
     pub alias: String,
+    pub group: u32,
     /// The kind of its root qdisc.
     pub qdisc: String,
     /// What it has sent and received.
@@ -98,9 +99,22 @@ impl Kernel {
     }
 
     pub fn set_alias(&self, index: u32, alias: String) -> io::Result<()> {
+        self.set_link(index, LinkAttribute::IfAlias(alias))
+    }
+
+    pub fn set_group(&self, index: u32, group: u32) -> io::Result<()> {
+        self.set_link(index, LinkAttribute::Group(group))
+    }
+
+    /// Open vSwitch's bridges refuse it.
+    pub fn leave_bridge(&self, index: u32) -> io::Result<()> {
+        self.set_link(index, LinkAttribute::Controller(0))
+    }
+
+    fn set_link(&self, index: u32, attribute: LinkAttribute) -> io::Result<()> {
         let mut request = LinkMessage::default();
         request.header.index = index;
-        request.attributes.push(LinkAttribute::IfAlias(alias));
+        request.attributes.push(attribute);
         self.change(Message::SetLink(request), 0)
     }
 
@@ -270,7 +284,7 @@ impl Kernel {
     fn ask_link(&self, request: LinkMessage) -> Option<Link> {
         let Message::NewLink(reply) = self.ask(Message::GetLink(request), 0)? else { return None };
         let (mut name, mut alias, mut carrier_losses) = (String::new(), String::new(), 0);
-        let (mut is_veth, mut is_bridged) = (false, false);
+        let (mut is_veth, mut is_bridged, mut group) = (false, false, 0);
         let (mut qdisc, mut bytes) = (String::new(), [0; 2]);
         for attribute in reply.attributes {
             match attribute {
@@ -280,6 +294,7 @@ impl Kernel {
                     is_veth = it.contains(&LinkInfo::Kind(InfoKind::Veth))
                 }
                 LinkAttribute::Controller(_) => is_bridged = true,
+                LinkAttribute::Group(it) => group = it,
                 LinkAttribute::IfName(it) => name = it,
                 LinkAttribute::IfAlias(it) => alias = it,
                 LinkAttribute::CarrierDownCount(it) => carrier_losses = it,
@@ -290,6 +305,7 @@ impl Kernel {
             index: reply.header.index,
             name,
             alias,
+            group,
             qdisc,
             bytes,
             carrier_losses,

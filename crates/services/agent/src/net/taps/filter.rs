@@ -16,25 +16,30 @@ use std::{
 
 use crate::net::{
     routes::Kernel,
-    tc::{Hook, Instruction, TC_ACT_SHOT, install},
+    tc::{Hook, TC_ACT_SHOT, TC_ACT_UNSPEC, install, replace},
 };
 
-const PROGRAM: [Instruction; 1] = [(0x06, 0, 0, TC_ACT_SHOT)]; // ret
+const RETURN: u16 = 0x06;
+
+/// Whether a device has a filter. If so, that drops from now on.
+pub(super) fn is_on(kernel: &Kernel, ifindex: u32) -> bool {
+    replace(kernel, ifindex, Hook::Ingress, &[(RETURN, 0, 0, TC_ACT_SHOT)]).is_ok()
+}
 
 /// Installs filters from a thread of its own, because netlink can block.
 pub(super) struct Filters {
-    devices: Sender<(String, u32)>,
+    devices: Sender<(String, u32, u32)>,
     failures: Arc<AtomicU64>,
 }
 
 impl Filters {
     pub fn start() -> io::Result<Self> {
         let (kernel, failures) = (Kernel::open()?, Arc::<AtomicU64>::default());
-        let ((devices, queued), count) = (mpsc::channel::<(String, u32)>(), failures.clone());
+        let ((devices, queued), count) = (mpsc::channel::<(String, u32, u32)>(), failures.clone());
         thread::Builder::new().name("device-filter".into()).spawn(move || {
-            for (device, ifindex) in queued {
+            for (device, ifindex, action) in queued {
                 // A device that has gone meanwhile needs none.
-                if let Err(error) = install(&kernel, ifindex, Hook::Ingress, &PROGRAM) && kernel.link(ifindex).is_some() {
+                if let Err(error) = install(&kernel, ifindex, Hook::Ingress, &[(RETURN, 0, 0, action)]) && kernel.link(ifindex).is_some() {
                     count.fetch_add(1, Relaxed);
                     tracing::error!(device, %error, "cannot keep this VM from the host's kernel; load the modules sch_ingress and cls_bpf, and restart the agent");
                 }
@@ -45,7 +50,12 @@ impl Filters {
 
     /// For a device in the agent's own namespace.
     pub fn add(&self, device: String, ifindex: u32) {
-        let _ = self.devices.send((device, ifindex));
+        let _ = self.devices.send((device, ifindex, TC_ACT_SHOT));
+    }
+
+    /// Lets the kernel have its frames again.
+    pub fn lift(&self, device: String, ifindex: u32) {
+        let _ = self.devices.send((device, ifindex, TC_ACT_UNSPEC));
     }
 
     /// How often one could not be installed.

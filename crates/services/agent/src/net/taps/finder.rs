@@ -31,6 +31,12 @@ pub(super) enum Job {
     Search(Wanted),
     /// The device of this number and interface index seems closed by its hypervisor.
     Identify(usize, u32),
+    /// An imported port's device has changed. See [`Search::keeps`].
+    Review {
+        number: usize,
+        ifindex: u32,
+        has_settled: bool,
+    },
     /// Events have been lost. It carries how many had been seen.
     Query(Vec<String>, u64),
 }
@@ -40,6 +46,10 @@ pub(super) enum Answer {
     Found(Vec<(Found, Option<Link>)>),
     /// Its [id](Found::id) now.
     Identified(usize, NonZeroU32),
+    Reviewed {
+        number: usize,
+        is_kept: bool,
+    },
     Links(Vec<Link>, u64),
 }
 
@@ -74,6 +84,9 @@ impl Finder {
                 Answer::Found(found.collect())
             }
             Job::Identify(number, ifindex) => Answer::Identified(number, search::id_now(ifindex)),
+            Job::Review { number, ifindex, has_settled } => {
+                Answer::Reviewed { number, is_kept: search.keeps(ifindex, has_settled) }
+            }
             Job::Query(names, seen) => {
                 Answer::Links(names.iter().filter_map(|name| links.query(name)).collect(), seen)
             }

@@ -11,6 +11,7 @@ mod guests;
 mod names;
 mod owners;
 mod search;
+mod switchover;
 #[cfg(test)]
 mod tests;
 
@@ -48,6 +49,9 @@ use crate::{Args, args::TapSide, clock, runs::Reports};
 const RETRY_SHARE: u32 = 10;
 const MIN_RETRY: Duration = Duration::from_millis(5);
 const MAX_RETRY: Duration = Duration::from_secs(1);
+
+/// Neutron's switch takes a new device within so many seconds, if it is going to.
+const SETTLING_S: u64 = 60;
 
 /// How many events are kept during a search. Beyond that the kernel is asked again afterwards.
 const MAX_EVENTS: usize = 4096;
@@ -166,7 +170,16 @@ impl Taps {
             let names = states.map(|state| self.names.of(state.port)).collect();
             return self.finder.ask(Job::Query(names, self.events_seen));
         };
-        for state in states.filter(|state| state.ifindex == ifindex && state.carrier != carrier) {
+        for state in states.filter(|state| state.ifindex == ifindex) {
+            if self.names.id(state.port) != state.port.uuid()
+                && let Some(&number) = self.numbers.get(&state.port)
+            {
+                let has_settled = clock::unix_seconds() > state.since + SETTLING_S;
+                self.finder.ask(Job::Review { number, ifindex, has_settled });
+            }
+            if state.carrier == carrier {
+                continue;
+            }
             tracing::info!(device = self.names.of(state.port), carrier, "carrier changed");
             *state = Device { carrier, since: clock::unix_seconds(), ..*state };
             self.changed = true;
@@ -248,6 +261,15 @@ impl Taps {
                 // The news may be older than the file, as that of the device's making is.
                 if let Some(device) = self.devices.get(&number).filter(|device| device.id != id) {
                     self.on_failure(device.port, &io::Error::other("it has been closed"), now);
+                }
+            }
+            Answer::Reviewed { number, is_kept } => {
+                if let Some(device) = self.devices.get(&number).filter(|_| !is_kept) {
+                    self.on_failure(
+                        device.port,
+                        &io::Error::other("Neutron's switch has taken it"),
+                        now,
+                    );
                 }
             }
             Answer::Links(_, seen) if seen != self.events_seen => {

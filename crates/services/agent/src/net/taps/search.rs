@@ -16,7 +16,7 @@ use meshgate_sys::tun::{self, Kind};
 use meshgate_wire::offload::Framing;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use super::{alias, filter::Filters};
+use super::{alias, filter::Filters, switchover::Switchover};
 use crate::{
     Args,
     args::TapSide,
@@ -31,6 +31,7 @@ pub(super) struct Search {
     side: TapSide,
     namespaces: Option<PathBuf>,
     filters: Filters,
+    switchover: Switchover,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
 }
@@ -63,12 +64,20 @@ pub(super) enum Peer {
 impl Search {
     pub fn new(args: &Args, side: TapSide, filters: Filters) -> Self {
         let (host, namespaces) = (args.name.clone(), args.tap_namespaces.clone());
-        Self { host, side, namespaces, filters, last_problem: None }
+        Self {
+            host,
+            side,
+            namespaces,
+            filters,
+            switchover: Switchover::default(),
+            last_problem: None,
+        }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
     pub fn run(&mut self, wanted: &mut Wanted) -> Vec<Found> {
         let mut found = Vec::new();
+        self.switchover.retain(|name| wanted.contains_key(name));
         self.here(true, wanted, &mut found);
         if let Some(folder) = self.namespaces.clone().filter(|_| !wanted.is_empty()) {
             // A thread of its own, so that the agent's can never be left in a guest's namespace.
@@ -78,6 +87,14 @@ impl Search {
             });
         }
         found
+    }
+
+    /// Whether an imported port's device, which has changed, stays attached. Otherwise it goes back to Neutron.
+    pub fn keeps(&mut self, ifindex: u32, has_settled: bool) -> bool {
+        let Ok(kernel) = Kernel::open() else { return true };
+        let neutrons =
+            kernel.link(ifindex).filter(|it| !self.switchover.is_ours(&kernel, it, has_settled));
+        neutrons.map(|link| self.filters.lift(link.name, ifindex)).is_none()
     }
 
     fn elsewhere(&mut self, folder: &Path, wanted: &mut Wanted, found: &mut Vec<Found>) {
@@ -100,9 +117,12 @@ impl Search {
         wanted.retain(|name, &mut port| {
             let Some(ifindex) = tun::index(name) else { return true };
             let Ok(kernel) = &*kernel else { return true };
-            // An imported port's guest stays on Neutron's network until its device leaves that bridge.
             let is_imported = *name != port.tap_name();
-            if is_imported && kernel.link(ifindex).is_none_or(|link| link.is_bridged) {
+            if is_imported
+                && kernel
+                    .link(ifindex)
+                    .is_none_or(|link| !self.switchover.is_ours(kernel, &link, false))
+            {
                 return true;
             }
             let (file, side) = match self.attach(name) {

@@ -248,3 +248,64 @@ fn a_namespace_starts_once_without_a_report() {
     site.restart();
     assert_eq!(site.next_guest().1.run, Some(Run { start: Start::Unknown, ..run }));
 }
+
+impl Site {
+    /// Its port is imported, and Neutron has the bridge `old`.
+    fn imported(case: &str, is_bridged: bool) -> Option<(Self, ObjectRef)> {
+        let (mut site, id) = (Self::with_tap(case)?, uuid::Uuid::from_u128(7));
+        let port = ObjectRef { tenant: TenantId::of_project("a"), id: Id(1) };
+        site.taps.names.keep(port, id);
+        site.name = site.taps.names.of(port);
+        let master = if is_bridged { "master old" } else { "nomaster" };
+        assert!(
+            ip("link add old up type bridge") && ip(&format!("tuntap add {} mode tap", site.name))
+        );
+        assert!(ip(&format!("link set {} up {master}", site.name)));
+        site.taps.on_timer(site.now);
+        Some((site, port))
+    }
+
+    fn work_until(&mut self, what: &str, holds: impl Fn(&Self) -> bool) {
+        for _ in 0..20_000 {
+            self.now += Duration::from_millis(1);
+            self.taps.on_link_event(self.now);
+            self.taps.on_timer(self.now);
+            if holds(self) {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        panic!("it never came to pass that {what}");
+    }
+
+    fn is_bridged(&self) -> bool {
+        crate::net::routes::Kernel::open().unwrap().link_named(&self.name).unwrap().is_bridged
+    }
+}
+
+#[test]
+fn a_switched_device_is_taken_out_of_its_old_bridge_again() {
+    let Some((mut site, port)) = Site::imported("switched", true) else { return };
+    assert!(site.taps.state(port).is_none() && ip(&format!("link set {} nomaster", site.name)));
+    site.work_until("it is attached", |it| it.taps.state(port).is_some());
+    let (kernel, ifindex) =
+        (crate::net::routes::Kernel::open().unwrap(), tun::index(&site.name).unwrap());
+    site.work_until("it has its filter", |_| filter::is_on(&kernel, ifindex));
+    for restarts in [false, true] {
+        assert!(ip(&format!("link set {} master old", site.name)));
+        if restarts {
+            let id = site.taps.names.id(port);
+            site.restart();
+            site.taps.names.keep(port, id);
+        }
+        site.work_until("it is ours", |it| !it.is_bridged() && it.taps.state(port).is_some());
+    }
+}
+
+#[test]
+fn a_new_device_that_neutrons_switch_takes_late_is_left_to_it() {
+    let Some((mut site, port)) = Site::imported("late", false) else { return };
+    assert!(ip(&format!("link set {} master old", site.name)));
+    site.work_until("it is let go", |it| it.taps.state(port).is_none());
+    assert!(site.is_bridged());
+}
