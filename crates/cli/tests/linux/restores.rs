@@ -11,6 +11,7 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
+    migration::assert_alive,
     reboots::{listen, received},
     recovery::{flag, store_tool},
     tenant::{Tenant, id},
@@ -119,6 +120,7 @@ fn restore_an_old_backup(is_wiped: bool) {
     cloud.settle();
     let reaches = |from: &Guest, to| from.try_run(&format!("ping -n -c 1 -w 1 {to}")).is_ok();
     eventually("the host without relays is back", || reaches(&honest, unheard.address()));
+    let open = [honest.call(unheard.address(), &unheard).0];
 
     if is_wiped {
         let fleet = save_fleet(&cloud);
@@ -138,7 +140,9 @@ fn restore_an_old_backup(is_wiped: bool) {
     let mut names = listed(&cloud, "/meshgate/v1/hosts", "hosts", "name");
     names.retain(|name| name.as_str().unwrap().starts_with("host"));
     assert_eq!(names, ["host-0", "host-1"]);
-    honest.ping(unheard.address(), "");
+    // A restore may have erased a rule, so a host that has missed it takes no new call.
+    assert_alive(&open, "after the restore");
+    unheard.exchange(honest.address(), &honest);
     assert!(!reaches(&thief, honest.address()) && !reaches(&thief, SERVER));
 
     cloud.kill("host-1");
