@@ -57,6 +57,7 @@ struct Share {
     count_at: Time,
     recount_at: Option<Time>,
     has_counted: bool,
+    ask_last_at: Time,
     bounds: Bounds,
     /// The silent members of the last count that have none.
     unknown: Vec<Id>,
@@ -139,8 +140,10 @@ impl Share {
     }
 }
 
+/// At least one, or a small limit would give no member anything beside a silent one.
 fn even_share(service: Service) -> u32 {
-    service.listener.connection_limit.unwrap_or_default() / service.pool.len().max(1) as u32
+    (service.listener.connection_limit.unwrap_or_default() / service.pool.len().max(1) as u32)
+        .max(1)
 }
 
 /// The verdict on a new connection for a member on `port`, unless it may be opened. It first `came` at that time.
@@ -281,7 +284,57 @@ impl Executor {
             share.count =
                 Some(Count { nonce, started: now, claim, is_awaited, ..Count::default() });
         }
+        if !share.has_counted || !share.unknown.is_empty() {
+            self.ask_last_host(holder, sink);
+        }
         self.ask_for_shares(holder, sink);
+    }
+
+    /// A member that has moved asks itself there, for its bounds.
+    fn ask_last_host(
+        &mut self,
+        holder @ (listener, member): Holder,
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let (host, asker) = (self.view(), self.config.fleet.me?);
+        let (_, local) = host.holder(holder)?;
+        let (port, last) = (local.id(), host.switchover(local)?.last_elsewhere()?.host);
+        let share = self
+            .listeners
+            .limits
+            .shares
+            .get_mut(&holder)
+            .filter(|it| it.ask_last_at <= self.now)?;
+        share.ask_last_at = self.now + ASK_GAP;
+        let question = AskShare {
+            asker,
+            listener: listener.id,
+            from: member,
+            to: member,
+            nonce: share.generation.0,
+            reclaims: false,
+            claim: None,
+            unknown: share.unknown.clone(),
+        };
+        self.output.state_message(
+            &self.config,
+            last,
+            port,
+            &Message::AskShare(question.into()),
+            sink,
+        );
+        Some(())
+    }
+
+    /// The answer to that. Until the member knows who is silent, it gets the oldest members' bounds.
+    fn left_bounds(&self, holder: Holder, question: AskShare) -> Option<HeldShare> {
+        let share = self.listeners.limits.shares.get(&holder)?;
+        let pool =
+            self.config.tenant(holder.0.tenant)?.balancers.as_ref()?.listener(holder.0.id)?.pool;
+        let members =
+            question.unknown.iter().copied().chain(pool.members_after(Id(0))).take(MAX_UNKNOWN);
+        let bounds = members.filter_map(|id| Some((id, share.bounds.of(id)?))).collect();
+        Some(HeldShare { question, open: 0, held: 0, bounds })
     }
 
     /// Sends the questions that are due, and ends the count once none is open.
@@ -341,6 +394,9 @@ impl Executor {
     ) -> Option<HeldShare> {
         let (host, holder) =
             (self.view(), (ObjectRef { tenant, id: question.listener }, question.to));
+        if question.from == question.to {
+            return self.left_bounds(holder, question);
+        }
         let Some((service, local)) = host.holder(holder) else {
             self.listeners.limits.shares.remove(&holder);
             return Some(HeldShare { question, open: 0, held: 0, bounds: Vec::new() });
@@ -385,6 +441,14 @@ impl Executor {
     ) -> Option<Holder> {
         let holder = (ObjectRef { tenant, id: question.listener }, question.from);
         let share = self.listeners.limits.shares.get_mut(&holder)?;
+        if (question.to, question.nonce) == (question.from, share.generation.0) {
+            for (member, held) in bounds {
+                if share.bounds.of(member).is_none() {
+                    share.bounds.hear(member, held, Time::ZERO, Time::ZERO);
+                }
+            }
+            return None;
+        }
         let count = share.count.as_mut()?;
         (count.nonce == question.nonce && count.call.hear(question.to, ())).then(|| {
             (count.open, count.held) =

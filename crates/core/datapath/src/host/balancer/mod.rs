@@ -122,7 +122,8 @@ pub fn answer(
     let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
     let local = host.ports.find(port).filter(|it| it.phase() == Phase::Active);
     let elsewhere = host.location(port).filter(|it| Some(it.host.id) != host.config.id());
-    match (question, elsewhere) {
+    let is_for_last_host = matches!(&question, Message::AskShare(it) if it.from == it.to);
+    match (question, elsewhere.filter(|_| !is_for_last_host)) {
         (question, Some(to)) if local.is_none() && asker.id == header.sender => {
             Some(SideEffect::Send(to.host, port, question))
         }

@@ -128,6 +128,22 @@ fn far_below_the_limit_a_dead_host_stops_no_other_member_although_that_is_new_or
 }
 
 #[test]
+fn the_only_other_member_keeps_its_room_through_a_move_beside_a_dead_host() {
+    let mut site = with_dead_host(2, 1_000);
+    site.world.move_to(site.members[1].1, 2);
+    assert_eq!(site.syns(20), 40);
+}
+
+#[test]
+fn a_limit_below_the_number_of_members_leaves_room_beside_a_dead_host() {
+    let mut site = Site::new(false, 3);
+    site.limit(Some(2));
+    site.edit_member(0, |it| it.weight = 0);
+    site.world.hosts[0].kill();
+    assert_eq!(site.syns(3), 1);
+}
+
+#[test]
 fn a_host_that_has_yet_to_hear_of_a_member_leaves_it_its_share() {
     let mut site = Site::new(false, 1);
     site.limit(Some(20));
