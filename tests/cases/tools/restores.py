@@ -43,7 +43,12 @@ def address():
     lab.cloud.backup()
     former = lab.vm("green", network, "h0")
     waited = restore_beside(lab, "h0")
-    heir = lab.vm("blue", network, "h1")
+    try:
+        heir = lab.vm("blue", network, "h1")
+    except tools.Incomplete as refusal:
+        if CONTROL or "The cloud was restored" not in str(refusal):
+            raise
+        return False, "no address is given out while a host may still have the erased port"
     arrived = len(send(sender, former, 30, address=heir.ip, gap=0.05))
     return arrived, (
         f"{arrived} of 30 datagrams for blue's {heir.ip} reached green's VM; `meshgate wait` exited with {waited}"
