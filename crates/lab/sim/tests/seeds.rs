@@ -101,12 +101,16 @@ fn focused_seeds_give_no_wrong_answer() {
         "guest: migrates again after a fall back",
     ];
     let mut coverage = sweep(Kind::Focused, FOCUSED_SEEDS);
-    // Any change to a core draws other runs, so a rare case may take more seeds.
-    let mut further = (Kind::Focused.first_seed() + FOCUSED_SEEDS..).take(FOCUSED_SEEDS as usize);
+    reach(&rare, &mut coverage, Kind::Focused, FOCUSED_SEEDS);
+}
+
+/// Any change to a core draws other runs, so a rare case may take up to as many seeds again.
+fn reach(rare: &[&'static str], coverage: &mut Coverage, kind: Kind, seeds: u64) {
+    let mut further = (kind.first_seed() + seeds..).take(seeds as usize);
     while rare.iter().any(|case| coverage.get(case) < 10)
         && let Some(seed) = further.next()
     {
-        run_into(&mut coverage, seed);
+        run_into(coverage, seed);
     }
     for case in rare {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
@@ -125,6 +129,12 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
         .map(|it| coverage.get(&format!("balancer: the heaviest member {it}")));
     let is_fair = drawn >= 400 && picked.abs_diff(drawn) <= 4 * drawn.isqrt();
     assert!(is_fair, "the heaviest members got {picked} connections, and should get about {drawn}");
+    reach(
+        &["IPv6: packet for a prefix's next tenant"],
+        &mut coverage,
+        Kind::DualStack,
+        SEEDS_OF_OTHER_KINDS,
+    );
     for case in [
         "fault: lagging streams",
         "guest: runs on without its binding",
@@ -138,7 +148,6 @@ fn seeds_of_the_other_kinds_give_no_wrong_answer() {
         "balancer: a VM's datagram keeps its member",
         "balancer: the outside's datagram keeps its member",
         "IPv6: prefix passed to another tenant",
-        "IPv6: packet for a prefix's next tenant",
         "IPv6: packet between tenants",
         "sharing: a share is taken away",
         "sharing: a guest has its project's rules",
