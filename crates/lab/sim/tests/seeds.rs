@@ -1,12 +1,15 @@
 //! The seeds that every commit must pass. `make explore` runs many more.
 #![allow(clippy::panic, reason = "tests")]
 
-use meshgate_sim::{Coverage, FIRST_CLOCKED_SEED, Harm, Kind, Summary};
+use std::{ops::Range, panic::resume_unwind, thread};
+
+use meshgate_sim::{Coverage, FIRST_CLOCKED_SEED, Harm, Kind, Summary, Violation};
 
 const SEEDS: u64 = 300;
 const FOCUSED_SEEDS: u64 = 1_800;
 const SEEDS_OF_OTHER_KINDS: u64 = 100;
 const CLOCKED_SEEDS: usize = 20;
+const THREADS: usize = 10;
 
 fn run(seed: u64) -> Summary {
     meshgate_sim::run(seed, false).unwrap_or_else(|violation| {
@@ -71,8 +74,8 @@ fn sweep(kind: Kind, seeds: u64) -> Coverage {
 /// Returns the seeds that lose a connection which has met no restore.
 fn sweep_into(coverage: &mut Coverage, kind: Kind, seeds: u64) -> Vec<u64> {
     let (mut lost, mut restored) = (Vec::new(), Vec::new());
-    for seed in kind.first_seed()..kind.first_seed() + seeds {
-        match meshgate_sim::run(seed, false) {
+    for (seed, result) in run_side_by_side(kind.first_seed()..kind.first_seed() + seeds) {
+        match result {
             Ok(summary) => coverage.merge(&summary.coverage),
             Err(violation) if violation.harm() == Harm::LostConnection => lost.push(seed),
             Err(violation) if violation.harm() == Harm::LostInRestore => restored.push(seed),
@@ -82,6 +85,20 @@ fn sweep_into(coverage: &mut Coverage, kind: Kind, seeds: u64) -> Vec<u64> {
     let most = Kind::most_lost_in_restores(seeds);
     assert!(restored.len() as u64 <= most, "too many lose one in a restore: {restored:?}");
     lost
+}
+
+fn run_side_by_side(seeds: Range<u64>) -> Vec<(u64, Result<Summary, Violation>)> {
+    let seeds = Vec::from_iter(seeds);
+    let run_each =
+        |part: &[u64]| Vec::from_iter(part.iter().map(|&it| (it, meshgate_sim::run(it, false))));
+    thread::scope(|scope| {
+        let parts = seeds.chunks(seeds.len().div_ceil(THREADS));
+        let threads = Vec::from_iter(parts.map(|part| scope.spawn(move || run_each(part))));
+        threads
+            .into_iter()
+            .flat_map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
+            .collect()
+    })
 }
 
 /// The seed may lose a connection.
