@@ -78,15 +78,17 @@ pub fn log(
         db.execute("UPDATE opening SET covered_until = NULL", [])?;
     }
     for Sample { view, clocks, stale } in samples {
-        let Time { present, sure } = clock::advance(db, clocks)?;
-        let at = present.as_millisecond();
-        take_back_future(db, sure.as_millisecond(), at)?;
+        let Time { sure, has_gone_back } = clock::advance(db, clocks)?;
+        let at = clocks.time_of_day.as_millisecond();
+        if !has_gone_back {
+            take_back_future(db, sure.as_millisecond(), at)?;
+        }
         if logged.is_none() {
             end_those_gone(db, &view, at)?;
         }
         log_changes(db, (&logged.take().unwrap_or_default(), &view), at)?;
         let revision = logged.insert(view).revision().0;
-        if let Some(stale) = stale.filter(|_| present == clocks.time_of_day) {
+        if let Some(stale) = stale.filter(|_| !has_gone_back) {
             cover(db, revision, at - stale.as_millis() as i64, at)?;
             let expired = sure.as_millisecond() - i64::from(days) * 86_400_000;
             for table in ["assignments", "coverage", "deleted_ports"] {

@@ -16,10 +16,10 @@ pub struct Reading {
 
 #[derive(Clone, Copy)]
 pub struct Time {
-    /// What happens now is filed under this. It may be too late.
-    pub present: Timestamp,
     /// It is at least this late. Only this decides what has expired.
     pub sure: Timestamp,
+    /// The time of day is before a time that was sure. Either may be the wrong one, so nothing is dated anew.
+    pub has_gone_back: bool,
 }
 
 /// The sure time follows the time of day, but never backwards, and no faster than the uptime.
@@ -33,7 +33,7 @@ pub fn advance(db: &Connection, Reading { time_of_day, uptime }: Reading) -> Res
     )?;
     db.execute("UPDATE opening SET uptime_ms = ?", [uptime])?;
     let sure = Timestamp::from_millisecond(sure)?;
-    Ok(Time { present: time_of_day.max(sure), sure })
+    Ok(Time { sure: sure.min(time_of_day), has_gone_back: time_of_day < sure })
 }
 
 /// Whether nothing has been written since the file was opened. It may be another file than before.

@@ -119,7 +119,7 @@ fn series_and_totals(row: &Row<'_>) -> rusqlite::Result<(i64, [u64; 4])> {
 
 /// Reading the meters began at `began`, and `took` so long. A new series has no project yet.
 pub fn add(db: &Connection, mut meters: Vec<Meter>, began: Reading, took: Duration) -> Result<()> {
-    let Time { present: at, sure } = clock::advance(db, began)?;
+    let (at, Time { sure, has_gone_back }) = (began.time_of_day, clock::advance(db, began)?);
     let (forgotten, read_by) = (Unit::Day.kept_since(sure), at + took);
     let ledger_age_ms = read_by.as_millisecond() - began_ms(db)?;
     let known_for_ms = read_by.as_millisecond() - began_ms(db)?.max(forgotten.as_millisecond());
@@ -174,8 +174,12 @@ pub fn add(db: &Connection, mut meters: Vec<Meter>, began: Reading, took: Durati
         let mut take = db.prepare(&format!(
             "DELETE FROM usage WHERE unit = ? AND start > ? RETURNING series, {TOTALS}"
         ))?;
-        let early: Vec<_> =
-            take.query_map((unit as u8, start), series_and_totals)?.collect::<Result<_, _>>()?;
+        let early: Vec<_> = take
+            .query_map(
+                (unit as u8, if has_gone_back { i64::MAX } else { start }),
+                series_and_totals,
+            )?
+            .collect::<Result<_, _>>()?;
         for &(series, [a, b, c, d]) in rises.iter().chain(&early) {
             raise.execute((unit as u8, start, series, a, b, c, d))?;
         }

@@ -1,0 +1,13 @@
+# H1: a ledger that began under a fast clock never came back
+
+**Found by** an outside test of the fixes to the ledger.
+
+**How it showed.** Once the clock was set right, `whois` was certain of a former holder, and `usage` billed nothing. 0.3.0 did not have this.
+
+**Cause.** [The fix for a wrong clock](P2-wrong-clock-erased-the-ledger.md) filed everything no earlier than its sure time, which begins as the time of day.
+
+**Fix.** Records go by the time of day again. The sure time only holds deletions back.
+
+**Test.** `a_ledger_that_began_with_a_fast_clock_goes_by_the_right_one`, and the case H1.
+
+**Left.** A clock that goes back may be wrong or may have become right, and nothing on that server tells which. So traffic that is read under a slow clock stays filed under it: `a_wrong_time_of_day_loses_no_byte` expects that failure.
