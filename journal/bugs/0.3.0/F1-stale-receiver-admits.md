@@ -5,7 +5,7 @@
 - **Cause:** only a stale sender was checked. A receiver that was behind waited only for packets that it would refuse.
 - **Fix:** a packet that may open a flow says when its sender last saw a permission taken away. A receiver with an older version holds it, and asks its relay.
 - **Test:** `a_deleted_rule_admits_no_call_at_a_host_that_has_missed_that`, and the two after it.
-- **Cost:** two bytes on such packets. A host that hears no relay takes no new connections for a tenant once that has taken anything away, even something unrelated. Open flows there still pass, and so do calls between two stale hosts.
+- **Cost:** two bytes on such packets. A host that hears no relay takes no new connections for a tenant once that has taken anything away, even something unrelated. Open flows there still pass, and so do calls between two stale hosts. A stateless port has no flows, so a stream of datagrams to it stops too (J3): each needs a rule that may be gone.
 
 The header is full, and a longer one would not be read by the last release. These were weighed:
 

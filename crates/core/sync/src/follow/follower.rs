@@ -87,7 +87,8 @@ impl Follower {
             UpdateKind::Delta(_) => self.revoked.get(&update.tenant) != Some(revoked),
             kind => kind == UpdateKind::Snapshot,
         };
-        revoked_in(batch).filter(is_news).map(|(update, at)| (update.tenant, at)).collect()
+        let narrowed = revoked_in(batch).map(|(update, at)| (update, self.narrow(update, at)));
+        narrowed.filter(is_news).map(|(update, at)| (update.tenant, at)).collect()
     }
 
     /// A relay that is behind this could take a version back, so it is of no use.
@@ -189,7 +190,7 @@ impl Follower {
             }
             if update.kind != UpdateKind::Leave {
                 self.held.insert(update.tenant, update.version);
-                self.revoked.insert(update.tenant, revoked);
+                self.revoked.insert(update.tenant, self.narrow(update, revoked));
                 if batch.format < Formats::SUPPORTED.newest {
                     self.outdated.insert(update.tenant);
                 }
@@ -202,6 +203,15 @@ impl Follower {
                     self.note_keyring(update.tenant, keyring);
                 }
             }
+        }
+    }
+
+    /// A relay takes the version at its start for the last that `revoked` anything. An agent that held
+    /// that version already knows better.
+    fn narrow(&self, update: &Update, revoked: Version) -> Version {
+        match (update.kind, self.revoked.get(&update.tenant)) {
+            (UpdateKind::Delta(held), Some(&known)) if revoked <= held => revoked.min(known),
+            _ => revoked,
         }
     }
 
@@ -255,6 +265,21 @@ mod tests {
             follower.check(&batch(51, delta(5), 8, &[1, 9, 0])),
             Err(Rejected::Malformed(TENANT))
         );
+    }
+
+    #[test]
+    fn a_restarted_relays_guess_does_not_replace_a_known_revocation() {
+        let mut follower = Follower::default();
+        let delta = |from| UpdateKind::Delta(Version(from));
+        for (kind, version, said, expected) in
+            [(UpdateKind::Snapshot, 5, 2, 2), (delta(5), 6, 5, 2), (delta(6), 8, 7, 7)]
+        {
+            follower.advance(&Batch {
+                revoked: vec![Version(said)],
+                ..batch(version, kind, version, &[])
+            });
+            assert_eq!(follower.revocations(), [(TENANT, Version(expected))]);
+        }
     }
 
     #[test]

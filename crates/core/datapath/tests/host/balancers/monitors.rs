@@ -375,3 +375,17 @@ fn a_member_that_answers_only_every_third_check_does_not_come_back() {
     }
     assert_eq!(it.syns(1, 0), [0]);
 }
+
+#[test]
+fn a_member_whose_host_opens_no_flow_is_not_chosen() {
+    let mut it = Monitored::new(2, []);
+    it.site.world.cut(0, true);
+    it.site.world.edit(|cloud| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9"));
+    it.wait(5_000);
+    let Site { world, client, .. } = &mut it.site;
+    let opened = (0..20).filter(|_| world.connect(*client, VIP, TCP).is_some()).count();
+    assert!(opened > 0);
+    meshgate_testkit::expect_failure("a-member-on-a-host-without-relays", || {
+        assert_eq!(opened, 20)
+    });
+}
