@@ -66,7 +66,8 @@ fn linger(world: &mut World, vm: ObjectRef, hosts: &[usize], reboots: bool) {
     world.network =
         Box::new(move |it| (usize::from(reboots || it.from == 0 || it.to < HOSTS), false));
     for &host in hosts {
-        world.bind_unconfirmed(vm, host, 2_000);
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.wait(2_000);
     }
     if reboots {
         world.gateways.iter_mut().for_each(|gateway| gateway.reboot(world.now));
@@ -143,12 +144,13 @@ fn a_socket_that_a_lingering_guest_connects_anew_gets_no_earlier_translation() {
         let Connection { request, response, .. } = &all[0];
         let bare = |packet: &Packet, kind| Packet::new(packet.from, packet.to, kind);
         let syn = bare(request, Kind::tcp("S", 99, 0));
+        let mut first = response.to;
         if case / 8 == 1 {
             world.send(vm, &bare(request, Kind::tcp("AF", 110, 500))).unwrap();
             world.send(Party::Outside, &bare(response, Kind::tcp("AF", 500, 111))).unwrap();
         } else if case / 8 == 2 {
             world.close(&all[0]);
-            world.send(vm, &syn).unwrap();
+            first = world.send(vm, &syn).unwrap().1.from;
         }
         linger(&mut world, vm, hosts, false);
         if boots {
@@ -166,7 +168,9 @@ fn a_socket_that_a_lingering_guest_connects_anew_gets_no_earlier_translation() {
         resume(&mut world, vm, hosts[hosts.len() - 1]);
         world.send(Party::Outside, &accept(response.to));
         let seen = seen_as(&mut world, vm, &bare(request, Kind::tcp("A", 100, 500)));
-        assert_eq!(seen, live.filter(|_| !old_host_dies), "{case}");
+        // Without a boot its SYN was dropped, and the last of two hosts has taken the first connection's flow.
+        let kept = (is_indirect && !boots).then_some(first);
+        assert_eq!(seen, live.or(kept).filter(|_| !old_host_dies), "{case}");
     }
 }
 

@@ -47,3 +47,23 @@ fn a_table_that_was_taken_before_its_guest_came_is_taken_again_if_the_port_has_b
     world.move_to(vm, 1);
     assert_intact(&mut world, vm, &all);
 }
+
+#[test]
+fn a_guest_that_comes_after_its_activation_needs_no_answer_from_its_dead_old_host() {
+    let (mut world, vm, all) = talking();
+    move_silently(&mut world, vm, 1);
+    world.hosts[0].kill();
+    world.send_rarp(vm);
+    assert_intact(&mut world, vm, &all);
+}
+
+#[test]
+fn a_silent_guest_whose_activation_is_taken_back_keeps_its_connections() {
+    let (mut world, vm, all) = talking();
+    for host in [1, 0] {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.wait(3_000);
+    }
+    world.send_rarp(vm);
+    assert_intact(&mut world, vm, &all);
+}
