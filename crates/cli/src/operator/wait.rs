@@ -21,6 +21,9 @@ Examples:
 
 const ABSENT_SHOWN: usize = 12;
 
+/// The other servers have this long to answer, however short the timeout.
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -40,7 +43,7 @@ pub async fn run(args: Args) -> Result<bool> {
     let (client, began) = (args.connection.client()?, Instant::now());
     let mut wait = client.wait(args.revision, args.timeout).await?;
     // An agent also looks absent to a server that does not reach its relay.
-    for server in servers_that_hear(&client, &wait.absent).await {
+    for server in servers_that_hear(&client, &wait.absent, args.timeout.max(LEAST_PATIENCE)).await {
         if wait.done {
             let absent = wait.absent;
             wait = server
@@ -57,9 +60,9 @@ pub async fn run(args: Args) -> Result<bool> {
     Ok(wait.done)
 }
 
-async fn servers_that_hear(client: &Client, names: &[String]) -> Vec<Client> {
+async fn servers_that_hear(client: &Client, names: &[String], patience: Duration) -> Vec<Client> {
     let ask = async |server| {
-        let status = client.status_at(server).await.ok()?;
+        let status = tokio::time::timeout(patience, client.status_at(server)).await.ok()?.ok()?;
         let mut agents = status.hosts.iter().chain(&status.gateways);
         agents.any(|it| it.connected && names.contains(&it.name)).then(|| client.only(server))
     };
