@@ -19,6 +19,9 @@
 It made `bad_requests` and a connection limit fail by stalls alone, and found wrong answers among the facts that were marked as deadlines: another exchange's bytes, another tenant's DHCP offer, a rate above its limit.
 So a fact now says which *values* a stall explains. These repairs have not been reviewed in turn.
 
+**Two false alarms of the first whole `make smoke`.** The tunnel's new trailer gave a tracer another tracer's length, so every episode saw a loop. Tracers now leave that bit free, and have 300 lengths where they had 600.
+One episode reported a lost write: a list that ended 65 ms after the record lacked a port. The load was still deleting ports then, unrecorded. Now no call begins once the record is closed.
+
 **What it now finds.** `lost_with_gateway_dead` breaks rows 5, 7 and 16: a UDP flow whose guest never stopped sending gets a second translation after the wait.
 
 **Left.** Some openings reach no fault in their 12 s. `bad_packets` still gives a retirement 3.5 s and a control 3 s, so a stall that long fails it.
