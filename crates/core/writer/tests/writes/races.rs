@@ -322,3 +322,15 @@ fn a_quota_of_public_addresses_or_bytes_that_was_set_stops_an_admin_too() {
         assert_eq!(rig.send("admin", "POST", &format!("{kind}s"), json!({kind: fields})).0, 409);
     }
 }
+
+#[test]
+fn a_port_on_an_external_network_changes_its_address_and_its_claim() {
+    let mut rig = shared().0;
+    let ips = |last: u8| json!([{"ip_address": format!("198.18.0.{last}")}]);
+    let network = rig.public.clone();
+    let at = |last| json!({"project_id": "a", "network_id": network, "fixed_ips": ips(last)});
+    let port = format!("ports/{}", rig.make("admin", "port", at(77)));
+    assert_eq!(rig.send("admin", "PUT", &port, json!({"port": {"fixed_ips": ips(78)}})).0, 200);
+    let take = |last| rig.send("admin", "POST", "ports", json!({"port": at(last)})).0;
+    assert_eq!([78, 77].map(take), [409, 201]);
+}

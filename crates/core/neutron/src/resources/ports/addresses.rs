@@ -312,7 +312,9 @@ pub fn require_free(tenant: &Tenant, id: Id, ip: FixedIp) -> Result<()> {
 /// A floating IP must not outlive the address that it leads to, which another port may get next.
 fn require_public_targets(port: &Port) -> Result<()> {
     let Some(detail) = &port.object.detail else { return Ok(()) };
-    let mut routes = detail.floating.iter().chain(detail.forwards.iter().map(|f| &f.via));
+    // An address of the port's own on an external network leads to itself.
+    let floating = detail.floating.iter().filter(|it| it.public != it.private);
+    let mut routes = floating.chain(detail.forwards.iter().map(|f| &f.via));
     match routes.find(|via| port.object.fixed_ips.iter().all(|ip| ip.address != via.private)) {
         Some(via) => {
             let message = format!(

@@ -1,0 +1,5 @@
+# H4. The kept ports of Neutron's servers hold their project back (open)
+
+- **Found by:** testing. It came with the fix of [R3](R3-dhcp-address.md).
+- **How it shows:** a metadata port without its SLAAC address is listed as the loss `fixed_ips`. An unused external network cannot become internal. Seen once: a port made in Meshgate had the address of a DHCP port that a later import brought.
+- **Cause:** a reservation is sent as an ordinary port, so its failure is a loss, and it counts as a user of its network.
