@@ -9,3 +9,5 @@
 **Fix.** Only a call takes a place. A request asks by itself after 20 s, and a call ends after 2 minutes.
 
 **Test.** `one_stuck_check_holds_up_only_its_own_request`, and the case E8.
+
+**Left.** Requests with the stuck token still wait 20 s, since a slow Keystone should be asked only once. The case gives them 1 s, and so still fails.

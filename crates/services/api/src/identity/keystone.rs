@@ -26,6 +26,9 @@ const MAX_CACHED_TOKENS: usize = 100_000;
 /// Anybody can make up a token, and each costs a call. One address gets this many at a time.
 const CALLS_PER_SOURCE: usize = 32;
 const CONNECT_TIME: Duration = Duration::from_secs(10);
+/// A request waits this long for another's check of its token, which may have met a stuck worker.
+const TURN_TIME: Duration = Duration::from_secs(20);
+const CALL_TIME: Duration = Duration::from_secs(120);
 /// A check that got no answer is sent again after each of these, as when Keystone restarts a worker.
 const RETRY_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(500)];
 
@@ -162,11 +165,11 @@ impl Keystone {
         if let Some(found) = self.cached(&key) {
             return Ok(Some(found));
         }
-        let _place = self.calls.enter(source).await;
-        let _turn = self.tokens.enter(key.clone()).await;
+        let _turn = tokio::time::timeout(TURN_TIME, self.tokens.enter(key.clone())).await;
         if let Some(found) = self.cached(&key) {
             return Ok(Some(found));
         }
+        let _place = self.calls.enter(source).await;
         let Some(found) = self.look_up(token, service_token).await?.map(Arc::new) else {
             return Ok(None);
         };
@@ -234,6 +237,7 @@ impl Keystone {
                 .header("X-Auth-Token", asker)
                 .header("X-Subject-Token", subject)
                 .header("OpenStack-Identity-Access-Rules", "1")
+                .timeout(CALL_TIME)
                 .send()
         };
         let mut reply = send().await;
