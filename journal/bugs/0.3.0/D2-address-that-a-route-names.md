@@ -7,4 +7,4 @@
 - **Test:** `no_guest_is_given_an_address_that_the_owners_route_pair_or_subnet_names`.
 - **Cost:** none.
 
-At first such an address was refused by name too. A tester showed that this breaks plain use that Neutron allows, such as making a virtual IP's port again. Hosts guard that case.
+At first such an address was refused by name too. An outside test showed that this breaks plain use that Neutron allows, such as making a virtual IP's port again. Hosts guard that case.

@@ -11,4 +11,4 @@ A record in the tenant would have needed a new format, and would have gone to re
 
 At first a request that had waited in vain got a 409 that was not saved under its key. The simulator found that: a retry got 201.
 
-A tester found three more gaps, each of which now has a test beside those. A balancer's address has no host of its own, and waits for all of its tenant's. Keys were saved only in tenants that shared something, but a network can be shared later. And a host that had been emptied still withheld its former VMs' addresses.
+An outside test found three more gaps, each of which now has a test beside those. A balancer's address has no host of its own, and waits for all of its tenant's. Keys were saved only in tenants that shared something, but a network can be shared later. And a host that had been emptied still withheld its former VMs' addresses.

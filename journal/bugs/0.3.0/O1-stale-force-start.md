@@ -10,4 +10,4 @@
 Saving the epoch in the order was the first idea, but a member without a majority cannot read it. Dropping the order on meeting a majority would miss a member that was only cut off, or that is needed to make one again.
 A late order that finds the same epoch and agents is still obeyed, since it may have lost writes. So is one that 0.3.0 saved, and one that comes within 250 ms of the first change.
 
-A tester then showed that the very first note, after an upgrade, could drop a fresh order. That note now has no date; no test in the project shows it.
+An outside test then showed that the very first note, after an upgrade, could drop a fresh order. That note now has no date; no test in the project shows it.
