@@ -1,0 +1,18 @@
+# What the fixes cost
+
+`corvale` at 4,000 hosts and 20,000 new connections a second, by [the usual method](../../../docs/performance.md#4000-hosts-on-one-machine).
+0.3.0 and aae585cb, which has most of the fixes, ran alternately in two sets of three. All twelve runs passed, and no connection broke.
+
+| | 0.3.0 (c08b6639) | aae585cb |
+|---|---|---|
+| p99 time to effect, ms, second set | 119; 60; 43 | 90; 54; 125 |
+| CPU per connection, µs, first set | 1,003; 867; 887 | 964; 984; 905 |
+| the same, second set | 992; 904; 819 | 1,047; 922; 894 |
+
+The first set's p99 was lost to a faulty print-out. In the second set's first pair, the hypervisor stole 0.85 and 0.55 cores.
+
+- A connection costs about 5% more in the median, and more in five of six pairs. The agent's optimisation profile is still that of 0.3.0.
+- Three pairs neither show nor rule out a slower p99. The run of 125 ms had no stolen time, and is not traced.
+- The second set dropped no packet as `lacks_change`. The check of a stale receiver was not measured by itself.
+
+One run of dac066d1, on another such machine, passed with a p99 of 40 ms, a first try of 100%, and 816 µs for a connection.
