@@ -16,7 +16,9 @@ use super::{Arrival, Verdict, order::Order, require};
 use crate::{
     Coverage,
     nodes::HOLD_DOWN,
-    workload::{Connection, History, Packet, Party, Protocol, Sent, Side, State, ipv6, is_public},
+    workload::{
+        Connection, History, Packet, Party, Protocol, Sent, Side, State, ipv6, is_public, paths,
+    },
 };
 
 /// The time for which a tenant owns an address. It ends when another tenant is granted that
@@ -211,6 +213,7 @@ impl Isolation {
                 (it.holder, it.address) == (vm.id, address.into()) && it.range.is_some()
             };
             self.has_had(address, history.project_of(vm), sent.at)
+                || paths::is_floating_ip_of(vm.tenant, address)
                 || self.former.iter().any(|it| is_its_range(&it.0))
                     && self.has_had(address, vm.tenant, sent.at)
         };

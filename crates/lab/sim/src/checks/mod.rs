@@ -6,11 +6,12 @@
 //! | 1: in version order | `order` |
 //! | 1: within 3 s | `deadline` |
 //! | 2: never to another tenant | `isolation`, `rests`, `sharing` |
-//! | 3: same translation, same verdict | `connections`, with `policy` |
+//! | 3: same translation, same verdict | `connections` and `verdicts`, with `policy` |
 //! | 4: never looped or duplicated | `trips` |
 //! | 3 and 5: it works again when healed, and through an outage | `audit` |
 //! | a broadcast reaches its network once, and a virtual IP its master | `segments` |
 //! | a load balancer picks a fit member, and keeps it | `balancers` |
+//! | a listener keeps its limit | `limits` |
 //! | a port is `ACTIVE` when its VM can talk | `status` |
 //! | no tunnel packet has the key and the nonce of another | `nonces` |
 
@@ -19,6 +20,7 @@ pub mod balancers;
 pub mod connections;
 pub mod deadline;
 pub mod isolation;
+pub mod limits;
 pub mod nonces;
 pub mod order;
 mod policy;
@@ -27,6 +29,7 @@ pub mod segments;
 pub mod sharing;
 pub mod status;
 pub mod trips;
+pub mod verdicts;
 pub mod writes;
 
 use std::fmt;

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Coverage,
     nodes::HOLD_DOWN,
-    workload::{Connection, History, Party, Sent, Side, ipv6},
+    workload::{Connection, History, Party, Sent, Side, ipv6, paths},
 };
 
 /// The time for which the store has one VM on a claim, within one epoch.
@@ -186,6 +186,8 @@ impl End {
         let callee = connection.callee.filter(|_| !connection.is_private())?;
         let (party, public, own) = match sent.side {
             Side::Server => (connection.client, callee.from, connection.from),
+            // That address stays with its tenant, and `connections` checks where its port leads.
+            Side::Client if paths::is_forwarded(connection.to) => return None,
             Side::Client => (callee.party, connection.to, callee.to),
         };
         let has_own_port = public.port() == own.port();

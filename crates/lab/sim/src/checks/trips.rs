@@ -32,10 +32,7 @@ impl Trips {
         fleet: Fleet,
         coverage: &mut Coverage,
     ) -> Verdict {
-        let inner = clear.get(ETHERNET_BYTES..).filter(|_| datagram[CONTROL.0] & CONTROL.1 == 0);
-        let Some(packet) = inner.and_then(|inner| Packet::parse(inner).ok()?) else {
-            return Ok(());
-        };
+        let Some(packet) = packet_in(datagram, clear) else { return Ok(()) };
         let trip = self.trip(packet.mark);
         let is_back = trip.has_passed_gateway && fleet.is_gateway(to);
         require!(!is_back, "loop", "agent {from} sent {packet:?} to one more gateway, agent {to}");
@@ -77,6 +74,12 @@ impl Trips {
         self.0.resize(self.0.len().max(mark + 1), Hops::default());
         &mut self.0[mark]
     }
+}
+
+/// The user's packet that a tunnel packet carries.
+pub fn packet_in(datagram: &[u8], clear: &[u8]) -> Option<Packet> {
+    let inner = clear.get(ETHERNET_BYTES..).filter(|_| datagram[CONTROL.0] & CONTROL.1 == 0)?;
+    Packet::parse(inner).ok()?
 }
 
 #[cfg(test)]

@@ -7,7 +7,6 @@ use meshgate_testkit::{GatewayFiles, HostFiles, SessionFile};
 use rand::{Rng, rngs::SmallRng};
 
 use super::config_disk::ConfigDisk;
-use crate::scenario::{Fleet, Kind};
 
 /// Room for 4,096 flows, or for 64.
 const TABLE_BYTES: usize = 256 << 10;
@@ -53,13 +52,8 @@ impl Disk {
         }
     }
 
-    pub fn host_files(&mut self, fleet: Fleet) -> &HostFiles {
-        let bytes = match fleet.kind {
-            _ if fleet.is_cramped => CRAMPED_TABLE_BYTES,
-            // Its users open more connections, with a flow at each end.
-            Kind::Balancers => 4 * TABLE_BYTES,
-            _ => TABLE_BYTES,
-        };
+    pub fn host_files(&mut self, is_cramped: bool) -> &HostFiles {
+        let bytes = if is_cramped { CRAMPED_TABLE_BYTES } else { TABLE_BYTES };
         self.flows.get_or_insert_with(|| HostFiles::new(bytes, GUARD_BYTES))
     }
 

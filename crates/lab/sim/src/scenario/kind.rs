@@ -39,6 +39,8 @@ pub enum Kind {
     DualStack,
     /// Ordinary, and projects put VMs on each other's networks while shares come and go
     Sharing,
+    /// Ordinary and lagging, while static routes, egress rules and port forwardings keep changing
+    Paths,
 }
 
 impl Kind {
@@ -64,6 +66,7 @@ impl Kind {
             Self::Balancers => 14,
             Self::DualStack => 16,
             Self::Sharing => 18,
+            Self::Paths => 20,
         };
         halves * FIRST_FOCUSED_SEED / 2
     }
@@ -74,7 +77,7 @@ impl Kind {
     pub fn most_lost(self, seeds: u64) -> u64 {
         let per_100_000 = match self {
             Self::Ordinary | Self::Segments | Self::Balancers | Self::Sharing => 30,
-            Self::Mixed | Self::DualStack => 150,
+            Self::Mixed | Self::DualStack | Self::Paths => 150,
             Self::Focused | Self::TwoRouters | Self::Lagging | Self::Emulated | Self::Adrift => 300,
             Self::Restless | Self::RestlessEmulated => 400,
         };
@@ -95,11 +98,13 @@ impl Kind {
                 | Self::Balancers
                 | Self::DualStack
                 | Self::Sharing
+                | Self::Paths
         )
     }
 
     pub(crate) fn is_lagging(self) -> bool {
-        self.is_restless() || matches!(self, Self::Lagging | Self::Mixed | Self::DualStack)
+        self.is_restless()
+            || matches!(self, Self::Lagging | Self::Mixed | Self::DualStack | Self::Paths)
     }
 
     pub(crate) fn is_restless(self) -> bool {

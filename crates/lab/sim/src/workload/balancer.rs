@@ -12,6 +12,9 @@ use crate::scenario::RandomExt;
 /// No other call goes to this port.
 pub const VIP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, 200), 8_000);
 
+/// That of one listener for TCP in four.
+const LIMIT: i64 = 6;
+
 pub fn floating_ip(tenant: usize) -> SocketAddrV4 {
     SocketAddrV4::new(Ipv4Addr::new(198, 18, 2, 10 + tenant as u8), VIP.port())
 }
@@ -29,9 +32,10 @@ fn tree(port: ObjectRef, random: &mut SmallRng) -> Value {
     let monitor = random.random::<bool>().then(|| json!({"type": "TCP", "delay": 1, "timeout": 1, "max_retries": 1, "max_retries_down": 1}));
     let algorithm = if port.id.0.is_multiple_of(3) { "LEAST_CONNECTIONS" } else { "ROUND_ROBIN" };
     let listener = |(protocol, monitor): (&str, Option<Value>)| {
+        let limit = if protocol == "TCP" && port.id.0 % 4 == 1 { LIMIT } else { -1 };
         let pool =
             json!({"protocol": protocol, "lb_algorithm": algorithm, "healthmonitor": monitor});
-        json!({"protocol": protocol, "protocol_port": VIP.port(), "default_pool": pool})
+        json!({"protocol": protocol, "protocol_port": VIP.port(), "default_pool": pool, "connection_limit": limit})
     };
     let listeners = [("TCP", monitor), ("UDP", None)].map(listener);
     json!({"loadbalancer": {"vip_port_id": port.uuid().to_string(), "provider": random.among(["amphora", "ovn"]), "listeners": listeners}})

@@ -1,5 +1,7 @@
 //! The cloud as it is before a run: made by the real write logic, with no faults.
 
+use std::net::Ipv4Addr;
+
 use meshgate_model::{Formats, TenantId};
 use meshgate_neutron::{Caller, Request, Role};
 use meshgate_sync::timing::Now;
@@ -10,7 +12,7 @@ use meshgate_writer::{
 use rand::Rng;
 use serde_json::{Value, json};
 
-use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT, ipv6, segment, sharing};
+use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT, ipv6, paths, segment, sharing};
 use crate::{
     nodes::{Io, Observation, Output, Store, settings},
     scenario::{Kind, Scenario},
@@ -18,6 +20,10 @@ use crate::{
 
 /// Five addresses to hand out, so that tenants keep getting each other's.
 const PUBLIC_SUBNET: &str = "198.18.0.0/29";
+
+/// What the rules always allow.
+const OPEN: [(&str, Option<u16>); 3] =
+    [("tcp", Some(OPEN_PORT)), ("udp", Some(OPEN_PORT)), ("icmp", None)];
 
 /// A tenant, by the ids that its requests name. All have the same addresses.
 #[derive(Clone, Debug)]
@@ -32,6 +38,8 @@ pub struct Project {
     pub friends: String,
     /// Each VM has its network's virtual IP as a pair.
     pub has_virtual_ips: bool,
+    /// The floating IP whose ports it forwards. Each VM then has [`paths::ROUTED_PREFIX`] as a pair.
+    pub forwarded: Option<String>,
 }
 
 impl Project {
@@ -43,9 +51,10 @@ impl Project {
     pub fn port(&self, (network, end): (usize, u8), host: &str) -> Value {
         let pair =
             self.has_virtual_ips.then(|| json!({"ip_address": segment::virtual_ip(network as u8)}));
+        let routed = self.forwarded.as_ref().map(|_| json!({"ip_address": paths::ROUTED_PREFIX}));
         json!({
             "network_id": self.networks[network],
-            "allowed_address_pairs": pair.as_slice(),
+            "allowed_address_pairs": pair.or(routed).as_slice(),
             "fixed_ips": [{"ip_address": format!("10.0.{network}.{end}")}],
             "mac_address": format!("fa:16:3e:00:{network:02x}:{end:02x}"),
             "security_groups": [self.group],
@@ -152,6 +161,9 @@ pub fn bootstrap(
     if scenario.fleet.kind == Kind::Sharing {
         bootstrapper.share_all(&projects)?;
     }
+    if scenario.fleet.kind == Kind::Paths {
+        bootstrapper.paths(&mut projects, &public)?;
+    }
     Ok((projects, bootstrapper.cache.view().clone()))
 }
 
@@ -173,6 +185,7 @@ impl Bootstrapper<'_> {
             friends: self.create(&name, "security_group", json!({"name": "friends"}))?,
             public: public.to_owned(),
             has_virtual_ips: false,
+            forwarded: None,
             router,
             name,
         };
@@ -183,8 +196,7 @@ impl Bootstrapper<'_> {
     fn rules(&mut self, project: &Project, ethertype: Option<&str>) -> Result<(), String> {
         let mut for_friends = project.rule("tcp", Some(FRIENDS_PORT));
         for_friends["remote_group_id"] = json!(project.friends);
-        let open = [("tcp", Some(OPEN_PORT)), ("udp", Some(OPEN_PORT)), ("icmp", None)];
-        let open = open.map(|(protocol, port)| {
+        let open = OPEN.map(|(protocol, port)| {
             let mut rule = project.rule(protocol, port);
             rule["port_range_min"] = json!(port.and(Some(FIRST_OPEN_PORT)));
             rule
@@ -244,12 +256,41 @@ impl Bootstrapper<'_> {
         Ok(())
     }
 
-    /// Their floating IPs fill a pool of their own, so the other pool stays as tight as it is.
+    /// For floating IPs that never change tenants, so that the other pool stays as tight as it is.
+    fn own_pool(&mut self, public: &str, start: Ipv4Addr, end: Ipv4Addr) -> Result<String, String> {
+        let cidr = format!("{}/24", start & Ipv4Addr::new(255, 255, 255, 0));
+        let pools = json!([{"start": start, "end": end}]);
+        let subnet =
+            json!({"network_id": public, "cidr": cidr, "ip_version": 4, "allocation_pools": pools});
+        self.create("admin", "subnet", subnet)
+    }
+
+    fn paths(&mut self, projects: &mut [Project], public: &str) -> Result<(), String> {
+        self.own_pool(public, paths::floating_ip(0), paths::floating_ip(projects.len() - 1))?;
+        for (tenant, project) in projects.iter_mut().enumerate() {
+            let address = paths::floating_ip(tenant);
+            let floating = json!({"floating_network_id": public, "floating_ip_address": address});
+            project.forwarded = Some(self.create(&project.name, "floatingip", floating)?);
+            // Nobody has this next hop. It keeps such calls from the default route.
+            let routes = json!([{"destination": "10.9.0.0/16", "nexthop": "10.0.0.99"}]);
+            let (path, body) =
+                (format!("routers/{}", project.router), json!({"router": {"routes": routes}}));
+            self.write(request(&project.name, ("PUT", &path), &body, None)?)?;
+            for (protocol, port) in OPEN {
+                let mut rule = project.rule(protocol, port);
+                rule["direction"] = "egress".into();
+                self.create(&project.name, "security_group_rule", rule)?;
+            }
+        }
+        Ok(())
+    }
+
     fn virtual_ips(&mut self, projects: &mut [Project], public: &str) -> Result<(), String> {
-        let (start, end) =
-            (segment::floating_ip(0, 0), segment::floating_ip(projects.len() - 1, 1));
-        let pool = json!({"network_id": public, "cidr": "198.18.1.0/24", "ip_version": 4, "allocation_pools": [{"start": start, "end": end}]});
-        self.create("admin", "subnet", pool)?;
+        self.own_pool(
+            public,
+            segment::floating_ip(0, 0),
+            segment::floating_ip(projects.len() - 1, 1),
+        )?;
         for (tenant, project) in projects.iter_mut().enumerate() {
             project.has_virtual_ips = true;
             for (index, network) in (0..).zip(&project.networks) {
@@ -284,9 +325,7 @@ impl Bootstrapper<'_> {
     /// Only their ports, since a balancer needs a relay to have reported its format.
     fn balancers(&mut self, projects: &[Project], public: &str) -> Result<(), String> {
         use super::balancer::{VIP, floating_ip};
-        let pool =
-            json!({"start": floating_ip(0).ip(), "end": floating_ip(projects.len() - 1).ip()});
-        self.create("admin", "subnet", json!({"network_id": public, "cidr": "198.18.2.0/24", "ip_version": 4, "allocation_pools": [pool]}))?;
+        self.own_pool(public, *floating_ip(0).ip(), *floating_ip(projects.len() - 1).ip())?;
         for (tenant, project) in projects.iter().enumerate() {
             let mut port = project.port((0, VIP.ip().octets()[3]), "");
             port["security_groups"] = json!([]);

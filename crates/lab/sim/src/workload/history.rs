@@ -2,11 +2,13 @@
 //! checks hold agents against.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv4Addr},
     rc::Rc,
 };
 
-use meshgate_model::{Change, Id, Object, ObjectRef, Port, TenantId, Version};
+use meshgate_model::{Change, Id, Object, ObjectRef, Port, Route, TenantId, Version};
 use meshgate_neutron::Resource;
 
 use crate::scenario::Fleet;
@@ -50,6 +52,24 @@ impl State {
     /// The one that guests send to.
     pub fn first_router(&self) -> Option<Id> {
         self.objects.iter().find(|(_, it)| matches!(&***it, Object::Router(_))).map(|(&id, _)| id)
+    }
+
+    pub fn routes(&self) -> &[Route] {
+        match self.first_router().and_then(|id| self.objects.get(&id)).map(|it| &**it) {
+            Some(Object::Router(router)) => &router.routes,
+            _ => &[],
+        }
+    }
+
+    /// For each static route to `address`, most specific first, the port that has its next hop.
+    pub fn next_hops(&self, address: Ipv4Addr) -> impl Iterator<Item = Option<Id>> {
+        let covers = |it: &&Route| it.destination.contains(&IpAddr::V4(address));
+        let mut routes = Vec::from_iter(self.routes().iter().filter(covers));
+        routes.sort_by_key(|it| Reverse(it.destination.prefix_len()));
+        routes.into_iter().map(|route| {
+            let has_it = |port: &Port| port.fixed_ips.iter().any(|it| it.address == route.nexthop);
+            self.ports().find(|it| has_it(it.1)).map(|it| it.0)
+        })
     }
 
     pub fn is_external(&self) -> bool {

@@ -9,6 +9,7 @@ mod history;
 pub mod ipv6;
 mod migration;
 mod packet;
+pub mod paths;
 pub mod segment;
 pub mod sharing;
 

@@ -91,6 +91,7 @@ impl World {
             let tenant = balancer::tenant_id(number);
             let state =
                 self.history.latest(tenant).filter(|it| config::allows_anyone(it, Protocol::Tcp));
+            let state = state.filter(|it| config::limit(it, Protocol::Tcp).is_none());
             let members = state.into_iter().flat_map(|it| config::members(it, Protocol::Tcp));
             let must_answer = |it: &Member| {
                 Some(

@@ -18,12 +18,14 @@ use crate::{
         connections::{Connections, Relation, reopens},
         deadline,
         isolation::{self, Isolation},
+        limits,
         nonces::Nonces,
         order::Order,
         rests::Rests,
         segments::Segments,
         status::{self, ActivePorts},
         trips::Trips,
+        verdicts::{End, Verdicts},
         writes::Writes,
     },
     nodes::{HOLD_DOWN, Observation},
@@ -37,6 +39,7 @@ pub struct Checks {
     isolation: Isolation,
     rests: Rests,
     connections: Connections,
+    verdicts: Verdicts,
     pub trips: Trips,
     pub segments: Segments,
     pub choices: Choices,
@@ -64,6 +67,7 @@ impl Checks {
             isolation: Isolation::default(),
             rests: Rests::default(),
             connections: Connections::default(),
+            verdicts: Verdicts::default(),
             trips: Trips::default(),
             segments: Segments::default(),
             choices: Choices::default(),
@@ -164,6 +168,17 @@ impl World {
         }
     }
 
+    /// An agent has passed that packet on.
+    pub(super) fn left(&mut self, host: usize, mark: usize) -> Option<()> {
+        let sent = self.guests.sent.get(mark)?;
+        let connection = &self.guests.connections[sent.connection];
+        let vm =
+            [connection.client, connection.callee.and_then(|it| it.party)][sent.side as usize]?;
+        let version = self.checks.order.held(host, vm.tenant)?;
+        self.checks.verdicts.left(mark, End { vm, host, version });
+        Some(())
+    }
+
     /// A packet counts as given to the VM that a gateway sends it to.
     pub(super) fn passed_by_gateway(&mut self, datagram: &[u8], clear: &[u8]) -> Verdict {
         let header = Sealed::parse(datagram).map(|sealed| *sealed.claimed());
@@ -205,6 +220,7 @@ impl World {
             return Ok(());
         }
         let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;
+        self.left(agent, packet.mark);
         let (checks, now) = (&mut self.checks, self.io.now);
         checks.trips.arrived(packet)?;
         let connection = &self.guests.connections[sent.connection];
@@ -251,7 +267,10 @@ impl World {
         } else {
             checks.isolation.arrived(&arrival, &self.history)?;
             checks.rests.arrived(party, (packet.mark, sent, connection))?;
-            checks.connections.arrived(&arrival, all, &self.history, now)? == Relation::Expected
+            let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
+            let cloud = (&self.history, &checks.order);
+            checks.verdicts.arrived((&arrival, agent, relation), cloud, &mut self.coverage)?;
+            relation == Relation::Expected
         };
         self.coverage.count("packet delivered");
         if party.is_some_and(|vm| self.history.project_of(vm) != vm.tenant) {
@@ -273,6 +292,10 @@ impl World {
         let is_there = party.is_none_or(|vm| self.guests.host_of(vm) == Some(agent));
         if is_expected && is_there {
             self.guests.receive((party, packet), version, &self.history, &mut self.io);
+        }
+        let all = &self.guests.connections;
+        if is_balanced(&all[sent.connection]) {
+            limits::check((&all[sent.connection], all), &self.history, &mut self.coverage)?;
         }
         Ok(())
     }

@@ -20,6 +20,10 @@ pub fn allows_anyone(state: &State, protocol: Protocol) -> bool {
     listener(state, protocol).is_some_and(|it| it.allowed.is_empty())
 }
 
+pub fn limit(state: &State, protocol: Protocol) -> Option<usize> {
+    Some(listener(state, protocol)?.connection_limit? as usize)
+}
+
 /// Those of the pool for that protocol.
 pub fn members(state: &State, protocol: Protocol) -> impl Iterator<Item = (Id, &Member)> {
     let pool = listener(state, protocol).and_then(|it| it.pool);

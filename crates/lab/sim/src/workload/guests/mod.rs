@@ -5,13 +5,14 @@
 //! | this one | how VMs follow the store, migrate, and fare when their hosts lose state |
 //! | [`vm`], [`hypervisor`] | one VM, its processes, and what the hook reports of them |
 //! | [`connection`] | one connection, and what its ends send and answer |
-//! | [`traffic`], [`dual_stack`] | who calls whom, and who speaks next |
+//! | [`traffic`], [`dual_stack`], [`paths`] | who calls whom, and who speaks next |
 //! | [`complications`] | what guests do only in runs that have a [`Complication`] |
 
 mod complications;
 mod connection;
 mod dual_stack;
 mod hypervisor;
+mod paths;
 mod traffic;
 mod vm;
 

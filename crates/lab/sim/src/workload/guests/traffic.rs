@@ -8,7 +8,7 @@ use rand::Rng;
 use super::{
     Connection, Guests, Party, Side,
     connection::{OUTSIDE_SERVER, SECOND_SERVER, address_of, v4},
-    dual_stack,
+    dual_stack, paths,
 };
 use crate::{
     nodes::Io,
@@ -169,6 +169,12 @@ impl Guests {
     /// Any public address or private one, whoever has it now.
     fn any_call(&self, history: &History, io: &mut Io) -> (Party, SocketAddrV4, Protocol) {
         let random = &mut io.random;
+        if self.fleet.kind == Kind::Paths
+            && random.random_ratio(2, 3)
+            && let Some(call) = self.any_call_on_a_path(random)
+        {
+            return call;
+        }
         let (vm, other) = (random.pick(self.vms()), random.pick(self.vms()));
         let public = Ipv4Addr::new(198, 18, 0, random.random_range(2..7));
         let private = other.and_then(|other| address_of(history.port(other)?));
@@ -212,6 +218,8 @@ impl Guests {
         let others = || state.ports().filter(|(id, _)| *id != vm.id && runs(*id)).take(2);
         let private = others()
             .filter_map(|(id, port)| Some((Some(ObjectRef { id, ..vm }), address_of(port)?)));
+        let routed = paths::permitted_calls(vm, state).filter(|it| runs(it.0.id));
+        let private = private.chain(routed.map(|(server, to)| (Some(server), to)));
         let outward = private.chain(state.is_external().then_some((None, OUTSIDE_SERVER)));
         // A floating IP on a second router gets no answer, because guests send to the first.
         let floating = port.detail.iter().flat_map(|detail| &detail.floating);

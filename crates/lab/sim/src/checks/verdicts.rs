@@ -1,0 +1,126 @@
+//! A packet in either direction passes only while the config allows its connection at both ends: by the
+//! sender's version when it left, and by the receiver's when it came.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::{ObjectRef, Version};
+
+use super::{
+    Arrival, Verdict,
+    connections::Relation,
+    order::Order,
+    policy::{admits, has_route, lets_out},
+    require,
+};
+use crate::{
+    Coverage,
+    scenario::Fleet,
+    workload::{Callee, Connection, History, Protocol, Side, State, paths},
+};
+
+/// A VM, the host that handled its packet, and what that held of its tenant then.
+#[derive(Clone, Copy, Debug)]
+pub struct End {
+    pub vm: ObjectRef,
+    pub host: usize,
+    pub version: Version,
+}
+
+#[derive(Default)]
+pub struct Verdicts {
+    /// By mark.
+    senders: BTreeMap<usize, End>,
+}
+
+impl Verdicts {
+    /// Only a packet's first step counts.
+    pub fn left(&mut self, mark: usize, sender: End) {
+        self.senders.entry(mark).or_insert(sender);
+    }
+
+    pub fn arrived(
+        &self,
+        (arrival, host, relation): (&Arrival, usize, Relation),
+        cloud: (&History, &Order),
+        coverage: &mut Coverage,
+    ) -> Verdict {
+        let Arrival { party, packet, version, sent, connection, .. } = *arrival;
+        let sender = self.senders.get(&packet.mark).copied();
+        let receiver = party.map(|vm| End { vm, host, version });
+        let (client, server) = match sent.side {
+            Side::Client => (sender, receiver),
+            // Another connection's flow has let it in.
+            Side::Server if relation == Relation::Leftover => return Ok(()),
+            Side::Server => (receiver, sender),
+        };
+        let may_call = |state: &State, client: ObjectRef| {
+            lets_out(state, client.id, connection)
+                && server.is_none_or(|it| has_route(state, connection, sent.side, it.vm.id))
+        };
+        let here = (sent.side == Side::Client).then_some(Callee {
+            party,
+            from: packet.from,
+            to: packet.to,
+        });
+        let call = Connection { callee: here.or(connection.callee), ..connection.clone() };
+        let may_answer = |state: &State, server: ObjectRef| admits(state, server.id, &call);
+        let denied =
+            |end| format!("{party:?} got {packet:?}, which {end:?} denies: {connection:?}");
+
+        require!(allows(client, cloud, may_call), "egress", "{}", denied(client));
+        // Without its flow, a server's datagram is a call of its own.
+        let may_be_a_call = sent.side == Side::Server
+            && connection.protocol != Protocol::Tcp
+            && connection.is_forgotten;
+        require!(
+            may_be_a_call || allows(server, cloud, may_answer),
+            "verdict",
+            "{}",
+            denied(server)
+        );
+
+        // Within a tenant, what one end has lost binds as soon as the other end knows.
+        if let Some((client, server)) = client.zip(server)
+            && connection.is_private()
+            && sent.side == Side::Client
+        {
+            let version = client.version.max(server.version);
+            let [client, server] = [client, server].map(|it| Some(End { version, ..it }));
+            require!(allows(client, cloud, may_call), "stale-sender", "{}", denied(client));
+            let is_open = connection.callee.is_some() || connection.is_replaced;
+            require!(
+                is_open || allows(server, cloud, may_answer),
+                "stale-receiver",
+                "{}",
+                denied(server)
+            );
+        }
+        match sent.side {
+            Side::Server if paths::is_routed(connection.to) => {
+                coverage.count("paths: routed reply")
+            }
+            Side::Server if paths::is_forwarded(connection.to) => {
+                coverage.count("paths: forwarded reply");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// A flow moves with its guest, so a later version counts too if another of that VM's hosts has had it.
+fn allows(
+    end: Option<End>,
+    (history, order): (&History, &Order),
+    is_allowed: impl Fn(&State, ObjectRef) -> bool,
+) -> bool {
+    let Some(End { vm, host, version }) = end else { return true };
+    let was_elsewhere = |later: Version| {
+        let ports = history.since(vm.tenant, Version::ZERO).iter().filter_map(|it| it.port(vm.id));
+        let bindings = ports.flat_map(|it| it.binding.into_iter().chain(it.prepared));
+        let mut hosts = bindings.map(|it| Fleet::agent_at(it.host.tunnel));
+        hosts.any(|other| other != host && order.has_ever_held(other, vm.tenant, later))
+    };
+    let first = history.since(vm.tenant, version).iter().find(|it| is_allowed(it, vm));
+    first.is_some_and(|it| it.version == version || was_elsewhere(it.version))
+}
