@@ -7,6 +7,4 @@
 - **Test:** `after_a_restore_a_shared_network_takes_no_port_until_every_host_has_caught_up`.
 - **Cost:** after a restore, one dead host stops new VMs on those networks until it is retired.
 
-A floating IP can still get the address of an erased port on an external network, once the quarantine is over.
-So can the owner of a network whose sharing the restore has erased. To close that, every network would have to wait for every host, and the promise checker demands that VMs boot after a restore beside a host that is cut off.
-A forced start brings the same wait, since the store cannot tell that it has lost nothing.
+[V3](V3-restore-erases-sharing.md) and [V7](V7-new-ports-wait-after-a-restore.md) have since replaced this wait, but for a store that has lost changes.

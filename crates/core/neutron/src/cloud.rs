@@ -275,6 +275,11 @@ pub trait Claims {
         None
     }
 
+    /// Whether there is such a host. Asking this puts no write off.
+    fn has_forgotten_ports(&self) -> bool {
+        false
+    }
+
     /// Gives up a range of a shared subnet pool.
     fn release_prefix(&mut self, pool: ObjectRef, prefix: IpNet);
 
@@ -307,6 +312,8 @@ pub trait Claims {
 pub enum Reusable<'a> {
     /// An address of this network.
     Private(meshgate_model::Id, IpAddr),
+    /// A MAC on this network.
+    Mac(meshgate_model::Id, meshgate_model::Mac),
     /// An IPv6 address that the outside reaches.
     Public(IpAddr),
     /// A VLAN, or a flat physical network.

@@ -16,6 +16,7 @@
 //!
 //! Every `now` is the time since any fixed moment, from a clock that never goes back.
 
+mod erased;
 mod follow;
 mod global;
 mod hold_down;
@@ -31,6 +32,7 @@ mod ties;
 mod view;
 mod write;
 
+pub use erased::account_for_epoch;
 pub use follow::{RelayState, StoreCache};
 pub use global::describe_global_keys;
 pub use meshgate_model::Shares;

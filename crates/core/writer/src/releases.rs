@@ -1,17 +1,13 @@
 //! What ports have given up, and may still be in use for their projects.
 //!
-//! A host that has missed a port's deletion goes on delivering its addresses, and its VLAN, to that VM. So a
+//! A host that has missed a port's deletion goes on delivering its addresses, MACs and VLAN to that VM. So a
 //! change that takes those from a port saves a global key for each, which names the port's hosts. No other
 //! project gets them until each of those has applied that change or is retired. Upkeep then deletes the key.
 
-use std::{
-    collections::BTreeSet,
-    net::{IpAddr, Ipv4Addr},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, fmt, net::IpAddr, sync::Arc, time::Duration};
 
 use imbl::OrdMap;
-use meshgate_model::{HostId, HostRole, Id, Object, ObjectRef, Segment, TenantId, Version};
+use meshgate_model::{HostId, HostRole, Id, Mac, Object, ObjectRef, Segment, TenantId, Version};
 use meshgate_neutron::{
     Tenant,
     state::{Key, Kind, Network, Port, Subnet},
@@ -20,15 +16,50 @@ use meshgate_schema::Schema;
 
 use crate::{View, view::Watermark};
 
-/// An address, its network, and the tenant of the project that had it.
-pub(crate) type ReleaseKey = (IpAddr, ObjectRef, TenantId);
+/// What a port has on its network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Held {
+    Segment,
+    Address(IpAddr),
+    Mac(Mac),
+}
+
+impl Held {
+    pub fn parse(text: &str) -> Option<Self> {
+        let segment = (text == Self::Segment.to_string()).then_some(Self::Segment);
+        segment.or(text.parse().ok().map(Self::Address)).or(text.parse().ok().map(Self::Mac))
+    }
+}
+
+impl fmt::Display for Held {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Segment => f.write_str("segment"),
+            Self::Address(address) => address.fmt(f),
+            Self::Mac(mac) => mac.fmt(f),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ReleaseKey {
+    pub held: Held,
+    pub network: ObjectRef,
+    /// The tenant of the project that had it.
+    pub project: TenantId,
+    /// The epoch whose restore took it, or 0. So that restore and the API servers write no key in common.
+    pub erased_by: meshgate_model::Epoch,
+}
+
+impl ReleaseKey {
+    fn new(held: Held, network: ObjectRef, project: TenantId) -> Self {
+        Self { held, network, project, erased_by: Default::default() }
+    }
+}
 
 pub(crate) type Releases = OrdMap<ReleaseKey, Release>;
 
-/// In a key, this stands for the network's segment.
-pub(crate) const SEGMENT: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
-
-/// An address or a segment that a port has given up.
+/// Something that a port has given up.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(closed)]
 pub(crate) struct Release {
@@ -58,14 +89,14 @@ impl Applied {
     }
 }
 
-/// The releases of an address on one network, or on all.
+/// The releases of something on one network, or on all.
 pub(crate) fn of(
     releases: &Releases,
-    address: IpAddr,
+    held: Held,
     network: Option<ObjectRef>,
 ) -> impl Iterator<Item = (&ReleaseKey, &Release)> {
-    let from = releases.range((address, network.unwrap_or_default(), TenantId(0))..);
-    from.take_while(move |(key, _)| key.0 == address && network.is_none_or(|it| it == key.1))
+    let from = releases.range(ReleaseKey::new(held, network.unwrap_or_default(), TenantId(0))..);
+    from.take_while(move |(key, _)| key.held == held && network.is_none_or(|it| it == key.network))
 }
 
 /// What the port `id`, which was `old`, has given up in `tenant`.
@@ -75,15 +106,13 @@ pub(crate) fn of_port(
     (id, old): (Id, &Port),
     at: Version,
 ) -> Vec<(ReleaseKey, Release)> {
-    let kept = BTreeSet::from_iter(tenant.get::<Port>(id).into_iter().flat_map(addresses));
-    let lost = Vec::from_iter(addresses(old).filter(|it| !kept.contains(it)));
     // Its last hosts come first. Any other has let it go once it has the port's last placement.
     let last = old.object.placed_on().count().max(1);
     let may_have_it = |&(nth, host): &(usize, HostId)| {
         nth < last || !view.applied.by(host).covers(tenant.id(), old.placed_at)
     };
     let hosts = old.object.own_hosts().enumerate().filter(may_have_it).map(|(_, host)| host);
-    given_up(tenant, &old.object, lost, hosts, at)
+    given_up(tenant, &old.object, lost(old, tenant.get(id)), hosts, at)
 }
 
 /// What a deleted load balancer on this port has given up. Every host of the tenant balances by itself.
@@ -94,14 +123,14 @@ pub(crate) fn of_balancer(tenant: &Tenant, port: &Port, at: Version) -> Vec<(Rel
             _ => None,
         };
     let hosts = std::iter::successors(first_from(0), |host| first_from(host.0.checked_add(1)?));
-    let lost = port.object.fixed_ips.iter().map(|it| it.address).collect();
+    let lost = port.object.fixed_ips.iter().map(|it| Held::Address(it.address)).collect();
     given_up(tenant, &port.object, lost, hosts, at)
 }
 
-fn given_up(
+pub(crate) fn given_up(
     tenant: &Tenant,
     port: &meshgate_model::Port,
-    lost: Vec<IpAddr>,
+    lost: Vec<Held>,
     hosts: impl Iterator<Item = HostId>,
     at: Version,
 ) -> Vec<(ReleaseKey, Release)> {
@@ -114,27 +143,37 @@ fn given_up(
     let guest = port.project().guest();
     let is_shared = guest.is_some() || tenant.count(Kind::Policy) > 0;
     let hosts = Vec::from_iter(hosts);
-    let release = |address: IpAddr| {
-        let subnet = port.fixed_ips.iter().find(|it| it.address == address);
-        let subnet = subnet.and_then(|it| tenant.get::<Subnet>(it.subnet));
-        let is_routed = subnet.is_some_and(|it| it.object.is_routed);
-        let is_public = is_routed || is_external && subnet.is_some() && address.is_ipv4();
-        let segment = segment.filter(|_| address == SEGMENT).cloned();
-        let is_needed = match (address, hosts.is_empty()) {
+    let release = |held: Held| {
+        let ip = port.fixed_ips.iter().find(|it| Held::Address(it.address) == held);
+        let subnet = ip.and_then(|it| Some(&tenant.get::<Subnet>(it.subnet)?.object));
+        let is_routed = subnet.is_some_and(|it| it.is_routed);
+        let is_public =
+            is_routed || is_external && subnet.is_some_and(|it| it.cidr.addr().is_ipv4());
+        let segment = segment.filter(|_| held == Held::Segment).cloned();
+        let is_needed = match (held, hosts.is_empty()) {
             // On an external network, the address's claim sees to its quarantine.
             (_, true) => is_routed && is_shared && !is_external,
-            (SEGMENT, false) => segment.is_some(),
+            (Held::Segment, false) => segment.is_some(),
             // Its network may be shared at any moment.
             (_, false) => true,
         };
-        let key = (address, tenant.object_ref(port.network), guest.unwrap_or(tenant.id()));
+        let key =
+            ReleaseKey::new(held, tenant.object_ref(port.network), guest.unwrap_or(tenant.id()));
         is_needed.then(|| (key, Release { at, hosts: hosts.clone(), is_public, segment }))
     };
     lost.into_iter().filter_map(release).collect()
 }
 
-fn addresses(port: &Port) -> impl Iterator<Item = IpAddr> {
-    port.object.fixed_ips.iter().map(|it| it.address).chain(port.paired()).chain([SEGMENT])
+/// What `old` has and `new` lacks.
+pub(crate) fn lost(old: &Port, new: Option<&Port>) -> Vec<Held> {
+    let all = |port: &Port| {
+        let addresses = port.object.fixed_ips.iter().map(|it| it.address).chain(port.paired());
+        let macs = port.object.address_pairs.iter().map(|it| it.mac).chain([port.object.mac]);
+        BTreeSet::from_iter(
+            addresses.map(Held::Address).chain(macs.map(Held::Mac)).chain([Held::Segment]),
+        )
+    };
+    all(old).difference(&new.map(all).unwrap_or_default()).copied().collect()
 }
 
 impl View {
@@ -147,16 +186,22 @@ impl View {
         let fleet = self.tenant(TenantId::FLEET);
         release.hosts.iter().filter_map(move |&id| {
             let Object::Host(host) = fleet?.get(Id(id.0))? else { return None };
-            let has = self.applied.by(id).covers(key.1.tenant, release.at);
+            let has = self.applied.by(id).has_passed(key.network.tenant, release.at);
             (!has).then_some((id, host.name.as_str()))
         })
     }
 
-    /// An enrolled host that may not know that the store's epoch has begun; one that is away, if there is any.
+    /// Whether a host may have ports from an earlier epoch, of which the store has no trace.
+    pub(crate) fn has_forgotten_ports(&self) -> bool {
+        let epoch = self.revision.epoch();
+        self.accounted_epoch < epoch
+            && (self.confirmed_epoch < epoch || self.awaited_epoch.is_some())
+    }
+
+    /// Such a host; one that is away, if there is any.
     pub(crate) fn host_before_epoch(&self) -> Option<(HostId, Arc<str>)> {
         let epoch = self.revision.epoch();
-        let is_awaited = self.confirmed_epoch < epoch || self.awaited_epoch.is_some();
-        let hosts = is_awaited.then(|| self.hosts()).into_iter().flatten();
+        let hosts = self.has_forgotten_ports().then(|| self.hosts()).into_iter().flatten();
         let lacking = hosts.filter(move |(id, host)| {
             host.role == HostRole::Host && self.applied.by(*id).revision.epoch() < epoch
         });
@@ -165,20 +210,23 @@ impl View {
             .map(|(id, host)| (id, host.name.as_str().into()))
     }
 
-    pub(crate) fn is_in_quarantine(&self, key: &ReleaseKey, release: &Release) -> bool {
-        release.is_public && !self.has_rested(key.1.tenant, release.at)
+    /// How long a release is still in quarantine, at least.
+    pub(crate) fn quarantine_left(&self, key: &ReleaseKey, release: &Release) -> Option<Duration> {
+        let is_over = |reached: &Watermark| reached.has_passed(key.network.tenant, release.at);
+        let hold_down = &self.hold_downs.addresses;
+        (release.is_public && !is_over(&hold_down.passed)).then(|| hold_down.wait_for(is_over))
     }
 
     /// Whether a host may still deliver a public address to a port that has given it up.
     pub(crate) fn is_still_delivered(&self, address: IpAddr) -> bool {
-        of(&self.releases, address, None)
+        of(&self.releases, Held::Address(address), None)
             .any(|(key, it)| it.is_public && self.hosts_without(key, it).next().is_some())
     }
 
     /// The releases that hold nothing back any more.
     pub(crate) fn finished_releases(&self) -> impl Iterator<Item = (&ReleaseKey, &Release)> {
         let is_over = |(key, it): &(&_, &_)| {
-            !self.is_in_quarantine(key, it) && self.hosts_without(key, it).next().is_none()
+            self.quarantine_left(key, it).is_none() && self.hosts_without(key, it).next().is_none()
         };
         self.releases.iter().filter(is_over)
     }

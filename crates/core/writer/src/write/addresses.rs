@@ -24,7 +24,7 @@ use crate::{
     RequestContext,
     global::{Claim, Claimant, Fact, GlobalKey, PrefixKey},
     pool::PublicPool,
-    releases::{self, Releases},
+    releases::{self, Held, Releases},
 };
 
 /// Claimants choose at random among the longest-rested sixteenth of the free addresses, and among
@@ -221,12 +221,15 @@ impl<'a> Addresses<'a> {
 
     /// One that was never used, or else one of the longest rested.
     fn free(&self, pools: &[Ipv4Pool]) -> Option<Ipv4Addr> {
-        let first_unused = |start| self.pool.never_used(pools, start).next();
+        // A restore erases a port's claim, but not its release.
+        let is_free = |it: &Ipv4Addr| !self.context.view.is_still_delivered((*it).into());
+        let first_unused = |start| self.pool.never_used(pools, start).find(is_free);
+        let rested = || self.pool.rested(pools).filter(is_free);
         let unused = first_unused(self.anywhere_in(pools)?);
         unused.or_else(|| first_unused(Ipv4Addr::UNSPECIFIED)).or_else(|| {
-            let candidates = self.pool.rested(pools).take(MAX_CANDIDATES * 16).count().div_ceil(16);
+            let candidates = rested().take(MAX_CANDIDATES * 16).count().div_ceil(16);
             let nth = (self.context.random_u64() as usize).checked_rem(candidates)?;
-            self.pool.rested(pools).nth(nth)
+            rested().nth(nth)
         })
     }
 
@@ -375,27 +378,35 @@ impl Claims for Addresses<'_> {
         Some(Withheld::Restored(name.to_string()))
     }
 
+    fn has_forgotten_ports(&self) -> bool {
+        self.context.view.restore_awaits.is_some()
+    }
+
     fn withheld(&self, what: Reusable<'_>, project: TenantId) -> Option<Withheld> {
         let (view, tenant) = (self.context.view, self.tenant);
-        let (address, network) = match what {
-            Reusable::Private(id, address) => (address, Some(ObjectRef { tenant, id })),
-            Reusable::Public(address) => (address, None),
-            Reusable::Segment(_) => (releases::SEGMENT, None),
+        let (held, network) = match what {
+            Reusable::Private(id, address) => {
+                (Held::Address(address), Some(ObjectRef { tenant, id }))
+            }
+            Reusable::Mac(id, mac) => (Held::Mac(mac), Some(ObjectRef { tenant, id })),
+            Reusable::Public(address) => (Held::Address(address), None),
+            Reusable::Segment(_) => (Held::Segment, None),
         };
-        let others = releases::of(&self.releases, address, network).filter(|(key, it)| {
-            key.2 != project
+        let others = releases::of(&self.releases, held, network).filter(|(key, it)| {
+            key.project != project
                 && match what {
-                    Reusable::Private(..) => true,
-                    Reusable::Public(_) => it.is_public || key.1.tenant == tenant,
+                    Reusable::Private(..) | Reusable::Mac(..) => true,
+                    Reusable::Public(_) => it.is_public || key.network.tenant == tenant,
                     Reusable::Segment(segment) => it.segment.as_ref() == Some(segment),
                 }
         });
         let others = Vec::from_iter(others);
-        let resting = others.iter().filter(|(key, it)| view.is_in_quarantine(key, it));
-        let resting = resting.map(|(key, it)| view.rest_left(key.1.tenant, it.at));
-        let claimed =
-            matches!(what, Reusable::Public(_)).then(|| self.prefixes.rest_left(address, project));
-        if let Some(wait) = resting.chain(claimed.flatten()).max() {
+        let resting = others.iter().filter_map(|(key, it)| view.quarantine_left(key, it));
+        let claimed = match what {
+            Reusable::Public(address) => self.prefixes.rest_left(address, project),
+            _ => None,
+        };
+        if let Some(wait) = resting.chain(claimed).max() {
             return Some(Withheld::Resting(wait));
         }
         let hosts = others.iter().flat_map(|(key, it)| view.hosts_without(key, it));

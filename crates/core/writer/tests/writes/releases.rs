@@ -1,11 +1,11 @@
 //! An address or a VLAN goes to another project only when nobody can still use it for the last.
 
-use meshgate_model::Formats;
+use meshgate_model::{Formats, Outcome};
 use meshgate_wire::stream::{Devices, Progress};
-use meshgate_writer::{Work, Write};
+use meshgate_writer::{Work, Write, account_for_epoch};
 use serde_json::{Value, json};
 
-use crate::{rig::*, sharing::post};
+use crate::{rig::*, sharing::post, store::Store};
 
 const BOTH: [&str; 2] = ["host-0", "host-1"];
 /// The VMs are on `host-0`.
@@ -276,16 +276,107 @@ fn a_host_that_knows_that_a_vm_has_left_it_withholds_nothing() {
     assert_eq!(run(rig, port("green", network, Some(&address))).0, 201);
 }
 
+/// As `meshgate restore` does it over a store that has lost nothing.
+fn restore(rig: &mut Rig, backup: &Store) {
+    let old = rig.store.snapshot();
+    rig.store = backup.clone();
+    rig.store.revision = old.revision;
+    rig.store = rig.store.clone().restored();
+    for write in account_for_epoch(&old, &rig.store.snapshot()).unwrap() {
+        assert!(matches!(rig.store.commit(&write), Outcome::Saved(_)));
+    }
+    rig.servers[0] = rig.boot(0);
+    (0..10).for_each(|_| hear(rig, &OTHER));
+}
+
 #[test]
 fn a_restore_that_erases_a_networks_sharing_gives_no_erased_guests_address_away() {
+    for (is_deleted, restores) in [(false, 1), (true, 1), (false, 2)] {
+        let rig = &mut start();
+        let (network, backup) = (&unshared(rig), rig.store.clone());
+        set_shared(rig, network, true);
+        let address =
+            if is_deleted { released(rig, "red", network) } else { vm(rig, "red", network).1 };
+        (0..restores).for_each(|_| restore(rig, &backup));
+        assert_ne!(vm(rig, "blue", network).1, address);
+        assert_eq!(run(rig, port("blue", network, Some(&address))).0, 409);
+        hear(rig, &BOTH);
+        assert_eq!(run(rig, port("blue", network, Some(&address))).0, 201);
+    }
+}
+
+#[test]
+fn after_a_restore_an_absent_host_withholds_only_what_it_had() {
+    let rig = &mut start();
+    let ((network, _), backup) = (&shared(rig, private()), rig.store.clone());
+    let (erased, public) = (&unshared(rig), &rig.public.clone());
+    vm(rig, "blue", erased);
+    let (_, address) = vm(rig, "red", public);
+    restore(rig, &backup);
+    vm(rig, "green", network);
+    let floating = || post("admin", "floatingip", json!({"floating_network_id": public}));
+    let quota = json!({"quota": {"floatingip": -1, "public_address": -1}});
+    rig.call("admin", "PUT", "quotas/admin", quota);
+    let drawn = Vec::from_iter((0..256).map(|_| run(rig, floating())).filter(|it| it.0 == 201));
+    assert!(drawn.len() > 200 && drawn.iter().all(|it| it.1["floating_ip_address"] != address));
+    hear(rig, &BOTH);
+    assert!(rig.store.snapshot().globals.iter().all(|it| !it.0.starts_with("release/")));
+    assert_eq!(run(rig, floating()).1["floating_ip_address"], address);
+}
+
+#[test]
+fn a_port_whose_move_a_restore_has_erased_stays_with_its_project_for_that_host() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let body = json!({"project_id": "red", "network_id": network, "binding:host_id": "host-1"});
+    let (_, made) = run(rig, post("admin", "port", body));
+    let (backup, path) = (rig.store.clone(), format!("ports/{}", made["id"].as_str().unwrap()));
+    rig.call("admin", "PUT", &path, json!({"port": {"binding:host_id": "host-0"}}));
+    restore(rig, &backup);
+    delete(rig, "port", &made);
+    hear(rig, &OTHER);
+    assert_ne!(vm(rig, "green", network).1, made["fixed_ips"][0]["ip_address"]);
+}
+
+#[test]
+fn a_wiped_store_gives_no_forgotten_guests_address_away() {
     let rig = &mut start();
     let (network, backup) = (&unshared(rig), rig.store.clone());
     set_shared(rig, network, true);
     let (_, address) = vm(rig, "red", network);
     rig.store = backup.restored();
     (0..10).for_each(|_| hear(rig, &OTHER));
+    assert!((0..20).all(|_| vm(rig, "blue", network).1 != address));
+    assert_eq!(run(rig, port("green", network, None)).0, 409);
     let (status, _) = run(rig, port("blue", network, Some(&address)));
-    meshgate_testkit::expect_failure("a-restore-erases-a-networks-sharing", || {
+    meshgate_testkit::expect_failure("a-lost-store-forgets-a-networks-sharing", || {
         assert_eq!(status, 409)
     });
+}
+
+#[test]
+fn a_mac_stays_with_its_project_until_its_host_has_the_release() {
+    let rig = &mut start();
+    let (network, _) = &shared(rig, private());
+    let (made, _) = vm(rig, "red", network);
+    delete(rig, "port", &made);
+    hear(rig, &OTHER);
+    let mac = &made["mac_address"];
+    let ask = |rig: &mut Rig, project, field: &str, value: Value| {
+        run(
+            rig,
+            post(
+                "admin",
+                "port",
+                json!({"project_id": project, "network_id": network, field: value}),
+            ),
+        )
+    };
+    let pairs = json!([{"ip_address": "10.0.0.200", "mac_address": mac}]);
+    assert_eq!(ask(rig, "green", "mac_address", mac.clone()).0, 409);
+    assert_eq!(ask(rig, "green", "allowed_address_pairs", pairs).0, 409);
+    let (_, again) = ask(rig, "red", "mac_address", mac.clone());
+    delete(rig, "port", &again);
+    hear(rig, &BOTH);
+    assert_eq!(ask(rig, "green", "mac_address", mac.clone()).0, 201);
 }

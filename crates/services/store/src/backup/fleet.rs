@@ -16,6 +16,9 @@ pub(super) const NEEDED: &str = "the store cannot say which hosts and gateways a
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Fleet {
     pub hosts: Vec<Host>,
+    /// It came with a forced start that has lost no write. No file can say so.
+    #[serde(default)]
+    pub is_store_whole: bool,
 }
 
 /// The enrolled agents. One that is enrolled again has another id.
@@ -61,7 +64,12 @@ impl Fleet {
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let read = || Self::parse(&meshgate_input::read_text(path)?);
+        let read = || {
+            anyhow::Ok(Self {
+                is_store_whole: false,
+                ..Self::parse(&meshgate_input::read_text(path)?)?
+            })
+        };
         read().with_context(|| format!("cannot use the fleet file {}", path.display()))
     }
 

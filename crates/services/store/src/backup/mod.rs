@@ -1,6 +1,7 @@
 //! `meshgate backup`, and the ways in which a new epoch begins.
 
 mod claim;
+mod erased;
 mod file;
 pub(crate) mod fleet;
 pub(crate) mod milestone;

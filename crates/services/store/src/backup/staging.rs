@@ -13,6 +13,7 @@ use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use super::claim::{Claim, TAKEN_OVER, delete};
+use super::erased;
 use super::fleet::{self, Fleet, Roster, roster};
 use super::numbering::{Choice, Known, LEAD_KEY, Rule, choose};
 use crate::client::checksum::{accompanied, write_both};
@@ -101,11 +102,18 @@ pub(super) async fn begin_epoch(
     for _ in 0..MAX_SWITCHES {
         // Hosts may have been retired meanwhile, and keys replaced.
         let (live, fleet_unchanged) = in_use(claim, old, &backed_up).await?;
+        let has_lost_nothing = live.as_ref().is_some_and(|it| knows_fleet(&backed_up, it))
+            && !terms.old.is_blank()
+            && (terms.old.closure.is_none() || terms.fleet.is_some_and(|it| it.is_store_whole));
         let (kept, changes) = settle(backed_up.clone(), live)?;
         if !have_same_records(&staged, &kept) {
             staged = rewrite_kept(claim, epoch, kept).await?;
         }
         if switch(claim, terms, epoch, fleet_unchanged).await? {
+            // A store that lacks an agent has lost that one's ports too.
+            if has_lost_nothing && changes.enrolled.is_empty() {
+                erased::account(claim, (old, epoch), snapshot).await;
+            }
             return Ok((epoch, changes));
         }
     }

@@ -68,7 +68,9 @@ impl Tender {
         // A server that had seen a later epoch has closed it for an operator, who must name one.
         let is_behind = tip.highest_epoch() > tip.revision.epoch();
         if (is_alone || has_agents) && !tip.is_blank() && !is_behind {
-            let listed = fleet.map(|it| it.put(&keys)).transpose()?;
+            let is_store_whole = !is_alone && tip.closure.is_none();
+            let listed =
+                fleet.map(|it| Fleet { is_store_whole, ..it.clone() }.put(&keys)).transpose()?;
             let why = if listed.is_some() {
                 Closure::Forced
             } else {

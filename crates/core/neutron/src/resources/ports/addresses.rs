@@ -151,7 +151,8 @@ fn set_mac(edit: &Edit<'_>, id: Id, port: &mut Port, mac: Mac) -> Result<()> {
 
 pub fn free_mac(edit: &Edit<'_>, network: Id) -> Result<Mac> {
     let draws = std::iter::repeat_with(|| edit.cloud.random()).take(MAC_TRIES);
-    let mut macs = draws.map(|[d, e, f, ..]| Mac::openstack([d, e, f]));
+    let macs = draws.map(|[d, e, f, ..]| Mac::openstack([d, e, f]));
+    let mut macs = macs.filter(|&mac| reserved::may_draw_mac(edit, network, mac));
     macs.find(|&mac| edit.ids(Key::Mac(network, mac)).next().is_none()).ok_or_else(|| {
         let message = format!("Unable to generate unique mac on network {}.", edit.uuid(network));
         Error::new(503, "MacAddressGenerationFailure", message)
@@ -225,6 +226,10 @@ fn lowest_free(
         };
         let will_do = |ip: &FixedIp| !taken.contains(ip) && reserved::may_draw(edit, project, *ip);
         let (start, end) = (number_of(pool.start), number_of(pool.end));
+        let far = reserved::far_starts(edit, (start, end)).flat_map(free_from);
+        if let Some(ip) = far.take(MAX_PASSED_OVER).find(will_do) {
+            return Some(ip);
+        }
         let mut in_order = free_from(start).peekable();
         in_order.by_ref().take(MAX_PASSED_OVER).find(will_do).or_else(|| {
             in_order.peek()?;

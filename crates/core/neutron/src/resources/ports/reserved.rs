@@ -1,6 +1,6 @@
-//! Free addresses that a project may not have, because they are still in use for another.
+//! Free addresses and MACs that a project may not have, because they are still in use for another.
 
-use meshgate_model::{FixedIp, Id, Project};
+use meshgate_model::{FixedIp, Id, Mac, Project, TenantId};
 
 use crate::{
     Caller, Edit, Error, Reusable, Withheld,
@@ -8,6 +8,8 @@ use crate::{
     resources::public,
     state::{Key, Kind, Network, Port, Subnet},
 };
+
+const FAR_STEPS: u128 = 16;
 
 /// Its subnet, unless that is external. Those addresses are claimed.
 fn subnet_of<'a>(edit: &'a Edit<'_>, ip: FixedIp) -> Option<&'a meshgate_model::Subnet> {
@@ -45,21 +47,55 @@ pub(super) fn may_draw(edit: &Edit<'_>, project: Project, ip: FixedIp) -> bool {
     !is_named(edit, project, ip) && withheld(edit, project, ip).is_none()
 }
 
+/// Whether a port of any project may be given this MAC.
+pub(super) fn may_draw_mac(edit: &Edit<'_>, network: Id, mac: Mac) -> bool {
+    edit.claims.withheld(Reusable::Mac(network, mac), TenantId::FLEET).is_none()
+}
+
+/// Where in a pool to look before its start, from the top down. Ports that the store has forgotten got the
+/// lowest addresses, and their network may have been shared.
+pub(super) fn far_starts(
+    edit: &Edit<'_>,
+    (start, end): (u128, u128),
+) -> impl Iterator<Item = u128> {
+    let step = (end - start) / FAR_STEPS + 1;
+    let first = edit
+        .claims
+        .has_forgotten_ports()
+        .then(|| end - u128::from_le_bytes(edit.cloud.random()) % step);
+    std::iter::successors(first, move |it| it.checked_sub(step).filter(|&it| it > start))
+}
+
 /// Refuses a port that is about to get an address which a host or the outside may still use for another.
 pub(super) fn check(edit: &Edit<'_>, id: Id, port: &Port, caller: &Caller) -> Result<()> {
     let (old, network) = (edit.get::<Port>(id), port.object.network);
     let is_new = |ip: &&FixedIp| old.is_none_or(|it| !it.object.fixed_ips.contains(ip));
     let new = Vec::from_iter(port.object.fixed_ips.iter().filter(is_new));
-    if let Some(why) = edit.claims.awaits_restore().filter(|_| old.is_none() || !new.is_empty())
-        && (edit.ids(Key::Names(network, Kind::Policy)).next().is_some()
+    let macs = |it: &Port| {
+        Vec::from_iter(it.object.address_pairs.iter().map(|it| it.mac).chain([it.object.mac]))
+    };
+    let (had, mut macs) = (old.map(macs).unwrap_or_default(), macs(port));
+    macs.retain(|it| !had.contains(it));
+    let project = port.object.project();
+    if edit.claims.has_forgotten_ports()
+        && !(new.is_empty() && macs.is_empty())
+        && (project != Project::Owner
+            || edit.ids(Key::Names(network, Kind::Policy)).next().is_some()
             || edit
                 .get(network)
                 .is_some_and(|it: &Network| it.external || it.object.segment.is_some()))
+        && let Some(why) = edit.claims.awaits_restore()
     {
         return Err(Error::conflict("IpAddressGenerationFailure", why.explain(caller)));
     }
+    for mac in macs {
+        let tenant = project.guest().unwrap_or(edit.id());
+        let Some(why) = edit.claims.withheld(Reusable::Mac(network, mac), tenant) else { continue };
+        let message = format!("The mac address {mac} is still in use. {}", why.explain(caller));
+        return Err(Error::conflict("MacAddressInUse", message));
+    }
     for &ip in new {
-        let Some(why) = withheld(edit, port.object.project(), ip) else { continue };
+        let Some(why) = withheld(edit, project, ip) else { continue };
         let message = format!("IP address {} is still in use. {}", ip.address, why.explain(caller));
         return Err(Error::conflict("IpAddressInUse", message));
     }
