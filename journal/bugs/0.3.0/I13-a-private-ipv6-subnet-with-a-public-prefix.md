@@ -1,9 +1,8 @@
-# I13: a private IPv6 subnet with a public prefix (open)
+# I13. A private IPv6 subnet with a public prefix reached the outside
 
-**Found by** an outside test of isolation. [The known issues](../../../docs/known-issues.md#a-private-ipv6-subnet-with-a-public-prefix) say how it shows.
-
-**Cause,** by reading. `pipeline/egress.rs` asks only whether some router has the source's prefix, and the gateway only for the tenant. Both should require a router on that prefix's subnet.
-
-**Fix.** None has been tried yet.
-
-**Test.** The case I13, which is expected to fail.
+- **Found by** an outside test of isolation.
+- **Seen:** its VM's datagrams left, and the answers went to the VM with that address on the public subnet.
+- **Cause:** the host asked only whether some router has the source's prefix, and the gateway only whether the tenant has.
+- **Fix:** both refuse a source that the sender's own network has as a private address, unless a route leads it back there.
+- **Test:** `a_private_subnet_with_a_public_prefix_does_not_reach_the_outside`, and the case I13.
+- **Rejected:** requiring the router to be on the public subnet. A middlebox may leave by another, and a chain of routers would still let the private VM out.

@@ -351,6 +351,16 @@ impl Tenant {
         prefix.contains(&address).then_some(interface.router)
     }
 
+    /// Whether a port has an address of a routed prefix only because a private subnet repeats that prefix.
+    /// Answers to it would go to another port.
+    #[inline]
+    pub fn is_private_copy(&self, (port, network): (Id, Id), address: IpAddr) -> bool {
+        let leads_back = |router| self.has_route_to(Start::Outside(router), address, port);
+        self.routed_network(address).is_some_and(|it| it != network)
+            && self.subnet_holding(network, address).is_some()
+            && !self.router_of_prefix(address).is_some_and(leads_back)
+    }
+
     /// The first address that a router has on its external network.
     pub fn public_address(&self, router: Id) -> Option<IpAddr> {
         self.routers.get(&router)?.public_address

@@ -73,7 +73,10 @@ impl Topology {
 
     /// Whether a port may send from a routed IPv6 address.
     pub fn check_sender(&self, id: Id, source: IpAddr) -> Result<(), DropReason> {
-        Sender::of(&self.tables, id)?.at(source).map(drop).or(Err(DropReason::NotOwner))
+        let sender = Sender::of(&self.tables, id)?;
+        let is_own = sender.at(source).is_ok()
+            && !self.tables.is_private_copy((id, sender.port.network()), source);
+        if is_own { Ok(()) } else { Err(DropReason::NotOwner) }
     }
 
     /// Whether a packet that turns round here would pass for another port's. Only the owner's ports may do that to each other.

@@ -114,3 +114,26 @@ fn an_error_that_needs_no_flow_comes_from_no_address_of_the_tenant() {
         }
     }
 }
+
+#[test]
+fn a_private_subnet_with_a_public_prefix_does_not_reach_the_outside() {
+    for is_secured in [true, false] {
+        let (mut world, [real, _]) = two_routers();
+        let twin = world.vm(0, "10.0.1.5");
+        world.edit(|cloud| {
+            let (network, cidr) = (cloud.port(twin).network, net("2001:db8:100:1::/64"));
+            let subnet = Subnet { network, cidr, ..Subnet::default() };
+            let subnet = cloud.add(0, Object::Subnet(subnet));
+            let fixed_ips = [FixedIp { subnet, address: address(1, 1) }].into();
+            let port = Port { network, mac: router_mac(1), fixed_ips, up: true, ..Port::default() };
+            cloud.add(0, Object::Port(Port { router: Some(ROUTER), ..port }));
+            cloud.port(twin).fixed_ips.push(FixedIp { subnet, address: address(1, 5) });
+            cloud.port(twin).port_security = is_secured;
+        });
+        for vm in [real, twin] {
+            let (macs, source) = ((world.mac(vm), router_mac(1)), format!("[{}]:9", address(1, 5)));
+            world.emit(vm, &udp_frame(macs, &source, "[2001:db9::1]:9", b"call"));
+            assert_eq!(world.arrived.iter().any(|it| it.0 == Party::Outside), vm == real);
+        }
+    }
+}
