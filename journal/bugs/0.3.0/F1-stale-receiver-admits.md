@@ -3,9 +3,10 @@
 - **Found by:** an outside test of verdicts and routes.
 - **Showed as:** flows that began 6 s after the deletion were delivered, though the sender's host or the gateway had it.
 - **Cause:** only a stale sender was checked. A receiver that was behind waited only for packets that it would refuse.
-- **Fix:** a packet that may open a flow says when its sender last saw a permission taken away. A receiver with an older version holds it, and asks its relay.
-- **Test:** `a_deleted_rule_admits_no_call_at_a_host_that_has_missed_that`, and the two after it.
-- **Cost:** two bytes on such packets. A host that hears no relay takes no new connections for a tenant once that has taken anything away, even something unrelated. Open flows there still pass, and so do calls between two stale hosts. A stateless port has no flows, so a stream of datagrams to it stops too (J3): each needs a rule that may be gone.
+- **Fix:** the sender applies the receiver's rules too, and a receiver that is behind obeys its objection. [J3](J3-cut-off-host-refuses-too-much.md) has the design and its cost.
+- **Test:** `a_deleted_rule_admits_no_call_at_a_host_that_has_missed_that`, and the three after it.
+
+**The first fix,** as in c05c9346, had each packet that may open a flow say when its sender last saw any permission taken away. A receiver with an older version held it. That refused far too much.
 
 The header is full, and a longer one would not be read by the last release. These were weighed:
 

@@ -7,4 +7,5 @@
 - **Test:** `a_restarted_relays_guess_does_not_replace_a_known_revocation`.
 - **Cost:** none.
 
-A sender that first gets that version from a restarted relay still passes the guess on. Only storing the version with the tenant would end that.
+A sender that first got that version from a restarted relay still passed the guess on. Since [J3's fix](J3-cut-off-host-refuses-too-much.md) it objects only to what its rules refuse.
+The guess now counts only for the ports that a gateway cannot judge. Storing the version with the tenant would end that too, and was not built.

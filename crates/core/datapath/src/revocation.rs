@@ -1,54 +1,75 @@
-//! A host that lacks a change which took a permission away opens no flow for a sender that has it.
+//! A change that takes a permission away binds as soon as a packet's sender has it, even if its receiver is cut off.
 //!
-//! Hosts hear late of VMs that come and go, so a lower version alone shows nothing. A [`Trailer`] tells the two apart.
+//! The sender applies the receiver's rules too, and sends the packet on with its [`Objection`]. A receiver with older config
+//! then holds it. Any other decides by itself, so its log has the drop, and a sender that is behind refuses nothing.
 
+use meshgate_model::Direction;
 use meshgate_wire::{
-    packet::{Ip, Transport},
-    tunnel::{BetweenHosts, Header, Marks, Trailer},
+    packet::{FlowKey, Ip, Transport, icmp},
+    tunnel::{Header, Objection},
 };
 
 use crate::{
-    pipeline::{CtState, View, can_open},
-    tables::{PortEntry, Tenant},
+    conntrack::Side,
+    pipeline::{CtState, Firewall, View, can_open},
+    tables::{RemoteEndpoint, Service},
 };
 
-/// Whether a packet can open a flow. A SYN with data may lead a burst, which has no place for a trailer.
+/// What the rules of a packet's receiver have against it. It comes `from` there with that tuple.
 #[inline]
-pub fn needs_trailer(packet: &Ip<&[u8]>) -> bool {
-    is_call(packet) && !matches!(packet.transport(), Transport::Tcp(tcp) if tcp.payload_len > 0)
+pub fn objection(
+    (firewall, is_stateless): (Firewall, bool),
+    from: RemoteEndpoint,
+    (key, transport): (&FlowKey, Transport),
+) -> Option<Objection> {
+    let (called, answering) = ports_of(key, transport, is_stateless)?;
+    let allows = |way, port| firewall.require(way, from, Service::new(key.protocol, port)).is_ok();
+    match () {
+        () if allows(Direction::Ingress, called) => None,
+        () if !is_stateless && allows(Direction::Egress, answering) => Some(Objection::AsCall),
+        () => Some(Objection::Wholly),
+    }
 }
 
+/// The port that rules see in a packet, and in the call that it would answer.
 #[inline]
-fn is_call(packet: &Ip<&[u8]>) -> bool {
-    can_open(packet.protocol(), packet.transport())
+pub fn ports_of(key: &FlowKey, transport: Transport, is_stateless: bool) -> Option<(u16, u16)> {
+    match transport {
+        Transport::IcmpError { kind, code } if is_stateless => {
+            Some((u16::from_be_bytes([kind, code]), 0))
+        }
+        // The rules have judged the first fragment, or the packet that is quoted.
+        Transport::LaterFragment | Transport::IcmpError { .. } => None,
+        Transport::Icmp { kind, code } => {
+            // Each type of answer follows that of its request, but for IPv4's echo.
+            let request = if kind == icmp::ECHO_REPLY { icmp::ECHO_REQUEST } else { kind - 1 };
+            Some((u16::from_be_bytes([kind, code]), u16::from_be_bytes([request, 0])))
+        }
+        Transport::Tcp(_) | Transport::Udp | Transport::Other => {
+            Some((key.destination_port, key.source_port))
+        }
+    }
 }
 
-/// That of a packet for a port on another host.
-#[inline]
-pub fn trailer_for(tenant: &Tenant, port: PortEntry, packet: &Ip<&[u8]>) -> Option<Trailer> {
-    (port.has_port_security() && needs_trailer(packet)).then_some(())?;
-    Trailer::new(
-        (tenant.version, tenant.revoked()),
-        packet.bytes().len(),
-        tenant.mtu(port.network())?,
-    )
-}
-
-/// Whether a call that this host's config allows must wait for newer config. Without a trailer, any version
-/// that it lacks may have taken something away. But a port that needs no rule gets none.
+/// Whether a packet that this host's config allows must wait for the sender's, which is newer.
 pub fn must_wait(
     view: &View,
-    (header, trailer): (&Header, Option<Trailer>),
+    (header, objection): (&Header, Objection),
     packet: &Ip<&[u8]>,
     ct_state: &CtState,
 ) -> bool {
-    let is_judged_afresh = || match ct_state {
+    let opens = match ct_state {
         CtState::New(_) => true,
-        CtState::Untracked if !view.port.is_stateful() => {
-            is_call(packet) && header.marks != Marks::BetweenHosts(BetweenHosts::Answer)
+        CtState::Untracked => {
+            !view.port.is_stateful() && can_open(packet.protocol(), packet.transport())
         }
         _ => false,
     };
-    let trailer = trailer.or(view.port.port_security.then(Trailer::default));
-    trailer.is_some_and(|it| it.revoked(header.version) > view.tenant.version) && is_judged_afresh()
+    match objection {
+        Objection::Wholly => true,
+        Objection::AsCall => ct_state.flow().map_or(opens, |it| it.opener == Side::Peer),
+        Objection::Unsure(distance) => {
+            opens && header.version.0.saturating_sub(distance.into()) > view.tenant.version.0
+        }
+    }
 }

@@ -16,6 +16,7 @@ const RECEIVER: HostId = HostId(9);
 const HEADER: Header = Header {
     kind: Kind::Data,
     forwarded: true,
+    objection: None,
     marks: Marks::BetweenHosts(BetweenHosts::HandedBack),
     tenant: TenantId(0x0102_0304_0506_0708),
     source: End { port: Id(2), generation: Generation(3) },

@@ -266,6 +266,7 @@ impl World {
             version: Version(self.version.0 + bit(6)),
             path: 0,
             is_dated: false,
+            objection: None,
             sequence: self.forged,
             timestamps: Timestamps::from_bits(
                 payload.last_chunk().map_or(0, |&bytes| u32::from_be_bytes(bytes)) * bit(7) as u32,

@@ -4,7 +4,7 @@
 
 use meshgate_model::{Direction, ObjectRef};
 use meshgate_wire::{
-    packet::{Ip, Transport, icmp},
+    packet::Ip,
     tunnel::{Marks, OpenedBy},
 };
 
@@ -16,6 +16,7 @@ use super::{
 use crate::{
     DropReason,
     pipeline::{Firewall, may_be_pinned},
+    revocation::ports_of,
     tables::{RemoteEndpoint, Service},
 };
 
@@ -48,20 +49,9 @@ pub(super) fn check(
         return Err(DropReason::NoRoute);
     }
     let tuple = packet.key();
-    let (called, answering) = match packet.transport() {
-        Transport::IcmpError { kind, code } if policy.is_stateless => {
-            (u16::from_be_bytes([kind, code]), 0)
-        }
-        // The rules have judged the first fragment, or the packet that is quoted.
-        Transport::LaterFragment | Transport::IcmpError { .. } => return Ok(()),
-        Transport::Icmp { kind, code } => {
-            // Each type of answer follows that of its request, but for IPv4's echo.
-            let request = if kind == icmp::ECHO_REPLY { icmp::ECHO_REQUEST } else { kind - 1 };
-            (u16::from_be_bytes([kind, code]), u16::from_be_bytes([request, 0]))
-        }
-        Transport::Tcp(_) | Transport::Udp | Transport::Other => {
-            (tuple.destination_port, tuple.source_port)
-        }
+    let Some((called, answering)) = ports_of(&tuple, packet.transport(), policy.is_stateless)
+    else {
+        return Ok(());
     };
     let is_inbound =
         claim.kind != ClaimKind::Range && header.marks == Marks::ToGateway(OpenedBy::Outside);

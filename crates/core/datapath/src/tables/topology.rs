@@ -94,6 +94,20 @@ impl Topology {
         self.tables.public_port(address).is_some()
     }
 
+    /// The groups of that port.
+    #[inline]
+    pub fn groups_at(&self, address: IpAddr) -> &[Id] {
+        self.tables.public_port(address).map_or(&[], PortEntry::groups)
+    }
+
+    /// Whether a router does anything else with the outside's packets for `address` than to put them on its subnet.
+    pub fn is_diverted(&self, router: Id, address: IpAddr) -> bool {
+        let start = Start::Outside(router);
+        self.tables
+            .last_network(RouteLookup { start, destination: address, ttl: u8::MAX })
+            .is_none()
+    }
+
     /// The port that a packet from the outside for such an address goes to. `None` if it is a router's own.
     pub fn port_for(&self, destination: IpAddr) -> Result<Option<Id>, DropReason> {
         let router = self.tables.router_of_prefix(destination).ok_or(DropReason::NoRoute)?;

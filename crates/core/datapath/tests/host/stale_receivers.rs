@@ -1,6 +1,6 @@
-//! A host opens no flow once its sender shows that a permission has gone since its own version.
+//! A host that is behind delivers nothing that its sender's newer config refuses, and all else.
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{Direction, Id, Object, ObjectRef, Rule};
 
 use crate::world::*;
 
@@ -45,23 +45,59 @@ fn a_deleted_rule_admits_no_call_at_a_host_that_has_missed_that() {
 }
 
 #[test]
-fn a_host_that_has_missed_only_what_takes_nothing_away_takes_calls() {
+fn a_host_that_has_missed_nothing_about_a_call_takes_it() {
     for is_stateless in [false, true] {
         let (mut world, client) = cut_off(is_stateless);
-        world.vm(2, "10.0.0.7");
-        assert_eq!(calls(&mut world, client, 9), 6);
+        let other = world.vm(2, "10.0.0.7");
+        assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [6; 2]);
+        world.edit(|cloud| cloud.port(other).binding = None);
+        world.edit(|cloud| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9"));
+        assert_eq!([9, 1_372].map(|it| calls(&mut world, client, it)), [6; 2]);
     }
 }
 
 #[test]
-fn an_allowed_call_waits_for_the_config_and_open_connections_do_not() {
-    let (mut world, client) = cut_off(false);
-    let open = [TCP, UDP].map(|it| world.connect(client, "10.0.0.6:7", it).unwrap());
-    world.edit(|cloud| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9"));
-    assert!(open.iter().all(|it| world.works(it)));
-    let syn = world.packet(client, "10.0.0.6:7", Kind::tcp("S", 1, 0));
-    assert_eq!(world.send(client, &syn), None);
-    assert!(world.wants.iter().any(|it| it.0 == 0));
-    world.cut(0, false);
-    assert_eq!(world.arrived.last().map(|it| it.2.len()), Some(14 + syn.bytes().len()));
+fn a_flow_that_is_open_at_a_stale_host_ends_with_its_rule() {
+    for (is_secured, protocol) in [(true, TCP), (true, UDP), (false, TCP), (false, UDP)] {
+        let mut world = World::new();
+        let (other, stale) = (world.vm(1, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+        let [ingress, egress] = world.edit(|cloud| {
+            cloud.float(stale, "198.19.0.1");
+            cloud.port(other).port_security = is_secured;
+            cloud.port(stale).groups = [Id(9)][..].into();
+            [Direction::Ingress, Direction::Egress].map(|direction| {
+                cloud.add(0, Object::Rule(Rule { group: Id(9), direction, ..Rule::default() }))
+            })
+        });
+        let calls = [(other.into(), "10.0.0.6:7"), (Party::Outside, "198.19.0.1:7")]
+            .map(|(from, to)| world.connect(from, to, protocol).unwrap());
+        let own = ["10.0.0.5:7", SERVER].map(|to| world.connect(stale, to, protocol).unwrap());
+        world.cut(0, true);
+        for (rule, are_own_open) in [(ingress, true), (egress, false)] {
+            world.edit(|cloud| cloud.delete(rule));
+            for at in [0, 1, 0, 1] {
+                assert!(!world.client_speaks(&calls[at]), "{is_secured} {protocol:?} {at}");
+                assert_eq!(world.server_speaks(&own[at]), are_own_open, "{is_secured} {at}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_call_from_the_outside_waits_for_a_new_route_to_a_middlebox() {
+    for length in [9, 1_372] {
+        let (mut world, middlebox) = cut_off(false);
+        let open = world.connect(Party::Outside, "198.19.0.1:7", TCP).unwrap();
+        world.edit(|cloud| {
+            cloud.port(middlebox).port_security = false;
+            cloud.route(ROUTER, "10.0.0.6/32", "10.0.0.5");
+        });
+        assert!(world.works(&open));
+        let call = world.packet(Party::Outside, "198.19.0.1:7", Kind::Udp);
+        assert_eq!(world.send(Party::Outside, &call.with_data(vec![0; length])), None);
+        assert!(world.wants.iter().any(|it| it.0 == 0));
+        world.cut(0, false);
+        let last = world.arrived.last().map(|it| (it.0, it.2.len()));
+        assert_eq!(last, Some((middlebox.into(), 42 + length)));
+    }
 }

@@ -6,6 +6,7 @@ use meshgate_model::HostId;
 
 use super::{
     BadTunnel, Header, Kind, PairKeys, Peers, Sealed, TenantKeys, dealer::derive, paths::path_for,
+    seal_with,
 };
 
 /// Seals and opens packets. Every packet that it seals gets a nonce of its own.
@@ -61,11 +62,17 @@ impl Endpoint {
         clear: &'a [u8],
         now: Duration,
     ) -> Result<Outgoing<'a>, BadTunnel> {
-        let mut header = self.with_path(header, clear);
+        let (objection, mut header) = (header.objection, self.with_path(header, clear));
         let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?;
         let salt = self.peers.number(to.id, &mut header, 1, now);
         self.datagram.clear();
-        header.seal(key, salt, clear, &mut self.datagram);
+        let unmarked = objection.filter(|_| header.objection_as_marks().is_none());
+        seal_with(&header.to_bytes(key, salt), key, &mut self.datagram, |out| {
+            out.extend_from_slice(clear);
+            if let Some(trailer) = unmarked.and_then(|it| it.trailer_for(clear)) {
+                out.extend(trailer);
+            }
+        });
         Ok(Outgoing { datagram: &self.datagram, clear })
     }
 

@@ -21,7 +21,7 @@
 //! | file | its job |
 //! |---|---|
 //! | `marks` | what the header's marks mean in each direction |
-//! | `trailer` | what follows a packet that may open a flow |
+//! | `objection` | what a sender's config has against a packet |
 //! | `names` | which ports a replicated frame is for |
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `burst` | lets a worker seal and open consecutive packets by itself |
@@ -47,6 +47,7 @@ mod holes;
 mod keys;
 mod marks;
 mod names;
+mod objection;
 mod paths;
 mod peers;
 mod sequence;
@@ -56,7 +57,6 @@ mod session_tests;
 mod stamp;
 mod table;
 mod timestamps;
-mod trailer;
 
 use std::net::SocketAddrV4;
 
@@ -69,12 +69,12 @@ pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 pub use marks::{BetweenHosts, FromGateway, Marks, Notice, OpenedBy, ProbeOf};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use names::Names;
+pub use objection::Objection;
 pub use paths::{path_of, sender_of};
 pub use peers::{Peers, Refusal, Reply};
 pub use sequence::sequence_lead;
 pub use stamp::{Stamp, link_with_source, source_in};
 pub use timestamps::{PathSample, Timestamps};
-pub use trailer::Trailer;
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
 
@@ -218,6 +218,8 @@ pub struct Header {
     pub forwarded: bool,
     /// They must be of the direction that its kind and its ends give.
     pub marks: Marks,
+    /// Only data for a port has one. A receiver finds it here, or in a trailer.
+    pub objection: Option<Objection>,
     /// Whose it is.
     pub tenant: TenantId,
     /// Where it came from.
@@ -268,10 +270,15 @@ impl Header {
     }
 
     #[inline]
+    fn objection_as_marks(&self) -> Option<u8> {
+        self.objection.filter(|_| self.marks == Marks::None)?.to_marks(self.source)
+    }
+
+    #[inline]
     fn to_bytes(self, key: &PacketKey, salt: u32) -> [u8; TAG_AT] {
         debug_assert!(self.private_source.is_none() || self.destination == End::OUTSIDE);
         debug_assert!(self.path < PATHS);
-        let marks = self.marks.to_bits();
+        let marks = self.objection_as_marks().unwrap_or(self.marks.to_bits());
         debug_assert_eq!(
             Marks::from_bits(marks, self.kind, self.source, self.destination),
             self.marks
@@ -363,6 +370,7 @@ impl Sealed {
             kind,
             forwarded: bits & FORWARDED != 0,
             marks: Marks::from_bits(bytes[1] & MARKS, kind, source, destination),
+            objection: Objection::from_marks(bytes[1] & MARKS, kind, source),
             tenant: TenantId(word(0)),
             source,
             destination,

@@ -377,15 +377,17 @@ fn a_member_that_answers_only_every_third_check_does_not_come_back() {
 }
 
 #[test]
-fn a_member_whose_host_opens_no_flow_is_not_chosen() {
+fn a_member_on_a_cut_off_host_serves_until_its_own_rule_goes() {
     let mut it = Monitored::new(2, []);
     it.site.world.cut(0, true);
     it.site.world.edit(|cloud| cloud.route(ROUTER, "10.9.0.0/24", "10.0.0.9"));
     it.wait(5_000);
     let Site { world, client, .. } = &mut it.site;
-    let opened = (0..20).filter(|_| world.connect(*client, VIP, TCP).is_some()).count();
-    assert!(opened > 0);
-    meshgate_testkit::expect_failure("a-member-on-a-host-without-relays", || {
-        assert_eq!(opened, 20)
-    });
+    let opened = |world: &mut World| {
+        [((*client).into(), VIP), (Party::Outside, PUBLIC)]
+            .map(|(from, to)| (0..20).filter(|_| world.connect(from, to, TCP).is_some()).count())
+    };
+    assert_eq!(opened(world), [20; 2]);
+    world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+    assert_eq!(opened(world), [0; 2]);
 }

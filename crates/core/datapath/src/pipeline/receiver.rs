@@ -1,0 +1,57 @@
+//! The rules of a packet's receiver, applied by its sender's host in case the other [is behind](crate::revocation).
+
+use meshgate_model::Id;
+use meshgate_wire::{
+    packet::{FlowKey, PacketMeta},
+    tunnel::{BetweenHosts, Objection},
+};
+
+use super::{CtState, Firewall, Plan, View, balancer, conntrack::Peer};
+use crate::{
+    conntrack::Side,
+    revocation,
+    tables::{PortEntry, RemoteEndpoint},
+};
+
+impl Plan<'_> {
+    /// Whether the VM's packet is of an open flow that `receiver` has allowed since a permission last went.
+    #[inline]
+    pub fn is_known_to_pass(&self, view: &View, receiver: PortEntry) -> bool {
+        let CtState::Established(found) = &self.ct_state else { return false };
+        found.flow.validated >= view.tenant.revoked()
+            && found.flow.proto.has_answered(Side::Peer)
+            && !receiver.is_stateless()
+    }
+}
+
+impl View<'_> {
+    /// To a packet that `side` has sent, and that goes on to `receiver`.
+    pub fn objection(
+        &self,
+        receiver: PortEntry,
+        (side, meta): (Side, &PacketMeta),
+        plan: &Plan,
+    ) -> Option<Objection> {
+        let flow = plan.ct_state.flow();
+        let key = flow.filter(|it| it.is_translated()).map_or(meta.key, |it| it.translated(side));
+        let key = FlowKey { protocol: meta.key.protocol, ..key };
+        let sender: Id = match (side, plan.marks) {
+            (Side::Peer, _) => Peer::OUTSIDE.id,
+            // The gateway checks it.
+            (_, Some(BetweenHosts::HandedBack)) => return None,
+            (_, Some(BetweenHosts::ToMember)) => {
+                return balancer::member_refuses(self, receiver, flow?)
+                    .then_some(Objection::Wholly);
+            }
+            (_, Some(BetweenHosts::FromMember)) => self.member_of(flow?)?.0.balancer.port,
+            _ => self.id,
+        };
+        let groups = self.tenant.groups_of(receiver.id(), sender, key.source);
+        let objection = revocation::objection(
+            (Firewall::of(self.tenant, receiver), receiver.is_stateless()),
+            RemoteEndpoint { address: key.source, groups: &groups },
+            (&key, meta.transport),
+        );
+        objection.filter(|&it| it != Objection::AsCall || flow.is_none_or(|it| it.opener == side))
+    }
+}
