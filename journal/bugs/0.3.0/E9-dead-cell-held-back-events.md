@@ -6,10 +6,10 @@
 
 **Cause.** Nova answers 500 to the whole request, and its events were always sent again together.
 
-**Fix.** A request that gets 500 is halved, until its parts pass or are single events, for up to 20 s. Jitter was rejected: with many servers in the dead cell, nearly every request would still have one.
+**Fix.** After a request has failed whole, each of its servers gets requests of its own, 16 at a time, beside those of all others. An event has a serial number, so that a late answer ends no later event.
 
-**Test.** `a_server_in_a_dead_cell_holds_back_no_others_event`, and the case E9.
+**Tried.** Jitter: with many servers in the dead cell, nearly every request would still have one. Halving a request that got 500 (until c05c9346): that left out a request that hangs, and a proxy's 504, and all events waited behind it.
 
-**Cost.** A Nova that answers 500 to everything gets up to two requests for each event.
+**Test.** `a_server_in_a_dead_cell_holds_back_no_others_event`, `a_server_whose_requests_hang_holds_back_no_others_event`, `a_late_answer_ends_no_event_that_came_after_its_own`, and the case E9.
 
-**Left.** A request that times out is not split. Whether a real Nova with a dead cell answers in time was not tried.
+**Cost.** A Nova that fails everything gets up to 40 requests a second from each API server. Events that share a request with a hung one wait 20 s, once.

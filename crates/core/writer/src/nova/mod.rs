@@ -73,6 +73,8 @@ pub struct NovaEvent {
     /// The id by which Nova knows that port.
     pub tag: Uuid,
     slot: Slot,
+    /// Tells it from an equal event that takes its place while Nova has yet to answer.
+    serial: u64,
 }
 
 /// How one attempt to send an event ended.
@@ -89,7 +91,7 @@ pub enum Delivery {
 }
 
 /// One API server's events for Nova. Show it each new view, send what is [`due`](Self::due), and
-/// give it the answers before the next view.
+/// give it the answers. An event stays due until then.
 #[derive(Debug)]
 pub struct Notifier {
     api_server: u64,
@@ -129,7 +131,10 @@ impl Notifier {
                 let wait =
                     if saved.writer == self.api_server { Duration::ZERO } else { TAKEOVER_TIME };
                 let tag = saved.imported.unwrap_or_else(|| port.uuid());
-                Pending::saved(NovaEvent { name: saved.name, server, port, tag, slot }, now + wait)
+                Pending::saved(
+                    NovaEvent { name: saved.name, server, port, tag, slot, serial: 0 },
+                    now + wait,
+                )
             });
             self.queue.set(port, slot, pending);
         }
@@ -156,6 +161,9 @@ impl Notifier {
             Some(300..500) => Delivery::Refused,
             _ => Delivery::Failed,
         };
+        if !self.queue.has(event) {
+            return delivery;
+        }
         if matches!(delivery, Delivery::Refused | Delivery::Failed) {
             self.queue.back_off(event, now);
         } else {

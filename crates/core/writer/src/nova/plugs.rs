@@ -106,6 +106,7 @@ impl Plugs {
             port: id,
             tag: view.uuid(id),
             slot,
+            serial: 0,
         };
         let event = match (old, found) {
             (None, None) => return None,

@@ -73,25 +73,36 @@ impl Pending {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Queue(BTreeMap<(ObjectRef, Slot), Pending>);
+pub(super) struct Queue {
+    events: BTreeMap<(ObjectRef, Slot), Pending>,
+    last_serial: u64,
+}
 
 impl Queue {
     pub fn set(&mut self, port: ObjectRef, slot: Slot, pending: Option<Pending>) {
         match pending {
-            Some(pending) => self.0.insert((port, slot), pending),
-            None => self.0.remove(&(port, slot)),
+            Some(mut pending) => {
+                self.last_serial += 1;
+                pending.event.serial = self.last_serial;
+                self.events.insert((port, slot), pending)
+            }
+            None => self.events.remove(&(port, slot)),
         };
     }
 
+    pub fn has(&self, event: &NovaEvent) -> bool {
+        self.events.get(&(event.port, event.slot)).is_some_and(|it| it.event == *event)
+    }
+
     pub fn back_off(&mut self, event: &NovaEvent, now: Duration) {
-        if let Some(pending) = self.0.get_mut(&(event.port, event.slot)) {
+        if let Some(pending) = self.events.get_mut(&(event.port, event.slot)) {
             pending.not_before = now + pending.retry;
             pending.retry = (pending.retry * 2).min(MAX_RETRY);
         }
     }
 
     pub fn expire(&mut self, now: Duration) -> Vec<NovaEvent> {
-        let expired = self.0.extract_if(.., |_, pending| pending.expires <= now);
+        let expired = self.events.extract_if(.., |_, pending| pending.expires <= now);
         expired.map(|(_, pending)| pending.event).collect()
     }
 
@@ -103,7 +114,8 @@ impl Queue {
             *turn += 1;
             ((can_wait, *turn), pending.event)
         };
-        let mut due: Vec<_> = self.0.values().filter(|p| p.is_due(view, now)).map(rank).collect();
+        let mut due: Vec<_> =
+            self.events.values().filter(|p| p.is_due(view, now)).map(rank).collect();
         due.sort_by_key(|&(rank, _)| rank);
         due.into_iter().take(most).map(|(_, event)| event).collect()
     }

@@ -689,3 +689,15 @@ fn a_hypervisor_without_the_hook_gets_no_new_binding_and_keeps_those_that_it_has
     vm.edit(json!({"binding:host_id": "host-1"}));
     vm.edit(json!({"binding:host_id": "host-0"}));
 }
+
+#[test]
+fn a_late_answer_ends_no_event_that_came_after_its_own() {
+    let mut vm = Vm::bound();
+    vm.report("host-0", Some((1, true)));
+    vm.notifier.observe(vm.rig.servers[0].cache.view(), vm.rig.now);
+    let first = vm.notifier.due(1, vm.rig.now)[0];
+    vm.report("host-0", Some((2, true)));
+    vm.notifier.observe(vm.rig.servers[0].cache.view(), vm.rig.now);
+    vm.notifier.on_answer(&first, Some(200), vm.rig.now);
+    assert_eq!(vm.told(), [Plugged]);
+}

@@ -1,9 +1,10 @@
 //! Nova's `os-server-external-events` call.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meshgate_writer::NovaEvent;
+use parking_lot::Mutex;
 use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
@@ -20,7 +21,7 @@ pub struct Nova {
     client: reqwest::Client,
     events_url: String,
     account: Account,
-    token: Option<String>,
+    token: Mutex<Option<String>>,
 }
 
 #[derive(Deserialize)]
@@ -42,36 +43,17 @@ impl Nova {
         let account = Account::read(file)?;
         let events_url =
             format!("{}/os-server-external-events", url.as_str().trim_end_matches('/'));
-        Ok(Some(Self { client: openstack_client()?, events_url, account, token: None }))
+        Ok(Some(Self { client: openstack_client()?, events_url, account, token: Mutex::default() }))
     }
 
     /// Makes the next request log in anew, which also picks up a role that was just granted.
-    pub fn forget_token(&mut self) {
-        self.token = None;
+    pub fn forget_token(&self) {
+        *self.token.lock() = None;
     }
 
     /// Sends the events, and returns the HTTP status that Nova gave each.
-    ///
-    /// Nova fails a whole request over one server whose cell is down. So one that fails is split, for a while.
-    pub async fn send(&mut self, events: &[NovaEvent]) -> anyhow::Result<Vec<u16>> {
-        let (began, mut parts, mut statuses) = (Instant::now(), vec![events], Vec::new());
-        while let Some(part) = parts.pop() {
-            let answers = self.send_together(part).await?;
-            if part.len() > 1
-                && answers.iter().all(|&it| it == 500)
-                && began.elapsed() < REQUEST_TIME
-            {
-                let (first, second) = part.split_at(part.len() / 2);
-                parts.extend([second, first]);
-            } else {
-                statuses.extend(answers);
-            }
-        }
-        Ok(statuses)
-    }
-
-    async fn send_together(&mut self, events: &[NovaEvent]) -> anyhow::Result<Vec<u16>> {
-        let had_token = self.token.is_some();
+    pub async fn send(&self, events: &[NovaEvent]) -> anyhow::Result<Vec<u16>> {
+        let had_token = self.token.lock().is_some();
         let mut response = self.post(events).await?;
         // Tokens expire, which is no refusal.
         if had_token && response.status() == StatusCode::UNAUTHORIZED {
@@ -96,17 +78,19 @@ impl Nova {
         events.iter().map(code).collect()
     }
 
-    async fn post(&mut self, events: &[NovaEvent]) -> anyhow::Result<reqwest::Response> {
-        let token = match self.token.take() {
+    async fn post(&self, events: &[NovaEvent]) -> anyhow::Result<reqwest::Response> {
+        let known = self.token.lock().clone();
+        let token = match known {
             Some(token) => token,
             None => self.account.log_in(&self.client).await?,
         };
+        *self.token.lock() = Some(token.clone());
         let describe = |event: &NovaEvent| {
             let (name, tag) = (event.name.as_str(), event.tag);
             json!({"name": name, "server_uuid": event.server, "tag": tag, "status": "completed"})
         };
         let body = json!({"events": events.iter().map(describe).collect::<Vec<_>>()});
         let request = self.client.post(&self.events_url).timeout(REQUEST_TIME).json(&body);
-        Ok(request.header("X-Auth-Token", &*self.token.insert(token)).send().await?)
+        Ok(request.header("X-Auth-Token", token).send().await?)
     }
 }

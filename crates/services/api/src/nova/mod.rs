@@ -1,6 +1,7 @@
 //! Sends Nova the events that [`Notifier`] finds, and reports how that went.
 
 mod client;
+mod requests;
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,36 +9,37 @@ pub use client::Nova;
 use meshgate_writer::{Delivery, Notifier, NovaEvent};
 use tokio::{task::JoinSet, time::sleep};
 
+use self::requests::Requests;
 use crate::engine::{Effort, Engine, unix_seconds, with_effort};
 
 /// Events that become due within this time share a request.
 const GATHER_TIME: Duration = Duration::from_millis(10);
 /// The least time between two transactions that delete delivered events.
 const CLEANUP_TIME: Duration = Duration::from_millis(200);
-/// A Nova that fails is left alone for this long, however many events wait.
-const FAILURE_PAUSE: Duration = Duration::from_millis(500);
-const MAX_EVENTS_PER_REQUEST: usize = 200;
 
-pub async fn notify(mut nova: Nova, engine: Arc<Engine>) -> anyhow::Result<()> {
+pub async fn notify(nova: Nova, engine: Arc<Engine>) -> anyhow::Result<()> {
     let mut notifier = Notifier::new(engine.id(), unix_seconds());
     let mut cleanup = JoinSet::new();
+    let nova = Arc::new(nova);
+    let mut requests = Requests::new(nova.clone());
     let mut view = Arc::default();
     loop {
         // There is a new view with each of the follower's ticks, so retries need no timer.
         view = engine.view_after(&view).await;
+        while let Some((events, statuses)) = requests.next_ended() {
+            report(&nova, &mut notifier, (&events, &statuses), &engine);
+        }
         let now = engine.now();
         let (due, expired) = with_effort(Effort::Heavy, || {
             notifier.observe(&view, now);
             let expired = notifier.expire(now);
-            (notifier.due(MAX_EVENTS_PER_REQUEST, now), expired)
+            (notifier.due(usize::MAX, now), expired)
         });
         if let Some(first) = expired.first() {
             tracing::warn!("gave up on {} events for Nova, such as {}", expired.len(), name(first));
             engine.metrics.count_nova_events("expired", expired.len());
         }
-        if !due.is_empty() {
-            deliver(&mut nova, &mut notifier, &due, &engine).await;
-        }
+        requests.send(due);
         while cleanup.try_join_next().is_some() {}
         if let Some(transaction) = cleanup.is_empty().then(|| notifier.cleanup()).flatten() {
             let engine = engine.clone();
@@ -50,11 +52,12 @@ pub async fn notify(mut nova: Nova, engine: Arc<Engine>) -> anyhow::Result<()> {
     }
 }
 
-async fn deliver(nova: &mut Nova, notifier: &mut Notifier, events: &[NovaEvent], engine: &Engine) {
-    let statuses = nova.send(events).await.unwrap_or_else(|error| {
-        tracing::warn!("cannot send Nova {} events, and will retry: {error:#}", events.len());
-        Vec::new()
-    });
+fn report(
+    nova: &Nova,
+    notifier: &mut Notifier,
+    (events, statuses): (&[NovaEvent], &[u16]),
+    engine: &Engine,
+) {
     let mut unsent = Vec::new();
     for (nth, event) in events.iter().enumerate() {
         let status = statuses.get(nth).copied();
@@ -77,7 +80,6 @@ async fn deliver(nova: &mut Nova, notifier: &mut Notifier, events: &[NovaEvent],
     }
     if unsent.len() == events.len() {
         nova.forget_token();
-        sleep(FAILURE_PAUSE).await;
     }
 }
 

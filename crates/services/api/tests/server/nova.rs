@@ -10,6 +10,8 @@ use uuid::Uuid;
 
 use crate::site::*;
 
+const NO_ANSWER: u16 = 0;
+
 /// The store has an event for each of the servers 0 to 5, and Nova must hear of the last five.
 /// `status` is given each request's number, and whether it names server 0.
 async fn five_servers_get_their_event(status: fn(usize, bool) -> u16) {
@@ -21,10 +23,16 @@ async fn five_servers_get_their_event(status: fn(usize, bool) -> u16) {
         let server =
             |it: &Value| Uuid::try_parse(it["server_uuid"].as_str().unwrap()).unwrap().as_u128();
         let servers = Vec::from_iter(body["events"].as_array().unwrap().iter().map(server));
-        let (requests, taken) = &mut *nova.lock();
-        let status = status(*requests, servers.contains(&0));
-        *requests += 1;
-        taken.extend(servers.into_iter().filter(|_| status == 200));
+        let status = {
+            let (requests, taken) = &mut *nova.lock();
+            let status = status(*requests, servers.contains(&0));
+            *requests += 1;
+            taken.extend(servers.into_iter().filter(|_| status == 200));
+            status
+        };
+        if status == NO_ANSWER {
+            std::future::pending::<()>().await;
+        }
         StatusCode::from_u16(status).unwrap()
     });
     tokio::spawn(
@@ -53,4 +61,14 @@ async fn a_404_for_a_whole_request_makes_no_event_obsolete() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_in_a_dead_cell_holds_back_no_others_event() {
     five_servers_get_their_event(|_, is_hit| if is_hit { 500 } else { 200 }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_whose_requests_hang_holds_back_no_others_event() {
+    five_servers_get_their_event(|_, is_hit| if is_hit { NO_ANSWER } else { 200 }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_whose_requests_a_proxy_gives_up_holds_back_no_others_event() {
+    five_servers_get_their_event(|_, is_hit| if is_hit { 504 } else { 200 }).await;
 }
