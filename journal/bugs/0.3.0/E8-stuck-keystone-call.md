@@ -10,4 +10,6 @@
 
 **Test.** `one_stuck_check_holds_up_only_its_own_request`, and the case E8.
 
-**Left.** Requests with the stuck token still wait 20 s, since a slow Keystone should be asked only once. The case gives them 1 s, and so still fails.
+**The wait of 20 s.** A request now also asks by itself once Keystone has answered a call that began later, which shows that it is not just slow. The case E8 failed before that.
+
+**Left.** If no other token is checked, a stuck worker and a slow Keystone look the same. A second call would tell, but it would add to a slow Keystone's load, and `a_slow_keystone_delays_requests_and_is_asked_once` forbids it. The case E8b is expected to fail.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """Keystone's tokens. Cases: one_stuck_check (E8), access_rules (E10). A small server answers as Keystone 30 does."""
+import sys
 import threading
 import time
 
@@ -33,6 +34,9 @@ def one_stuck_check():
     for _ in range(32):
         spawn(lambda: done.append(ask("busy", 600)))
         time.sleep(0.03)
+    if "alone" in sys.argv:
+        time.sleep(3)
+        return len(done) < 31, f"{len(done)} of the 32 were answered"
     began = time.monotonic()
     other = ask("another", 90)
     time.sleep(1)

@@ -28,7 +28,7 @@ pub struct Args {
     /// Folder with the certificate to show to API clients, instead of the fleet's
     #[arg(long, value_name = "DIR", conflicts_with = "no_tls")]
     pub public_credentials: Option<PathBuf>,
-    /// Serve plain HTTP, as behind a proxy that ends TLS
+    /// Serve plain HTTP, as behind a proxy that ends TLS. Without one, clients that use a name need --public-url
     #[arg(long)]
     pub no_tls: bool,
     /// The URL that clients use, if not the one in their Host header

@@ -17,7 +17,7 @@ use crate::{
     identity::{Attempt, Credentials, Principal, User},
 };
 
-fn connection_of(parts: &Parts) -> Option<&Arc<Connection>> {
+pub(super) fn connection_of(parts: &Parts) -> Option<&Arc<Connection>> {
     parts.extensions.get()
 }
 

@@ -6,7 +6,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap},
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -52,6 +52,7 @@ pub struct Connections {
 
 pub struct Connection {
     pub peer: IpAddr,
+    pub local: Option<SocketAddr>,
     id: u64,
     opened: Instant,
     all: Arc<Connections>,
@@ -131,7 +132,7 @@ impl Connections {
     }
 
     /// Call [`Connection::forget`] when it has ended.
-    pub fn add(self: &Arc<Self>, peer: IpAddr) -> Arc<Connection> {
+    pub fn add(self: &Arc<Self>, peer: IpAddr, local: Option<SocketAddr>) -> Arc<Connection> {
         self.make_room();
         let opened = Instant::now();
         let idle_until = opened + UNUSED_TIME;
@@ -147,6 +148,7 @@ impl Connections {
         let (id, all) = (self.last_id.fetch_add(1, Relaxed), self.clone());
         let connection = Arc::new(Connection {
             peer,
+            local,
             id,
             opened,
             all,

@@ -5,12 +5,18 @@ use std::{convert::Infallible, sync::Arc};
 use axum::{
     Json,
     extract::{FromRequestParts, State},
-    http::{HeaderMap, StatusCode, header, request::Parts, uri::Authority},
+    http::{HeaderMap, StatusCode, Version, header, request::Parts, uri::Authority},
     response::Response,
 };
 use serde_json::{Value, json};
 
-use super::{Server, client::peer_of};
+use super::{
+    Server,
+    client::{connection_of, peer_of},
+};
+
+const PROXY_HEADERS: [&str; 5] =
+    ["Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Real-IP"];
 
 /// The URL at which this client reaches the server, without a final slash.
 pub struct Root(pub String);
@@ -34,13 +40,11 @@ impl Root {
             return Self(url.trim_end_matches('/').to_owned());
         }
         let said = Forwarded::of(&parts.headers);
-        // Whoever says it, `https` only keeps a token from being sent in plain text.
-        let is_secure = !server.args.no_tls || said.is_https;
+        // A client sends its token to each link, and a proxy that ends TLS need not say so.
+        let is_secure = !server.args.no_tls || said.is_https.unwrap_or_else(|| !is_direct(parts));
         let said =
             if server.is_trusted_proxy(peer_of(parts)) { said } else { Forwarded::default() };
-        let asked =
-            parts.headers.get(header::HOST).and_then(|host| host.to_str().ok()?.parse().ok());
-        let host = match said.host.or(asked).or(parts.uri.authority().cloned()) {
+        let host = match said.host.or(asked_host(parts)) {
             Some(host) => match said.port.filter(|_| host.port().is_none()) {
                 Some(port) => format!("{host}:{port}"),
                 None => host.to_string(),
@@ -51,10 +55,29 @@ impl Root {
     }
 }
 
+fn asked_host(parts: &Parts) -> Option<Authority> {
+    let header = parts.headers.get(header::HOST).and_then(|host| host.to_str().ok()?.parse().ok());
+    header.or(parts.uri.authority().cloned())
+}
+
+/// Whether the request names the very address and port that it came to, and shows no sign of a proxy.
+fn is_direct(parts: &Parts) -> bool {
+    // By default nginx names its backend in `Host`, and gives itself away only by speaking HTTP/1.0.
+    let is_passed_on = parts.version == Version::HTTP_10
+        || PROXY_HEADERS.iter().any(|&name| parts.headers.contains_key(name));
+    let local = connection_of(parts).and_then(|it| it.local).filter(|_| !is_passed_on);
+    let Some((asked, local)) = asked_host(parts).zip(local) else { return false };
+    let is_own = match asked.host().trim_matches(['[', ']']) {
+        "localhost" => local.ip().to_canonical().is_loopback(),
+        host => host.parse() == Ok(local.ip().to_canonical()),
+    };
+    is_own && asked.port_u16().unwrap_or(80) == local.port()
+}
+
 /// What proxies say of the URL that the client used. Of several, the first was nearest to the client.
 #[derive(Default)]
 struct Forwarded<'a> {
-    is_https: bool,
+    is_https: Option<bool>,
     host: Option<Authority>,
     /// Unless it is a scheme's default.
     port: Option<u16>,
@@ -74,7 +97,11 @@ impl<'a> Forwarded<'a> {
         let port = first("X-Forwarded-Port").and_then(|port| port.parse().ok());
         let prefix = first("X-Forwarded-Prefix").filter(|prefix| prefix.starts_with('/'));
         Self {
-            is_https: schemes.into_iter().flatten().any(|it| it.eq_ignore_ascii_case("https")),
+            is_https: schemes
+                .into_iter()
+                .flatten()
+                .map(|it| !it.eq_ignore_ascii_case("http"))
+                .max(),
             host: standard("host").or(first("X-Forwarded-Host")).and_then(|it| it.parse().ok()),
             port: port.filter(|port| ![80, 443].contains(port)),
             prefix: prefix.unwrap_or_default().trim_end_matches('/'),

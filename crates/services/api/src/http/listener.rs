@@ -79,7 +79,8 @@ pub async fn serve(
         loop {
             match next_caller(&listener, &mut second).await {
                 Ok((stream, peer)) => {
-                    let connection = connections.add(peer.ip().to_canonical());
+                    let connection =
+                        connections.add(peer.ip().to_canonical(), stream.local_addr().ok());
                     let conversation =
                         greet(stream, connection.clone(), tls.clone(), routes.clone());
                     attend(Box::pin(conversation), connection, lanes.clone(), false);

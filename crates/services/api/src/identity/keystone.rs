@@ -12,6 +12,10 @@ use jiff::Timestamp;
 use parking_lot::Mutex;
 use reqwest::{Response, StatusCode};
 use serde::Deserialize;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::{
     Account, Presented, Principal, RoleName,
@@ -20,14 +24,16 @@ use super::{
 };
 use crate::gate::Gate;
 
-/// How long a revoked token may still be accepted. Keystone's own middleware uses the same.
-const CACHE_TIME: Duration = Duration::from_secs(300);
+/// How long a revoked token may still be accepted. Every other permission ends within 3 s.
+const CACHE_TIME: Duration = Duration::from_secs(2);
 const MAX_CACHED_TOKENS: usize = 100_000;
 /// Anybody can make up a token, and each costs a call. One address gets this many at a time.
 const CALLS_PER_SOURCE: usize = 32;
 const CONNECT_TIME: Duration = Duration::from_secs(10);
 /// A request waits this long for another's check of its token, which may have met a stuck worker.
 const TURN_TIME: Duration = Duration::from_secs(20);
+/// Or only this long, if Keystone has answered a later call: then it is not just slow.
+const OVERTAKEN_TIME: Duration = Duration::from_millis(500);
 const CALL_TIME: Duration = Duration::from_secs(120);
 /// A check that got no answer is sent again after each of these, as when Keystone restarts a worker.
 const RETRY_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(500)];
@@ -56,6 +62,8 @@ pub struct Keystone {
     /// Requests with one token share one call.
     tokens: Gate<Vec<u8>>,
     calls: Gate<IpAddr>,
+    /// When the latest call that has been answered began.
+    answered: watch::Sender<Instant>,
 }
 
 #[derive(Deserialize)]
@@ -131,6 +139,7 @@ impl Keystone {
             cache: Mutex::default(),
             tokens: Gate::new(1),
             calls: Gate::new(CALLS_PER_SOURCE),
+            answered: watch::Sender::new(Instant::now()),
         }
     }
 
@@ -165,20 +174,30 @@ impl Keystone {
         if let Some(found) = self.cached(&key) {
             return Ok(Some(found));
         }
-        let _turn = tokio::time::timeout(TURN_TIME, self.tokens.enter(key.clone())).await;
+        let _turn = tokio::select! {
+            turn = self.tokens.enter(key.clone()) => turn,
+            _ = timeout(TURN_TIME, self.overtaken()) => None,
+        };
         if let Some(found) = self.cached(&key) {
             return Ok(Some(found));
         }
         let _place = self.calls.enter(source).await;
-        let Some(found) = self.look_up(token, service_token).await?.map(Arc::new) else {
-            return Ok(None);
-        };
+        let began = Instant::now();
+        let found = self.look_up(token, service_token).await?;
+        self.answered.send_modify(|latest| *latest = began.max(*latest));
+        let Some(found) = found.map(Arc::new) else { return Ok(None) };
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_TOKENS {
             cache.clear();
         }
         cache.insert(key, (found.clone(), Instant::now() + CACHE_TIME));
         Ok(Some(found))
+    }
+
+    async fn overtaken(&self) {
+        let arrival = Instant::now();
+        sleep(OVERTAKEN_TIME).await;
+        _ = self.answered.subscribe().wait_for(|&began| began > arrival).await;
     }
 
     fn cached(&self, key: &[u8]) -> Option<Arc<Token>> {
@@ -243,7 +262,7 @@ impl Keystone {
         let mut reply = send().await;
         for delay in RETRY_DELAYS {
             if reply.is_err() {
-                tokio::time::sleep(delay).await;
+                sleep(delay).await;
                 reply = send().await;
             }
         }

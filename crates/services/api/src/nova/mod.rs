@@ -26,7 +26,7 @@ pub async fn notify(nova: Nova, engine: Arc<Engine>) -> anyhow::Result<()> {
     loop {
         // There is a new view with each of the follower's ticks, so retries need no timer.
         view = engine.view_after(&view).await;
-        while let Some((events, statuses)) = requests.next_ended() {
+        while let Some((events, statuses)) = requests.next_ended()? {
             report(&nova, &mut notifier, (&events, &statuses), &engine);
         }
         let now = engine.now();

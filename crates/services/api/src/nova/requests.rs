@@ -10,7 +10,10 @@ use std::{
 };
 
 use meshgate_writer::NovaEvent;
-use tokio::{task::JoinSet, time::sleep};
+use tokio::{
+    task::{JoinError, JoinSet},
+    time::sleep,
+};
 use uuid::Uuid;
 
 use super::Nova;
@@ -62,16 +65,16 @@ impl Requests {
         }
     }
 
-    pub fn next_ended(&mut self) -> Option<Ended> {
-        let ended = self.shared.try_join_next().or_else(|| self.of_suspects.try_join_next())?;
-        let (events, statuses) = ended.expect("a request does not panic");
+    pub fn next_ended(&mut self) -> Result<Option<Ended>, JoinError> {
+        let ended = self.shared.try_join_next().or_else(|| self.of_suspects.try_join_next());
+        let Some((events, statuses)) = ended.transpose()? else { return Ok(None) };
         let has_failed = statuses.iter().all(|&it| it >= 500);
         for NovaEvent { server, .. } in &events {
             self.busy.remove(server);
             self.suspects.remove(server);
             self.suspects.extend(has_failed.then(|| (*server, Instant::now())));
         }
-        Some((events, statuses))
+        Ok(Some((events, statuses)))
     }
 
     fn begin(&mut self, mut events: Vec<NovaEvent>) -> impl Future<Output = Ended> + use<> {

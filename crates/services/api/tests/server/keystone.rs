@@ -24,7 +24,7 @@ fn token(name: &str) -> Option<Value> {
     let mut token = json!({"expires_at": "2999-01-01T00:00:00Z", "project": {"id": "a"},
         "roles": [{"name": "member"}], "user": {"name": name}});
     match name {
-        "member" | "slow" | "stuck" | "trust" => {}
+        "member" | "revoked" | "slow" | "stuck" | "trust" => {}
         "expired" => token["expires_at"] = json!("2020-01-01T00:00:00Z"),
         "service" | "system" => token["roles"] = json!([{"name": "admin"}, {"name": name}]),
         "creator" => token["roles"] = json!([{"name": name}]),
@@ -60,6 +60,7 @@ async fn validate(
     let is_hidden = match subject {
         "expired" => !query.unwrap().contains("allow_expired=1"),
         "restricted" => !headers.contains_key("OpenStack-Identity-Access-Rules"),
+        "revoked" => !is_first,
         _ => false,
     };
     if subject == "stuck" && is_first {
@@ -158,4 +159,13 @@ async fn one_stuck_check_holds_up_only_its_own_request() {
     for request in requests.into_iter().filter(|it| it.is_finished()) {
         assert_eq!(request.await.unwrap().unwrap().status(), 200);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_revoked_token_is_refused_after_three_seconds() {
+    let site = Site::new().await;
+    let (api, _) = behind_keystone(&site).await;
+    assert_eq!(api.get("revoked", "/v2.0/networks").await.status, 200);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(api.get("revoked", "/v2.0/networks").await.status, 401);
 }

@@ -14,7 +14,9 @@ async fn every_link_is_the_url_that_the_client_used() {
     let everything = "X-Forwarded-Proto: https, http|X-Forwarded-Host: out, in|\
                       X-Forwarded-Port: 8443|X-Forwarded-Prefix: /networking/";
     for (api, headers, root) in [
-        (&trusting, "X-Forwarded-For: 192.0.2.1", "http://cloud"),
+        (&trusting, "X-Forwarded-For: 192.0.2.1", "https://cloud"),
+        (&wary, "", "https://cloud"),
+        (&wary, "X-Forwarded-Proto: http", "http://cloud"),
         (&trusting, "X-Forwarded-Proto: HTTPS|X-Forwarded-Port: 443", "https://cloud"),
         (
             &trusting,
@@ -39,5 +41,24 @@ async fn every_link_is_the_url_that_the_client_used() {
             let rest = link.strip_prefix(root).unwrap_or_else(|| panic!("{link} for {headers}"));
             assert!(["", "/v2.0", "/iden"].contains(&rest.get(..5).unwrap_or(rest)), "{link}");
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_is_plain_only_for_a_client_that_has_called_the_server_itself() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let ask = || api.request("a", Method::GET, "/");
+    let port = api.url.rsplit(':').next().unwrap();
+    for (request, scheme) in [
+        (ask(), "http:"),
+        (ask().header("Host", format!("localhost:{port}")), "http:"),
+        (ask().header("Host", format!("192.0.2.1:{port}")), "https:"),
+        (ask().header("Host", "127.0.0.1:1"), "https:"),
+        (ask().header("X-Forwarded-For", "192.0.2.1"), "https:"),
+        (ask().version(reqwest::Version::HTTP_10), "https:"),
+    ] {
+        let link = &send(request).await.body["versions"][0]["links"][0]["href"];
+        assert!(link.as_str().unwrap().starts_with(scheme), "{link}");
     }
 }
