@@ -11,3 +11,5 @@
 **Test.** `a_flow_whose_public_end_is_led_elsewhere_gets_no_second_translation`.
 
 **Cost.** One more slot for each such flow, for up to 191 s.
+
+**What remains.** After those 191 s the socket's next datagram opens a new flow, from the router's address. Its old public end belongs to another socket, so the only other answer is to shut it out for good. [K37](K37-stream-beside-a-dead-gateway.md) weighs that.

@@ -31,6 +31,7 @@ counters! {
     WantsSent = "wants_sent": "Requests to the relay for config that a packet waits for",
     BehindHintsSent = "behind_hints_sent": "Times that another host was told that its config is old",
     RecordRenewalsSent = "record_renewals_sent": "Times that a gateway was told that the outside is keeping a flow alive",
+    RecordCopiesSent = "record_copies_sent": "Times that a second gateway was told of a flow through NAT",
     GatewayProbesSent = "gateway_probes_sent": "Probes sent for want of proof that a gateway can be reached",
     RangeRequestsSent = "range_asks_sent": "Requests to grow or release NAT ranges",
     StateMessagesSent = "state_messages_sent": "Messages about the flows of moving VMs",

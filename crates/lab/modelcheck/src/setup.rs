@@ -8,13 +8,14 @@ use clap::{Args, ValueEnum, value_parser};
 pub const MOST_MOVES: u8 = 6;
 
 /// The searches of `make test`.
-pub const SMALL: [Setup; 6] = [
+pub const SMALL: [Setup; 7] = [
     udp(1, [2, 1, 1, 1, 1]),
     Setup { remembers: true, ..udp(1, [2, 1, 1, 1, 1]) },
     udp(2, [1, 1, 1, 1, 0]),
     tcp(2, [2, 1, 1, 0, 0]),
     bare(udp(1, [2, 1, 1, 1, 0])),
     bare(tcp(1, [3, 0, 1, 0, 0])),
+    Setup { called: true, ..udp(1, [2, 1, 1, 1, 0]) },
 ];
 
 /// The searches of `make model`.
@@ -74,6 +75,8 @@ pub enum Clause {
     NoGap,
     /// Flows whose reports disagree are dropped
     Disputes,
+    /// One gateway's report counts by itself only for a flow that cannot have expired
+    Young,
     /// Gateways refuse a lower term than a query has shown
     Fence,
     /// A rebooted gateway has the latest term from its config
@@ -99,8 +102,8 @@ impl Clause {
                 tcp(1, [2, 1, 1, 0, 0])
             }
             RunEnds => tcp(1, [3, 0, 0, 0, 0]),
-            BootReport | Room | Freeze | Thaw | Grant | Whole | NoGap | Disputes | Fence
-            | FenceInStore => SMALL[0],
+            BootReport | Room | Freeze | Thaw | Grant | Whole | NoGap | Disputes | Young
+            | Fence | FenceInStore => SMALL[0],
             ActiveOnly => SMALL[1],
             OneTaker => udp(1, [3, 0, 1, 1, 0]),
             NextTerm => udp(1, [3, 0, 2, 1, 0]),
@@ -137,6 +140,9 @@ pub struct Setup {
     /// The guest is a namespace, and may get a device without an alias on one host
     #[arg(long)]
     pub bare: bool,
+    /// The outside may call the first socket, by a forwarded port. Only for UDP
+    #[arg(long)]
+    pub called: bool,
     /// Take this clause away
     #[arg(long)]
     pub without: Option<Clause>,
@@ -167,7 +173,15 @@ pub struct Budget {
 
 const fn udp(sockets: u8, [moves, faults, grants, waits, lates]: [u8; 5]) -> Setup {
     let budget = Budget { moves, faults, grants, waits, lates };
-    Setup { protocol: Protocol::Udp, sockets, remembers: false, bare: false, without: None, budget }
+    Setup {
+        protocol: Protocol::Udp,
+        sockets,
+        remembers: false,
+        bare: false,
+        called: false,
+        without: None,
+        budget,
+    }
 }
 
 const fn tcp(sockets: u8, budget: [u8; 5]) -> Setup {
@@ -202,6 +216,9 @@ impl fmt::Display for Setup {
         }
         if self.bare {
             write!(f, " --bare")?;
+        }
+        if self.called {
+            write!(f, " --called")?;
         }
         let without = self.without.and_then(|it| it.to_possible_value());
         without.map_or(Ok(()), |it| write!(f, " --without {}", it.get_name()))

@@ -5,7 +5,7 @@
 
 use meshgate_wire::packet::protocol;
 
-use super::{Flow, NatKind, Side, proto_state::flag};
+use super::{Flow, NatKind, ProtoState, Side, proto_state::flag};
 
 impl Flow {
     /// Whether it only holds a tuple. It translates that to itself, which no config allows.
@@ -26,10 +26,32 @@ impl Flow {
             NatKind::Source => (Side::Vm, NatKind::Floating),
             _ => (Side::Vm, kind),
         };
+        Some(self.reservation(kept, kind))
+    }
+
+    /// One that holds the tuple which the side `kept` sends.
+    #[must_use]
+    pub fn reservation(&self, kept: Side, kind: NatKind) -> Self {
         let original = if kept == self.opener { self.original } else { self.reply.reversed() };
         let mut left = Self { original, reply: original.reversed(), nat: Some(kind), ..*self };
         left.proto.set_cut(true);
-        Some(left)
+        left
+    }
+
+    /// Whether it is a handshake that a gateway has reported, and that has had no segment since.
+    #[inline]
+    pub fn is_recalled(&self) -> bool {
+        self.protocol() == protocol::TCP && self.proto == ProtoState::default()
+    }
+
+    /// Whether it only stands in for `other`, which an earlier table or a later report has brought.
+    pub(super) fn yields_to(&self, other: &Self) -> bool {
+        let holds_its_port = self.is_reservation()
+            && self.nat == Some(NatKind::Source)
+            && other.is_from_last_life()
+            && !other.is_reservation();
+        holds_its_port
+            || self.is_recalled() && (!other.is_recalled() || other.changed > self.changed)
     }
 
     /// Whether the guest has booted since it last sent in this flow. Its socket is then a new one, and may need another translation.

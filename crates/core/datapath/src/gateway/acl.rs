@@ -35,7 +35,7 @@ pub(super) fn check(
     if policy.sender.binding.is_none() {
         return Err(DropReason::UnknownSource);
     }
-    if private.is_some_and(|it| !policy.sender.may_have(it)) {
+    if private.is_some_and(|it| !policy.sender.may_have(*it.ip())) {
         return Err(DropReason::Spoofed);
     }
     let (Policy { rules, topology, network, .. }, meta) = (&policy, packet.meta());

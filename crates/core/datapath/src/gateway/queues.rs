@@ -32,7 +32,7 @@ const EXPIRY_STEP: Millis = Millis(50);
 pub(super) struct Outbound {
     pub header: Header,
     /// Its source before NAT, if its host has said so.
-    pub private: Option<std::net::Ipv4Addr>,
+    pub private: Option<std::net::SocketAddrV4>,
     pub from: SocketAddr,
     pub stamp: Option<meshgate_wire::tunnel::Stamp>,
     /// That of a load balancer, if the packet is its reply.

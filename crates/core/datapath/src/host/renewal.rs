@@ -1,16 +1,21 @@
-//! Keeps the gateways' record of a flow alive for as long as packets from the outside keep the flow.
+//! Keeps the gateways' record of a flow alive for as long as packets from the outside keep the flow,
+//! and has a second gateway record each stream.
 
 use meshgate_model::{HostRef, Life, ObjectRef};
-use meshgate_wire::{packet::Transport, tunnel::Header};
+use meshgate_wire::{
+    packet::Transport,
+    tunnel::{Header, Stamp},
+};
 
 use super::{
+    executor::Executor,
     queue::Wait,
     verdict::{SideEffect, Verdict},
     view::HostView,
 };
 use crate::{
-    DropReason,
-    conntrack::{Flow, FlowTable, Found, NatKind, PortIndex, Renewal, Side},
+    DropReason, Sink,
+    conntrack::{Flow, FlowTable, Found, NatKind, PortIndex, Renewal, Side, State},
     migration::Message,
     pipeline::CtState,
     recovery::Translation,
@@ -77,5 +82,29 @@ pub fn note_answer(
         let mut flow = found.flow;
         flow.note_recorded(sent_at, renewed.proto.is_stream());
         flows.update(&found, &flow);
+    }
+}
+
+impl Executor {
+    /// For a translated flow of datagrams that has changed its state, or has had its timer restarted. With a copy at
+    /// a second gateway, it outlives the loss of this host's table together with either gateway.
+    #[inline(never)]
+    pub(super) fn copy_to_second_gateway(
+        &mut self,
+        flow: &Flow,
+        sink: &mut dyn Sink,
+    ) -> Option<()> {
+        let is_stream = flow.state() == State::Established
+            && (flow.proto.is_stream() || !flow.is_short_service());
+        let copy = Translation::of(flow).filter(|it| is_stream && it.is_latest())?;
+        let (usual, all) = (self.gateways.peek(self.now)?.id, &self.config.fleet.gateways);
+        let (&id, &tunnel) = all.range(usual..).chain(all).find(|(id, _)| **id != usual)?;
+        let local = self.ports.get(flow.port_index)?;
+        let (port, Stamp { life, term }) = (local.id(), local.stamp(flow));
+        let message = Message::Keep { flow: Translation { life, ..copy }, term };
+        if self.renewals.copies.take(port.tenant, self.now) {
+            self.output.state_message(&self.config, HostRef { id, tunnel }, port, &message, sink);
+        }
+        Some(())
     }
 }

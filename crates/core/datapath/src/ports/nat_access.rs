@@ -36,7 +36,8 @@ impl LocalPort {
     #[inline(always)]
     pub fn may_use(&self, flow: &Flow) -> bool {
         let is_usable = |table: &NatTable| {
-            flow.protocol() == protocol::TCP && !table.doubts(flow)
+            let awaits_term = table.past.term.is_none() && flow.is_recalled();
+            flow.protocol() == protocol::TCP && !table.doubts(flow) && !awaits_term
                 || self.datagrams(table) >= Coverage::Partial
         };
         match flow.belongs_to_run() {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, net::SocketAddr};
 
 use meshgate_model::{Epoch, Generation, HostId, HostRef, Id, Life};
 
-use super::{Query, Report, Translation, TranslationKey, digest_of};
+use super::{Query, Report, Scope, Translation, TranslationKey, digest_of};
 use crate::{
     conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, PortIndex},
     time::{Millis, Time},
@@ -24,6 +24,7 @@ pub struct Asker {
     pub term: Id,
     pub generation: Generation,
     pub epoch: Epoch,
+    pub scope: Scope,
 }
 
 /// None of it is saved. After a restart or a move, the host asks again.
@@ -34,6 +35,8 @@ pub struct Queries {
     gateways: BTreeMap<HostId, Gateway>,
     /// Each with the time at which it came.
     reported: Vec<(Translation, Time)>,
+    /// A gateway has ended its report since the last look for flows that need no other.
+    has_news: bool,
     /// A flow that was not reported, or could not be kept, may be alive until then.
     incomplete_until: Time,
     /// `None` until the agreed flows have been taken.
@@ -57,6 +60,7 @@ impl Queries {
             round: seed,
             gateways: BTreeMap::new(),
             reported: Vec::new(),
+            has_news: false,
             incomplete_until: Time::ZERO,
             disputed: None,
         }
@@ -72,13 +76,19 @@ impl Queries {
             self.gateways = fleet.keys().map(|&id| (id, Gateway::default())).collect();
             self.round = self.round.wrapping_add(1);
         }
-        let (mut queries, Asker { life, term, generation, .. }) = (Vec::new(), self.asker);
+        let (mut queries, Asker { life, term, generation, scope, .. }) = (Vec::new(), self.asker);
         for ((&id, gateway), &tunnel) in self.gateways.iter_mut().zip(fleet.values()) {
             if !gateway.is_done && now >= gateway.query_at {
                 gateway.retry = (gateway.retry * 2).clamp(FIRST_RETRY, LAST_RETRY);
                 gateway.query_at = now + gateway.retry;
-                let query =
-                    Query { generation, round: self.round, after: gateway.after, life, term };
+                let query = Query {
+                    generation,
+                    round: self.round,
+                    after: gateway.after,
+                    life,
+                    term,
+                    scope,
+                };
                 queries.push((HostRef { id, tunnel }, query));
             }
         }
@@ -112,9 +122,28 @@ impl Queries {
         let fits = self.reported.len() < MAX_REPORTED;
         let incomplete_for = if fits { report.incomplete_for } else { DATAGRAM_IDLE };
         self.incomplete_until = self.incomplete_until.max(now.saturating_add(incomplete_for));
+        self.has_news |= report.is_last;
         if fits {
             self.reported.extend(report.translations.into_iter().map(|it| (it, now)));
         }
+    }
+
+    /// All flows that have been reported, whether or not they agree.
+    pub fn take_reported(&mut self, port_index: PortIndex) -> Vec<Flow> {
+        flows_of(mem::take(&mut self.reported).iter(), port_index)
+    }
+
+    /// The reported flows that no report contradicts, and that no missing one can. Empty if there is no news.
+    pub fn latest_flows(&mut self, port_index: PortIndex) -> Vec<Flow> {
+        // A guest without a life's name is told of other lives' flows too.
+        if !mem::take(&mut self.has_news) || !self.asker.life.is_known() {
+            return Vec::new();
+        }
+        let mut disputed = DisputedTuples::default();
+        disputed.sort_out(flows_of(self.reported.iter(), port_index));
+        let mut latest = flows_of(self.reported.iter().filter(|it| it.0.is_latest()), port_index);
+        latest.retain(|it| !disputed.involves(it));
+        latest
     }
 
     /// Whether every gateway has reported, without a gap.
@@ -131,10 +160,10 @@ impl Queries {
     /// The reported flows on which all reports agree, and the number of the other reports.
     pub fn take_flows(&mut self, port_index: PortIndex) -> (Vec<Flow>, usize) {
         debug_assert!(self.is_answered(), "a later report might contradict them");
-        let reports = mem::take(&mut self.reported);
-        let flows = reports.iter().map(|(it, came)| it.flow(port_index, *came)).collect();
+        let flows = self.take_reported(port_index);
+        let reports = flows.len();
         let agreed = self.disputed.get_or_insert_default().sort_out(flows);
-        let disputed = reports.len() - agreed.len();
+        let disputed = reports - agreed.len();
         (agreed, disputed)
     }
 
@@ -148,7 +177,14 @@ impl Queries {
         self.incomplete_until = self.incomplete_until.max(flow.expiry() + Millis(1));
     }
 
-    fn is_answered(&self) -> bool {
+    pub fn is_answered(&self) -> bool {
         !self.gateways.is_empty() && self.gateways.values().all(|gateway| gateway.is_done)
     }
+}
+
+fn flows_of<'a>(
+    reports: impl Iterator<Item = &'a (Translation, Time)>,
+    at: PortIndex,
+) -> Vec<Flow> {
+    reports.map(|(it, came)| it.flow(at, *came)).collect()
 }

@@ -21,13 +21,15 @@ pub struct Renewals {
     /// The tenants for which a gateway has had enough new flows, from all hosts together.
     crowded: BTreeSet<TenantId>,
     unanswered: BTreeMap<(ObjectRef, TranslationKey), Time>,
+    /// The copies for a second gateway. They have periods of their own.
+    pub copies: Budget,
 }
 
 impl Renewals {
     #[inline]
     pub fn expire(&mut self, now: Time) {
         if self.budget.is_over(now) {
-            *self = Self::default();
+            *self = Self { copies: std::mem::take(&mut self.copies), ..Self::default() };
         }
     }
 

@@ -425,6 +425,8 @@ fn a_port_that_a_repeated_syn_has_left_half_open_is_not_used_again() {
     let vm = world.vm(0, "10.0.0.5");
     let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
     let first = world.send(vm, &syn).unwrap().1.from;
+    // A restart forgets the handshakes.
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart_with_record(world.now));
     world.hosts[0].kill();
     world.move_to(vm, 1);
     let backup = world.cloud.clone();

@@ -345,9 +345,21 @@ fn a_server_that_goes_on_sending_to_the_last_life_reaches_no_other_socket() {
     }
 }
 
-/// No host has the last life's table, and a boot waits for no gateway.
 #[test]
 fn an_evacuated_guest_gets_no_public_port_to_which_a_server_may_still_send() {
+    assert!(!evacuated_guest_gets_an_old_port(|_| {}));
+}
+
+#[test]
+fn an_evacuated_guest_gets_no_public_port_that_every_gateway_has_forgotten() {
+    let is_reused = evacuated_guest_gets_an_old_port(|world| {
+        world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+    });
+    meshgate_testkit::expect_failure("old-stream-reaches-a-new-socket", || assert!(!is_reused));
+}
+
+/// No host has the last life's table.
+fn evacuated_guest_gets_an_old_port(meanwhile: fn(&mut World)) -> bool {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     let connect = |world: &mut World| {
@@ -355,12 +367,10 @@ fn an_evacuated_guest_gets_no_public_port_to_which_a_server_may_still_send() {
     };
     let old = connect(&mut world);
     world.hosts[0].kill();
+    meanwhile(&mut world);
     world.edit(|cloud| cloud.bind(vm, 1));
     world.boot(vm);
-    let new = connect(&mut world);
-    meshgate_testkit::expect_failure("old-stream-reaches-a-new-socket", || {
-        assert!(!new.iter().any(|it| old.contains(it)))
-    });
+    connect(&mut world).iter().any(|it| old.contains(it))
 }
 
 /// The names pass that run over. So a later one would lack the flow, and take the guest's answer for a call.

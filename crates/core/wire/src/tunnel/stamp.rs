@@ -10,8 +10,9 @@
 //! ```
 //!
 //! Those of any other translated packet carry its source before NAT, from byte 2, and have 0xfd in byte 6.
+//! Bytes 0 and 1 have its port if it is part of a handshake that gateways record, and are otherwise zero.
 
-use std::net::Ipv4Addr;
+use std::net::SocketAddrV4;
 
 use meshgate_model::{Id, Life, Mac};
 
@@ -46,15 +47,16 @@ impl Stamp {
 }
 
 /// The header of a frame without a [`Stamp`], which says what its source was before NAT.
-pub fn link_with_source(source: Ipv4Addr) -> Ethernet {
-    let [a, b, c, d] = source.octets();
-    Ethernet::ipv4(Mac([0xfd, 0, 0, 0, 0, 0]), Mac([0, 0, a, b, c, d]))
+pub fn link_with_source(source: SocketAddrV4) -> Ethernet {
+    let ([high, low], [a, b, c, d]) = (source.port().to_be_bytes(), source.ip().octets());
+    Ethernet::ipv4(Mac([0xfd, 0, 0, 0, 0, 0]), Mac([high, low, a, b, c, d]))
 }
 
 /// Undoes [`link_with_source`]. `None` from releases before 0.4.0.
-pub fn source_in(link: Ethernet) -> Option<Ipv4Addr> {
-    let [_, _, address @ ..] = link.destination.0;
-    (link.source.0[0] == 0xfd).then(|| address.into())
+pub fn source_in(link: Ethernet) -> Option<SocketAddrV4> {
+    let [high, low, address @ ..] = link.destination.0;
+    let source = SocketAddrV4::new(address.into(), u16::from_be_bytes([high, low]));
+    (link.source.0[0] == 0xfd).then_some(source)
 }
 
 #[cfg(test)]

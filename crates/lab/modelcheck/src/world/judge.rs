@@ -28,6 +28,7 @@ impl World {
     pub(super) fn reach_gateway(&mut self, run: u8, socket: u8, port: u8, term: u8) {
         if term >= self.fence {
             self.record[socket as usize] |= 1 << port;
+            self.young[socket as usize] |= 1 << port;
             if run != NONE {
                 self.leave_by(socket, port);
             }

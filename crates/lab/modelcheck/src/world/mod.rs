@@ -19,6 +19,8 @@ use crate::setup::{Budget, Clause::*, MOST_MOVES, Setup};
 const NONE: u8 = 255;
 /// In place of a port: the gateways' reports of this socket disagree.
 const BARRED: u8 = 254;
+/// The public port by which the outside calls the first socket.
+const FORWARDED: u8 = 2;
 /// A run that [`World::renumber`] has forgotten.
 const GONE: u8 = 253;
 const RUNS: usize = MOST_MOVES as usize + 1;
@@ -84,6 +86,8 @@ pub struct World {
     store_term: u8,
     /// The gateways' record: a set of ports for each socket.
     record: [u8; 2],
+    /// Those that some gateway has, and that are too young to have expired on any host.
+    young: [u8; 2],
     /// A gateway has rebooted within the idle time.
     gap: bool,
     /// The gateways refuse lower terms.
@@ -112,6 +116,7 @@ impl World {
             new_since_pause: 0,
             store_term: 0,
             record: [0; 2],
+            young: [0; 2],
             gap: false,
             fence: 0,
             late_frame: None,

@@ -1,6 +1,6 @@
 //! What agents, the store and the gateways do. The numbers are those of the rules in the README.
 
-use super::{BARRED, NONE, Start, Table, World};
+use super::{BARRED, FORWARDED, NONE, Start, Table, World};
 use crate::setup::{Clause::*, Setup};
 
 impl World {
@@ -63,6 +63,9 @@ impl World {
         }
         let own = self.at(asker);
         own.lacks = old.lacks;
+        if old.flows[0] == FORWARDED && own.flows[0] == NONE {
+            own.flows[0] = FORWARDED;
+        }
         // Under any other term, datagrams may have left that neither table has.
         let is_next = own.term.is_none() || own.term == old.term.map(|it| it + 1);
         if !setup.is_tcp() && !is_next && setup.has(NextTerm) {
@@ -120,6 +123,15 @@ impl World {
         table.whole = true;
     }
 
+    /// Rule 6: the ports that a table may take for a socket on one gateway's word, which fences no other.
+    pub(super) fn vouched_ports(&self, table: &Table, socket: u8, setup: &Setup) -> Vec<u8> {
+        let known = if setup.has(Young) { self.young } else { self.record }[socket as usize];
+        let may_be_called = setup.called && socket == 0;
+        let may_take =
+            |port| !may_be_called && table.flows[socket as usize] == NONE && table.is_free(port);
+        (0..FORWARDED).filter(|&port| known >> port & 1 == 1 && may_take(port)).collect()
+    }
+
     /// The ports by which a table may send a socket's datagram.
     pub(super) fn datagram_ports(&self, id: u8, socket: u8, setup: &Setup) -> Vec<u8> {
         let Some(table) = self.tables[id as usize] else { return vec![] };
@@ -136,10 +148,11 @@ impl World {
 }
 
 impl Table {
-    /// TCP's flows stay. No earlier table may give datagrams back, and the gateways count only under a new term.
+    /// TCP's flows stay, and those that the outside has opened. No earlier table may give datagrams back, and the gateways count only under a new term.
     pub(super) fn forget_datagrams(&mut self, setup: &Setup) {
         if !setup.is_tcp() {
-            (self.flows, self.barred, self.lacks, self.term) = ([NONE; 2], 0, None, None);
+            self.flows = self.flows.map(|it| if it == FORWARDED { it } else { NONE });
+            (self.barred, self.lacks, self.term) = (0, None, None);
             (self.complete, self.whole, self.seen) = (false, false, false);
         }
     }

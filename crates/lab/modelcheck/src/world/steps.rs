@@ -1,6 +1,6 @@
 //! Everything that can happen next.
 
-use super::{BARRED, NONE, Start, Table, World};
+use super::{BARRED, FORWARDED, NONE, Start, Table, World};
 use crate::setup::{Clause::*, Setup};
 
 /// One event. Those named `Taken` or `Guessed` happen only without some clause.
@@ -31,6 +31,8 @@ pub enum Step {
     ReopenAfterBoot { socket: u8 },
     Grant { run: u8 },
     Query { run: u8 },
+    Resume { run: u8, socket: u8, port: u8 },
+    OutsideCalls,
     Connect { socket: u8, port: u8 },
     Send { socket: u8, port: u8 },
     SendLost { socket: u8, port: u8 },
@@ -96,7 +98,7 @@ impl World {
             } else {
                 w.running = w.add_run(Start::Booted);
                 (w.paused, w.live, w.record, w.fence) = (NONE, [NONE; 2], [0; 2], 0);
-                (w.late_frame, w.late_packet) = (None, None);
+                (w.late_frame, w.late_packet, w.young) = (None, None, [0; 2]);
             }
         });
         // A boot keeps the datagram flows of any earlier table that its host has.
@@ -226,6 +228,13 @@ impl World {
             let may_query = !table.whole && !setup.is_tcp() && setup.has(Record);
             if let Some(term) = table.term.filter(|&it| it >= self.fence && may_query) {
                 step(Step::Query { run: id }, &|w| w.query(id, term, setup));
+                for socket in (0..setup.sockets).filter(|_| table.presumed.is_none()) {
+                    for port in self.vouched_ports(&table, socket, setup) {
+                        step(Step::Resume { run: id, socket, port }, &|w| {
+                            w.at(id).flows[socket as usize] = port;
+                        });
+                    }
+                }
             }
         }
     }
@@ -253,13 +262,24 @@ impl World {
                 });
             }
         }
+        // A call needs neither a term nor a frame of the guest's.
+        let is_unused = |it: Table| it.flows[0] == NONE && self.live[0] == NONE;
+        if setup.called && self.tables[self.running as usize].is_some_and(is_unused) {
+            step(Step::OutsideCalls, &|w| {
+                w.at(self.running).flows[0] = FORWARDED;
+                w.reach_gateway(self.running, 0, FORWARDED, u8::MAX);
+            });
+        }
         let Some((id, table @ Table { term: Some(term), .. })) = self.serving() else { return };
         for socket in 0..setup.sockets {
             let at = socket as usize;
             // A close, or the short timer of a datagram. A gateway's record may outlast it.
             let is_under_way = self.late_packet.is_some_and(|it| it.1 == socket);
             if table.flows[at] < BARRED && !is_under_way && (setup.is_tcp() || term >= self.fence) {
-                step(Step::End { socket }, &|w| (w.live[at], w.at(id).flows[at]) = (NONE, NONE));
+                step(Step::End { socket }, &|w| {
+                    w.young[at] &= !1u8.checked_shl(table.flows[at].into()).unwrap_or(0);
+                    (w.live[at], w.at(id).flows[at]) = (NONE, NONE);
+                });
             }
             if setup.is_tcp() {
                 let ranges = if table.complete { [term, self.store_term] } else { [term; 2] };
@@ -346,9 +366,14 @@ impl World {
                 step(Step::IdleTimePasses { kept_alive, others_age }, &|w| {
                     w.left.waits -= 1;
                     (w.gap, w.late_frame, w.late_packet) = (false, None, None);
+                    // A gateway that has missed every query for so long has the term from its config.
+                    if let Some((_, table)) = served.filter(|it| kept_alive != 0 && !it.1.whole) {
+                        w.fence = table.term.unwrap_or(w.fence);
+                    }
                     for socket in 0..2 {
                         let is_kept = kept_alive >> socket & 1 == 1;
                         w.record[socket] = if is_kept { 1 << w.live[socket] } else { 0 };
+                        w.young[socket] = w.record[socket];
                         w.live[socket] = if is_kept { w.live[socket] } else { NONE };
                     }
                     for (id, table) in w.tables.iter_mut().enumerate() {

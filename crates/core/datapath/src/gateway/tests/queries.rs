@@ -18,6 +18,7 @@ impl Bench {
             ..Header::default()
         };
         let payload = Message::Query(Query {
+            scope: Default::default(),
             generation,
             round: 1,
             after: None,

@@ -80,7 +80,7 @@ pub struct Executor {
     fragments: Fragments,
     /// How many the present event has made.
     fragments_made: usize,
-    renewals: Renewals,
+    pub renewals: Renewals,
     replicator: Replicator,
     members: Members,
     proofs: Proofs,
@@ -562,6 +562,9 @@ impl Executor {
             && let Some(local) = self.ports.get_mut(index)
         {
             local.note_snat_step(&flow, step, now);
+        }
+        if flow.is_translated_datagram() {
+            self.copy_to_second_gateway(&flow, sink);
         }
         if update.is_from_gateway && update.is_first_answer(&flow) {
             self.gateways.answered(now);

@@ -1,0 +1,85 @@
+//! What the gateways know of a guest's past, and no table waits for.
+//!
+//! - After a boot without the last life's table: the public ports of that life's datagrams, whose servers may go on sending.
+//! - After a loss: the unfinished TCP handshakes, so that a repeated SYN keeps its public port. They are asked for
+//!   together with the term, and a gateway answers sooner than the store.
+
+use meshgate_model::{HostId, Id, Life, Port};
+use meshgate_wire::packet::protocol;
+
+use super::{
+    Report, Scope, WHOLE_AFTER,
+    port::recall,
+    queries::{Asker, Queries},
+};
+use crate::{
+    conntrack::{Flow, NatKind, NatTable, Past, Side},
+    effects::{Context, Effect},
+    migration::Message,
+    time::{Millis, Time},
+};
+
+/// A silent gateway is asked for this long.
+const LONGEST_ASKING: Millis = Millis(2_000);
+
+#[derive(Debug, Default)]
+pub struct Leftovers {
+    /// The run for which it has last asked, and for what.
+    asked: Option<(u64, Scope)>,
+    /// With the time at which it gives up.
+    queries: Option<(Box<Queries>, Time)>,
+}
+
+impl Leftovers {
+    pub fn on_report(&mut self, from: HostId, report: &Report, now: Time) {
+        if let Some((queries, _)) = &mut self.queries {
+            queries.receive(from, report.clone(), now);
+        }
+    }
+
+    /// For an active port.
+    pub fn poll(&mut self, expects_parent: bool, cx: &mut Context) {
+        let Some(table) = cx.serving().filter(|_| cx.config.is_some_and(Port::is_public)) else {
+            return *self = Self::default();
+        };
+        let now = cx.host.now;
+        self.queries.take_if(|_| self.asked.is_some_and(|it| it.0 != table.run));
+        if let Some(scope) = scope_for(&table, expects_parent, cx)
+            && self.asked.replace((table.run, scope)) != Some((table.run, scope))
+        {
+            let (generation, epoch) = (cx.ownership().holds, cx.epoch());
+            let asker = Asker { life: Life::UNKNOWN, term: Id(0), generation, epoch, scope };
+            let queries = Queries::new(asker, cx.host.nonces.draw());
+            self.queries = Some((queries.into(), now + LONGEST_ASKING));
+        }
+        let Some((queries, until)) = &mut self.queries else { return };
+        // A gateway before 0.4.0 sends all flows of datagrams, whatever it is asked.
+        let scope = queries.asker.scope;
+        let leftover = |flow: Flow| match (scope, flow.protocol() == protocol::TCP, flow.nat?) {
+            (Scope::Handshakes, true, _) => Some(flow),
+            (Scope::EarlierLives, false, NatKind::Source) => {
+                Some(flow.reservation(Side::Peer, NatKind::Source))
+            }
+            _ => None,
+        };
+        recall(queries.take_reported(cx.index).into_iter().filter_map(leftover), cx);
+        if queries.is_answered() || now >= *until {
+            return self.queries = None;
+        }
+        for (gateway, query) in queries.poll(cx.host.gateways, now) {
+            cx.emit(Effect::Send(gateway, Message::Query(query)));
+        }
+        cx.emit(Effect::WakeAt(queries.due(now)));
+    }
+}
+
+fn scope_for(table: &NatTable, expects_parent: bool, cx: &Context) -> Option<Scope> {
+    let has_just_booted = table.is_booted
+        && table.past == Past::BOOT
+        && table.term_since != Time::ZERO
+        && cx.host.now < table.term_since + WHOLE_AFTER;
+    match table.past.term {
+        None => (cx.is_activated() && !expects_parent).then_some(Scope::Handshakes),
+        Some(_) => has_just_booted.then_some(Scope::EarlierLives),
+    }
+}

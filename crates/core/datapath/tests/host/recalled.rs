@@ -1,0 +1,111 @@
+//! What a host gets back from some of the gateways, while it cannot be sure of the rest.
+
+use meshgate_model::ObjectRef;
+
+use crate::{recovery::LONGEST_WAIT, world::*};
+
+const LOSSES: [fn(&mut World, ObjectRef); 2] = [
+    |world, _| world.restart(0, Disk::Blank),
+    |world, vm| {
+        world.hosts[0].kill();
+        world.move_to(vm, 1);
+    },
+];
+
+/// Long enough for a term, and for the host to find a gateway that is alive.
+fn keep_sending(world: &mut World, vm: ObjectRef) {
+    for _ in 0..4 {
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        world.inject(vm, &syn.bytes());
+        world.wait(500);
+    }
+}
+
+#[test]
+fn a_stream_keeps_its_translation_whichever_gateway_fails_with_its_host() {
+    for (lose, gateway) in LOSSES.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        for (minutes, is_dead) in [(0, true), (5, true), (0, false)] {
+            let mut world = World::new();
+            let vm = world.vm(0, "10.0.0.5");
+            let stream = world.connect(vm, SERVER, UDP).unwrap();
+            for _ in 0..minutes {
+                world.wait(60_000);
+                assert!(world.client_speaks(&stream));
+            }
+            world.gateways[gateway].restart(world.now);
+            world.gateways[gateway].is_dead = is_dead;
+            lose(&mut world, vm);
+            keep_sending(&mut world, vm);
+            for _ in 0..3 {
+                assert!(world.works(&stream), "{gateway} {minutes} {is_dead}");
+                world.wait(LONGEST_WAIT / 2);
+                keep_sending(&mut world, vm);
+            }
+        }
+    }
+}
+
+/// Nobody has the flow, and a socket that was opened during the wait looks the same.
+#[test]
+fn a_stream_that_every_node_has_lost_gets_no_second_translation() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+    world.restart(0, Disk::Blank);
+    let mut seen = None;
+    for _ in 0..LONGEST_WAIT / 1_000 + 5 {
+        seen = world.send(vm, &stream.request).map(|it| it.1.from).or(seen);
+        world.wait(1_000);
+    }
+    meshgate_testkit::expect_failure("a-new-public-port-after-3-minutes-of-drops", || {
+        assert!(seen.is_none_or(|it| it == stream.response.to))
+    });
+}
+
+/// Whether a SYN that is repeated at once after `lose`, and again later, leaves only by its first public port.
+fn syn_keeps_its_port(lose: impl FnOnce(&mut World, ObjectRef)) -> bool {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 7 << 20, 0));
+    let first = world.send(vm, &syn).unwrap().1;
+    lose(&mut world, vm);
+    world.inject(vm, &syn.bytes());
+    world.wait(2_000);
+    let early = world.arrival();
+    keep_sending(&mut world, vm);
+    let late = world.send(vm, &syn).unwrap().1;
+    let answer = late.reply(Kind::tcp("SA", 499, (7 << 20) + 1));
+    assert_eq!(world.send(Party::Outside, &answer).unwrap().1.to, syn.from);
+    early.is_none_or(|it| it.1.from == first.from) && late.from == first.from
+}
+
+#[test]
+fn a_repeated_syn_whose_flow_was_lost_keeps_its_public_port() {
+    assert_eq!(LOSSES.map(syn_keeps_its_port), [true; 2]);
+}
+
+#[test]
+fn a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too() {
+    let is_kept = syn_keeps_its_port(|world, _| {
+        world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+        world.restart(0, Disk::Blank);
+    });
+    meshgate_testkit::expect_failure("a-repeated-syn-from-a-second-port", || assert!(is_kept));
+}
+
+#[test]
+fn a_late_table_brings_a_connection_of_which_a_gateway_has_seen_only_the_syn() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let seen = world.send(vm, &syn).unwrap().1;
+    world.send(Party::Outside, &seen.reply(Kind::tcp("SA", 499, 100))).unwrap();
+    world.hosts[0].kill();
+    world.move_to(vm, 1);
+    world.wait(2_000);
+    world.restart(0, Disk::Kept);
+    world.wait(2_000);
+    let ack = Packet { kind: Kind::tcp("A", 100, 500), ..syn };
+    assert_eq!(world.send(vm, &ack).unwrap().1.from, seen.from);
+}

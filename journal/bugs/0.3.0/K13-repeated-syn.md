@@ -1,0 +1,19 @@
+# K13: a repeated SYN whose flow was lost left from a second public port
+
+**Found by** a reading of the simulator's excuses.
+
+**How it showed.** A host lost its table between a SYN and its repeat. The server had two half-open connections.
+
+**Cause.** Gateways recorded nothing of TCP.
+
+**Fix.** A handshake's segments tell their gateway the private port. It records a SYN, and forgets it at the VM's next segment. A host that asks for a term asks the gateways at the same moment, and puts their handshakes into its table.
+Such a flow gives way to a late table's until it has had a segment, or it would hide the established connection.
+
+**Test.** `a_repeated_syn_whose_flow_was_lost_keeps_its_public_port`.
+
+**Cost.** A gateway does one insertion and one removal in a B-tree for each TCP connection through source NAT.
+
+**A failed attempt** held new SYNs for up to 200 ms until all gateways had answered. Five tests failed that demand new TCP after one write beside silent gateways, and a timeout decides nothing anyway.
+
+**What remains, and why.** The gateway that carried the SYN may be dead or have restarted too. A repeat and a first SYN are then the same bytes to every living node, and row 78 demands that the first passes.
+A report that is lost or slower than the store's write has the same effect. Expected to fail: `a_repeated_syn_keeps_its_public_port_although_its_gateway_has_lost_it_too`.

@@ -1,0 +1,18 @@
+# K8: a server's old stream reached an evacuated VM's new socket
+
+**Found by** a reading of the rule for a boot.
+
+**How it showed.** A VM with 200 UDP flows was evacuated from a dead host. Some of its next 200 sockets got the old public ports.
+
+**Cause.** Only hosts were asked for the last life's flows.
+
+**Fix.** A host that may lack them asks the gateways at the boot, by a query that fences nothing. It reserves each reported public tuple until that flow would have expired. Two gateways have each stream, so one may be dead.
+
+**Test.** `an_evacuated_guest_gets_no_public_port_to_which_a_server_may_still_send`.
+
+**Cost.** One query to each gateway at such a boot. A silent one is asked for 2 s.
+
+**A failed attempt** held new datagram flows for up to 100 ms after the boot. That broke `a_booted_guests_first_packet_needs_no_store_gateways_report_or_wait`, which is row 79.
+
+**What remains, and why.** If the gateways have lost the record too, no node knows the old ports, and row 79 forbids waiting for the store's fresh range or for 3 minutes. The same goes for a socket that is opened within a round trip of the boot.
+Expected to fail: `an_evacuated_guest_gets_no_public_port_that_every_gateway_has_forgotten`.
