@@ -92,6 +92,8 @@ pub enum Command {
     Restore(meshgate_store::RestoreArgs),
     /// Have every host follow what the store holds now, although it has lost changes or is empty
     NewEpoch(meshgate_store::NewEpochArgs),
+    /// List each record that would stop a rollback to an earlier release
+    CheckRollback(operator::rollback::Args),
     /// Start a store member that is held back; if its disk is old, saved writes can be lost
     #[command(alias = "vouch")]
     ForceStart(meshgate_store::ForceStartArgs),
@@ -162,6 +164,7 @@ impl Command {
             Self::Backup(args) => meshgate_store::backup(args).await?.into(),
             Self::Restore(args) => meshgate_store::restore(args).await?.into(),
             Self::NewEpoch(args) => meshgate_store::new_epoch(args).await?.into(),
+            Self::CheckRollback(args) => operator::rollback::run(args).await?.into(),
             Self::ForceStart(args) => meshgate_store::force_start(args).await?.into(),
             Self::Store(args) => meshgate_store::run(args).await?.into(),
             Self::StoreGuard(args) => meshgate_store::write_guard(&args)?.into(),

@@ -1,9 +1,8 @@
-# S10: a restore into a half-full store (open)
+# S10. A restore into a half-full store filled it
 
-**Found by** an outside test of the operator's tools. [The known issues](../../../docs/known-issues.md#a-restore-into-a-half-full-store) say how it shows.
-
-**Cause,** by reading. The restore's estimate of its size is too low, and may reach the whole quota.
-
-**Fix.** None has been tried yet.
-
-**Test.** The case S10, which is expected to fail.
+- **Found by:** an outside test of the operator's tools.
+- **How it showed:** the restore failed, and moves got 503 for 13 s.
+- **Cause:** its estimate left out etcd's partly empty pages, and could reach the whole quota.
+- **Fix:** it allows half as much again, and a twentieth of the quota. If that does not fit, it sets a bit in its claim, and the supervisors raise their quotas as for [S2](S2-no-room-for-an-epoch.md).
+- **Test:** the case S10.
+- **Cost:** each etcd then restarts once, all at the same time. From an eighth of the quota on, every supervisor reads the claim four times a second.

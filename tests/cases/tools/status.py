@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""`meshgate status` beside an API server that is cut off. Cases: first, hidden."""
+"""`meshgate status` beside a fault. Cases: first, hidden, no_nat."""
 
 import sys
 import time
 
 import tools
-from tools import CONTROL, Lab
+from tools import CONTROL, OUTSIDE, Lab, now, require, send
 
 
 def first():
@@ -28,6 +28,22 @@ def hidden():
     time.sleep(5)
     problems, read = lab.problems(), lab.api.call("GET", "/networks", server="a1").status
     return not any("API server" in it for it in problems), f"a read at a1 gets {read}; status says {problems}"
+
+
+def no_nat():
+    """A host loses its flows beside a dead gateway, and its VM goes on sending. In the control it loses none."""
+    lab = Lab(gateways=2)
+    vm = lab.vm("red", lab.network("red", "172.20.1.0/24", lab.router("red")), "h0")
+    require(lambda: send(vm, OUTSIDE), "NAT")
+    lab.cloud.kill("g1")
+    if not CONTROL:
+        lab.cloud.lose_state("h0").end()
+    lab.well("h0")
+    began, passed = now(), 0
+    while now() < began + 30:
+        passed += len(send(vm, OUTSIDE, 1))
+    named = [it for it in lab.problems() if vm.port in it]
+    return bool(passed) == bool(named), f"{passed} datagrams passed in 30 s; of that port, status says {named}"
 
 
 tools.main(globals()[sys.argv[1]])

@@ -25,8 +25,12 @@ pub struct Args {
 
 /// Each agent has one line, so that the file is easy to edit and compare.
 pub async fn run(Args { connection }: Args) -> Result<()> {
-    let line = |Agent { name, role, tunnel, zone, .. }: &Agent| {
-        format!("\n  {}", json!(Host { zone: zone.clone(), ..Host::new(name, *tunnel, *role) }))
+    let line = |Agent { name, role, tunnel, zone, retirements, .. }: &Agent| {
+        let mut entry = json!(Host { zone: zone.clone(), ..Host::new(name, *tunnel, *role) });
+        if *retirements > 0 {
+            entry["retirements"] = json!(retirements);
+        }
+        format!("\n  {entry}")
     };
     let lines =
         Vec::from_iter(connection.client()?.hosts().await?.hosts.iter().map(line)).join(",");

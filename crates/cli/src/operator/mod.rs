@@ -12,6 +12,7 @@ pub mod init;
 pub mod lookup;
 pub(crate) mod output;
 pub mod retire;
+pub mod rollback;
 pub mod status;
 pub mod trace;
 pub mod usage;

@@ -382,6 +382,5 @@ fn a_crowd_at_a_metrics_port_closes_no_check_that_has_yet_to_ask() {
 #[test]
 fn a_crowd_at_a_metrics_port_closes_no_check_that_comes_in_pieces() {
     let Some(cloud) = Cloud::start() else { return };
-    let is_answered = is_answered_in_a_crowd(&cloud, "gateway-0", 4);
-    meshgate_testkit::expect_failure("crowd-at-a-metrics-port", || assert!(is_answered));
+    assert!(is_answered_in_a_crowd(&cloud, "gateway-0", 4));
 }

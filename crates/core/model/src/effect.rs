@@ -139,12 +139,13 @@ impl Object {
                 mtu: _,
                 dns_domain: _,
                 former_subnets: _,
+                is_withheld,
                 qos_policy: _,
                 segment: _,
                 unknown: _,
             }) => {
                 let Self::Network(new) = new else { return None };
-                Some(*up && !new.up)
+                Some(*up && !new.up || !is_withheld && new.is_withheld)
             }
             Self::Router(old) => {
                 let Self::Router(new) = new else { return None };

@@ -106,6 +106,9 @@ pub struct Network {
     /// What hosts must withdraw from its guests, oldest first.
     #[schema(21)]
     pub former_subnets: Vec<crate::FormerSubnet>,
+    /// It carries nothing, because a restore has brought it back while another project may be on its segment.
+    #[schema(22)]
+    pub is_withheld: bool,
     /// The policy of each of its ports that has none of its own.
     #[schema(60)]
     pub qos_policy: Option<Id>,

@@ -240,9 +240,7 @@ fn an_agent_follows_the_call_from_a_third_relay_that_freezes() {
         fleet.run(12_000);
         stranded
     };
-    assert_eq!([left_behind(), left_behind()], [0, 0]);
-    let third = left_behind();
-    meshgate_testkit::expect_failure("third-frozen-relay", || assert_eq!(third, 0));
+    assert_eq!([left_behind(), left_behind(), left_behind()], [0; 3]);
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub enum Query {
     Counters,
     /// Answered by [`Answer::Versions`].
     Versions,
+    /// Has a host probe its gateway. Answered by [`Answer::Gateways`], which does not wait for the reply.
+    Gateways,
     /// Answered by [`Answer::Tables`].
     Tables,
     /// What a gateway should announce by BGP. Answered by [`Answer::Routes`].
@@ -79,6 +81,11 @@ pub enum Query {
 pub enum Answer {
     Counters(Counters),
     Versions(Versions),
+    /// The gateways that have probed a host, or replied to it.
+    Gateways {
+        /// Each with how long ago.
+        heard: Vec<(HostId, std::time::Duration)>,
+    },
     Tables {
         tenants: Vec<(TenantId, Digests)>,
     },
@@ -177,6 +184,9 @@ pub struct Versions {
     pub revision: Revision,
     /// Its tenants.
     pub tenants: Vec<(TenantId, Version)>,
+    /// The ports that have been without their device or their NAT for 30 s, each with the reason.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stalled_ports: Vec<(Uuid, String)>,
 }
 
 /// What a gateway should announce by BGP.

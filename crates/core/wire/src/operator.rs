@@ -131,6 +131,9 @@ pub struct Agent {
     /// Whether it is a gateway that the operator has drained.
     #[serde(default)]
     pub drained: bool,
+    /// How often its name had been retired, as its certificate says.
+    #[serde(default)]
+    pub retirements: u32,
     /// Whether a relay has it.
     pub connected: bool,
     /// That relay's address.

@@ -1,18 +1,18 @@
-//! What a new epoch takes from ports.
+//! What a new epoch takes from ports, and what it gives back.
 //!
 //! To a host that misses a restore, an erased port is like a deleted one. So it gets the same [releases](crate::releases).
 //! If the store cannot say what was erased, every host is [waited for](crate::View::has_forgotten_ports) instead.
 
-use meshgate_model::{DecodeError, Snapshot, Transaction, Version};
+use meshgate_model::{DecodeError, Id, Object, Snapshot, TenantId, Transaction, Version};
 use meshgate_neutron::{
     Tenant,
-    state::{Port, lbaas::Balancer},
+    state::{Key, Network, Port, lbaas::Balancer},
 };
 
 use crate::{
     Settings, StoreCache, View,
     global::GlobalKey,
-    releases::{self, Release, ReleaseKey, Releases},
+    releases::{self, Held, Release, ReleaseKey, Releases},
 };
 
 /// With their checksums, within the default limits of an etcd that Meshgate does not run.
@@ -66,6 +66,52 @@ fn erased(old: &Tenant, new: Option<&Tenant>, at: Version) -> Vec<(ReleaseKey, R
 }
 
 impl View {
+    /// Marks the bridged networks that a `backup` would bring back. The API servers lift that once it is safe.
+    pub fn withhold_segments(&self, backup: &mut Snapshot) {
+        for whole in &mut backup.tenants {
+            for (id, record) in &mut whole.records {
+                if let Some(Object::Network(old)) =
+                    record.as_mut().and_then(|it| it.object.as_mut())
+                {
+                    let live = self.tenant(whole.tenant).and_then(|it| it.get::<Network>(*id));
+                    old.is_withheld = old.segment.is_some()
+                        && live.is_none_or(|it| {
+                            it.object.segment != old.segment || it.object.is_withheld
+                        });
+                }
+            }
+        }
+    }
+
+    /// The networks of a tenant that are withheld and should not be, or the reverse.
+    pub(crate) fn wrongly_marked(&self, tenant: &Tenant) -> Vec<Id> {
+        let is_wrong = |(_, Network { object, .. }): &(Id, &Network)| {
+            let is_contested =
+                releases::of(&self.releases, Held::Segment, None).any(|(key, it)| {
+                    it.segment == object.segment
+                        && key.network.tenant != tenant.id()
+                        && key.project != tenant.id()
+                        && self.hosts_without(key, it).next().is_some()
+                });
+            object.is_withheld
+                != (is_contested || object.is_withheld && self.restore_awaits.is_some())
+        };
+        tenant.find(Key::CloudWide).filter(is_wrong).map(|it| it.0).collect()
+    }
+
+    pub(crate) fn with_wrong_marks(&self) -> impl Iterator<Item = TenantId> {
+        let tenants = self.external_tenants.iter().filter_map(|&id| self.tenant(id));
+        tenants.filter(|it| !self.wrongly_marked(it).is_empty()).map(Tenant::id)
+    }
+
+    /// The networks that carry nothing until some host has heard of a restore.
+    pub fn withheld_networks(&self) -> impl Iterator<Item = uuid::Uuid> {
+        self.external_tenants.iter().filter_map(|&id| self.tenant(id)).flat_map(|tenant| {
+            let all = tenant.find::<Network>(Key::CloudWide);
+            all.filter(|it| it.1.object.is_withheld).map(|it| tenant.uuid(it.0))
+        })
+    }
+
     /// What the store alone says, with no relay heard.
     pub fn of(snapshot: &Snapshot) -> Result<Self, DecodeError> {
         let mut cache = StoreCache::new(&Settings::default());

@@ -41,6 +41,7 @@ pub use seen::Seen;
 pub use settings::Settings;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
-    ANSWER_TIME, Answer, FleetChanges, GroupCommit, IdempotencyKey, KeyStage, Overloaded, Position,
-    Scheduler, Scope, Step, Work, Write, WriteQueue, check_fleet, rehearse_import, set_fleet,
+    ANSWER_TIME, Answer, FleetChanges, GroupCommit, IdempotencyKey, InService, KeyStage,
+    Overloaded, Position, Scheduler, Scope, Step, Work, Write, WriteQueue, check_fleet,
+    rehearse_import, set_fleet,
 };

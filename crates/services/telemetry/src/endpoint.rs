@@ -9,6 +9,7 @@ use anyhow::Context;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use hyper::service::{Service, service_fn};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use parking_lot::Mutex;
 use prometheus_client::encoding::prometheus_text::encode;
@@ -119,15 +120,20 @@ impl MetricsArgs {
         let routes = axum::Router::new()
             .route("/metrics", get(move || async move { metrics(&registry) }))
             .route("/healthz", get(move || async move { health.reply() }));
-        tokio::spawn(accept_strangers(
-            listener,
-            |_| false,
-            move |stream| {
-                let service = TowerToHyperService::new(routes.clone());
+        tokio::spawn(async move {
+            let askers = Arc::new(Mutex::new(meshgate_sys::Askers::default()));
+            let attend = |stream: tokio::net::TcpStream| {
+                let (from, askers) = (stream.peer_addr().ok().map(|it| it.ip()), askers.clone());
+                let routes = TowerToHyperService::new(routes.clone());
+                let service = service_fn(move |request| {
+                    from.into_iter().for_each(|it| askers.lock().note(it));
+                    routes.call(request)
+                });
                 let mut http = hyper::server::conn::http1::Builder::new();
                 http.max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(stream), service)
-            },
-        ));
+            };
+            accept_strangers(listener, |from| askers.lock().has(from), attend).await
+        });
         Ok(())
     }
 }

@@ -211,6 +211,10 @@ impl Gateways {
         }
     }
 
+    pub fn probe_own(&mut self, now: Time) {
+        self.calling.0 = now;
+    }
+
     /// A gateway has replied to a probe.
     pub fn replied(&mut self, gateway: HostId, now: Time) {
         let Ok(at) = self.list.binary_search_by_key(&gateway, |(host, _)| host.id) else { return };

@@ -55,7 +55,7 @@ const REPAIR_PAUSE: (Duration, Duration) = (Duration::from_secs(3), Duration::fr
 const REFUSAL_PAUSE: (Duration, Duration) = (SILENCE, Duration::from_millis(1700));
 
 /// An agent follows a call twice in this time at most, in case it is the agents themselves that slow
-/// whichever relay they go to. Its own timers still apply.
+/// whichever relay they go to. Its own timers still apply, and it always leaves a relay that has frozen.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 
 /// What the shell must do. Relays are numbered as in the agent's list.
@@ -277,7 +277,8 @@ impl RelaySelector {
     /// Another relay says that `relay` should have passed on `revision` by now.
     pub fn called(&mut self, relay: usize, revision: Revision, now: Now) {
         let is_looking = self.called.is_some() && self.decide_at.is_some();
-        let may_follow = self.relay() == Some(relay) && self.hold_downs[0] <= now;
+        let may_follow =
+            self.relay() == Some(relay) && (self.hold_downs[0] <= now || !self.starved.has(relay));
         if may_follow && !is_looking && self.hurry.take(1, 1, HURRIED_ROUNDS, now) {
             self.ask(Some(revision), now);
         }
@@ -577,7 +578,7 @@ impl RelaySelector {
     fn answer_call(&mut self, now: Now) -> Option<usize> {
         let revision = self.called?;
         let own = self.probes.reply_of(self.relay()?);
-        let is_right = !own.is_some_and(|own| own.can_serve(revision));
+        let is_right = own.is_none_or(|own| !own.can_serve(revision) && self.hold_downs[0] <= now);
         let other = self.first(|it| it.can_serve(revision), now).filter(|_| is_right)?;
         self.hold_downs = [self.hold_downs[1], now + HOLD_DOWN];
         Some(other)

@@ -235,6 +235,14 @@ impl<'a> Batch<'a> {
                 Ok(Response::empty(204))
             }
             Work::Mend(_) => {
+                for id in context.view.wrongly_marked(draft.tenant()) {
+                    let _ = draft.attempt(context, addresses, |edit| {
+                        let mut network: meshgate_neutron::state::Network = edit.copy(id)?;
+                        network.object.is_withheld ^= true;
+                        edit.put(id, network);
+                        Ok(())
+                    });
+                }
                 let (view, tenant) = (context.view, draft.tenant());
                 let routers = mending::waiting_routers(tenant, |id| view.tenant(id));
                 for id in [routers, mending::leftovers(tenant)].concat() {

@@ -11,7 +11,18 @@ use meshgate_neutron::{Draft, Edit, Error, Tenant};
 use super::{addresses::Addresses, hosts};
 use crate::{RequestContext, Settings, View};
 
-/// The names that [`set_fleet`] has enrolled and retired. One that has another address or role is in both.
+/// An entry of a fleet file.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct InService {
+    /// Which agent.
+    #[serde(flatten)]
+    pub host: Host,
+    /// What its certificate says. Any that says less is an earlier machine's.
+    #[serde(default)]
+    pub retirements: u32,
+}
+
+/// The names that [`set_fleet`] has enrolled and retired. One that another machine has taken is in both.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FleetChanges {
     /// Their certificates stay good.
@@ -21,13 +32,13 @@ pub struct FleetChanges {
 }
 
 /// Refuses a list that [`set_fleet`] could not enrol.
-pub fn check_fleet(agents: &[Host]) -> Result<(), Error> {
+pub fn check_fleet(agents: &[InService]) -> Result<(), Error> {
     let mut by_name = BTreeMap::new();
-    for agent in agents {
+    for entry @ InService { host: agent, .. } in agents {
         let named =
             |error: Error| Error::bad_request(format!("{:?}: {}", agent.name, error.message));
         hosts::check(agent).map_err(named)?;
-        if by_name.insert(&agent.name, agent).is_some_and(|other| other != agent) {
+        if by_name.insert(&agent.name, entry).is_some_and(|other| other != entry) {
             return Err(Error::bad_request(format!("{} is listed in two ways.", agent.name)));
         }
     }
@@ -38,7 +49,7 @@ pub fn check_fleet(agents: &[Host]) -> Result<(), Error> {
 /// The fleet comes first among them, if there is one. `secret` becomes its key if there is none.
 pub fn set_fleet(
     tenants: &mut Vec<Change>,
-    agents: &[Host],
+    agents: &[InService],
     epoch: Epoch,
     (secret, unix_seconds): (u128, u64),
 ) -> Result<FleetChanges, Error> {
@@ -63,8 +74,12 @@ pub fn set_fleet(
     Ok(changes)
 }
 
-fn reconcile(fleet: &mut Edit<'_>, view: &View, agents: &[Host]) -> Result<FleetChanges, Error> {
-    let mut missing = BTreeMap::from_iter(agents.iter().map(|it| (it.name.as_str(), it)));
+fn reconcile(
+    fleet: &mut Edit<'_>,
+    view: &View,
+    agents: &[InService],
+) -> Result<FleetChanges, Error> {
+    let mut missing = BTreeMap::from_iter(agents.iter().map(|it| (it.host.name.as_str(), it)));
     let known = fleet.all().filter_map(|(id, object)| match object {
         Object::Host(host) => Some((id.into(), host.clone())),
         _ => None,
@@ -72,7 +87,10 @@ fn reconcile(fleet: &mut Edit<'_>, view: &View, agents: &[Host]) -> Result<Fleet
     let mut retired = Vec::new();
     for (id, Host { name, tunnel, role, .. }) in Vec::from_iter(known) {
         let listed = missing.get(name.as_str());
-        if listed.is_some_and(|it| (it.tunnel, it.role) == (tunnel, role)) {
+        let turn = hosts::turn_of(fleet, &name, Epoch(0));
+        if listed.is_some_and(|it| {
+            (it.host.tunnel, it.host.role) == (tunnel, role) && it.retirements <= turn
+        }) {
             missing.remove(name.as_str());
             continue;
         }
@@ -81,11 +99,10 @@ fn reconcile(fleet: &mut Edit<'_>, view: &View, agents: &[Host]) -> Result<Fleet
         hosts::retire(fleet, view, (id, &name), since);
         retired.push(name);
     }
-    let listed = Vec::from_iter(missing.values().copied().cloned());
-    // The file does not say in which order they first came. A gap in their ids keeps racks from being counted.
-    if listed.iter().any(|it| it.role == meshgate_model::HostRole::Host) {
-        fleet.take_id();
+    for it in missing.values() {
+        hosts::revoke_below(fleet, &it.host.name, it.retirements);
     }
+    let listed = Vec::from_iter(missing.values().map(|it| it.host.clone()));
     hosts::enrol(fleet, view, &listed, hosts::Earlier::Good)?;
     Ok(FleetChanges { enrolled: missing.into_keys().map(str::to_owned).collect(), retired })
 }

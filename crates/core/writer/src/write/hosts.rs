@@ -73,10 +73,7 @@ pub(super) fn enrol(
                 let id = if host.role == HostRole::Gateway { Id(id.0 | gateway_bits) } else { id };
                 edit.put(id, Object::Host(host.clone()));
                 let record = retired(edit, &host.name);
-                if retirements > record.as_ref().map_or(0, |(_, it)| it.times) {
-                    let place = record.as_ref().map_or_else(|| edit.take_id(), |(id, _)| *id);
-                    put_retired(edit, place, &host.name, retirements);
-                }
+                revoke_below(edit, &host.name, retirements);
                 successions.extend(record.map(|(earlier, it)| Retirement {
                     name: it.name,
                     times: retirements,
@@ -232,6 +229,15 @@ pub(super) fn retire(edit: &mut Edit<'_>, view: &View, (id, name): (HostId, &str
     put_retired(edit, Id(id.0), name, times);
     let retirement = Retirement { name: name.to_owned(), times, agent: id, successor: None };
     keys::shut_out(edit, view, retirement);
+}
+
+/// Revokes the certificates of this name that count fewer retirements.
+pub(super) fn revoke_below(edit: &mut Edit<'_>, name: &str, times: u32) {
+    let record = retired(edit, name);
+    if times > record.as_ref().map_or(0, |(_, it)| it.times) {
+        let place = record.map_or_else(|| edit.take_id(), |(id, _)| id);
+        put_retired(edit, place, name, times);
+    }
 }
 
 fn put_retired(edit: &mut Edit<'_>, id: Id, name: &str, times: u32) {

@@ -24,7 +24,7 @@ mod window;
 use std::time::Duration;
 
 pub(crate) use cost::{bytes_of_change, bytes_of_globals};
-pub use fleet_file::{FleetChanges, check_fleet, set_fleet};
+pub use fleet_file::{FleetChanges, InService, check_fleet, set_fleet};
 pub use group_commit::GroupCommit;
 pub use jobs::Scope;
 pub use keys::KeyStage;

@@ -2,7 +2,7 @@
 
 use meshgate_model::{Formats, Outcome};
 use meshgate_wire::stream::{Devices, Progress};
-use meshgate_writer::{Work, Write, account_for_epoch};
+use meshgate_writer::{View, Work, Write, account_for_epoch};
 use serde_json::{Value, json};
 
 use crate::{rig::*, sharing::post, store::Store};
@@ -336,6 +336,37 @@ fn a_port_whose_move_a_restore_has_erased_stays_with_its_project_for_that_host()
     delete(rig, "port", &made);
     hear(rig, &OTHER);
     assert_ne!(vm(rig, "green", network).1, made["fixed_ips"][0]["ip_address"]);
+}
+
+#[test]
+fn a_vlan_that_a_restore_gives_back_carries_nothing_while_a_host_may_bridge_it_for_another() {
+    let rig = &mut start();
+    let vlan = |rig: &mut Rig, project| {
+        let network = json!({"project_id": project, "provider:network_type": "vlan",
+            "provider:physical_network": "cable", "provider:segmentation_id": 100});
+        run(rig, post("admin", "network", network)).1
+    };
+    let withheld = |view: &View| view.withheld_networks().count();
+    let (network, backup) = (vlan(rig, "red"), rig.store.clone());
+    for expected in [0, 1] {
+        let mut restored = backup.snapshot();
+        View::of(&rig.store.snapshot()).unwrap().withhold_segments(&mut restored);
+        assert_eq!(withheld(&View::of(&restored).unwrap()), expected);
+        if expected == 0 {
+            delete(rig, "network", &network);
+        }
+    }
+    let network = vlan(rig, "green");
+    vm(rig, "green", network["id"].as_str().unwrap());
+    restore(rig, &backup);
+    for (hosts, expected) in [(&OTHER[..], 1), (&OTHER, 1), (&BOTH, 0)] {
+        hear(rig, hosts);
+        for write in rig.servers[0].cache.reclaims() {
+            rig.run(0, write);
+        }
+        rig.feed(0);
+        assert_eq!(withheld(rig.servers[0].cache.view()), expected);
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meshgate_model::{Change, Epoch, Host, HostId, HostRole, Keyring, Receipt, TenantId, Version};
 use meshgate_wire::{stream::Progress, tunnel::PairKeys};
-use meshgate_writer::{FleetChanges, Seen, Work, set_fleet};
+use meshgate_writer::{FleetChanges, InService, Seen, Work, set_fleet};
 
 use crate::rig::{Rig, member, plain};
 use crate::rotations::{Agents, fleet_keys, keys, watch};
@@ -73,7 +73,7 @@ fn keys_in_use_and_retirements_outlast_a_restore_and_a_rotation_follows() {
 }
 
 /// The store is wiped, and the backup is restored with a fleet file that lists `agents`.
-fn restore_with(rig: &mut Rig, backup: Store, agents: &[Host]) -> FleetChanges {
+fn restore_with(rig: &mut Rig, backup: Store, agents: &[InService]) -> FleetChanges {
     rig.store = backup.restored_over(None);
     let (mut tenants, epoch) = (rig.store.snapshot().tenants, rig.store.revision.epoch());
     // The epoch's first version is the one that this makes.
@@ -88,8 +88,29 @@ fn restore_with(rig: &mut Rig, backup: Store, agents: &[Host]) -> FleetChanges {
     changes
 }
 
-fn in_service(rig: &Rig) -> Vec<Host> {
-    rig.servers[0].cache.view().hosts().map(|(_, host)| host.clone()).collect()
+fn in_service(rig: &Rig) -> Vec<InService> {
+    let view = rig.servers[0].cache.view();
+    let entry = |(_, host): (_, &Host)| InService {
+        host: host.clone(),
+        retirements: view.retirements(&host.name),
+    };
+    view.hosts().map(entry).collect()
+}
+
+#[test]
+fn a_fleet_file_shuts_out_each_thief_whose_name_and_address_another_machine_has_taken() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    enrol(rig, "early");
+    let (backup, thief) = (rig.store.clone(), rig.agent("early"));
+    enrol(rig, "late");
+    for name in ["early", "late", "early", "late"] {
+        retire(rig, name);
+        enrol(rig, name);
+    }
+    let fleet = in_service(rig);
+    restore_with(rig, backup, &fleet);
+    assert_eq!(["early", "late"].map(|name| enrol(rig, name)), [2, 2]);
+    assert!(is_shut_out(rig, thief) && !is_shut_out(rig, rig.agent("early")));
 }
 
 #[test]
@@ -106,7 +127,7 @@ fn a_fleet_file_shuts_out_who_has_left_and_lets_in_who_has_come_before_any_recei
     for _ in 0..2 {
         assert_eq!(
             BTreeSet::from_iter(names(rig)),
-            fleet.iter().map(|it| it.name.clone()).collect()
+            fleet.iter().map(|it| it.host.name.clone()).collect()
         );
         assert!(is_shut_out(rig, thief) && is_shut_out(rig, replaced));
         assert!(names(rig).iter().all(|name| !is_shut_out(rig, rig.agent(name))));
@@ -114,6 +135,17 @@ fn a_fleet_file_shuts_out_who_has_left_and_lets_in_who_has_come_before_any_recei
         assert_eq!(["host-1", "late"].map(|name| enrol(rig, name)), certificates, "they stay good");
         hand_back(rig, TenantId::FLEET, receipt.as_ref().unwrap());
     }
+}
+
+#[test]
+fn a_fleet_file_from_before_a_retirement_lets_no_thief_into_a_wiped_store() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let (backup, fleet, thief) = (rig.store.clone(), in_service(rig), rig.agent("host-0"));
+    retire(rig, "host-0");
+    restore_with(rig, backup, &fleet);
+    meshgate_testkit::expect_failure("an-operators-false-word", || {
+        assert!(is_shut_out(rig, thief))
+    });
 }
 
 #[test]

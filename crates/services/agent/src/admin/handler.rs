@@ -82,6 +82,9 @@ impl Handler {
     ) -> Result<Progress, String> {
         let answer = match query {
             Query::Counters => Answer::Counters(collect_metrics(relay.status(), workers)),
+            Query::Gateways => {
+                Answer::Gateways { heard: workers.inspect(|role, _| role.probe_gateway(now())) }
+            }
             Query::Versions => Answer::Versions(self.versions(relay.status(), workers)),
             Query::Tables => Answer::Tables { tenants: workers.inspect(|role, _| role.digests()) },
             Query::Routes => {
@@ -132,6 +135,11 @@ impl Handler {
             trouble: status.waits_for.or_else(|| role.why_unhealthy(now())),
             revision: status.revision,
             tenants: role.versions(),
+            stalled_ports: role
+                .stalled_ports(now())
+                .into_iter()
+                .map(|(port, why)| (port.uuid(), why))
+                .collect(),
         })
     }
 }

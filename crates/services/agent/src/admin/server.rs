@@ -21,7 +21,7 @@ use crate::{
     net::{Source, listen_unix},
 };
 
-/// Beyond this many of one protocol, its oldest connection is closed. Anybody can reach the HTTP port.
+/// Beyond this many of one protocol, an old connection is closed, a stranger's first. Anybody can reach the HTTP port.
 const MAX_CONNECTIONS: usize = 32;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 
@@ -40,6 +40,7 @@ pub struct Server {
     admin: Option<UnixListener>,
     http: Option<TcpListener>,
     connections: BTreeMap<usize, Connection>,
+    askers: meshgate_sys::Askers,
     last_number: usize,
     /// The sockets that may be able to make progress.
     ready: BTreeSet<usize>,
@@ -52,6 +53,7 @@ impl<S: Read + Write + Pollable + Send> Stream for S {}
 struct Connection {
     stream: Box<dyn Stream>,
     protocol: Protocol,
+    from: Option<std::net::IpAddr>,
     received: Vec<u8>,
     unsent: Vec<u8>,
     state: State,
@@ -87,6 +89,7 @@ impl Server {
             admin,
             http,
             connections: BTreeMap::new(),
+            askers: Default::default(),
             last_number: LISTENERS,
             ready: BTreeSet::new(),
             registry,
@@ -125,6 +128,7 @@ impl Server {
     /// Queues the answer to a connection's request, for the next [`poll`](Self::poll) to write.
     pub fn respond(&mut self, socket: usize, answer: String) {
         let Some(connection) = self.connections.get_mut(&socket) else { return };
+        connection.from.into_iter().for_each(|it| self.askers.note(it));
         (connection.unsent, connection.state) = match connection.protocol {
             Protocol::Admin => ((answer + "\n").into(), State::Reading),
             Protocol::Http => (answer.into(), State::Closing),
@@ -135,14 +139,19 @@ impl Server {
     /// Takes one connection from each listener, so that a flood of them cannot keep the loop here.
     fn accept(&mut self) {
         if let Some(Ok((stream, _))) = self.admin.as_ref().map(UnixListener::accept) {
-            self.add(Box::new(stream), Protocol::Admin);
+            self.add(Box::new(stream), Protocol::Admin, None);
         }
-        if let Some(Ok((stream, _))) = self.http.as_ref().map(TcpListener::accept) {
-            self.add(Box::new(stream), Protocol::Http);
+        if let Some(Ok((stream, from))) = self.http.as_ref().map(TcpListener::accept) {
+            self.add(Box::new(stream), Protocol::Http, Some(from.ip()));
         }
     }
 
-    fn add(&mut self, mut stream: Box<dyn Stream>, protocol: Protocol) {
+    fn add(
+        &mut self,
+        mut stream: Box<dyn Stream>,
+        protocol: Protocol,
+        from: Option<std::net::IpAddr>,
+    ) {
         // More connections may be waiting, and epoll will not say so again.
         self.ready.insert(LISTENERS);
         self.last_number += 1;
@@ -150,11 +159,15 @@ impl Server {
         let interest = Interest::READABLE | Interest::WRITABLE;
         if self.registry.register(&mut stream, token, interest).is_ok() {
             let (received, unsent, state) = (Vec::new(), Vec::new(), State::Reading);
-            let connection = Connection { stream, protocol, received, unsent, state };
+            let connection = Connection { stream, protocol, from, received, unsent, state };
             self.connections.insert(self.last_number, connection);
         }
+        let is_known = |from: Option<_>| from.is_some_and(|it| self.askers.has(it));
         let alike = self.connections.iter().filter(|(_, it)| it.protocol == protocol);
-        if let Some((&oldest, _)) = alike.rev().nth(MAX_CONNECTIONS) {
+        if alike.clone().count() > MAX_CONNECTIONS
+            && let Some((&oldest, _)) =
+                alike.take(MAX_CONNECTIONS / 2).min_by_key(|(_, it)| is_known(it.from))
+        {
             self.connections.remove(&oldest);
         }
     }

@@ -20,6 +20,9 @@ const HEARTBEAT: Duration = Duration::from_secs(1);
 /// How often it tries for a claim that another keeps writing.
 const MAX_TRIES: usize = 8;
 
+/// A bit of the step.
+const WANTS_ROOM: u32 = 1 << 30;
+
 pub(super) const TAKEN_OVER: &str = "another restore took over, or this one was stalled for long";
 
 pub(super) struct Claim<'a> {
@@ -33,6 +36,15 @@ pub(super) async fn read(client: &Client) -> anyhow::Result<KeyValue> {
     let read = Range::key(client.keys.restoring());
     let found = client.router.retry(read, Instant::now() + WRITE_TIMEOUT).await?.found;
     Ok(found.into_iter().next().unwrap_or_default())
+}
+
+/// Whether a restore has [asked for room](Claim::ask_for_room).
+pub(super) async fn wants_room(client: &Client) -> anyhow::Result<bool> {
+    Ok(read(client)
+        .await?
+        .value
+        .last_chunk()
+        .is_some_and(|&it| u32::from_be_bytes(it) & WANTS_ROOM != 0))
 }
 
 impl<'a> Claim<'a> {
@@ -61,6 +73,14 @@ impl<'a> Claim<'a> {
     pub async fn step(&self, mut guards: Vec<Compare>, writes: Vec<Op>) -> anyhow::Result<bool> {
         guards.push(self.is_held());
         self.move_on(guards, writes).await
+    }
+
+    /// Has the supervisors raise their quotas.
+    pub async fn ask_for_room(&self) -> anyhow::Result<()> {
+        let held = self.is_held();
+        *self.step.lock() |= WANTS_ROOM;
+        ensure!(self.move_on(vec![held], Vec::new()).await?, TAKEN_OVER);
+        Ok(())
     }
 
     async fn move_on(&self, guards: Vec<Compare>, mut writes: Vec<Op>) -> anyhow::Result<bool> {

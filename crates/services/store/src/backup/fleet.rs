@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, anyhow, ensure};
-use meshgate_model::{Change, Epoch, Host, Id, Object, TenantId};
+use meshgate_model::{Change, Epoch, Id, Object, TenantId};
 use serde::{Deserialize, Serialize};
 
 use crate::{client::keys::EpochKeys, etcd::kv::Op};
@@ -15,7 +15,7 @@ pub(super) const NEEDED: &str = "the store cannot say which hosts and gateways a
 /// It has the form of an enrolment, and of the API's list of hosts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Fleet {
-    pub hosts: Vec<Host>,
+    pub hosts: Vec<meshgate_writer::InService>,
     /// It came with a forced start that has lost no write. No file can say so.
     #[serde(default)]
     pub is_store_whole: bool,
@@ -49,7 +49,7 @@ impl Fleet {
         let mut trial = trial.map_err(|error| anyhow!(error.message))?;
         ensure!(
             trial.retired.is_empty(),
-            "the fleet file lacks {}, or has another address or role; correct it, or add \
+            "the fleet file lacks {}, or has another machine of that name; correct it, or add \
              --retire to revoke their certificates",
             trial.retired.join(", ")
         );
@@ -96,7 +96,7 @@ mod tests {
         let text = format!("\u{feff}{{\"hosts\": [\r\n{HOST},\r\n{HOST}], \"prepared\": []}}\r\n");
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, text).unwrap();
-        assert_eq!(Fleet::read(file.path()).unwrap().hosts[0].name, "h");
+        assert_eq!(Fleet::read(file.path()).unwrap().hosts[0].host.name, "h");
     }
 
     #[test]

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use meshgate_model::{Epoch, Snapshot};
+use meshgate_model::{Epoch, Format, Snapshot, restore::knows_fleet};
 use meshgate_telemetry::tell;
-use meshgate_writer::FleetChanges;
+use meshgate_writer::{FleetChanges, View};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::claim::Claim;
@@ -63,17 +63,26 @@ pub struct NewEpochArgs {
 /// If it is interrupted, the store is either unchanged or restored.
 pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let path = args.file.display();
-    let snapshot = file::read(&args.file).with_context(|| format!("cannot restore {path}"))?;
+    let mut snapshot = file::read(&args.file).with_context(|| format!("cannot restore {path}"))?;
     ensure!(
         !snapshot.tenants.is_empty(),
         "{path} is of an empty store; use another backup, or `meshgate new-epoch` to start afresh"
     );
-    let client = &*Store::connect(&args.store).await?.client;
+    let store = &Store::connect(&args.store).await?;
+    let client = &*store.client;
     let old = client.tip().await?.epoch_key;
     ensure!(
         args.replace || old.is_blank(),
         "the store is not empty; add --replace to discard everything in it"
     );
+    // A restore is the way out of a store that cannot be read.
+    let live = store.snapshot().await.ok().filter(|it| knows_fleet(&snapshot.tenants, &it.tenants));
+    if let Some(live) =
+        live.and_then(|it| View::of(&it).ok()).filter(|_| !old.is_blank() && old.closure.is_none())
+    {
+        require_no_upgrade(&live)?;
+        live.withhold_segments(&mut snapshot);
+    }
     let claim = Claim::new(client);
     let listed = read_fleet(args.fleet.as_deref(), args.retire, &claim, old).await?;
     let what = format!("{} from revision {}", contents(&snapshot), snapshot.revision);
@@ -86,6 +95,17 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         Ok(())
     })
     .await
+}
+
+/// Release 0.2.0 lacks the rules that make a restore safe.
+fn require_no_upgrade(live: &View) -> anyhow::Result<()> {
+    if let Some((format, _)) = live.upgrade() {
+        ensure!(
+            format >= Format::THIRD,
+            "the upgrade from 0.2.0 is not over; finish it first, by what `meshgate status` says under UPGRADING"
+        );
+    }
+    Ok(())
 }
 
 /// No write is lost. If it is interrupted on a store that was open, the supervisors finish it.

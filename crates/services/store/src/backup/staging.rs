@@ -209,16 +209,30 @@ async fn switch(
 /// The old epoch stays until the new one is whole, so both must fit.
 async fn await_room(claim: &Claim<'_>, bytes: usize) -> anyhow::Result<()> {
     let deadline = Instant::now() + ROOM_TIMEOUT;
+    let mut has_asked = false;
     loop {
-        let status = claim.client.router.status().filter(|it| it.quota_bytes > 0);
-        let needed = status.map(|it| (it.used_bytes + bytes as u64, it.quota_bytes));
-        let Some((needed, _)) = needed.filter(|(needed, quota)| needed > quota) else {
-            return Ok(());
+        let needed = match claim.client.router.status() {
+            Some(it) => {
+                let is_watched = it.used_bytes * super::WATCHED_FROM_ONE_IN > it.quota_bytes;
+                // etcd leaves its pages partly empty, and tenants go on writing.
+                let slack = if is_watched { bytes as u64 / 2 + it.quota_bytes / 20 } else { 0 };
+                let needed = it.used_bytes + bytes as u64 + slack;
+                if needed <= it.quota_bytes || it.quota_bytes == 0 {
+                    return Ok(());
+                }
+                if is_watched && !std::mem::replace(&mut has_asked, true) {
+                    claim.ask_for_room().await?;
+                }
+                Some(needed)
+            }
+            // Its members are restarting.
+            None if has_asked => None,
+            None => return Ok(()),
         };
         ensure!(
             Instant::now() < deadline,
             "the store has no room for a second epoch; restart its members with --quota-mib above {}",
-            (needed >> 20) + 1
+            (needed.context("the store has no leader")? >> 20) + 1
         );
         sleep(ROOM_POLL).await;
     }

@@ -42,8 +42,11 @@ impl Tender {
         Self { store, claim_seen: None, sealing: JoinSet::new(), milestones: Milestones::default() }
     }
 
-    pub async fn is_closed(&self) -> anyhow::Result<bool> {
-        Ok(self.store.client.tip().await?.epoch_key.closure.is_some())
+    /// A closed store may be too full even to take a restore's claim.
+    pub async fn needs_room(&self, is_tight: bool) -> anyhow::Result<bool> {
+        let client = &*self.store.client;
+        Ok(is_tight && client.tip().await?.epoch_key.closure.is_some()
+            || claim::wants_room(client).await?)
     }
 
     /// See [`milestone`].

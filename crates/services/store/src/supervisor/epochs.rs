@@ -128,11 +128,12 @@ impl Tenders {
     /// The old epoch stays until the new one is whole, and nobody can delete anything from a closed store.
     /// Every member applies its own quota, so each does this.
     async fn make_room(&mut self, own: &Supervisor, status: &Status) -> anyhow::Result<()> {
-        if status.used_bytes * 5 / 2 <= own.config.quota_bytes() {
+        if status.used_bytes * crate::backup::WATCHED_FROM_ONE_IN <= own.config.quota_bytes() {
             return Ok(());
         }
+        let is_tight = status.used_bytes * 5 / 2 > own.config.quota_bytes();
         for prefix in self.list_prefixes(own).await? {
-            if self.tender(own, prefix).await?.is_closed().await? {
+            if self.tender(own, prefix).await?.needs_room(is_tight).await? {
                 own.raise_quota(
                     own.config.quota_bytes().max(status.used_bytes) * 3,
                     "a new epoch needs room",

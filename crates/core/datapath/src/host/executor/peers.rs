@@ -46,6 +46,11 @@ impl Executor {
         };
         tunnel::learn(&header, &mut self.config, &mut self.gateways, self.now);
         let is_fleets = header.tenant == TenantId::FLEET;
+        if matches!(header.kind, Kind::Probe | Kind::ProbeReply)
+            && self.config.fleet.gateways.contains_key(&header.sender)
+        {
+            self.output.probed_by.insert(header.sender, self.now);
+        }
         match header.kind {
             Kind::ProbeReply if header.marks == Marks::Notice(Notice::Starved) => {
                 if let Some(lag) = Lag::from_bytes(&datagram[HEADER_BYTES..]) {

@@ -57,6 +57,7 @@ const SETTLING_S: u64 = 60;
 const MAX_EVENTS: usize = 4096;
 
 pub struct Taps {
+    refusals: search::Refusals,
     finder: Finder,
     answers: Vec<Answer>,
     /// While a search is under way: the events since, which may be news of the devices that it finds.
@@ -106,6 +107,7 @@ impl Taps {
         let (filter_failures, links) = (filters.failures(), Arc::new(links));
         let search = Search::new(args, side, filters);
         Ok(Self {
+            refusals: search.refusals.clone(),
             finder: Finder::start(search, links.clone(), registry)
                 .context("cannot start a thread")?,
             answers: Vec::new(),
@@ -291,6 +293,17 @@ impl Taps {
     /// `None` if the port has no device.
     pub fn state(&self, port: ObjectRef) -> Option<Device> {
         self.states.get(&port).copied()
+    }
+
+    /// The ports whose device is there and cannot be attached, each with the reason.
+    pub fn refusals(&self, now: Duration) -> Vec<(ObjectRef, String)> {
+        let mut all = self.refusals.lock();
+        all.retain(|_, (_, tried)| now < *tried + 5 * MAX_RETRY);
+        let why = |&port| {
+            let name = self.names.of(port);
+            Some((port, format!("has no device: {name} cannot be attached: {}", all.get(&name)?.0)))
+        };
+        self.missing.iter().take_while(|_| !all.is_empty()).filter_map(why).collect()
     }
 
     /// Whether a port has just come, and its device has not been looked for.

@@ -27,6 +27,7 @@ use crate::{
 };
 
 pub(super) struct Search {
+    pub refusals: Refusals,
     host: String,
     side: TapSide,
     namespaces: Option<PathBuf>,
@@ -61,10 +62,15 @@ pub(super) enum Peer {
     },
 }
 
+/// Why each device could not be attached, and when that was last tried.
+pub type Refusals =
+    std::sync::Arc<parking_lot::Mutex<BTreeMap<String, (String, std::time::Duration)>>>;
+
 impl Search {
     pub fn new(args: &Args, side: TapSide, filters: Filters) -> Self {
         let (host, namespaces) = (args.name.clone(), args.tap_namespaces.clone());
         Self {
+            refusals: Refusals::default(),
             host,
             side,
             namespaces,
@@ -184,6 +190,9 @@ impl Search {
             ErrorKind::PermissionDenied => "the agent needs CAP_NET_ADMIN and CAP_NET_RAW",
             _ => "see the error",
         };
+        self.refusals
+            .lock()
+            .insert(device.into(), (format!("{error}; {advice}"), crate::clock::now()));
         if self.last_problem.replace(error.kind()) != Some(error.kind()) {
             tracing::warn!(device, %error, advice, "cannot attach yet");
         }

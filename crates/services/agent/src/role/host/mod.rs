@@ -5,6 +5,7 @@ mod name_watches;
 mod physical;
 mod proxy;
 mod saved_meters;
+mod stalls;
 
 use std::{
     io,
@@ -46,6 +47,7 @@ pub struct HostShell {
     tag: HostTag,
     vms: Vms,
     read_losses: Losses,
+    stalls: stalls::Stalls,
     saved_meters: saved_meters::SavedMeters,
 }
 
@@ -83,6 +85,7 @@ impl HostShell {
             tag: HostTag::of(&args.name),
             vms,
             read_losses: Losses::default(),
+            stalls: Default::default(),
             saved_meters: saved_meters::SavedMeters::read(&folders.disk),
         })
     }
@@ -337,6 +340,21 @@ impl Inspect for HostShell {
 
     fn proxy_trouble(&self, now: Duration) -> ProxyTrouble {
         self.vms.proxy.as_ref().map(|proxy| proxy.trouble(now)).unwrap_or_default()
+    }
+
+    fn stalled_ports(&mut self, now: Duration) -> Vec<(ObjectRef, String)> {
+        let devices = self.vms.taps.iter().flat_map(|it| it.refusals(now));
+        let drops = &self.host.stats().drops;
+        let reasons = [DropReason::Unconfirmed, DropReason::NatExhausted, DropReason::NotHere];
+        let is_dropping =
+            self.stalls.is_dropping(reasons.map(|it| drops.get(it)).iter().sum(), now);
+        let nat = self.host.nat_waits(now).filter(|_| is_dropping);
+        self.stalls
+            .review(nat.map(|(port, why)| (port, format!("has no NAT: {why}"))).chain(devices), now)
+    }
+
+    fn probe_gateway(&mut self, now: Duration) -> Vec<(HostId, Duration)> {
+        self.host.probe_gateway(now)
     }
 
     fn port_without_run(&self) -> Option<ObjectRef> {

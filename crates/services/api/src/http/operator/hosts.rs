@@ -1,12 +1,14 @@
 //! Enrolling, listing, removing and questioning hosts.
 
 use axum::Json;
-use meshgate_model::Host;
+use meshgate_model::{Host, HostRole};
 use meshgate_neutron::{Error, Response, Tenant, state::Port};
+use meshgate_wire::admin::{Answer, Query};
 use meshgate_wire::operator::{Hosts, Join, NameStatus, PreparedMove};
 use meshgate_writer::{IdempotencyKey, View, Work, Write};
 use serde::Deserialize;
 use serde_json::Value;
+use tokio::time::{Instant, sleep};
 
 use super::Operator;
 use crate::{
@@ -16,6 +18,8 @@ use crate::{
 };
 
 const MAX_QUERY_BYTES: usize = 64 << 10;
+/// Five rounds of a gateway's probes.
+const PROBE_TIME: std::time::Duration = std::time::Duration::from_millis(500);
 
 pub(super) async fn list(operator: Operator) -> Result<Json<Hosts>, Reply> {
     let (is_asked, server) = (operator.parameter("prepared")? == Some(true), operator.server);
@@ -83,9 +87,40 @@ pub(super) async fn show(operator: Operator) -> Result<Json<NameStatus>, Reply> 
 pub(super) async fn remove(operator: Operator) -> Result<Reply, Reply> {
     let force = operator.parameter("force")?.unwrap_or(false);
     // Whether it has ports is a question about other tenants, and the transaction's conditions do not cover them.
-    operator.server.engine.current().await?;
+    let view = operator.server.engine.current().await?;
+    if !force {
+        require_silent(&operator.server, &view, &operator.host).await?;
+    }
     let (work, key) = (Work::Remove { name: operator.host.clone(), force }, operator.key.clone());
     Ok(write(operator, work, key).await)
+}
+
+/// A gateway that reaches no relay goes on forwarding, and hosts go on hearing it.
+async fn require_silent(server: &Server, view: &View, name: &str) -> Result<(), Error> {
+    let Some((gateway, Host { role: HostRole::Gateway, .. })) = view.host(name) else {
+        return Ok(());
+    };
+    let hosts = view.hosts().filter(|(id, it)| it.role == HostRole::Host && view.is_present(*id));
+    let hosts = Vec::from_iter(hosts.map(|(id, _)| id));
+    // It may have been stopped just now.
+    sleep(PROBE_TIME / 2).await;
+    let began = Instant::now();
+    sleep(PROBE_TIME / 2).await;
+    // A gateway that is alone sends no probes of its own.
+    server.links.survey(hosts.clone(), &Query::Gateways).await;
+    sleep(PROBE_TIME).await;
+    let since = began.elapsed();
+    let has_heard = |(_, answer): &(_, Option<Answer>)| {
+        matches!(answer, Some(Answer::Gateways { heard })
+            if heard.iter().any(|&(id, ago)| id == gateway && ago < since))
+    };
+    if server.links.survey(hosts, &Query::Gateways).await.iter().any(has_heard) {
+        let message = format!(
+            "{name} is still running: hosts hear it. Stop it first, or add ?force=true if it was stolen."
+        );
+        return Err(Error::conflict("GatewayRunning", message));
+    }
+    Ok(())
 }
 
 async fn write(operator: Operator, work: Work, key: Option<IdempotencyKey>) -> Reply {

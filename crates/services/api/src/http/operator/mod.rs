@@ -107,6 +107,7 @@ impl Server {
                 tunnel: host.tunnel,
                 role: host.role,
                 zone: host.zone.clone(),
+                retirements: view.retirements(&host.name),
                 drained: host.is_drained,
                 connected: lag.is_some(),
                 relay: relay.and_then(|relay| self.args.relays.get(relay).cloned()),

@@ -1,12 +1,15 @@
 //! The state of the whole system, as this server sees it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use axum::Json;
 use futures_util::future::join_all;
 use meshgate_model::{HostRole, ObjectRef};
 use meshgate_neutron::state::Port;
-use meshgate_wire::admin::Answer;
+use meshgate_wire::admin::{Answer, Query};
 use meshgate_wire::operator::{Agent, PortWithoutDevice, Relay, Status, Upgrade};
 use meshgate_writer::View;
 use tokio::{sync::oneshot, time::timeout};
@@ -71,6 +74,13 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     }
     status.problems.splice(..0, server.why_closed(&view).filter(|_| is_open));
     status.problems.extend(overdue);
+    status.problems.extend(view.withheld_networks().take(MAX_NAMES).map(|id| {
+        format!(
+            "the restored network {id} carries nothing, since another project may be on its \
+             segment: bring back or retire each host that is not connected"
+        )
+    }));
+    status.problems.extend(stalled_ports(&server.links, &view, &status.hosts).await);
     status.problems.extend(super::import::unfinished(&view));
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));
@@ -109,6 +119,24 @@ fn overdue_devices(ports: &[PortWithoutDevice]) -> Option<String> {
     }
 }
 
+async fn stalled_ports(links: &Links, view: &View, hosts: &[Agent]) -> Vec<String> {
+    let hosts = Vec::from_iter(hosts.iter().filter(|it| it.warnings.has_stalled_ports));
+    let asked = hosts.iter().take(MAX_LISTED_PORTS).map(|it| it.id).collect();
+    let mut answers = BTreeMap::from_iter(links.survey(asked, &Query::Versions).await);
+    let mut lines = Vec::new();
+    for Agent { id, name, .. } in hosts {
+        let Some(Some(Answer::Versions(answer))) = answers.remove(id) else {
+            lines.push(format!("ports on {name} have no device or no NAT; read its agent's log"));
+            continue;
+        };
+        lines.extend(answer.stalled_ports.iter().filter_map(|(port, why)| {
+            Some(format!("port {} on {name} {why}", view.uuid(ObjectRef::from_uuid(*port)?)))
+        }));
+    }
+    lines.truncate(MAX_LISTED_PORTS);
+    lines
+}
+
 fn stranded_ports(view: &View) -> Option<String> {
     let of = |tenant| view.stranded_ports(tenant).map(|(_, port)| port.active.host.as_str());
     let hosts: Vec<_> = view.tenants().flat_map(of).collect();
@@ -122,8 +150,13 @@ fn stranded_ports(view: &View) -> Option<String> {
 fn ports_without_nat(view: &View) -> Option<String> {
     let ports: Vec<_> = view.ports_without_nat().collect();
     let ids: Vec<_> = ports.iter().take(MAX_NAMES).map(|&id| view.uuid(id).to_string()).collect();
-    let advice = "bring back or retire any gateway that is down, raise their project's \
-                  public_address quota, or add a public subnet";
+    let advice = match view.have_ports_cleared() {
+        true => {
+            "bring back or retire any gateway that is down, raise their project's \
+             public_address quota, or add a public subnet"
+        }
+        false => "none is granted in a new epoch's first 4 minutes",
+    };
     let (count, ids) = (ports.len(), ids.join(", "));
     (count > 0).then(|| format!("running VMs have no NAT range ({count}, as {ids}): {advice}"))
 }
@@ -331,6 +364,7 @@ mod tests {
             role: if n == 7 { HostRole::Gateway } else { HostRole::Host },
             zone: String::new(),
             drained: false,
+            retirements: 0,
             connected: true,
             relay: Some(if n < 4 { "a" } else { "b" }.into()),
             applied: Default::default(),
