@@ -159,7 +159,18 @@ impl Settings {
     /// The same for a setting that holds flags, and may hold others too.
     pub fn add_flag(&mut self, name: &str, flag: &str) -> Result<()> {
         let has_it = |old: &str| format!(" {old} ").contains(&format!(" {flag} "));
-        if self.get(name).is_some_and(has_it) { Ok(()) } else { self.add(name, flag) }
+        let sets_it =
+            |old: &str| old.split([' ', '=']).any(|word| Some(word) == flag.split(' ').next());
+        match self.get(name) {
+            Some(old) if has_it(old) => Ok(()),
+            Some(old) if !sets_it(old) => {
+                let both = format!("{name}=\"{}\"", format!("{old} {flag}").trim());
+                let is_it = |it: &&mut String| it.split('=').next().map(str::trim) == Some(name);
+                *self.0.iter_mut().rfind(is_it).context("that setting is gone")? = both;
+                Ok(())
+            }
+            _ => self.add(name, flag),
+        }
     }
 
     /// Adds those of `other`'s settings that it lacks.
@@ -277,5 +288,13 @@ mod tests {
         settings.fill_from(&"A=9\nD=\"a b\"".parse().unwrap());
         assert_eq!(settings.to_string(), format!("{text}D=\"a b\"\n"));
         assert!("A=\"open\nB=1".parse::<Settings>().is_err());
+    }
+
+    #[test]
+    fn a_flag_joins_the_others_of_its_setting_and_replaces_none() {
+        let mut settings: Settings = "# Ours.\nAPI_FLAGS=\"--a 1\"".parse().unwrap();
+        (0..2).for_each(|_| settings.add_flag("API_FLAGS", "--b 2").unwrap());
+        assert_eq!(settings.to_string(), "# Ours.\nAPI_FLAGS=\"--a 1 --b 2\"\n");
+        assert!(settings.add_flag("API_FLAGS", "--a 3").is_err());
     }
 }

@@ -248,3 +248,18 @@ async fn an_open_store_refuses_a_fleet_file_from_before_a_retirement() {
     assert!(error.to_string().contains("lists first"), "{error}");
     restore(RestoreArgs { retire: true, ..args }).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_second_restore_brings_back_no_agent_that_the_first_has_left_out() {
+    let (mut site, older) = with_one_host().await;
+    site.save(TenantId::FLEET, 901, Some(Object::Host(host("late", 2)))).await;
+    site.back_up("newer").await;
+    site.etcd.wipe().await.unwrap();
+    restore(older).await.unwrap();
+    restore(RestoreArgs { epoch: Some(10), ..site.args("newer", true) }).await.unwrap();
+    let all = Store::connect(&site.etcd.args()).await.unwrap().snapshot().await.unwrap();
+    let view = meshgate_writer::View::of(&all).unwrap();
+    assert!(
+        view.host("first").is_some() && view.host("late").is_none() && view.retirements("late") > 0
+    );
+}

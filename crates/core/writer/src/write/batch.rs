@@ -142,7 +142,8 @@ impl<'a> Batch<'a> {
             self.addresses = addresses;
             return Decision::NoRoom(refusal);
         }
-        let saved_reply = write.key.as_ref().map(|key| key.saved_reply(&response));
+        let saved_reply =
+            write.key.as_ref().map(|key| key.saved_reply(&response, self.context.view.format));
         let event = |(id, old)| saved::caused_by(id, old, self.draft.tenant());
         // Nova would unplug a NIC that Neutron still serves. Of a real change, Neutron has told it.
         if !matches!(&write.work, Work::Request(it) if it.is_import()) {
@@ -237,7 +238,11 @@ impl<'a> Batch<'a> {
             Work::Mend(_) => {
                 for id in context.view.wrongly_marked(draft.tenant()) {
                     let _ = draft.attempt(context, addresses, |edit| {
-                        let mut network: meshgate_neutron::state::Network = edit.copy(id)?;
+                        let Some(mut network) =
+                            edit.get::<meshgate_neutron::state::Network>(id).cloned()
+                        else {
+                            return Ok(());
+                        };
                         network.object.is_withheld ^= true;
                         edit.put(id, network);
                         Ok(())

@@ -216,6 +216,7 @@ mod tests {
     fn strangers_at_the_http_port_close_no_operators_connection() {
         let poll = Poll::new().unwrap();
         let mut server = Server {
+            askers: Default::default(),
             admin: None,
             http: None,
             connections: BTreeMap::new(),
@@ -224,7 +225,7 @@ mod tests {
             registry: poll.registry().try_clone().unwrap(),
         };
         for protocol in [Protocol::Admin].into_iter().chain([Protocol::Http; 100]) {
-            server.add(Box::new(UnixStream::pair().unwrap().0), protocol);
+            server.add(Box::new(UnixStream::pair().unwrap().0), protocol, None);
         }
         assert!(server.is_open(1) && !server.is_open(2) && server.is_open(101));
         assert_eq!(server.connections.len(), 1 + MAX_CONNECTIONS);

@@ -1,9 +1,13 @@
 //! The operator's list of the hosts and gateways that are in service.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
 use anyhow::{Context, anyhow, ensure};
 use meshgate_model::{Change, Epoch, Id, Object, TenantId};
+use meshgate_writer::InService;
 use serde::{Deserialize, Serialize};
 
 use crate::{client::keys::EpochKeys, etcd::kv::Op};
@@ -15,7 +19,7 @@ pub(super) const NEEDED: &str = "the store cannot say which hosts and gateways a
 /// It has the form of an enrolment, and of the API's list of hosts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Fleet {
-    pub hosts: Vec<meshgate_writer::InService>,
+    pub hosts: Vec<InService>,
     /// It came with a forced start that has lost no write. No file can say so.
     #[serde(default)]
     pub is_store_whole: bool,
@@ -30,6 +34,22 @@ pub(super) fn roster(tenants: &[Change]) -> Roster {
         _ => None,
     });
     hosts.collect()
+}
+
+/// What `meshgate fleet` would print for these.
+pub(super) fn in_service(tenants: &[Change]) -> Vec<InService> {
+    let turns = BTreeMap::from_iter(objects(tenants).filter_map(|(_, object)| match object {
+        Object::RetiredName(it) => Some((&it.name, it.times)),
+        _ => None,
+    }));
+    let entry = |(_, object): (Id, &Object)| {
+        let Object::Host(host) = object else { return None };
+        Some(InService {
+            host: host.clone(),
+            retirements: turns.get(&host.name).copied().unwrap_or(0),
+        })
+    };
+    objects(tenants).filter_map(entry).collect()
 }
 
 fn objects(tenants: &[Change]) -> impl Iterator<Item = (Id, &Object)> {

@@ -75,6 +75,8 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
         args.replace || old.is_blank(),
         "the store is not empty; add --replace to discard everything in it"
     );
+    // A store that is older than its backup has gone back.
+    ensure!(args.fleet.is_some() || snapshot.revision <= old.revision, fleet::NEEDED);
     // A restore is the way out of a store that cannot be read.
     let live = store.snapshot().await.ok().filter(|it| knows_fleet(&snapshot.tenants, &it.tenants));
     if let Some(live) =

@@ -76,10 +76,12 @@ pub(super) async fn begin_epoch(
                 names.join(", ")
             );
         }
-        let mut tenants = merge(backup, &live.unwrap_or_default(), epoch, mark);
-        let changes = terms.fleet.map(|it| set_fleet(&mut tenants, &it.hosts, epoch, seeds));
-        let changes = changes.transpose().map_err(|error| anyhow!(error.message))?;
-        Ok((tenants, changes.unwrap_or_default()))
+        let live = live.unwrap_or_default();
+        let mut tenants = merge(backup, &live, epoch, mark);
+        // An earlier restore may have left out an agent of this backup without ever knowing its name.
+        let agents = terms.fleet.map_or_else(|| fleet::in_service(&live), |it| it.hosts.clone());
+        let changes = set_fleet(&mut tenants, &agents, epoch, seeds);
+        Ok((tenants, changes.map_err(|error| anyhow!(error.message))?))
     };
     let (live, _) = in_use(claim, old, &backed_up).await?;
     (snapshot.tenants, _) = settle(snapshot.tenants, live)?;
