@@ -136,7 +136,7 @@ An API server waits for a frozen relay until its last agent is elsewhere. So one
    still go home after the fault before. An agent now probes as soon as it is served. That is the same number of probes.
    With 400 hosts, 4 relays and a second freeze 7 s after the first had ended, the slowest change fell from 1,016, 1,306 and 253 ms to 235, 289 and 293.
 2. **It had followed two calls in 30 s.** In the run with 80, 1,678 agents had been called from sound relays, 3 s after half of the relays had restarted on the same cores.
-   We kept that limit, because it is what stops a full machine from passing agents around. It is [a known issue](../docs/known-issues.md#third-frozen-relay).
+   We kept that limit, because it is what stops a full machine from passing agents around. [K61](bugs/0.3.0/K61-third-frozen-relay.md) has since lifted it for a relay that is frozen.
 
 The first seed's slow changes were lost probes, not late config. For 5 s a connection's set-up had a p99 of 3 to 6 s in the later build, and 0.2 to 0.4 s in the earlier. We did not keep that run's violations or drops.
 

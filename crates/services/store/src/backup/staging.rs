@@ -78,6 +78,9 @@ pub(super) async fn begin_epoch(
         }
         let live = live.unwrap_or_default();
         let mut tenants = merge(backup, &live, epoch, mark);
+        if terms.fleet.is_none() && roster(&tenants) == roster(&live) {
+            return Ok((tenants, FleetChanges::default()));
+        }
         // An earlier restore may have left out an agent of this backup without ever knowing its name.
         let agents = terms.fleet.map_or_else(|| fleet::in_service(&live), |it| it.hosts.clone());
         let changes = set_fleet(&mut tenants, &agents, epoch, seeds);
